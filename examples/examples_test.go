@@ -25,6 +25,9 @@ import (
 	"github.com/weirlog/weir/outbox"
 )
 
+// created is the time of every transfer.
+var created = time.Now().Format(time.RFC3339)
+
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
 
 func must(t *testing.T, err error) {
@@ -101,7 +104,7 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 	port, err := reserved.Reserve(0)
 	must(t, err)
 	putWith := func(token, reference string, cents int) int {
-		body := fmt.Sprintf(`{"from": "ann", "to": "shop", "cents": %d}`, cents)
+		body := fmt.Sprintf(`{"from": "ann", "to": "shop", "cents": %d, "created": %q}`, cents, created)
 		request, _ := http.NewRequest(http.MethodPut, "http://"+ports.Address(port)+"/transfers/"+reference, strings.NewReader(body))
 		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := http.DefaultClient.Do(request)

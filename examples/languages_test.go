@@ -34,7 +34,7 @@ func TestOtherLanguagesWriteThroughTheOutbox(t *testing.T) {
 			_, err = outboxhttp.LoadToken(tokenFile)
 			must(t, err)
 			pay := func(payload string) *exec.Cmd {
-				cmd := exec.CommandContext(t.Context(), example.program, example.source, "http://"+ports.Address(port), tokenFile, reference, payload)
+				cmd := exec.CommandContext(t.Context(), example.program, example.source, "http://"+ports.Address(port), tokenFile, reference, created, payload)
 				cmd.Env = append(cmd.Environ(), "LC_ALL=C.UTF-8")
 				return cmd
 			}

@@ -16,8 +16,6 @@ type ages struct {
 	// Ran is how long the outbox had run, over all its starts, when this was stored.
 	Ran   time.Duration `json:"ran,omitempty"`
 	Marks []mark        `json:"marks,omitempty"`
-	// LogDate is that of the latest mark, which outlasts it.
-	LogDate time.Time `json:"log_date,omitzero"`
 }
 
 // A mark says that everything through a position had committed by some moment.
@@ -40,7 +38,7 @@ func (a *ages) wants(next mark, keep time.Duration) bool {
 
 // add takes the place of the last mark if there are too many, which only keeps payloads longer.
 func (a *ages) add(next mark) {
-	a.Marks, a.LogDate = append(slices.Clone(a.Marks[:min(len(a.Marks), maxMarks-1)]), next), next.Log
+	a.Marks = append(slices.Clone(a.Marks[:min(len(a.Marks), maxMarks-1)]), next)
 }
 
 func (a *ages) remove(unwanted func(mark) bool) {

@@ -8,7 +8,7 @@ import (
 	"github.com/weirlog/weir/outbox"
 )
 
-// Its books are small enough for the backlog to call for every size of index.
+// Its chunks are small enough for the backlog to call for every size of index.
 func TestABacklogStaysOnDiskAndEveryReferenceIsFound(t *testing.T) {
 	const transfers = 5500
 	t.Parallel()
@@ -20,10 +20,10 @@ func TestABacklogStaysOnDiskAndEveryReferenceIsFound(t *testing.T) {
 		box, err := outbox.Open(l.cfg)
 		must(t, err)
 		for i := range transfers {
-			_, err := box.Put(fmt.Sprint(i), []byte("pay"))
+			_, err := box.Put(named(fmt.Sprint(i)), []byte("pay"))
 			must(t, err)
-			if books, references, err := box.InMemory(); err != nil || books > 150 || references > 600 {
-				t.Fatalf("after %d transfers it holds %d books and %d references in memory, %v", i, books, references, err)
+			if chunks, references, err := box.InMemory(); err != nil || chunks > 150 || references > 600 {
+				t.Fatalf("after %d transfers it holds %d chunks and %d references in memory, %v", i, chunks, references, err)
 			}
 		}
 		if must(t, box.Close()); box.Status().Waiting != transfers {

@@ -53,8 +53,8 @@ func (m *merchant) dial(b *testing.B) *connection {
 }
 
 func (c *connection) put(reference string, payload []byte) error {
-	const head = "PUT /v1/outbox/%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-	c.request = fmt.Appendf(c.request[:0], head, reference, c.token, len(payload), payload)
+	const head = "PUT /v1/outbox/%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nWeir-Created: %s\r\nContent-Length: %d\r\n\r\n%s"
+	c.request = fmt.Appendf(c.request[:0], head, reference, c.token, time.Now().Format(time.RFC3339Nano), len(payload), payload)
 	if _, err := c.Write(c.request); err != nil {
 		return err
 	}

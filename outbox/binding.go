@@ -15,8 +15,8 @@ import (
 // binding is what the store knows of the key that has signed its transfers.
 type binding struct {
 	Key string `json:"key,omitempty"`
-	// Mixed means that an earlier key may have signed some.
-	Mixed bool `json:"mixed,omitempty"`
+	// Fixed means that a transfer has committed, or that an earlier key may have signed some.
+	Fixed bool `json:"mixed,omitempty"`
 	// Disowned means that the log has said, since the last claim, that Key is not the gateway's.
 	Disowned bool `json:"disowned,omitempty"`
 }
@@ -39,8 +39,8 @@ func (o *Outbox) adopt() error {
 }
 
 func (t *tx) bind(key client.Key, log api.LogID) error {
-	if t.LastID == (api.ID{}) { // it has never taken a transfer, so a wrong first start binds nobody
-		t.LogID, t.Epoch = api.LogID{}, 0
+	if t.Taken == 0 && !t.Binding.Fixed { // it has never taken a transfer, so a wrong first start binds nobody
+		t.LogID, t.Epoch, t.Upgrade = api.LogID{}, 0, upgrade{Since: t.now}
 	}
 	if t.LogID != (api.LogID{}) && log != (api.LogID{}) && t.LogID != log {
 		return fmt.Errorf("it belongs to log %s, not to %s", t.LogID, log)
@@ -49,22 +49,13 @@ func (t *tx) bind(key client.Key, log api.LogID) error {
 	switch {
 	case t.Gateway == key.Gateway && cmp.Or(t.Binding.Key, signer) == signer:
 		t.Binding.Key = signer
-	case !t.mayHaveCommitted():
+	case !t.Binding.Fixed && (t.Binding.Disowned || t.Taken == 0):
+		t.Upgrade.Checked = false
 		t.Gateway, t.Binding = key.Gateway, binding{Key: signer, Disowned: true} // no attempt counts so far
 	case t.Gateway == key.Gateway:
-		t.Binding = binding{Key: signer, Mixed: true}
+		t.Binding = binding{Key: signer, Fixed: true}
 	default:
 		return fmt.Errorf("it belongs to gateway %q, under whose name its transfers may have committed, but the key is for %q", t.Gateway, key.Gateway)
 	}
 	return nil
-}
-
-func (t *tx) mayHaveCommitted() bool {
-	switch {
-	case t.Committed+t.TooOld > 0 || t.Pruned.hidesCommits() || t.Binding.Mixed:
-		return true
-	case t.Binding.Disowned:
-		return false
-	}
-	return len(t.search(api.ID{}, 1, func(*book) bool { return true }, func(r record) bool { return t.decode(r).exposure != unsent })) > 0
 }

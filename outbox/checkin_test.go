@@ -2,7 +2,6 @@ package outbox_test
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +10,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 // leftBehind is a validator that hears of no recovery, and has no leader once there has been one.
@@ -82,95 +81,15 @@ func TestAQuietOutboxReportsALostTransferUntilItIsPruned(t *testing.T) {
 	})
 }
 
-func TestANoticeIsReportedAsATransferOfAnyAge(t *testing.T) {
+func TestANoticeIsReportedAsOneTransfer(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		disk := memdisk.New()
 		s.cfg.Dir = s.t.TempDir()
 		must(s.t, s.cfg.On(disk).Create())
-		must(s.t, twin.Replace(disk, "FORGOTTEN", []byte("Both copies of a book are damaged.\n")))
+		must(s.t, mirror.Replace(disk, "FORGOTTEN", []byte("Both copies of a chunk are damaged.\n")))
 		s.restartOn(disk)
-		s.wantCheckIn(1, math.MaxUint32*time.Millisecond)
+		s.wantCheckIn(1, 0)
 		must(s.t, disk.Remove("FORGOTTEN"))
 		s.wantCheckIn(0, 0)
-	})
-}
-
-func TestARestartAfterATrimLeavesALostTransferItsNewID(t *testing.T) {
-	for name, stop := range map[string]func(*shop){
-		"stopped at once":  func(s *shop) { must(s.t, s.Close()) },
-		"stopped, cut off": func(s *shop) { time.Sleep(time.Minute); s.log.SetDown(true); must(s.t, s.Close()) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
-				s.commit("a")
-				s.wantKept(keep+time.Minute, 0)
-				s.undoAll()
-				s.commit("b")
-				s.log.Replace(append(s.log.Records(), api.Record{Position: 2, Gateway: "other"}))
-				s.log.HideLater()
-				s.forgetAll()
-				stop(s)
-				s.log.SetDown(false)
-				s.open()
-				s.awaitCheck()
-				s.commit("a")
-			})
-		})
-	}
-}
-
-func TestASlowClockPrunesNothingEarlyThatTheLogHasNotDated(t *testing.T) {
-	const slow = 30 * time.Minute
-	for name, leave := range map[string]func(*shop){
-		"a bar": func(s *shop) { wantRefusal(s.t, api.NotFound)(s.Cancel("b")) },
-		"an undated commit": func(s *shop) {
-			s.log.Date = func(uint64) api.Time { return api.Time{} }
-			s.commit("b")
-			s.wantKept(keep+time.Minute, 0)
-		},
-		"a lost transfer": func(s *shop) {
-			s.commit("b")
-			s.log.Date = func(uint64) api.Time { return api.Time{} }
-			s.wantKept(keep+time.Minute, 0)
-			s.log.Restore(1)
-			waitFor(s.t, "the loss", func() bool { return s.Status().Lost == 1 })
-		},
-	} {
-		for when, then := range map[string]func(*shop, *atomic.Int64){
-			"still slow":             func(*shop, *atomic.Int64) {},
-			"put right":              func(_ *shop, offset *atomic.Int64) { setClock(offset, 0); time.Sleep(time.Minute) },
-			"restarted in an outage": func(s *shop, _ *atomic.Int64) { s.log.SetDown(true); s.restart() },
-		} {
-			t.Run(name+", "+when, func(t *testing.T) {
-				inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-					s.log.Replace([]api.Record{{Position: 1, Gateway: "other"}})
-					setClock(offset, -slow)
-					time.Sleep(time.Minute)
-					before := time.Now().Add(-slow + 5*time.Minute)
-					leave(s)
-					time.Sleep(10 * time.Minute) // so that the outbox's clock has reached that time
-					then(s, offset)
-					if pruned, err := s.Prune(s.t.Context(), outbox.Pruning{Before: before, Lost: true}); err != nil || pruned > 0 {
-						s.t.Fatalf("it pruned %d, %v", pruned, err)
-					}
-					time.Sleep(2 * slow)
-					if pruned, err := s.Prune(s.t.Context(), outbox.Pruning{Before: time.Now().Add(-slow), Lost: true}); err != nil || pruned != 1 {
-						s.t.Fatalf("in its turn it pruned %d, %v", pruned, err)
-					}
-				})
-			})
-		}
-	}
-}
-
-func TestUntilTheLogHasToldTheTimeNothingIsPrunedByOneThatTheClockHasNotReached(t *testing.T) {
-	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-		s.log.SetDown(true)
-		setClock(offset, -30*time.Minute)
-		s.restart()
-		s.put("a")
-		_, err := s.Cancel("a")
-		must(s.t, err)
-		s.wantPruned(time.Now().Add(-10*time.Minute), 0)
 	})
 }

@@ -9,35 +9,35 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/weirlog/weir/outbox/internal/mirror"
 	"github.com/weirlog/weir/outbox/internal/refindex"
-	"github.com/weirlog/weir/outbox/internal/twin"
 )
 
 const (
-	// dirtyBooks calls for a checkpoint, as a full journal does. While one is being
+	// dirtyChunks calls for a checkpoint, as a full journal does. While one is being
 	// written the store goes on, until it has twice as much again to write.
-	dirtyBooks = 32
+	dirtyChunks = 32
 	// writersAtOnce share their syncs.
 	writersAtOnce = 8
 	// idleJournalPart of a full journal is worth a checkpoint, once it holds no payload that is kept.
 	idleJournalPart = 16
 )
 
-// A checkpoint writes the books that have changed, and a catalog that names them. No file
+// A checkpoint writes the chunks that have changed, and a catalog that names them. No file
 // is changed in place, and none is removed until the new catalog is durable.
 type checkpoint struct {
 	catalog
 	journal uint32
-	pages   map[string][]byte // by the books' names
+	pages   map[string][]byte // by the chunks' names
 	indexes []*refindex.Index
 	unbuilt []*refindex.Index
-	// damaged is a book that could not be indexed. It leaves the checkpoint to the next one.
-	damaged *bookEntry
+	// damaged is a chunk that could not be indexed. It leaves the checkpoint to the next one.
+	damaged *chunkEntry
 	err     error
 }
 
 func (s *store) unsaved() int64 {
-	return max(s.journal.Size()/s.journalBytes, int64(s.shelf.dirty/dirtyBooks))
+	return max(s.journal.Size()/s.journalBytes, int64(s.chunks.dirty/dirtyChunks))
 }
 
 func (s *store) checkpointDue() bool {
@@ -47,14 +47,14 @@ func (s *store) checkpointDue() bool {
 // awaitsRoom reports that steps must wait for a checkpoint to begin.
 func (s *store) awaitsRoom() bool { return s.checkpointDue() || s.unsaved() >= 2 }
 
-// awaitsCheckpoint reports that a book's rows are not yet in its files.
-func (s *store) awaitsCheckpoint(b *book) bool {
+// awaitsCheckpoint reports that a chunk's rows are not yet in its files.
+func (s *store) awaitsCheckpoint(b *chunk) bool {
 	return b.dirty || s.checkpointing != nil && b.Saved == s.journalNumber
 }
 
 // noteEmptyJournals gives the disk back as soon as a journal's payloads have all gone.
 func (s *store) noteEmptyJournals() {
-	for journal, count := range s.shelf.payloads {
+	for journal, count := range s.chunks.payloads {
 		if count == 0 && (journal != s.journalNumber || s.journal.Size() > s.journalBytes/idleJournalPart) {
 			s.checkpointWanted = true
 		}
@@ -78,7 +78,7 @@ func (s *store) startCheckpoint() error {
 		return err
 	}
 	c.Indexed = s.indexable()
-	for _, span := range spansFor(c.Indexed, s.shelf.books) {
+	for _, span := range spansFor(c.Indexed, s.chunks.list) {
 		i := slices.IndexFunc(s.references.indexes, func(x *refindex.Index) bool { return x.Span == span })
 		if i >= 0 && !s.references.indexes[i].Damaged() {
 			c.indexes = append(c.indexes, s.references.indexes[i])
@@ -86,7 +86,7 @@ func (s *store) startCheckpoint() error {
 		} else if i >= 0 {
 			s.noteMended(span.Name())
 		}
-		index := refindex.New(s.folder, span, s.bookRows, s.salt())
+		index := refindex.New(s.folder, span, s.chunkRows, s.salt())
 		c.indexes, c.unbuilt = append(c.indexes, index), append(c.unbuilt, index)
 	}
 	written := make(chan *checkpoint, 1)
@@ -98,40 +98,40 @@ func (s *store) startCheckpoint() error {
 	return nil
 }
 
-// indexable is how many books the indexes can cover. Only full books are indexed.
-func (s *store) indexable() (books uint32) {
-	for _, span := range refindex.Plan(uint32(s.applied.Taken / uint64(s.bookRows))) {
-		books = span.End()
+// indexable is how many chunks the indexes can cover. Only full chunks are indexed.
+func (s *store) indexable() (chunks uint32) {
+	for _, span := range refindex.Plan(uint32(s.applied.Taken / uint64(s.chunkRows))) {
+		chunks = span.End()
 	}
-	return books
+	return chunks
 }
 
 // beginCheckpoint is for a moment when every change is synced. It begins the next journal.
 func (s *store) beginCheckpoint() (*checkpoint, error) {
-	next, err := twin.CreateJournal(s.folder, journalName(s.journalNumber+1), s.salt())
+	next, err := mirror.CreateJournal(s.folder, journalName(s.journalNumber+1), s.salt())
 	if err != nil {
 		return nil, err
 	}
 	if s.journal != nil {
 		s.files.closed.Add(s.files.journal.Swap(0))
-		err = errors.Join(s.journal.Close(), s.cancels.close(), s.tip.close())
+		err = errors.Join(s.journal.Close(), s.syncMark.close())
 	}
-	s.journal, s.journalNumber, s.checkpointWanted, s.shelf.dirty = next, s.journalNumber+1, false, 0
-	maps.DeleteFunc(s.shelf.payloads, func(_ uint32, count int64) bool { return count == 0 })
-	s.shelf.remove(func(b *book) bool { return b.rows() == 0 })
+	s.journal, s.journalNumber, s.checkpointWanted, s.chunks.dirty = next, s.journalNumber+1, false, 0
+	maps.DeleteFunc(s.chunks.payloads, func(_ uint32, count int64) bool { return count == 0 })
+	s.chunks.remove(func(b *chunk) bool { return b.rows() == 0 })
 
 	c := &checkpoint{
 		catalog: catalog{Format: formatVersion, Secret: s.references.secret, Summary: s.applied},
 		journal: s.journalNumber, pages: map[string][]byte{},
 	}
-	for _, b := range s.shelf.books {
+	for _, b := range s.chunks.list {
 		if b.dirty {
 			b.Saved, b.dirty = c.journal, false
 			c.pages[b.name()] = b.page.bytes()
 		}
-		entry := b.bookEntry
+		entry := b.chunkEntry
 		entry.Payloads = slices.Clone(entry.Payloads)
-		c.Books = append(c.Books, entry)
+		c.Chunks = append(c.Chunks, entry)
 	}
 	return c, err
 }
@@ -143,7 +143,7 @@ func (s *store) write(c *checkpoint) error {
 	for name, data := range c.pages {
 		writers.Go(func() error {
 			defer s.progress.Add(1)
-			return twin.Write(s.folder, name, data)
+			return mirror.Write(s.folder, name, data)
 		})
 	}
 	if err := writers.Wait(); err != nil {
@@ -159,7 +159,7 @@ func (s *store) write(c *checkpoint) error {
 	if err := cmp.Or(err, s.folder.SyncDir()); err != nil {
 		return err
 	}
-	if err := twin.Write(s.folder, catalogName(c.journal), text); err != nil {
+	if err := mirror.Write(s.folder, catalogName(c.journal), text); err != nil {
 		return err
 	}
 	if err := s.folder.SyncDir(); err != nil {
@@ -177,14 +177,14 @@ func (s *store) write(c *checkpoint) error {
 }
 
 func (s *store) build(c *checkpoint, index *refindex.Index) error {
-	return index.Build(func(add func(hash uint64, book uint32)) error {
-		for i, entry := range c.Books {
+	return index.Build(func(add func(hash uint64, chunk uint32)) error {
+		for i, entry := range c.Chunks {
 			if entry.Number < index.First || entry.Number >= index.End() {
 				continue
 			}
-			data, _, err := twin.Read(s.folder, entry.name(), false)
-			if errors.Is(err, twin.ErrDamaged) {
-				c.damaged = &c.Books[i]
+			data, _, err := mirror.Read(s.folder, entry.name(), false)
+			if errors.Is(err, mirror.ErrDamaged) {
+				c.damaged = &c.Chunks[i]
 			}
 			if err != nil {
 				return err
@@ -202,16 +202,16 @@ func (s *store) build(c *checkpoint, index *refindex.Index) error {
 func (c *checkpoint) files() map[string]bool {
 	needed := map[string]bool{}
 	both := func(name string) {
-		names := twin.Names(name)
+		names := mirror.Names(name)
 		needed[names[0]], needed[names[1]] = true, true
 	}
 	both(catalogName(c.journal))
 	both(journalName(c.journal))
-	needed[cancelsName(c.journal)], needed[tipName(c.journal)] = true, true
-	for _, entry := range c.Books {
+	needed[syncMarkName(c.journal)] = true
+	for _, entry := range c.Chunks {
 		both(entry.name())
 		for _, p := range entry.Payloads {
-			needed[twin.Names(journalName(p.Journal))[0]] = true
+			needed[mirror.Names(journalName(p.Journal))[0]] = true
 		}
 	}
 	for _, index := range c.indexes {

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
@@ -58,13 +57,12 @@ func (s *shop) wantPruned(before time.Time, want int) {
 	}
 }
 
-func TestATransferUnderAWrongClockIsExpiredAndPrunedInItsTurn(t *testing.T) {
+func TestATransferUnderAWrongClockIsExpiredInItsTurn(t *testing.T) {
 	for name, wrong := range map[string]time.Duration{"ahead": year, "behind": -year} {
 		t.Run(name, func(t *testing.T) {
 			inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 				s.commit("a")
 				time.Sleep(time.Minute)
-				between := time.Now()
 				setClock(offset, wrong)
 				s.commit("b")
 				s.wantKept(time.Minute, 2)
@@ -72,34 +70,12 @@ func TestATransferUnderAWrongClockIsExpiredAndPrunedInItsTurn(t *testing.T) {
 				s.commit("c")
 				s.wantKept(keep-3*time.Minute, 3)
 				s.wantKept(4*time.Minute, 0)
-				s.wantPruned(between.Add(-day), 0)
-				s.wantPruned(between, 1)
-				s.wantPruned(time.Now(), 2)
+				s.wantPruned(time.Now().Add(2*year), 3)
+				s.commit("a", "b", "c")
+				s.wantLog("a", "b", "c")
 			})
 		})
 	}
-}
-
-func TestTheFirstTransferUnderASlowClockIsNotPrunedEarly(t *testing.T) {
-	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-		setClock(offset, -year)
-		s.commit("a")
-		time.Sleep(time.Minute)
-		setClock(offset, 0)
-		s.wantKept(keep+time.Minute, 0)
-		s.wantPruned(time.Now().Add(-day), 0)
-		s.wantPruned(time.Now(), 1)
-	})
-}
-
-func TestPruningUnderASlowClockSparesWhatIsNewer(t *testing.T) {
-	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-		s.commit("a")
-		s.wantKept(keep+time.Minute, 0)
-		setClock(offset, -year)
-		wantRefusal(t, api.NotFound)(s.Cancel("b")) // which leaves a row with that date
-		s.wantPruned(time.Now().Add(-day), 0)
-	})
 }
 
 func TestTimeSpentDownCountsOnlyIfTheLogAgrees(t *testing.T) {
@@ -132,48 +108,5 @@ func TestRunningTimeAddsUpOverRestarts(t *testing.T) {
 			s.open()
 		}
 		s.wantKept(keep*3/10, 0)
-	})
-}
-
-func TestAClockThatIsALittleSlowPrunesNothingEarly(t *testing.T) {
-	for name, putRight := range map[string]bool{"for good": false, "until the transfer has committed": true} {
-		t.Run(name, func(t *testing.T) {
-			inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-				before := time.Now()
-				setClock(offset, -30*time.Minute)
-				if s.commit("a"); putRight {
-					setClock(offset, 0)
-				}
-				s.wantKept(keep+time.Minute, 0)
-				s.restart()
-				s.wantPruned(before, 0)
-				s.wantPruned(before.Add(time.Minute), 1)
-			})
-		})
-	}
-}
-
-func TestASlowClockPrunesNoUndatedCommitByATimeThatItHasNotReached(t *testing.T) {
-	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-		s.log.Date = func(uint64) api.Time { return api.Time{} }
-		before := time.Now()
-		setClock(offset, -30*time.Minute)
-		s.commit("a")
-		s.wantKept(keep+time.Minute, 0)
-		s.wantPruned(before, 0)
-		setClock(offset, 0)
-		s.wantPruned(time.Now(), 1)
-	})
-}
-
-func TestARightClockPrunesAnUndatedCommitByATimeThatIsYetToCome(t *testing.T) {
-	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
-		s.log.Date = func(uint64) api.Time { return api.Time{} }
-		s.commit("a")
-		s.wantKept(keep+time.Minute, 0)
-		s.log.SetDown(true)
-		s.wantPruned(time.Now().Add(day), 0)
-		s.log.SetDown(false)
-		s.wantPruned(time.Now().Add(day), 1)
 	})
 }

@@ -89,32 +89,34 @@ func TestIdleCallersLeaveTheOutboxItsFiles(t *testing.T) {
 	waitFor(t, "an empty outbox", func() bool { return m.status().Waiting == 0 })
 }
 
-func TestAValidatorShowsUpAnOldCopyOfTheFolder(t *testing.T) {
+func TestAnOldCopyAndAnEmptyFolderNeitherPayAgainNorRevive(t *testing.T) {
 	t.Parallel()
 	for _, grpc := range []string{"--grpc=false", "--grpc"} {
 		t.Run(grpc, func(t *testing.T) {
 			t.Parallel()
 			m, old := newMerchant(t, cluster.Options{Validators: 1, GRPC: true}), t.TempDir()
-			commit := func(reference string) {
-				m.start(grpc)
-				if m.status(); m.call(http.MethodPut, "/v1/outbox/"+reference+"?wait=60s", "pay", nil) != http.StatusOK {
-					t.Fatalf("%s did not commit: %+v", reference, m.status())
+			want := func(status int, method, reference string) {
+				t.Helper()
+				m.status()
+				if got := m.call(method, "/v1/outbox/"+reference, "pay", nil); got != status {
+					t.Fatalf("%s %s got %d, want %d; the status is %+v", method, reference, got, status, m.status())
 				}
-				m.kill()
 			}
-			commit("a")
+			m.start("--endpoint", m.URL(0)+"/nowhere")
+			want(http.StatusAccepted, http.MethodPut, "cancelled")
 			must(t, os.CopyFS(old, os.DirFS(m.dir)))
-			must(t, os.Chmod(filepath.Join(old, "token"), 0o600))
-			m.run("write", "by another program")
-			commit("b")
-
-			m.dir = old
-			m.start(grpc)
-			m.status()
-			m.call(http.MethodPut, "/v1/outbox/b", "pay", nil)
-			waitFor(t, "the notice", func() bool { return m.status().Forgot })
-			if last := m.lastPosition(); last != 3 || m.call(http.MethodGet, "/readyz", "", nil) != http.StatusServiceUnavailable {
-				t.Errorf("the log ends at %d, or the outbox is ready", last)
+			want(http.StatusAccepted, http.MethodDelete, "cancelled?wait=0s")
+			token := filepath.Join(m.dir, "token")
+			for _, m.dir = range []string{m.dir, old, t.TempDir()} {
+				m.kill()
+				m.start(grpc, "--init", "--token-file", token)
+				want(http.StatusConflict, http.MethodPut, "cancelled?wait=60s")
+				want(http.StatusOK, http.MethodDelete, "cancelled")
+				want(http.StatusOK, http.MethodPut, "paid?wait=60s")
+				want(http.StatusConflict, http.MethodDelete, "paid")
+			}
+			if last := m.lastPosition(); last != 2 {
+				t.Errorf("the log ends at %d", last)
 			}
 		})
 	}
@@ -180,9 +182,9 @@ func TestTheStatusCountsWhatWaitsInEachOutboxOfAGateway(t *testing.T) {
 					must(t, reader.Close())
 				}
 			}
-			// The first has a notice, so it sends nothing that could carry a report.
+			// The first has a notice, and sends nothing that could carry a report.
 			notice := filepath.Join(m.dir, "store", "FORGOTTEN")
-			must(t, os.WriteFile(notice, []byte("Both copies of a book are damaged.\n"), 0o600))
+			must(t, os.WriteFile(notice, []byte("Both copies of a chunk are damaged.\n"), 0o600))
 			m.start(append(flags, "--check-every", "1h")...)
 			wantWaiting(1)
 
@@ -192,7 +194,7 @@ func TestTheStatusCountsWhatWaitsInEachOutboxOfAGateway(t *testing.T) {
 			second, err := outbox.Open(outbox.Config{Dir: dir, Key: fakelog.Key, Cluster: client.Config{Endpoints: m.URLs()}})
 			must(t, err)
 			defer second.Close()
-			_, err = second.Put("a", []byte("pay"))
+			_, err = second.Put(named("a"), []byte("pay"))
 			must(t, err)
 			waitFor(t, "the commit", func() bool { return second.Status().Committed == 1 })
 			for range 10 {

@@ -6,9 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 // One payload that is kept holds on to a whole journal, with the changes and the cancelled payloads around
@@ -30,7 +29,7 @@ func (s *store) compact(from uint32, limit int64) (next uint32, err error) {
 		if s.files.journal.Load() > limit/8 { // the present one is there twice
 			s.checkpointWanted = true
 		}
-		journals := slices.Sorted(maps.Keys(t.shelf.payloads))
+		journals := slices.Sorted(maps.Keys(t.chunks.payloads))
 		if i, _ := slices.BinarySearch(journals, from); i < len(journals) && journals[i] != s.journalNumber {
 			if next = journals[i] + 1; t.sparse(journals[i]) {
 				journal = journals[i]
@@ -45,7 +44,7 @@ func (s *store) compact(from uint32, limit int64) (next uint32, err error) {
 	return next, s.repeat(func(t *tx) (more bool) { return t.movePayloads(journal) })
 }
 
-func (b *book) hasPayloadsIn(journal uint32) bool {
+func (b *chunk) hasPayloadsIn(journal uint32) bool {
 	return slices.ContainsFunc(b.Payloads, func(p payloadCount) bool { return p.Journal == journal })
 }
 
@@ -56,24 +55,14 @@ func (r record) hasPayloadIn(journal uint32) bool {
 // movable is false for a row whose payload may not be readable.
 func (r record) movable() bool { return r.state() != Lost }
 
-// followPayload brings a copy of a row up to date with any move.
-func (t *tx) followPayload(r *row) {
-	if !t.store.hasMoved {
-		return
-	}
-	if _, stored := t.locate(r.ID); stored != nil {
-		r.payloadAt = stored.row().payloadAt
-	}
-}
-
 // sparse reports that all of a journal's payloads can move, and would then take under half of its room.
 func (t *tx) sparse(journal uint32) bool {
 	var room int64
-	err := disk.WithFile(t.store.folder, twin.Names(journalName(journal))[0], func(_ disk.File, size int64) error { room = size / 2; return nil })
+	err := disk.WithFile(t.store.folder, mirror.Names(journalName(journal))[0], func(_ disk.File, size int64) error { room = size / 2; return nil })
 	if !errors.Is(err, fs.ErrNotExist) {
 		t.fail(err)
 	}
-	for _, b := range t.shelf.books {
+	for _, b := range t.chunks.list {
 		if !b.hasPayloadsIn(journal) {
 			continue
 		}
@@ -91,17 +80,15 @@ func (t *tx) sparse(journal uint32) bool {
 
 // movePayloads leaves a payload that is damaged, and so its journal. The row's own turn will deal with that.
 func (t *tx) movePayloads(journal uint32) (more bool) {
-	rows := t.search(api.ID{}, stepRows, func(b *book) bool { return b.hasPayloadsIn(journal) },
+	rows := t.search(rowKey{}, stepRows, func(b *chunk) bool { return b.hasPayloadsIn(journal) },
 		func(r record) bool { return r.hasPayloadIn(journal) && r.movable() })
 	for _, r := range rows {
 		payload, _ := t.read(r)
 		if payload == nil {
 			return false
 		}
-		_, stored := t.locate(r.ID) // with its exposure as it is stored
-		next := stored.row()
+		next := r
 		t.keep(&next, payload)
-		t.store.hasMoved = true
 		if t.replace(r, next); len(t.payloads) >= groupBytes {
 			break
 		}

@@ -18,10 +18,10 @@ func TestSparseJournalsNeitherFillTheOutboxEarlyNorLosePayloads(t *testing.T) {
 	for name, next := range map[string]func(s *shop, reference string){
 		"of lone commits": func(s *shop, reference string) { s.await(reference, outbox.Committed) },
 		"of cancelled payloads": func(s *shop, reference string) {
-			s.log.SetDown(true)
-			if _, err := s.Put("large "+reference, make([]byte, 1000)); !client.HasReason(err, outbox.Full) {
-				_, err = s.Cancel("large " + reference)
-				must(s.t, err)
+			s.log.ProxyLimit.Store(999)
+			if _, err := s.Put(named("large "+reference), make([]byte, 1000)); !client.HasReason(err, outbox.Full) {
+				s.cancel("large " + reference)
+				s.await("large "+reference, outbox.Cancelled)
 			}
 		},
 	} {
@@ -35,7 +35,7 @@ func TestSparseJournalsNeitherFillTheOutboxEarlyNorLosePayloads(t *testing.T) {
 				var references []string
 				for {
 					reference := fmt.Sprintf("sale-%05d", len(references))
-					if _, err := s.Put(reference, []byte(reference)); err != nil {
+					if _, err := s.Put(named(reference), []byte(reference)); err != nil {
 						wantRefusal(s.t, outbox.Full)(outbox.Transfer{}, err)
 						break
 					}
@@ -50,7 +50,7 @@ func TestSparseJournalsNeitherFillTheOutboxEarlyNorLosePayloads(t *testing.T) {
 				if held, used := s.Status().Bytes, disk.Used(); held < limit*9/10 || used > 2*limit {
 					s.t.Fatalf("it is full with %d bytes, and its files take %d", held, used)
 				}
-				s.log.SetDown(false)
+				s.log.ProxyLimit.Store(0)
 				s.drain()
 				s.restoreFrom(fakelog.New().Copy())
 				s.wantLog(references...)
@@ -68,18 +68,16 @@ func TestPayloadsThatTheSenderHoldsAreMovedToo(t *testing.T) {
 				s.cfg.Dir, s.cfg.Keep, s.cfg.MaxBytes = s.t.TempDir(), day, limit
 				s.cfg = s.cfg.Sized(256, 30_000)
 				must(s.t, s.cfg.On(disk).Create())
-				s.log.SetDown(true)
+				s.log.Judge(takesOnlyVoids)
 				s.restartOn(disk)
 				for i := range 15 { // each of which leaves a sparse journal
 					s.put(fmt.Sprint("sale-", i))
-					_, err := s.Put(fmt.Sprint("large-", i), make([]byte, 30_000))
+					_, err := s.Put(named(fmt.Sprint("large-", i)), make([]byte, 30_000))
 					must(s.t, err)
-					_, err = s.Cancel(fmt.Sprint("large-", i))
+					_, err = s.Cancel(named(fmt.Sprint("large-", i)))
 					must(s.t, err)
 					time.Sleep(time.Second)
 				}
-				release := s.Hold()
-				s.log.SetDown(false)
 				time.Sleep(time.Minute) // by which the sender has taken them all
 				if crash {
 					must(s.t, s.Still(func() { disk = disk.Clone() }))
@@ -87,11 +85,11 @@ func TestPayloadsThatTheSenderHoldsAreMovedToo(t *testing.T) {
 					s.restartOn(disk)
 				}
 				for i := range 18 { // whose journals are full, and so crowd the files
-					_, err := s.Put(fmt.Sprint("kept-", i), make([]byte, 20_000))
+					_, err := s.Put(named(fmt.Sprint("kept-", i)), make([]byte, 20_000))
 					must(s.t, err)
 					time.Sleep(5 * time.Second)
 				}
-				release()
+				s.log.Judge(nil)
 				s.log.SetDown(false)
 				s.drain()
 				s.restoreFrom(fakelog.New().Copy())

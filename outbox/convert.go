@@ -43,10 +43,11 @@ func (s *store) convert(first *firststore.Store, keep time.Duration) error {
 		return err
 	}
 	return s.do(func(t *tx) {
-		t.Lineage.Unchecked, t.Lineage.Converted = first.LastID, true
+		// That release did not record what it had pruned.
+		t.Pruned.Through = rowKey(first.LastID)
 		if stated := (tally{Waiting: first.Waiting, Committed: first.Committed, Cancelled: first.Cancelled, Lost: first.Lost}); behind || found != stated {
-			t.post(outdated, "The store of release 0.2.0 was damaged, and had lost some changes. It held %d transfers, and last counted %d.", found.rows(), stated.rows())
-			t.doubtAll()
+			t.postNotice("The store of release 0.2.0 was damaged, and had lost some changes. It held %d transfers, and last counted %d.", found.rows(), stated.rows())
+			t.Outdated = true
 		}
 	})
 }
@@ -54,10 +55,10 @@ func (s *store) convert(first *firststore.Store, keep time.Duration) error {
 func (t *tx) convert(old firststore.Row, keep time.Duration) {
 	r := row{
 		Transfer: Transfer{
-			Reference: old.Reference, ID: old.ID, State: codedStates[old.State], AcceptedAt: old.AcceptedAt,
+			Name: Name{Reference: old.Reference}, State: codedStates[old.State], AcceptedAt: old.AcceptedAt,
 			Position: old.Position, Epoch: old.Epoch, CommittedAt: old.CommittedAt,
 		},
-		digest: old.Digest, exposure: exposure(old.Exposure),
+		digest: old.Digest, key: rowKey(old.ID),
 	}
 	if old.Payload != nil {
 		t.keep(&r, old.Payload)

@@ -6,13 +6,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
 	"github.com/weirlog/weir/outbox/internal/firststore"
@@ -28,12 +26,12 @@ func firstFolder(t *testing.T) outbox.Config {
 
 func wantSample(t *testing.T, box *outbox.Outbox) {
 	t.Helper()
-	for _, state := range []outbox.State{outbox.Committed, outbox.Waiting, outbox.Cancelled} {
-		if transfer, err := box.Get(string(state)); err != nil || transfer.State != state {
-			t.Fatalf("the %s transfer is %+v, %v", state, transfer, err)
+	for reference, state := range map[string]outbox.State{"committed": outbox.Committed, "waiting": outbox.Waiting, "cancelled": outbox.Cancelling} {
+		if transfer, err := box.Get(named(reference)); err != nil || transfer.State != state {
+			t.Fatalf("the %s transfer is %+v, %v", reference, transfer, err)
 		}
 	}
-	if status := box.Status(); status.Waiting+status.Committed+status.Cancelled != 3 || status.Forgot {
+	if status := box.Status(); status.Waiting+status.Committed+status.Cancelling != 3 || status.Forgot {
 		t.Fatalf("the status is %+v", status)
 	}
 }
@@ -90,34 +88,5 @@ func TestADamagedStoreOfTheFirstFormatIsNeverTakenForWhole(t *testing.T) {
 				must(t, box.Close())
 			})
 		}
-	}
-}
-
-func TestAConvertedFolderIsInDoubtLikeAnyCopy(t *testing.T) {
-	t.Parallel()
-	box, err := outbox.Open(firstFolder(t))
-	must(t, err)
-	defer box.Close()
-	wantRefusal(t, outbox.AlreadySent)(box.Cancel(string(outbox.Waiting)))
-	wantRefusal(t, outbox.Forgot)(box.Cancel("later"))
-}
-
-func TestAConvertedFolderTakesAnyLaterIDForItsOwn(t *testing.T) {
-	t.Parallel()
-	s := &shop{t: t, cfg: firstFolder(t)}
-	s.open()
-	held := s.Status()
-	must(t, s.Close())
-	s.log = fakelog.NewAs(held.LogID, held.Epoch)
-	records := make([]api.Record, 100)
-	for i := range records {
-		records[i] = api.Record{Position: uint64(5001 + i), Gateway: fakelog.Key.Gateway, ID: api.ID{0xf0, 6: 0x70, 8: 0x80, 15: byte(i)}}
-	}
-	s.log.Replace(slices.Concat(make([]api.Record, 5000), records)) // so that they follow the sample's commit
-	s.cfg.Cluster = s.log.Cluster()
-	s.open()
-	defer s.Close()
-	if waitFor(t, "a verdict", func() bool { return s.Status().Forgot || s.Status().Waiting == 0 }); !s.Status().Forgot {
-		t.Error("it has sent what waited")
 	}
 }

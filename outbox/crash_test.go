@@ -52,11 +52,8 @@ func (m *merchant) till(name int, told *receipts, closing *atomic.Bool) {
 		transfer, status := insist(http.MethodPut, reference)
 		accepted, cancelled := status == http.StatusOK || status == http.StatusAccepted, false
 		if accepted && name == 0 && n%10 == 0 {
-			// After a start, the log must first confirm it.
-			for answer := (api.Error{Reason: outbox.Unconfirmed}); m.t.Context().Err() == nil && (status == 0 || answer.Reason == outbox.Unconfirmed); {
-				answer = api.Error{}
-				status = m.call(http.MethodDelete, "/v1/outbox/"+reference, "", &answer)
-				time.Sleep(2 * time.Millisecond)
+			for status = http.StatusAccepted; status == http.StatusAccepted; {
+				_, status = insist(http.MethodDelete, reference+"?wait=10ms")
 			}
 			accepted, cancelled = status == http.StatusOK || status == http.StatusConflict, status == http.StatusOK
 		}
@@ -164,7 +161,7 @@ func testCrashes(t *testing.T, ordered bool) {
 	busy()
 	closing.Store(true)
 	open.Wait()
-	waitFor(t, "an empty outbox", func() bool { status := m.status(); return status.Waiting == 0 && status.Epoch > 1 })
+	waitFor(t, "an empty outbox", func() bool { status := m.status(); return status.Waiting+status.Cancelling == 0 && status.Epoch > 1 })
 
 	info := m.checkLog(told, ordered)
 	kept := info.Recoveries[0].KeptThrough
@@ -192,9 +189,16 @@ func (m *merchant) lastPosition() uint64 {
 // and that the outbox states its position.
 func (m *merchant) checkLog(told *receipts, ordered bool) api.Info {
 	reader, last := m.reader(), m.lastPosition()
-	seen, latest, previous := map[string]bool{}, map[int]int{}, api.ID{}
+	seen, latest, voids := map[string]bool{}, map[int]int{}, 0
+	var previous outbox.Transfer
 	for record, err := range reader.Tail(m.t.Context(), 1) {
 		must(m.t, err)
+		if record.Void {
+			if voids++; record.Position == last {
+				break
+			}
+			continue
+		}
 		reference := strings.TrimSpace(string(record.Payload))
 		if seen[reference] || told.ids[reference] != record.ID {
 			m.t.Fatalf("position %d holds %s under %s; seen before: %t; cancelled: %t; its till was told %s",
@@ -202,19 +206,19 @@ func (m *merchant) checkLog(told *receipts, ordered bool) api.Info {
 		}
 		var till, n int
 		_, err = fmt.Sscanf(reference, "till%d-%d", &till, &n)
-		if must(m.t, err); ordered && (n < latest[till] || record.ID.String() < previous.String()) {
+		if must(m.t, err); ordered && n < latest[till] {
 			m.t.Fatalf("%s is out of order at position %d", reference, record.Position)
 		}
 		var stated outbox.Transfer
-		if m.call(http.MethodGet, "/v1/outbox/"+reference, "", &stated); stated.Position != record.Position {
-			m.t.Fatalf("%+v is at position %d", stated, record.Position)
+		if m.call(http.MethodGet, "/v1/outbox/"+reference, "", &stated); stated.Position != record.Position || stated.AcceptedAt.Before(previous.AcceptedAt) {
+			m.t.Fatalf("%+v is at position %d, after %+v", stated, record.Position, previous)
 		}
-		if seen[reference], latest[till], previous = true, n, record.ID; record.Position == last {
+		if seen[reference], latest[till], previous = true, n, stated; record.Position == last {
 			break
 		}
 	}
-	if len(seen) != len(told.ids) {
-		m.t.Fatalf("the log holds %d of %d accepted transfers", len(seen), len(told.ids))
+	if len(seen) != len(told.ids) || voids != len(told.cancelled) {
+		m.t.Fatalf("the log holds %d of %d accepted transfers, and %d of %d voids", len(seen), len(told.ids), voids, len(told.cancelled))
 	}
 	info, err := reader.Info(m.t.Context())
 	must(m.t, err)

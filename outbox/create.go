@@ -14,9 +14,6 @@ import (
 var ErrExists = errors.New("there is an outbox here already")
 
 // Create makes an empty outbox in dir, and dir too if it is missing. It needs no cluster.
-//
-// Call it once, when the gateway is set up, and never because [Open] has failed: a disk that is
-// not mounted looks just like a new folder, and an empty outbox pays every reference again.
 func Create(dir string) error { return create(Config{Dir: dir}) }
 
 func create(cfg Config) error {
@@ -47,9 +44,6 @@ func (f *folder) create(cfg *Config) error {
 	s, err := openStore(f, cfg, true, func([]string) {})
 	if err != nil {
 		return err
-	}
-	if err := s.do((*tx).raiseFloor); err != nil { // no ID from before now can be this folder's
-		return errors.Join(err, s.close())
 	}
 	return cmp.Or(f.complete(s, cfg.Dir, false, false), s.close())
 }

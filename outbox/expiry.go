@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// slowClock is how far the log's date must be past this machine's clock to show that clock wrong.
-const slowClock = time.Hour
-
 // expiry drops the payloads that no restore will call for: those that are older than
 // Config.Keep, and that the log's backup holds if it has one.
 type expiry struct {
@@ -37,7 +34,7 @@ func (e *expiry) run(ctx context.Context, epoch uint64) {
 	)
 	err := e.inEpoch(epoch, func(t *tx) {
 		t.Ages.remove(func(m mark) bool { return m.Epoch != epoch })
-		if !slices.ContainsFunc(t.shelf.books, func(b *book) bool { return b.KeptFrom != noneKept }) {
+		if !slices.ContainsFunc(t.chunks.list, func(b *chunk) bool { return b.KeptFrom != noneKept }) {
 			t.Ages.Marks = nil
 			return
 		}
@@ -98,14 +95,14 @@ func (e *expiry) inEpoch(epoch uint64, run func(*tx)) error {
 	})
 }
 
-// drop takes the payloads through a position, one book in each step.
+// drop takes the payloads through a position, one chunk in each step.
 func (e *expiry) drop(ctx context.Context, m mark, through uint64) error {
 	err := e.store.repeat(func(t *tx) (more bool) {
-		i := slices.IndexFunc(t.shelf.books, func(b *book) bool { return b.KeptFrom <= through })
+		i := slices.IndexFunc(t.chunks.list, func(b *chunk) bool { return b.KeptFrom <= through })
 		if i < 0 || t.Epoch != m.Epoch {
 			return false
 		}
-		b := t.shelf.books[i]
+		b := t.chunks.list[i]
 		b.KeptFrom = noneKept
 		for r := range t.open(b).all() {
 			switch {
@@ -113,20 +110,12 @@ func (e *expiry) drop(ctx context.Context, m mark, through uint64) error {
 			case r.position() > through:
 				b.KeptFrom = min(b.KeptFrom, r.position())
 			default:
-				t.replace(r.row(), m.expired(r.row()))
+				expired := r.row()
+				expired.payloadBytes = 0
+				t.replace(r.row(), expired)
 			}
 		}
 		return ctx.Err() == nil
 	})
 	return cmp.Or(err, ctx.Err())
-}
-
-// expired returns a row without its payload, which Prune may then take. So it
-// first replaces dates that came from a slow clock with the latest that could be right.
-func (m mark) expired(r row) row {
-	r.payloadBytes, r.loggedBy = 0, m.Log
-	if m.Log.Sub(m.Clock) > slowClock && !r.CommittedAt.After(m.Clock) {
-		r.AcceptedAt, r.CommittedAt = m.Log, m.Log
-	}
-	return r
 }

@@ -1,13 +1,10 @@
 package outbox
 
 import (
-	"context"
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 )
-
-var IDAfter = idAfter
 
 // Create is the package's, on the configuration's disk.
 func (c Config) Create() error { return create(c) }
@@ -33,9 +30,9 @@ func (c Config) Through(wrap func(disk.FS) disk.FS) Config {
 // Small makes a few dozen transfers call for checkpoints and an index.
 func (c Config) Small() Config { return c.Sized(4, 3000) }
 
-// Sized returns the configuration with other sizes of books and journals.
-func (c Config) Sized(bookRows int, journalBytes int64) Config {
-	c.sizes = sizes{bookRows, journalBytes}
+// Sized returns the configuration with other sizes of chunks and journals.
+func (c Config) Sized(chunkRows int, journalBytes int64) Config {
+	c.sizes = sizes{chunkRows, journalBytes}
 	return c
 }
 
@@ -55,11 +52,8 @@ func (c Config) WithClock(now func() time.Time) Config {
 	return c
 }
 
-// InMemory counts the books and the references that the store holds in memory.
-func (o *Outbox) InMemory() (books, references int, err error) {
-	err = o.store.do(func(t *tx) { books, references = len(t.shelf.loaded), len(t.store.references.recent) })
-	return books, references, err
+// InMemory counts the chunks and the references that the store holds in memory.
+func (o *Outbox) InMemory() (chunks, references int, err error) {
+	err = o.store.do(func(t *tx) { chunks, references = len(t.chunks.loaded), len(t.store.references.recent) })
+	return chunks, references, err
 }
-
-// Hold returns once no request is under way, and lets no more leave.
-func (o *Outbox) Hold() (release func()) { return o.sender.gateway.Hold(context.Background()) }

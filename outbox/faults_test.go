@@ -21,7 +21,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 var (
@@ -35,7 +35,8 @@ type ledger struct {
 	log *fakelog.Log
 	cfg outbox.Config
 	// ids has the accepted transfers. Those whose cancelling got no answer are left out.
-	ids       map[string]api.ID
+	ids map[string]api.ID
+	// cancelled has those that were cancelled in a run which never reached the log.
 	cancelled map[string]bool
 }
 
@@ -63,7 +64,7 @@ func settled(box *outbox.Outbox) bool {
 	case <-box.Done():
 		return true
 	default:
-		return box.Status().Waiting == 0
+		return box.Status().Waiting+box.Status().Cancelling == 0
 	}
 }
 
@@ -84,12 +85,12 @@ func (l *ledger) trade(cfg outbox.Config, name string, n int, down bool) (box *o
 		for i := 0; i < n && err == nil; i++ {
 			var transfer outbox.Transfer
 			reference := fmt.Sprint(name, "-", i)
-			if transfer, err = box.Put(reference, payloadOf(reference)); err != nil {
+			if transfer, err = box.Put(named(reference), payloadOf(reference)); err != nil {
 				return
 			}
 			if !down || i%10 != 9 {
 				l.ids[reference] = transfer.ID
-			} else if _, err = box.Cancel(reference); err == nil {
+			} else if _, err = box.Cancel(named(reference)); err == nil {
 				l.cancelled[reference] = true
 			}
 		}
@@ -109,7 +110,7 @@ func (l *ledger) close(box *outbox.Outbox) (err error) {
 
 // audit opens the folder, and fails unless each transfer gets into the log once. The merchant
 // repeats them all. It returns how many the outbox had named as lost.
-func (l *ledger) audit() (named int) {
+func (l *ledger) audit() int {
 	l.log.SetDown(false)
 	var (
 		box *outbox.Outbox
@@ -125,7 +126,7 @@ func (l *ledger) audit() (named int) {
 	}
 	defer l.close(box)
 	l.drain(box)
-	lost, err := box.List(outbox.Lost, api.ID{})
+	lost, err := box.List(outbox.Lost, "")
 	if err != nil {
 		l.t.Fatal("STRANDED: ", err)
 	}
@@ -136,10 +137,10 @@ func (l *ledger) audit() (named int) {
 		}
 	}
 	for reference, id := range l.ids {
-		if transfer, err := box.Put(reference, payloadOf(reference)); err != nil {
+		if transfer, _ := box.Get(named(reference)); transfer.ID != id || transfer.AcceptedAt.IsZero() {
+			l.t.Fatalf("SILENT: %s has been forgotten", reference)
+		} else if _, err := box.Put(named(reference), payloadOf(reference)); err != nil {
 			l.t.Fatal("STRANDED: ", err)
-		} else if transfer.ID != id {
-			l.t.Fatalf("SILENT: %s is now a new transfer", reference)
 		}
 	}
 	l.drain(box)
@@ -203,8 +204,8 @@ func harms(name string, data []byte) map[string]func(*memdisk.Disk) error {
 	if size == 0 {
 		return all
 	}
-	all["halved"] = func(d *memdisk.Disk) error { return twin.WriteOne(d, name, data[:size/2]) }
-	all["zeroed"] = func(d *memdisk.Disk) error { return twin.WriteOne(d, name, make([]byte, size)) }
+	all["halved"] = func(d *memdisk.Disk) error { return mirror.WriteOne(d, name, data[:size/2]) }
+	all["zeroed"] = func(d *memdisk.Disk) error { return mirror.WriteOne(d, name, make([]byte, size)) }
 	all["bad-sector"] = func(d *memdisk.Disk) error { return d.SpoilSector(name, size-1) }
 	offsets := []int64{0, max(size-20, 0), size - 1}
 	for i := range *places {
@@ -237,7 +238,7 @@ func TestWhicheverFileIsSpoiltWhatIsIntactIsSentAndTheRestIsNamed(t *testing.T) 
 	files, err := disk.List()
 	must(t, err)
 	for _, file := range files {
-		data, err := twin.ReadOne(disk, file)
+		data, err := mirror.ReadOne(disk, file)
 		must(t, err)
 		for name, harm := range harms(file, data) {
 			t.Run(file+"-"+name, func(t *testing.T) {
@@ -269,7 +270,7 @@ func TestAPowerCutAtAnyMomentAndThenAFlippedBitLoseNothing(t *testing.T) {
 		disk.PowerLoss(random)
 		if names, _ := disk.List(); len(names) > 0 && n%2 == 0 {
 			name := names[random.IntN(len(names))]
-			data, err := twin.ReadOne(disk, name)
+			data, err := mirror.ReadOne(disk, name)
 			if must(t, err); len(data) > 0 {
 				must(t, disk.FlipByte(name, random.Int64N(int64(len(data))), 1))
 			}
@@ -303,68 +304,66 @@ func TestOneBadBitAmongThousandsCostsOneNamedTransfer(t *testing.T) {
 	s := newShop(t, outbox.Config{})
 	s.log.SetDown(true)
 	references := s.putMany(8000)
-	_, err := s.Put("unlucky", []byte("the payload that goes bad"))
+	_, err := s.Put(named("unlucky"), []byte("the payload that goes bad"))
 	must(t, errors.Join(err, s.Close()))
 	spoil(t, filepath.Join(s.cfg.Dir, "store", "*.journal.a"), func(data []byte) int { return bytes.Index(data, []byte("goes bad")) })
 	s.log.SetDown(false)
 	s.open()
 	s.drain()
-	lost, err := s.List(outbox.Lost, api.ID{})
+	lost, err := s.List(outbox.Lost, "")
 	if must(t, err); len(lost) != 1 || lost[0].Reference != "unlucky" || len(s.log.Payloads()) != len(references) || len(s.Status().Problems) != 1 {
 		t.Fatalf("the lost are %+v, and the status is %+v", lost, s.Status())
 	}
 }
 
-func TestADamagedCopyIsMadeAgainBeforeItsTwinGoesBad(t *testing.T) {
+func TestADamagedCopyIsMadeAgainBeforeTheOtherGoesBad(t *testing.T) {
 	t.Parallel()
 	l := afterAKill(t)
-	must(t, errors.Join(os.Remove(firstBook(t, l)+".b"), os.Remove(filepath.Join(l.cfg.Dir, "store", "00000000-00000016.index"))))
-	old := firstBook(t, l)
+	must(t, errors.Join(os.Remove(firstChunk(t, l)+".b"), os.Remove(filepath.Join(l.cfg.Dir, "store", "00000000-00000016.index"))))
+	old := firstChunk(t, l)
 	box, err := outbox.Open(l.cfg)
 	must(t, err)
 	waitFor(t, "new files", func() bool {
 		_, err := os.Stat(filepath.Join(l.cfg.Dir, "store", "00000000-00000016.index"))
-		return err == nil && firstBook(t, l) != old
+		return err == nil && firstChunk(t, l) != old
 	})
 	must(t, box.Close())
-	must(t, os.Remove(firstBook(t, l)+".a"))
+	must(t, os.Remove(firstChunk(t, l)+".a"))
 	l.audit()
 }
 
-func firstBook(t *testing.T, l *ledger) string {
+func firstChunk(t *testing.T, l *ledger) string {
 	paths, err := filepath.Glob(filepath.Join(l.cfg.Dir, "store", "00000000-*.book.a"))
 	must(t, err)
 	return strings.TrimSuffix(paths[0], ".a")
 }
 
-// wantNotice checks that the outbox refuses new references until a file is deleted, and deletes it.
-func wantNotice(t *testing.T, box *outbox.Outbox, dir, name string) {
+// wantNotice checks that the outbox has a problem until a file is deleted, and deletes it.
+func wantNotice(t *testing.T, box *outbox.Outbox, dir string) {
 	t.Helper()
-	path := filepath.Join(dir, "store", name)
+	path := filepath.Join(dir, "store", "FORGOTTEN")
 	waitFor(t, "the notice", func() bool { return strings.Contains(fmt.Sprint(box.Status().Problems), path) })
-	wantRefusal(t, outbox.Forgot)(box.Put("unknown", []byte("unknown")))
-	wantRefusal(t, outbox.Forgot)(box.Get("unknown"))
-	wantRefusal(t, outbox.Forgot)(box.Cancel("unknown"))
 	must(t, os.Remove(path))
 	waitFor(t, "the notice to go", func() bool { return !box.Status().Forgot })
 }
 
-func TestABookThatIsBadInBothCopiesIsNamedAndTheRestIsSent(t *testing.T) {
+func TestAChunkThatIsBadInBothCopiesIsNamedAndTheRestIsSent(t *testing.T) {
 	t.Parallel()
 	l := afterAKill(t)
-	spoil(t, firstBook(t, l)+".?", func([]byte) int { return 9 })
+	spoil(t, firstChunk(t, l)+".?", func([]byte) int { return 9 })
 	l.log.SetDown(false)
 	box, err := outbox.Open(l.cfg)
 	must(t, err)
 	defer box.Close()
-	wantRefusal(t, outbox.Forgot)(box.Put("run0-0", payloadOf("run0-0")))
-	if l.drain(box); len(l.log.Payloads()) != len(l.ids) || !strings.Contains(fmt.Sprint(box.Status().Problems), l.ids["run0-0"].String()) {
+	_, err = box.Put(named("run0-0"), payloadOf("run0-0"))
+	must(t, err)
+	if l.drain(box); len(l.log.Payloads()) != len(l.ids) {
 		t.Fatalf("the log holds %d of %d, and the status is %+v", len(l.log.Payloads()), len(l.ids), box.Status())
 	}
-	wantNotice(t, box, l.cfg.Dir, "FORGOTTEN")
+	wantNotice(t, box, l.cfg.Dir)
 }
 
-func TestAJournalThatIsBadInBothCopiesHoldsEverything(t *testing.T) {
+func TestAJournalThatIsBadInBothCopiesIsNamedAndTheRestIsSent(t *testing.T) {
 	s := newShop(t, outbox.Config{})
 	s.log.SetDown(true)
 	s.put("first", "third", "second")
@@ -375,11 +374,7 @@ func TestAJournalThatIsBadInBothCopiesHoldsEverything(t *testing.T) {
 	spoil(t, filepath.Join(image, "store", "*.journal.?"), func(data []byte) int { return bytes.LastIndex(data, []byte("second")) })
 	s.log.SetDown(false)
 	s.open()
-	waitFor(t, "contact", func() bool { return s.Status().Epoch > 0 })
-	if wantRefusal(t, outbox.Forgot)(s.Put("second", []byte("second"))); len(s.log.Payloads()) > 0 {
-		t.Fatal("it has sent ", s.log.Payloads())
-	}
-	wantNotice(t, s.Outbox, image, "OUTDATED")
+	wantNotice(t, s.Outbox, image)
 	s.drain()
 	s.wantLog("first", "third")
 }
@@ -431,10 +426,10 @@ func TestADiskThatHangsStopsTheOutbox(t *testing.T) {
 		}))
 		must(t, err)
 		time.Sleep(time.Hour) // idleness is no hang
-		_, err = box.Put("a", []byte("a"))
+		_, err = box.Put(named("a"), []byte("a"))
 		must(t, err)
 		hung.Store(true)
-		wantRefusal(t, outbox.Stopped)(box.Put("b", []byte("b")))
+		wantRefusal(t, outbox.Stopped)(box.Put(named("b"), []byte("b")))
 		if err := box.Close(); err == nil || !strings.Contains(err.Error(), "has not answered") {
 			t.Errorf("it closed with %v", err)
 		}
@@ -455,7 +450,7 @@ func TestAStepThatRunsDuringASyncIsNotAnsweredIfThatSyncFails(t *testing.T) {
 	holding.Store(true)
 	answers, ran := make(chan error, 2), make(chan struct{})
 	go func() {
-		_, err := s.Put("a", []byte("a"))
+		_, err := s.Put(named("a"), []byte("a"))
 		answers <- err
 	}()
 	<-began

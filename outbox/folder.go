@@ -6,11 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/outbox/internal/firststore"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 // ErrLocked means that another outbox has the folder open.
@@ -21,13 +20,12 @@ const (
 	// usedName lies beside the store's folder, and so outlasts a mount that has failed.
 	usedName = "used"
 	usedText = "The folder " + storeName + " holds this outbox's transfers, and it does not start without them.\n"
-	// stampName marks a store that is complete. Its birth time shows whether the folder
-	// is a copy, and its name keeps release 0.2.0 from starting an empty store here.
+	// stampName marks a store that is complete. Its name keeps release 0.2.0 from starting an empty store here.
 	stampName = firststore.Barrier
 )
 
 var errNoStore = errors.New("its store is missing, or both copies of the catalog are damaged. If there was an outbox here, see whether its disk is mounted. " +
-	"If this is a new one, make it first with `weir outbox init`, or in Go with outbox.Create")
+	"If this is a new one, make it with `weir outbox init` or --init, or in Go with outbox.Create")
 
 // folder is the store's, locked.
 type folder struct {
@@ -110,7 +108,7 @@ func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
 // complete leaves the marks by which the next start knows that a store must be here, and which one.
 func (f *folder) complete(s *store, dir string, stamped, used bool) error {
 	if !stamped {
-		if err := twin.WriteOne(f, stampName, nil); err != nil {
+		if err := mirror.WriteOne(f, stampName, nil); err != nil {
 			return err
 		}
 		if err := f.SyncDir(); err != nil {
@@ -120,15 +118,7 @@ func (f *folder) complete(s *store, dir string, stamped, used bool) error {
 	if err := removeFiles(f, firststore.Owns); err != nil {
 		return err
 	}
-	var born time.Time
-	err := disk.WithFile(f, stampName, func(file disk.File, _ int64) (err error) {
-		born, err = file.Born()
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if err := s.do(func(t *tx) { t.noteStart(born) }); err != nil || used {
+	if err := s.migrate(); err != nil || used {
 		return err
 	}
 	return markUsed(dir, true)
@@ -140,7 +130,7 @@ func markUsed(path string, used bool) error {
 		return err
 	}
 	if used {
-		err = twin.WriteOne(dir, usedName, []byte(usedText))
+		err = mirror.WriteOne(dir, usedName, []byte(usedText))
 	} else if err = dir.Remove(usedName); errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}

@@ -1,8 +1,6 @@
 package outbox
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -12,12 +10,8 @@ import (
 	"github.com/weirlog/weir/client"
 )
 
-const (
-	// stalledAfter is how long transfers may wait with none committing before that is a problem.
-	stalledAfter = time.Minute
-	// checkSlowAfter is the same for the check of the folder at a start.
-	checkSlowAfter = 5 * time.Second
-)
+// stalledAfter is how long transfers may wait with none committing before that is a problem.
+const stalledAfter = time.Minute
 
 // health is what keeps the sender from making progress. It logs each problem once.
 type health struct {
@@ -27,7 +21,7 @@ type health struct {
 	progressAt time.Time
 	noContact  error // from the last question to the cluster
 	rejection  error // of a write, since the last commit
-	heldBack   error // why the latest pass could not begin
+	heldBack   error // why sending could not begin
 	// oversize is the first transfer that a proxy has turned down in the latest pass that met one.
 	oversize row
 }
@@ -73,22 +67,10 @@ func (h *health) noteRejection(err error) {
 func (h *health) noteOversize(r row) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.oversize.ID != r.ID {
+	if h.oversize.key != r.key {
 		h.log.Error("a proxy does not take a transfer of this size, which will wait here", "reference", r.Reference, "bytes", r.payloadBytes)
 	}
 	h.oversize = r
-}
-
-func (h *health) oversized() row {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.oversize
-}
-
-func (h *health) isHeldBack() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.heldBack != nil
 }
 
 func (h *health) rejected() bool {
@@ -102,28 +84,19 @@ func (h *health) problem(held *summary, attempts client.Stats) error {
 	defer h.mu.Unlock()
 	stalled := min(time.Since(h.progressAt), held.oldestAge())
 	switch {
-	case h.rejection != nil && held.Waiting > 0:
+	case h.rejection != nil && held.Waiting+held.Cancelling > 0:
 		return fmt.Errorf("the cluster rejects this gateway's writes: %w", h.rejection)
 	case disowns(h.heldBack), client.HasReason(h.heldBack, api.RetiredKey):
 		return fmt.Errorf("the cluster rejects this gateway's key: %w", h.heldBack)
-	case held.unsure() != nil && (h.heldBack != nil || time.Since(h.progressAt) > checkSlowAfter):
-		return fmt.Errorf("nothing is sent until a validator has shown, through /v1/lookup/own, that this folder is no old copy: %w", h.uncheckedBecause())
 	case h.noContact != nil:
 		return fmt.Errorf("cannot reach the log: %w", h.noContact)
 	case h.heldBack != nil:
 		return fmt.Errorf("cannot reach the log: %w", h.heldBack)
-	case held.Waiting > 0 && !later(held.Oldest, h.oversize.ID):
-		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size, "+
-			"or cancel the transfer; if that answers already_sent, write a payload that readers ignore under its ID, %s", h.oversize.Reference, h.oversize.payloadBytes, h.oversize.logID())
+	case held.Waiting > 0 && !later(held.Oldest, h.oversize.key):
+		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size, or cancel the transfer",
+			h.oversize.Reference, h.oversize.payloadBytes)
 	case stalled > stalledAfter:
 		return fmt.Errorf("nothing has committed for %s; the last setback was %q %s", stalled.Round(time.Second), attempts.LastSetback.Reason, attempts.LastSetback.Message)
 	}
 	return nil
-}
-
-func (h *health) uncheckedBecause() error {
-	if err := cmp.Or(h.heldBack, h.noContact); err != nil {
-		return fmt.Errorf("cannot reach the log: %w", err)
-	}
-	return errors.New("the search of the log has not ended yet")
 }

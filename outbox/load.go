@@ -10,8 +10,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/weirlog/weir/outbox/internal/mirror"
 	"github.com/weirlog/weir/outbox/internal/refindex"
-	"github.com/weirlog/weir/outbox/internal/twin"
 )
 
 // numbersOf returns the numbers of one kind of file, in rising order.
@@ -31,8 +31,8 @@ func numbersOf(kind string, names []string) (numbers []uint32) {
 // If there is no catalog and mayBeNew, it makes an empty store.
 func openStore(f *folder, cfg *Config, mayBeNew bool, onSettled func([]string)) (*store, error) {
 	s := &store{
-		sizes: cfg.sizes, clock: cfg.clock, folder: f, log: cfg.Log, notices: &notices{folder: f, log: cfg.Log}, onSettled: onSettled,
-		shelf: shelf{payloads: map[uint32]int64{}}, references: references{recent: map[[2]uint64]recentRow{}},
+		sizes: cfg.sizes, clock: cfg.clock, folder: f, log: cfg.Log, notice: &notice{folder: f, log: cfg.Log}, onSettled: onSettled,
+		chunks: chunkSet{payloads: map[uint32]int64{}}, references: references{recent: map[[2]uint64]recentRow{}},
 		steps: make(chan step, groupSteps), done: make(chan struct{}), ended: make(chan struct{}), stalled: make(chan struct{}),
 	}
 	err := s.load(mayBeNew)
@@ -52,12 +52,12 @@ func (s *store) load(mayBeNew bool) error {
 	if err != nil {
 		return err
 	}
-	if err := s.notices.read(); err != nil {
+	if err := s.notice.read(); err != nil {
 		return err
 	}
 	for _, number := range slices.Backward(numbersOf("catalog", names)) {
-		text, damaged, err := twin.Read(s.folder, catalogName(number), true)
-		if errors.Is(err, twin.ErrDamaged) {
+		text, damaged, err := mirror.Read(s.folder, catalogName(number), true)
+		if errors.Is(err, mirror.ErrDamaged) {
 			continue // if its checkpoint was cut short, the one before it is still there
 		} else if err != nil {
 			return err
@@ -82,33 +82,33 @@ func (s *store) load(mayBeNew bool) error {
 // adopt takes the store's state from a catalog.
 func (t *tx) adopt(text []byte, names []string) error {
 	var c catalog
-	if err := json.Unmarshal(text, &c); c.Format != formatVersion {
-		return fmt.Errorf("it has format %d, and this release reads format %d", c.Format, formatVersion)
+	if err := json.Unmarshal(text, &c); c.Format < 2 || c.Format > formatVersion {
+		return fmt.Errorf("it has format %d, and this release reads formats up to %d", c.Format, formatVersion)
 	} else if err != nil {
 		return err
 	}
 	s := t.store
 	t.summary, s.references.secret, s.references.indexed = c.Summary, c.Secret, c.Indexed
-	for _, entry := range c.Books {
-		t.shelf.books = append(t.shelf.books, &book{bookEntry: entry})
+	for _, entry := range c.Chunks {
+		t.chunks.list = append(t.chunks.list, &chunk{chunkEntry: entry})
 		for _, p := range entry.Payloads {
-			t.shelf.payloads[p.Journal] += p.Count
+			t.chunks.payloads[p.Journal] += p.Count
 		}
-		for _, name := range twin.Names(entry.name()) {
+		for _, name := range mirror.Names(entry.name()) {
 			if _, found := slices.BinarySearch(names, name); !found {
 				s.unscrubbed = append(s.unscrubbed, entry.Number)
 			}
 		}
 	}
-	for _, b := range t.shelf.books {
+	for _, b := range t.chunks.list {
 		if b.Number >= c.Indexed {
 			for r := range t.open(b).all() {
 				s.references.add(r, b.Number)
 			}
 		}
 	}
-	for _, span := range spansFor(c.Indexed, t.shelf.books) {
-		index := refindex.New(s.folder, span, s.bookRows, s.salt())
+	for _, span := range spansFor(c.Indexed, t.chunks.list) {
+		index := refindex.New(s.folder, span, s.chunkRows, s.salt())
 		if err := index.Open(); err != nil {
 			return err
 		}
@@ -119,25 +119,27 @@ func (t *tx) adopt(text []byte, names []string) error {
 
 // replay applies the journals from the catalog's own on.
 func (t *tx) replay(first uint32, names []string) {
-	journals := numbersOf("journal", names)
-	s, lacks := t.store, !slices.Contains(journals, first)
-	if s.journalNumber = first; lacks {
-		t.post(outdated, "Both copies of %s are missing. It held the outbox's latest changes.", journalName(first))
+	s, journals := t.store, numbersOf("journal", names)
+	lacksChanges := func(journal uint32) {
+		t.postNotice("Both copies of %s are missing, or lack some of the outbox's latest changes.", journalName(journal))
+		t.Outdated = t.Upgrade.Since.IsZero()
+	}
+	if s.journalNumber = first; !slices.Contains(journals, first) {
+		lacksChanges(first)
 	}
 	for _, number := range journals {
 		if number < first || t.err != nil {
 			continue
 		}
 		s.journalNumber = number
-		frames, mended, err := twin.Recover(s.folder, journalName(number), s.salt())
+		frames, mended, err := mirror.Recover(s.folder, journalName(number), s.salt())
 		t.fail(err)
 		for _, name := range mended {
 			s.noteMended(name)
 		}
 		for _, frame := range frames {
 			if frame.Number != t.Frames+1 {
-				lacks = true
-				t.post(outdated, "Both copies of %s lack some changes, which were made after the transfer with ID %s.", journalName(number), t.LastID)
+				lacksChanges(number)
 			}
 			if len(frame.Note) == 0 {
 				t.Frames = frame.Number - 1
@@ -149,25 +151,15 @@ func (t *tx) replay(first uint32, names []string) {
 			t.Frames = frame.Number
 		}
 	}
-	reached := t.LastID
-	lacksEnd := func(number uint32) {
-		if !lacks {
-			t.post(outdated, "Both copies of %s lack the last changes, which were made after the transfer with ID %s.", journalName(number), reached)
-		}
-		lacks = true
-	}
 	for _, number := range numbersOf("tip", names) {
-		if number >= first && t.lacksTip(number) {
-			lacksEnd(number)
+		if number >= first && t.lacksEnd(number) {
+			lacksChanges(number)
 		}
 	}
 	for _, number := range numbersOf("cancels", names) {
-		if number >= first && t.cancelAgain(number, lacks) {
-			lacksEnd(number)
+		if number >= first && t.cancelAgain(number) {
+			lacksChanges(number)
 		}
 	}
-	if t.findOldest(); lacks { // the changes that are gone may have claimed or renewed any of them
-		t.doubtAll()
-		t.Lineage.LacksRenewals = true
-	}
+	t.findOldest()
 }

@@ -1,13 +1,14 @@
 // Package outbox keeps a gateway's transfers on its own disk until they are in the
 // log, and gets each there exactly once through crashes, refusals, outages and
-// restores. [Create] makes its folder, once. The program that uses it names each
-// transfer by a reference of its own:
+// restores. The program that uses it gives each transfer a [Name], from which the ID
+// follows. So it may repeat a transfer at any outbox of the gateway, even an empty one:
 //
 //	box, err := outbox.Open(outbox.Config{Dir: "outbox", Cluster: cluster, Key: key})
 //	defer box.Close()
 //
-//	transfer, err := box.Put("sale-1042", payload) // now it is safe
-//	transfer, err = box.Wait(ctx, "sale-1042")     // now it is in the log
+//	name := outbox.Name{Reference: "sale-1042", Created: sale.CreatedAt}
+//	transfer, err := box.Put(name, payload) // now it is on this disk
+//	transfer, err = box.Wait(ctx, name)     // now it is in the log
 //
 // A refusal is an *api.Error, whose reason [client.HasReason] tests. Package
 // outboxhttp serves an Outbox to programs in other languages.
@@ -28,9 +29,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
@@ -39,14 +41,22 @@ import (
 const (
 	DefaultMaxBytes   = 16 << 30
 	DefaultKeep       = 7 * 24 * time.Hour
+	DefaultMaxAge     = api.RememberIDs
 	DefaultCheckEvery = 30 * time.Second
 )
+
+// lastReportWait is how long Close tries to tell the cluster what still waits.
+const lastReportWait = time.Second
 
 // Config says where an outbox is, and what it writes to.
 type Config struct {
 	// Dir is a folder that Create has made. It belongs to one log once it has taken a transfer and
 	// reached that log, and to one gateway once a transfer may have committed.
 	Dir string
+	// Init has Open make the folder if it holds no outbox, which spares a container a step of its own. It is off
+	// because a disk that has failed to mount looks just like a new folder, and the transfers on it would wait
+	// unnoticed. Turn it on where the volume is mounted for certain. See journal/ids-from-names.md.
+	Init bool
 	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
 	// Its MaxConnections is by default an eighth of the limit on open files.
 	Cluster client.Config
@@ -61,6 +71,9 @@ type Config struct {
 	// Keep is how long a payload stays after its commit, so that it can be sent again
 	// after a restore. It stays longer if the log has a backup that does not hold it yet.
 	Keep time.Duration
+	// MaxAge is how long after its creation a new transfer is still taken. It must not be longer
+	// than the log remembers IDs, or a transfer could be accepted and then be too old to send.
+	MaxAge time.Duration
 	// CheckEvery is how often the outbox asks whether the log has been restored, which
 	// an idle one would not otherwise hear, and then drops the payloads older than Keep.
 	CheckEvery time.Duration
@@ -75,12 +88,12 @@ type Config struct {
 
 // complete checks the configuration, and fills in the defaults.
 func (c *Config) complete() error {
-	if c.Dir == "" || c.MaxBytes < 0 || c.Keep < 0 || c.CheckEvery < 0 {
+	if c.Dir == "" || c.MaxBytes < 0 || c.Keep < 0 || c.MaxAge < 0 || c.CheckEvery < 0 {
 		return errors.New("the outbox's configuration has no folder, or has a negative limit")
 	}
 	c.MaxBytes, c.Keep = cmp.Or(c.MaxBytes, DefaultMaxBytes), cmp.Or(c.Keep, DefaultKeep)
 	c.CheckEvery, c.Log = cmp.Or(c.CheckEvery, DefaultCheckEvery), cmp.Or(c.Log, slog.Default())
-	c.sizes = cmp.Or(c.sizes, defaultSizes)
+	c.MaxAge, c.sizes = cmp.Or(c.MaxAge, DefaultMaxAge), cmp.Or(c.sizes, defaultSizes)
 	if c.clock == nil {
 		c.clock = time.Now
 	}
@@ -99,6 +112,8 @@ type Outbox struct {
 	sender   *sender
 	watchers watchers
 	diskFree atomic.Uint64
+	// lookups keeps callers' questions from taking every connection to the cluster.
+	lookups *semaphore.Weighted
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -111,7 +126,12 @@ func Open(cfg Config) (*Outbox, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
-	o := &Outbox{cfg: cfg}
+	if cfg.Init {
+		if err := create(cfg); err != nil && !errors.Is(err, ErrExists) {
+			return nil, err
+		}
+	}
+	o := &Outbox{cfg: cfg, lookups: semaphore.NewWeighted(lookupsAtOnce)}
 	if err := o.open(); err != nil {
 		return nil, fmt.Errorf("outbox %s: %w", cfg.Dir, err)
 	}
@@ -126,10 +146,9 @@ func Open(cfg Config) (*Outbox, error) {
 		go func() { o.running.Wait(); close(ended) }()
 		select {
 		case <-ended:
-			if held := o.store.summary(); held.Waiting+held.Lost > 0 { // so that the next start doubts them less
-				o.sender.checkInBriefly(context.Background())
-			}
-			_ = o.store.do((*tx).raiseFloor) // closing the store says if it has failed
+			ctx, giveUp := context.WithTimeout(context.Background(), lastReportWait)
+			defer giveUp()
+			_ = o.sender.checkIn(ctx) // the cluster's status keeps the last report that it has heard
 		case <-o.store.stalled:
 		}
 		return cmp.Or(o.closeStore(), o.sender.client.Close())
@@ -172,108 +191,3 @@ func (o *Outbox) Close() error { return o.close() }
 
 // Done is closed when the outbox has been closed, or its store has failed.
 func (o *Outbox) Done() <-chan struct{} { return o.store.done }
-
-// Put returns once the transfer is on disk. Repeating it is harmless, and returns
-// the transfer's present state. Another payload under the same reference is an
-// api.Conflict.
-func (o *Outbox) Put(reference string, payload []byte) (Transfer, error) {
-	if err := cmp.Or(checkReference(reference), checkPayload(payload)); err != nil {
-		return Transfer{}, err
-	}
-	given := row{Transfer: Transfer{Reference: reference, State: Waiting}, digest: digestOf(payload), payloadBytes: len(payload)}
-	revived := false
-	transfer, err := o.ask(func(t *tx) (row, error) {
-		old, found := t.find(reference)
-		next := given
-		switch {
-		case !found:
-			if err := o.admit(t, &next); err != nil {
-				return row{}, err
-			}
-		case old.digest != given.digest && !old.barred():
-			return old, api.Errorf(api.Conflict, "reference %q already has another payload", reference)
-		case old.State == Cancelled: // so that a late copy of the first request cannot revive it
-			return old, api.Errorf(WasCancelled, "reference %q was cancelled; a new transfer needs a new reference", reference)
-		case old.State == Lost:
-			if err := o.checkRoom(&t.summary, int64(len(payload))); err != nil {
-				return old, err
-			}
-			next.ID, next.renewed, next.AcceptedAt, next.exposure, revived = old.ID, old.renewed, old.AcceptedAt, old.exposure, true
-			next.withdrawn, next.firstLeft = old.withdrawn, old.firstLeft
-		default:
-			return old, nil
-		}
-		t.keep(&next, payload)
-		t.replace(old, next)
-		return next, nil
-	})
-	if err == nil && revived {
-		o.sender.revived.Store(true)
-	}
-	pause.Wake(o.sender.news)
-	return transfer, err
-}
-
-// admit gives a new row its ID and its date, if the outbox can take it.
-func (o *Outbox) admit(t *tx, r *row) error {
-	r.ID, r.AcceptedAt = t.nextID(), t.now
-	return cmp.Or(o.store.notices.refusal(), o.checkRoom(&t.summary, r.size()))
-}
-
-// Get returns a transfer's present state, or api.NotFound.
-func (o *Outbox) Get(reference string) (Transfer, error) {
-	get := func() (Transfer, error) { return o.askOf(reference, func(_ *tx, r row) (row, error) { return r, nil }) }
-	early := o.sender.firstAsking.Err() == nil
-	transfer, err := get()
-	if early && client.HasReason(err, Forgot) {
-		<-o.sender.firstAsking.Done()
-		return get()
-	}
-	return transfer, err
-}
-
-// Wait is Get, once the transfer has stopped waiting. If ctx ends first, it returns
-// the waiting transfer and no error.
-func (o *Outbox) Wait(ctx context.Context, reference string) (Transfer, error) {
-	for {
-		settled, forget := o.watchers.watch(reference)
-		transfer, err := o.Get(reference)
-		if err != nil || transfer.State != Waiting || ctx.Err() != nil {
-			forget()
-			return transfer, err
-		}
-		select {
-		case <-settled:
-		case <-ctx.Done():
-		case <-o.Done():
-		}
-		forget()
-	}
-}
-
-// ask runs a step that answers with one transfer, or with a refusal.
-func (o *Outbox) ask(run func(*tx) (row, error)) (Transfer, error) {
-	var (
-		answer  row
-		refusal error
-	)
-	if err := o.store.do(func(t *tx) { answer, refusal = run(t) }); err != nil {
-		return Transfer{}, err
-	}
-	return answer.transfer(), refusal
-}
-
-// askOf is ask about a reference that must exist.
-func (o *Outbox) askOf(reference string, run func(*tx, row) (row, error)) (Transfer, error) {
-	if err := checkReference(reference); err != nil {
-		return Transfer{}, err
-	}
-	return o.ask(func(t *tx) (row, error) {
-		if r, found := t.find(reference); found && !r.barred() {
-			return run(t, r)
-		} else if err := t.unsure(); err != nil && !found {
-			return row{}, err
-		}
-		return row{}, cmp.Or[error](o.store.notices.refusal(), api.Errorf(api.NotFound, "the outbox has no reference %q", reference))
-	})
-}

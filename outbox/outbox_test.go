@@ -1,18 +1,18 @@
 package outbox_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -40,6 +40,11 @@ func waitFor(t testing.TB, what string, done func() bool) {
 	}
 }
 
+// created is the time of every transfer, unless a test says otherwise.
+var created = time.Now().UTC().Truncate(time.Millisecond)
+
+func named(reference string) outbox.Name { return outbox.Name{Reference: reference, Created: created} }
+
 // shop is an outbox over a fake log. Each transfer's payload is its reference.
 type shop struct {
 	*outbox.Outbox
@@ -66,10 +71,37 @@ func (s *shop) open() {
 	must(s.t, err)
 }
 
+func (s *shop) restart() {
+	must(s.t, s.Close())
+	s.open()
+}
+
+func (s *shop) restartOn(disk *memdisk.Disk) {
+	s.cfg = s.cfg.On(disk)
+	s.restart()
+}
+
+// another opens an empty outbox of the same gateway.
+func (s *shop) another() *shop {
+	other := &shop{t: s.t, log: s.log, cfg: s.cfg.On(memdisk.New())}
+	other.cfg.Dir, other.cfg.Init = s.t.TempDir(), true
+	other.open()
+	s.t.Cleanup(func() { _ = other.Close() })
+	return other
+}
+
+func (s *shop) cancel(references ...string) {
+	s.t.Helper()
+	for _, reference := range references {
+		_, err := s.Cancel(named(reference))
+		must(s.t, err)
+	}
+}
+
 func (s *shop) put(references ...string) {
 	s.t.Helper()
 	for _, reference := range references {
-		_, err := s.Put(reference, []byte(reference))
+		_, err := s.Put(named(reference), []byte(reference))
 		must(s.t, err)
 	}
 }
@@ -81,7 +113,7 @@ func (s *shop) putMany(n int) (references []string) {
 		reference := fmt.Sprintf("sale-%05d", i)
 		references = append(references, reference)
 		callers.Go(func() {
-			if _, err := s.Put(reference, []byte(reference)); err != nil {
+			if _, err := s.Put(named(reference), []byte(reference)); err != nil {
 				s.t.Error(err)
 			}
 		})
@@ -102,7 +134,7 @@ func (s *shop) await(reference string, want outbox.State) outbox.Transfer {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
-	transfer, err := s.Wait(ctx, reference)
+	transfer, err := s.Wait(ctx, named(reference))
 	if err != nil || transfer.State != want || ctx.Err() != nil {
 		s.t.Fatalf("%s is %+v, %v; want %s", reference, transfer, err, want)
 	}
@@ -111,7 +143,7 @@ func (s *shop) await(reference string, want outbox.State) outbox.Transfer {
 
 func (s *shop) drain() {
 	s.t.Helper()
-	waitFor(s.t, "an empty outbox", func() bool { return s.Status().Waiting == 0 })
+	waitFor(s.t, "an empty outbox", func() bool { return s.Status().Waiting+s.Status().Cancelling == 0 })
 }
 
 // wantLog takes the payloads in sorted order, and checks the position that the outbox states for each.
@@ -121,9 +153,12 @@ func (s *shop) wantLog(want ...string) {
 	if got := slices.Sorted(slices.Values(payloads)); !slices.Equal(got, want) {
 		s.t.Fatalf("the log holds %q, want %q", got, want)
 	}
-	for i, reference := range payloads {
-		if transfer := s.await(reference, outbox.Committed); transfer.Position != uint64(i+1) {
-			s.t.Fatalf("%+v is at position %d", transfer, i+1)
+	for _, r := range s.log.Records() {
+		if r.Void {
+			continue
+		}
+		if transfer := s.await(string(r.Payload), outbox.Committed); transfer.Position != r.Position {
+			s.t.Fatalf("%+v is at position %d", transfer, r.Position)
 		}
 	}
 }
@@ -152,92 +187,15 @@ func TestRepeatingIsHarmlessAndAnotherPayloadIsAConflict(t *testing.T) {
 	callers.Wait()
 	s.drain()
 	must(t, s.Close())
-	wantRefusal(t, outbox.Stopped)(s.Get("sale-00000"))
+	wantRefusal(t, outbox.Stopped)(s.Get(named("sale-00000")))
 	s.open()
 	references := s.putMany(100)
-	wantRefusal(t, api.Conflict)(s.Put(references[0], []byte("another")))
-	wantRefusal(t, api.NotFound)(s.Get("nobody's"))
+	wantRefusal(t, api.Conflict)(s.Put(named(references[0]), []byte("another")))
+	wantRefusal(t, api.NotFound)(s.Get(named("nobody's")))
 	s.wantLog(references...)
 	if status := s.Status(); status.Committed != 100 || status.Waiting != 0 || len(status.Problems) > 0 {
 		t.Errorf("the status is %+v", status)
 	}
-}
-
-func TestIDsRiseWhenTheClockHasBeenSetBack(t *testing.T) {
-	last := uuid.MustParse("ffff0000-0000-7ff0-bfff-ffffffffffff")
-	for range 5000 {
-		id := outbox.IDAfter(last)
-		if bytes.Compare(id[:], last[:]) <= 0 || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
-			t.Fatalf("%s follows %s", id, last)
-		}
-		last = id
-	}
-}
-
-func TestWhatNeverLeftCanBeCancelled(t *testing.T) {
-	for name, hold := range map[string]func(*fakelog.Log){
-		"in an outage": func(log *fakelog.Log) { log.SetDown(true) },
-		"in a rush": func(log *fakelog.Log) {
-			log.Judge(always(api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 20}))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newShop(t, outbox.Config{})
-			s.commit("a")
-			hold(s.log)
-			s.put("b", "c", "d")
-			waitFor(t, "a refusal", func() bool { return s.Status().Attempts.Refused > 0 })
-			for _, reference := range []string{"b", "b", "d"} {
-				if transfer, err := s.Cancel(reference); err != nil || transfer.State != outbox.Cancelled {
-					t.Fatalf("got %+v, %v", transfer, err)
-				}
-			}
-			wantRefusal(t, outbox.WasCancelled)(s.Put("b", []byte("b")))
-			wantRefusal(t, outbox.AlreadySent)(s.Cancel("a"))
-			s.log.SetDown(false)
-			s.log.Judge(nil)
-			s.drain()
-			s.wantLog("a", "c")
-		})
-	}
-}
-
-func TestWhatIsInDoubtCannotBeCancelled(t *testing.T) {
-	disk := memdisk.New()
-	s := newShop(t, outbox.Config{}.On(disk))
-	s.log.Judge(always(api.Result{Outcome: api.Unknown, Reason: api.LeaderLost}))
-	s.put("a")
-	waitFor(t, "an attempt", func() bool { return len(s.log.Payloads()) > 0 })
-	var afterCut *memdisk.Disk
-	must(t, s.Still(func() { afterCut = disk.Clone() }))
-	s.log.SetDown(true)
-	wantRefusal(t, outbox.AlreadySent)(s.Cancel("a"))
-	must(t, s.Close())
-
-	// Nor does a restart, and then any number of refusals, lift the doubt.
-	s.cfg = s.cfg.On(afterCut)
-	s.log.Judge(always(api.Result{Outcome: api.Refused, Reason: api.NoLeader, RetryAfterMS: 5}))
-	s.log.SetDown(false)
-	s.open()
-	wantRefusal(t, outbox.AlreadySent)(s.Cancel("a"))
-	waitFor(t, "a refusal", func() bool { return s.Status().Attempts.Refused > 0 })
-	wantRefusal(t, outbox.AlreadySent)(s.Cancel("a"))
-	s.log.Judge(nil)
-	s.wantLog("a")
-}
-
-func TestAnotherPayloadUnderItsIDCancelsATransfer(t *testing.T) {
-	s := newShop(t, outbox.Config{})
-	s.log.Judge(func(w api.Write) (result api.Result) {
-		if string(w.Payload) == "a" {
-			result = api.Result{Outcome: api.Invalid, Reason: api.Conflict}
-		}
-		return result
-	})
-	s.put("a", "b")
-	s.await("a", outbox.Cancelled)
-	s.drain()
-	s.wantLog("b")
 }
 
 func TestARejectedKeyHoldsTransfersAndIsReported(t *testing.T) {
@@ -287,7 +245,7 @@ func TestOrderSurvivesRefusalsCancellingAndARestore(t *testing.T) {
 	s.log.Judge(func(w api.Write) (result api.Result) {
 		if attempts++; string(w.Payload) == "taken" {
 			result = api.Result{Outcome: api.Invalid, Reason: api.Conflict}
-		} else if attempts%7 == 0 {
+		} else if attempts%7 == 0 || string(w.Payload) == "mistake" {
 			result = api.Result{Outcome: api.Refused, Reason: api.OverCapacity, RetryAfterMS: 1}
 		}
 		return result
@@ -304,8 +262,7 @@ func TestOrderSurvivesRefusalsCancellingAndARestore(t *testing.T) {
 	s.log.SetDown(true)
 	s.put("mistake", "taken")
 	putMore()
-	_, err := s.Cancel("mistake")
-	must(t, err)
+	s.cancel("mistake")
 	s.log.Restore(50) // which the outbox hears of only by writing
 	s.log.SetDown(false)
 	putMore()
@@ -327,10 +284,10 @@ func TestATransferLostAfterItsPayloadHasGoneIsReportedAndCanBePutAgain(t *testin
 	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond})
 	s.commit("a", "b", "c")
 	s.awaitExpiry()
-	wantRefusal(t, api.Conflict)(s.Put("a", []byte("another")))
+	wantRefusal(t, api.Conflict)(s.Put(named("a"), []byte("another")))
 	s.log.Restore(1)
 	waitFor(t, "the loss", func() bool { return s.Status().Lost == 2 })
-	lost, err := s.List(outbox.Lost, api.ID{})
+	lost, err := s.List(outbox.Lost, "")
 	if must(t, err); len(lost) != 2 || lost[0].Reference != "b" || lost[0].Position != 0 || len(s.Status().Problems) != 1 {
 		t.Fatalf("the lost are %+v, and the status is %+v", lost, s.Status())
 	}
@@ -366,45 +323,35 @@ func TestAPayloadIsKeptUntilTheBackupHoldsIt(t *testing.T) {
 }
 
 func TestPruningSparesWhatMayYetBeSent(t *testing.T) {
-	s := newShop(t, outbox.Config{CheckEvery: 5 * time.Millisecond})
-	s.commit("kept")
-	s.log.SetDown(true)
-	references := s.putMany(1100)
-	for _, reference := range references[:3] {
-		_, err := s.Cancel(reference)
-		must(t, err)
-	}
-	must(t, s.Close())
-	s.open()
-	// After a start in an outage, a cancellation waits for the log, and so does a prune by a time that has not come.
-	wantRefusal(t, outbox.Unconfirmed)(s.Cancel(references[3]))
-	for i, ahead := range []time.Duration{time.Hour, 59 * time.Second} {
-		if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(ahead), Lost: true}); err != nil || pruned != 3*i {
-			t.Fatalf("%s ahead, it pruned %d, %v", ahead, pruned, err)
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cancel("long cancelled")
+		time.Sleep(2 * keep)
+		s.cancel("just cancelled")
+		s.commit("kept")
+		s.drain()
+		s.log.SetDown(true)
+		references := s.putMany(1100)
+		s.cancel(references[:3]...)
+		time.Sleep(time.Second)
+		s.wantPruned(time.Now().Add(time.Hour), 1)
+		first, err := s.List(outbox.Waiting, "")
+		must(s.t, err)
+		rest, err := s.List(outbox.Waiting, first[len(first)-1].Reference)
+		if must(s.t, err); len(first) != outbox.MaxListed || len(rest) != 97 || s.Status().OldestWaitingMS == 0 {
+			s.t.Errorf("the pages have %d and %d, and the status is %+v", len(first), len(rest), s.Status())
 		}
-	}
-	wantRefusal(t, outbox.Forgot)(s.Get(references[0])) // as for any unknown reference, until the log has been asked
-	first, err := s.List(outbox.Waiting, api.ID{})
-	must(t, err)
-	rest, err := s.List(outbox.Waiting, first[len(first)-1].ID)
-	if must(t, err); len(first) != outbox.MaxListed || len(rest) != 97 || s.Status().OldestWaitingMS == 0 {
-		t.Errorf("the pages have %d and %d, and the status is %+v", len(first), len(rest), s.Status())
-	}
-	s.log.Restore(0)
-	s.log.SetDown(false)
-	s.drain()
-	s.wantLog(append([]string{"kept"}, references[4:]...)...)
-	wantRefusal(t, api.NotFound)(s.Get(references[0]))
-	s.await(references[3], outbox.Cancelled)
-	if pruned, err := s.Prune(t.Context(), outbox.Pruning{Before: time.Now().Add(time.Hour), Lost: true}); err != nil || pruned != 1 {
-		t.Errorf("once the log was back, it pruned %d, %v", pruned, err)
-	}
+		s.log.Restore(0)
+		s.log.SetDown(false)
+		s.drain()
+		s.wantLog(append([]string{"kept"}, references[3:]...)...)
+		s.wantVoid("just cancelled")
+	})
 }
 
 func TestAFullOutboxRefusesOnlyWhatIsNew(t *testing.T) {
 	s := newShop(t, outbox.Config{MaxBytes: 270})
 	s.commit("a", "b")
-	wantRefusal(t, outbox.Full)(s.Put("c", []byte("c")))
+	wantRefusal(t, outbox.Full)(s.Put(named("c"), []byte("c")))
 	if s.put("a"); !s.Status().Full {
 		t.Errorf("the status is %+v", s.Status())
 	}
@@ -415,7 +362,7 @@ func TestANearlyFullDiskRefusesUntilItHasRoom(t *testing.T) {
 	disk := memdisk.New()
 	disk.SetCapacity(100 << 20)
 	s := newShop(t, outbox.Config{}.On(disk))
-	wantRefusal(t, outbox.Full)(s.Put("a", []byte("a")))
+	wantRefusal(t, outbox.Full)(s.Put(named("a"), []byte("a")))
 	disk.SetCapacity(1 << 30)
 	waitFor(t, "room", func() bool { return !s.Status().Full })
 	s.commit("a")
@@ -427,7 +374,7 @@ func TestExpiryGivesAFullDiskItsRoomBack(t *testing.T) {
 	s := newShop(t, outbox.Config{Keep: time.Millisecond, CheckEvery: 5 * time.Millisecond}.On(disk))
 	s.log.BackUp(0)
 	for i := range 12 { // which the journal holds twice
-		_, err := s.Put(fmt.Sprint(i), make([]byte, api.MaxPayloadBytes))
+		_, err := s.Put(named(fmt.Sprint(i)), make([]byte, api.MaxPayloadBytes))
 		if !client.HasReason(err, outbox.Full) {
 			must(t, err)
 		}
@@ -443,9 +390,9 @@ func TestAFailedSyncStopsTheOutboxAndSendsNothing(t *testing.T) {
 	s := newShop(t, outbox.Config{}.On(disk))
 	s.commit("a")
 	disk.FailSyncs(true)
-	wantRefusal(t, outbox.Stopped)(s.Put("b", []byte("b")))
+	wantRefusal(t, outbox.Stopped)(s.Put(named("b"), []byte("b")))
 	disk.FailSyncs(false)
-	wantRefusal(t, outbox.Stopped)(s.Put("b", []byte("b")))
+	wantRefusal(t, outbox.Stopped)(s.Put(named("b"), []byte("b")))
 	<-s.Done()
 	if err := s.Close(); err == nil || len(s.log.Payloads()) != 1 {
 		t.Errorf("it closed with %v, and the log holds %q", err, s.log.Payloads())
@@ -498,17 +445,24 @@ func TestAWrongFirstStartDoesNotSpoilAnEmptyFolder(t *testing.T) {
 	s.wantLog("a")
 }
 
-func TestAPutThatComesAfterItsCancellingIsRefused(t *testing.T) {
+func TestAnEmptyOrMissingFolderOpensOnlyIfItMayBeMade(t *testing.T) {
 	s := newShop(t, outbox.Config{})
-	wantRefusal(t, api.NotFound)(s.Cancel("late"))
 	must(t, s.Close())
+	empty := t.TempDir()
+	for _, s.cfg.Dir = range []string{empty, filepath.Join(empty, "missing")} {
+		if _, err := outbox.Open(s.cfg); err == nil || !strings.Contains(err.Error(), "weir outbox init") {
+			t.Fatalf("it opened with %v", err)
+		}
+	}
+	if left, err := os.ReadDir(empty); err != nil || len(left) > 0 {
+		t.Errorf("it has left %v, %v", left, err)
+	}
+	s.cfg.Init = true
 	s.open()
-	wantRefusal(t, outbox.WasCancelled)(s.Put("late", []byte("late")))
-	// The reference might be that of a pruned commit, so it never reads as cancelled.
-	wantRefusal(t, api.NotFound)(s.Get("late"))
-	wantRefusal(t, api.NotFound)(s.Cancel("late"))
-	s.commit("other")
-	s.wantLog("other")
+	s.commit("a")
+	if s.restart(); s.Status().Committed != 1 {
+		t.Errorf("the second start has the status %+v", s.Status())
+	}
 }
 
 func TestPrintingAnOutboxShowsNoSecret(t *testing.T) {

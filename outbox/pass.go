@@ -1,319 +1,241 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
-// window is what the sender holds in memory: so many calls of the client, each of
-// so many writes and bytes at most.
-type window struct{ calls, writes, bytes int }
-
-var (
-	// One call is under way, and the next is ready to follow it.
-	fullWindow = window{calls: 2, writes: 4096, bytes: 4 << 20}
-	// One write is enough to learn whether the cluster still rejects the gateway.
-	probeWindow = window{calls: 1, writes: 1, bytes: 1}
-)
-
-// claimSeconds of the cluster's pace are claimed at most, since after a crash what
-// was claimed can no longer be cancelled.
-const claimSeconds = 4
-
-// Giving claims back and taking them again is written to the journal. So after a cancellation, which
-// may be one of many, a call has only fewWrites, and widening times as many after each that succeeds.
 const (
+	// A batch has so many transfers and bytes at most, and so many seconds' worth of the cluster's pace.
+	batchWrites  = 4096
+	batchBytes   = 4 << 20
+	batchSeconds = 2
+	// An ordered call ends at its first invalid write, which may be one of many, and wastes the
+	// rest. So the next has only fewWrites, and widening times as many after each that succeeds.
 	fewWrites = 64
 	widening  = 8
+	// lookForCancellations is how often a call that is held up looks whether it should leave a transfer out.
+	lookForCancellations = 250 * time.Millisecond
 )
 
-// claim is a transfer that the sender has taken. Nobody else changes its row meanwhile, but its payload may move.
-type claim struct {
-	client.Entry
-	row row
-	// before is the exposure that it gets back if it has surely not committed.
-	before exposure
-	// mayRenew is the sender's, as it was at the claim.
-	mayRenew bool
-}
-
-func (c *claim) tooLarge() bool { return c.Result.Reason == client.ProxyLimit }
-
-// call is one call of the client, and how it ended.
-type call struct {
+// batch is transfers that were claimed together.
+type batch struct {
 	claims []*claim
-	err    error
+	// cancellations is the sender's count, as it was when they were last known to be waiting.
+	cancellations uint64
 }
 
-// pass sends the waiting transfers from the oldest on, and each new one as it comes. It sends in order even
-// if it need not, since the log cannot speak of an overtaken ID once it has forgotten the later one.
+// pass sends the waiting transfers from the oldest on, and each new one as it comes. While one
+// batch is under way, the next is read from the store, and the verdicts so far are written to it.
 type pass struct {
 	*sender
-	after api.ID // the last that was claimed
-	calls int
-	ended chan call
-	// lastEnd gives the error of the latest call to the one that follows it in order.
-	lastEnd chan error
-	// ending is set to take no more claims, so that the next pass can go back for some.
-	ending bool
+	batches  chan *batch
+	verdicts chan verdict
 	// skipped is set once a transfer has been too large for a proxy.
-	skipped bool
-	// skipping is such a transfer, behind which the pass goes on once its calls have ended.
-	skipping api.ID
-	// gotPast means that a call has succeeded since one was last skipped.
-	gotPast bool
-	// owed is the newest transfer at the moment when the pass had first claimed all. It gets that far before it goes back.
-	owed api.ID
-
-	mu      sync.Mutex
-	commits []*claim // not yet stored
+	skipped atomic.Bool
 }
 
-func newPass(s *sender) *pass {
-	p := &pass{sender: s, ended: make(chan call, fullWindow.calls)}
-	p.beginAfter(api.ID{})
-	return p
+// sendTransfers makes one pass. It returns nil when the next should go back for some.
+func (s *sender) sendTransfers(ctx context.Context) error {
+	p := &pass{sender: s, batches: make(chan *batch), verdicts: make(chan verdict, 2*batchWrites)}
+	s.revived.Store(false)
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error { return p.read(ctx) })
+	stages.Go(func() error { return p.send(ctx) })
+	stages.Go(p.record)
+	return stages.Wait()
 }
 
-// beginAfter is for a moment when no call is under way.
-func (p *pass) beginAfter(id api.ID) {
-	p.after, p.skipping, p.lastEnd = id, api.ID{}, make(chan error)
-	close(p.lastEnd)
-}
-
-// run returns with every claim given back. Its error is one to rest after.
-func (p *pass) run(ctx context.Context) (failure error) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var retry <-chan time.Time // of what it has skipped, once the rest has been claimed
-	for {
-		var ended []call
-		for len(p.ended) > 0 {
-			c := <-p.ended
-			ended = append(ended, c)
-			if slices.ContainsFunc(c.claims, (*claim).TooOld) {
-				p.amidTooOld, p.ending = true, true
-			}
-			switch {
-			case c.err == nil:
-				p.writes, p.gotPast = min(widening*p.writes, fullWindow.writes), true
-			case ctx.Err() != nil:
-			case client.HasReason(c.err, api.TooOld): // stopping would put the other calls' transfers in doubt
-			case client.HasReason(c.err, client.ProxyLimit):
-				// A call that follows in order ends with the same error.
-				if i := slices.IndexFunc(c.claims, (*claim).tooLarge); i >= 0 {
-					if !p.skipped {
-						p.health.noteOversize(c.claims[i].row)
-					}
-					p.skipped, p.skipping, p.writes = true, c.claims[i].row.ID, fewWrites
-					if p.gotPast = false; !later(p.skipping, p.owed) { // or a long row of them would keep the pass from its end
-						retry = nil
-					}
-				}
-				if !p.cfg.Unordered { // nothing may pass it
-					stop()
-					failure = c.err
-				}
-			case errors.As(c.err, new(*client.EpochError)), client.HasReason(c.err, api.Conflict):
-				stop()
-			default:
-				stop()
-				failure = c.err
-				p.health.noteRejection(c.err)
-			}
+func (p *pass) read(ctx context.Context) error {
+	defer close(p.batches)
+	var (
+		after rowKey
+		// Those that were skipped get another try a while after the pass has got as far as owed.
+		owed  rowKey
+		retry <-chan time.Time
+	)
+	for !p.revived.Load() {
+		last := p.store.summary().LastKey
+		if p.skipped.Load() && owed == (rowKey{}) {
+			owed = last
 		}
-		if p.calls -= len(ended); p.calls == 0 && p.skipping != (api.ID{}) {
-			p.beginAfter(p.skipping)
+		if retry == nil && owed != (rowKey{}) && !later(owed, after) {
+			retry = time.After(p.cfg.CheckEvery)
 		}
-		p.ending = p.ending || p.revived.Load()
-		claims, err := p.turn(ended, p.mayClaim(ctx))
-		if failure = cmp.Or(failure, err); err != nil {
-			stop()
-		} else if len(claims) > 0 {
-			p.send(ctx, claims)
+		next, batches, news := new(batch), p.batches, p.newTransfer
+		if !later(last, after) {
+			batches = nil
+		} else if err := p.store.do(func(t *tx) { after = p.claim(t, after, next) }); err != nil {
+			return err
+		} else if news = nil; len(next.claims) == 0 {
 			continue
-		} else if p.mayClaim(ctx) { // all that it read had been damaged
-			continue
-		}
-		done := ctx.Done()
-		if ctx.Err() != nil {
-			done = nil
-		}
-		if (done == nil || p.ending) && p.calls == 0 {
-			return failure
-		}
-		if p.skipped && retry == nil && (p.calls == 0 || p.gotPast) && !later(p.store.summary().LastID, p.after) {
-			retry, p.owed = time.After(p.cfg.CheckEvery), cmp.Or(p.owed, p.after)
 		}
 		select {
+		case batches <- next:
+		case <-news:
 		case <-retry:
-			p.ending = true
-		case <-p.news:
-		case <-done:
+			return nil
+		case <-ctx.Done():
+			return nil
 		}
 	}
+	return nil
 }
 
-// turn stores what the cluster has answered, and claims the next transfers if it may.
-func (p *pass) turn(ended []call, mayClaim bool) (claims []*claim, err error) {
-	p.mu.Lock()
-	commits := p.commits
-	p.commits = nil
-	p.mu.Unlock()
-	defer p.unstored.Add(-int64(len(commits)))
-	if len(commits)+len(ended) == 0 && !mayClaim {
-		return nil, nil
+func (s *sender) claimLimit() int {
+	if s.health.rejected() { // one write is enough to learn whether that is still so
+		return 1
 	}
-	if len(commits) > 0 {
-		p.health.noteCommit()
-		p.amidTooOld = p.amidTooOld && (p.ending || commits[len(commits)-1].row.renewed)
-		p.mayRenew = p.mayRenew && p.amidTooOld
+	if pace := s.gateway.Stats().Pace; pace > 0 {
+		return int(min(pace*batchSeconds+1, batchWrites))
 	}
-	limits := p.window()
-	known := p.store.summary().Disorder
-	err = p.store.do(func(t *tx) {
-		for _, c := range commits {
-			if t.recordCommit(c); !p.cfg.Unordered && c.Result.Duplicate && c.row.State == Committed {
-				t.checkOrder(&c.row)
-			}
+	return batchWrites
+}
+
+// claim fills a batch with the transfers after a key, and returns the key to go on after.
+func (p *pass) claim(t *tx, after rowKey, b *batch) rowKey {
+	rows, bytes := t.inState(Waiting, after, p.claimLimit()), 0
+	if b.cancellations = p.cancellations.Load(); len(rows) == 0 {
+		return t.LastKey
+	}
+	for _, r := range rows {
+		if payload := t.payload(r); payload != nil {
+			c := &claim{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
+			c.OnCommit = func(*client.Entry) { p.note(c.verdict()) }
+			b.claims, t.Binding.Disowned = append(b.claims, c), false
 		}
-		for _, call := range ended {
-			for _, c := range call.claims {
-				p.giveBack(t, c)
-			}
-		}
-		if mayClaim {
-			claims = p.claim(t, limits)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	if now := p.store.summary().Disorder; now.Epoch != known.Epoch {
-		p.cfg.Log.Error("a restore may have put transfers out of order; the status names them", "from", now.From)
-	}
-	return claims, nil
-}
-
-func (p *pass) mayClaim(ctx context.Context) bool {
-	return ctx.Err() == nil && !p.ending && p.skipping == (api.ID{}) && p.calls < p.window().calls &&
-		later(p.store.summary().LastID, p.after) && !p.store.notices.holdsSending()
-}
-
-func (p *pass) window() window {
-	if p.health.rejected() {
-		return probeWindow
-	}
-	w := fullWindow
-	if w.writes = p.writes; p.amidTooOld { // which ends a call, with an answer for each write of one request
-		w.calls, w.writes = 1, fewWrites
-	}
-	if pace := p.gateway.Stats().Pace; pace > 0 {
-		w.writes = int(min(pace*claimSeconds/float64(w.calls)+1, float64(w.writes)))
-	}
-	return w
-}
-
-// claim takes the next transfers, and moves on past them.
-func (p *pass) claim(t *tx, limits window) (claims []*claim) {
-	rows, bytes := t.inState(Waiting, p.after, limits.writes), 0
-	if len(rows) == 0 {
-		p.after = t.LastID
-	}
-	for _, old := range rows {
-		if bytes >= limits.bytes {
+		if after, bytes = r.key, bytes+r.payloadBytes; bytes >= batchBytes {
 			break
 		}
-		payload := t.payload(old)
-		if p.after, bytes = old.ID, bytes+old.payloadBytes; payload == nil {
-			continue
-		}
-		c := &claim{row: old, before: old.exposure, mayRenew: p.mayRenew, Entry: client.Entry{ID: old.logID(), SkipIfTooLarge: true}}
-		c.NeverSent = old.exposure.uncommitted()
-		c.InDoubt = !c.NeverSent
-		p.doubted.recall(t, c)
-		c.Payload = payload
-		c.OnCommit = func(*client.Entry) { p.noteCommit(c) }
-		if c.row.exposure = sent; old.exposure == unsent {
-			c.row.exposure = claimed
-		}
-		t.replace(old, c.row)
-		claims, t.Binding.Disowned = append(claims, c), false
 	}
-	return claims
+	return after
 }
 
-func (p *pass) send(ctx context.Context, claims []*claim) {
-	entries := make([]*client.Entry, len(claims))
-	for i, c := range claims {
-		entries[i] = &c.Entry
-	}
-	previous, end := p.lastEnd, make(chan error, 1)
-	p.lastEnd = end
-	p.calls++
-	go func() {
-		err := <-previous
-		if err == nil {
-			err = p.gateway.WriteOrdered(ctx, entries...)
+func (p *pass) send(ctx context.Context) error {
+	defer close(p.verdicts)
+	for b := range p.batches {
+		for limit := batchWrites; ; {
+			p.dropCancelled(b)
+			if b.claims = slices.DeleteFunc(b.claims, func(c *claim) bool { return c.dropped }); len(b.claims) == 0 {
+				break
+			}
+			some := b.claims[:min(limit, len(b.claims))]
+			err := p.write(ctx, b, some)
+			if limit = min(widening*limit, batchWrites); err != nil {
+				limit = fewWrites
+			}
+			if err := p.conclude(ctx, some, err); err != nil {
+				return err
+			}
 		}
-		end <- err
-		p.ended <- call{claims, err}
-		pause.Wake(p.news)
-	}()
-}
-
-func (p *pass) noteCommit(c *claim) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.commits = append(p.commits, c)
-	p.unstored.Add(1)
-	pause.Wake(p.news)
-}
-
-// recordCommit leaves a commit of a later epoch waiting, because positions of two
-// epochs cannot be compared. It will be confirmed once the store is in that epoch.
-func (t *tx) recordCommit(c *claim) {
-	if c.Epoch > t.Epoch {
-		return
 	}
-	t.followPayload(&c.row)
-	old := c.row
-	c.row.State, c.row.exposure = Committed, sent
-	c.row.Position, c.row.Epoch, c.row.CommittedAt = c.Result.Position, t.Epoch, t.now
-	t.replace(old, c.row)
+	return nil
 }
 
-// giveBack ends a claim whose call has returned.
-func (p *pass) giveBack(t *tx, c *claim) {
-	t.followPayload(&c.row)
-	next := c.row
+// write makes one call. It gives that up if a transfer is cancelled meanwhile, so that an outage ends with the void alone.
+func (p *pass) write(ctx context.Context, b *batch, some []*claim) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	ended := make(chan error)
+	go func() { ended <- p.gateway.WriteOrdered(ctx, entriesOf(some)...) }()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(lookForCancellations):
+			if p.dropCancelled(b) {
+				giveUp()
+			}
+		}
+	}
+}
+
+// dropCancelled reports whether it has found any.
+func (p *pass) dropCancelled(b *batch) bool {
+	count := p.cancellations.Load()
+	if count == b.cancellations {
+		return false
+	}
+	var cancelled []*claim
+	claims := slices.Clone(b.claims) // a step may outlive a store that has hung
+	err := p.store.do(func(t *tx) {
+		cancelled = slices.DeleteFunc(claims, func(c *claim) bool {
+			_, r := t.locate(c.row.key)
+			return r == nil || r.state() != Cancelling && r.state() != Cancelled
+		})
+	})
+	if err != nil {
+		return false
+	}
+	for _, c := range cancelled {
+		c.dropped = true
+	}
+	b.cancellations = count
+	return len(cancelled) > 0
+}
+
+// conclude takes the verdicts of a call that has ended, and returns its error unless the pass can go on.
+func (p *pass) conclude(ctx context.Context, claims []*claim, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if endsEpoch(err) {
+		return err
+	}
+	for _, c := range claims {
+		if v := c.verdict(); v.state != "" {
+			if c.dropped = true; !c.Committed() {
+				p.note(v)
+			}
+		}
+	}
 	switch {
-	case next.State != Waiting:
-		return
-	case c.Result.Reason == api.Conflict:
-		p.cfg.Log.Warn("another payload has committed under a transfer's ID, which cancels it",
-			"reference", next.Reference, "id", next.ID, "position", c.Result.Position)
-		next.State, next.payloadBytes = Cancelled, 0
-	case c.TooOld() && c.MayHaveCommitted() && (c.mayRenew || later(next.ID, p.lastAtStart)):
-		p.cfg.Log.Error("a transfer may have committed so long ago that the log has forgotten it", "reference", next.Reference, "id", c.ID)
-		if next.State, next.exposure = TooOld, sent; !p.cfg.Unordered {
-			t.doubtOrder(&next)
+	case errors.Is(err, context.Canceled), client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):
+		return nil
+	case client.HasReason(err, client.ProxyLimit):
+		c := claims[slices.IndexFunc(claims, func(c *claim) bool { return !c.Committed() })]
+		if !p.skipped.Swap(true) {
+			p.health.noteOversize(c.row)
+			pause.Wake(p.newTransfer)
 		}
-	case c.MayHaveCommitted() || c.Committed():
-		next.exposure = sent
-		p.doubted.remember(t, c)
-	default:
-		// Only an ID that the log has barred is renewed, since an old copy of the folder would send any other.
-		next.exposure, next.renewed = c.before, next.renewed || c.TooOld() && c.mayRenew
-		next.firstLeft = next.firstLeft || next.renewed && !c.row.renewed && c.before != unsent
+		// No validator gets to say that another outbox has cancelled it, or paid it.
+		if v, _ := p.lookUp(ctx, &c.row); v.position != 0 {
+			p.note(v)
+		} else if !p.cfg.Unordered {
+			return err
+		}
+		c.dropped = true
+		return nil
 	}
-	t.replace(c.row, next)
+	return err
+}
+
+// note waits only if the store is two batches behind.
+func (p *pass) note(v verdict) {
+	p.unstored.Add(1)
+	p.verdicts <- v
+}
+
+// record goes on to the last verdict whatever fails, so that no call is left waiting for it.
+func (p *pass) record() (failure error) {
+	for first := range p.verdicts {
+		verdicts := []verdict{first}
+		for range len(p.verdicts) {
+			verdicts = append(verdicts, <-p.verdicts)
+		}
+		if err := p.settle(verdicts); err != nil {
+			failure = err
+			pause.Wake(p.newEpoch) // which ends the pass
+		}
+		p.unstored.Add(-int64(len(verdicts)))
+	}
+	return failure
 }

@@ -4,9 +4,8 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 // A payload lies in the frame that has accepted or moved it. The first copy of
@@ -18,7 +17,7 @@ func (t *tx) keep(r *row, payload []byte) {
 	t.payloads = append(t.payloads, payload...)
 }
 
-func (t *tx) payloadsAt() uint32 { return uint32(t.store.journal.Size()) + twin.HeadBytes }
+func (t *tx) payloadsAt() uint32 { return uint32(t.store.journal.Size()) + mirror.HeadBytes }
 
 // payload returns a waiting row's. If that is damaged, it makes the row Lost and returns nil.
 // A payload that could not be read stays where it is, for retryUnread.
@@ -41,7 +40,7 @@ func (t *tx) payload(r row) []byte {
 	if !unreadable {
 		next.payloadBytes, what = 0, "a payload is damaged, so its transfer is lost until it is put again"
 	}
-	t.store.log.Error(what, "reference", r.Reference, "id", r.ID, "file", twin.Names(journalName(r.payloadAt.journal))[0])
+	t.store.log.Error(what, "reference", r.Reference, "key", r.key, "file", mirror.Names(journalName(r.payloadAt.journal))[0])
 	t.replace(r, next)
 	return nil
 }
@@ -63,12 +62,12 @@ func (t *tx) read(r row) (payload []byte, unreadable bool) {
 }
 
 // retryUnread makes Lost rows wait again if their payloads can now be read. It
-// stops at the first that cannot, and returns the ID after which to go on.
-func (t *tx) retryUnread(after api.ID) (next api.ID, revived bool) {
-	rows := t.search(after, stepRows, func(b *book) bool { return b.Lost > 0 && len(b.Payloads) > 0 },
+// stops at the first that cannot, and returns the key after which to go on.
+func (t *tx) retryUnread(after rowKey) (next rowKey, revived bool) {
+	rows := t.search(after, stepRows, func(b *chunk) bool { return b.Lost > 0 && len(b.Payloads) > 0 },
 		func(r record) bool { return r.state() == Lost && r.payloadBytes() > 0 })
 	for _, r := range rows {
-		next = r.ID
+		next = r.key
 		if _, unreadable := t.read(r); unreadable || t.err != nil {
 			break
 		}
@@ -92,7 +91,7 @@ func (p *payloadReader) read(folder disk.FS, at place, payload []byte) (unreadab
 		if err := p.close(); err != nil {
 			return false, err
 		}
-		file, err := folder.Open(twin.Names(journalName(at.journal))[0])
+		file, err := folder.Open(mirror.Names(journalName(at.journal))[0])
 		if errors.Is(err, fs.ErrNotExist) {
 			return false, nil
 		} else if err != nil {
@@ -100,7 +99,7 @@ func (p *payloadReader) read(folder disk.FS, at place, payload []byte) (unreadab
 		}
 		p.journal, p.file = at.journal, file
 	}
-	return twin.ReadAt(folder, p.file, payload, int64(at.offset))
+	return mirror.ReadAt(folder, p.file, payload, int64(at.offset))
 }
 
 func (p *payloadReader) close() (err error) {

@@ -21,7 +21,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 	"github.com/weirlog/weir/outbox/outboxhttp"
 )
 
@@ -88,8 +88,8 @@ func withFolder(path string, use func(disk.FS) error) error {
 func copyFiles(from, to disk.FS) error {
 	names, err := from.List()
 	for _, name := range names {
-		data, readErr := twin.ReadOne(from, name)
-		err = errors.Join(err, readErr, twin.WriteOne(to, name, data))
+		data, readErr := mirror.ReadOne(from, name)
+		err = errors.Join(err, readErr, mirror.WriteOne(to, name, data))
 	}
 	return errors.Join(err, to.SyncDir())
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -82,6 +83,7 @@ func (m *merchant) kill() {
 func (m *merchant) call(method, path, body string, answer any) int {
 	request, _ := http.NewRequestWithContext(m.t.Context(), method, "http://"+m.listen+path, strings.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+m.token)
+	request.Header.Set(outboxhttp.HeaderCreated, created.Format(time.RFC3339Nano))
 	response, err := m.http.Do(request)
 	if err != nil {
 		return 0

@@ -8,7 +8,7 @@ import (
 
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 // killedOnMemory returns a ledger with a backlog, and its disk as a kill and a reboot leave it.
@@ -27,7 +27,7 @@ func (l *ledger) runOnce() {
 	l.log.SetDown(false)
 	if box, err := outbox.Open(l.cfg); err == nil {
 		for reference := range l.ids {
-			_, _ = box.Get(reference)
+			_, _ = box.Get(named(reference))
 		}
 		l.drain(box)
 		_ = l.close(box)
@@ -73,7 +73,7 @@ func TestFilesThatCannotBeReadAreKeptUntilTheyCan(t *testing.T) {
 			names, err := disk.List()
 			must(t, err)
 			for _, name := range names {
-				data, err := twin.ReadOne(disk, name)
+				data, err := mirror.ReadOne(disk, name)
 				if must(t, err); strings.Contains(name, kind) && len(data) > 0 {
 					must(t, disk.SpoilSector(name, 0))
 				}
@@ -96,15 +96,15 @@ func TestAJournalWhoseEndCannotBeReadIsNotCutShort(t *testing.T) {
 	must(t, err)
 	must(t, errors.Join(box.Still(func() { disk = disk.Clone() }), box.Close()))
 	l.cfg = l.cfg.On(disk)
-	for _, name := range twin.Names("00000003.journal") {
-		data, err := twin.ReadOne(disk, name)
+	for _, name := range mirror.Names("00000003.journal") {
+		data, err := mirror.ReadOne(disk, name)
 		must(t, err)
 		for offset := 4096; offset < len(data); offset += 4096 {
 			must(t, disk.SpoilSector(name, int64(offset)))
 		}
 	}
 	disk.DropCache()
-	if _, err := outbox.Open(l.cfg); !errors.Is(err, twin.ErrUnreadable) {
+	if _, err := outbox.Open(l.cfg); !errors.Is(err, mirror.ErrUnreadable) {
 		t.Fatalf("it opened with %v", err)
 	}
 	disk.ClearBadSectors()

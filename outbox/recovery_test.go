@@ -1,13 +1,9 @@
 package outbox_test
 
 import (
-	"context"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
 )
@@ -67,74 +63,7 @@ func TestASalvageLosesOnlyWhatWasDamaged(t *testing.T) {
 	s.await("c", outbox.Committed)
 }
 
-func TestAnOrderThatASalvageHasBrokenIsReported(t *testing.T) {
-	s := newShop(t, outbox.Config{CheckEvery: time.Millisecond})
-	s.commit("before", "charge", "refund", "tip")
-	whole := s.log.Copy()
-	s.restoreFrom(whole)
-	s.restoreFrom(whole, 3, 4)
-	if status := s.Status(); status.OutOfOrder != (outbox.Disorder{}) {
-		t.Fatalf("the order holds, yet the status is %+v", status)
-	}
-
-	s.restoreFrom(whole, 2)
-	s.commit("after")
-	must(t, s.Close())
-	s.open()
-	status := s.Status()
-	named := slices.ContainsFunc(status.Problems, func(p string) bool { return strings.Contains(p, `"charge" through "tip"`) })
-	if !named || status.OutOfOrder.From != "charge" || status.OutOfOrder.Through != "tip" {
-		t.Fatalf("the log holds %q, and the status is %+v", s.log.Payloads(), status)
-	}
-}
-
-func TestAnOrderThatTheLogHasForgottenSinceASalvageIsReported(t *testing.T) {
-	s := newShop(t, outbox.Config{CheckEvery: time.Millisecond})
-	s.commit("before", "charge", "refund", "tip")
-	s.log.Judge(always(api.Result{Outcome: api.Unknown, Reason: api.NoLeader, RetryAfterMS: 1}))
-	s.log.RestoreFrom(s.log.Copy(), 2)
-	waitFor(t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
-	must(t, s.Close())
-	s.forgetAll()
-	s.open()
-	s.await("tip", outbox.TooOld)
-	if named := s.Status().OutOfOrder; named.From != "charge" || named.Through != "tip" {
-		t.Fatalf("it names %+v", named)
-	}
-}
-
-func TestAForgottenOrderIsReportedThoughNoAnswerHadCome(t *testing.T) {
-	s := newShop(t, outbox.Config{CheckEvery: time.Hour})
-	s.commit("before")
-	s.log.SetDown(true)
-	s.restartBehind(between{onWrite: func(ctx context.Context, _ []api.Result) error { <-ctx.Done(); return ctx.Err() }})
-	s.put("charge", "refund", "tip")
-	s.log.SetDown(false)
-	waitFor(t, "the commits", func() bool { return len(s.log.Payloads()) == 4 })
-	must(t, s.Close())
-	s.log.RestoreFrom(s.log.Copy(), 2)
-	s.forgetAll()
-	s.cfg.Cluster = s.log.Cluster()
-	s.open()
-	s.await("tip", outbox.TooOld)
-	if named := s.Status().OutOfOrder; named.From != "charge" || named.Through != "tip" {
-		t.Fatalf("it names %+v", named)
-	}
-}
-
-// Release 0.3.0 sent unordered, so a stop could leave a later transfer in the log and an earlier one waiting.
-func TestWithNoRestoreNoDisorderIsReported(t *testing.T) {
-	s := newShop(t, outbox.Config{})
-	s.awaitCheck()
-	s.log.SetDown(true)
-	s.put("earlier", "later")
-	later, err := s.Get("later")
-	must(t, err)
-	s.log.Replace([]api.Record{{Position: 1, Gateway: fakelog.Key.Gateway, ID: later.ID, Payload: []byte("later")}})
-	s.log.SetDown(false)
-	s.drain()
-	s.wantLog("earlier", "later")
-	if status := s.Status(); status.Committed != 2 || len(status.Problems) > 0 {
-		t.Errorf("the status is %+v", status)
-	}
+func (s *shop) undoAll() {
+	s.log.Restore(0)
+	waitFor(s.t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
 }

@@ -7,22 +7,21 @@ import (
 
 	"github.com/dchest/siphash"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/outbox/internal/refindex"
 )
 
-// references finds a row by its reference: in memory for the newest books, and
+// references finds a row by its reference: in memory for the newest chunks, and
 // through indexes on disk for the rest. Only the store's loop uses it.
 type references struct {
 	secret  [2]uint64
 	recent  map[[2]uint64]recentRow
 	indexes []*refindex.Index
-	indexed uint32 // how many books those cover
+	indexed uint32 // how many chunks those cover
 }
 
 type recentRow struct {
-	id   api.ID
-	book uint32
+	key   rowKey
+	chunk uint32
 }
 
 func hashOf(secret [2]uint64, reference []byte) (hash [2]uint64) {
@@ -30,8 +29,8 @@ func hashOf(secret [2]uint64, reference []byte) (hash [2]uint64) {
 	return hash
 }
 
-func (x *references) add(r record, book uint32) {
-	x.recent[hashOf(x.secret, r.reference())] = recentRow{r.id(), book}
+func (x *references) add(r record, chunk uint32) {
+	x.recent[hashOf(x.secret, r.reference())] = recentRow{r.key(), chunk}
 }
 
 // adopt replaces the indexes with those of a checkpoint.
@@ -42,16 +41,16 @@ func (x *references) adopt(indexes []*refindex.Index, indexed uint32) (err error
 		}
 	}
 	if indexed > x.indexed {
-		maps.DeleteFunc(x.recent, func(_ [2]uint64, r recentRow) bool { return r.book < indexed })
+		maps.DeleteFunc(x.recent, func(_ [2]uint64, r recentRow) bool { return r.chunk < indexed })
 	}
 	x.indexes, x.indexed = indexes, indexed
 	return err
 }
 
-// spansFor returns the indexes that so many books call for, less those whose books have all gone.
-func spansFor(indexed uint32, books []*book) []refindex.Span {
+// spansFor returns the indexes that so many chunks call for, less those whose chunks have all gone.
+func spansFor(indexed uint32, chunks []*chunk) []refindex.Span {
 	return slices.DeleteFunc(refindex.Plan(indexed), func(span refindex.Span) bool {
-		return !slices.ContainsFunc(books, func(b *book) bool { return b.Number >= span.First && b.Number < span.End() })
+		return !slices.ContainsFunc(chunks, func(b *chunk) bool { return b.Number >= span.First && b.Number < span.End() })
 	})
 }
 
@@ -59,20 +58,20 @@ func (t *tx) find(reference string) (r row, found bool) {
 	x := &t.store.references
 	hash := hashOf(x.secret, []byte(reference))
 	if recent, found := x.recent[hash]; found {
-		if _, r := t.locate(recent.id); r != nil {
-			return t.decode(r), true
+		if _, r := t.locate(recent.key); r != nil {
+			return r.row(), true
 		}
 		return row{}, false
 	}
 	for _, index := range x.indexes {
-		numbers, err := index.Books(hash[0])
+		numbers, err := index.Chunks(hash[0])
 		t.fail(err)
 		t.store.checkpointWanted = t.store.checkpointWanted || index.Damaged()
 		for _, number := range numbers {
-			if b := t.shelf.numbered(number); b != nil {
+			if b := t.chunks.numbered(number); b != nil {
 				for r := range t.open(b).all() {
 					if string(r.reference()) == reference {
-						return t.decode(r), true
+						return r.row(), true
 					}
 				}
 			}

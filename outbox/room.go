@@ -10,7 +10,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 const (
@@ -41,9 +41,9 @@ type fileSizes struct {
 
 // measureFiles is for the end of the checkpoint that began a journal.
 func (s *store) measureFiles(names map[string]bool, journal uint32) error {
-	sizes, total, open := make(map[string]int64, len(names)), int64(0), twin.Names(journalName(journal))
+	sizes, total, open := make(map[string]int64, len(names)), int64(0), mirror.Names(journalName(journal))
 	for name := range names {
-		if name == open[0] || name == open[1] || name == cancelsName(journal) || name == tipName(journal) {
+		if name == open[0] || name == open[1] || name == syncMarkName(journal) {
 			continue
 		}
 		size, known := s.files.known[name]

@@ -19,11 +19,13 @@ type Status struct {
 	Epoch uint64    `json:"epoch,omitempty"`
 
 	// These count the references that it remembers, by their state.
-	Waiting   int64 `json:"waiting"`
-	Committed int64 `json:"committed"`
-	Cancelled int64 `json:"cancelled"`
-	Lost      int64 `json:"lost"`
-	TooOld    int64 `json:"too_old"`
+	Waiting    int64 `json:"waiting"`
+	Committed  int64 `json:"committed"`
+	Cancelling int64 `json:"cancelling"`
+	Cancelled  int64 `json:"cancelled"`
+	Conflict   int64 `json:"conflict"`
+	Lost       int64 `json:"lost"`
+	TooOld     int64 `json:"too_old"`
 	// OldestWaitingMS is how long ago the oldest waiting transfer was accepted.
 	OldestWaitingMS int64 `json:"oldest_waiting_ms"`
 	// OldestWaitingAt is when. No transfer that was accepted before it is waiting.
@@ -33,13 +35,10 @@ type Status struct {
 	MaxBytes int64 `json:"max_bytes"`
 	// Full is whether the outbox or its disk has no room for a large transfer.
 	Full bool `json:"full"`
-	// Forgot is whether it refuses new references because it has forgotten some.
+	// Forgot is whether damage has made it forget transfers, and the notice of that still stands.
 	Forgot bool `json:"forgot,omitempty"`
 	// Pace is the cluster's latest limit in writes a second, or zero for none.
 	Pace float64 `json:"pace"`
-
-	// OutOfOrder is the latest stretch in which an ordered outbox may not have kept its order.
-	OutOfOrder Disorder `json:"out_of_order,omitzero"`
 
 	// Problems is empty if the outbox is healthy. Being paced is no problem.
 	Problems []string `json:"problems"`
@@ -52,10 +51,11 @@ func (o *Outbox) Status() Status {
 	held, attempts := o.store.summary(), o.sender.gateway.Stats()
 	status := Status{
 		Gateway: held.Gateway, LogID: held.LogID, Epoch: held.Epoch,
-		Waiting: held.Waiting, Committed: held.Committed, Cancelled: held.Cancelled, Lost: held.Lost, TooOld: held.TooOld,
+		Waiting: held.Waiting, Committed: held.Committed, Cancelling: held.Cancelling, Cancelled: held.Cancelled,
+		Conflict: held.Conflict, Lost: held.Lost, TooOld: held.TooOld,
 		OldestWaitingMS: held.oldestAge().Milliseconds(),
 		Bytes:           held.Bytes, MaxBytes: o.cfg.MaxBytes, Pace: attempts.Pace,
-		OutOfOrder: held.Disorder, Problems: []string{}, Attempts: attempts,
+		Problems: []string{}, Attempts: attempts,
 	}
 	if held.Waiting > 0 {
 		status.OldestWaitingAt = held.OldestAt
@@ -70,19 +70,21 @@ func (o *Outbox) Status() Status {
 		report(o.store.stopped())
 	default:
 	}
-	forgot := o.store.notices.refusal()
+	forgot := o.store.notice.problem()
 	status.Forgot = forgot != nil
 	report(forgot)
 	report(o.sender.health.problem(held, attempts))
 	noRoom := o.checkRoom(held, min(api.MaxPayloadBytes, o.cfg.MaxBytes/16))
 	status.Full = noRoom != nil
 	report(noRoom)
-	report(held.Disorder.problem(o.cfg.Keep))
 	if held.Lost > 0 {
 		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged or unreadable, or had gone when a recovery undid them; put them again", held.Lost))
 	}
+	if held.Conflict > 0 {
+		report(fmt.Errorf("%d transfers were not paid, since the log holds other payloads under their names", held.Conflict))
+	}
 	if held.TooOld > 0 {
-		report(fmt.Errorf("%d transfers may have committed so long ago that the log has forgotten them; look for their IDs in its backup", held.TooOld))
+		report(fmt.Errorf("%d transfers are too old for the log to tell whether they have committed; look for them in its backup", held.TooOld))
 	}
 	return status
 }
@@ -94,17 +96,23 @@ func (s *summary) oldestAge() time.Duration {
 	return max(time.Since(s.OldestAt), 0)
 }
 
-// List returns the first MaxListed transfers that are Waiting, Lost or TooOld, after
-// the one with a given ID. They are in the order of their acceptance.
-func (o *Outbox) List(state State, after api.ID) ([]Transfer, error) {
-	if state != Waiting && state != Lost && state != TooOld {
-		return nil, api.FieldErrorf(api.Malformed, "state", "only the transfers that are %s, %s or %s can be listed", Waiting, Lost, TooOld)
+// List returns the first MaxListed transfers in a state other than Committed or Cancelled, in
+// the order of their acceptance. Unless after is empty, they follow the one with that reference.
+func (o *Outbox) List(state State, after string) ([]Transfer, error) {
+	if !state.Pending() && state != Conflict && state != Lost && state != TooOld {
+		return nil, api.FieldErrorf(api.Malformed, "state", "want %s, %s, %s, %s or %s", Waiting, Cancelling, Conflict, Lost, TooOld)
 	}
-	list, after := []Transfer{}, rowID(after)
+	var last row
+	if err := o.store.do(func(t *tx) { last, _ = t.find(after) }); err != nil {
+		return nil, err
+	} else if last.Reference != after {
+		return nil, api.FieldErrorf(api.Malformed, "after", "want the reference of the last transfer on the page before, and the outbox has no %q", after)
+	}
+	list := []Transfer{}
 	err := o.store.repeat(func(t *tx) (more bool) {
-		rows := t.inState(state, after, MaxListed-len(list))
-		for _, r := range rows {
-			list, after = append(list, r.transfer()), r.ID
+		rows := t.inState(state, last.key, MaxListed-len(list))
+		for _, last = range rows {
+			list = append(list, last.transfer())
 		}
 		return len(rows) > 0 && len(list) < MaxListed
 	})

@@ -15,17 +15,17 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
-// sizes shape the store's files. Tests make them small. A folder's bookRows cannot change.
+// sizes shape the store's files. Tests make them small. A folder's chunkRows cannot change.
 type sizes struct {
-	bookRows int
+	chunkRows int
 	// journalBytes is the size at which a checkpoint begins the next journal.
 	journalBytes int64
 }
 
-var defaultSizes = sizes{bookRows: 4096, journalBytes: 16 << 20}
+var defaultSizes = sizes{chunkRows: 4096, journalBytes: 16 << 20}
 
 const (
 	// groupBytes and groupSteps end a transaction early.
@@ -42,33 +42,30 @@ var errStalled = fmt.Errorf("its disk has not answered for %d seconds", stallSec
 // that a power cut could undo. It never tries anything again: its first error stops it.
 type store struct {
 	sizes
-	folder  disk.FS
-	log     *slog.Logger
-	notices *notices
-	clock   func() time.Time
+	folder disk.FS
+	log    *slog.Logger
+	notice *notice
+	clock  func() time.Time
 
 	// These are only for the loop.
 	applied       summary // of the last transaction in the journal
-	shelf         shelf
+	chunks        chunkSet
 	references    references
 	reader        payloadReader
-	journal       *twin.Journal
+	journal       *mirror.Journal
 	journalNumber uint32
-	cancels       cancelList
-	tip           tipFile
+	syncMark      syncMark
 	// checkpointing is nil unless a checkpoint is being written.
 	checkpointing    chan *checkpoint
 	checkpointWanted bool
-	// hasMoved means that a payload has been moved since the start.
-	hasMoved bool
-	// unscrubbed lists books of which a copy may be damaged.
+	// unscrubbed lists chunks of which a copy may be damaged.
 	unscrubbed []uint32
 
 	steps    chan step
 	durable  atomic.Pointer[summary]
 	progress atomic.Uint64
 	files    fileSizes
-	// onSettled hears of the references that have stopped waiting, once that is on disk.
+	// onSettled hears of the references that are no longer pending, once that is on disk.
 	onSettled func(references []string)
 
 	stopping sync.Once
@@ -144,7 +141,7 @@ func (s *store) stop(err error) {
 
 // withAdvice says how to go on without sectors that never come back.
 func withAdvice(err error) error {
-	if !errors.Is(err, twin.ErrUnreadable) {
+	if !errors.Is(err, mirror.ErrUnreadable) {
 		return err
 	}
 	return fmt.Errorf("%w. Nothing has been given up. If the disk does not recover, replace each of the two files with what can be read of it, "+
@@ -223,8 +220,10 @@ func (s *store) loop() (err error) {
 }
 
 func (s *store) begin() tx {
-	return tx{summary: s.applied, store: s, shelf: &s.shelf, now: s.clock().UTC().Truncate(time.Millisecond)}
+	return tx{summary: s.applied, store: s, chunks: &s.chunks, now: s.now()}
 }
+
+func (s *store) now() time.Time { return s.clock().UTC().Truncate(time.Millisecond) }
 
 // commit writes a group's frame, and answers its steps in the background once that is synced.
 func (s *store) commit(g *group) (synced chan error, err error) {
@@ -242,7 +241,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 	changed := len(g.changes) > 0
 	if changed && g.err == nil {
 		g.Frames++
-		g.fail(s.journal.Append(twin.Frame{Number: g.Frames, Bulk: g.payloads, Note: s2.Encode(nil, g.changes)}))
+		g.fail(s.journal.Append(mirror.Frame{Number: g.Frames, Bulk: g.payloads, Note: s2.Encode(nil, g.changes)}))
 	}
 	if g.err != nil {
 		return nil, g.err
@@ -255,10 +254,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 		if changed {
 			err := s.journal.Sync()
 			if err == nil {
-				err = s.tip.set(s.folder, s.journalNumber, tipOf(g.Frames, s.salt()))
-			}
-			if err == nil {
-				err = s.cancels.add(s.folder, s.journalNumber, g.cancelled)
+				err = s.syncMark.set(s.folder, s.journalNumber, encodeSyncMark(g.Frames, s.salt()))
 			}
 			if err != nil {
 				synced <- err
@@ -306,7 +302,7 @@ func (s *store) close() error {
 }
 
 func (s *store) closeFiles() error {
-	err := errors.Join(s.reader.close(), s.cancels.close(), s.tip.close(), s.references.adopt(nil, 0))
+	err := errors.Join(s.reader.close(), s.syncMark.close(), s.references.adopt(nil, 0))
 	if s.journal != nil {
 		err = errors.Join(err, s.journal.Close())
 	}

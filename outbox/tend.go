@@ -4,23 +4,20 @@ import (
 	"context"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
 const (
 	tendEvery = 250 * time.Millisecond
-	// The folder is listed at every fourth turn, and a book is scrubbed at every twentieth.
+	// The folder is listed at every fourth turn, and a chunk is scrubbed at every twentieth.
 	listTurns  = 4
 	scrubTurns = 20
-	// The floor of the IDs rises once a minute.
-	floorTurns = 240
 )
 
-// tend looks after the folder: its free space, its notices, and files that go missing or bad.
+// tend looks after the folder: its free space, its notice, and files that go missing or bad.
 func (o *Outbox) tend(ctx context.Context) {
-	var scrubbed uint32  // the books below it have had their turn
-	var retried api.ID   // and likewise the payloads that could not be read
+	var scrubbed uint32  // the chunks below it have had their turn
+	var retried rowKey   // and likewise the payloads that could not be read
 	var compacted uint32 // and the journals that may be sparse
 	var stuck int64      // as the log was last told
 	for turn := 0; ctx.Err() == nil; turn++ {
@@ -35,17 +32,14 @@ func (o *Outbox) tend(ctx context.Context) {
 				pause.Wake(o.sender.stuckChanged)
 			}
 		}
-		held, revived := o.store.notices.holdsSending(), false
+		revived := false
 		err := o.store.do(func(t *tx) {
-			if len(t.store.notices.standing()) > 0 {
-				t.fail(t.store.notices.read())
+			if t.store.notice.stands() {
+				t.fail(t.store.notice.read())
 			}
 			if turn%scrubTurns == 0 {
 				scrubbed = t.scrubNext(scrubbed)
 				retried, revived = t.retryUnread(retried)
-			}
-			if turn%floorTurns == floorTurns-1 {
-				t.raiseFloor()
 			}
 			t.scrubSuspects()
 		})
@@ -56,18 +50,14 @@ func (o *Outbox) tend(ctx context.Context) {
 			return
 		}
 		if revived {
-			o.sender.revived.Store(true)
-			pause.Wake(o.sender.news)
-		}
-		if held && !o.store.notices.holdsSending() {
-			pause.Wake(o.sender.rewind)
+			o.sender.revive()
 		}
 	}
 }
 
-// scrubNext scrubs the first book from a number on, and returns where to go on.
+// scrubNext scrubs the first chunk from a number on, and returns where to go on.
 func (t *tx) scrubNext(from uint32) uint32 {
-	for _, b := range t.shelf.books {
+	for _, b := range t.chunks.list {
 		if b.Number >= from {
 			t.scrub(b.Number)
 			return b.Number + 1
@@ -77,7 +67,7 @@ func (t *tx) scrubNext(from uint32) uint32 {
 }
 
 func (t *tx) scrubSuspects() {
-	some := t.store.unscrubbed[:min(len(t.store.unscrubbed), stepBooks)]
+	some := t.store.unscrubbed[:min(len(t.store.unscrubbed), stepChunks)]
 	t.store.unscrubbed = t.store.unscrubbed[len(some):]
 	for _, number := range some {
 		t.scrub(number)

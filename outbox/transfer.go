@@ -2,14 +2,12 @@ package outbox
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 )
 
 // State is how far a transfer has got.
@@ -21,8 +19,12 @@ const (
 	Waiting State = "waiting"
 	// Committed is in the log. Only a recovery can undo that.
 	Committed State = "committed"
-	// Cancelled is not in the log, and never will be.
+	// Cancelling has a void on its way to the log. The transfer may still get there first.
+	Cancelling State = "cancelling"
+	// Cancelled has a void in its place in the log, so it cannot commit. Only a recovery can undo that.
 	Cancelled State = "cancelled"
+	// Conflict has another payload in its place in the log, which was put under the same name at another outbox.
+	Conflict State = "conflict"
 	// Lost has no payload to send: that is damaged, or had been dropped when a recovery undid it.
 	// Putting it again sends it again.
 	Lost State = "lost"
@@ -31,18 +33,19 @@ const (
 	TooOld State = "too_old"
 )
 
+// Pending reports whether the outbox has yet to hear the log's answer.
+func (s State) Pending() bool { return s == Waiting || s == Cancelling }
+
 // Reasons that the outbox gives in an *api.Error, beside those of package api.
 const (
 	// Full refuses a transfer for which there is no room.
 	Full api.Reason = "outbox_full"
 	// WasCancelled refuses a transfer whose reference has been cancelled.
 	WasCancelled api.Reason = "cancelled"
-	// AlreadySent refuses to cancel a transfer that is in the log, or may yet be.
+	// AlreadySent refuses to cancel a transfer that is in the log.
 	AlreadySent api.Reason = "already_sent"
-	// Unconfirmed answers a cancellation that only the log can confirm, until it has. The transfer is not sent meanwhile.
+	// Unconfirmed means that the outbox does not know a transfer, and the log has not answered.
 	Unconfirmed api.Reason = "unconfirmed"
-	// Forgot refuses a reference that the outbox does not know, while it may have forgotten some.
-	Forgot api.Reason = "forgot"
 	// Stopped answers any call once the outbox has been closed or its disk has failed.
 	Stopped api.Reason = "stopped"
 )
@@ -50,15 +53,35 @@ const (
 // MaxReferenceBytes is the longest that a reference may be.
 const MaxReferenceBytes = 200
 
-// Transfer is what the outbox knows of one reference.
-type Transfer struct {
+// Name names a transfer, at every outbox of its gateway. The transfer's ID follows from it.
+type Name struct {
+	// Reference is the caller's own, such as an order number.
 	Reference string `json:"reference"`
-	// ID is the one that the transfer has in the log. It can change once, while the transfer waits.
-	ID         api.ID    `json:"id"`
-	State      State     `json:"state"`
-	AcceptedAt time.Time `json:"accepted_at"`
+	// Created is when the caller created the transfer, and counts to the millisecond. It must be the same
+	// in every call. It may be left zero if the reference is a UUIDv7 or a ULID, which has a time of its own.
+	Created time.Time `json:"created,omitzero"`
+}
 
-	// The rest are zero unless State is Committed. CommittedAt is when the outbox heard of it.
+// complete checks a name, and returns it with its time as that is stored.
+func (n Name) complete() (_ Name, err error) {
+	if r := n.Reference; r == "" || len(r) > MaxReferenceBytes || !utf8.ValidString(r) || strings.ContainsFunc(r, unicode.IsControl) {
+		return n, api.FieldErrorf(api.Malformed, "reference", "a reference is 1 to %d bytes of UTF-8, with no control characters", MaxReferenceBytes)
+	}
+	n.Created, err = api.Created(n.Reference, n.Created)
+	return n, err
+}
+
+// Transfer is what is known of one name.
+type Transfer struct {
+	// Name has no time if a release before 0.5.0 accepted the transfer.
+	Name
+	// ID is the one that the transfer, or its void, has in the log.
+	ID    api.ID `json:"id"`
+	State State  `json:"state"`
+	// AcceptedAt is zero if only the log knows of the transfer.
+	AcceptedAt time.Time `json:"accepted_at,omitzero"`
+
+	// The rest are zero unless the log holds a record with this ID. CommittedAt is when the outbox heard of it.
 	Position    uint64    `json:"position,omitempty"`
 	Epoch       uint64    `json:"epoch,omitempty"`
 	CommittedAt time.Time `json:"committed_at,omitzero"`
@@ -72,13 +95,6 @@ func digestOf(payload []byte) digest {
 	return digest(sum[:])
 }
 
-func checkReference(reference string) error {
-	if reference == "" || len(reference) > MaxReferenceBytes || !utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl) {
-		return api.FieldErrorf(api.Malformed, "reference", "a reference is 1 to %d bytes of UTF-8, with no control characters", MaxReferenceBytes)
-	}
-	return nil
-}
-
 func checkPayload(payload []byte) error {
 	switch {
 	case len(payload) == 0: // far more often a forgotten body than a transfer
@@ -90,45 +106,3 @@ func checkPayload(payload []byte) error {
 }
 
 var errPayloadTooLarge = api.FieldErrorf(api.TooLarge, "payload", "a payload is at most %d bytes", api.MaxPayloadBytes)
-
-// idAfter returns a new UUIDv7 above last, even if the clock has been set back.
-func idAfter(last api.ID) api.ID {
-	id, least := client.NewID(), justAbove(last)
-	if later(least, id) {
-		copy(id[:8], least[:])
-	}
-	return id
-}
-
-// justAbove returns the lowest UUIDv7 whose first half is above this one's.
-func justAbove(id api.ID) api.ID {
-	const (
-		// The first half is 48 bits of milliseconds, the version, and 12 bits of a millisecond.
-		fractionMask = 0x0fff
-		version      = 0x7000
-	)
-	head := binary.BigEndian.Uint64(id[:])
-	if head&fractionMask == fractionMask {
-		head = (head>>16+1)<<16 | version
-	} else {
-		head++
-	}
-	above := beforeAll
-	binary.BigEndian.PutUint64(above[:], head)
-	return above
-}
-
-func laterOf(a, b api.ID) api.ID {
-	if later(a, b) {
-		return a
-	}
-	return b
-}
-
-func later(a, b api.ID) bool { return string(a[:]) > string(b[:]) }
-
-// below returns an ID whose first half is just under this one's.
-func below(id api.ID) api.ID {
-	binary.BigEndian.PutUint64(id[:], binary.BigEndian.Uint64(id[:])-1)
-	return id
-}

@@ -31,7 +31,7 @@ func TestAnOutboxThatLosesItsFolderAcceptsNothingAndStops(t *testing.T) {
 			s := newShop(t, outbox.Config{})
 			s.commit("before")
 			must(t, harm(s.cfg.Dir, filepath.Join(t.TempDir(), "aside")))
-			wantRefusal(t, outbox.Stopped)(s.Put("after", []byte("after")))
+			wantRefusal(t, outbox.Stopped)(s.Put(named("after"), []byte("after")))
 			if err := s.Close(); err == nil || !strings.Contains(err.Error(), "deleted, moved or replaced") {
 				t.Errorf("it closed with %v", err)
 			}
@@ -51,7 +51,7 @@ func TestAnOutboxThatLosesAnyFileOfItsStoreStops(t *testing.T) {
 			must(t, err)
 			must(t, os.Remove(paths[len(paths)-1]))
 			for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-				_, err = s.Put("after", []byte("after"))
+				_, err = s.Put(named("after"), []byte("after"))
 			}
 			if err := s.Close(); err == nil || !strings.Contains(err.Error(), paths[len(paths)-1]) {
 				t.Errorf("it closed with %v", err)

@@ -2,13 +2,10 @@ package outbox
 
 import (
 	"context"
-	"errors"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
@@ -22,14 +19,14 @@ func (s *sender) watchLog(ctx context.Context) {
 	for ctx.Err() == nil {
 		info, err := s.client.Info(ctx)
 		founded := err == nil && info.LogID != (api.LogID{})
-		if ctx.Err() == nil && !errors.As(err, new(*client.EpochError)) {
+		if ctx.Err() == nil && !endsEpoch(err) {
 			s.health.noteContact(err)
 		}
-		if skipped++; founded && (skipped >= busyChecks || !s.busy()) {
+		if skipped++; founded && (skipped >= busyChecks || s.store.summary().Waiting == 0) {
 			skipped, err = 0, s.checkIn(ctx)
 		}
-		if errors.As(err, new(*client.EpochError)) {
-			pause.Wake(s.rewind)
+		if epoch := s.store.summary().Epoch; endsEpoch(err) || founded && epoch != 0 && epoch != info.Epoch {
+			pause.Wake(s.newEpoch)
 		} else if founded {
 			old.run(ctx, info.Epoch)
 		}
@@ -43,39 +40,36 @@ func (s *sender) watchLog(ctx context.Context) {
 	}
 }
 
-// busy reports whether the sender is making requests to write.
-func (s *sender) busy() bool {
-	return s.store.summary().Waiting > 0 && !s.store.notices.holdsSending()
-}
-
 // checkIn needs a validator that has a leader, so one that a recovery has left behind cannot answer it.
 func (s *sender) checkIn(ctx context.Context) error {
 	end, err := s.gateway.CheckIn(ctx)
-	if err != nil {
-		return err
+	if err == nil && !end.Time.IsZero() {
+		s.logTime.Store(&reading{end.Time.Time, time.Now()})
+		s.endStart()
 	}
-	s.logClock.set(end.Time.Time)
-	return s.store.do(func(t *tx) {
-		if t.unsure() == nil && t.Epoch == end.Epoch {
-			t.Lineage.Seen = max(t.Lineage.Seen, end.Last)
-		}
-		if !end.Time.IsZero() {
-			t.noteLogTime(end.Time.Time)
-		}
-	})
+	return err
 }
 
-// checkInBriefly is for a caller that can do without the answer.
-func (s *sender) checkInBriefly(ctx context.Context) {
-	ctx, giveUp := context.WithTimeout(ctx, time.Second)
-	defer giveUp()
-	_ = s.checkIn(ctx)
+// reading is a validator's time of day, and when it was heard by a clock that nobody can set.
+type reading struct{ shown, at time.Time }
+
+// surelyOlder reports that a moment lies so far back, both by this machine's clock and by a validator's.
+func (s *sender) surelyOlder(moment time.Time, age time.Duration) bool {
+	if s.cfg.clock().Sub(moment) <= age {
+		return false
+	}
+	<-s.starting.Done()
+	told := s.logTime.Load()
+	return told != nil && told.shown.Sub(moment)+time.Since(told.at) > age
 }
 
 // stuck counts the accepted transfers that may be missing from the log, though they do not wait.
 // A notice counts as one, since nobody can tell for how many it stands.
 func (s *sender) stuck(held *summary) int64 {
-	return held.Lost + held.TooOld + int64(min(len(s.store.notices.standing()), 1))
+	if s.store.notice.stands() {
+		return held.Lost + held.TooOld + 1
+	}
+	return held.Lost + held.TooOld
 }
 
 // report counts every accepted transfer that may be missing from the log, since operators close a month by it.
@@ -83,9 +77,6 @@ func (s *sender) report() (missing int64, oldest time.Duration) {
 	held := s.store.summary()
 	if oldest = held.oldestAge(); !held.stuckAt.IsZero() {
 		oldest = max(oldest, time.Since(held.stuckAt))
-	}
-	if len(s.store.notices.standing()) > 0 { // what is forgotten may be of any age
-		oldest = math.MaxInt64
 	}
 	return held.Waiting - s.unstored.Load() + s.stuck(held), oldest
 }

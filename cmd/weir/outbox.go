@@ -22,19 +22,19 @@ import (
 )
 
 type outboxFlags struct {
-	connection  cli.Connection
-	signing     cli.Signing
-	config      outbox.Config
-	maxSize     cli.Size
-	keep        cli.Age
-	listen      string
-	tokenFile   string
-	allowRemote bool
-	ordered     bool
+	connection   cli.Connection
+	signing      cli.Signing
+	config       outbox.Config
+	maxSize      cli.Size
+	keep, maxAge cli.Age
+	listen       string
+	tokenFile    string
+	allowRemote  bool
+	ordered      bool
 }
 
 func newOutboxCommand() *cobra.Command {
-	o := outboxFlags{maxSize: outbox.DefaultMaxBytes, keep: cli.Age(outbox.DefaultKeep / time.Second)}
+	o := outboxFlags{maxSize: outbox.DefaultMaxBytes, keep: cli.Age(outbox.DefaultKeep / time.Second), maxAge: cli.Age(outbox.DefaultMaxAge / time.Second)}
 	cmd := &cobra.Command{
 		Use:   "outbox",
 		Short: "Keep a gateway's transfers on its own disk until they are in the log",
@@ -42,13 +42,17 @@ func newOutboxCommand() *cobra.Command {
 this disk, signed, sent at the cluster's pace, and sent again after a crash, an
 outage or a restore, so that it is in the log exactly once.
 
-Make the folder first, once, with "weir outbox init".
+A transfer's name is its reference and the time in the header Weir-Created. Any
+outbox of the gateway may be given the same name again, and it is paid once.
+
+Make the folder first with "weir outbox init", or give --init.
 
 Callers send the token in the file "token", which the first start makes in the
 folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 		Example: `  weir outbox init --dir outbox
   weir outbox --dir outbox --key shop-17.key
-  curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d 'pay 12.50' http://127.0.0.1:8400/v1/outbox/sale-1042`,
+  curl -X PUT --oauth2-bearer "$(cat outbox/token)" -H "Weir-Created: $created" \
+    -d 'pay 12.50' http://127.0.0.1:8400/v1/outbox/sale-1042`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
@@ -57,6 +61,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	o.connection.GRPCFlag(flags)
 	o.signing.Flags(flags)
 	flags.StringVar(&o.config.Dir, "dir", "", "the outbox's `folder`, which \"weir outbox init\" has made (required)")
+	flags.BoolVar(&o.config.Init, "init", false, "make the folder if it holds no outbox, as in a container; a disk that is not mounted then goes unnoticed")
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket")
 	flags.BoolVar(&o.allowRemote, "allow-remote", false, "listen beyond loopback, although the token and payloads travel in plain text")
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
@@ -64,6 +69,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
 	flags.Lookup("max-size").DefValue = humanize.IBytes(outbox.DefaultMaxBytes)
 	flags.Var(&o.keep, "keep", "how long to keep a committed payload, for a restore; longer if the log's backup lacks it")
+	flags.Var(&o.maxAge, "max-age", "refuse a new transfer that was created longer ago; at most as long as the log remembers IDs")
 	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")
 	cmd.AddCommand(newOutboxInitCommand())
 	return cmd
@@ -77,9 +83,7 @@ func newOutboxInitCommand() *cobra.Command {
 		Long: `Make an empty outbox in a folder. This needs no cluster and no key, and fails if
 the folder holds an outbox already.
 
-Run it once, as the user who will run the outbox, and never from a script that
-starts the outbox. A disk that is not mounted looks just like a new folder, and
-an empty outbox pays every reference again.`,
+Run it as the user who will run the outbox.`,
 		Example: `  weir outbox init --dir outbox`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -99,13 +103,13 @@ an empty outbox pays every reference again.`,
 
 func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
 	cfg := o.config
-	cfg.Unordered = !o.ordered
+	cfg.Unordered, cfg.MaxAge = !o.ordered, time.Duration(o.maxAge)*time.Second
 	cfg.MaxBytes, cfg.Keep = int64(o.maxSize), time.Duration(o.keep)*time.Second
 	if cfg.Dir == "" {
 		return cli.Usagef("give the outbox a folder with --dir")
 	}
-	if cfg.MaxBytes == 0 || cfg.Keep == 0 || cfg.CheckEvery <= 0 {
-		return cli.Usagef("--max-size, --keep and --check-every must be above zero")
+	if cfg.MaxBytes == 0 || cfg.Keep == 0 || cfg.MaxAge == 0 || cfg.CheckEvery <= 0 {
+		return cli.Usagef("--max-size, --keep, --max-age and --check-every must be above zero")
 	}
 	address, err := o.address()
 	if err != nil {

@@ -4,7 +4,7 @@
 //
 //	weir outbox init --dir outbox
 //	go run ./examples/gateway -key weir-dev/demo.key
-//	curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d '{"from": "ann", "to": "shop-17", "cents": 1250}' http://127.0.0.1:8400/transfers/till3-0001
+//	curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d '{"from": "ann", "to": "shop-17", "cents": 1250, "created": "2027-01-31T09:30:00Z"}' http://127.0.0.1:8400/transfers/till3-0001
 package main
 
 import (

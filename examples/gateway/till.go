@@ -13,28 +13,28 @@ const maxTransferBytes = 4 << 10
 
 // transfer is the payload of a record.
 type transfer struct {
-	Reference string `json:"reference"`
-	From      string `json:"from"`
-	To        string `json:"to"`
-	Cents     int64  `json:"cents"`
+	outbox.Name
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Cents int64  `json:"cents"`
 }
 
-// tillHandler takes a transfer under the till's own reference, so that a till
-// that got no answer can send it again.
+// tillHandler takes a transfer under the till's own reference and time, so that a till
+// that got no answer can send it again, to this gateway or to a replica.
 func tillHandler(box *outbox.Outbox) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /transfers/{reference}", func(w http.ResponseWriter, r *http.Request) {
 		var t transfer
 		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxTransferBytes)).Decode(&t)
 		if err != nil || t.From == "" || t.To == "" || t.Cents <= 0 {
-			http.Error(w, `want {"from": NAME, "to": NAME, "cents": a whole number above zero}`, http.StatusBadRequest)
+			http.Error(w, `want {"from": NAME, "to": NAME, "cents": a whole number above zero, "created": TIME}`, http.StatusBadRequest)
 			return
 		}
-		t.Reference = r.PathValue("reference")
+		t.Reference, t.Created = r.PathValue("reference"), t.Created.UTC()
 		payload, _ := json.Marshal(t) // the same bytes for the same transfer, however the till spaced it
-		switch held, err := box.Put(t.Reference, payload); {
-		case held.State == outbox.TooOld && err == nil:
-			http.Error(w, "this transfer will not be sent again, and only the log's backup can show whether it was paid", http.StatusGone)
+		switch _, err := box.Put(t.Name, payload); {
+		case client.HasReason(err, api.TooOld):
+			http.Error(w, "this transfer will not be sent, and only the log's backup can show whether it was paid", http.StatusGone)
 		case err == nil:
 			w.WriteHeader(http.StatusAccepted)
 		case client.HasReason(err, api.Malformed):

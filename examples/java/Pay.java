@@ -13,20 +13,21 @@ import java.time.Duration;
 /**
  * Hands one transfer to `weir outbox`, and waits until it is in the log.
  *
- * <pre>java Pay.java http://127.0.0.1:8400 outbox/token sale-1042 '{"from": "ann", "to": "shop-17", "cents": 1250}'</pre>
+ * <pre>java Pay.java http://127.0.0.1:8400 outbox/token sale-1042 2027-01-31T09:30:00Z '{"from": "ann", "to": "shop-17", "cents": 1250}'</pre>
  *
- * Running it again, even after killing it, never makes a second transfer. It goes by
- * the status code alone, so it needs no JSON library.
+ * The time is that at which the sale was created. Running it again with the same reference
+ * and time, even at another outbox, never makes a second transfer.
+ * It goes by the status code alone, so it needs no JSON library.
  */
 public class Pay {
     public static void main(String[] args) throws IOException, InterruptedException {
-        if (args.length != 4) {
-            System.err.println("usage: java Pay.java ADDRESS TOKEN_FILE REFERENCE PAYLOAD");
+        if (args.length != 5) {
+            System.err.println("usage: java Pay.java ADDRESS TOKEN_FILE REFERENCE CREATED PAYLOAD");
             System.exit(2);
         }
         // The JVM decodes arguments by the locale, and puts U+FFFD for what it cannot, as under cron.
         String encoding = System.getProperty("sun.jnu.encoding");
-        if (!(args[2] + args[3]).chars().allMatch(c -> c < 128 || c != 0xFFFD && "UTF-8".equals(encoding))) {
+        if (!(args[2] + args[4]).chars().allMatch(c -> c < 128 || c != 0xFFFD && "UTF-8".equals(encoding))) {
             System.err.println("the reference or the payload was not read as UTF-8; run this with LC_ALL=C.UTF-8");
             System.exit(2);
         }
@@ -35,8 +36,9 @@ public class Pay {
         String reference = URLEncoder.encode(args[2], UTF_8).replace("+", "%20");
         HttpRequest put = HttpRequest.newBuilder(URI.create(args[0] + "/v1/outbox/" + reference + "?wait=30s"))
                 .header("Authorization", "Bearer " + token)
+                .header("Weir-Created", args[3])
                 .timeout(Duration.ofSeconds(40))
-                .PUT(HttpRequest.BodyPublishers.ofString(args[3], UTF_8))
+                .PUT(HttpRequest.BodyPublishers.ofString(args[4], UTF_8))
                 .build();
 
         HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

@@ -1,8 +1,9 @@
 """Hands one transfer to `weir outbox`, and waits until it is in the log.
 
-    python3 pay.py http://127.0.0.1:8400 outbox/token sale-1042 '{"from": "ann", "to": "shop-17", "cents": 1250}'
+    python3 pay.py http://127.0.0.1:8400 outbox/token sale-1042 2027-01-31T09:30:00Z '{"from": "ann", "to": "shop-17", "cents": 1250}'
 
-Running it again, even after killing it, never makes a second transfer.
+The time is that at which the sale was created. Running it again with the same reference
+and time, even at another outbox, never makes a second transfer.
 """
 
 import http.client
@@ -13,12 +14,12 @@ from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 
-def call(address, token, method, path, body=None):
+def call(address, headers, method, path, body=None):
     """Asks until the outbox gives an answer that asking again would not change."""
     while True:
         connection = http.client.HTTPConnection(urlsplit(address).netloc, timeout=40)
         try:
-            connection.request(method, path, body, {"Authorization": "Bearer " + token})
+            connection.request(method, path, body, headers)
             response = connection.getresponse()
             answer = json.load(response)
             if response.status < 300:
@@ -33,21 +34,22 @@ def call(address, token, method, path, body=None):
         time.sleep(1)
 
 
-def main(address, token_file, reference, payload):
-    token = Path(token_file).read_text().strip()
+def main(address, token_file, reference, created, payload):
+    headers = {"Authorization": "Bearer " + Path(token_file).read_text().strip(), "Weir-Created": created}
     path = "/v1/outbox/" + quote(reference, safe="")
 
-    # Once this returns, the transfer is safe, and a till could serve its next customer.
-    transfer = call(address, token, "PUT", path, payload.encode())
+    # Once this returns, the transfer is on the outbox's disk, and a till could serve its next customer.
+    transfer = call(address, headers, "PUT", path, payload.encode())
 
+    # Asking by another PUT works even if that disk has been lost meanwhile.
     while transfer["state"] == "waiting":
-        transfer = call(address, token, "GET", path + "?wait=30s")
+        transfer = call(address, headers, "PUT", path + "?wait=30s", payload.encode())
     if transfer["state"] != "committed":
         sys.exit(f"the transfer is {transfer['state']}")
     print("committed at position", transfer["position"])
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 5:
+    if len(sys.argv) != 6:
         sys.exit(__doc__)
     main(*sys.argv[1:])

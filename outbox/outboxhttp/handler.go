@@ -2,6 +2,7 @@
 package outboxhttp
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	_ "embed"
@@ -31,7 +32,12 @@ var OpenAPI []byte
 // MaxWait is the longest that one request may wait for a commit.
 const MaxWait = time.Minute
 
+// HeaderCreated carries the time in a transfer's name, in RFC 3339.
+const HeaderCreated = "Weir-Created"
+
 const (
+	// cancelWait is how long a DELETE waits for the log, unless it says otherwise.
+	cancelWait     = 2 * time.Second
 	transferPrefix = "/v1/outbox/"
 	// maxDiscarded is about a second of reading from loopback.
 	maxDiscarded = 1 << 30
@@ -64,7 +70,7 @@ func newHandler(box *outbox.Outbox, token string) *handler {
 		transferPrefix: {
 			http.MethodPut:    {serve: h.put, parameters: []string{"wait"}},
 			http.MethodGet:    {serve: h.get, parameters: []string{"wait"}},
-			http.MethodDelete: {serve: h.cancel},
+			http.MethodDelete: {serve: h.cancel, parameters: []string{"wait"}},
 		},
 		"/v1/outbox":    {http.MethodGet: {serve: h.list, parameters: []string{"state", "after"}}},
 		"/v1/prune":     {http.MethodPost: {serve: h.prune, parameters: []string{"before", "lost"}}},
@@ -143,35 +149,61 @@ func checkToken(r *http.Request, token []byte) error {
 	return nil
 }
 
-func referenceOf(r *http.Request) string { return strings.TrimPrefix(r.URL.Path, transferPrefix) }
+func nameOf(r *http.Request) (name outbox.Name, err error) {
+	name.Reference = strings.TrimPrefix(r.URL.Path, transferPrefix)
+	given := r.Header.Values(HeaderCreated)
+	if _, dated := api.ReferenceTime(name.Reference); len(given) == 0 && dated {
+		return name, nil
+	}
+	if name.Created, err = time.Parse(time.RFC3339, strings.ToUpper(strings.Join(given, " "))); err != nil || name.Created.IsZero() {
+		return name, api.FieldErrorf(api.Malformed, HeaderCreated, `send the time at which you created the transfer, as in "%s: 2027-01-31T09:30:00.250Z", `+
+			"and the same time in every request for it; only a reference that is a UUIDv7 or a ULID needs none", HeaderCreated)
+	}
+	return name, nil
+}
+
+// parse returns the transfer that a request is about, and how long it may wait for the log.
+func parse(r *http.Request, query url.Values, wait time.Duration) (outbox.Name, time.Duration, error) {
+	name, err := nameOf(r)
+	if err == nil && query.Has("wait") {
+		if wait, err = time.ParseDuration(query.Get("wait")); err != nil || wait < 0 || wait > MaxWait {
+			err = api.FieldErrorf(api.Malformed, "wait", "want a time with its unit, such as 500ms or 30s, of at most %.0fs", MaxWait.Seconds())
+		}
+	}
+	return name, wait, err
+}
 
 func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) error {
-	wait, err := waitOf(query)
+	name, wait, err := parse(r, query, 0)
 	if err != nil {
 		return err
 	}
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return api.FieldErrorf(api.Malformed, "Content-Encoding", "the body is stored as it is, so it cannot be sent as %q", encoding)
 	}
-	transfer, err := h.store(r)
-	if err == nil && wait > 0 && transfer.State == outbox.Waiting {
-		transfer, err = h.wait(r, wait)
+	transfer, err := h.store(r, name)
+	if err == nil && wait > 0 && transfer.State.Pending() {
+		transfer, err = h.wait(r, name, wait)
 	}
+	return conclude(w, transfer, cmp.Or(err, transfer.Refusal()))
+}
+
+// conclude answers a request that changes a transfer. A refusal shows what the log holds instead.
+func conclude(w http.ResponseWriter, transfer outbox.Transfer, err error) error {
 	switch {
+	case err != nil && transfer.Position != 0:
+		refuseWith(w, err, transfer)
+		return nil
 	case err != nil:
 		return err
-	case transfer.State == outbox.Cancelled:
-		return api.Errorf(outbox.WasCancelled, "reference %q was cancelled", transfer.Reference)
-	case transfer.State == outbox.TooOld:
-		return api.Errorf(api.TooOld, "reference %q may have committed so long ago that the log has forgotten it; look for ID %s in the log's backup", transfer.Reference, transfer.ID)
-	case transfer.State == outbox.Committed:
-		return answer(w, http.StatusOK, transfer)
+	case transfer.State.Pending() || transfer.State == outbox.Lost:
+		return answer(w, http.StatusAccepted, transfer)
 	}
-	return answer(w, http.StatusAccepted, transfer)
+	return answer(w, http.StatusOK, transfer)
 }
 
 // store reads just enough of a body that is too large for Put to refuse it.
-func (h *handler) store(r *http.Request) (outbox.Transfer, error) {
+func (h *handler) store(r *http.Request, name outbox.Name) (outbox.Transfer, error) {
 	lease := h.budget.Bytes.Lease()
 	defer lease.Release()
 	payload, err := io.ReadAll(leasedBody{io.LimitReader(r.Body, api.MaxPayloadBytes+1), &lease})
@@ -185,52 +217,48 @@ func (h *handler) store(r *http.Request) (outbox.Transfer, error) {
 	case err != nil:
 		return outbox.Transfer{}, api.FieldErrorf(api.Malformed, "payload", "the body did not arrive whole: %v", err)
 	}
-	return h.box.Put(referenceOf(r), payload)
+	return h.box.Put(name, payload)
 }
 
 func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) error {
-	wait, err := waitOf(query)
+	name, wait, err := parse(r, query, 0)
 	if err != nil {
 		return err
 	}
-	transfer, err := h.wait(r, wait)
+	transfer, err := h.wait(r, name, wait)
 	if err != nil {
 		return err
 	}
 	return answer(w, http.StatusOK, transfer)
 }
 
-func (h *handler) wait(r *http.Request, wait time.Duration) (outbox.Transfer, error) {
+func (h *handler) wait(r *http.Request, name outbox.Name, wait time.Duration) (outbox.Transfer, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), wait)
 	defer cancel()
-	return h.box.Wait(ctx, referenceOf(r))
+	return h.box.Wait(ctx, name)
 }
 
-func waitOf(query url.Values) (time.Duration, error) {
-	if !query.Has("wait") {
-		return 0, nil
-	}
-	wait, err := time.ParseDuration(query.Get("wait"))
-	if err != nil || wait < 0 || wait > MaxWait {
-		return 0, api.FieldErrorf(api.Malformed, "wait", "want a time with its unit, such as 500ms or 30s, of at most %.0fs", MaxWait.Seconds())
-	}
-	return wait, nil
-}
-
-func (h *handler) cancel(w http.ResponseWriter, r *http.Request, _ url.Values) error {
-	transfer, err := h.box.Cancel(referenceOf(r))
+func (h *handler) cancel(w http.ResponseWriter, r *http.Request, query url.Values) error {
+	name, wait, err := parse(r, query, cancelWait)
 	if err != nil {
 		return err
 	}
-	return answer(w, http.StatusOK, transfer)
+	transfer, err := h.box.Cancel(name)
+	if err == nil && wait > 0 && transfer.State.Pending() {
+		transfer, err = h.wait(r, name, wait)
+	}
+	switch {
+	case err != nil:
+	case transfer.State == outbox.Committed || transfer.State == outbox.Conflict:
+		err = api.Errorf(outbox.AlreadySent, "reference %q is in the log at position %d, so it cannot be cancelled", name.Reference, transfer.Position)
+	case transfer.State == outbox.TooOld:
+		err = transfer.Refusal()
+	}
+	return conclude(w, transfer, err)
 }
 
 func (h *handler) list(w http.ResponseWriter, _ *http.Request, query url.Values) error {
-	var after api.ID
-	if query.Has("after") && after.UnmarshalText([]byte(query.Get("after"))) != nil {
-		return api.FieldErrorf(api.Malformed, "after", "want the id of the last transfer on the page before")
-	}
-	transfers, err := h.box.List(outbox.State(query.Get("state")), after)
+	transfers, err := h.box.List(outbox.State(query.Get("state")), query.Get("after"))
 	if err != nil {
 		return err
 	}
@@ -269,10 +297,7 @@ func (h *handler) alive(w http.ResponseWriter, _ *http.Request, _ url.Values) er
 }
 
 func (h *handler) ready(w http.ResponseWriter, r *http.Request, query url.Values) error {
-	switch status := h.box.Status(); { // which says more to those who have the token
-	case status.Forgot:
-		return api.Errorf(outbox.Forgot, "the outbox takes no new reference; /v1/status says why")
-	case status.Full:
+	if h.box.Status().Full { // which says more to those who have the token
 		return api.Errorf(outbox.Full, "the outbox is full; /v1/status says why")
 	}
 	return h.alive(w, r, query)
@@ -299,7 +324,9 @@ func answer(w http.ResponseWriter, status int, body any) error {
 	return nil
 }
 
-func refuse(w http.ResponseWriter, err error) {
+func refuse(w http.ResponseWriter, err error) { refuseWith(w, err, outbox.Transfer{}) }
+
+func refuseWith(w http.ResponseWriter, err error, transfer outbox.Transfer) {
 	refusal, ok := errors.AsType[*api.Error](err)
 	if !ok { // the request's context has ended
 		refusal = api.Errorf(outbox.Stopped, "the outbox is stopping: %v", err)
@@ -310,9 +337,16 @@ func refuse(w http.ResponseWriter, err error) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case outbox.WasCancelled, outbox.AlreadySent:
 		status = http.StatusConflict
-	case outbox.Full, outbox.Forgot, outbox.Unconfirmed, outbox.Stopped, api.OverCapacity:
+	case outbox.Full, outbox.Unconfirmed, outbox.Stopped, api.OverCapacity:
 		status = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", "1")
 	}
-	_ = answer(w, status, refusal)
+	body := struct {
+		api.Error
+		Transfer outbox.Transfer `json:"transfer,omitzero"`
+	}{*refusal, transfer}
+	if body.Field == "created" {
+		body.Field = HeaderCreated
+	}
+	_ = answer(w, status, body)
 }

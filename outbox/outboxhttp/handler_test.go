@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -47,10 +48,12 @@ type site struct {
 
 func newSite(t *testing.T, maxBytes int64) *site {
 	s := &site{t: t, log: fakelog.New(), header: http.Header{"Authorization": {"Bearer " + token}}}
+	s.header.Set(HeaderCreated, time.Now().Format(time.RFC3339Nano))
 	var err error
 	s.spec, err = openapi3.NewLoader().LoadFromData(OpenAPI)
 	must(t, err)
 	must(t, s.spec.Validate(t.Context()))
+	s.log.SetClock(time.Until(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))) // so that the tests' fixed dates never grow old
 	s.box, err = outbox.Open(outbox.Config{Dir: newFolder(t), Cluster: s.log.Cluster(), Key: fakelog.Key, MaxBytes: maxBytes, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	s.server = httptest.NewServer(Handler(s.box, token))
@@ -98,31 +101,62 @@ func (s *site) want(line, body string, status int, part string) {
 
 func TestATransfersLife(t *testing.T) {
 	s := newSite(t, 0)
-	s.log.SetDown(true)
+	s.log.Judge(func(api.Write) api.Result {
+		return api.Result{Outcome: api.Refused, Reason: api.NoLeader, RetryAfterMS: 1}
+	})
 	s.want("PUT /v1/outbox/a", "pay", 202, `"state":"waiting"`)
 	s.want("PUT /v1/outbox/a?wait=10ms", "pay", 202, `"state":"waiting"`)
 	s.want("PUT /v1/outbox/a", "pay twice", 409, `"conflict"`)
 	s.want("PUT /v1/outbox/b", "oops", 202, "")
 	s.want("GET /v1/outbox?state=waiting", "", 200, `"reference":"b"`)
-	s.want("DELETE /v1/outbox/b", "", 200, `"state":"cancelled"`)
-	s.want("PUT /v1/outbox/b", "oops", 409, `"cancelled"`)
+	s.want("DELETE /v1/outbox/b?wait=0s", "", 202, `"state":"cancelling"`)
+	s.want("PUT /v1/outbox/b", "oops", 202, `"state":"cancelling"`)
+	s.want("GET /v1/outbox?state=cancelling&after=a", "", 200, `"reference":"b"`)
 	s.want("GET /healthz", "", 200, "")
 	s.want("GET /readyz", "", 200, "")
 	s.want("GET /metrics", "", 200, `weir_outbox_transfers{state="waiting"} 1`)
 
-	s.log.SetDown(false)
-	s.want("GET /v1/outbox/a?wait=60s", "", 200, `"position":1`)
-	s.want("PUT /v1/outbox/a", "pay", 200, `"position":1`)
-	s.want("PUT /v1/outbox/c?wait=60s", "pay", 200, `"position":2`)
+	s.log.ProxyLimit.Store(int64(len("pay"))) // so that the void wins
+	s.log.Judge(nil)
+	s.want("GET /v1/outbox/a?wait=60s", "", 200, `"state":"committed"`)
+	s.want("DELETE /v1/outbox/b?wait=60s", "", 200, `"state":"cancelled"`)
+	s.want("PUT /v1/outbox/a", "pay", 200, `"state":"committed"`)
+	s.want("PUT /v1/outbox/b", "oops", 409, `"reason":"cancelled"`)
+	s.want("PUT /v1/outbox/b", "oops", 409, `"epoch":1`)
+	s.want("PUT /v1/outbox/c?wait=60s", "pay", 200, `"position":3`)
 	s.want("DELETE /v1/outbox/a", "", 409, `"already_sent"`)
-	s.want("GET /v1/status", "", 200, `"waiting":0,"committed":2,"cancelled":1`)
-	s.want("POST /v1/prune?before=2999-01-01T00:00:00Z", "", 200, `"pruned":1`)
-	s.want("GET /v1/outbox/b", "", 404, `"not_found"`)
-	s.want("DELETE /v1/outbox/b", "", 404, `"not_found"`)
+	s.want("GET /v1/status", "", 200, `"waiting":0,"committed":2,"cancelling":0,"cancelled":1`)
+	s.want("POST /v1/prune?before=2999-01-01T00:00:00Z", "", 200, `"pruned":0`)
+	s.want("GET /v1/outbox/e", "", 404, `"not_found"`)
+	s.want("DELETE /v1/outbox/e?wait=60s", "", 200, `"position":4`)
 
 	must(t, s.box.Close())
 	s.want("PUT /v1/outbox/d", "pay", 503, `"stopped"`)
 	s.want("GET /healthz", "", 503, `"stopped"`)
+}
+
+func TestATransferNeedsItsOneTime(t *testing.T) {
+	const uuid, ulid, theirTime = "01b977d7-aa7b-7cc3-98c4-dc0c0c07398f", "01Q5VXFAKVTSV4RRFFQ69G5FAV", "2030-01-31T12:00:00.123Z"
+	s := newSite(t, 0)
+	for _, given := range [][]string{nil, {""}, {"yesterday"}, {"2030-01-31T12:00:00"}, {"0001-01-01T00:00:00Z"}, {"9999-01-01T00:00:00Z"}, {theirTime, theirTime}} {
+		s.header[HeaderCreated] = given
+		for _, method := range []string{"PUT", "GET", "DELETE"} {
+			s.want(method+" /v1/outbox/a", "pay", 400, `"field":"Weir-Created"`)
+		}
+	}
+	for _, given := range [][]string{nil, {theirTime}, {"2030-01-31T17:30:00.1239+05:30"}} {
+		s.header[HeaderCreated] = given
+		s.want("PUT /v1/outbox/"+uuid+"?wait=60s", "pay", 200, `"position":1`)
+		s.want("PUT /v1/outbox/"+ulid+"?wait=60s", "pay", 200, `"created":"`+theirTime)
+	}
+	s.want("PUT /v1/outbox/a", "pay", 202, "")
+	s.header.Set(HeaderCreated, "2030-01-31T12:00:00.124Z")
+	for _, method := range []string{"PUT", "GET", "DELETE"} {
+		s.want(method+" /v1/outbox/"+uuid, "pay", 400, `"field":"Weir-Created"`)
+		s.want(method+" /v1/outbox/a", "pay", 409, `"field":"Weir-Created"`)
+	}
+	s.header.Set(HeaderCreated, "2020-01-01T00:00:00Z")
+	s.want("PUT /v1/outbox/old", "pay", 410, `"too_old"`)
 }
 
 func TestReferencesAreTakenAsWritten(t *testing.T) {
@@ -144,7 +178,7 @@ func TestBadRequestsAreNamedAndStoreNothing(t *testing.T) {
 		"PUT /v1/outbox/": "reference", "PUT /v1/outbox/a%0A": "control", "PUT /v1/outbox/caf%E9": "UTF-8",
 		"PUT /v1/outbox/" + strings.Repeat("x", 201): "200 bytes",
 		"PUT /v1/outbox/a?7":                         "%3F", "PUT /v1/outbox/a?wait=5": "unit", "PUT /v1/outbox/a?wait=2m": "at most 60s",
-		"POST /v1/outbox/a": "takes DELETE, GET, PUT", "PUT /v1/box/a": "openapi.yaml", "GET /v1/outbox": "waiting, lost or too_old", "GET /v1/outbox?state=lost&after=7": "after",
+		"POST /v1/outbox/a": "takes DELETE, GET, PUT", "PUT /v1/box/a": "openapi.yaml", "GET /v1/outbox": "lost or too_old", "GET /v1/outbox?state=lost&after=7": "after",
 		"POST /v1/prune": "before", "POST /v1/prune?before=2027-01-01T00:00:00Z&lost=maybe": "true or false",
 	} {
 		s.want(line, "pay", 400, cause)
@@ -221,8 +255,8 @@ func TestTheDescriptionHasEveryField(t *testing.T) {
 	s := newSite(t, 0)
 	for _, of := range []reflect.Type{reflect.TypeFor[outbox.Transfer](), reflect.TypeFor[outbox.Status]()} {
 		var names []string
-		for field := range of.Fields() {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" {
+		for _, field := range reflect.VisibleFields(of) {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" && !field.Anonymous {
 				names = append(names, name)
 			}
 		}

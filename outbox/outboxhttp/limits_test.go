@@ -71,7 +71,8 @@ func served(t *testing.T, use func(t *testing.T, send func(text string) net.Conn
 }
 
 func request(line string, announced, sent int) string {
-	return fmt.Sprintf("%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", line, token, announced, strings.Repeat("x", sent))
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nWeir-Created: 2099-01-01T00:00:00Z\r\nContent-Length: %d\r\n\r\n%s",
+		line, token, announced, strings.Repeat("x", sent))
 }
 
 func wantStatus(t *testing.T, conn net.Conn, want int) {

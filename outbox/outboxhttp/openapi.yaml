@@ -19,9 +19,15 @@ paths:
         required: true
         description: The caller's own name for the transfer, percent-encoded. It is 1 to 200 bytes of UTF-8, with no control characters.
         schema: {type: string, minLength: 1, maxLength: 200}
+      - name: Weir-Created
+        in: header
+        description: >-
+          When the caller created the transfer, which counts to the millisecond. With the reference it names the transfer, so it must be the same
+          in every request. It is required unless the reference is a UUIDv7 or a ULID, and must then be that reference's own time.
+        schema: {type: string, format: date-time}
     put:
       operationId: put
-      summary: Hand over a transfer. Repeating the request is harmless.
+      summary: Hand over a transfer. Repeating the request is harmless, at any outbox of the gateway.
       parameters: [{$ref: "#/components/parameters/Wait"}]
       requestBody:
         required: true
@@ -34,23 +40,21 @@ paths:
           description: The transfer has committed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
         "202":
-          description: The transfer is on the local disk, and will be sent.
+          description: The transfer is on the local disk, and will be sent unless it is being cancelled.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "409":
-          description: The reference has another payload (conflict), or has been cancelled (cancelled).
+          description: The reference has another payload or another time (conflict), or has been cancelled (cancelled).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
-        "410":
-          description: The transfer may have committed so long ago that the log has forgotten it (too_old).
-          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "410": {$ref: "#/components/responses/TooOld"}
         "413":
           description: The payload is over 256 KiB (too_large).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
     get:
       operationId: get
-      summary: Get a transfer's state and position.
+      summary: Get a transfer's state and position. If the outbox does not know it, the log is asked.
       parameters: [{$ref: "#/components/parameters/Wait"}]
       responses:
         "200":
@@ -59,30 +63,35 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409":
+          description: The reference has another time (conflict).
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
     delete:
       operationId: cancel
-      summary: Cancel a transfer that was never sent. Repeating the request is harmless.
+      summary: Send a void in a transfer's place, whether or not this outbox has seen it. The wait is 2s by default. Repeating the request is harmless.
+      parameters: [{$ref: "#/components/parameters/Wait"}]
       responses:
         "200":
-          description: The transfer is not in the log, and never will be.
+          description: The log holds the void, so the transfer cannot commit.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
+        "202":
+          description: The void is on the local disk, and will be sent. The transfer may still win.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
-        "404":
-          description: The outbox has no such reference (not_found), and from now on takes no transfer under it.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "409":
-          description: The transfer is in the log, or may yet be (already_sent).
+          description: The transfer is in the log (already_sent), or the reference has another time (conflict).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "410": {$ref: "#/components/responses/TooOld"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/outbox:
     get:
       operationId: list
       summary: List up to 1,000 transfers in one state, in the order of their acceptance.
       parameters:
-        - {name: state, in: query, required: true, schema: {type: string, enum: [waiting, lost, too_old]}}
-        - {name: after, in: query, description: The id of the last transfer on the page before., schema: {type: string, format: uuid}}
+        - {name: state, in: query, required: true, schema: {type: string, enum: [waiting, cancelling, conflict, lost, too_old]}}
+        - {name: after, in: query, description: The reference of the last transfer on the page before., schema: {type: string}}
       responses:
         "200":
           description: One page, which is empty after the last.
@@ -99,10 +108,10 @@ paths:
   /v1/prune:
     post:
       operationId: prune
-      summary: Forget old references. Those that are waiting, or whose payloads are still kept, stay.
+      summary: Forget old references. Those that are pending, or would be sent again after a restore, stay.
       parameters:
         - {name: before, in: query, required: true, description: Only references accepted before this time., schema: {type: string, format: date-time}}
-        - {name: lost, in: query, description: Whether to forget lost and too_old transfers too., schema: {type: boolean, default: false}}
+        - {name: lost, in: query, description: "Whether to forget those that are lost, too_old or in conflict too.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: How many references were forgotten.
@@ -164,7 +173,7 @@ components:
     Wait:
       name: wait
       in: query
-      description: How long to hold the answer while the transfer is waiting, with its unit. The most is 60s.
+      description: How long to hold the answer while the transfer is waiting, cancelling or unknown, with its unit. The most is 60s.
       schema: {type: string, example: 30s}
   responses:
     Malformed:
@@ -173,13 +182,16 @@ components:
     Unauthorized:
       description: The token is missing or wrong (unauthorized).
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TooOld:
+      description: The transfer was created so long ago that the log cannot tell whether it has committed (too_old).
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     NotFound:
-      description: The outbox has never taken this reference, or has pruned it (not_found).
+      description: Neither this outbox nor the log has the transfer (not_found). Another outbox may yet send it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Unavailable:
       description: |
-        The outbox has not taken the transfer, because it is full (outbox_full), is busy (over_capacity) or has forgotten some references or cannot yet tell (forgot).
-        Or it holds a transfer back until the log has confirmed its cancellation (unconfirmed).
+        The outbox has not taken the transfer, because it is full (outbox_full) or busy (over_capacity).
+        Or it does not know the transfer, and the log has not answered (unconfirmed).
         Or it is stopping and the request may
         or may not have taken effect (stopped). Send the same request again later.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -187,24 +199,27 @@ components:
     Count: {type: integer, format: int64, minimum: 0}
     Transfer:
       type: object
-      required: [reference, id, state, accepted_at]
+      required: [reference, id, state]
       properties:
         reference: {type: string}
+        created: {type: string, format: date-time, description: Absent if a release before 0.5.0 accepted the transfer.}
         id: {type: string, format: uuid, description: The transfer's ID in the log.}
-        state: {type: string, enum: [waiting, committed, cancelled, lost, too_old]}
-        accepted_at: {type: string, format: date-time}
+        state: {type: string, enum: [waiting, committed, cancelling, cancelled, conflict, lost, too_old]}
+        accepted_at: {type: string, format: date-time, description: Absent if only the log knows the transfer.}
         position: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
         committed_at: {type: string, format: date-time}
     Status:
       type: object
-      required: [gateway, waiting, committed, cancelled, lost, too_old, oldest_waiting_ms, bytes, max_bytes, full, pace, problems]
+      required: [gateway, waiting, committed, cancelling, cancelled, conflict, lost, too_old, oldest_waiting_ms, bytes, max_bytes, full, pace, problems]
       properties:
         gateway: {type: string}
         log_id: {type: string, format: uuid}
         epoch: {$ref: "#/components/schemas/Count"}
         waiting: {$ref: "#/components/schemas/Count"}
         committed: {$ref: "#/components/schemas/Count"}
+        cancelling: {$ref: "#/components/schemas/Count"}
+        conflict: {$ref: "#/components/schemas/Count"}
         cancelled: {$ref: "#/components/schemas/Count"}
         lost: {$ref: "#/components/schemas/Count"}
         too_old: {$ref: "#/components/schemas/Count"}
@@ -213,17 +228,8 @@ components:
         bytes: {$ref: "#/components/schemas/Count"}
         max_bytes: {$ref: "#/components/schemas/Count"}
         full: {type: boolean}
-        forgot: {type: boolean, description: The outbox takes no new reference until a person has dealt with those that it has forgotten.}
+        forgot: {type: boolean, description: "Damage has made the outbox forget transfers, and the notice of that still stands."}
         pace: {type: number, description: The cluster's limit in writes a second. Zero is no limit.}
-        out_of_order:
-          type: object
-          description: The latest stretch of references that an ordered outbox may not have kept in order.
-          required: [from, through, epoch, noticed_at]
-          properties:
-            from: {type: string}
-            through: {type: string}
-            epoch: {$ref: "#/components/schemas/Count"}
-            noticed_at: {type: string, format: date-time}
         problems: {type: array, items: {type: string}, description: Empty if the outbox is healthy.}
     Error:
       type: object
@@ -233,3 +239,4 @@ components:
         field: {type: string}
         message: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
+        transfer: {$ref: "#/components/schemas/Transfer"}

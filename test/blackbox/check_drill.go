@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 )
 
 const (
@@ -40,12 +41,19 @@ type ledger struct {
 // transfer has the statuses that a PUT, and perhaps a DELETE, were answered with.
 type transfer struct {
 	Reference string       `json:"reference"`
+	Created   time.Time    `json:"created"`
+	ID        string       `json:"id"`
 	Put       int          `json:"put"`
 	Cancel    int          `json:"cancel,omitempty"`
 	Final     outboxAnswer `json:"final"`
 }
 
-func (t transfer) cancelled() bool { return t.Cancel == http.StatusOK }
+func (t transfer) cancelled() bool {
+	return t.Cancel == http.StatusOK || t.Cancel == http.StatusAccepted && t.Final.State == "cancelled"
+}
+
+// voidOf stands for the reference of a void, which has only an ID.
+func voidOf(id string) string { return "the void of " + id }
 
 type backupRun struct {
 	Committed uint64 `json:"committed"` // before it began
@@ -120,7 +128,9 @@ func checkTransfers(d *drill, v *verdict) {
 		for _, t := range l.Transfers {
 			at := positions[t.Reference]
 			delete(positions, t.Reference)
-			if !t.cancelled() {
+			if t.cancelled() {
+				delete(positions, voidOf(t.ID))
+			} else {
 				accepted := t.Put == http.StatusOK || t.Put == http.StatusAccepted
 				v.expect(accepted && len(at) == 1 && t.Final == outboxAnswer{"committed", at[0]}, func() string {
 					return fmt.Sprintf("%s: %+v is at %v", l.Gateway, t, at)
@@ -150,7 +160,10 @@ func checkCancelled(d *drill, v *verdict) {
 		positions := d.positions(l)
 		for _, t := range l.Transfers {
 			if at := positions[t.Reference]; t.cancelled() {
-				v.expect(len(at) == 0 && t.Final.State == "cancelled", func() string { return fmt.Sprintf("%s: %+v is at %v", l.Gateway, t, at) })
+				void := positions[voidOf(t.ID)]
+				v.expect(len(at) == 0 && len(void) == 1 && t.Final == outboxAnswer{"cancelled", void[0]}, func() string {
+					return fmt.Sprintf("%s: %+v is at %v, and its void at %v", l.Gateway, t, at, void)
+				})
 			}
 		}
 	}

@@ -15,7 +15,7 @@ func soundDrill() *drill {
 	return &drill{
 		Ledgers: []ledger{{"shop", true, []transfer{
 			put("a", 1), put("b", 2), put("c", 3), put("d", 4),
-			{Reference: "x", Put: 202, Cancel: 200, Final: outboxAnswer{State: "cancelled"}},
+			{Reference: "x", ID: "x", Put: 202, Cancel: 200, Final: outboxAnswer{"cancelled", 5}},
 		}}},
 		Backups: []backupRun{{Committed: 2, End: 2, First: 2}},
 		Archive: []held{at(1, "a"), at(2, "b")},
@@ -26,7 +26,7 @@ func soundDrill() *drill {
 		Resends: []resend{{1, result{Outcome: committed, Duplicate: true, Position: 1}}},
 		Late:    []result{{Outcome: refused, Reason: "wrong_epoch"}},
 		Removed: []call{{HTTP: 503}},
-		Log:     []held{at(1, "a"), at(2, "b"), at(3, "c"), at(4, "d")},
+		Log:     []held{at(1, "a"), at(2, "b"), at(3, "c"), at(4, "d"), at(5, voidOf("x"))},
 		First:   2,
 	}
 }
@@ -44,7 +44,7 @@ var plantedInDrill = map[string][]func(*drill){
 		func(d *drill) { d.Ledgers[0].Transfers[2].Put = 409 },
 	},
 	"an ordered outbox keeps its order": {func(d *drill) { slices.Reverse(d.Ledgers[0].Transfers) }},
-	"a cancelled transfer stays out":    {func(d *drill) { d.alsoHolds("x") }},
+	"a cancelled transfer stays out":    {func(d *drill) { d.alsoHolds("x") }, func(d *drill) { d.Log = d.Log[:4] }},
 	"a backup holds all that came before it": {
 		func(d *drill) { d.Backups[0].End = 1 },
 		func(d *drill) { d.Archive = d.Archive[:1] },

@@ -102,13 +102,14 @@ func (m *merchant) shut() {
 }
 
 // ask repeats a request until it has an answer other than 503, and returns its status, or 0 after a minute.
-func (m *merchant) ask(method, path string, body []byte, reply any) (status int) {
+func (m *merchant) ask(method, path string, created time.Time, body []byte, reply any) (status int) {
 	await(context.Background(), drainLimit, func() bool {
 		req, err := http.NewRequestWithContext(context.Background(), method, "http://"+m.address+path, bytes.NewReader(body))
 		if err != nil {
 			return false
 		}
 		req.Header.Set("Authorization", "Bearer "+m.token)
+		req.Header.Set("Weir-Created", created.Format(time.RFC3339Nano))
 		resp, err := m.http.Do(req)
 		if err != nil {
 			return false
@@ -124,10 +125,12 @@ func (m *merchant) ask(method, path string, body []byte, reply any) (status int)
 
 // sell puts one transfer, whose payload begins with its reference, and now and then tries to cancel it.
 func (m *merchant) sell() {
-	t := transfer{Reference: fmt.Sprintf("%x", randomBytes(referenceBytes/2))}
-	t.Put = m.ask(http.MethodPut, "/v1/outbox/"+t.Reference, append([]byte(t.Reference), randomBytes(160)...), &outboxAnswer{})
+	t := transfer{Reference: fmt.Sprintf("%x", randomBytes(referenceBytes/2)), Created: time.Now()}
+	var accepted struct{ ID string }
+	t.Put = m.ask(http.MethodPut, "/v1/outbox/"+t.Reference, t.Created, append([]byte(t.Reference), randomBytes(160)...), &accepted)
+	t.ID = accepted.ID
 	if rand.IntN(cancelOneIn) == 0 {
-		t.Cancel = m.ask(http.MethodDelete, "/v1/outbox/"+t.Reference, nil, &outboxAnswer{})
+		t.Cancel = m.ask(http.MethodDelete, "/v1/outbox/"+t.Reference+"?wait=20ms", t.Created, nil, &outboxAnswer{})
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -147,14 +150,14 @@ func (m *merchant) trade(c *crew) {
 // settle waits for the outbox to empty, and then asks what became of each transfer.
 func (m *merchant) settle(ctx context.Context) ledger {
 	await(ctx, rejoinLimit, func() bool {
-		var waiting struct{ Transfers []outboxAnswer }
-		return m.ask(http.MethodGet, "/v1/outbox?state=waiting", nil, &waiting) == http.StatusOK && len(waiting.Transfers) == 0
+		var status struct{ Waiting, Cancelling int }
+		return m.ask(http.MethodGet, "/v1/status", time.Time{}, nil, &status) == http.StatusOK && status.Waiting+status.Cancelling == 0
 	})
 	var wg sync.WaitGroup
 	for part := range slices.Chunk(m.transfers, len(m.transfers)/callers+1) {
 		wg.Go(func() {
 			for i := range part {
-				if m.ask(http.MethodGet, "/v1/outbox/"+part[i].Reference, nil, &part[i].Final) == 0 {
+				if m.ask(http.MethodGet, "/v1/outbox/"+part[i].Reference, part[i].Created, nil, &part[i].Final) == 0 {
 					return
 				}
 			}
@@ -165,6 +168,9 @@ func (m *merchant) settle(ctx context.Context) ledger {
 }
 
 func (l logRecord) held() held {
+	if l.Void {
+		return held{l.entry(), l.Gateway, voidOf(l.ID)}
+	}
 	reference := string(l.Payload[:min(len(l.Payload), referenceBytes)])
 	return held{l.entry(), l.Gateway, strings.ToValidUTF8(reference, "?")}
 }

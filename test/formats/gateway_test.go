@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/outbox"
@@ -29,47 +31,69 @@ func writeGatewayFiles(t *testing.T, c *cluster.Cluster, set string) {
 	must(t, outbox.Create(dir))
 	for _, state := range sampleStates { // each opening moves the earlier ones into the store's books
 		box := openOutbox(t, c, dir)
-		_, err := box.Put(string(state), []byte(state))
+		_, err := box.Put(named(string(state)), []byte(state))
 		must(t, err)
 		switch state {
 		case outbox.Committed:
 			awaitPosition(t, box, state, records+1)
 			err = c.Stop(t.Context(), 0)
 		case outbox.Cancelled:
-			_, err = box.Cancel(string(state))
+			_, err = box.Cancel(named(string(state)))
 		default:
 		}
 		must(t, err)
 		must(t, box.Close())
 	}
 	box := openOutbox(t, c, dir)
-	_, err := box.Put(journalled, []byte(journalled))
+	_, err := box.Put(named(journalled), []byte(journalled))
 	must(t, err)
-	_, err = box.Cancel(journalled)
+	_, err = box.Cancel(named(journalled))
 	must(t, err)
 	must(t, os.CopyFS(filepath.Join(set, "outbox"), os.DirFS(dir)))
+}
+
+// named gives a time that never grows too old.
+func named(reference string) outbox.Name {
+	return outbox.Name{Reference: reference, Created: time.Date(2099, 1, 1, 0, 0, 0, 0, time.UTC)}
 }
 
 func TestSampleOutboxesStillOpen(t *testing.T) {
 	for _, set := range setsWith(t, "outbox") {
 		c := restored(t, set)
 		box := openOutbox(t, c, copyOf(t, set, "outbox"))
-		if transfer, err := box.Get(journalled); filepath.Base(set) != "v2" && transfer.State != outbox.Cancelled {
-			t.Fatalf("%s: the last transfer is now %+v, %v", set, transfer, err)
+		states := map[string]outbox.State{"committed": outbox.Committed, "waiting": outbox.Waiting, "cancelled": outbox.Cancelling}
+		if filepath.Base(set) != "v2" {
+			states[journalled] = outbox.Cancelling
 		}
-		for _, state := range sampleStates {
-			if transfer, err := box.Get(string(state)); err != nil || transfer.State != state {
-				t.Fatalf("%s: the %s transfer is now %+v, %v", set, state, transfer, err)
+		stored := map[api.ID]outbox.Transfer{}
+		for reference, state := range states {
+			transfer, err := box.Get(named(reference))
+			if stored[transfer.ID] = transfer; err != nil || transfer.State != state {
+				t.Fatalf("%s: %q is now %+v, %v", set, reference, transfer, err)
 			}
 		}
 		must(t, c.Restart(0))
-		// The restore has undone the first, so both are sent.
-		awaitPosition(t, box, outbox.Waiting, records+2)
-		awaitPosition(t, box, outbox.Committed, records+1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		must(t, c.WaitReady(ctx, 0))
+		weir(t, "upgrade", "finish", "--profile", c.ProfilePath()) // since voids need level 4
+		for reference := range states {
+			_, err := box.Wait(ctx, named(reference))
+			must(t, err)
+		}
 		page, err := connect(t, c, 0).Read(t.Context(), client.Query{})
 		must(t, err)
-		if added := page.Records[records-trimmed:]; len(added) != 2 || string(added[0].Payload) != "committed" || string(added[1].Payload) != "waiting" {
-			t.Fatalf("%s: the outbox wrote %+v", set, added)
+		var paid []string
+		for _, r := range page.Records[records-trimmed:] {
+			if was, found := stored[r.ID]; !found || r.Void != (was.State == outbox.Cancelling) {
+				t.Fatalf("%s: the outbox wrote %+v for %+v", set, r, was)
+			} else if delete(stored, r.ID); !r.Void {
+				paid = append(paid, string(r.Payload))
+			}
+		}
+		// The restore has undone the first, so both are sent.
+		if !slices.Equal(paid, []string{"committed", "waiting"}) || len(stored) > 0 {
+			t.Fatalf("%s: the outbox paid %q, and wrote nothing for %+v", set, paid, stored)
 		}
 	}
 }
@@ -88,7 +112,7 @@ func awaitPosition(t *testing.T, box *outbox.Outbox, reference outbox.State, pos
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if transfer, err := box.Wait(ctx, string(reference)); err != nil || transfer.Position != position {
+	if transfer, err := box.Wait(ctx, named(string(reference))); err != nil || transfer.Position != position {
 		t.Fatalf("want position %d, got %+v, %v", position, transfer, err)
 	}
 }

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/outbox"
 )
 
-func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
+func TestWritersThatShareANameDrainBehindATrim(t *testing.T) {
 	t.Parallel()
 	const transfers = 300
 	s := start(t, cluster.Options{Validators: 1})
@@ -27,18 +28,16 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 
 	// Two outboxes take transfers while they are cut off.
 	outboxes := map[string]outbox.Config{"ordered": {}, "unordered": {Unordered: true}}
-	// They drain as they were made, since an unused folder doubts itself if another outbox has sent later transfers.
 	writers := []string{"ordered", "unordered"}
 	for _, writer := range writers {
 		cfg := outboxes[writer]
-		time.Sleep(2 * time.Millisecond) // IDs are dated to the millisecond
 		cfg.Dir, cfg.Key, cfg.Cluster = s.newOutbox(), s.key, s.config()
 		outboxes[writer] = cfg
 		cfg.Cluster.Endpoints = []string{s.URL(0) + "/nowhere"}
 		box, err := outbox.Open(cfg)
 		s.must(err)
 		for _, payload := range named(writer) {
-			_, err := box.Put(payload, []byte(payload))
+			_, err := box.Put(transferNamed(payload), []byte(payload))
 			s.must(err)
 		}
 		s.must(box.Close())
@@ -48,13 +47,13 @@ func TestWritersThatShareANameDrainPastTheHorizon(t *testing.T) {
 	later := datedID(0)
 	s.expectAt(1, later)
 	s.weir("trim", "--through", "1", "--yes")
-	s.awaitTooOld(1, later)
+	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition == 2 })
 
 	for _, writer := range writers {
 		box, err := outbox.Open(outboxes[writer])
 		s.must(err)
 		for _, reference := range named(writer) {
-			if transfer, err := box.Wait(s.context(), reference); err != nil || transfer.State != outbox.Committed || transfer.ID.Version() != 4 {
+			if transfer, err := box.Wait(s.context(), transferNamed(reference)); err != nil || transfer.State != outbox.Committed {
 				t.Fatalf("got %+v, %v", transfer, err)
 			}
 		}

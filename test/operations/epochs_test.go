@@ -37,9 +37,9 @@ func (s *shop) sell(count int) {
 	for range count {
 		s.sales++
 		reference := fmt.Sprint("sale-", s.sales)
-		_, err := s.box.Put(reference, append([]byte(reference+" "), randomBytes(1000)...))
+		_, err := s.box.Put(transferNamed(reference), append([]byte(reference+" "), randomBytes(1000)...))
 		s.must(err)
-		_, err = s.box.Wait(s.context(), reference)
+		_, err = s.box.Wait(s.context(), transferNamed(reference))
 		s.must(err)
 	}
 	s.settle()
@@ -79,7 +79,7 @@ func (s *shop) settle() {
 	}
 	for sale := 1; sale <= s.sales; sale++ {
 		reference := fmt.Sprint("sale-", sale)
-		transfer, err := s.box.Get(reference)
+		transfer, err := s.box.Get(transferNamed(reference))
 		if s.must(err); seen[reference] != 1 || int(transfer.Position) > len(s.read) || !strings.HasPrefix(s.read[transfer.Position-1], reference+" ") {
 			s.t.Fatalf("the reader has %s %d times, and the outbox says %+v", reference, seen[reference], transfer)
 		}

@@ -40,12 +40,12 @@ func TestAProxysRefusalNeitherCancelsNorDoublesAWrite(t *testing.T) {
 	proxy := s.forbidding()
 	box, err := outbox.Open(outbox.Config{Dir: s.newOutbox(), Cluster: client.Config{Endpoints: []string{proxy}}, Key: s.key})
 	s.must(err)
-	_, err = box.Put("sale", []byte("pay"))
+	_, err = box.Put(transferNamed("sale"), []byte("pay"))
 	s.must(err)
 	for deadline := time.Now().Add(patience); box.Status().Attempts.LastSetback.Outcome == "" && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
-	if transfer, err := box.Cancel("sale"); !client.HasReason(err, outbox.AlreadySent) {
+	if transfer, err := box.Cancel(transferNamed("sale")); err != nil || transfer.State != outbox.Cancelling {
 		t.Errorf("cancelling a transfer that is in the log gave %+v, %v", transfer, err)
 	}
 	s.must(box.Close())

@@ -38,7 +38,7 @@ func TestEveryValidatorKnowsAHealthyOutboxAndOneThatWasDeletedHoldsNothingUp(t *
 		box, err := outbox.Open(outbox.Config{Dir: dir, Cluster: s.config(0), Key: s.key})
 		s.must(err)
 		for range 3 {
-			_, err := box.Put(client.NewID().String(), []byte("pay"))
+			_, err := box.Put(outbox.Name{Reference: client.NewID().String()}, []byte("pay"))
 			s.must(err)
 			paid++
 			s.await(0, "the transfer", func(status api.Status) bool { return status.LastPosition == uint64(paid) })

@@ -21,7 +21,7 @@ func TestTheStatusNamesAnOutboxWhoseKeyIsRetired(t *testing.T) {
 		box, err := outbox.Open(cfg)
 		s.must(err)
 		for ; put < waiting; put++ {
-			_, err := box.Put(fmt.Sprint(put), []byte("pay"))
+			_, err := box.Put(transferNamed(fmt.Sprint(put)), []byte("pay"))
 			s.must(err)
 		}
 		s.await(1, "the gateway's backlog", func(status api.Status) bool {

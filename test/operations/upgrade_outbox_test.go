@@ -21,7 +21,14 @@ import (
 	"github.com/weirlog/weir/outbox/outboxhttp"
 )
 
-// oldOutbox is an outbox of release 0.2.0. Each transfer's reference and payload are its number.
+// testsBegan is the time of every transfer that transferNamed names.
+var testsBegan = time.Now()
+
+func transferNamed(reference string) outbox.Name {
+	return outbox.Name{Reference: reference, Created: testsBegan}
+}
+
+// oldOutbox is an outbox of release 0.4.0. Each transfer's reference and payload are its number.
 type oldOutbox struct {
 	site                   *oldSite
 	config                 outbox.Config
@@ -149,22 +156,24 @@ func (o *oldOutbox) upgradeAndDrain() {
 
 	o.reopen([]string{o.nowhere()}, func(box *outbox.Outbox) {
 		for _, want := range o.transfers {
-			got, err := box.Get(want.Reference)
+			got, err := box.Get(transferNamed(want.Reference))
 			got.AcceptedAt, got.CommittedAt = got.AcceptedAt.UTC(), got.CommittedAt.UTC()
+			if want.State == outbox.Cancelled { // which now needs a void
+				want.State = outbox.Cancelling
+			}
 			if err != nil || got != want {
 				s.t.Fatalf("the transfer %+v is now %+v, %v", want, got, err)
 			}
 		}
-		if got := box.Status(); got.Waiting != held.Waiting || got.Committed != held.Committed || got.Cancelled != 1 || got.Forgot {
+		if got := box.Status(); got.Waiting != held.Waiting || got.Committed != held.Committed || got.Cancelling != 1 || got.Forgot {
 			s.t.Fatalf("the status %+v is now %+v", held, got)
 		}
 	})
-	o.transfers = o.transfers[:len(o.transfers)-1]
 	o.reopen(s.URLs(), func(box *outbox.Outbox) {
 		ctx := s.context()
 		for i, was := range o.transfers {
-			now, err := box.Wait(ctx, was.Reference)
-			if err != nil || now.State != outbox.Committed || now.ID != was.ID {
+			now, err := box.Wait(ctx, transferNamed(was.Reference))
+			if err != nil || now.Position == 0 || (now.State == outbox.Cancelled) != (was.State == outbox.Cancelled) || now.ID != was.ID {
 				s.t.Fatalf("the transfer %+v has ended as %+v, %v", was, now, err)
 			}
 			o.transfers[i] = now
@@ -194,6 +203,10 @@ func (o *oldOutbox) checkLog() {
 		var r api.Record
 		s.must(json.Unmarshal([]byte(line), &r))
 		want := byPosition[r.Position]
+		if r.Void && r.ID == want.ID && want.State == outbox.Cancelled {
+			delete(byPosition, r.Position)
+			continue
+		}
 		if r.ID != want.ID || string(r.Payload) != want.Reference || !o.config.Unordered && r.ID.String() < before.String() {
 			s.t.Fatalf("after the ID %s the log holds %+v, and the outbox %+v", before, r, want)
 		}
@@ -209,7 +222,7 @@ func (o *oldOutbox) checkLog() {
 func (o *oldOutbox) checkRetries() {
 	s, entries := o.site, make([]*client.Entry, len(o.transfers))
 	for i, transfer := range o.transfers {
-		entries[i] = &client.Entry{ID: transfer.ID, Payload: []byte(transfer.Reference)}
+		entries[i] = &client.Entry{ID: transfer.ID, Payload: []byte(transfer.Reference), Void: transfer.State == outbox.Cancelled}
 	}
 	s.must(s.gateway(o.config.Key).Write(s.context(), entries...))
 	for i, e := range entries {

@@ -91,18 +91,7 @@ func (s *site) refusesToStart() (refuses bool) {
 	return refuses
 }
 
-func (s *site) notices() []string { return s.files("FORGOTTEN", "OUTDATED") }
-
-// vouch does what the manual asks of a person whose newest folder is in doubt, only because of a second writer.
-// The outbox may ask for that only if the log has moved past all that it knew.
-func (s *site) vouch() error {
-	notice := s.folder() + "/store/OUTDATED"
-	text, _ := os.ReadFile(notice) // there is seldom one
-	if len(text) == 0 || !s.shared.Load() || !s.unheard.Load() || s.onCopy.Load() || strings.Count(string(text), "The log cannot tell") < strings.Count(string(text), "\n") {
-		return nil
-	}
-	return os.RemoveAll(notice)
-}
+func (s *site) notices() []string { return s.files("FORGOTTEN") }
 
 // spoilBothCopies lets the outbox forget references, if it says so. The merchant then writes those off.
 func (s *site) spoilBothCopies() {
@@ -132,12 +121,12 @@ func (s *site) spoilBothCopies() {
 		})
 	}
 	s.await("a commit or a notice", func() bool { return len(s.notices()) > 0 || s.tryCommit() })
-	s.outdated = len(s.files("OUTDATED")) > 0
 	s.eachOf(s.all(), func(t *transfer) {
-		var now answer
-		s.call(http.MethodGet, "/v1/outbox/"+t.reference, nil, patience, &now)
-		t.forgotten = now.Reason == outbox.Forgot
+		t.forgotten = s.askAside(http.MethodGet, t, patience, 0).unknown() && len(s.notices()) > 0
 	})
+	if len(s.notices()) > 0 {
+		allow(&s.lostChanges)
+	}
 	s.t.Logf("  the notices are %v", s.notices())
 	s.await("a commit once the notices are deleted", func() bool {
 		for _, notice := range s.notices() {
@@ -174,7 +163,9 @@ func (s *site) failReads() {
 		s.linger()
 	})
 	must(s.t, os.Remove(s.dir+"/no-reads"))
-	s.commitOne() // which no notice would allow
+	if s.commitOne(); len(s.notices()) > 0 {
+		s.t.Error("the outbox has taken failed reads for damage")
+	}
 	s.recovered()
 }
 
@@ -197,7 +188,7 @@ func (s *site) hideStore() {
 }
 
 // The kinds of folder that may take the right one's place.
-const copiedFiles, snapshot, unusedFolder = "a copy of the files", "a snapshot", "an unused folder"
+const copiedFiles, unusedFolder = "a copy of the files", "an unused folder"
 
 // oldCopy runs a copy that lacks a committed transfer, puts the later references to it, and then puts the right folder back.
 func (s *site) oldCopy(kind string) {
@@ -214,17 +205,14 @@ func (s *site) oldCopy(kind string) {
 	if backlog {
 		s.proxy.listen()
 	}
-	if kind == snapshot { // which keeps the marker's birth time
-		marker := s.files("marker*")[0]
-		copied := filepath.Join(old, "store", filepath.Base(marker))
-		must(s.t, errors.Join(os.Remove(copied), os.Link(marker, copied)))
-	}
 	known := len(s.all())
 	pick(s, s.linger, s.linger, s.restore, s.trim)()
 	s.busy.Lock()
 	defer s.busy.Unlock()
 	s.commitOne()
 	s.readLog()
+	s.settle()
+	s.eachOf(s.all(), func(t *transfer) { t.late = t.late || s.ask(http.MethodGet, t, patience).State == outbox.Lost })
 	paid := s.paidAround(known)
 	other := pick(s, "nothing", "a trim", "validators", "a trim and validators")
 	if strings.Contains(other, "a trim") {
@@ -236,32 +224,29 @@ func (s *site) oldCopy(kind string) {
 	outage := s.coin()
 	s.t.Log("  with", other, "and an outage:", outage)
 	s.whileDown(s.coin(), func() {
-		s.onCopy.Store(true)
 		if must(s.t, errors.Join(os.Rename(s.folder(), right), os.Rename(old, s.folder()))); outage {
 			s.proxy.close()
 		}
 	})
 	s.awaitUp()
 	s.eachOf(paid, func(t *transfer) {
-		a := answer{method: http.MethodDelete}
-		if a.status = s.call(a.method, "/v1/outbox/"+t.reference, nil, patience, &a); a.barred() {
-			s.t.Errorf("%s has cancelled %s, which is in the log:%v", kind, t.reference, a)
-		}
+		s.askAside(http.MethodDelete, t, patience, 0)
 	})
-	later := slices.Clone(s.all()[known:])
+	later := slices.DeleteFunc(slices.Clone(s.all()[known:]), func(t *transfer) bool { _, accepted := t.accepted(); return !accepted })
 	slices.Reverse(later)
-	s.eachOf(later, func(t *transfer) { s.call(http.MethodPut, "/v1/outbox/"+t.reference, t.payload(), patience, &answer{}) })
+	s.eachOf(later, func(t *transfer) { s.askAside(http.MethodPut, t, patience, 0) })
 	if outage {
 		s.proxy.listen()
 	}
-	s.await("the old copy to be noticed", func() bool {
-		status, _ := s.status()
-		return status.Forgot && len(status.Problems) > 0 && len(s.notices()) > 0
+	s.settle()
+	s.eachOf(paid, func(t *transfer) {
+		if a := s.askAside(http.MethodGet, t, patience, 0); a.State != outbox.Committed && a.Reason != outbox.Unconfirmed {
+			s.t.Errorf("%s does not know that %s is in the log:%v", kind, t.reference, a)
+		}
 	})
 	s.linger()
 	s.whileDown(s.coin(), func() {
 		must(s.t, errors.Join(os.RemoveAll(s.folder()), os.Rename(right, s.folder())))
-		s.onCopy.Store(false)
 	})
 	s.awaitUp()
 }

@@ -34,7 +34,7 @@ func (s *site) readLog() {
 		r := status.Recoveries[slices.IndexFunc(status.Recoveries, func(r api.Recovery) bool { return r.Epoch == status.Epoch })]
 		s.logs[r.Epoch] = slices.Clone(s.logs[r.FromEpoch][:r.KeptThrough])
 	}
-	s.epoch = status.Epoch
+	s.epoch, s.salvaged[status.Epoch] = status.Epoch, s.hasSalvaged
 	reader, err := client.New(client.Config{Endpoints: s.cluster.URLs(), Token: s.cluster.Token(), Epoch: s.epoch, Timeout: patience})
 	must(s.t, err)
 	defer reader.Close()
@@ -52,7 +52,7 @@ func (s *site) backup() string { return fmt.Sprint(s.dir, "/backup-", s.backups)
 
 func (s *site) backUp() { s.run("backup", s.backup(), "--rely", "--profile", s.cluster.ProfilePath()) }
 
-// trim moves the horizon to the end of the log. It may pass writes of which the outbox has
+// trim drops every record. It may pass writes of which the outbox has
 // had no word, or a second writer's ID that is later than those which wait.
 func (s *site) trim() {
 	s.proxy.mute.Store(s.coin())
@@ -62,14 +62,11 @@ func (s *site) trim() {
 		s.proxy.close()
 		defer s.proxy.listen()
 		s.linger()
-		s.shared.Store(true)
 		s.run("write", secondWriter, "--id", client.NewID().String(), "--key", s.dir+"/key", "--profile", s.cluster.ProfilePath())
 	}
 	s.readLog()
 	s.backUp()
 	if through := len(s.logs[s.epoch]); through > 0 {
-		allow(&s.mayAge)
-		s.unheard.Store(true)
 		s.run("trim", "--through", fmt.Sprint(through), "--yes", "--profile", s.cluster.ProfilePath())
 	}
 	s.linger()
@@ -89,7 +86,6 @@ func (s *site) restore() {
 			flip()
 		}
 	}
-	s.unheard.Store(true)
 	for again := true; again; {
 		s.proxy.mute.Store(true) // so that the copy holds all that the outbox has heard of
 		s.readLog()
@@ -124,7 +120,7 @@ func (s *site) salvage(args []string) bool {
 		s.t.Fatalf("weir %v: %v\n%s", args, err, output)
 	}
 	s.t.Log("  with a salvage")
-	s.salvaged = true
+	s.hasSalvaged = true
 	s.mayOutlivePayloads()
 	return true
 }

@@ -30,15 +30,16 @@ type merchant struct {
 }
 
 func newMerchant(url string) *merchant {
-	return &merchant{url: url, client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, record: record{logs: map[uint64][]entry{}}}
+	return &merchant{url: url, client: http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, record: record{logs: map[uint64][]entry{}, salvaged: map[uint64]bool{}}}
 }
 
 // call returns the status, or zero if no answer came in time.
-func (m *merchant) call(method, path string, body []byte, wait time.Duration, into any) int {
+func (m *merchant) call(method, path string, created time.Time, body []byte, wait time.Duration, into any) int {
 	ctx, cancel := context.WithTimeout(context.Background(), wait)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, method, m.url+path, bytes.NewReader(body)) // the URL is well formed
 	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Weir-Created", created.Format(time.RFC3339Nano))
 	response, err := m.client.Do(request)
 	if err == nil {
 		defer response.Body.Close()
@@ -53,7 +54,7 @@ func (m *merchant) call(method, path string, body []byte, wait time.Duration, in
 }
 
 func (m *merchant) status() (status outbox.Status, ok bool) {
-	ok = m.call(http.MethodGet, "/v1/status", nil, patience, &status) == http.StatusOK
+	ok = m.call(http.MethodGet, "/v1/status", time.Time{}, nil, patience, &status) == http.StatusOK
 	return status, ok
 }
 
@@ -70,19 +71,25 @@ func (m *merchant) all() (transfers []*transfer) {
 
 func (m *merchant) newTransfer(size int) (t *transfer) {
 	m.note(func() {
-		t = &transfer{reference: fmt.Sprint("sale-", len(m.transfers)), size: size}
+		t = &transfer{reference: fmt.Sprint("sale-", len(m.transfers)), created: time.Now().Add(-rand.N(time.Minute)), size: size}
 		m.transfers = append(m.transfers, t)
 	})
 	return t
 }
 
-func (m *merchant) ask(method string, t *transfer, wait time.Duration) answer {
+// askAside keeps the answer out of the record.
+func (m *merchant) askAside(method string, t *transfer, wait, hold time.Duration) answer {
 	a := answer{method: method, began: time.Now()}
 	var body []byte
 	if method == http.MethodPut {
 		body = t.payload()
 	}
-	a.status = m.call(method, "/v1/outbox/"+t.reference, body, wait, &a)
+	a.status = m.call(method, fmt.Sprint("/v1/outbox/", t.reference, "?wait=", hold), t.created, body, wait, &a)
+	return a
+}
+
+func (m *merchant) ask(method string, t *transfer, wait time.Duration) answer {
+	a := m.askAside(method, t, wait, map[string]time.Duration{http.MethodDelete: 20 * time.Millisecond}[method])
 	m.note(func() { a.ended = time.Now(); t.answers = append(t.answers, a) })
 	return a
 }

@@ -24,17 +24,9 @@ type mischief struct {
 	stall     bool // holds requests or answers until the outbox has given up
 	bare      bool // drops the Weir-* headers, both ways
 	bodyLimit int
-	habit     habit
+	// resends sends some writes twice without saying so, and may hold the first copy up.
+	resends bool
 }
-
-// habit is what the proxy says of resends, and what it does.
-type habit string
-
-const (
-	silent    habit = ""
-	resending habit = "resending" // sends some writes twice without saying so, and may hold the first copy up
-	vouching  habit = "vouching"  // says that it never does
-)
 
 type proxy struct {
 	t          *testing.T
@@ -86,7 +78,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	dally()
 	out := r.Clone(p.t.Context()) // a request goes on though its sender has left
 	out.Header = filter(out.Header)
-	if m.habit == resending && r.URL.Path == api.PathWrites && rand.N(2) == 0 {
+	if m.resends && r.URL.Path == api.PathWrites && rand.N(2) == 0 {
 		if first := func() { _, _ = p.forward(out, body) }; rand.N(2) == 0 {
 			first()
 		} else {
@@ -94,9 +86,6 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	answer, err := p.forward(out, body)
-	if err == nil && m.habit == vouching {
-		answer.header.Set(api.HeaderFrom, api.FromProxy)
-	}
 	dally()
 	switch {
 	case err != nil || p.mute.Load():

@@ -18,16 +18,16 @@ import (
 
 // record is all that a run has seen.
 type record struct {
-	ordered   bool
-	outdated  bool // the outbox has said that it lost changes
-	salvaged  bool
+	ordered bool
+	// salvaged has the epochs since a salvage, after which damaged transfers can only go in behind those that survived.
+	salvaged  map[uint64]bool
 	transfers []*transfer
 	logs      map[uint64][]entry // each epoch's whole log, trimmed records included
 	epoch     uint64             // the last
 	hangs     []string
 
-	// When a fault first gave the outbox cause to answer lost, and too_old.
-	mayLose, mayAge time.Time
+	// When a fault first gave the outbox cause to answer lost, and when damage first took some of its changes.
+	mayLose, lostChanges time.Time
 }
 
 // secondWriter is the payload of those who share the gateway's name.
@@ -37,14 +37,18 @@ type entry struct {
 	reference string
 	id        api.ID
 	intact    bool
+	void      bool
 }
 
 type transfer struct {
 	reference string
+	created   time.Time
 	size      int
 	answers   []answer // in the order of their ends
 	// Under a notice the outbox may forget a transfer. The merchant then leaves it alone.
 	forgotten bool
+	// late means that it was lost when another folder was given it.
+	late bool
 }
 
 type answer struct {
@@ -61,7 +65,12 @@ func (a answer) String() string {
 
 // barred says that the answer promises that the transfer will never be in the log.
 func (a answer) barred() bool {
-	return a.State == outbox.Cancelled || a.Reason == outbox.WasCancelled || a.method == http.MethodDelete && a.status == http.StatusNotFound
+	return a.State == outbox.Cancelled || a.Reason == outbox.WasCancelled
+}
+
+// unknown says that the outbox has no row for the transfer.
+func (a answer) unknown() bool {
+	return a.status == http.StatusNotFound || a.Reason == outbox.Unconfirmed || a.State != "" && a.AcceptedAt.IsZero()
 }
 
 // payload is the reference and then random bytes.
@@ -80,11 +89,14 @@ func (t *transfer) first(met func(answer) bool) (answer, bool) {
 
 func (t *transfer) accepted() (answer, bool) {
 	return t.first(func(a answer) bool {
-		return a.State != "" || a.Reason == outbox.AlreadySent || a.Reason == outbox.Unconfirmed
+		return a.State != "" || a.Reason == outbox.AlreadySent
 	})
 }
 
 func (m *merchant) entryOf(r api.Record) entry {
+	if r.Void {
+		return entry{id: r.ID, intact: true, void: true}
+	}
 	if string(r.Payload) == secondWriter || strings.HasPrefix(r.Gateway, "weir-lost-") {
 		return entry{intact: true}
 	}
@@ -92,7 +104,7 @@ func (m *merchant) entryOf(r api.Record) entry {
 	var n int
 	_, err := fmt.Sscanf(string(reference), "sale-%d", &n)
 	all := m.all()
-	return entry{string(reference), r.ID, err == nil && n < len(all) && bytes.Equal(all[n].payload(), r.Payload)}
+	return entry{string(reference), r.ID, err == nil && n < len(all) && bytes.Equal(all[n].payload(), r.Payload), false}
 }
 
 // violations checks a record in which each transfer's last answer came after all had settled.
@@ -120,11 +132,8 @@ func (r *record) violations() (found []string) {
 				found = append(found, fmt.Sprintf("doubled: %s as %v and %v in epoch %d%v", e.reference, log[positions[e.reference]-1].id, e.id, epoch, t.answers))
 			}
 			positions[e.reference] = i + 1
-			if a, ok := t.accepted(); ok && r.ordered && a.ended.Before(latestPut) && !r.mayBeLate(t, a) {
+			if a, ok := t.accepted(); ok && r.ordered && !r.salvaged[epoch] && a.ended.Before(latestPut) && !r.mayBeLate(t, a) {
 				found = append(found, fmt.Sprintf("out of order: %s at %d of epoch %d%v follows %s%v", e.reference, i+1, epoch, t.answers, latest.reference, latest.answers))
-			}
-			if r.salvaged && t.answers[len(t.answers)-1].State == outbox.TooOld {
-				continue // the outbox cannot learn that it survived, and so whom it has overtaken
 			}
 			if put, _ := t.first(func(a answer) bool { return a.method == http.MethodPut }); put.began.After(latestPut) {
 				latest, latestPut = t, put.began
@@ -147,7 +156,7 @@ func (r *record) mayBeLate(t *transfer, accepted answer) bool {
 	_, again := t.first(func(a answer) bool {
 		return a.method == http.MethodPut && a.ended.After(accepted.ended) && since(r.mayLose, a)
 	})
-	return again
+	return again || t.late
 }
 
 func since(cause time.Time, a answer) bool { return !cause.IsZero() && a.ended.After(cause) }
@@ -156,35 +165,34 @@ func since(cause time.Time, a answer) bool { return !cause.IsZero() && a.ended.A
 func (r *record) judge(t *transfer, position uint64) string {
 	accepted, wasAccepted := t.accepted()
 	barred, wasBarred := t.first(answer.barred)
-	aged, hasAged := t.first(func(a answer) bool { return a.State == outbox.TooOld })
-	hasAged = hasAged && !r.outdated // so the merchant would put it under a new reference
 	mayBeStored := false
 	for _, a := range t.answers {
 		log := r.logs[a.Epoch]
 		switch {
-		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "outbox_full", "over_capacity", "forgot", "unconfirmed", "stopped", "too_old"}, a.Reason),
-			a.Reason == outbox.Unconfirmed && (a.method != http.MethodDelete || wasBarred && a.began.After(barred.ended)):
+		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "outbox_full", "over_capacity", "unconfirmed", "stopped"}, a.Reason),
+			a.State == outbox.Conflict:
 			return "unexpected answer"
-		case a.State == outbox.Committed && (a.Position-1 >= uint64(len(log)) || log[a.Position-1] != entry{t.reference, a.ID, true}):
+		case a.State == outbox.Committed && (a.Position-1 >= uint64(len(log)) || log[a.Position-1] != entry{t.reference, a.ID, true, false}),
+			a.State == outbox.Cancelled && (a.Position-1 >= uint64(len(log)) || log[a.Position-1] != entry{"", a.ID, true, true}):
 			return "not at its position"
-		case a.State == outbox.Lost && !since(r.mayLose, a), (a.State == outbox.TooOld || a.Reason == api.TooOld) && !since(r.mayAge, a):
+		case a.State == outbox.Lost && !since(r.mayLose, a), a.State == outbox.TooOld:
 			return "given up without cause"
-		case wasAccepted && a.began.After(accepted.ended) && a.status == http.StatusNotFound:
+		case wasAccepted && a.began.After(accepted.ended) && a.unknown():
 			return "silently forgotten"
-		case wasBarred && a.began.After(barred.ended) && a.State != "" && a.State != outbox.Cancelled,
-			hasAged && a.began.After(aged.ended) && (a.State == outbox.Waiting || a.State == outbox.Lost):
+		case wasBarred && a.began.After(barred.ended) && a.State != "" && a.State != outbox.Cancelled && a.State != outbox.Cancelling && !since(r.lostChanges, a):
 			return "revived"
 		}
 		mayBeStored = mayBeStored || a.method == http.MethodPut && (a.status != http.StatusServiceUnavailable || a.Reason == outbox.Stopped)
 	}
 	_, wasDeleted := t.first(func(a answer) bool { return a.method == http.MethodDelete && a.Reason != outbox.AlreadySent })
-	switch last := t.answers[len(t.answers)-1]; {
+	switch last, final := t.answers[len(t.answers)-1], r.logs[r.epoch]; {
 	case wasBarred && !wasDeleted:
 		return "cancelled unasked"
 	case position != 0 && (wasBarred || !mayBeStored):
 		return "in the log though cancelled or refused"
-	case t.forgotten, last.State == outbox.TooOld:
-	case last.Position != position:
+	case t.forgotten:
+	case last.State != outbox.Cancelled && last.Position != position,
+		last.State == outbox.Cancelled && (last.Position > uint64(len(final)) || final[last.Position-1] != entry{"", last.ID, true, true}):
 		return "misreported"
 	case wasAccepted && !wasBarred && position == 0:
 		return "lost"

@@ -32,7 +32,7 @@ func TestAProxyThatHidesResends(t *testing.T) {
 	play(t, build(t), 9)
 }
 
-// play strikes once with each fault, in an order that the seed picks. The seed's low bits pick the outbox's flags, and the proxy's habit.
+// play strikes once with each fault, in an order that the seed picks. The seed's low bits pick the outbox's flags, and whether the proxy resends.
 func play(t *testing.T, weir string, seed int) {
 	ordered, keepsPayloads, side := seed&1 == 1, seed&2 == 0, []string{".b", ".a"}[seed>>2&1]
 	s := newSite(t, weir, seed, fmt.Sprint("--ordered=", ordered), "--keep", map[bool]string{true: "7d", false: "1s"}[keepsPayloads],
@@ -58,7 +58,7 @@ func play(t *testing.T, weir string, seed int) {
 		{"SIGKILL", restart(true)}, {"SIGTERM", restart(false)},
 		{"one copy", func() { s.spoilOneCopy(side) }}, {"one copy", func() { s.spoilOneCopy(side) }}, {"one copy", func() { s.spoilOneCopy(side) }},
 		{"both copies", s.spoilBothCopies}, {"no store", s.hideStore}, {"failed reads", s.failReads}, {"full disk", s.fillDisk},
-		{copiedFiles, func() { s.oldCopy(copiedFiles) }}, {snapshot, func() { s.oldCopy(snapshot) }}, {unusedFolder, func() { s.oldCopy(unusedFolder) }},
+		{copiedFiles, func() { s.oldCopy(copiedFiles) }}, {copiedFiles, func() { s.oldCopy(copiedFiles) }}, {unusedFolder, func() { s.oldCopy(unusedFolder) }},
 		{"outage", func() { s.proxy.close(); s.linger(); restart(s.coin())(); s.linger(); s.proxy.listen() }},
 		{"validators", s.amidKills(s.killValidators)}, {"backup", s.backUp}, {"trim", s.amidKills(s.trim)}, {"trim", s.trim},
 		{"restore", s.amidKills(s.restore)}, {"restore", s.restore},
@@ -66,14 +66,14 @@ func play(t *testing.T, weir string, seed int) {
 	for _, i := range s.random.Perm(len(faults)) {
 		m := pick(s, mischief{}, mischief{stall: true}, mischief{bodyLimit: 64 << 10}, mischief{status: pick(s, 403, 413, 502)},
 			mischief{status: pick(s, 200, 400, 401, 404, 409, 410, 429, 503)})
-		m.bare, m.habit = s.coin(), []habit{silent, resending, vouching}[seed>>3%3]
+		m.bare, m.resends = s.coin(), seed>>3&1 == 1
 		skew := pick(s, 0, 0, 0, year, -year, time.Hour, -5*time.Second)
 		t.Logf("%s %s, with the clock out by %v and a proxy of %+v", time.Now().Format("15:04:05.000"), faults[i].name, skew, m)
 		s.proxy.mischief.Store(&m)
 		s.setClock(skew)
 		s.linger()
 		// Completion is owed only once the proxy behaves, though it may go on dropping headers.
-		calm := time.AfterFunc(2*time.Second, func() { s.proxy.mischief.Store(&mischief{bare: m.bare, habit: m.habit}) })
+		calm := time.AfterFunc(2*time.Second, func() { s.proxy.mischief.Store(&mischief{bare: m.bare, resends: m.resends}) })
 		faults[i].strike()
 		calm.Stop()
 	}
@@ -86,37 +86,29 @@ func play(t *testing.T, weir string, seed int) {
 
 func (s *site) tryCommit() bool {
 	t := s.newTransfer(100)
-	if s.ask(http.MethodPut, t, patience).State == "" {
-		return false
-	}
-	var a answer
-	s.call(http.MethodGet, "/v1/outbox/"+t.reference+"?wait=2s", nil, patience, &a)
-	if a.ID.Version() == 4 { // renewed, as all are while the clock is behind a second writer's. No such ID shows up an old copy.
-		s.setClock(0)
-		return false
-	}
-	return a.State == outbox.Committed
+	return s.ask(http.MethodPut, t, patience).State != "" && s.askAside(http.MethodGet, t, patience, 2*time.Second).State == outbox.Committed
 }
 
 // commitOne gets a new transfer into the log.
 func (s *site) commitOne() {
 	s.t.Helper()
 	s.await("a new transfer to commit", s.tryCommit)
-	s.unheard.Store(false)
+}
+
+func (s *site) settle() (status outbox.Status) {
+	s.t.Helper()
+	s.await("the outbox to empty", func() (ok bool) {
+		status, ok = s.status()
+		return ok && status.Epoch == s.epoch && status.Waiting+status.Cancelling == 0
+	})
+	return status
 }
 
 // finish lets the outbox settle with no restart, puts again what it calls lost, and checks the record.
 func (s *site) finish(faults int) {
-	var status outbox.Status
-	settle := func() {
-		s.await("the outbox to empty", func() (ok bool) {
-			status, ok = s.status()
-			return ok && status.Epoch == s.epoch && status.Waiting == 0
-		})
-	}
 	s.readLog()
 	s.commitOne()
-	settle()
+	status := s.settle()
 	if status.Lost+status.TooOld > 0 && len(status.Problems) == 0 || status.Forgot {
 		s.t.Errorf("the status ends as %+v", status)
 	}
@@ -126,13 +118,10 @@ func (s *site) finish(faults int) {
 			s.ask(http.MethodPut, t, patience)
 		}
 	})
-	settle()
+	status = s.settle()
 	s.eachOf(s.all(), func(t *transfer) { s.ask(http.MethodGet, t, patience) })
 	s.whileDown(false, s.readLog)
 
-	if s.salvaged && status.OutOfOrder.From != "" {
-		s.ordered = false
-	}
 	found := s.violations()
 	s.t.Logf("%d transfers, %d faults, %d violations; %d committed, %d cancelled, %d too old, %d lost and put again",
 		len(s.transfers), faults, len(found), status.Committed, status.Cancelled, status.TooOld, lost)

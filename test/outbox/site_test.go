@@ -38,6 +38,7 @@ type site struct {
 	proxy         *proxy
 	backups       int // how many folders have been begun
 	keepsPayloads bool
+	hasSalvaged   bool
 
 	box        *child.Program
 	disk       string // holds the outbox's folder
@@ -45,10 +46,6 @@ type site struct {
 	supervisor sync.Mutex  // held to keep the outbox down
 	mayExit    atomic.Bool // its disk has been harmed since it last started
 	exits      atomic.Int64
-	// shared means that a second writer has used the name, and onCopy that the folder is an old one.
-	shared, onCopy atomic.Bool
-	// unheard means that there has been a trim or a restore since the outbox was last seen to commit.
-	unheard atomic.Bool
 }
 
 func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
@@ -75,9 +72,11 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	}
 	s.proxy.listen()
 	t.Cleanup(s.proxy.close)
+	status, err := s.cluster.Status(t.Context(), 0)
+	must(t, err)
 	s.merchant = newMerchant("http://" + ports.Address(port+1))
 	must(t, errors.Join(client.SaveKey(s.dir+"/key", key), os.WriteFile(s.dir+"/token", []byte(token), 0o600), os.WriteFile(s.dir+"/skew", nil, 0o600),
-		os.WriteFile(s.dir+"/profile", fmt.Appendf(nil, "endpoints: [http://%s]\n", s.proxy.address), 0o600)))
+		os.WriteFile(s.dir+"/profile", fmt.Appendf(nil, "endpoints: [http://%s]\nlog_id: %s\n", s.proxy.address, status.LogID), 0o600)))
 	s.setClock(0)
 	must(t, exec.Command(weir, "outbox", "init", "--dir", s.unused()).Run())
 	must(t, exec.Command(weir, "outbox", "init", "--dir", s.folder()).Run())
@@ -95,7 +94,7 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	supervising.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 			if s.supervisor.TryLock() {
-				if err := errors.Join(s.box.Start(), s.vouch()); err != nil {
+				if err := s.box.Start(); err != nil {
 					t.Error(err)
 				}
 				s.supervisor.Unlock()

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,15 +35,19 @@ type Log struct {
 	down    bool
 	lookups int
 	ahead   time.Duration
-	trimmed uint64
-	// forgetAtLookup is ForgetAtNextLookup's, and forgotten is the last position that it took.
-	forgetAtLookup bool
-	forgotten      uint64
+	horizon
+}
+
+// horizon is what trims have done to the log.
+type horizon struct {
+	// The records through trimmed are gone, and the IDs of those through forgotten. Their highest is limit.
+	trimmed, forgotten uint64
+	limit              api.ID
 }
 
 // New returns an empty log that commits every write.
 func New() *Log {
-	l := &Log{Fake: servicetest.New(), info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519}, reached: map[api.ID]uint32{}}
+	l := &Log{Fake: servicetest.New(), info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519, Level: 4}, reached: map[api.ID]uint32{}}
 	l.OncePerID, l.Date = true, func(uint64) api.Time { return api.Time{Time: time.Now().Add(l.ahead)} }
 	return l
 }
@@ -78,13 +83,14 @@ type Backup struct {
 	epoch      uint64
 	recoveries []api.Recovery
 	records    []api.Record
+	horizon
 }
 
 // Copy returns a backup of the whole log.
 func (l *Log) Copy() Backup {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return Backup{l.info.Epoch, slices.Clone(l.info.Recoveries), l.Records()}
+	return Backup{l.info.Epoch, slices.Clone(l.info.Recoveries), l.Records(), l.horizon}
 }
 
 // RestoreFrom begins a new epoch from a backup. It is a salvage if the records at some
@@ -97,22 +103,42 @@ func (l *Log) RestoreFrom(b Backup, damaged ...int) {
 		records[position-1], kept = api.Record{}, position-1
 	}
 	l.Replace(records)
+	l.horizon = b.horizon
 	l.info.Epoch++
 	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept), Cut: len(damaged) == 0})
 }
 
-// HideLater has a search for later IDs take all the present records for trimmed.
-func (l *Log) HideLater() {
+// Trim drops all the present records, and forgets their IDs too unless it should remember them.
+func (l *Log) Trim(remember bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.trimmed = uint64(len(l.Records()))
+	if l.trimmed = uint64(len(l.Records())); remember {
+		return
+	}
+	l.forgotten = l.trimmed
+	for _, r := range l.Records() {
+		if r.ID.Version() == 7 && bytes.Compare(r.ID[:], l.limit[:]) > 0 {
+			l.limit = r.ID
+		}
+	}
 }
 
-// ForgetAtNextLookup trims the whole log, with its IDs, just before the next lookup that is no search.
-func (l *Log) ForgetAtNextLookup() {
+func (h *horizon) bars(id api.ID) bool {
+	return id.Version() == 7 && bytes.Compare(id[:], h.limit[:]) <= 0
+}
+
+// Downgrade makes it a log of release 0.4.0, which takes no voids, and can search for an outbox's IDs.
+func (l *Log) Downgrade() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.forgetAtLookup = true
+	l.info.Level = 0
+}
+
+// Upgrade undoes Downgrade.
+func (l *Log) Upgrade() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.info.Level, l.info.UpgradedAt = 4, api.Time{Time: time.Now()}
 }
 
 // Lookups counts the calls of LookupOwn.
@@ -122,10 +148,12 @@ func (l *Log) Lookups() int {
 	return l.lookups
 }
 
-// Payloads lists the log.
+// Payloads lists the log, without its voids.
 func (l *Log) Payloads() (payloads []string) {
 	for _, record := range l.Records() {
-		payloads = append(payloads, string(record.Payload))
+		if !record.Void {
+			payloads = append(payloads, string(record.Payload))
+		}
 	}
 	return payloads
 }
@@ -181,43 +209,47 @@ func (k link) CheckIn(_ context.Context, request api.CheckIn) (result api.CheckI
 
 func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.Record, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) (err error) {
-		if request.LaterFrom == 0 {
+		switch {
+		case request.LaterFrom != 0:
+			found, err = l.search(request)
+		case l.bars(request.ID):
+			err = &api.Error{Reason: api.TooOld, FirstPosition: l.forgotten + 1}
+		default:
 			l.lookups++
-			if l.forgetAtLookup {
-				l.forgetAtLookup, l.trimmed, l.forgotten = false, uint64(len(l.Records())), uint64(len(l.Records()))
-			}
-			covers := func(r api.Record) bool { return bytes.Compare(r.ID[:], request.ID[:]) >= 0 }
-			if l.forgotten > 0 && slices.ContainsFunc(l.Records()[:l.forgotten], covers) {
-				return &api.Error{Reason: api.TooOld, FirstPosition: l.forgotten + 1}
-			}
-			found, err = l.LookupOwn(ctx, &request)
-			return err
-		}
-		l.Searches.Add(1)
-		for _, found = range l.Records() {
-			if found.ID.Version() == 4 && found.Position >= request.LaterFrom && api.AnswersLater(request.ID, found.ID) {
-				return nil
-			}
-			// A tombstone does not say where in it an ID was.
-			if max(found.Position, l.trimmed) >= request.LaterFrom && found.ID.Version() == 7 && bytes.Compare(found.ID[:], request.ID[:]) > 0 {
-				if found.Position > l.trimmed && !api.AnswersLater(request.ID, found.ID) {
-					continue
-				}
-				if found.Position <= l.trimmed { // only the highest is left
-					if !api.TakesAnyTrimmed(request.ID) {
-						found = api.Record{}
-						return &api.Error{Reason: api.Trimmed, FirstPosition: l.trimmed + 1}
-					}
-					highest := slices.MaxFunc(l.Records()[:l.trimmed], func(a, b api.Record) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-					found = api.Record{Position: l.trimmed, ID: highest.ID, Trimmed: true}
-				}
-				return nil
+			if found, err = l.Lookup(ctx, request.Gateway, request.ID, 0); err == nil && found.Position <= l.trimmed {
+				found.Payload, found.Trimmed = nil, true
 			}
 		}
-		found = api.Record{}
-		return api.Errorf(api.NotFound, "no later ID")
+		return err
 	})
 	return found, epoch, err
+}
+
+// search finds a later ID that bears the mark of an outbox of release 0.4.0, or any that has been trimmed.
+func (l *Log) search(request api.OwnLookup) (api.Record, error) {
+	if l.Searches.Add(1); l.info.Level > 0 {
+		return api.Record{}, api.Errorf(api.Malformed, "no such field")
+	}
+	for _, r := range l.Records() {
+		tag := string(request.ID[13:])
+		marked := string(r.ID[11:13]) == "\x0b\x0c" && (tag == "\x00\x00\x00" || tag == string(r.ID[13:]))
+		if r.Trimmed = r.Position <= l.trimmed; r.Position >= request.LaterFrom && bytes.Compare(r.ID[:], request.ID[:]) > 0 && (marked || r.Trimmed) {
+			return r, nil
+		}
+	}
+	return api.Record{}, api.Errorf(api.NotFound, "no later ID")
+}
+
+func (l *Log) take(w api.Write) (result api.Result) {
+	switch {
+	case w.Void && l.info.Level == 0:
+		return api.Result{Outcome: api.Refused, Reason: api.UpgradeNeeded, RetryAfterMS: 1000}
+	case l.bars(w.ID):
+		return api.Result{Outcome: api.Invalid, Reason: api.TooOld, Position: l.forgotten}
+	}
+	results := make([]api.Result, 1)
+	l.Submit([]api.Write{w}, results, func() {})
+	return results[0]
 }
 
 func (l *Log) tooLarge(writes []api.Write) bool {
@@ -229,13 +261,17 @@ func (l *Log) tooLarge(writes []api.Write) bool {
 	return limit > 0 && int64(size) > limit
 }
 
-func (k link) Write(_ context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+func (k link) Write(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) error {
 		if l.tooLarge(writes) {
 			return endpoint.ErrProxyLimit
 		}
-		results = make([]api.Result, len(writes))
-		l.Submit(writes, results, func() {})
+		if client.EpochOf(ctx) != strconv.FormatUint(l.info.Epoch, 10) {
+			return api.Errorf(api.WrongEpoch, "the log is in another epoch")
+		}
+		for _, w := range writes {
+			results = append(results, l.take(w))
+		}
 		return nil
 	})
 	return results, epoch, err
@@ -247,14 +283,10 @@ func (k link) WriteOrdered(_ context.Context, order api.Order, writes []api.Writ
 		if l.tooLarge(writes) {
 			return endpoint.ErrProxyLimit
 		}
-		if writes[0].ID == (api.ID{}) {
-			results = []api.Result{{Outcome: api.Invalid, Reason: api.Malformed}}
-			return nil
-		}
 		results = slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: 1}}, len(writes))
 		for i := range writes {
 			if order.Epoch == l.info.Epoch && l.reached[order.Sequence] == order.Offset+uint32(i) {
-				if l.Submit(writes[i:i+1], results[i:i+1], func() {}); results[i].Outcome == api.Committed {
+				if results[i] = l.take(writes[i]); results[i].Outcome == api.Committed {
 					l.reached[order.Sequence]++
 				}
 			}

@@ -108,11 +108,11 @@ func (s *Store) Behind() (bool, error) {
 	return len(b) == 12 && crc32.ChecksumIEEE(b[:8]) == binary.BigEndian.Uint32(b[8:]) && binary.BigEndian.Uint64(b) > s.Saved, err
 }
 
-// Row is a transfer. Its codes for State and Exposure are those of the present format.
+// Row is a transfer. Its codes for State are those of the present format.
 type Row struct {
 	ID                      api.ID
 	Reference               string
-	State, Exposure         byte
+	State                   byte
 	AcceptedAt, CommittedAt time.Time
 	Position, Epoch         uint64
 	Digest                  [16]byte
@@ -151,7 +151,7 @@ func (s *Store) decode(id api.ID, data []byte) (r Row, err error) {
 	}
 	number := func(offset int) uint64 { return binary.BigEndian.Uint64(data[offset:]) }
 	r = Row{
-		ID: id, Reference: string(data[rowHeadBytes:]), State: data[0], Exposure: data[1], Digest: [16]byte(data[38:]),
+		ID: id, Reference: string(data[rowHeadBytes:]), State: data[0], Digest: [16]byte(data[38:]),
 		AcceptedAt: time.UnixMilli(int64(number(6))).UTC(), CommittedAt: time.UnixMilli(int64(number(14))).UTC(),
 		Position: number(22), Epoch: number(30),
 	}

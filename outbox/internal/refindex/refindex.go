@@ -1,5 +1,5 @@
-// Package refindex says which of the outbox's books may hold a reference, with one small read.
-// An index is made from the books, so damage to it costs only time.
+// Package refindex says which of the outbox's chunks may hold a reference, with one small read.
+// An index is made from the chunks, so damage to it costs only time.
 package refindex
 
 import (
@@ -10,40 +10,40 @@ import (
 	"io/fs"
 
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 // An index is a hash table whose buckets are, in little-endian words of 4 bytes:
 //
 //	count | 126 entries | CRC-32C
 //
-// An entry is 22 bits of the hash, and 10 that count from the span's first book.
+// An entry is 22 bits of the hash, and 10 that count from the span's first chunk.
 const (
 	bucketBytes   = 512
 	bucketEntries = 126
-	// meanEntries makes one bucket in 10^11 overflow. Such a bucket names every book.
+	// meanEntries makes one bucket in 10^11 overflow. Such a bucket names every chunk.
 	meanEntries = 64
-	bookBits    = 10
-	bookMask    = 1<<bookBits - 1
+	chunkBits   = 10
+	chunkMask   = 1<<chunkBits - 1
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Span is a run of books.
+// Span is a run of chunks.
 type Span struct{ First, Count uint32 }
 
-// End is the book after the last.
+// End is the chunk after the last.
 func (s Span) End() uint32 { return s.First + s.Count }
 
 // Name is that of the span's file.
 func (s Span) Name() string { return fmt.Sprintf("%08d-%08d.index", s.First, s.Count) }
 
-// Plan covers all but the last few of so many books. Each book is indexed four times
+// Plan covers all but the last few of so many chunks. Each chunk is indexed four times
 // at most, in ever larger spans, which keeps both the lookups and the rebuilding cheap.
-func Plan(books uint32) (spans []Span) {
+func Plan(chunks uint32) (spans []Span) {
 	var next uint32
-	for _, count := range []uint32{1 << bookBits, 256, 64, 16} {
-		for ; books-next >= count; next += count {
+	for _, count := range []uint32{1 << chunkBits, 256, 64, 16} {
+		for ; chunks-next >= count; next += count {
 			spans = append(spans, Span{next, count})
 		}
 	}
@@ -61,10 +61,10 @@ type Index struct {
 	bucket  [bucketBytes]byte
 }
 
-// New returns an index for books of so many rows, which must then be opened or built.
-func New(folder disk.FS, span Span, bookRows int, salt uint32) *Index {
+// New returns an index for chunks of so many rows, which must then be opened or built.
+func New(folder disk.FS, span Span, chunkRows int, salt uint32) *Index {
 	return &Index{
-		Span: span, folder: folder, buckets: uint64(span.Count)*uint64(bookRows)/meanEntries + 1,
+		Span: span, folder: folder, buckets: uint64(span.Count)*uint64(chunkRows)/meanEntries + 1,
 		salt: crc32.Update(salt, castagnoli, []byte(span.Name())),
 	}
 }
@@ -78,13 +78,13 @@ func (x *Index) Open() (err error) {
 }
 
 // Build writes and syncs the file, from the references that fill adds.
-func (x *Index) Build(fill func(add func(hash uint64, book uint32)) error) error {
+func (x *Index) Build(fill func(add func(hash uint64, chunk uint32)) error) error {
 	table := make([]byte, x.buckets*bucketBytes)
-	err := fill(func(hash uint64, book uint32) {
+	err := fill(func(hash uint64, chunk uint32) {
 		bucket := table[x.bucketOf(hash)*bucketBytes:]
 		count := binary.LittleEndian.Uint32(bucket)
 		if binary.LittleEndian.PutUint32(bucket, count+1); count < bucketEntries {
-			binary.LittleEndian.PutUint32(bucket[4+4*count:], uint32(hash)&^bookMask|(book-x.First))
+			binary.LittleEndian.PutUint32(bucket[4+4*count:], uint32(hash)&^chunkMask|(chunk-x.First))
 		}
 	})
 	if err != nil {
@@ -94,7 +94,7 @@ func (x *Index) Build(fill func(add func(hash uint64, book uint32)) error) error
 		bucket := table[i*bucketBytes:]
 		binary.LittleEndian.PutUint32(bucket[bucketBytes-4:], x.checksum(i, bucket))
 	}
-	if err := twin.WriteOne(x.folder, x.Name(), table); err != nil {
+	if err := mirror.WriteOne(x.folder, x.Name(), table); err != nil {
 		return err
 	}
 	return x.Open()
@@ -109,28 +109,28 @@ func (x *Index) checksum(number uint64, bucket []byte) uint32 {
 // Damaged reports that the index should be built again.
 func (x *Index) Damaged() bool { return x.damaged }
 
-// Books returns those that may hold a reference. Where the index cannot tell, that is all of them.
-func (x *Index) Books(hash uint64) (books []uint32, err error) {
+// Chunks returns those that may hold a reference. Where the index cannot tell, that is all of them.
+func (x *Index) Chunks(hash uint64) (chunks []uint32, err error) {
 	number, bucket, intact := x.bucketOf(hash), x.bucket[:], false
 	if x.file != nil {
-		if _, err := twin.ReadAt(x.folder, x.file, bucket, int64(number)*bucketBytes); err != nil {
+		if _, err := mirror.ReadAt(x.folder, x.file, bucket, int64(number)*bucketBytes); err != nil {
 			return nil, err
 		}
 		intact = binary.LittleEndian.Uint32(bucket[bucketBytes-4:]) == x.checksum(number, bucket)
 	}
 	count := binary.LittleEndian.Uint32(bucket)
 	if x.damaged = x.damaged || !intact; !intact || count > bucketEntries {
-		for book := range x.Count {
-			books = append(books, x.First+book)
+		for chunk := range x.Count {
+			chunks = append(chunks, x.First+chunk)
 		}
-		return books, nil
+		return chunks, nil
 	}
 	for i := range count {
-		if entry := binary.LittleEndian.Uint32(bucket[4+4*i:]); (entry^uint32(hash))&^bookMask == 0 {
-			books = append(books, x.First+entry&bookMask)
+		if entry := binary.LittleEndian.Uint32(bucket[4+4*i:]); (entry^uint32(hash))&^chunkMask == 0 {
+			chunks = append(chunks, x.First+entry&chunkMask)
 		}
 	}
-	return books, nil
+	return chunks, nil
 }
 
 // Close releases the file.

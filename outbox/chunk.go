@@ -5,27 +5,25 @@ import (
 	"math"
 	"slices"
 	"sort"
-
-	"github.com/weirlog/weir/api"
 )
 
-// A book is a few thousand rows that were accepted one after another. Transfers are put,
-// sent, expired and pruned in about that order, so the work touches few books at a time.
-type book struct {
-	bookEntry
+// A chunk is a few thousand rows that were accepted one after another. Transfers are put,
+// sent, expired and pruned in about that order, so the work touches few chunks at a time.
+type chunk struct {
+	chunkEntry
 	// page is nil unless the rows are in memory. They stay there while they are not in a file.
 	page   *page
 	dirty  bool
 	usedAt uint64
 }
 
-// bookEntry is what the catalog says of a book, so that a search can pass it by.
-type bookEntry struct {
+// chunkEntry is what the catalog says of a chunk, so that a search can pass it by.
+type chunkEntry struct {
 	Number uint32 `json:"number"`
 	// Saved is the journal in the name of its files.
 	Saved uint32 `json:"saved"`
-	// No row's ID is below First.
-	First api.ID `json:"first"`
+	// No row's key is below First.
+	First rowKey `json:"first"`
 	tally
 	// No position is above Top, and none that has its payload is below KeptFrom.
 	Top      uint64 `json:"top,omitempty"`
@@ -41,13 +39,13 @@ type payloadCount struct {
 	Count   int64  `json:"count"`
 }
 
-func (e *bookEntry) name() string { return bookName(e.Number, e.Saved) }
+func (e *chunkEntry) name() string { return chunkName(e.Number, e.Saved) }
 
 // count adds a record to the entry's figures, or takes it away.
-func (e *bookEntry) count(r record, sign int64) {
+func (e *chunkEntry) count(r record, sign int64) {
 	e.tally.count(r, sign)
-	if r.state() == Committed && sign > 0 {
-		if e.Top = max(e.Top, r.position()); r.payloadBytes() > 0 {
+	if sign > 0 {
+		if e.Top = max(e.Top, r.position()); r.state() == Committed && r.payloadBytes() > 0 {
 			e.KeptFrom = min(e.KeptFrom, r.position())
 		}
 	}
@@ -62,7 +60,7 @@ func (e *bookEntry) count(r record, sign int64) {
 	}
 }
 
-// page is a book's records, in the order of their IDs. A book's file holds the same bytes.
+// page is a chunk's records, in the order of their keys. A chunk's file holds the same bytes.
 type page struct {
 	data   []byte
 	starts []uint32
@@ -80,11 +78,11 @@ func (p *page) add(r record) {
 	p.starts, p.data = append(p.starts, uint32(len(p.data))), append(p.data, r...)
 }
 
-// from yields the records whose IDs are not below id. A change to one changes the page.
-func (p *page) from(id api.ID) iter.Seq[record] {
+// from yields the records whose keys are not below key. A change to one changes the page.
+func (p *page) from(key rowKey) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		at := func(i int) record { return p.data[p.starts[i]:] }
-		for i := sort.Search(len(p.starts), func(i int) bool { return !later(id, at(i).id()) }); i < len(p.starts); i++ {
+		for i := sort.Search(len(p.starts), func(i int) bool { return !later(key, at(i).key()) }); i < len(p.starts); i++ {
 			if r := at(i); r.state() != "" && !yield(r[:r.size()]) {
 				return
 			}
@@ -92,7 +90,7 @@ func (p *page) from(id api.ID) iter.Seq[record] {
 	}
 }
 
-func (p *page) all() iter.Seq[record] { return p.from(api.ID{}) }
+func (p *page) all() iter.Seq[record] { return p.from(rowKey{}) }
 
 // bytes returns a copy, without the rows that have been removed.
 func (p *page) bytes() []byte {

@@ -1,6 +1,6 @@
-// Package twin keeps data in two files, so that damage to either costs nothing.
+// Package mirror keeps data in two files, so that damage to either costs nothing.
 // It has files that are written once, and journals that are appended to.
-package twin
+package mirror
 
 import (
 	"encoding/binary"

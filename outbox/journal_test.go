@@ -5,10 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/outbox"
-	"github.com/weirlog/weir/outbox/internal/twin"
+	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
 // journals returns the bytes of every journal, by the name of its file.
@@ -18,7 +17,7 @@ func (s *shop) journals(disk *memdisk.Disk) map[string][]byte {
 	must(s.t, err)
 	for _, name := range names {
 		if strings.Contains(name, ".journal.") {
-			found[name], err = twin.ReadOne(disk, name)
+			found[name], err = mirror.ReadOne(disk, name)
 			must(s.t, err)
 		}
 	}
@@ -35,11 +34,11 @@ func (s *shop) loseChanges(disk *memdisk.Disk, lost, then func()) *memdisk.Disk 
 	for name, data := range s.journals(killed) {
 		// Each ended in an empty frame, whose place the next one took.
 		if from, to := len(before[name]), len(after[name]); to == len(data) && to > from {
-			clear(data[from-twin.HeadBytes:])
+			clear(data[from-mirror.HeadBytes:])
 		} else if to > from {
-			clear(data[from-twin.HeadBytes : to-twin.HeadBytes])
+			clear(data[from-mirror.HeadBytes : to-mirror.HeadBytes])
 		}
-		must(s.t, twin.Replace(killed, name, data))
+		must(s.t, mirror.Replace(killed, name, data))
 	}
 	s.restartOn(killed)
 	return killed
@@ -47,38 +46,30 @@ func (s *shop) loseChanges(disk *memdisk.Disk, lost, then func()) *memdisk.Disk 
 
 func TestACancellationOutlivesDamageToBothJournals(t *testing.T) {
 	t.Parallel()
-	cancel := func(s *shop) { _, err := s.Cancel("sale"); must(s.t, err) }
-	for name, c := range map[string]struct{ kept, lost func(*shop) }{
-		"the cancellation": {func(s *shop) { s.put("sale") }, cancel},
-		"the transfer too": {func(*shop) {}, func(s *shop) { s.put("sale"); cancel(s) }},
-		"the bar of a 404": {func(*shop) {}, func(s *shop) { wantRefusal(s.t, api.NotFound)(s.Cancel("sale")) }},
-	} {
-		for _, last := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", last=", last), func(t *testing.T) {
-				disk := memdisk.New()
-				s := newShop(t, outbox.Config{}.On(disk))
-				s.commit("first")
-				s.log.SetDown(true)
-				c.kept(s)
-				want := []string{"after", "first"}
-				killed := s.loseChanges(disk, func() { c.lost(s) }, func() {
-					if !last {
-						s.put("next")
-						want = append(want, "next")
-					}
-				})
-				if !s.Status().Forgot {
-					t.Fatalf("there is no notice, and the status is %+v", s.Status())
+	for _, last := range []bool{false, true} {
+		t.Run(fmt.Sprint("last=", last), func(t *testing.T) {
+			disk := memdisk.New()
+			s := newShop(t, outbox.Config{}.On(disk))
+			s.commit("first")
+			s.log.Judge(takesOnlyVoids)
+			s.put("sale")
+			s.restart()
+			s.put("second")
+			want := []string{"first", "second"}
+			s.loseChanges(disk, func() { s.cancel("sale"); s.wantVoid("sale") }, func() {
+				if !last {
+					s.put("third")
+					want = append(want, "third")
 				}
-				s.log.SetDown(false)
-				must(t, killed.Remove("OUTDATED"))
-				waitFor(t, "the notice to end", func() bool { return !s.Status().Forgot })
-				wantRefusal(t, outbox.WasCancelled)(s.Put("sale", []byte("sale")))
-				s.commit("after")
-				s.drain()
-				s.wantLog(want...)
 			})
-		}
+			if !s.Status().Forgot {
+				t.Fatalf("there is no notice, and the status is %+v", s.Status())
+			}
+			s.log.Judge(nil)
+			s.drain()
+			s.wantVoid("sale")
+			s.wantLog(want...)
+		})
 	}
 }
 
@@ -90,37 +81,8 @@ func TestDamageToTheEndOfBothJournalsGivesANotice(t *testing.T) {
 	s.put("early")
 	s.loseChanges(disk, func() { s.put("sale") }, func() {})
 	s.log.SetDown(false)
-	s.wantHeld()
-	wantRefusal(t, outbox.Forgot)(s.Get("sale"))
-}
-
-func TestAStartInAnOutageHoldsACancellationUntilTheLogHasAnswered(t *testing.T) {
-	t.Parallel()
-	for name, snapshot := range map[string]bool{"a restart": false, "a snapshot": true} {
-		t.Run(name, func(t *testing.T) {
-			disk := memdisk.New()
-			s := newShop(t, outbox.Config{}.On(disk))
-			s.commit("first")
-			s.log.SetDown(true)
-			s.put("sale", "tip")
-			old := s.stopAndCopy(disk.Clone)
-			if snapshot {
-				s.log.SetDown(false)
-				s.drain()
-				s.log.SetDown(true)
-			}
-			s.restartOn(old)
-			wantRefusal(t, outbox.Unconfirmed)(s.Cancel("sale"))
-			s.restart()
-			s.log.SetDown(false)
-			if s.drain(); snapshot {
-				wantRefusal(t, outbox.AlreadySent)(s.Cancel("sale"))
-				s.wantLog("first", "sale", "tip")
-			} else {
-				s.await("sale", outbox.Cancelled)
-				s.wantLog("first", "tip")
-			}
-		})
+	if s.commit("early", "sale"); !s.Status().Forgot {
+		t.Errorf("there is no notice, and the status is %+v", s.Status())
 	}
 }
 
@@ -137,8 +99,7 @@ func TestCancelledPayloadsDoNotTakeTheFilesPastTwiceTheLimit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			disk, kept := memdisk.New(), 0
 			s := newShop(t, c.cfg.On(disk))
-			s.log.SetDown(true)
-			s.restart()
+			s.log.ProxyLimit.Store(1) // which only voids pass
 			measure := func(when string, least int64) {
 				if used := disk.Used(); used < least || used > 2*c.cfg.MaxBytes {
 					t.Fatalf("%s its files take %d bytes, and the status is %+v", when, used, s.Status())
@@ -146,23 +107,23 @@ func TestCancelledPayloadsDoNotTakeTheFilesPastTwiceTheLimit(t *testing.T) {
 			}
 			for i := 0; ; i++ {
 				reference := fmt.Sprint(i)
-				if _, err := s.Put(reference, make([]byte, c.payload)); err != nil {
+				if _, err := s.Put(named(reference), make([]byte, c.payload)); err != nil {
 					wantRefusal(t, outbox.Full)(outbox.Transfer{}, err)
 					break
 				}
-				if c.cfg.MaxBytes >= 64<<20 { // with books of four rows, one checkpoint's catalog outweighs the room that is kept for it
+				if c.cfg.MaxBytes >= 64<<20 { // with chunks of four rows, one checkpoint's catalog outweighs the room that is kept for it
 					measure("as it fills", 0)
 				}
 				if i%c.keepEvery == 0 {
 					kept++
 					continue
 				}
-				_, err := s.Cancel(reference)
-				must(t, err)
+				s.cancel(reference)
+				s.await(reference, outbox.Cancelled)
 			}
 			s.restart()
 			measure("when it is full", c.cfg.MaxBytes)
-			s.log.SetDown(false)
+			s.log.ProxyLimit.Store(0)
 			s.drain()
 			s.restart()
 			measure("when it has drained", 0)
@@ -177,16 +138,16 @@ func TestCancellingWhatTheSenderHoldsTakesLittleDisk(t *testing.T) {
 	const cancellations = 50
 	disk := memdisk.New()
 	s := newShop(t, outbox.Config{}.On(disk))
-	s.awaitCheck()
+	s.commit("first")
 	s.log.SetDown(true)
 	s.putMany(9000)
-	oldest, err := s.List(outbox.Waiting, api.ID{})
+	oldest, err := s.List(outbox.Waiting, "")
 	must(t, err)
 	var before int64
 	for i, transfer := range oldest[:1+cancellations] {
 		attempts := s.Status().Attempts.Refused
 		waitFor(t, "an attempt", func() bool { return s.Status().Attempts.Refused > attempts || i%10 != 0 })
-		_, err := s.Cancel(transfer.Reference)
+		_, err := s.Cancel(named(transfer.Reference))
 		if must(t, err); i == 0 {
 			before = disk.Used()
 		}

@@ -1,4 +1,4 @@
-package twin
+package mirror
 
 import (
 	"cmp"

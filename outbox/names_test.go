@@ -1,0 +1,84 @@
+package outbox_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/outbox"
+)
+
+func TestAnOutboxThatDoesNotKnowATransferAnswersAsTheLogDoes(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("paid")
+		s.cancel("cancelled")
+		other := s.another()
+		if got := other.await("paid", outbox.Committed); got.Position != 1 || got.Epoch != 1 {
+			s.t.Errorf("it says %+v", got)
+		}
+		other.wantVoid("cancelled")
+		wantRefusal(s.t, api.NotFound)(other.Get(named("soon")))
+		time.AfterFunc(time.Second, func() { s.put("soon") })
+		other.await("soon", outbox.Committed)
+
+		s.log.SetDown(true)
+		wantRefusal(s.t, outbox.Unconfirmed)(other.Get(named("paid")))
+		s.log.SetDown(false)
+		s.log.Trim(false)
+		other.await("paid", outbox.TooOld)
+		if held := other.Status().Bytes; held != 0 {
+			s.t.Errorf("the questions have stored %d bytes", held)
+		}
+	})
+}
+
+func TestAnotherPayloadAtAnotherOutboxIsAConflict(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("put", "cancelled")
+		s.log.SetDown(true)
+		other := s.another()
+		for _, reference := range []string{"put", "cancelled"} {
+			_, err := other.Put(named(reference), []byte("another"))
+			must(s.t, err)
+		}
+		other.cancel("cancelled")
+		s.log.SetDown(false)
+		other.commit("next")
+		other.await("cancelled", outbox.Conflict)
+		wantRefusal(s.t, api.Conflict)(other.Put(named("put"), []byte("another")))
+
+		// The payload that was refused must not win after a restore.
+		must(s.t, s.Close())
+		other.undoAll()
+		other.drain()
+		other.wantLog("next")
+	})
+}
+
+func TestAPutIsTurnedDownOnlyIfItIsKnownToBeTooOld(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
+		put := func(s *shop, reference string, created time.Time) (outbox.Transfer, error) {
+			return s.Put(outbox.Name{Reference: reference, Created: created}, []byte(reference))
+		}
+		nearly := time.Now().Add(time.Minute - outbox.DefaultMaxAge)
+		_, err := put(s, "paid", nearly)
+		must(s.t, err)
+		time.Sleep(2 * time.Minute)
+		other := s.another()
+		if got, err := put(other, "paid", nearly); err != nil || got.State != outbox.Committed {
+			s.t.Errorf("the repeat of a paid transfer got %+v, %v", got, err)
+		}
+		if wantRefusal(s.t, api.TooOld)(put(other, "unpaid", nearly)); other.Status().Bytes != 0 {
+			s.t.Errorf("the status is %+v", other.Status())
+		}
+
+		setClock(offset, year)
+		_, err = put(s, "under a fast clock", time.Now())
+		must(s.t, err)
+		s.log.SetDown(true)
+		s.restart()
+		_, err = put(s, "with no other clock", time.Now())
+		must(s.t, err)
+	})
+}

@@ -1,0 +1,203 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
+)
+
+const (
+	// askLogFor is how long a caller waits for the log to answer about a transfer that the outbox does not know.
+	askLogFor = 3 * time.Second
+	// askLogEvery spaces those questions.
+	askLogEvery = 250 * time.Millisecond
+)
+
+// errAskLog ends a step that has stored nothing, and leaves the answer to the log.
+var errAskLog = errors.New("only the log can tell")
+
+// Put returns once the transfer is on disk. Repeating it is harmless, here or at another outbox of the
+// gateway, and returns the transfer's present state. Another payload or time under a known reference is an
+// api.Conflict. A transfer that is too old to be sent safely is api.TooOld, unless the log holds it.
+func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
+	name, err := name.complete()
+	if err := cmp.Or(err, checkPayload(payload)); err != nil {
+		return Transfer{}, err
+	}
+	given, aged := digestOf(payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge)
+	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
+		next := old.in(Waiting)
+		switch {
+		case old.State == "" && (aged || t.Upgrade.bars(name)):
+			return old, errAskLog
+		case old.State == "":
+			next = t.newRow(name, Waiting)
+		case old.digest != given && old.digest != digest{} && old.State != Cancelled:
+			return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
+		case old.State != Lost:
+			return old, nil
+		}
+		if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), len(payload))); err != nil {
+			return old, err
+		}
+		next.digest = given
+		t.keep(&next, payload)
+		if t.replace(old, next); old.State == Lost {
+			o.sender.revive()
+		}
+		return next, nil
+	})
+	pause.Wake(o.sender.newTransfer)
+	if errors.Is(err, errAskLog) {
+		if transfer, err = o.askLog(name, given); client.HasReason(err, api.NotFound) || client.HasReason(err, Unconfirmed) || transfer.State == TooOld {
+			transfer.State, err = TooOld, o.tooOld(name, aged)
+		}
+	}
+	return transfer, cmp.Or(err, transfer.Refusal())
+}
+
+func (o *Outbox) tooOld(name Name, aged bool) error {
+	if aged {
+		return api.Errorf(api.TooOld, "reference %q was created over %s ago, so the log may have forgotten whether it was paid; nothing was stored", name.Reference, o.cfg.MaxAge)
+	}
+	return api.Errorf(api.TooOld, "reference %q was created before the upgrade to release 0.5.0, so an earlier outbox may have paid it under another ID; "+
+		"nothing was stored; look for its payload in the log", name.Reference)
+}
+
+// Refusal is the error with which Put answers for a transfer that the outbox will never send, or else nil.
+func (t Transfer) Refusal() error {
+	switch t.State {
+	case Cancelled:
+		return api.Errorf(WasCancelled, "reference %q was cancelled; a new transfer needs a new reference", t.Reference)
+	case Conflict:
+		return api.Errorf(api.Conflict, "reference %q has another payload in the log, at position %d", t.Reference, t.Position)
+	case TooOld:
+		return api.Errorf(api.TooOld, "reference %q is too old for the log to tell whether it has committed; "+
+			"look in the log's backup for ID %s, or for its payload if it is from before release 0.5.0", t.Reference, t.ID)
+	default:
+		return nil
+	}
+}
+
+// Cancel sends a void in the transfer's place, whether or not this outbox has seen the transfer. Whichever
+// reaches the log first wins. It returns once the transfer is Cancelling on disk, and Wait tells the end.
+// A transfer that has ended already is returned as it is.
+func (o *Outbox) Cancel(name Name) (Transfer, error) {
+	name, err := name.complete()
+	if err != nil {
+		return Transfer{}, err
+	}
+	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
+		next := old.in(Cancelling) // with its payload, in case the transfer has won and a restore undoes that
+		switch {
+		case old.State == Waiting || old.State == Lost:
+			o.sender.cancellations.Add(1)
+		case old.State != "":
+			return old, nil
+		case t.Upgrade.bars(name):
+			return old, errAskLog
+		default:
+			if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), 0)); err != nil {
+				return old, err
+			}
+			next = t.newRow(name, Cancelling)
+		}
+		t.replace(old, next)
+		return next, nil
+	})
+	if pause.Wake(o.sender.newVoid); errors.Is(err, errAskLog) {
+		return o.askLog(name, digest{})
+	}
+	return transfer, err
+}
+
+func (t *tx) newRow(name Name, state State) row {
+	return row{Transfer: Transfer{Name: name, State: state, AcceptedAt: t.now}, key: t.nextKey(name.Created)}
+}
+
+// Get returns a transfer's present state. If the outbox does not know it, Get asks the log, and the error may
+// be Unconfirmed or api.NotFound. The latter is not final, since another outbox may be about to send it.
+func (o *Outbox) Get(name Name) (Transfer, error) {
+	name, err := name.complete()
+	if err != nil {
+		return Transfer{}, err
+	}
+	transfer, err := o.ask(name, func(_ *tx, r row) (row, error) { return r, nil })
+	if err == nil && transfer.State == "" {
+		return o.askLog(name, digest{})
+	}
+	return transfer, err
+}
+
+// Wait is Get, once the transfer is known and not pending. If ctx ends first, it returns what Get does then.
+func (o *Outbox) Wait(ctx context.Context, name Name) (Transfer, error) {
+	settled, forget := o.watchers.watch(name.Reference)
+	defer forget()
+	for {
+		var again <-chan time.Time
+		transfer, err := o.Get(name)
+		switch {
+		case ctx.Err() != nil:
+			return transfer, err
+		case client.HasReason(err, api.NotFound), client.HasReason(err, Unconfirmed):
+			again = time.After(askLogEvery)
+		case err != nil || !transfer.State.Pending():
+			return transfer, err
+		}
+		select {
+		case <-settled:
+		case <-again:
+		case <-ctx.Done():
+		case <-o.Done():
+		}
+	}
+}
+
+// ask runs a step on a name's row, which is zero if there is none. It answers with one transfer, or with a refusal.
+func (o *Outbox) ask(name Name, run func(*tx, row) (row, error)) (Transfer, error) {
+	var (
+		r       row
+		refusal error
+	)
+	err := o.store.do(func(t *tx) {
+		if r, _ = t.find(name.Reference); r.Created.IsZero() || r.Created.Equal(name.Created) {
+			r, refusal = run(t, r)
+		} else {
+			refusal = api.FieldErrorf(api.Conflict, "created", "reference %q was created at %s; give that same time in every request",
+				name.Reference, r.Created.Format(time.RFC3339Nano))
+		}
+	})
+	if err != nil {
+		return Transfer{}, err
+	}
+	return r.transfer(), refusal
+}
+
+// askLog answers for a name that has no row. It compares the payload too, if it is given a digest.
+func (o *Outbox) askLog(name Name, given digest) (Transfer, error) {
+	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
+	defer giveUp()
+	r, cause := row{Transfer: Transfer{Name: name}, digest: given}, error(nil)
+	for ; o.lookups.Acquire(ctx, 1) == nil; pause.For(ctx, askLogEvery) {
+		v, err := o.sender.lookUp(ctx, &r)
+		o.lookups.Release(1)
+		switch upgrade := o.store.summary().Upgrade; {
+		case endsEpoch(err):
+			pause.Wake(o.sender.newEpoch)
+		case err != nil:
+			cause = cmp.Or(cause, err)
+		case v.state != "" || upgrade.bars(name):
+			v.state = cmp.Or(v.state, TooOld)
+			r = r.with(v, o.store.now())
+			return r.transfer(), nil
+		case upgrade.Checked || name.Created.After(upgrade.Since):
+			return r.transfer(), api.Errorf(api.NotFound, "neither this outbox nor the log has reference %q with that time", name.Reference)
+		}
+	}
+	return r.transfer(), api.Errorf(Unconfirmed, "the outbox does not know reference %q, and the log has not answered: %v", name.Reference, cmp.Or(cause, ctx.Err()))
+}

@@ -1,0 +1,149 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// lookupsAtOnce bounds the questions that one job has open with the log.
+const lookupsAtOnce = 16
+
+// errNewEpoch means that an answer came from another epoch than the store's.
+var errNewEpoch = errors.New("the log is in another epoch")
+
+func endsEpoch(err error) bool {
+	return errors.Is(err, errNewEpoch) || errors.As(err, new(*client.EpochError))
+}
+
+// verdict is what the log has said of a row's ID. It has no state if that settles nothing.
+type verdict struct {
+	key             rowKey
+	state           State
+	position, epoch uint64
+}
+
+// claim is a row that the sender has taken, to send its transfer or its void.
+type claim struct {
+	client.Entry
+	row row
+	// dropped means that it needs no further attempt.
+	dropped bool
+}
+
+func entriesOf(claims []*claim) []*client.Entry {
+	entries := make([]*client.Entry, len(claims))
+	for i, c := range claims {
+		entries[i] = &c.Entry
+	}
+	return entries
+}
+
+func (c *claim) verdict() verdict {
+	v := verdict{key: c.row.key, position: c.Result.Position, epoch: c.Epoch}
+	switch {
+	case c.Voided():
+		v.state = Cancelled
+	case c.Committed():
+		v.state = Committed
+	case c.Result.Reason == api.Conflict:
+		v.state = Conflict
+	case c.Result.Reason == api.TooOld:
+		v = verdict{key: c.row.key, state: TooOld}
+	}
+	return v
+}
+
+// lookUp asks the log about a row's ID. A payload that cannot be compared passes for the row's own.
+func (s *sender) lookUp(ctx context.Context, r *row) (verdict, error) {
+	record, err := s.gateway.Lookup(ctx, r.logID())
+	v := verdict{key: r.key, state: Committed, position: record.Position, epoch: record.Epoch}
+	switch {
+	case endsEpoch(err):
+		return verdict{}, err
+	case client.HasReason(err, api.NotFound):
+		return verdict{}, nil
+	case client.HasReason(err, api.TooOld):
+		v = verdict{key: r.key, state: TooOld}
+	case err != nil:
+		return verdict{}, err
+	case record.Void:
+		v.state = Cancelled
+	case !record.Trimmed && r.digest != digest{} && digestOf(record.Payload) != r.digest:
+		v.state = Conflict
+	}
+	return v, nil
+}
+
+// settle stores verdicts. It leaves out those of another epoch, because positions of two epochs cannot be compared.
+func (s *sender) settle(verdicts []verdict) error {
+	var mismatch error
+	err := s.store.do(func(t *tx) {
+		for _, v := range verdicts {
+			switch _, stored := t.locate(v.key); {
+			case v.position != 0 && v.epoch != t.Epoch:
+				mismatch = errNewEpoch
+			case stored != nil && stored.state().Pending():
+				t.settle(stored.row(), v)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	s.health.noteCommit()
+	return mismatch
+}
+
+func (t *tx) settle(r row, v verdict) {
+	next := r.with(v, t.now)
+	switch {
+	case v.state == Committed && r.digest == digest{}: // another outbox has paid it, and answers for it after a restore
+		next = row{}
+	case v.state == TooOld && r.State == Cancelling && r.promised: // it had never left, and now it cannot commit
+		next = r.in(Cancelled)
+	}
+	t.replace(r, next)
+	t.Binding.Fixed = true
+}
+
+// revise replaces rows with what judge makes of each, which may ask the log. Nothing is being sent meanwhile.
+func (s *sender) revise(ctx context.Context, source func(t *tx, after rowKey) []row, judge func(context.Context, row) (row, error)) error {
+	for after := (rowKey{}); ; {
+		var old []row
+		if err := s.store.do(func(t *tx) { old = source(t, after) }); err != nil || len(old) == 0 {
+			return err
+		}
+		next := slices.Clone(old)
+		lookups, ctx := errgroup.WithContext(ctx)
+		lookups.SetLimit(lookupsAtOnce)
+		for i := range next {
+			lookups.Go(func() (err error) {
+				next[i], err = judge(ctx, old[i])
+				return err
+			})
+		}
+		if err := lookups.Wait(); err != nil {
+			return err
+		}
+		err := s.store.do(func(t *tx) {
+			for i := range old {
+				if _, stored := t.locate(old[i].key); stored != nil && next[i] != old[i] {
+					if stored.row() != old[i] { // a caller has changed it meanwhile, so it is judged again
+						return
+					}
+					t.replace(old[i], next[i])
+				}
+				after = old[i].key
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+)
+
+// sendVoids sends those of the first rows that are Cancelling, or waits for one.
+func (s *sender) sendVoids(ctx context.Context) error {
+	var claims []*claim
+	err := s.store.do(func(t *tx) {
+		for _, r := range t.inState(Cancelling, rowKey{}, min(s.claimLimit(), stepRows)) {
+			claims, t.Binding.Disowned = append(claims, &claim{row: r, Entry: client.Entry{ID: r.logID(), Void: true}}), false
+		}
+	})
+	if err != nil {
+		return err
+	} else if len(claims) == 0 {
+		await(ctx, s.newVoid)
+		return nil
+	}
+	switch err = s.gateway.Write(ctx, entriesOf(claims)...); {
+	case endsEpoch(err):
+		return err
+	case client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):
+		err = nil
+	}
+	var verdicts []verdict
+	for _, c := range claims {
+		v := c.verdict()
+		if v.state == Conflict { // a payload has won, which need not be this outbox's
+			if err != nil {
+				continue
+			}
+			v, err = s.lookUp(ctx, &c.row)
+		}
+		if v.state != "" {
+			verdicts = append(verdicts, v)
+		}
+	}
+	if len(verdicts) == 0 {
+		return err
+	}
+	return cmp.Or(s.settle(verdicts), err)
+}
