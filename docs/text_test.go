@@ -124,7 +124,7 @@ func TestEveryCommandNamedExists(t *testing.T) {
 	flag := regexp.MustCompile(` --[a-z-]+`)
 	term, helps := newTerminal(t), map[string]string{}
 	for path, page := range allPages(t) {
-		if strings.HasPrefix(path, "../journal/") { // which also tells of what is gone
+		if strings.HasPrefix(path, "../journal/") || path == "../CHANGELOG.md" { // which also tell of what is gone
 			continue
 		}
 		for _, match := range mention.FindAllStringSubmatch(page, -1) {
