@@ -31,6 +31,7 @@ type Command struct {
 	// Trim lets go of the records up to a position, rounded down to a batch.
 	Trim         *Through      `json:"trim,omitempty"`
 	ReportBackup *BackupReport `json:"report_backup,omitempty"`
+	SetArchive   *SetArchive   `json:"set_archive,omitempty"`
 
 	// RaiseLevel takes the log to a level that every validator reads, although clients hold it back.
 	RaiseLevel uint32 `json:"raise_level,omitempty"`

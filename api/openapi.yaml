@@ -652,6 +652,7 @@ components:
             unconfirmed: {type: boolean, description: "The gateways, bound, retention or tokens may show a command that no majority of all validators hold, since some have yet to rejoin after a recovery."}
             bound: {$ref: "#/components/schemas/Bound"}
             retention: {$ref: "#/components/schemas/Retention"}
+            archive: {$ref: "#/components/schemas/ArchiveStatus"}
             tokens: {type: object, additionalProperties: {$ref: "#/components/schemas/Role"}}
             flow: {$ref: "#/components/schemas/FlowStatus"}
             ingress: {$ref: "#/components/schemas/IngressStatus"}
@@ -853,6 +854,28 @@ components:
             folder: {type: string, minLength: 1, maxLength: 4096}
             position: {type: integer, format: int64, description: "It may be lower than the last time, and may not pass the log's end."}
             rely: {type: boolean, description: Makes this the backup that retention follows. The first of an epoch needs none.}
+        set_archive:
+          type: object
+          description: Has the validators upload the log to a bucket. From then on no trim passes what they have read back.
+          required: [location]
+          properties:
+            location: {type: string, maxLength: 512, description: "s3://BUCKET/PREFIX or file:///PATH. An empty one ends archiving, and needs replace."}
+            recipients: {type: array, maxItems: 16, items: {type: string}, description: "Public keys of age. Give one at least, or else no_encryption."}
+            no_encryption: {type: boolean}
+            replace: {type: boolean, description: Gives up an archive that has been written to.}
+    ArchiveStatus:
+      type: object
+      required: [location, encrypted, position, lag_seconds, scrubbed_position]
+      properties:
+        location: {type: string}
+        encrypted: {type: boolean}
+        manifest: {type: string, description: The last that was read back in this epoch.}
+        position: {type: integer, format: int64, description: Its last record. No trim passes that.}
+        uploader: {type: string, description: The validator that last added to the archive.}
+        lag_seconds: {type: number, description: How long this validator has known of a record that is not archived.}
+        scrubbed_position: {type: integer, format: int64, description: How far the scrub has come in its present pass.}
+        problem: {type: string, enum: [unavailable, wrong_key, other_log, emptied, damaged, gap, diverged], description: Why retention is held.}
+        message: {type: string}
     CommandResult:
       type: object
       required: [message]

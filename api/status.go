@@ -32,6 +32,7 @@ type Status struct {
 
 	Bound      Bound           `json:"bound"`
 	Retention  Retention       `json:"retention"`
+	Archive    *ArchiveStatus  `json:"archive,omitempty"`
 	Tokens     map[string]Role `json:"tokens,omitempty"`
 	Flow       FlowStatus      `json:"flow"`
 	Ingress    IngressStatus   `json:"ingress"`

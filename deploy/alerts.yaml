@@ -186,6 +186,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not checked its whole log for three days."
 
+      - alert: WeirArchiveBehind
+        expr: max by (job) (weir_archive_lag_seconds and weir_ready == 1) > 120 or max by (job) (weir_archive_problem) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.job }} is behind or has a problem, so retention waits and the disks fill."
+
       # It suits a daily backup. A log that has never had one stays quiet, and so does an idle one.
       # A restore sets the position to 0, and retention then waits for a new backup.
       # Positions of two epochs cannot be compared, but a backup of an epoch under 26 hours old is new enough.

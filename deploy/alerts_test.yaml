@@ -360,6 +360,21 @@ tests:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "weir has records over 26 hours old that its backup lacks."}
 
+  - name: an archive falls behind, long after a cut-off validator thought so
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 0x30}
+      - {series: 'weir_ready{job="weir", instance="v2"}', values: 1x30}
+      - {series: 'weir_archive_lag_seconds{job="weir", instance="v1"}', values: 0+60x30}
+      - {series: 'weir_archive_lag_seconds{job="weir", instance="v2"}', values: 5x14 0+60x15}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: WeirArchiveBehind, exp_alerts: []}
+      - eval_time: 25m
+        alertname: WeirArchiveBehind
+        exp_alerts:
+          - exp_labels: {job: weir, severity: critical}
+            exp_annotations: {summary: "The archive of weir is behind or has a problem, so retention waits and the disks fill."}
+
   - name: a cut-off validator hears no clocks, and later the rest disagree
     interval: 1m
     input_series:

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -313,6 +314,20 @@ func TestAlertsForAStoppedBackup(t *testing.T) {
 	backUp()
 	s.hold(2*time.Minute, s.allCurrent)
 	s.silent("WeirBackupStopped")
+}
+
+func TestAlertsForAnArchiveOutOfReach(t *testing.T) {
+	vault := filepath.Join(t.TempDir(), "vault")
+	s := healthy(t, cluster.Options{})
+	_, err := s.Admin(s.ctx, api.Command{SetArchive: &api.SetArchive{Location: "file://" + vault, NoEncryption: true}})
+	check(t, err)
+	s.hold(10*time.Minute, func(now, _ sample) bool { return now.sum("weir_archive_problem") > 0 })
+	s.fires("WeirArchiveBehind")
+	check(t, os.Mkdir(vault, 0o700))
+	s.hold(2*time.Minute, func(now, _ sample) bool {
+		return now.sum("weir_archive_problem") == 0 && now.sum("weir_archive_position") > 0
+	})
+	s.silent("WeirArchiveBehind")
 }
 
 func TestAlertsForAnExpiringCertificate(t *testing.T) {

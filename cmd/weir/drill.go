@@ -13,14 +13,13 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/operator/layout"
-	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 const drillValidator = "drill"
 
 // drill restores to a validator that has its own CA and is its cluster's only
 // member. So it knows no other validator's address, and none would accept it.
-func drill(cmd *cobra.Command, backup disk.FS, dir string, options folder.RestoreOptions, acceptTooOld bool) error {
+func drill(cmd *cobra.Command, backup restorer, dir string, options folder.RestoreOptions, acceptTooOld bool) error {
 	site, err := layOutDrill(dir)
 	if err != nil {
 		return cli.Usage(err)

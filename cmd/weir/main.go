@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		newTrimCommand(),
 	)
 	addGroup(root, "Back up and recover",
+		newArchiveCommand(),
 		newBackupCommand(),
 		newVerifyCommand(),
 		newRestoreCommand(),

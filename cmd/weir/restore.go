@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -16,10 +17,11 @@ func newRestoreCommand() *cobra.Command {
 		o        offline
 		options  folder.RestoreOptions
 		drillDir string
+		source   archiveSource
 	)
 	cmd := &cobra.Command{
-		Use:   "restore BACKUP",
-		Short: "Make the first validator of a cluster from a backup, or rehearse that",
+		Use:   "restore {BACKUP | ARCHIVE}",
+		Short: "Make the first validator of a cluster from a backup or an archive, or rehearse that",
 		Long: `Copy a backup into one validator's empty data folder, and begin a new epoch there, with the
 backup's members, tokens and keys. The other members then join with empty folders; do not
 run "weir found". Writes after the backup's end are lost. The backup is left as it is.
@@ -27,14 +29,30 @@ run "weir found". Writes after the backup's end are lost. The backup is left as 
 It refuses while any validator of the old cluster runs. To rehearse, give --drill: that makes
 a cluster of one on this machine, with its own certificates, which cannot touch any other.`,
 		Example: `  weir restore /mnt/backup/weir --config v1/weir.yaml
+  weir restore s3://vault/weir --identity archive.key --config v1/weir.yaml
   weir restore /mnt/backup/weir --drill /tmp/drill`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := cli.ReadFolder(args[0])
-			if err != nil {
+			var backup restorer
+			switch isArchive, err := source.names(args[0]); {
+			case err != nil:
 				return err
+			case isArchive && (options.Salvage || options.AcceptDoubles):
+				return cli.Usagef("only a backup's folder can be salvaged; for a damaged archive there is --manifest")
+			case isArchive:
+				if backup, err = source.restorer(cmd.Context(), args[0]); err != nil {
+					return err
+				}
+			default:
+				from, err := cli.ReadFolder(args[0])
+				if err != nil {
+					return err
+				}
+				defer from.Close()
+				backup = func(ctx context.Context, dir disk.FS, o folder.RestoreOptions, progress *folder.Progress) (*folder.Recovery, error) {
+					return folder.Restore(ctx, from, dir, o, progress)
+				}
 			}
-			defer backup.Close()
 			if cmd.Flags().Changed("drill") {
 				return advise(drill(cmd, backup, drillDir, options, o.acceptTooOld))
 			}
@@ -46,6 +64,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 		},
 	}
 	o.epochFlags(cmd)
+	source.flags(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&o.newMembers, "new-members", false, "replace the backup's members by the configuration's peers")
 	flags.BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
@@ -58,7 +77,10 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	return cmd
 }
 
-func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.RestoreOptions) (*folder.Recovery, error) {
+// restorer fills a data folder from a backup or an archive.
+type restorer func(context.Context, disk.FS, folder.RestoreOptions, *folder.Progress) (*folder.Recovery, error)
+
+func restore(cmd *cobra.Command, backup restorer, o *offline, options folder.RestoreOptions) (*folder.Recovery, error) {
 	cfg, founder, err := o.load()
 	if err != nil {
 		return nil, err
@@ -70,7 +92,7 @@ func restore(cmd *cobra.Command, backup disk.FS, o *offline, options folder.Rest
 	defer dir.Close()
 	options.Founder = founder
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
-		return folder.Restore(cmd.Context(), backup, dir, options, progress)
+		return backup(cmd.Context(), dir, options, progress)
 	})
 	if errors.Is(err, folder.ErrDamaged) {
 		return nil, fmt.Errorf("%w; use another backup, or give --salvage to restore all that is intact", err)

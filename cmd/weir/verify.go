@@ -16,20 +16,22 @@ func newVerifyCommand() *cobra.Command {
 		a             admin
 		cluster       bool
 		from, through uint64
+		source        archiveSource
 	)
 	cmd := a.with(&cobra.Command{
-		Use:   "verify {DIR | --cluster}",
-		Short: "Check a backup or a data folder, or compare the validators",
-		Long: `Check a backup, or a stopped validator's data folder: every checksum, position and
-signature, and the ID index. With --cluster, read the records of every validator in the
-profile and compare them. Neither changes anything. The exit code is 1 if there is a problem.`,
+		Use:   "verify {DIR | ARCHIVE | --cluster}",
+		Short: "Check a backup, an archive or a data folder, or compare the validators",
+		Long: `Check a backup, an archive, or a stopped validator's data folder: every checksum, position
+and signature, and the saved IDs. With --cluster, read the records of every validator in the
+profile and compare them. Nothing is changed. The exit code is 1 if there is a problem.`,
 		Example: `  weir verify /mnt/backup/weir
+  weir verify s3://vault/weir --identity archive.key
   weir verify --cluster --from 1000000`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
 			case cluster == (len(args) == 1):
-				return cli.Usagef("give either a folder or --cluster")
+				return cli.Usagef("give either a folder, an archive or --cluster")
 			case through != 0 && through < from:
 				return cli.Usagef("--through is before --from")
 			case cluster:
@@ -37,9 +39,10 @@ profile and compare them. Neither changes anything. The exit code is 1 if there 
 			case from != 0 || through != 0:
 				return cli.Usagef("--from and --through go with --cluster; a folder is checked whole")
 			}
-			return verifyFolder(cmd, &a, args[0])
+			return verifyStored(cmd, &a, &source, args[0])
 		},
 	})
+	source.flags(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&cluster, "cluster", false, "compare the validators of a running cluster")
 	flags.Uint64Var(&from, "from", 0, "the first `position` to compare (default the oldest)")
@@ -47,17 +50,31 @@ profile and compare them. Neither changes anything. The exit code is 1 if there 
 	return cmd
 }
 
-func verifyFolder(cmd *cobra.Command, a *admin, path string) error {
-	dir, err := cli.ReadFolder(path)
+func verifyStored(cmd *cobra.Command, a *admin, source *archiveSource, path string) error {
+	isArchive, err := source.names(path)
 	if err != nil {
 		return err
 	}
-	defer dir.Close()
-	verdict, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (folder.Verdict, error) {
-		return folder.Verify(cmd.Context(), dir, progress)
+	verdict, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (verdict folder.Verdict, err error) {
+		if isArchive {
+			opened, err := source.open(cmd.Context(), path)
+			if err != nil {
+				return verdict, err
+			}
+			return folder.VerifyArchive(cmd.Context(), opened, progress)
+		}
+		dir, err := cli.ReadFolder(path)
+		if err != nil {
+			return verdict, err
+		}
+		defer dir.Close()
+		if verdict, err = folder.Verify(cmd.Context(), dir, progress); err != nil {
+			err = fmt.Errorf("%s: %w", path, err)
+		}
+		return verdict, err
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return err
 	}
 	if !a.json {
 		if err := verdict.Print(cmd.OutOrStdout()); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -18,6 +19,11 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 	}
 	if command.Found != nil {
 		return v.await(ctx, func(done commandDone) { v.node.Found(*command.Found, done) })
+	}
+	if command.SetArchive != nil {
+		if err := cmp.Or(archive.Normalize(command.SetArchive), state.CheckArchive(v.node.State.Level())); err != nil {
+			return api.CommandResult{}, err
+		}
 	}
 	stored, err := v.prepare(ctx, command, caller)
 	if err != nil {

@@ -108,6 +108,9 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limit
 	defer cancel()
 	go v.tokens.keepStamped(ctx, stampPath(cfg))
 	go v.confirmTokens(ctx)
+	if !cfg.Drill { // which must not take over the live cluster's archive
+		v.workers.Go(func() { v.keepArchive(ctx, cfg.Name, log) })
+	}
 	ports, err := openClientPorts(cfg, room, v, log, cancel)
 	if err == nil {
 		log.Info("serving", "validator", cfg.Name, "http", cfg.Listen.HTTP, "grpc", cfg.Listen.GRPC, "peer", cfg.Listen.Peer)
@@ -115,6 +118,7 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limit
 		v.links.Close() // so that peers need not wait to notice
 		err = errors.Join(err, ports.close())
 	}
+	cancel()
 	v.stop()
 
 	closed := make(chan error, 1)

@@ -6,6 +6,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/server/cpu"
 )
@@ -20,6 +21,7 @@ type validator struct {
 	finding       finding
 	ownLookups    lookupBudget
 	checks        *cpu.Checks
+	archiveLag    archive.Lag
 	setFaults     func(api.Faults) // nil outside a lab
 }
 
@@ -33,6 +35,7 @@ func (v *validator) Status() api.Status {
 	if !ok {
 		return api.Status{Info: v.Info(), Waiting: "it is stopping"}
 	}
+	status.Archive = v.archiveStatus()
 	return status
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/ports"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
@@ -25,9 +26,15 @@ func restoreSample(t *testing.T, backup string) *cluster.Cluster {
 	f, err := folder.Inspect(dir)
 	must(t, err)
 	must(t, errors.Join(f.Close(), dir.Close()))
+	return restoreFrom(t, f.Snapshot, backup)
+}
+
+func restoreFrom(t *testing.T, held state.Snapshot, args ...string) *cluster.Cluster {
+	t.Helper()
+	var err error
 	var reserved ports.Set
 	defer reserved.Release()
-	for _, m := range f.Snapshot.Checkpoint.Cluster.Roster.Members {
+	for _, m := range held.Checkpoint.Cluster.Roster.Members {
 		port, deadline := int(netip.MustParseAddrPort(m.Address).Port()), time.Now().Add(15*time.Minute)
 		for _, err = reserved.Reserve(port); err != nil && time.Now().Before(deadline); _, err = reserved.Reserve(port) {
 			time.Sleep(100 * time.Millisecond)
@@ -36,6 +43,6 @@ func restoreSample(t *testing.T, backup string) *cluster.Cluster {
 	}
 	c := start(t)
 	must(t, c.Wipe(0))
-	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--new-addresses", "--admit-token", "--keep-tokens", "founder,samples")
+	weir(t, append([]string{"restore", "--config", c.ConfigPath(0), "--new-addresses", "--admit-token", "--keep-tokens", "founder,samples"}, args...)...)
 	return c
 }

@@ -3,27 +3,43 @@
 package operations
 
 import (
-	"bytes"
+	"context"
 	"fmt"
-	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/lab/ports"
 	"github.com/weirlog/weir/internal/operator/folder"
 )
 
 const s3Key, s3Secret = "archivist", "a-secret-of-this-test"
 
-// startS3 runs SeaweedFS on loopback, and returns the URL of its S3 port.
+// Validators and commands inherit these, in place of any that this machine has.
+func init() {
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": s3Key, "AWS_SECRET_ACCESS_KEY": s3Secret, "AWS_SESSION_TOKEN": "", "AWS_REGION": ""} {
+		_ = os.Setenv(name, value) // the names are valid
+	}
+}
+
+// startS3 runs SeaweedFS on loopback with the bucket "vault", and returns the URL of its S3 port.
 func (s *site) startS3() string {
 	s.t.Helper()
 	weed, err := exec.LookPath("weed")
@@ -60,127 +76,166 @@ func (s *site) startS3() string {
 			s.t.Logf("SeaweedFS's log ends:\n%s", log[max(len(log)-4000, 0):])
 		}
 	})
-	return "http://" + ports.Address(port)
-}
-
-// recipe returns the scripts in the manual's section on buckets.
-func (s *site) recipe() (setUp, upload, fetch string) {
-	s.t.Helper()
-	page, err := os.ReadFile("../../docs/backup.md")
+	admin, err := minio.New(ports.Address(port), &minio.Options{Creds: credentials.NewStaticV4(s3Key, s3Secret, ""), MaxRetries: 1})
 	s.must(err)
-	_, section, _ := strings.Cut(string(page), "## An encrypted archive in a bucket")
-	section, _, _ = strings.Cut(section, "\n## ")
-	scripts := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
-	if len(scripts) != 3 {
-		s.t.Fatalf("the recipe has %d scripts", len(scripts))
+	for ctx := s.context(); ; {
+		_ = admin.MakeBucket(ctx, "vault", minio.MakeBucketOptions{}) // an earlier try may have made it
+		_, err := admin.PutObject(ctx, "vault", "probe", strings.NewReader(s3Key), int64(len(s3Key)), minio.PutObjectOptions{})
+		if err == nil || !pause.For(ctx, loadPause) {
+			s.must(err)
+			return "http://" + ports.Address(port)
+		}
 	}
-	return scripts[0][1], scripts[1][1], scripts[2][1]
 }
 
-// failsUnlessItPrunes has `weir backup` end as it does on a full disk.
-const failsUnlessItPrunes = `weir() { command weir "$@" && case "$*" in *--prune*) ;; backup*) false ;; esac; }; `
+// newArchiveKey returns the secret key's file, and its recipient.
+func (s *site) newArchiveKey() (identity, recipient string) {
+	identity = filepath.Join(s.t.TempDir(), "archive.key")
+	return identity, strings.TrimSpace(s.weir("archive", "keygen", identity))
+}
 
-// fetchesMidway has another host fetch the archive just as an upload begins.
-const fetchesMidway = `rclone() { case "$*" in *--exclude*) command rclone copy vault:weir midway ;; esac && command rclone "$@"; }; `
+func (s *site) awaitArchived() api.ArchiveStatus {
+	s.t.Helper()
+	return weirJSON[api.ArchiveStatus](s, "archive", "status", "--wait", patience.String())
+}
 
-func TestTheManualsRecipeKeepsAnEncryptedArchiveInABucket(t *testing.T) {
+func (s *site) awaitArchiveProblem(want api.ArchiveProblem) api.Status {
+	s.t.Helper()
+	return s.await(0, fmt.Sprintf("the archive's problem to be %q", want), func(status api.Status) bool { return status.Archive != nil && status.Archive.Problem == want })
+}
+
+func (s *site) fails(args ...string) {
+	s.t.Helper()
+	s.refused("", args...)
+}
+
+func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) {
 	t.Parallel()
-	s, here := start(t, cluster.Options{Validators: 1}), t.TempDir()
-	setUp, upload, fetch := s.recipe()
-	upload = strings.ReplaceAll(upload, "weir backup weir-backup", "weir backup weir-backup --file-size 32KiB")
-	// No setting of this machine's, such as a proxy or a cloud's credentials, gets through.
-	env := []string{
-		"PATH=" + filepath.Dir(clustertest.Binary(t)) + ":" + os.Getenv("PATH"), "HOME=" + here, "WEIR_PROFILE=" + s.ProfilePath(),
-		"S3_URL=" + s.startS3(), "S3_KEY=" + s3Key, "S3_SECRET=" + s3Secret, "PASSWORD=kept somewhere else",
-		"AWS_EC2_METADATA_DISABLED=true", "RCLONE_RETRIES=1",
-	}
-	try := func(script string) error {
-		cmd := exec.CommandContext(s.context(), "sh", "-ec", script)
-		cmd.Dir, cmd.Env = here, env
-		if output, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("%s: %w:\n%s", script, err, output)
-		}
-		return nil
-	}
-	s.must(try(setUp))
-	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
-		if err := try("rclone mkdir bucket:weir-archive; echo up | rclone rcat vault:probe"); err == nil || time.Now().After(deadline) {
-			s.must(err)
-			break
-		}
-	}
+	s := start(t, cluster.Options{Validators: 9, Retention: api.Retention{MaxBytes: 64 << 10}})
+	location := "s3://vault/weir?endpoint=" + s.startS3()
+	identity, recipient := s.newArchiveKey()
+	s.weir("archive", "set", location, "--recipient", recipient)
 
-	for round := range 6 {
-		s.write(400)
-		switch round {
-		case 2, 3:
-			if try("export RCLONE_S3_SECRET_ACCESS_KEY=wrong; "+upload) == nil {
-				t.Fatal("an upload with a wrong secret passed")
+	writing, lose := context.WithCancel(t.Context())
+	defer lose()
+	var senders sync.WaitGroup
+	for range 2 {
+		g := s.gateway(s.key)
+		senders.Go(func() {
+			for pause.For(writing, loadPause) {
+				if err := s.writeBatch(writing, g); err != nil && writing.Err() == nil {
+					t.Error(err)
+				}
 			}
-		case 4:
-			s.must(try(failsUnlessItPrunes + upload))
-		case 5:
-			s.must(try(fetchesMidway + upload))
-		default:
-			s.must(try(upload))
-		}
-		if round == 0 {
-			s.must(try("cp -a weir-backup early"))
-		}
-		s.trim(s.last()-100, 0)
+		})
 	}
-	if local := weirJSON[folder.Verdict](s, "verify", filepath.Join(here, "weir-backup")); local.First < 1000 {
-		t.Fatalf("the local folder was hardly pruned: %+v", local)
-	}
+	first := s.await(0, "a trim", func(status api.Status) bool { return status.FirstPosition > 1 })
+	uploader := slices.IndexFunc(upTo(9), func(i int) bool { return s.Name(i) == first.Archive.Uploader })
+	s.must(s.Kill(uploader))
+	second := s.await((uploader+1)%9, "another uploader", func(status api.Status) bool {
+		return status.Archive.Uploader != first.Archive.Uploader && status.FirstPosition > first.Archive.Position
+	})
+	s.awaitWrites(200)
+	s.must(s.Wipe(upTo(9)...))
+	lose()
+	senders.Wait()
 
-	s.must(try("rclone copy bucket:weir-archive raw; rm -r weir-backup; rclone copy vault:weir sound; weir verify sound"))
-	refused := func(fault string) {
-		t.Helper()
-		s.must(try(fault))
-		for range 2 {
-			if err := try(upload); err == nil || !strings.Contains(err.Error(), "\nThe archive's last upload") {
-				t.Fatalf("after %q, the upload gave %v", fault, err)
-			}
+	told := s.ledger
+	s.fails("restore", location, "--config", s.ConfigPath(0))
+	s.restore(location, &ledger{made: told.made, numbers: map[uint64]uint64{}}, "--identity", identity)
+	restored := s.status(0)
+	if restored.FirstPosition == 1 || restored.LastPosition < second.Archive.Position {
+		t.Fatalf("the archive had reached %d, and the restored log holds %d to %d", second.Archive.Position, restored.FirstPosition, restored.LastPosition)
+	}
+	g := s.gateway(s.key)
+	for number := uint64(0); number < told.made; {
+		var entries []*client.Entry
+		for ; number < told.made && len(entries) < 200; number++ {
+			entries = append(entries, entryFor(number+1))
+		}
+		s.must(g.Write(s.context(), entries...))
+		s.must(s.enter(entries...))
+	}
+	for position, number := range told.numbers {
+		if position <= restored.LastPosition && s.numbers[position] != number {
+			t.Fatalf("position %d was write %d, and is now write %d", position, number, s.numbers[position])
 		}
 	}
-	// The timer fires after the local folder was lost, or an old copy was put in its place, even one that has tried more uploads.
-	for _, fault := range []string{"true", "cp -a midway weir-backup", "cp -a early weir-backup", "cp -a early weir-backup; seq 100 >> weir-backup/uploads"} {
-		refused(fault)
-		s.must(try("rm -r weir-backup; rclone check bucket:weir-archive raw"))
+	s.awaitArchived()
+	if verdict := weirJSON[folder.Verdict](s, "verify", location, "--identity", identity); s.last() != told.made || verdict.Signatures != told.made {
+		t.Fatalf("%d transfers were made, the log has %d, and the archive %+v", told.made, s.last(), verdict)
 	}
-	refused("rclone move vault:weir/uploads aside") // as in an archive that an earlier recipe filled
-	s.must(try("rm -r weir-backup; rclone move aside vault:weir"))
-	// The archive itself can take the lost folder's place.
-	s.write(100)
-	s.must(try("rclone copy vault:weir weir-backup; weir backup weir-backup --rely"))
-	s.must(try(upload))
-
-	s.must(try("rclone copy bucket:weir-archive raw"))
-	stored := 0
-	s.must(filepath.WalkDir(filepath.Join(here, "raw"), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		data, err := os.ReadFile(path)
-		if stored += len(data); strings.HasPrefix(entry.Name(), "log-") || bytes.Contains(data, []byte("weir-log")) || bytes.Contains(data, s.at(1).Payload) {
-			t.Errorf("the bucket shows what %s holds", path)
-		}
-		return err
-	}))
-	if stored < int(s.last())*len(s.at(1).Payload) {
-		t.Fatalf("the bucket holds only %d bytes", stored)
-	}
-
-	s.must(try(fetch))
-	archived := s.through(s.last())
-
-	// The site is lost during an upload, of which only the newest file arrives.
-	s.write(600)
-	s.backUp(filepath.Join(here, "weir-backup"))
-	s.must(try(`rclone copy "$(ls weir-backup/log-segment-* | tail -1)" vault:weir; rm -r weir-backup; rclone copy vault:weir cut-short`))
-	s.restore(filepath.Join(here, "cut-short"), archived, "--all-history", "--salvage")
+	t.Logf("of %d transfers, the bucket had %d; the restore copied them from %d on", told.made, restored.LastPosition, restored.FirstPosition)
+	s.restore(location, s.ledger, "--identity", identity, "--all-history")
 	s.checkWholeHistory()
-	s.restore(filepath.Join(here, "fetched"), archived, "--all-history")
+}
+
+func TestRetentionWaitsForABucketThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1, Retention: api.Retention{MaxBytes: 64 << 10}})
+	target, err := url.Parse(s.startS3())
+	s.must(err)
+	var down atomic.Bool
+	relay := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			relay.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	location := "s3://vault?endpoint=" + proxy.URL
+	s.weir("archive", "set", location, "--no-encryption")
+
+	down.Store(true)
+	s.write(1200)
+	s.backUp(t.TempDir()) // which stands in for no upload
+	s.fails("trim", "--through", "600", "--yes")
+	if status := s.awaitArchiveProblem(api.ArchiveUnavailable); status.FirstPosition != 1 || status.Archive.Position != 0 {
+		t.Fatalf("the log starts at %d, and the archive is %+v", status.FirstPosition, status.Archive)
+	}
+	s.await(0, "the lag to show", func(status api.Status) bool { return status.Archive.LagSeconds > 1 })
+	down.Store(false)
+	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition > 600 && status.Archive.LagSeconds == 0 })
+	s.restore(location, s.ledger, "--all-history")
+	s.checkWholeHistory()
+}
+
+func TestAnImportedBackupGoesOnAsTheArchiveUnderItsOwnKeyOnly(t *testing.T) {
+	t.Parallel()
+	s, local, copies := start(t, cluster.Options{}), t.TempDir(), t.TempDir()
+	for range 3 { // copies of a pruned backup add up to the whole history
+		s.write(400)
+		s.backUp(local)
+		s.copyOver(local, copies)
+		s.trim(s.last()-100, 0, 1, 2)
+		s.backUp(local, "--prune")
+	}
+	s.must(os.WriteFile(filepath.Join(copies, "uploads"), []byte("0123456789abcdef\n"), 0o600))
+	location := "file://" + t.TempDir()
+	identity, recipient := s.newArchiveKey()
+	otherIdentity, otherRecipient := s.newArchiveKey()
+	for range 2 {
+		s.weir("archive", "import", copies, location, "--recipient", recipient)
+	}
+	s.write(200)
+	s.weir("retention", "--only-backed-up=false")
+
+	s.fails("archive", "set", location)
+	s.fails("archive", "set", location, "--recipient", "")
+	s.fails("archive", "set", location, "--recipient", otherRecipient)
+	s.awaitArchiveProblem(api.ArchiveWrongKey)
+	s.fails("trim", "--through", fmt.Sprint(s.last()), "--yes")
+	s.weir("archive", "set", location, "--recipient", recipient)
+	if uploader := s.awaitArchived().Uploader; uploader == s.Name(s.leader()) {
+		t.Errorf("%s both leads and uploads", uploader)
+	}
+	s.fails("archive", "set", location+"-mistyped", "--recipient", recipient)
+	s.trim(s.last(), 0, 1, 2)
+
+	s.fails("verify", location, "--identity", otherIdentity)
+	s.restore(location, s.ledger, "--identity", identity, "--all-history")
 	s.checkWholeHistory()
 }
 

@@ -56,6 +56,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.flow(&status.Flow)
 	s.ingress(&status.Ingress)
 	s.outboxes(status.Outboxes)
+	s.archive(status.Archive)
 	s.storage(coarse(status.Storage))
 	for i := range status.Validators {
 		s.peer(&status.Validators[i])

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{20, 0}
+	return file_stored_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Mark is a record.Mark.
@@ -579,6 +579,7 @@ type Cluster struct {
 	Recoveries        []*Recovery    `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                                           // how this epoch and its ancestors began, oldest first
 	InLogFrom         uint64         `protobuf:"varint,55,opt,name=in_log_from,json=inLogFrom,proto3" json:"in_log_from,omitempty"`                         // see Cluster.BaseEpoch; zero unless this epoch began inside the log
 	Backup            *Backup        `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
+	Archive           *Archive       `protobuf:"bytes,74,opt,name=archive,proto3" json:"archive,omitempty"` // from level 4 on
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
 	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
@@ -806,6 +807,13 @@ func (x *Cluster) GetBackup() *Backup {
 	return nil
 }
 
+func (x *Cluster) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 func (x *Cluster) GetRemoved() []string {
 	if x != nil {
 		return x.Removed
@@ -995,6 +1003,300 @@ func (x *IDLimit) GetLimit() []byte {
 	return nil
 }
 
+// Archive is the bucket that no trim may pass. It holds no secret.
+type Archive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Location      string                 `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Recipients    []string               `protobuf:"bytes,2,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // the entry that set it, or that last reported progress
+	Progress      *ArchiveProgress       `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	Problem       *ArchiveProblem        `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_stored_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Archive) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *Archive) GetRecipients() []string {
+	if x != nil {
+		return x.Recipients
+	}
+	return nil
+}
+
+func (x *Archive) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Archive) GetProgress() *ArchiveProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Archive) GetProblem() *ArchiveProblem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
+// ArchiveProgress is the last manifest that an uploader has read back.
+type ArchiveProgress struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Manifest string                 `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// Its last entry and position, or zero while it cannot be restored.
+	Index    uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Uploader string `protobuf:"bytes,5,opt,name=uploader,proto3" json:"uploader,omitempty"`
+	// How far the scrub has come among the records, and among the other objects.
+	Scrubbed       *Mark  `protobuf:"bytes,6,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`
+	ScrubbedOthers uint64 `protobuf:"varint,7,opt,name=scrubbed_others,json=scrubbedOthers,proto3" json:"scrubbed_others,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ArchiveProgress) Reset() {
+	*x = ArchiveProgress{}
+	mi := &file_stored_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveProgress) ProtoMessage() {}
+
+func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
+func (*ArchiveProgress) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ArchiveProgress) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetManifest() string {
+	if x != nil {
+		return x.Manifest
+	}
+	return ""
+}
+
+func (x *ArchiveProgress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetUploader() string {
+	if x != nil {
+		return x.Uploader
+	}
+	return ""
+}
+
+func (x *ArchiveProgress) GetScrubbed() *Mark {
+	if x != nil {
+		return x.Scrubbed
+	}
+	return nil
+}
+
+func (x *ArchiveProgress) GetScrubbedOthers() uint64 {
+	if x != nil {
+		return x.ScrubbedOthers
+	}
+	return 0
+}
+
+// ArchiveProblem holds retention.
+type ArchiveProblem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"` // an api.ArchiveProblem
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveProblem) Reset() {
+	*x = ArchiveProblem{}
+	mi := &file_stored_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveProblem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveProblem) ProtoMessage() {}
+
+func (x *ArchiveProblem) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveProblem.ProtoReflect.Descriptor instead.
+func (*ArchiveProblem) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ArchiveProblem) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ArchiveProblem) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+// ArchiveReport ends an uploader's round, which began with this version of the Archive, in this epoch.
+type ArchiveReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Progress      *ArchiveProgress       `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	Problem       *ArchiveProblem        `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveReport) Reset() {
+	*x = ArchiveReport{}
+	mi := &file_stored_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveReport) ProtoMessage() {}
+
+func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
+func (*ArchiveReport) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ArchiveReport) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetProgress() *ArchiveProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *ArchiveReport) GetProblem() *ArchiveProblem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
 // Backup is the one that retention follows. It is empty if the log has had a
 // backup, but the next to report may take its place.
 type Backup struct {
@@ -1007,7 +1309,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1321,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1334,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{10}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Backup) GetId() []byte {
@@ -1065,7 +1367,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1379,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1392,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1159,7 +1461,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1473,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1486,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{12}
+	return file_stored_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -1254,7 +1556,7 @@ type DateDisorder struct {
 
 func (x *DateDisorder) Reset() {
 	*x = DateDisorder{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1568,7 @@ func (x *DateDisorder) String() string {
 func (*DateDisorder) ProtoMessage() {}
 
 func (x *DateDisorder) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1581,7 @@ func (x *DateDisorder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
 func (*DateDisorder) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DateDisorder) GetThrough() uint64 {
@@ -1308,7 +1610,7 @@ type TrimmedTimes struct {
 
 func (x *TrimmedTimes) Reset() {
 	*x = TrimmedTimes{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1622,7 @@ func (x *TrimmedTimes) String() string {
 func (*TrimmedTimes) ProtoMessage() {}
 
 func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1635,7 @@ func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
 func (*TrimmedTimes) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrimmedTimes) GetThrough() uint64 {
@@ -1365,7 +1667,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1679,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1692,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15}
+	return file_stored_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -1437,16 +1739,17 @@ type Command struct {
 	RaiseLevel      uint32                 `protobuf:"varint,15,opt,name=raise_level,json=raiseLevel,proto3" json:"raise_level,omitempty"`                  // to this record.Level
 	RaisedUnixMilli int64                  `protobuf:"varint,40,opt,name=raised_unix_milli,json=raisedUnixMilli,proto3" json:"raised_unix_milli,omitempty"` // with raise_level, from 4 on: the leader's time of day
 	// From level 3 on.
-	AgeIdsSeconds int64      `protobuf:"varint,16,opt,name=age_ids_seconds,json=ageIdsSeconds,proto3" json:"age_ids_seconds,omitempty"`
-	IdLimits      []*IDLimit `protobuf:"bytes,17,rep,name=id_limits,json=idLimits,proto3" json:"id_limits,omitempty"`
-	BeginEpoch    *Recovery  `protobuf:"bytes,55,opt,name=begin_epoch,json=beginEpoch,proto3" json:"begin_epoch,omitempty"` // from level 4 on; its parent is the epoch in which it is applied
+	AgeIdsSeconds int64          `protobuf:"varint,16,opt,name=age_ids_seconds,json=ageIdsSeconds,proto3" json:"age_ids_seconds,omitempty"`
+	IdLimits      []*IDLimit     `protobuf:"bytes,17,rep,name=id_limits,json=idLimits,proto3" json:"id_limits,omitempty"`
+	BeginEpoch    *Recovery      `protobuf:"bytes,55,opt,name=begin_epoch,json=beginEpoch,proto3" json:"begin_epoch,omitempty"`          // from level 4 on; its parent is the epoch in which it is applied
+	ArchiveReport *ArchiveReport `protobuf:"bytes,70,opt,name=archive_report,json=archiveReport,proto3" json:"archive_report,omitempty"` // from level 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1761,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1774,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{16}
+	return file_stored_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Command) GetJson() []byte {
@@ -1530,6 +1833,13 @@ func (x *Command) GetBeginEpoch() *Recovery {
 	return nil
 }
 
+func (x *Command) GetArchiveReport() *ArchiveReport {
+	if x != nil {
+		return x.ArchiveReport
+	}
+	return nil
+}
+
 // Guard keeps an operator's command from running twice, late or for a removed token.
 type Guard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1544,7 +1854,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1866,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1879,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{17}
+	return file_stored_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -1619,7 +1929,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1941,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1954,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{18}
+	return file_stored_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -1683,7 +1993,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +2005,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +2018,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{19}
+	return file_stored_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -1766,7 +2076,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +2088,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +2101,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{20}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -1838,7 +2148,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2160,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2173,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15, 0}
+	return file_stored_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -1950,7 +2260,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe5\b\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x93\t\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1987,7 +2297,8 @@ const file_stored_proto_rawDesc = "" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
 	"recoveries\x12\x1e\n" +
 	"\vin_log_from\x187 \x01(\x04R\tinLogFrom\x12)\n" +
-	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12\x18\n" +
+	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12,\n" +
+	"\aarchive\x18J \x01(\v2\x12.weir.wire.ArchiveR\aarchive\x12\x18\n" +
 	"\aremoved\x18  \x03(\tR\aremoved\x122\n" +
 	"\n" +
 	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\"J\n" +
@@ -2003,7 +2314,31 @@ const file_stored_proto_rawDesc = "" +
 	"ageSeconds\"9\n" +
 	"\aIDLimit\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\fR\x05limit\"0\n" +
+	"\x05limit\x18\x02 \x01(\fR\x05limit\"\xcc\x01\n" +
+	"\aArchive\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1e\n" +
+	"\n" +
+	"recipients\x18\x02 \x03(\tR\n" +
+	"recipients\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x126\n" +
+	"\bprogress\x18\x04 \x01(\v2\x1a.weir.wire.ArchiveProgressR\bprogress\x123\n" +
+	"\aproblem\x18\x05 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\"\xe7\x01\n" +
+	"\x0fArchiveProgress\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1a\n" +
+	"\buploader\x18\x05 \x01(\tR\buploader\x12+\n" +
+	"\bscrubbed\x18\x06 \x01(\v2\x0f.weir.wire.MarkR\bscrubbed\x12'\n" +
+	"\x0fscrubbed_others\x18\a \x01(\x04R\x0escrubbedOthers\"B\n" +
+	"\x0eArchiveProblem\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xac\x01\n" +
+	"\rArchiveReport\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1a.weir.wire.ArchiveProgressR\bprogress\x123\n" +
+	"\aproblem\x18\x04 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"\xcd\x01\n" +
@@ -2044,7 +2379,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
 	"\bid_limit\x18\x05 \x01(\fR\aidLimit\x12!\n" +
-	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\xc6\x02\n" +
+	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\x87\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -2055,7 +2390,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x0fage_ids_seconds\x18\x10 \x01(\x03R\rageIdsSeconds\x12/\n" +
 	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\x124\n" +
 	"\vbegin_epoch\x187 \x01(\v2\x13.weir.wire.RecoveryR\n" +
-	"beginEpoch\"\xac\x01\n" +
+	"beginEpoch\x12?\n" +
+	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\"\xac\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -2101,7 +2437,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -2114,49 +2450,60 @@ var file_stored_proto_goTypes = []any{
 	(*DateStep)(nil),            // 8: weir.wire.DateStep
 	(*PastTrim)(nil),            // 9: weir.wire.PastTrim
 	(*IDLimit)(nil),             // 10: weir.wire.IDLimit
-	(*Backup)(nil),              // 11: weir.wire.Backup
-	(*Recovery)(nil),            // 12: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 13: weir.wire.Checkpoint
-	(*DateDisorder)(nil),        // 14: weir.wire.DateDisorder
-	(*TrimmedTimes)(nil),        // 15: weir.wire.TrimmedTimes
-	(*GatewayPage)(nil),         // 16: weir.wire.GatewayPage
-	(*Command)(nil),             // 17: weir.wire.Command
-	(*Guard)(nil),               // 18: weir.wire.Guard
-	(*Ticket)(nil),              // 19: weir.wire.Ticket
-	(*PastCommand)(nil),         // 20: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 21: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 22: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 23: raftpb.ConfState
+	(*Archive)(nil),             // 11: weir.wire.Archive
+	(*ArchiveProgress)(nil),     // 12: weir.wire.ArchiveProgress
+	(*ArchiveProblem)(nil),      // 13: weir.wire.ArchiveProblem
+	(*ArchiveReport)(nil),       // 14: weir.wire.ArchiveReport
+	(*Backup)(nil),              // 15: weir.wire.Backup
+	(*Recovery)(nil),            // 16: weir.wire.Recovery
+	(*Checkpoint)(nil),          // 17: weir.wire.Checkpoint
+	(*DateDisorder)(nil),        // 18: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 19: weir.wire.TrimmedTimes
+	(*GatewayPage)(nil),         // 20: weir.wire.GatewayPage
+	(*Command)(nil),             // 21: weir.wire.Command
+	(*Guard)(nil),               // 22: weir.wire.Guard
+	(*Ticket)(nil),              // 23: weir.wire.Ticket
+	(*PastCommand)(nil),         // 24: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 25: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 26: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 27: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.notes:type_name -> weir.wire.Note
 	4,  // 1: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 2: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	23, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	27, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 4: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 5: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
 	9,  // 6: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
 	9,  // 7: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	20, // 8: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	12, // 9: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	11, // 10: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
-	8,  // 11: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
-	7,  // 12: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	14, // 13: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	15, // 14: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	22, // 15: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 16: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	18, // 17: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	10, // 18: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	12, // 19: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	19, // 20: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	19, // 21: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 22: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 8: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	16, // 9: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	15, // 10: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	11, // 11: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
+	8,  // 12: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	12, // 13: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	13, // 14: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 15: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	12, // 16: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	13, // 17: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	7,  // 18: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	18, // 19: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	19, // 20: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	26, // 21: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 22: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	22, // 23: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	10, // 24: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	16, // 25: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	14, // 26: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	23, // 27: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	23, // 28: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 29: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -2170,7 +2517,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -116,6 +116,9 @@ func (o *Overview) Print(w io.Writer) error {
 		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), DescribeRetention(o.Retention, o.FirstPosition)))
 		row("Log", o.log())
 	}
+	if o.Archive != nil {
+		row("Archive", DescribeArchive(o.Archive))
+	}
 	if o.Unconfirmed {
 		row("Settings", "unconfirmed: the bound, the retention and the gateways may show a command that no majority of all validators hold")
 	}

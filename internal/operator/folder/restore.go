@@ -58,22 +58,26 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 	if err != nil {
 		return nil, err
 	}
+	return r, r.restoreInto(ctx, dir, what, progress)
+}
+
+func (r *Recovery) restoreInto(ctx context.Context, dir disk.FS, what restoring, progress *Progress) (err error) {
 	r.dir = dir
 	if r.label, err = claim(dir, r.label); err != nil {
-		return nil, err
+		return err
 	}
 	// Another attempt may have started elsewhere, and forgotten the IDs of records that this one restores.
 	if err := ids.RemoveAll(dir); err != nil {
-		return nil, err
+		return err
 	}
-	f, err := Open(dir, o.SegmentBytes, o.Simulated)
+	f, err := Open(dir, r.founder.SegmentBytes, r.founder.Simulated)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := errors.Join(f.copyFrom(ctx, what, r, progress), f.Close()); err != nil {
-		return nil, err
+		return err
 	}
-	return r, r.Carry(ctx)
+	return r.Carry(ctx)
 }
 
 func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Progress) (r *Recovery, what restoring, err error) {
@@ -99,9 +103,14 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 			return nil, what, err
 		}
 	}
+	return r, what, r.planEpoch(ctx, current, what, o)
+}
+
+// planEpoch works out the new epoch of a restore, from the state at its end.
+func (r *Recovery) planEpoch(ctx context.Context, current state.Snapshot, what restoring, o RestoreOptions) error {
 	r.label = Label{Format: labelFormat, Kind: Restoring, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Through: r.End.Index, Salvaged: o.Salvage}
 	if err := r.force(ctx, current); err != nil {
-		return nil, what, err
+		return err
 	}
 	if c := r.Cluster; o.AllHistory {
 		c.RetainBytes, c.RetainSeconds = 0, 0
@@ -111,7 +120,7 @@ func (f *Folder) planRestore(ctx context.Context, o RestoreOptions, progress *Pr
 		}
 		state.MoveTrimBack(c, trim, what.start.Position)
 	}
-	return r, what, cmp.Or(o.checkListed(r.old.Roster), r.CheckTokens())
+	return cmp.Or(o.checkListed(r.old.Roster), r.CheckTokens())
 }
 
 // planWhole also returns the state at the backup's end.

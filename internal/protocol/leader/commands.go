@@ -40,7 +40,8 @@ type withheld struct {
 func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 	c := command{from: from, request: m.Request, stored: m.Command}
 	var err error
-	if m.Command.GetTrim() == nil {
+	report := m.Command.GetArchiveReport() != nil // a validator's own, which needs no ticket
+	if m.Command.GetTrim() == nil && !report {
 		if c.decoded, err = state.Decode(m.Command); err == nil {
 			err = state.CheckSize(c.decoded, m.Command)
 		}
@@ -50,6 +51,10 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.refuse(c, err)
 	case l.options.State.Cluster().Roster.Member(from) == nil:
 		l.options.Send(from, wire.Control, NotLeading(m))
+	case report && len(l.commands)+len(l.withheld) >= maxCommands/2: // operators keep the rest
+		l.refuse(c, errTooMany)
+	case report:
+		l.commands = append(l.commands, c)
 	case c.previews(), c.raisesLevel(), guard.GetTicket() == nil:
 		l.ask(now, c)
 	case l.issued(guard.Ticket) && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):

@@ -61,6 +61,9 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if stored.RaiseLevel != 0 {
 		return Applied{}, s.raiseLevel(record.Level(stored.RaiseLevel), stored.RaisedUnixMilli)
 	}
+	if stored.ArchiveReport != nil {
+		return s.reportArchive(stored.ArchiveReport), nil
+	}
 	if stored.AgeIdsSeconds != 0 {
 		s.ageIDs(stored.AgeIdsSeconds)
 		return Applied{}, nil
@@ -184,6 +187,8 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 		SetRetention(draft, c.SetRetention)
 		MoveHorizon(draft, s.Date())
 		return done("retention is set")
+	case c.SetArchive != nil:
+		return s.setArchive(draft, c.SetArchive)
 	case c.ReportBackup != nil && c.ReportBackup.Folder == "": // see Decode
 		return setBackedUp(draft, c.ReportBackup.Position)
 	case c.ReportBackup != nil:

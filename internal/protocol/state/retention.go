@@ -1,8 +1,6 @@
 package state
 
 import (
-	"math"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -14,12 +12,12 @@ func waitsForBackup(c *wire.Cluster) bool {
 	return c.GetRetainUntilBackedUp() || c.Level() >= record.Level2 && hasBackup(c) && !c.GetTrimPastBackup()
 }
 
-// BackupLimit is the position that no trim may pass.
+// BackupLimit is the position that no trim may pass, for the sake of the backup and of the archive.
 func BackupLimit(c *wire.Cluster) uint64 {
 	if waitsForBackup(c) {
-		return c.BackedUp
+		return min(c.BackedUp, archiveLimit(c))
 	}
-	return math.MaxUint64
+	return archiveLimit(c)
 }
 
 // Retention returns the settings in force.
@@ -53,6 +51,9 @@ func SetRetention(draft *wire.Cluster, r *api.RetentionChange) {
 
 func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
 	draft := s.draft()
+	if err := checkArchived(draft, through); err != nil {
+		return api.CommandResult{}, err
+	}
 	if through.Position > BackupLimit(draft) {
 		return reject("the backup reaches only position %d, and retention may not pass it: "+
 			"back up again, or give up those records with `weir retention --only-backed-up=false`", draft.BackedUp)

@@ -134,6 +134,8 @@ func subject(c *api.Command) string {
 		return "the bound"
 	case c.ReportBackup != nil:
 		return "the backup"
+	case c.SetArchive != nil:
+		return "the archive"
 	case c.SetRetention != nil, c.Trim != nil:
 		return "retention"
 	}

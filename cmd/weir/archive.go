@@ -1,0 +1,140 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/operator/cli"
+)
+
+func newArchiveCommand() *cobra.Command {
+	return newParent("archive", "Keep the whole history in a bucket",
+		newArchiveKeygenCommand(), newArchiveSetCommand(), newArchiveStatusCommand(), newArchiveOffCommand(), newArchiveImportCommand(), newArchiveListCommand())
+}
+
+// archiveTarget is the flags of a command that has an archive written.
+type archiveTarget struct{ api.SetArchive }
+
+func (t *archiveTarget) flags(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&t.Recipients, "recipient", nil, "encrypt for this public `key` of age; give it again for each spare key")
+	cmd.Flags().BoolVar(&t.NoEncryption, "no-encryption", false, "store the records as they are")
+}
+
+func (t *archiveTarget) check(location string) error {
+	if t.Location = location; location == "" || t.NoEncryption == (len(t.Recipients) > 0) {
+		return cli.Usagef("give a location, and either --recipient or --no-encryption; `weir archive keygen` makes a key")
+	}
+	return cli.Usage(archive.Normalize(&t.SetArchive))
+}
+
+func newArchiveSetCommand() *cobra.Command {
+	var (
+		a      admin
+		target archiveTarget
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "set LOCATION",
+		Short: "Have the cluster archive itself",
+		Long: `Have the validators upload the log to a bucket, from its first record on. From now on no
+trim passes what has been uploaded and read back. The command waits for the first upload.
+The validators take their S3 credentials from their own environment.`,
+		Example: `  weir archive set s3://vault/weir --recipient age1...
+  weir archive set 's3://vault/weir?endpoint=https://s3.example.com' --recipient age1...
+  weir archive set file:///mnt/vault --no-encryption`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := target.check(args[0]); err != nil {
+				return err
+			}
+			if _, err := a.send(cmd, api.Command{SetArchive: &target.SetArchive}); err != nil {
+				return err
+			}
+			return showArchive(cmd, &a, firstUploadWait, func(s *api.ArchiveStatus) bool { return s.Location == target.Location && s.Manifest != "" })
+		},
+	})
+	target.flags(cmd)
+	cmd.Flags().BoolVar(&target.Replace, "replace", false, "leave the present archive; what has been trimmed stays only there")
+	return cmd
+}
+
+const firstUploadWait = 5 * time.Minute
+
+func newArchiveStatusCommand() *cobra.Command {
+	var (
+		a    admin
+		wait time.Duration
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "status",
+		Short: "Show how far the archive reaches",
+		Long:  `Show how far the archive reaches. The exit code is 1 if there is none, or it has a problem.`,
+		Example: `  weir archive status
+  weir archive status --wait 1m`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			overview, err := a.settings(cmd)
+			if err != nil {
+				return err
+			}
+			return showArchive(cmd, &a, wait, func(s *api.ArchiveStatus) bool {
+				return wait == 0 || s.Manifest != "" && s.Position >= overview.LastPosition
+			})
+		},
+	})
+	cmd.Flags().DurationVar(&wait, "wait", 0, "wait up to this long until it holds every record that has committed so far")
+	return cmd
+}
+
+// showArchive waits until the archive has a problem, or is as wanted.
+func showArchive(cmd *cobra.Command, a *admin, wait time.Duration, wanted func(*api.ArchiveStatus) bool) error {
+	const askEvery = 200 * time.Millisecond
+	for began := time.Now(); ; {
+		overview, err := a.settings(cmd)
+		if err != nil {
+			return err
+		}
+		switch s := overview.Archive; {
+		case s == nil:
+			return fmt.Errorf("the log is not archived; see `weir archive set`")
+		case s.Problem != "":
+			err = fmt.Errorf("retention is held, and the validators keep trying: %s: %s", s.Problem, s.Message)
+		case wanted(s):
+		case time.Since(began) >= wait:
+			err = fmt.Errorf("the archive has not caught up in %s; the validators keep trying, and retention waits", wait)
+		case pause.For(cmd.Context(), askEvery):
+			continue
+		default:
+			return cmd.Context().Err()
+		}
+		if printing := a.print(cmd, overview.Archive, cli.DescribeArchive(overview.Archive)); err == nil {
+			return printing
+		}
+		return err
+	}
+}
+
+func newArchiveOffCommand() *cobra.Command {
+	var (
+		a       admin
+		confirm cli.Confirmation
+	)
+	cmd := a.with(&cobra.Command{
+		Use:     "off",
+		Short:   "Stop archiving, and let retention go on without it",
+		Example: `  weir archive off --yes`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), "Retention will delete records that are not archived, and the archive cannot go on after that."); err != nil {
+				return err
+			}
+			return a.do(cmd, api.Command{SetArchive: &api.SetArchive{Replace: true}})
+		},
+	})
+	confirm.Flags(cmd.Flags())
+	return cmd
+}

@@ -1,0 +1,73 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/weirlog/weir/api"
+)
+
+// A log takes a bucket by storing a claim, whose name gives its ID and its keys. It lists the claims
+// again before it relies on any manifest, so of two logs that race, at least one sees the other.
+// The name ends at random, so that no later claim can hide that the bucket was emptied.
+
+// maxClaims is far more than one for each validator.
+const maxClaims = 1000
+
+var errEmptied = problemf(api.ArchiveEmptied, "the location no longer holds the archive; put its objects back, or set another location")
+
+func (r *round) claimPrefix() (ofLog, ofKeys string) {
+	ofLog = fmt.Sprintf("%s/%s_", claimsFolder, api.LogID(r.cluster.LogId))
+	return ofLog, ofLog + fingerprint(r.setting.Recipients) + "_"
+}
+
+// ownClaims fails if there is any other.
+func (r *round) ownClaims(ctx context.Context) ([]string, error) {
+	claims, err := r.First(ctx, claimsFolder, maxClaims)
+	if err != nil {
+		return nil, fmt.Errorf("listing the archive: %w", err)
+	}
+	ofLog, ofKeys := r.claimPrefix()
+	for _, claim := range claims {
+		if !strings.HasPrefix(claim, ofLog) {
+			return nil, problemf(api.ArchiveOtherLog, "another log has taken the location, with %s; set another location", claim)
+		}
+		if !strings.HasPrefix(claim, ofKeys) {
+			return nil, problemf(api.ArchiveWrongKey, "the archive was begun with other recipients; give those, or set another location")
+		}
+	}
+	return claims, nil
+}
+
+func (r *round) claim(ctx context.Context, held []string) (string, error) {
+	if len(held) > 0 {
+		return held[0], nil
+	}
+	_, name := r.claimPrefix()
+	name += rand.Text()
+	return name, r.Put(ctx, name, []byte("This folder is an archive of a Weir log. Do not change or delete anything in it.\n"))
+}
+
+// confirm checks that a restore would now find the manifest, or a later one, and all that it builds on.
+func (r *round) confirm(ctx context.Context) error {
+	m := r.manifest
+	if m.restorable() {
+		switch names, err := r.First(ctx, manifestsFolder, 1); {
+		case err != nil:
+			return fmt.Errorf("listing the archive: %w", err)
+		case len(names) == 0 || names[0] > m.Name:
+			return errors.New("the bucket does not list the newest manifest first")
+		case !strings.HasPrefix(names[0], m.folder()):
+			return fmt.Errorf("the bucket lists %s before this epoch's manifests", names[0])
+		}
+	}
+	claims, err := r.ownClaims(ctx)
+	if err == nil && !slices.Contains(claims, m.Claim) {
+		return errEmptied
+	}
+	return err
+}

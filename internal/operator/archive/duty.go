@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+const (
+	// RoundEvery trades what a disaster loses against the number of objects and requests.
+	RoundEvery = 5 * time.Second
+	// An idle log still has rounds, which check the bucket and scrub it.
+	idleRoundEvery = time.Minute
+	// The uploader has so long to report on work that waits. The others then join in, one at a time.
+	takeOverAfter, joinEvery = 15 * time.Second, 3 * time.Second
+)
+
+// Duty decides when one validator does a round. It only saves work: safety never depends on it.
+type Duty struct {
+	Name string
+
+	version                       uint64
+	reportedAt, workSince, doneAt time.Time
+}
+
+// Due takes the validators that could upload, the most suitable first, and must be called often.
+// With more, the last round has left work.
+func (d *Duty) Due(now time.Time, source *Source, candidates []string, leader string, more bool) bool {
+	cluster := source.State.Checkpoint.Cluster
+	if cluster.Archive.Version != d.version {
+		d.version, d.reportedAt, d.workSince = cluster.Archive.Version, now, now
+	}
+	progress := state.Archived(cluster)
+	if !more && cluster.Archive.Problem == nil && progress.GetIndex() > 0 && !source.Exceeds(progress.Index, progress.Position) && now.Sub(d.reportedAt) < idleRoundEvery {
+		d.workSince = now
+		return false
+	}
+	wait, uploader := time.Duration(0), progress.GetUploader()
+	if uploader != leader && slices.Contains(candidates, uploader) {
+		candidates = append([]string{uploader}, slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return name == uploader })...)
+		if uploader != d.Name {
+			wait = takeOverAfter - joinEvery
+		}
+	}
+	turn := slices.Index(candidates, d.Name)
+	if turn < 0 || now.Sub(d.workSince) < wait+time.Duration(turn)*joinEvery || !more && now.Sub(d.doneAt) < RoundEvery {
+		return false
+	}
+	d.doneAt = now
+	return true
+}

@@ -1,0 +1,198 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/weirlog/weir/internal/storage/ids"
+)
+
+const (
+	// IDs are saved again once a restore would copy this part more than the cluster retains.
+	// Until then their records stand for them, so no trim waits for IDs.
+	unsavedPart = 8
+	// leastStale is how many objects of IDs must lie behind the horizon before a copy of the tombstones replaces them.
+	leastStale = 8
+)
+
+// SavedIDs is what the ID index knew of the records through a mark.
+type SavedIDs struct {
+	// List holds the idObjects.
+	List    Object `json:"list"`
+	Through Mark   `json:"through"`
+	// Compacted is the position through which they were copied in one go, from behind the horizon.
+	Compacted uint64 `json:"compacted"`
+	// Reach is the last position whose ID may be among their limits.
+	Reach uint64 `json:"reach"`
+}
+
+// idObject holds some pieces of the run for a range of positions, each after its length (4).
+type idObject struct {
+	Object
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// idCopy may take many rounds, so that records need not wait for it.
+type idCopy struct {
+	// basis is what it adds to. It is void once another uploader or epoch has changed that.
+	basis  idBasis
+	result SavedIDs
+	// It copies the positions from next through last, between done and rest.
+	next, last uint64
+	done, rest []idObject
+	at         ids.Export
+}
+
+type idBasis struct {
+	epoch       uint64
+	claim, list string
+	start       Mark
+}
+
+func (m *Manifest) idBasis() idBasis {
+	basis := idBasis{epoch: m.Epoch, claim: m.Claim, start: m.Start}
+	if m.IDs != nil {
+		basis.list = m.IDs.List.Name
+	}
+	return basis
+}
+
+func (s store) idObjects(ctx context.Context, saved *SavedIDs) (list []idObject, err error) {
+	if saved != nil {
+		err = s.getJSON(ctx, saved.List, &list)
+	}
+	return list, err
+}
+
+// planIDs returns nil if no copy is due.
+func (r *round) planIDs(ctx context.Context) (*idCopy, error) {
+	m, horizon := r.manifest, r.cluster.Horizon.GetPosition()
+	c := &idCopy{basis: m.idBasis(), next: 1}
+	if m.IDs != nil {
+		c.result = *m.IDs
+	}
+	if m.FirstIDs == nil && m.Start.Position > 0 {
+		c.last, c.result = m.Start.Position, SavedIDs{Through: m.Start, Compacted: min(horizon, m.Start.Position)}
+		return c, nil
+	}
+	saved := c.result.Through.Position
+	if r.Trim.Index > m.End.Index || r.Trim.Position <= saved+(m.End.Position-r.Trim.Position)/unsavedPart {
+		return nil, nil
+	}
+	list, err := r.idObjects(ctx, m.IDs)
+	if forgotten := compactable(list, c.result.Compacted, horizon); forgotten > 0 {
+		c.last, c.rest = list[forgotten-1].Last, list[forgotten:]
+		c.result.Compacted = c.last
+	} else {
+		c.done, c.next, c.last, c.result.Through = list, saved+1, r.Trim.Position, Mark(r.Trim)
+	}
+	return c, err
+}
+
+// compactable counts the objects behind the horizon, if those have doubled in size. So each ID is copied only a few times.
+func compactable(list []idObject, compacted, horizon uint64) (count int) {
+	var stale, growth int
+	for ; count < len(list) && list[count].Last <= horizon; count++ {
+		if o := list[count]; o.Last <= compacted {
+			growth -= o.Bytes
+		} else {
+			stale, growth = stale+1, growth+o.Bytes
+		}
+	}
+	if stale < leastStale || growth < 0 {
+		return 0
+	}
+	return count
+}
+
+// saveIDs does a round's share of a copy, and reports whether that has changed the manifest.
+func (r *round) saveIDs(ctx context.Context) (changed bool, err error) {
+	if r.ids == nil || r.ids.basis != r.manifest.idBasis() {
+		planned, err := r.planIDs(ctx)
+		if r.ids = nil; err != nil || planned == nil {
+			return false, err
+		}
+		r.ids, planned.at = planned, ids.NewExport(planned.next, planned.last)
+	}
+	c := r.ids
+	if r.Index.Sealed() < c.last { // sealing follows a trim
+		return false, nil
+	}
+	for uploaded := 0; c.next <= c.last; uploaded++ {
+		if uploaded > r.Round/4 {
+			r.more = true
+			return false, nil
+		}
+		if err := r.copyIDs(ctx, c); err != nil {
+			return false, err
+		}
+	}
+	saved := c.result
+	saved.Reach = max(saved.Through.Position, r.Index.Forgotten())
+	if saved.List, err = r.putJSON(ctx, listsFolder, saved.Through.Index, slices.Concat(c.done, c.rest)); err != nil {
+		return false, err
+	}
+	if r.manifest.IDs = &saved; r.manifest.FirstIDs == nil && saved.Through == r.manifest.Start {
+		r.manifest.FirstIDs = &saved
+	}
+	return true, nil
+}
+
+// copyIDs uploads one object. After an error the copy can go on from where it was.
+func (r *round) copyIDs(ctx context.Context, c *idCopy) error {
+	var parts [][]byte
+	at := c.at
+	for size := 0; !at.Done && size < r.ObjectBytes; {
+		piece, next, err := r.Index.Export(at)
+		if errors.Is(err, ids.ErrRunReplaced) {
+			c.done = slices.DeleteFunc(c.done, func(o idObject) bool { return o.First == c.next })
+			c.at = ids.NewExport(c.next, c.last)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		at, size = next, size+len(piece)
+		parts = append(parts, binary.LittleEndian.AppendUint32(nil, uint32(len(piece))), piece)
+	}
+	o, err := r.putSecret(ctx, idsFolder, c.result.Through.Index, parts)
+	if err != nil {
+		return err
+	}
+	if c.done, c.at = append(c.done, idObject{o, c.next, at.Last()}), at; at.Done {
+		c.next = at.Last() + 1
+		c.at = ids.NewExport(c.next, c.last)
+	}
+	return nil
+}
+
+// IDPieces yields what ids.Index.Accept takes, in order.
+func (a *Archive) IDPieces(ctx context.Context, saved *SavedIDs) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		list, err := a.idObjects(ctx, saved)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, o := range list {
+			data, err := a.getSecret(ctx, o.Object)
+			for err == nil && len(data) > 0 {
+				if len(data) < 4 || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-4) {
+					err = errMalformed(o.Object)
+					break
+				}
+				end := 4 + binary.LittleEndian.Uint32(data)
+				if !yield(data[4:end], nil) {
+					return
+				}
+				data = data[end:]
+			}
+			if err != nil && !yield(nil, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"filippo.io/age"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/bucket"
+)
+
+const maxRecipients = 16
+
+// Normalize checks a setting, and gives equal ones one spelling. No error quotes it, in case a secret was given by mistake.
+func Normalize(set *api.SetArchive) error {
+	if set.Location == "" && set.Replace && len(set.Recipients) == 0 {
+		return nil
+	}
+	location, err := bucket.Parse(set.Location)
+	if err != nil {
+		return api.FieldErrorf(api.Malformed, "set_archive.location", "%v", err)
+	}
+	recipients, err := parseRecipients(set.Recipients)
+	if err == nil && (set.NoEncryption == (len(recipients) > 0) || len(recipients) > maxRecipients) {
+		err = fmt.Errorf("give 1 to %d of them, or else no_encryption", maxRecipients)
+	}
+	if err == nil {
+		_, err = encrypt(recipients, nil) // age refuses some mixtures of kinds
+	}
+	if err != nil {
+		return api.FieldErrorf(api.Malformed, "set_archive.recipients", "%v", err)
+	}
+	set.Location, set.Recipients = location.String(), slices.Compact(slices.Sorted(slices.Values(set.Recipients)))
+	return nil
+}
+
+func parseRecipients(texts []string) (recipients []age.Recipient, err error) {
+	for _, text := range texts {
+		var recipient age.Recipient
+		if recipient, err = age.ParseX25519Recipient(text); err != nil {
+			recipient, err = age.ParseHybridRecipient(text)
+		}
+		if err != nil {
+			return nil, errors.New("a recipient is mistyped, or is no public key of age; those begin with age1")
+		}
+		recipients = append(recipients, recipient)
+	}
+	return recipients, nil
+}
+
+// fingerprint tells sets of recipients apart, and does not give them away.
+func fingerprint(recipients []string) string {
+	if len(recipients) == 0 {
+		return "plain"
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(recipients, "\n"))))
+}
+
+// encrypt only joins the parts if there are no recipients.
+func encrypt(recipients []age.Recipient, parts [][]byte) ([]byte, error) {
+	if len(recipients) == 0 {
+		return slices.Concat(parts...), nil
+	}
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	sealed := bytes.NewBuffer(make([]byte, 0, size+size>>11+2048*len(recipients))) // with room for age's tags and header
+	w, err := age.Encrypt(sealed, recipients...)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		if _, err := w.Write(part); err != nil {
+			return nil, err
+		}
+	}
+	err = w.Close()
+	return sealed.Bytes(), err
+}
+
+func decrypt(identities []age.Identity, sealed []byte) ([]byte, error) {
+	if len(identities) == 0 {
+		return nil, problemf(api.ArchiveWrongKey, "the archive is encrypted; name the file with its secret key in --identity")
+	}
+	r, err := age.Decrypt(bytes.NewReader(sealed), identities...)
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		return nil, problemf(api.ArchiveWrongKey, "the archive is encrypted for another key")
+	} else if err != nil {
+		return nil, err
+	}
+	plain := bytes.NewBuffer(make([]byte, 0, len(sealed)+bytes.MinRead))
+	_, err = plain.ReadFrom(r)
+	return plain.Bytes(), err
+}

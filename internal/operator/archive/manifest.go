@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	format = 1
+
+	claimsFolder    = "claims"
+	manifestsFolder = "manifests"
+	draftsFolder    = "drafts"
+	recordsFolder   = "records"
+	listsFolder     = "lists"
+	stateFolder     = "state"
+	idsFolder       = "ids"
+)
+
+// Mark is a record.Mark.
+type Mark struct {
+	Index    uint64 `json:"index"`
+	Term     uint64 `json:"term"`
+	Position uint64 `json:"position"`
+}
+
+// Manifest is the whole archive at one moment.
+type Manifest struct {
+	Format int       `json:"format"`
+	LogID  api.LogID `json:"log_id"`
+	Epoch  uint64    `json:"epoch"`
+	// Claim is the object by which the log took the bucket.
+	Claim     string    `json:"claim"`
+	Encrypted bool      `json:"encrypted"`
+	Time      time.Time `json:"time"` // by the uploader's clock, and only for people
+
+	// Records hold the entries after Start, through End.
+	Start   Mark  `json:"start"`
+	End     Mark  `json:"end"`
+	Records []Ref `json:"records"`
+	// Trimmed is the last position that the cluster had trimmed.
+	Trimmed uint64      `json:"trimmed"`
+	State   *SavedState `json:"state,omitempty"`
+	// FirstIDs are those of the records before Start. IDs reach a recent trim point, where a restore begins.
+	FirstIDs *SavedIDs `json:"first_ids,omitempty"`
+	IDs      *SavedIDs `json:"ids,omitempty"`
+	// Earlier are the epochs that were archived here before this one, oldest first.
+	Earlier []EarlierEpoch `json:"earlier,omitempty"`
+
+	// Name and signed are set once it is stored.
+	Name   string `json:"-"`
+	signed signedManifest
+}
+
+// EarlierEpoch says that the next epoch undid this one's records after KeptThrough. Its Manifest still lists them.
+type EarlierEpoch struct {
+	Epoch       uint64 `json:"epoch"`
+	Manifest    string `json:"manifest"`
+	KeptThrough uint64 `json:"kept_through"`
+	Last        uint64 `json:"last_position"`
+}
+
+type signedManifest struct {
+	Manifest json.RawMessage `json:"manifest"`
+	MAC      []byte          `json:"mac"`
+}
+
+func mac(indexKey, manifest []byte) []byte {
+	h := hmac.New(sha256.New, indexKey)
+	h.Write([]byte("weir archive manifest\n"))
+	h.Write(manifest)
+	return h.Sum(nil)
+}
+
+// authenticate fails unless the manifest's writer knew the log's secret.
+func (m *Manifest) authenticate(indexKey []byte) error {
+	if !hmac.Equal(m.signed.MAC, mac(indexKey, m.signed.Manifest)) {
+		return problemf(api.ArchiveDamaged, "no validator of this log wrote the manifest %s", m.Name)
+	}
+	return nil
+}
+
+// restorable is false for a draft, which only saves an uploader's progress.
+func (m *Manifest) restorable() bool {
+	return m.State != nil && (m.Start.Position == 0 || m.FirstIDs != nil)
+}
+
+// folder sorts before those of all earlier epochs.
+func (m *Manifest) folder() string {
+	if !m.restorable() {
+		return draftsFolder
+	}
+	return fmt.Sprintf("%s/%08x", manifestsFolder, ^uint32(len(m.Earlier)))
+}
+
+// putManifest counts its names down, so that a listing begins with the newest.
+func (s store) putManifest(ctx context.Context, m *Manifest, indexKey []byte) error {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	m.signed = signedManifest{body, mac(indexKey, body)}
+	o, err := s.putJSON(ctx, m.folder(), ^m.End.Index, m.signed)
+	m.Name = o.Name
+	return err
+}
+
+func (s store) getManifest(ctx context.Context, name string) (*Manifest, error) {
+	m := &Manifest{Name: name}
+	if err := s.getJSON(ctx, Object{Name: name}, &m.signed); err != nil {
+		return nil, err
+	}
+	switch err := json.Unmarshal(m.signed.Manifest, m); {
+	case m.Format > format:
+		return nil, fmt.Errorf("the archive has format %d, and this release reads format %d; a newer release wrote it", m.Format, format)
+	case err != nil || m.Format < 1 || !tiles(m.Records, m.Start, m.End):
+		return nil, errMalformed(Object{Name: name})
+	}
+	return m, nil
+}

@@ -1,0 +1,125 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+
+	"filippo.io/age"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/bucket"
+)
+
+// Archive reads what one manifest lists. Any goroutine may use it.
+type Archive struct {
+	*Manifest
+	// Snapshot may be of an entry before End.
+	Snapshot state.Snapshot
+
+	store
+	identities []age.Identity
+}
+
+// Manifests names the newest, newest first.
+func Manifests(ctx context.Context, b bucket.Bucket, limit int) ([]string, error) {
+	names, err := b.First(ctx, manifestsFolder, limit)
+	if err == nil && len(names) == 0 {
+		err = errors.New("there is no archive at that location, or its first upload was never finished")
+	}
+	return names, err
+}
+
+// Describe reads a manifest with no key, and so cannot tell who wrote it.
+func Describe(ctx context.Context, b bucket.Bucket, name string) (*Manifest, error) {
+	return store{b}.getManifest(ctx, name)
+}
+
+// Open reads a manifest, or the newest if the name is empty. It never falls back to an earlier one, which would lose records.
+func Open(ctx context.Context, b bucket.Bucket, identities []age.Identity, name string) (a *Archive, err error) {
+	if name == "" {
+		names, err := Manifests(ctx, b, 1)
+		if err != nil {
+			return nil, err
+		}
+		name = names[0]
+	}
+	if !strings.HasPrefix(name, manifestsFolder+"/") {
+		return nil, fmt.Errorf("a manifest's name begins with %s/", manifestsFolder)
+	}
+	a = &Archive{store: store{b}, identities: identities}
+	if a.Manifest, err = a.getManifest(ctx, name); err != nil {
+		return nil, err
+	}
+	if !a.restorable() {
+		return nil, errMalformed(Object{Name: name})
+	}
+	if !a.Encrypted && len(identities) > 0 { // anyone who can write to the bucket could have made it
+		return nil, problemf(api.ArchiveWrongKey, "a key was given, but the archive is not encrypted")
+	}
+	return a, a.loadState(ctx)
+}
+
+// OpenEarlier opens the last manifest of an earlier epoch.
+func (a *Archive) OpenEarlier(ctx context.Context, e EarlierEpoch) (*Archive, error) {
+	return Open(ctx, a.Bucket, a.identities, e.Manifest)
+}
+
+func (a *Archive) getSecret(ctx context.Context, o Object) ([]byte, error) {
+	data, err := a.get(ctx, o)
+	if err != nil || !a.Encrypted {
+		return data, err
+	}
+	return decrypt(a.identities, data)
+}
+
+// Find yields, in order, the objects of entries that want accepts. It also asks want about each list of them.
+func (a *Archive) Find(ctx context.Context, want func(*Ref) bool) iter.Seq2[Ref, error] {
+	return a.objects(ctx, a.Records, want)
+}
+
+// Part is an object of entries, or the error that reading it or its list gave.
+type Part struct {
+	Ref
+	Entries []*raftpb.Entry
+	Err     error
+}
+
+// Read yields the entries of what Find does. It reads a few objects ahead.
+func (a *Archive) Read(ctx context.Context, want func(*Ref) bool) iter.Seq[Part] {
+	return func(yield func(Part) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var ahead []chan Part
+		for ref, err := range a.Find(ctx, want) {
+			arrives := make(chan Part, 1)
+			go func() { arrives <- a.fill(ctx, Part{Ref: ref, Err: err}) }()
+			if ahead = append(ahead, arrives); len(ahead) == DefaultSizes.AtOnce {
+				if !yield(<-ahead[0]) {
+					return
+				}
+				ahead = ahead[1:]
+			}
+		}
+		for _, arrives := range ahead {
+			if !yield(<-arrives) {
+				return
+			}
+		}
+	}
+}
+
+func (a *Archive) fill(ctx context.Context, p Part) Part {
+	var data []byte
+	if p.Err == nil {
+		data, p.Err = a.getSecret(ctx, p.Object)
+	}
+	if p.Err == nil {
+		p.Entries, p.Err = decodeEntries(p.Ref, data)
+	}
+	return p
+}

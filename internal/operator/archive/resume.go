@@ -1,0 +1,184 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+// tried is how many of the newest manifests may be unreadable, as a store that tears uploads leaves them.
+const tried = 16
+
+// errBehind passes, unless the log has lost entries that it had committed.
+var errBehind = errors.New("the archive reaches further than the log")
+
+// resume returns the part of the archive that this log continues, as a manifest of the present epoch.
+func (r *round) resume(ctx context.Context) (*Manifest, error) {
+	claims, err := r.ownClaims(ctx)
+	if err != nil {
+		return nil, err
+	}
+	newest, err := r.newest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The listing may be stale, or lead with another branch. The log knows a manifest that its trims have not passed.
+	known := newest
+	if name := r.setting.Progress.GetManifest(); name != "" && len(claims) == 0 {
+		return nil, errEmptied
+	} else if name != "" && (newest == nil || name != newest.Name) {
+		if known, err = r.ownManifest(ctx, name); ReasonOf(err) == api.ArchiveDamaged && newest != nil && r.shared(newest) >= r.Start.Position {
+			known = newest // the cluster still holds all that only the lost one listed
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if known == nil {
+		claim, err := r.claim(ctx, claims)
+		return r.begin(claim), err
+	}
+	if !slices.Contains(claims, known.Claim) {
+		return nil, errEmptied
+	}
+	earlier, err := r.earlierEpochs(known, cmp.Or(newest, known))
+	if err != nil {
+		return nil, err
+	}
+	if newest != nil && r.further(newest, known) {
+		known = newest
+	}
+	// Another branch may have left this one's line before the trim point, but it names that line's last manifest.
+	for _, e := range slices.Backward(earlier) {
+		if _, descends := state.InfoOf(r.cluster).KeptSince(e.Epoch); descends && r.shared(known) < r.Start.Position {
+			if known, err = r.ownManifest(ctx, e.Manifest); err != nil {
+				return nil, err
+			}
+			break
+		}
+	}
+	m, err := r.continuing(known)
+	if err == nil {
+		m.Earlier = earlier
+	}
+	return m, err
+}
+
+func (r *round) newest(ctx context.Context) (*Manifest, error) {
+	names, err := r.First(ctx, manifestsFolder, tried)
+	if err != nil {
+		return nil, fmt.Errorf("listing the archive: %w", err)
+	}
+	for i, name := range names {
+		if m, err := r.ownManifest(ctx, name); ReasonOf(err) != api.ArchiveDamaged || i == tried-1 {
+			return m, err
+		}
+	}
+	return nil, nil
+}
+
+func (r *round) ownManifest(ctx context.Context, name string) (*Manifest, error) {
+	m, err := r.getManifest(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return m, m.authenticate(r.cluster.IndexKey)
+}
+
+func (r *round) further(a, b *Manifest) bool {
+	if a.Epoch == b.Epoch {
+		return a.End.Index > b.End.Index
+	}
+	return b.Epoch != r.cluster.Epoch && (a.Epoch == r.cluster.Epoch || r.shared(a) > r.shared(b))
+}
+
+// shared is the position through which a manifest lists this log's own records.
+func (r *round) shared(m *Manifest) uint64 {
+	info, at := state.InfoOf(r.cluster), api.Cursor{Epoch: m.Epoch, Term: m.End.Term, Position: m.End.Position}
+	for _, e := range slices.Backward(m.Earlier) {
+		if _, descends := info.KeptSince(at.Epoch); !descends {
+			at = api.Cursor{Epoch: e.Epoch, Position: min(at.Position, e.KeptThrough)}
+		}
+	}
+	return info.Rewind(at).Position
+}
+
+// earlierEpochs lets each epoch take the archive over once. One that has since lost it to another takes it back only if it is set anew.
+func (r *round) earlierEpochs(known, newest *Manifest) ([]EarlierEpoch, error) {
+	established := known.Epoch == r.cluster.Epoch && known.restorable()
+	switch {
+	case newest.Epoch == r.cluster.Epoch || !newest.restorable():
+		return newest.Earlier, nil
+	case established && len(newest.Earlier) < len(known.Earlier):
+		return known.Earlier, nil
+	case established:
+		return nil, problemf(api.ArchiveDiverged, "a cluster that was restored as epoch %d has taken over the archive; only one of the two may go on in it", newest.Epoch)
+	}
+	return append(slices.Clip(newest.Earlier), EarlierEpoch{newest.Epoch, newest.Name, r.shared(newest), newest.End.Position}), nil
+}
+
+func (r *round) begin(claim string) *Manifest {
+	return &Manifest{
+		Format: format, LogID: api.LogID(r.cluster.LogId), Epoch: r.cluster.Epoch, Claim: claim, Encrypted: len(r.recipients) > 0,
+		Start: Mark(r.Start), End: Mark(r.Start),
+	}
+}
+
+func (r *round) continuing(old *Manifest) (*Manifest, error) {
+	m, shared := r.begin(old.Claim), r.shared(old)
+	switch {
+	case old.Epoch != m.Epoch && r.Start.Index < old.Start.Index: // the log holds more history than the archive
+		return m, nil
+	case shared < r.Start.Position || old.End.Index < r.Start.Index:
+		return nil, problemf(api.ArchiveGap, "the archive holds this log only through position %d, and the log has been trimmed past that; set another location", shared)
+	case old.Epoch == m.Epoch:
+		return old, r.checkJoin(old.End)
+	case shared > r.Start.Position:
+		index, err := r.Log.IndexOf(shared)
+		if err != nil {
+			return nil, r.unreadable(err)
+		}
+		end, err := r.Log.MarkAt(index)
+		if err == nil && end.Position > shared {
+			end, err = r.Log.MarkAt(index - 1)
+		}
+		if m.End = Mark(end); err != nil {
+			return nil, r.unreadable(err)
+		}
+	}
+	m.Start, m.Records, m.FirstIDs, m.IDs = old.Start, clip(old.Records, m.End), old.FirstIDs, old.FirstIDs
+	// The limit of an undone write would bar it from being sent again.
+	if old.IDs != nil && old.IDs.Reach <= shared && old.IDs.Through.Index <= min(r.Trim.Index, m.End.Index) {
+		m.IDs = old.IDs
+	}
+	if !tiles(m.Records, m.Start, m.End) {
+		return nil, errOtherEntry(m.End)
+	}
+	return m, nil
+}
+
+func (r *round) checkJoin(end Mark) error {
+	if end.Index > r.Applied.Index {
+		return errBehind
+	}
+	own, err := r.Log.MarkAt(end.Index)
+	if err != nil {
+		return r.unreadable(err)
+	}
+	if Mark(own) != end {
+		return errOtherEntry(end)
+	}
+	return nil
+}
+
+func errOtherEntry(at Mark) error {
+	return problemf(api.ArchiveDiverged, "the archive and the log differ at entry %d, so the cluster's disks have gone back in time; keep the archive, and set another location", at.Index)
+}
+
+func (r *round) unreadable(err error) error {
+	return fmt.Errorf("reading the log of %s: %w", r.Name, err)
+}

@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+// SavedState is the replicated state at some entry that the archive holds.
+type SavedState struct {
+	Checkpoint Object      `json:"checkpoint"`
+	Pages      []SavedPage `json:"pages"`
+}
+
+// SavedPage is a page of gateways.
+type SavedPage struct {
+	Object
+	Version uint64 `json:"version"`
+}
+
+// saveState uploads only the pages that have changed.
+func (r *round) saveState(ctx context.Context) (err error) {
+	put := func(m proto.Message) (Object, error) {
+		data, err := proto.Marshal(m)
+		if err != nil {
+			return Object{}, err
+		}
+		return r.putSecret(ctx, stateFolder, r.Applied.Index, [][]byte{data})
+	}
+	saved, old := &SavedState{Pages: make([]SavedPage, len(r.State.Pages))}, r.manifest.State
+	if old != nil {
+		copy(saved.Pages, old.Pages)
+	}
+	for number, page := range r.State.Pages {
+		if held := &saved.Pages[number]; held.Name == "" || held.Version != page.Version {
+			if held.Object, err = put(page.Encode()); err != nil {
+				return err
+			}
+			held.Version = page.Version
+		}
+	}
+	saved.Checkpoint, err = put(r.State.Checkpoint)
+	r.manifest.State = saved
+	return err
+}
+
+func (a *Archive) loadState(ctx context.Context) error {
+	get := func(o Object, into proto.Message) error {
+		data, err := a.getSecret(ctx, o)
+		if err != nil {
+			return err
+		}
+		return proto.Unmarshal(data, into)
+	}
+	a.Snapshot.Checkpoint = &wire.Checkpoint{}
+	if err := get(a.State.Checkpoint, a.Snapshot.Checkpoint); err != nil {
+		return err
+	}
+	if err := state.CheckFormat(a.Snapshot.Checkpoint); err != nil {
+		return err
+	}
+	if err := a.authenticate(a.Snapshot.Checkpoint.Cluster.IndexKey); err != nil {
+		return err
+	}
+	for number, saved := range a.State.Pages {
+		var encoded wire.GatewayPage
+		if err := get(saved.Object, &encoded); err != nil {
+			return err
+		}
+		page, err := state.DecodePage(number, &encoded)
+		if err != nil {
+			return err
+		}
+		a.Snapshot.Pages = append(a.Snapshot.Pages, page)
+	}
+	return nil
+}

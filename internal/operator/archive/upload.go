@@ -1,0 +1,187 @@
+package archive
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/bucket"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// readBytes keeps each read of the log short, so that no sync waits long behind it.
+	readBytes       = 1 << 20
+	maxMessageBytes = 500
+)
+
+// Sizes are no part of the format.
+type Sizes struct {
+	ObjectBytes int
+	// These count objects: those that are on their way at once, that one round uploads, that a manifest names by itself, and that fill a list.
+	AtOnce, Round, Loose, List int
+}
+
+// DefaultSizes put a billion objects within three lists of a manifest.
+var DefaultSizes = Sizes{ObjectBytes: 16 << 20, AtOnce: 4, Round: 16, Loose: 32, List: 1024}
+
+// Source is a validator or a backup at one moment.
+type Source struct {
+	Log   *logstore.Log
+	Index *ids.Index
+	// State is as of Applied. Commanded is the last entry that changed a gateway, a token or a setting.
+	State     state.Snapshot
+	Applied   record.Mark
+	Commanded uint64
+	// Every entry after Start must be archived. Trim is where a restore may begin.
+	Start, Trim record.Mark
+	// Busy puts off the scrub.
+	Busy bool
+}
+
+// Uploader adds to an archive in rounds. All that it must remember is in the replicated state, so any other can take over.
+type Uploader struct {
+	Name string
+	Sizes
+
+	ids *idCopy
+}
+
+// round takes the archive from one manifest to the next.
+type round struct {
+	*Uploader
+	Source
+	store
+	cluster    *wire.Cluster
+	setting    *wire.Archive
+	recipients []age.Recipient
+	manifest   *Manifest
+	more       bool
+}
+
+// Step does one round, and returns what the log is to be told. With more, the next should follow at once.
+func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (report *wire.ArchiveReport, more bool) {
+	cluster := source.State.Checkpoint.Cluster
+	r := &round{Uploader: u, Source: source, store: store{b}, cluster: cluster, setting: cluster.Archive}
+	if err := r.run(ctx); err != nil {
+		return Failure(cluster, err), false
+	}
+	progress := r.progress()
+	report = Failure(cluster, r.scrub(ctx, progress))
+	report.Progress = progress
+	return report, r.more
+}
+
+// Failure reports an error, unless that is nil, and no progress.
+func Failure(cluster *wire.Cluster, err error) *wire.ArchiveReport {
+	report := &wire.ArchiveReport{Version: cluster.Archive.Version, Epoch: cluster.Epoch}
+	if err != nil {
+		message := err.Error()
+		report.Problem = &wire.ArchiveProblem{Reason: string(ReasonOf(err)), Message: strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")}
+	}
+	return report
+}
+
+func (r *round) progress() *wire.ArchiveProgress {
+	m := r.manifest
+	progress := &wire.ArchiveProgress{Epoch: m.Epoch, Manifest: m.Name, Uploader: r.Name}
+	if m.restorable() {
+		progress.Index, progress.Position = m.End.Index, m.End.Position
+	}
+	return progress
+}
+
+func (r *round) run(ctx context.Context) (err error) {
+	if r.recipients, err = parseRecipients(r.setting.Recipients); err != nil {
+		return err
+	}
+	if r.manifest, err = r.resume(ctx); err != nil {
+		return err
+	}
+	m := r.manifest
+	newIDs, err := r.saveIDs(ctx)
+	if err != nil {
+		return err
+	}
+	// Each report is an entry too, and is no reason for another manifest.
+	if !newIDs && m.State != nil && strings.HasPrefix(m.Name, m.folder()) && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
+		return r.confirm(ctx)
+	}
+	if err := r.saveEntries(ctx); err != nil {
+		return err
+	}
+	if m.End.Index < r.Applied.Index {
+		r.more = true
+	} else if err := r.saveState(ctx); err != nil {
+		return err
+	}
+	m.Trimmed, m.Time = r.Trim.Position, time.Now().UTC().Truncate(time.Second)
+	if err := r.putManifest(ctx, m, r.cluster.IndexKey); err != nil {
+		return err
+	}
+	return r.confirm(ctx)
+}
+
+// Exceeds reports whether the source has a record or a command after some place in the log.
+func (s *Source) Exceeds(index, position uint64) bool {
+	return s.Applied.Position > position || max(s.Commanded, s.State.Checkpoint.Cluster.Roster.GetIndex()) > index
+}
+
+func (r *round) saveEntries(ctx context.Context) error {
+	m := r.manifest
+	uploads, uploading := errgroup.WithContext(ctx)
+	uploads.SetLimit(r.AtOnce)
+	added := make([]Ref, 0, r.Round)
+	for m.End.Index < r.Applied.Index && len(added) < r.Round && uploading.Err() == nil {
+		s, err := r.readAfter(m.End)
+		if err != nil {
+			_ = uploads.Wait() // the round has failed either way
+			return err
+		}
+		added, m.End = append(added, Ref{After: s.after, Through: s.through}), s.through
+		ref := &added[len(added)-1]
+		uploads.Go(func() (err error) {
+			if ref.Times, err = timesOf(s.entries); err == nil {
+				ref.Object, err = r.putSecret(uploading, recordsFolder, s.after.Index+1, s.encode())
+			}
+			return err
+		})
+	}
+	err := uploads.Wait()
+	if err == nil {
+		m.Records, err = r.fold(ctx, append(m.Records, added...), r.Sizes)
+	}
+	return err
+}
+
+// readAfter reads the entries for one object.
+func (r *round) readAfter(after Mark) (*stretch, error) {
+	s := &stretch{after: after, through: after}
+	for s.through.Index < r.Applied.Index && s.bytes < r.ObjectBytes {
+		entries, err := r.Log.Entries(s.through.Index+1, r.Applied.Index+1, min(readBytes, r.ObjectBytes-s.bytes))
+		if err != nil {
+			return nil, r.unreadable(err)
+		}
+		for _, e := range entries {
+			if err := s.add(e); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s, nil
+}
+
+func (r *round) putSecret(ctx context.Context, folder string, index uint64, parts [][]byte) (Object, error) {
+	data, err := encrypt(r.recipients, parts)
+	if err != nil {
+		return Object{}, err
+	}
+	return r.put(ctx, folder, index, data)
+}

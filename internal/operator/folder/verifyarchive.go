@@ -1,0 +1,90 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// VerifyArchive reads every object that an archive lists, and checks every position and
+// signature, those of undone records included. An error means that the check could not be made.
+func VerifyArchive(ctx context.Context, a *archive.Archive, progress *Progress) (Verdict, error) {
+	v := &verifier{verdict: Verdict{Summary: summaryOf(a), Problems: []string{}}}
+	progress.Set("checking IDs", 0, 0)
+	for _, saved := range []*archive.SavedIDs{a.FirstIDs, a.IDs} {
+		for _, err := range a.IDPieces(ctx, saved) {
+			if err := v.noteDamage(err); err != nil {
+				return v.verdict, err
+			}
+		}
+	}
+	err := v.checkArchived(ctx, a, 0, progress)
+	for _, e := range a.Earlier {
+		if err != nil || e.KeptThrough == e.Last {
+			continue
+		}
+		var earlier *archive.Archive
+		if earlier, err = a.OpenEarlier(ctx, e); err == nil {
+			err = v.checkArchived(ctx, earlier, e.KeptThrough+1, progress)
+		} else {
+			err = v.noteDamage(fmt.Errorf("epoch %d: %w", e.Epoch, err))
+		}
+	}
+	v.verdict.Signatures = v.signatures.Load()
+	return v.verdict, err
+}
+
+// noteDamage returns any other error.
+func (v *verifier) noteDamage(err error) error {
+	if archive.ReasonOf(err) != api.ArchiveDamaged {
+		return err
+	}
+	v.note(err)
+	return nil
+}
+
+// checkArchived begins with the object that holds a position.
+func (v *verifier) checkArchived(ctx context.Context, a *archive.Archive, from uint64, progress *Progress) (err error) {
+	v.Folder = &Folder{Snapshot: a.Snapshot}
+	v.state.Restore(a.Snapshot)
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for part := range a.Read(ctx, func(r *archive.Ref) bool { return r.Through.Position >= from }) {
+		progress.Set("checking records", part.After.Position, a.End.Position)
+		if err = applyAll(&v.state, part.Entries); part.Err != nil {
+			err = v.noteDamage(describePart(part))
+		}
+		if err != nil {
+			break
+		}
+		v.verdict.LogBytes += int64(part.Bytes)
+		for _, e := range part.Entries {
+			workers.Go(func() error { v.note(v.checkSignatures(e)); return nil })
+		}
+	}
+	return cmp.Or(workers.Wait(), err)
+}
+
+func (v *verifier) checkSignatures(e *raftpb.Entry) error {
+	batch, err := record.Open(e)
+	if err != nil {
+		return err
+	}
+	records, err := batch.Records()
+	if err != nil {
+		return err
+	}
+	var signed []byte
+	for position, r := range records.From(0) {
+		signed = v.checkSignature(signed[:0], position, r)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/protocol/transfer"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// ArchiveView is what an uploader needs, to work off the loop.
+type ArchiveView struct {
+	transfer.Holdings
+	Snapshot  state.Snapshot
+	Commanded uint64
+	Trim      record.Mark
+	Limiting  bool
+	// Current are the validators that are: replicas, then followers, then the Leader.
+	Current []string
+	Leader  string
+}
+
+// ArchiveView returns nil unless the log has an archive, and the validator's state is that of its last applied entry.
+func (n *Node) ArchiveView() *ArchiveView {
+	if n.State.Cluster().GetArchive() == nil || !n.running() || n.State.Index() != n.applied.Index {
+		return nil
+	}
+	view := &ArchiveView{
+		Holdings: n.holdings(), Snapshot: n.State.Snapshot(), Commanded: n.State.Commanded(), Limiting: n.Ingress.Limiting(), Leader: n.knownLeader().Name,
+	}
+	if view.Trim, _ = n.retention.TrimPoint(); view.Trim.Index > n.applied.Index {
+		return nil
+	}
+	inPhase, now := map[api.Phase][]string{}, n.options.Now()
+	for _, m := range n.listed() {
+		if status := n.peerStatus(now, m); status.Current || status.Reachable && n.lacksSpace(m.Name) { // only an upload can make room
+			inPhase[status.Phase] = append(inPhase[status.Phase], m.Name)
+		}
+	}
+	view.Current = append(append(inPhase[api.PhaseReplica], inPhase[api.PhaseFollower]...), inPhase[api.PhaseLeader]...)
+	return view
+}
+
+func (n *Node) lacksSpace(name string) bool {
+	if name == n.options.Name {
+		return n.shortOfSpace()
+	}
+	return n.peers.Named(name).Pulse.ShortOfSpace
+}

@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/bucket"
+)
+
+const lookAtArchiveEvery = 250 * time.Millisecond
+
+// keepArchive does this validator's share of the uploads, until ctx ends.
+func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logger) {
+	go func() { // apart, since a round may hang
+		for pause.For(ctx, time.Second) {
+			v.archiveStatus()
+		}
+	}()
+	duty, uploader := archive.Duty{Name: name}, archive.Uploader{Name: name, Sizes: archive.DefaultSizes}
+	var logged string
+	for more := false; more || pause.For(ctx, lookAtArchiveEvery); {
+		view := v.archiveView(ctx)
+		if view == nil {
+			more = false
+			continue
+		}
+		source := archive.Source{
+			Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded, Start: view.Trim, Trim: view.Trim, Busy: view.Limiting,
+		}
+		if more = duty.Due(time.Now(), &source, view.Current, view.Leader, more); !more {
+			continue
+		}
+		cluster := view.Snapshot.Checkpoint.Cluster
+		b, err := bucket.Open(cluster.Archive.Location) // each time, so that changed credentials take effect
+		report := archive.Failure(cluster, err)
+		if more = false; err == nil {
+			report, more = uploader.Step(ctx, b, source)
+		}
+		if reason := report.Problem.GetReason(); ctx.Err() != nil {
+			return
+		} else if reason != logged && reason != "" {
+			log.Warn("the archive has a problem, which holds retention", "reason", reason, "error", report.Problem.Message)
+		}
+		logged = report.Problem.GetReason()
+		more = v.reportArchive(ctx, report) && more
+	}
+}
+
+func (v *validator) archiveView(ctx context.Context) (view *node.ArchiveView) {
+	if v.node.State.Cluster().GetArchive() != nil {
+		view, _ = ask(ctx, v.loop, func(answer func(*node.ArchiveView)) { answer(v.node.ArchiveView()) })
+	}
+	return view
+}
+
+// reportArchive returns true once this validator has applied the report.
+func (v *validator) reportArchive(ctx context.Context, report *wire.ArchiveReport) bool {
+	if !state.IsNews(v.node.State.Cluster(), report) {
+		return false
+	}
+	_, err := v.await(ctx, func(done commandDone) { v.node.Command(&wire.Command{ArchiveReport: report}, done) })
+	return v.barrier(ctx, readWait) && err == nil
+}
+
+func (v *validator) archiveStatus() *api.ArchiveStatus {
+	cluster := v.node.State.Cluster()
+	a, progress := cluster.GetArchive(), state.Archived(cluster)
+	if a == nil {
+		return nil
+	}
+	lag := v.archiveLag.Observe(time.Now(), v.Committed(), max(progress.GetPosition(), cluster.Trim.GetPosition()))
+	return &api.ArchiveStatus{
+		Location: a.Location, Encrypted: len(a.Recipients) > 0, Manifest: progress.GetManifest(), Position: progress.GetPosition(), Uploader: progress.GetUploader(),
+		LagSeconds: lag.Round(time.Millisecond).Seconds(), ScrubbedPosition: progress.GetScrubbed().GetPosition(),
+		Problem: api.ArchiveProblem(a.Problem.GetReason()), Message: a.Problem.GetMessage(),
+	}
+}

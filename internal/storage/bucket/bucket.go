@@ -1,0 +1,34 @@
+// Package bucket stores whole objects by name, in S3 or in a folder. It offers no
+// deletion and no conditional write, so nothing above it can come to depend on either.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"io"
+)
+
+// ErrNotFound reports an object that the bucket says it does not hold.
+var ErrNotFound = errors.New("no such object")
+
+// Bucket may be used from any goroutine. Names are paths with slashes.
+type Bucket interface {
+	// Put stores an object whole or not at all.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get copies an object to w.
+	Get(ctx context.Context, name string, w io.Writer) error
+	// First returns the first names below a folder, at any depth, in order.
+	First(ctx context.Context, folder string, limit int) ([]string, error)
+}
+
+// Open makes no request.
+func Open(location string) (Bucket, error) {
+	l, err := Parse(location)
+	switch {
+	case err != nil:
+		return nil, err
+	case l.bucket == "":
+		return directory(l.path), nil
+	}
+	return openS3(l)
+}

@@ -1,0 +1,69 @@
+package bucket
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestEqualLocationsHaveOneSpelling(t *testing.T) {
+	for text, want := range map[string]string{
+		"s3://vault/":         "s3://vault",
+		"s3://vault//a/./b/":  "s3://vault/a/b",
+		"file:///mnt/a%20b//": "file:///mnt/a%20b",
+		"s3://vault/a?region=r&endpoint=http%3A%2F%2Flocalhost%3A1%2F": "s3://vault/a?endpoint=http://localhost:1&region=r",
+		"file://mnt/vault":                   "",
+		"/mnt/vault":                         "",
+		"gs://vault":                         "",
+		"s3://":                              "",
+		"s3://vault:9000/a":                  "",
+		"s3://vault?endpoint=localhost":      "",
+		"s3://vault?endpoint=http://h/a":     "",
+		"s3://vault?endpont=http://mistyped": "",
+	} {
+		l, err := Parse(text)
+		if again, _ := Parse(l.String()); (err != nil) != (want == "") || err == nil && (l.String() != want || again != l) {
+			t.Errorf("%s gives %s, %v", text, l, err)
+		}
+	}
+}
+
+func TestAFolderListsInOrderAndKeepsToItself(t *testing.T) {
+	parent := t.TempDir()
+	d := directory(filepath.Join(parent, "vault"))
+	if _, err := d.First(t.Context(), "a", 1); err == nil || d.Put(t.Context(), "a/1", nil) == nil {
+		t.Fatal("a missing folder passes for an empty one")
+	}
+	err := errors.Join(os.MkdirAll(filepath.Join(string(d), "a", "0"), 0o700), os.WriteFile(filepath.Join(string(d), "a", ".new-1"), nil, 0o600),
+		os.WriteFile(filepath.Join(parent, "outside"), nil, 0o600))
+	for _, name := range []string{"a/2/1", "a/1/2", "a/3/1", "b/1"} {
+		err = errors.Join(err, d.Put(t.Context(), name, nil))
+	}
+	names, listing := d.First(t.Context(), "a", 2)
+	if err != nil || listing != nil || !slices.Equal(names, []string{"a/1/2", "a/2/1"}) {
+		t.Fatal(names, err, listing)
+	}
+	if !errors.Is(d.Get(t.Context(), "a/1/1", io.Discard), ErrNotFound) || d.Get(t.Context(), "../outside", io.Discard) == nil {
+		t.Fatal("it gives an object that it does not hold")
+	}
+}
+
+func TestWithNoCredentialsNothingIsAsked(t *testing.T) {
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_PROFILE"} {
+		t.Setenv(name, "")
+	}
+	file := filepath.Join(t.TempDir(), "credentials")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	t.Setenv("AWS_CONFIG_FILE", file)
+	const location = "s3://vault?endpoint=http://127.0.0.1:1"
+	if _, err := Open(location); !errors.Is(err, errNoCredentials) {
+		t.Fatal(err)
+	}
+	written := os.WriteFile(file, []byte("[default]\naws_access_key_id = a\naws_secret_access_key = b\n"), 0o600)
+	if _, err := Open(location); err != nil {
+		t.Fatal(written, err)
+	}
+}

@@ -1,0 +1,97 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5" // buckets with Object Lock demand it, and nothing relies on it
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	amazon = "https://s3.amazonaws.com"
+	// requestTimeout covers all the attempts at one request.
+	requestTimeout = 2 * time.Minute
+	attempts       = 4
+)
+
+var errNoCredentials = errors.New("there are no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a readable file in AWS_SHARED_CREDENTIALS_FILE")
+
+// transport is shared, so that a bucket can be opened anew for fresh credentials and keep its connections.
+var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
+
+type s3 struct {
+	client         *minio.Core
+	bucket, prefix string
+}
+
+func openS3(l Location) (Bucket, error) {
+	endpoint, err := parseEndpoint(cmp.Or(l.endpoint, os.Getenv("AWS_ENDPOINT_URL"), amazon))
+	if err != nil {
+		return nil, err
+	}
+	// Neither provider asks a cloud's metadata address.
+	secrets := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	if found, err := secrets.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
+		return nil, errNoCredentials
+	}
+	shared, err := transport()
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: secrets, Secure: endpoint.Scheme == "https", Region: cmp.Or(l.region, os.Getenv("AWS_REGION")), Transport: shared, MaxRetries: attempts,
+	})
+	return &s3{client: client, bucket: l.bucket, prefix: strings.TrimLeft(l.path+"/", "/")}, err
+}
+
+func (s *s3) Put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	sum := md5.Sum(data)
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
+		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+	return err
+}
+
+func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return fmt.Errorf("%s: %w", name, ErrNotFound)
+	} else if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(w, body)
+	return err
+}
+
+func (s *s3) First(ctx context.Context, folder string, limit int) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder + "/", Recursive: true, MaxKeys: limit}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		if strings.HasSuffix(object.Key, "/") { // some stores and tools make these for folders
+			continue
+		}
+		if names = append(names, strings.TrimPrefix(object.Key, s.prefix)); len(names) == limit {
+			break
+		}
+	}
+	return names, ctx.Err()
+}
