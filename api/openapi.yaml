@@ -495,7 +495,7 @@ components:
     Uint32: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Scheme: {type: string, enum: [ed25519, synthetic]}
     Role: {type: string, enum: [read, admin]}
-    Phase: {type: string, enum: [empty, recovering, checking, joining, follower, leader, replica, removed]}
+    Phase: {type: string, enum: [empty, recovering, unproved, joining, follower, leader, replica, removed]}
 
     Write:
       type: object
@@ -645,6 +645,7 @@ components:
             first_position: {$ref: "#/components/schemas/Count"}
             last_position: {$ref: "#/components/schemas/Count"}
             backed_up: {$ref: "#/components/schemas/Count"}
+            awaited: {type: array, items: {type: string}, description: "The validators that the cluster waits for, while too few have proved their disks."}
             forked_from: {type: array, items: {type: string}, description: Members that have applied other entries than this one.}
             clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}

@@ -13,6 +13,9 @@ type Status struct {
 	RaftID string `json:"raft_id"`
 	Term   uint64 `json:"term"`
 	Leader string `json:"leader,omitempty"`
+	// Awaited names the validators that the cluster waits for, while too few have proved their disks.
+	// A sole voter that waits for `weir vouch` names itself.
+	Awaited []string `json:"awaited,omitempty"`
 	// ForkedFrom names the members that have applied other entries than this one, as after a rollback.
 	ForkedFrom []string `json:"forked_from,omitempty"`
 
@@ -50,7 +53,7 @@ type Phase string
 const (
 	PhaseEmpty      Phase = "empty"      // no log yet: waiting to be founded, or for a peer
 	PhaseRecovering Phase = "recovering" // replaying, repairing or fetching what it lacks
-	PhaseChecking   Phase = "checking"   // comparing notes with a majority
+	PhaseUnproved   Phase = "unproved"   // its disk may be a snapshot, as after any reboot
 	PhaseJoining    Phase = "joining"    // catching up under a fresh Raft ID
 	PhaseFollower   Phase = "follower"
 	PhaseLeader     Phase = "leader"

@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "No validator of {{ $labels.job }} can take writes."
 
+      - alert: WeirWaitsForValidator
+        expr: max by (job, peer) (weir_awaited) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few disks of {{ $labels.job }} are proved, so it waits for {{ $labels.peer }}. Start that, or run `weir vouch --without {{ $labels.peer }}` on another's host. A sole voter needs `weir vouch`."
+
       - alert: WeirCommitsStalled
         expr: |
           max by (job) (weir_backlog_writes and weir_ready == 1) > 0

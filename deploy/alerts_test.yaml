@@ -390,6 +390,19 @@ tests:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "No majority of weir agrees on the time, so new records get none."}
 
+  - name: two rebooted voters wait for the third
+    interval: 1m
+    input_series:
+      - {series: 'weir_awaited{job="weir", instance="v1", peer="v2"}', values: 0x4 1 0x5}
+      - {series: 'weir_awaited{job="weir", instance="v1", peer="v3"}', values: 0x4 1x6}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: WeirWaitsForValidator, exp_alerts: []}
+      - eval_time: 8m
+        alertname: WeirWaitsForValidator
+        exp_alerts:
+          - exp_labels: {job: weir, peer: v3, severity: critical}
+            exp_annotations: {summary: "Too few disks of weir are proved, so it waits for v3. Start that, or run `weir vouch --without v3` on another's host. A sole voter needs `weir vouch`."}
+
   - name: a validator meets another with a different log
     interval: 1m
     input_series:

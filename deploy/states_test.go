@@ -290,6 +290,14 @@ func TestAlertsForDamage(t *testing.T) {
 	s.fires("WeirDiskDamage")
 }
 
+func TestAlertsForAnAwaitedValidator(t *testing.T) {
+	s := healthy(t, cluster.Options{})
+	check(t, s.Reboot(0, 1, 2))
+	check(t, s.Restart(0, 1))
+	s.hold(5*time.Minute, func(now, _ sample) bool { return now.sum("weir_awaited") == 2 })
+	s.fires("WeirNotTakingWrites", "WeirWaitsForValidator")
+}
+
 func TestAlertsForAFork(t *testing.T) {
 	s := healthy(t, cluster.Options{})
 	clustertest.Fork(t, s.Cluster, func() {

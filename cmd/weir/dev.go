@@ -12,7 +12,7 @@ import (
 )
 
 func newDevCommand() *cobra.Command {
-	options := cluster.Options{GRPC: true}
+	options := cluster.Options{GRPC: true, TrustOwnDisk: true}
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine",

@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/marker"
 )
 
 // offline is what the commands that change a stopped validator's folder share.
@@ -56,6 +57,7 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 			return transport.Inquire(ctx, cfg.Name, cfg.PeerTLS, address)
 		}
 	}
+	founder.SetMarker = func(run, counter uint64) error { return marker.Set(cfg, run, counter) }
 	if o.newMembers {
 		founder.Membership = folder.NewMembers
 	} else if o.newAddresses {

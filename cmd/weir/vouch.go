@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -12,48 +13,73 @@ import (
 
 func newVouchCommand() *cobra.Command {
 	var (
-		o       offline
+		file    cli.ConfigFile
+		without []string
 		confirm cli.Confirmation
 	)
 	cmd := &cobra.Command{
 		Use:   "vouch",
-		Short: "Say that a stopped validator's folder was moved on purpose",
-		Long: `A validator cannot tell a moved folder from an old copy, so it gives up its vote and joins
-anew. That needs a majority of unmoved folders. If there is none, vouch for each moved one:
-it then goes on as the voter that it was. Vouch only for the newest copy of a folder, made
-while its validator was stopped. An older one can lose acknowledged writes.`,
-		Example: `  weir vouch --config v1/weir.yaml`,
-		Args:    cobra.NoArgs,
+		Short: "Go on with disks that cannot be proved, or with a folder that was moved",
+		Long: `After a reboot, a validator cannot tell its disk from an old snapshot. Once too many have been
+rebooted or are away, the cluster waits for every voter, and "weir status" names those that are
+missing. If you cannot start them, run this with --without on the host of any validator that runs.
+A sole voter needs it after each reboot, with no names. Either begins an epoch, since writes may be lost.
+
+On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
+its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.`,
+		Example: `  weir vouch --config v1/weir.yaml --without v3
+  weir vouch --config v1/weir.yaml`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return o.withData(func(dir disk.FS, founder folder.Founder) error {
-				var needed bool
-				summary, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (summary folder.Summary, err error) {
-					summary, needed, err = folder.ExamineMove(cmd.Context(), dir, founder.Name, progress)
-					return summary, err
-				})
-				if err != nil {
-					return err
-				}
-				out := cmd.OutOrStdout()
-				if err := summary.Print(out); err != nil {
-					return err
-				}
-				if !needed {
-					_, err := fmt.Fprintln(out, "\nThis folder shows no sign of a move, so there is nothing to vouch for.")
-					return err
-				}
-				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), "If this is not the newest copy of the folder, acknowledged writes may be lost."); err != nil {
-					return err
-				}
-				if err := folder.Vouch(dir, founder.Name, folder.Simulated{}); err != nil {
-					return err
-				}
-				_, err = fmt.Fprintf(out, "\nVouched. Start %s, and never start another copy of this folder.\n", founder.Name)
+			cfg, err := file.Load()
+			if err != nil {
 				return err
-			})
+			}
+			if len(without) == 0 {
+				switch dir, err := cli.OpenFolder(cfg.Data); {
+				case err == nil:
+					defer dir.Close()
+					return vouchForMove(cmd, dir, cfg.Name, &confirm)
+				case !errors.Is(err, disk.ErrLocked):
+					return err
+				}
+			}
+			const warning = "This begins an epoch. If a running validator is on an old snapshot, acknowledged writes may be lost."
+			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
+				return err
+			}
+			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, without)
 		},
 	}
-	o.config.Flags(cmd.Flags())
+	file.Flags(cmd.Flags())
+	cmd.Flags().StringSliceVar(&without, "without", nil, "the `names` of the missing validators, which must be a minority")
 	confirm.Flags(cmd.Flags())
 	return cmd
+}
+
+func vouchForMove(cmd *cobra.Command, dir disk.FS, name string, confirm *cli.Confirmation) error {
+	var needed bool
+	summary, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (summary folder.Summary, err error) {
+		summary, needed, err = folder.ExamineMove(cmd.Context(), dir, name, progress)
+		return summary, err
+	})
+	if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	if err := summary.Print(out); err != nil {
+		return err
+	}
+	if !needed {
+		_, err := fmt.Fprintf(out, "\nThis folder shows no sign of a move, so there is nothing to vouch for. To vouch after a reboot, start %s first.\n", name)
+		return err
+	}
+	if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), "If another copy of this folder runs beside it, acknowledged writes may be lost."); err != nil {
+		return err
+	}
+	if err := folder.Vouch(dir, name, folder.Simulated{}); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "\nVouched. Start %s, and never start another copy of this folder.\n", name)
+	return err
 }

@@ -14,6 +14,12 @@ import (
 type Validator struct {
 	Name string `yaml:"name"`
 	Data string `yaml:"data"`
+	// RuntimeDir is a folder on tmpfs, for the marker that tells a restart from a reboot. Empty means the usual place.
+	RuntimeDir string `yaml:"runtime_dir,omitempty"`
+	// TrustOwnDisk takes the data folder for the newest after a reboot. Any majority then resumes
+	// after a power cut, and a sole voter needs no operator. It is off because one snapshot can then erase
+	// acknowledged writes. Turn it on only where no disk or machine is ever rolled back. See journal/proved-disks.md.
+	TrustOwnDisk bool `yaml:"trust_own_disk,omitempty"`
 
 	Listen Listen `yaml:"listen"`
 	// Peers maps names to peer addresses, this validator's included. It is the

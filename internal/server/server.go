@@ -51,6 +51,11 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	defer watched.Close()
+	marker, release, err := openMarker(cfg, log)
+	if err != nil {
+		return err
+	}
+	defer release() //nolint:errcheck // the marker is already complete
 	room, err := fitDescriptors(cfg, log)
 	if err != nil {
 		return err
@@ -70,7 +75,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
 		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log, MaxHandshakes: room.Visitors,
-		New: func() *wire.Message { return new(wire.Message) }, Deliver: l.deliver, Standing: l.standing,
+		New: func() *wire.Message { return new(wire.Message) }, Vouch: l.vouch, Deliver: l.deliver, Standing: l.standing,
 	})
 	if err != nil {
 		l.stop()
@@ -88,7 +93,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		Name: cfg.Name, Seeds: cfg.Peers, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, Refresh: l.refresh, RunChecks: checks.Run, CoreWait: door.Wait,
-		Linking: l.links.Linking, AwaitsCallers: l.links.AwaitsCallers,
+		Marker: marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
 	}
 	if cfg.Lab != nil {
 		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {

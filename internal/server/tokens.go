@@ -45,6 +45,8 @@ func (v *validator) mayRead() error {
 		return errNoLog
 	case v.removed.Load():
 		return errRemoved
+	case v.node.Unproved():
+		return errUnproved
 	case v.node.Stranded():
 		return errForked
 	case v.links != nil && v.links.Displaced():

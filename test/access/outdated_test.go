@@ -44,7 +44,7 @@ func TestARestartGivesARemovedTokenNoMoreTime(t *testing.T) {
 		check(t, s.Stop(t.Context(), 0))
 		check(t, os.Chtimes(stamp, time.Time{}, time.Now().Add(-outage)))
 		check(t, s.Restart(0))
-		s.awaitPhase(t, api.PhaseChecking)
+		s.awaitPhase(t, api.PhaseUnproved)
 	}
 	s.awaitAnswer(t, records)
 	check(t, s.Kill(1, 2))

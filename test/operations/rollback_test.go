@@ -5,6 +5,7 @@ package operations
 import (
 	"context"
 	"encoding/base64"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,50 +16,91 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
-func TestAForkedSoleVoterIsShownUpByABackupAndByAReplica(t *testing.T) {
+// expectUnproved requires that a validator names those that the cluster waits for, and takes no write and gives no record.
+func (s *site) expectUnproved(i int, awaited ...string) {
+	s.t.Helper()
+	s.await(i, "who is missing", func(status api.Status) bool {
+		return status.Phase == api.PhaseUnproved && slices.Equal(status.Awaited, awaited)
+	})
+	ctx, cancel := context.WithTimeout(s.context(), 2*time.Second)
+	defer cancel()
+	if entry := s.newEntries(1)[0]; s.gateway(s.key, i).Write(ctx, entry) == nil {
+		s.t.Fatalf("a write got %+v", entry.Result)
+	}
+	if s.readOnce(i, 1) == nil {
+		s.t.Fatal("it has served records")
+	}
+}
+
+func TestARolledBackVoterErasesNoWriteWhileItsOtherHolderIsDown(t *testing.T) {
 	t.Parallel()
-	s, backup := start(t, cluster.Options{Validators: 1}), t.TempDir()
-	replica, err := s.AddValidator(s.context(), true)
-	s.must(err)
-	restart := func() {
-		s.must(s.Restart(0))
-		s.must(s.WaitReady(s.context(), 0))
-	}
-	s.await(replica, "its place", func(status api.Status) bool { return status.Phase == api.PhaseReplica })
-	s.write(batchWrites, 0)
-	s.weir("backup", backup)
-	s.must(s.Stop(s.context(), 0))
-	rollBack, last := clustertest.Snapshot(t, s.DataDir(0)), s.last()
-	restart()
-	s.write(batchWrites, 0)
-	s.weir("backup", backup)
-	s.await(replica, "every write", func(status api.Status) bool { return status.LastPosition == s.last() })
-	s.must(s.Stop(s.context(), 0, replica))
-
-	// Alone, it writes until its counter has passed the replica's note, and then starts again.
+	s := start(t, cluster.Options{})
+	s.write(batchWrites)
+	s.must(s.Kill(2))
+	s.must(s.Stop(s.context(), 1))
+	rollBack := clustertest.Snapshot(t, s.DataDir(1))
+	s.must(s.Restart(1))
+	s.write(batchWrites, 0, 1)
+	s.must(s.Kill(0, 1))
 	rollBack()
-	restart()
-	s.ledger = s.through(last)
-	s.write(batchWrites, 0)
-	s.weir("gateway", "weight", "shop", "2") // in the place of the backup's report, so that the two logs have one shape
-	for range 30 {
-		s.write(batchWrites, 0)
-	}
-	s.must(s.Stop(s.context(), 0))
-	restart()
+	s.must(s.Restart(1, 2))
+	s.expectUnproved(1, "v1")
 
-	if output, code := s.run("backup", backup); code <= 0 || !strings.Contains(output, "gone back in time") {
-		t.Errorf("a backup of the other log ended with code %d:\n%s", code, output)
+	s.must(s.Restart(0))
+	s.awaitVoters(0, 1, 2)
+	s.checkLog(0, 1, 2)
+	if epoch := s.status(1).Epoch; epoch != 1 {
+		t.Errorf("the epoch is %d", epoch)
 	}
-	s.must(s.Stop(s.context(), 0))
-	s.must(s.Restart(replica))
-	held := s.await(replica, "its log", func(status api.Status) bool { return status.Phase == api.PhaseChecking }).LastPosition
-	if output, code := s.run("serve", "--config", s.ConfigPath(0)); code <= 0 || !strings.Contains(output, "held the only vote") {
-		t.Errorf("the voter ended with code %d:\n%s", code, output)
+}
+
+func TestAfterAPowerCutAMajorityWaitsForTheRestOrForAVouch(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.write(batchWrites)
+	s.must(s.Reboot(0, 1, 2))
+	s.must(s.Restart(0, 1))
+	s.expectUnproved(0, "v3")
+	if output, _ := s.run("status"); !strings.Contains(output, "weir vouch --without v3") {
+		t.Errorf("the status names no command:\n%s", output)
 	}
-	if now := s.status(replica).LastPosition; now != held {
-		t.Errorf("the replica has followed position %d with another log's records, through %d", held, now)
+	for _, wrong := range []string{"", "v1", "v2", "v9"} {
+		if output, code := s.run("vouch", "--config", s.ConfigPath(0), "--without", wrong, "--yes"); code == 0 {
+			t.Fatalf("without %q:\n%s", wrong, output)
+		}
 	}
+	clustertest.Vouch(t, s.Cluster, 1, 2)
+	epoch := s.status(1).Epoch
+	s.must(s.Restart(2))
+	s.awaitVoters(0, 1, 2)
+	if status := s.status(2); epoch == 1 || status.Epoch != epoch || status.LastPosition != s.last() {
+		t.Errorf("the cluster went on in epoch %d, and the third is in %d at position %d of %d", epoch, status.Epoch, status.LastPosition, s.last())
+	}
+}
+
+func TestASoleVoterNeedsAVouchAfterARebootAndNotAfterAKill(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.must(s.Kill(0))
+	s.must(s.Restart(0))
+	s.write(batchWrites)
+	s.must(s.Reboot(0))
+	s.must(s.Restart(0))
+	s.expectUnproved(0, "v1")
+	s.weir("vouch", "--config", s.ConfigPath(0), "--yes")
+	if status := s.await(0, "the lead", func(status api.Status) bool { return status.Ready }); status.Epoch == 1 || status.LastPosition != s.last() {
+		t.Errorf("it is in epoch %d, at position %d of %d", status.Epoch, status.LastPosition, s.last())
+	}
+}
+
+func TestAMajorityThatTrustsItsDisksNeedsNoVouch(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{TrustOwnDisk: true})
+	s.write(batchWrites)
+	s.must(s.Reboot(0, 1, 2))
+	s.must(s.Restart(0, 1))
+	s.write(batchWrites, 0, 1)
+	s.checkLog(0, 1)
 }
 
 // readOnce gives a validator a second to answer. With a minPosition the read is not linearizable.
@@ -144,20 +186,4 @@ func TestRightsCanBeTakenAwayBeforeARecoveredClusterWrites(t *testing.T) {
 	if err := s.gateway(s.key, 0).Write(s.context(), entry); err == nil {
 		t.Errorf("the revoked key got %+v", entry.Result)
 	}
-}
-
-// A paused validator's host still accepts connections, so it looks like one whose handshake is crossing an ocean.
-func TestAStartingMajorityWaitsForALinkThatIsBeingMade(t *testing.T) {
-	t.Parallel()
-	s := start(t, cluster.Options{})
-	s.awaitVoters(0, 1, 2)
-	s.must(s.Kill(0, 1))
-	s.must(s.Pause(2))
-	began := time.Now()
-	s.must(s.Restart(0, 1))
-	s.must(s.WaitReady(s.context(), 0, 1))
-	if waited := time.Since(began); waited < 2700*time.Millisecond {
-		t.Errorf("they went on after %v, too soon to have heard a voter that is 600 ms away", waited)
-	}
-	s.must(s.Resume(s.context(), 2))
 }

@@ -1,12 +1,14 @@
 package metrics
 
 import (
+	"slices"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
 var phases = []api.Phase{
-	api.PhaseEmpty, api.PhaseRecovering, api.PhaseChecking, api.PhaseJoining,
+	api.PhaseEmpty, api.PhaseRecovering, api.PhaseUnproved, api.PhaseJoining,
 	api.PhaseFollower, api.PhaseLeader, api.PhaseReplica, api.PhaseRemoved,
 }
 
@@ -38,6 +40,9 @@ func (s sink) validator(v *api.Status) {
 	}
 	s.flag("is_leader", "1 while this validator leads.", v.Phase == api.PhaseLeader)
 	s.flag("has_leader", "1 while this validator knows of a leader.", v.Leader != "")
+	for _, peer := range v.Validators {
+		s.flag("awaited", "1 for each validator that the cluster waits for, since too few have proved their disks.", slices.Contains(v.Awaited, peer.Name), "peer", peer.Name)
+	}
 	s.gauge("forked_members", "Members that have applied other entries than this validator.", float64(len(v.ForkedFrom)))
 	s.gauge("term", "The Raft term.", float64(v.Term))
 	s.gauge("first_position", "The oldest record that can be read here.", float64(v.FirstPosition))

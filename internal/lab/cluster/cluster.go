@@ -247,7 +247,7 @@ func (c *Cluster) Close() error {
 	c.mu.Lock()
 	c.closed = true
 	c.mu.Unlock()
-	err := c.Kill(c.all()...)
+	err := c.Reboot(c.all()...) // so that no marker stays in memory
 	c.http.CloseIdleConnections()
 	c.ports.Release()
 	return err

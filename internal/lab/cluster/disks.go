@@ -15,17 +15,29 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/labdisk"
+	"github.com/weirlog/weir/internal/storage/marker"
 )
 
-// PowerLoss kills the validators, then drops or tears what they had not synced.
+// PowerLoss kills the validators, then drops or tears what they had not synced, and clears their markers.
 func (c *Cluster) PowerLoss(seed uint64, nodes ...int) error {
 	if !c.options.Lab {
 		return errNotLab
 	}
-	return c.killAnd(nodes, func(n *node) error { return labdisk.PowerLoss(n.dataDir(), n.journal(), n.random(seed)) })
+	return c.killAnd(nodes, func(n *node) error {
+		return cmp.Or(n.clearMarker(), labdisk.PowerLoss(n.dataDir(), n.journal(), n.random(seed)))
+	})
+}
+
+// Reboot kills the validators and clears their markers, so that their disks are unproved.
+func (c *Cluster) Reboot(nodes ...int) error { return c.killAnd(nodes, (*node).clearMarker) }
+
+func (n *node) clearMarker() error {
+	data, err := filepath.Abs(n.dataDir())
+	return cmp.Or(err, marker.Remove(&config.Validator{Name: n.Name, Data: data}))
 }
 
 // Wipe kills the validators and empties their data folders.

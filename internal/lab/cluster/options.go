@@ -39,9 +39,10 @@ type Options struct {
 	SegmentBytes int64
 	IndexSpan    int
 
-	TargetDelay time.Duration
-	Limits      config.Limits
-	LogLevel    string
+	TargetDelay  time.Duration
+	Limits       config.Limits
+	LogLevel     string
+	TrustOwnDisk bool
 
 	GRPC bool
 	// HTTPPort is the first validator's, and the others' follow it. Zero picks free ports.

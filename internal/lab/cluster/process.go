@@ -60,6 +60,7 @@ func (c *Cluster) writeConfig(n *node) (config.Validator, error) {
 	cfg := c.folder.Config(n.Member)
 	cfg.JoinEpoch = c.joinEpoch
 	cfg.TargetDelay, cfg.Limits, cfg.LogLevel = c.options.TargetDelay, c.options.Limits, c.options.LogLevel
+	cfg.TrustOwnDisk = c.options.TrustOwnDisk
 	if c.options.Lab {
 		cfg.Lab = c.labConfig(n)
 	}

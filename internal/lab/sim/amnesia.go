@@ -2,25 +2,17 @@ package sim
 
 import (
 	"cmp"
-	"maps"
-	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 const (
-	// holdOutLasts is the least time for which a starting validator holds out for the
-	// best log in reach.
-	holdOutLasts = 3 * time.Second
-	// loneWait is how long a sole voter must wait for a warning.
-	loneWait = 300 * ms
-
-	leftOut = "left out: a rollback that cannot be detected"
-	forked  = "a forked folder was emptied"
+	traceless = "rollback with no local trace"
+	madeUpFor = "a forgetful validator was proved under its old ID"
 )
 
 // life is one Raft ID of a machine.
@@ -38,8 +30,8 @@ func (l *life) rolledBack() bool { return l.spoiled && l.traceless }
 
 // promises is the most that has been said under a Raft ID.
 type promises struct {
-	counter, term uint64
-	log           logEnd
+	counter uint64
+	log     logEnd
 }
 
 type logEnd struct{ term, index uint64 }
@@ -52,10 +44,7 @@ func (e logEnd) before(other logEnd) bool {
 
 func (p *process) notePromises(m *wire.Message) {
 	promised, end := &p.life.promised, endOf(p.said)
-	promised.counter = max(promised.counter, m.Counter)
-	if kind := m.Raft.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
-		promised.term = max(promised.term, m.Raft.GetTerm())
-	}
+	promised.counter = max(promised.counter, p.marker.Counter())
 	// A leader's own copy counts toward a majority without a word.
 	holds := m.Raft.GetType() == raftpb.MsgApp || m.Raft.GetType() == raftpb.MsgAppResp && !m.Raft.GetReject()
 	if index := m.Raft.GetIndex() + uint64(len(m.Raft.GetEntries())); holds && index > end.index {
@@ -77,96 +66,38 @@ func (p *process) assume(pulse *wire.Pulse) {
 		past.lives[id] = &life{traceless: p.rotten()}
 	}
 	past.lastID, p.life = id, past.lives[id]
-	if promised := p.life.promised; pulse.StartCounter < promised.counter {
+	if promised := p.life.promised; p.startCounter < promised.counter {
 		if !p.life.traceless {
-			p.failf("%s reuses Raft ID %x at counter %d, after announcing %d", p, id, pulse.StartCounter, promised.counter)
+			p.failf("%s reuses Raft ID %x at counter %d, after announcing %d", p, id, p.startCounter, promised.counter)
 		}
-		p.reach("rollback with no local trace")
+		if !pulse.Unproved && p.formerStart == 0 {
+			p.failf("%s has forgotten something, and starts as proved", p)
+		}
+		p.reach(traceless)
 		p.life.forgotten = &promised
 	}
 }
 
-// checkAmnesiac lets a validator that has forgotten its promises do all that it
-// likes, up to the one act that no design can prevent: breaking one of them when
-// no peer in reach has a newer note or a better log. That is left out, and counted.
-func (p *process) checkAmnesiac(to *machine, m *raftpb.Message) (mayLeave bool) {
-	p.checkUnwarned()
-	forgotten, kind := p.life.forgotten, m.GetType()
-	candidate := endOf(p.said)
-	if kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
-		candidate = p.asked[to.number]
+// checkProof holds a validator that was rolled back, and says that it is proved, to what it had promised.
+// From then on it no longer counts among the minority with old disks.
+func (p *process) checkProof(pulse *wire.Pulse) {
+	if pulse.Unproved || !p.life.rolledBack() || pulse.Start.Id == p.formerStart {
+		return
 	}
-	breaks := false
-	switch {
-	case m.GetReject():
-	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp:
-		if candidate.before(forgotten.log) && !p.followed && p.now-p.startedAt < holdOutLasts && p.holderInReach() {
-			p.failf("%s backs a log older than it had, while a voter in reach holds that and could lead", p)
+	if forgotten := p.life.forgotten; forgotten != nil {
+		if endOf(pulse).before(forgotten.log) {
+			p.failf("%s is proved with a log that ends at %v, and it once held %v", p, endOf(pulse), forgotten.log)
 		}
-	case kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
-		breaks = candidate.before(forgotten.log) || m.GetTerm() <= forgotten.term
-	case kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgAppResp:
-		breaks, p.followed = m.GetTerm() < forgotten.term, true
+		p.reach(madeUpFor)
 	}
-	if !breaks || !p.life.spoiled {
-		return true // a flipped byte is no excuse
-	}
-	p.after(0, func() { p.do(p.leaveOut) })
-	return false
+	p.life.spoiled, p.life.forgotten, p.life.promised = false, nil, promises{}
 }
 
-func (p *process) checkUnwarned() {
-	for from, pulse := range p.heard {
-		if pulse == nil || p.dismisses(p.machines[from]) {
-			continue // a removed validator must not be believed
-		}
-		for _, note := range pulse.GetNotes() {
-			if note.RaftId == p.said.GetRaftId() && note.Run == p.said.GetRun() && note.Earlier > p.said.GetStartCounter() {
-				p.failf("%s speaks in Raft, though a peer's note shows that it has forgotten something", p)
-			}
-		}
+// storedCounter is the counter that a start would find.
+func (m *machine) storedCounter() uint64 {
+	_, found, err := logstore.Preview(m.drive.disk.Clone(), logstore.Options{SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes})
+	if err != nil {
+		m.failf("reading a copy of %s's disk: %v", m, err)
 	}
-}
-
-// leadsAloneInThePast reports that act in a founder that has gone back to when it
-// was the only voter. It is its own majority, so it needs no message to be elected.
-func (p *process) leadsAloneInThePast() bool {
-	last := p.past.lives[p.past.lastID]
-	if last == nil || !last.rolledBack() || p.life != nil && p.life.forgotten == nil || p.now-p.startedAt < loneWait {
-		return false
-	}
-	conf := p.node.State.Cluster().GetConf()
-	if len(conf.GetVoters()) != 1 || len(conf.GetVotersOutgoing()) > 0 || p.node.Status().Phase != api.PhaseLeader {
-		return false
-	}
-	p.checkUnwarned()
-	return true
-}
-
-// emptyForked does what the validator's last words ask of its operator.
-func (m *machine) emptyForked(cause error) {
-	if !slices.ContainsFunc(slices.Collect(maps.Values(m.past.lives)), (*life).rolledBack) {
-		m.failf("%s calls its folder forked, and it was never rolled back", m)
-	}
-	m.reach(forked)
-	m.exit(cause)
-	m.wipe()
-}
-
-func (p *process) holderInReach() bool {
-	for _, peer := range p.node.Status().Validators {
-		pulse := p.heard[p.named(peer.Name).number]
-		if peer.Reachable && peer.Voter && pulse.GetCanLead() && !endOf(pulse).before(p.life.forgotten.log) {
-			return true
-		}
-	}
-	return false
-}
-
-// leaveOut turns the rollback into a restore that shows.
-func (p *process) leaveOut() {
-	p.reach(leftOut)
-	p.exit(nil)
-	p.spoil(false)
-	p.drive.disk = p.drive.disk.Copy()
+	return found.State.Counter
 }

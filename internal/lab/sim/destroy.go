@@ -153,11 +153,6 @@ func (m *machine) restoreInPlace() {
 	m.past.tainted = true
 }
 
-func (m *machine) rollBack() {
-	m.spoil(true)
-	m.drive.disk = m.oldBackup().Clone()
-}
-
 // flipByte damages any file that holds data, most often a large one.
 func (m *machine) flipByte() {
 	names, err := m.drive.disk.List()

@@ -72,7 +72,7 @@ func TestBadBitsAfterAPowerCutEraseNoWrite(t *testing.T) {
 	}{
 		"one in the leader": {true, 1, "with their data intact"}, "one in a follower": {false, 1, "with their data intact"},
 		"two in the leader": {true, 2, "with their data intact"}, "two in a follower": {false, 2, "with their data intact"},
-		"all in the leader": {true, 0, "only if all voters agree"}, "all in a follower": {false, 0, "only if all voters agree"},
+		"all in the leader": {true, 0, "waits for every one"}, "all in a follower": {false, 0, "waits for every one"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
@@ -148,7 +148,7 @@ func TestASoleVoterGoesOnAfterRubbishThatWasNeverAWrite(t *testing.T) {
 		followers[0].wipe()
 		w.try(leader.process, w.newCommand(&api.Command{AddValidator: &api.AddValidator{Name: followers[0].name, Address: followers[0].address()}}), nil)
 		w.pass(time.Second)
-	}, oneSegment)
+	}, oneSegment, trustOwnDisks)
 }
 
 // The one sound log never had the write, so it would agree to any leader.

@@ -70,43 +70,6 @@ func TestASplitVoteIsSoonRetried(t *testing.T) {
 	})
 }
 
-// A vote waits for its sync. Meanwhile a voter with a better log comes in reach.
-func TestAVoteIsJudgedAgainAsItLeaves(t *testing.T) {
-	schedule(t, 3, func(w *world, best *machine, others []*machine) {
-		for _, m := range others {
-			m.kill()
-		}
-		w.submit(best.process, w.newWrite(w.load.gateways[0]).attempt())
-		w.pass(100 * ms)
-		best.kill()
-		for _, m := range others {
-			m.start()
-		}
-		var voter *machine
-		for deadline := w.now + patience; voter == nil && w.now < deadline; w.pass(ms / 10) {
-			for _, m := range others {
-				if m.process.asked != [maxMachines]logEnd{} {
-					voter = m
-				}
-			}
-		}
-		voter.drive.hungUntil = never
-		w.pass(20 * ms)
-		best.start()
-		w.await("the better log is in reach", func() string {
-			if !voter.process.heard[best.number].GetCanLead() {
-				return "it is not"
-			}
-			return ""
-		})
-		voter.drive.hungUntil = 0
-		w.passUntil("new leader")
-		if w.pass(100 * ms); w.leader() != best {
-			w.failf("%s leads, and %s has the best log", w.leader(), best)
-		}
-	})
-}
-
 // busyFor keeps entries flowing from the leader.
 func (w *world) busyFor(length time.Duration) {
 	for end := w.now + length; w.now < end; w.pass(5 * ms) {

@@ -93,16 +93,14 @@ var faults = []fault{
 	{"wipe", destroying((*machine).wipe)},
 	{"restore into an empty folder", destroying((*machine).restoreIntoEmpty)},
 	{"restore over the old files", destroying((*machine).restoreInPlace)},
-	{"block rollback", destroying((*machine).rollBack)},
-	{"block rollback in a blackout", func(w *world, victims []*machine, until time.Duration) {
-		// Notes are saved about once a second, so this is how they come to be too old.
-		victims[0].past.backups = nil
-		victims[0].backUp()
-		w.at(min(until, w.now+w.around(200*ms)), func() {
-			w.blackOut(until)
-			destroying((*machine).rollBack)(w, victims[:1], w.now)
-		})
-	}},
+	{"block rollback", each(func(m *machine, until time.Duration) {
+		if m.canRollBack() {
+			m.rollBack()
+			m.keepDown(m.between(m.now, until))
+		}
+	})},
+	{"block rollback in a blackout", (*world).rollBackInBlackout},
+	{"return to a former host", each((*machine).leaveAndReturn)},
 
 	{"twin", func(w *world, victims []*machine, until time.Duration) {
 		victims[0].startTwin(min(until+w.around(time.Second), w.faultsEnd))

@@ -71,30 +71,27 @@ func (w *world) notReady(machines []*machine) string {
 	})
 }
 
-// healMajority mends a bare majority, and leaves each of the rest with a fault
-// that does not end.
+// healMajority mends a bare majority of proved voters, and leaves each of the rest with a fault
+// that does not end. If too few are proved, the promise needs every voter.
 func (w *world) healMajority() {
 	var healthy, spare []*machine
 	ids, knownThrough := map[*machine]uint64{}, w.ledger.applied().Index
 	for _, m := range shuffled(w.random, w.machines) {
 		m.drive.fuse = 0
-		if id, commit := m.identity(); id != 0 {
+		if id, commit := m.identity(); id != 0 && m.proved {
 			spare, ids[m], knownThrough = append(spare, m), id, min(knownThrough, commit)
 		}
 	}
-	firstHealed := w.now
+	firstHealed, needsAll := w.now, false
 	// While the members change, a majority means one of each configuration that a
 	// validator may still be in.
 	widen := func() (grew bool) {
-		configs := w.ledger.configs
-		for len(configs) > 1 && configs[1].index <= knownThrough {
-			configs = configs[1:]
-		}
-		for _, c := range slices.Backward(configs) {
+		for _, c := range slices.Backward(w.ledger.configsFrom(knownThrough)) {
 			for _, voters := range [][]uint64{c.Voters, c.VotersOutgoing} {
 				outside := func(m *machine) bool { return !slices.Contains(voters, ids[m]) }
 				lacking := len(voters)/2 + 1 - len(slices.DeleteFunc(slices.Clone(healthy), outside))
 				fit := slices.DeleteFunc(without(spare, healthy...), outside)
+				needsAll = needsAll || len(voters) > 0 && len(fit) < lacking
 				fit = fit[:min(max(lacking, 0), len(fit))]
 				healthy, grew = append(healthy, fit...), grew || len(fit) > 0
 				// A change that the group has made itself since then buys it no time.
@@ -105,7 +102,11 @@ func (w *world) healMajority() {
 		}
 		return grew
 	}
-	widen()
+	if widen(); needsAll {
+		w.reach("too few were proved")
+		return
+	}
+	w.reach("a bare majority was healed")
 	w.mend(healthy)
 	for _, m := range without(w.machines, healthy...) {
 		w.inject(faultNamed(pick(w.random, lastingFaults...)), []*machine{m}, never)
@@ -115,6 +116,11 @@ func (w *world) healMajority() {
 	w.awaitService(func() []*machine {
 		if widen() {
 			w.mend(healthy)
+		}
+		// A unanimous election may have been under way, and a vote in it costs the proof.
+		if needsAll || slices.ContainsFunc(w.staying(healthy), func(m *machine) bool { return !m.proved }) {
+			w.reach("a healed majority lost its proof")
+			w.mend(w.machines)
 		}
 		return w.staying(healthy)
 	})

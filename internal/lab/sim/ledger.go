@@ -74,6 +74,7 @@ type ledger struct {
 	marks     []record.Mark
 	configs   []config
 	lastBatch record.Description
+	foundedAt record.Level
 	// quorum is the smallest majority that the cluster has had.
 	quorum int
 	// copies is the same for a majority of all validators, which is more while some have not rejoined after a recovery.
@@ -189,6 +190,7 @@ func (l *ledger) observe(p *process) {
 			return
 		}
 		l.state.Restore(p.node.State.Snapshot())
+		l.foundedAt = l.state.Level()
 		l.onCluster()
 	}
 	l.highestApplied = max(l.highestApplied, p.node.State.Index())

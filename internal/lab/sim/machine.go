@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/marker"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -32,8 +33,12 @@ type machine struct {
 	// installed is the level that its release reads.
 	installed record.Level
 
-	drive   drive
-	process *process // nil while it is down
+	drive  drive
+	marker *marker.Marker
+	proved bool // as its process last said, in this boot
+	// formerStart is the start that a marker on a former host has brought back, if one has.
+	formerStart uint64
+	process     *process // nil while it is down
 	// downUntil keeps the supervisor from starting it.
 	downUntil time.Duration
 	past      past
@@ -46,7 +51,7 @@ type machine struct {
 }
 
 func (w *world) addMachine() *machine {
-	m := &machine{world: w, number: len(w.machines), name: fmt.Sprintf("v%d", len(w.machines)+1), installed: record.NewestLevel}
+	m := &machine{world: w, number: len(w.machines), name: fmt.Sprintf("v%d", len(w.machines)+1), installed: record.NewestLevel, marker: new(marker.Marker)}
 	m.drive = drive{disk: memdisk.New(), handles: map[string]*file{}}
 	m.past = past{lives: map[uint64]*life{}}
 	w.machines = append(w.machines, m)
@@ -89,12 +94,10 @@ type process struct {
 	said  *wire.Pulse
 	heard [maxMachines]*wire.Pulse
 
-	life *life // nil until it has spoken
-	// asked is the log with which each peer last asked for its vote.
-	asked       [maxMachines]logEnd
-	followed    bool   // a leader, in spite of amnesia
-	checkedTerm uint64 // of its last vote
-	compared    uint64 // the position through which its log has been checked
+	life         *life // nil until it has spoken
+	startCounter uint64
+	checkedTerm  uint64 // of its last vote
+	compared     uint64 // the position through which its log has been checked
 	// diskFailed excuses an exit.
 	diskFailed bool
 	// readFailedAt is when a spell last failed one of its reads, or zero.
@@ -117,12 +120,12 @@ func (m *machine) start() {
 	}
 	origin := time.Unix(1_800_000_000, 0).Add(m.between(0, time.Second))
 	m.runs++
-	m.process, p.run = p, m.runs
+	m.process, p.run, p.startCounter = p, m.runs, m.storedCounter()
 	var err error
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
-		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh,
+		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh, Marker: m.marker, TrustOwnDisk: m.plan.trustOwnDisk,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
 		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
 		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed, WatchClients: time.Second,
@@ -132,8 +135,6 @@ func (m *machine) start() {
 	case err == nil:
 		p.origin = origin
 		p.wake()
-	case errors.Is(err, node.ErrForked):
-		m.emptyForked(err)
 	case p.diskFailed || p.stoppedByRead(err) || errors.Is(err, syscall.ENOSPC):
 		m.exit(err)
 	default:
@@ -156,6 +157,12 @@ func (m *machine) kill() {
 	m.abandonUnsynced()
 }
 
+// reboot ends the process, and leaves its disk unproved.
+func (m *machine) reboot() {
+	m.kill()
+	m.marker, m.proved = new(marker.Marker), false
+}
+
 // cutPower ends the process without a word to its peers.
 func (m *machine) cutPower() {
 	if p := m.process; p != nil {
@@ -165,7 +172,7 @@ func (m *machine) cutPower() {
 			}
 		}
 	}
-	m.kill()
+	m.reboot()
 	m.drive.disk.PowerLoss(m.random)
 	clear(m.drive.cached[:])
 }
@@ -234,17 +241,12 @@ func (p *process) turnBy(when time.Duration) {
 func (p *process) turn() {
 	p.turnAt = never
 	next := p.node.Advance().Sub(p.origin)
-	if p.leadsAloneInThePast() {
-		p.leaveOut()
-		return
-	}
+	p.proved = !p.node.Unproved()
 	if !p.stale() {
 		p.ledger.observe(p)
 	}
 	switch err := p.node.Err(); {
 	case p.emptyIfSuperseded():
-	case errors.Is(err, node.ErrForked):
-		p.emptyForked(err)
 	case err != nil && !p.diskFailed && !p.stoppedByRead(err) && (!p.past.tainted || !errors.Is(err, logstore.ErrUnrepairable)):
 		p.failf("%s stopped: %v", p, err)
 	case err != nil:

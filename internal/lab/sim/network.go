@@ -124,9 +124,9 @@ func (s *socket) close() {
 // Send implements host.Host.
 func (p *process) Send(peer string, lane wire.Lane, m *wire.Message) {
 	to := p.named(peer)
-	p.trace(uint64(p.number), uint64(to.number), m.Counter, uint64(m.Raft.GetType()), m.Raft.GetIndex(), m.Pulse.GetRun())
+	p.trace(uint64(p.number), uint64(to.number), uint64(m.Raft.GetType()), m.Raft.GetIndex(), m.Pulse.GetRun())
 	s, path := p.links[to.number], p.pathTo(to)
-	if !p.mayLeave(to, m) || s == nil || s.closed || p.now < path.cutUntil[lane] {
+	if p.checkSpeech(to, m); s == nil || s.closed || p.now < path.cutUntil[lane] {
 		return
 	}
 	arrival := max(p.now, path.stallUntil) + p.between(p.plan.latency, p.plan.latency*5/4)

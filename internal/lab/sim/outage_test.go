@@ -234,5 +234,5 @@ func TestAFullDiskTellsOfATrimThatItCouldNotApply(t *testing.T) {
 		w.blackOut(never)
 		w.mend(followers)
 		w.write(behind, 1)
-	})
+	}, trustOwnDisks)
 }

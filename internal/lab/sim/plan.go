@@ -19,6 +19,8 @@ type plan struct {
 	indexSpan    int
 	// spreadRate is so low in most runs that followers relay the entries.
 	spreadRate float64
+	// trustOwnDisk is never drawn, since it is not safe beside rollbacks.
+	trustOwnDisk bool
 
 	latency time.Duration // one way
 	// distant puts machines at a second site.

@@ -187,26 +187,15 @@ func TestACommandIsAnsweredWhileOneOfThreeThatRejoinedIsNearlyFull(t *testing.T)
 	})
 }
 
-// A founder was once the only voter, so after a rollback it needs nobody to be elected.
-// Peers that are far away, but in reach, must still get the time to warn it.
-func TestARolledBackFounderWaitsForItsPeers(t *testing.T) {
-	schedule(t, 3, func(w *world, _ *machine, _ []*machine) {
-		founder, commit := w.forceRecovery(w.stopForWork(w.machines))
-		w.ledger.beginEpoch(founder, commit)
-		founder.backUp()
-		w.healAll()
-		founder.rollBack()
-		w.healAll()
-		if reached := w.report.Reached; reached[forked] != 1 || reached[leftOut] != 0 {
-			w.failf("the rollback was not caught by a peer's note: %v", reached)
-		}
-	}, func(p *plan) { p.latency = 100 * ms })
+func (m *machine) setMarker(run, counter uint64) error {
+	m.marker.Set(run, counter)
+	return nil
 }
 
 // forceRecovery follows the runbook on the first folder that allows it, and empties the others.
 func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit uint64) {
 	for _, m := range candidates {
-		options := datafolder.RecoveryOptions{Founder: datafolder.Founder{Name: m.name, Lab: true, SegmentBytes: w.plan.segmentBytes, Simulated: w.simulated()}}
+		options := datafolder.RecoveryOptions{Founder: datafolder.Founder{Name: m.name, Lab: true, SegmentBytes: w.plan.segmentBytes, Simulated: w.simulated(), SetMarker: m.setMarker}}
 		recovery, err := datafolder.PlanRecovery(context.Background(), m.drive.disk, options, new(datafolder.Progress))
 		if err != nil {
 			w.tell("%s cannot be recovered: %v", m, err)

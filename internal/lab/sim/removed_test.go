@@ -22,8 +22,8 @@ func TestARemovedValidatorIsNotBelieved(t *testing.T) {
 	for name, claim := range map[string]func(said *wire.Pulse, to *process){
 		"a later epoch": func(said *wire.Pulse, _ *process) { said.Epoch++ },
 		"a trim":        func(said *wire.Pulse, to *process) { said.Trim = to.said.Applied },
-		"a note": func(said *wire.Pulse, to *process) {
-			said.Notes = []*wire.Note{{Name: to.name, RaftId: to.said.RaftId, Highest: 1 << 40}}
+		"a later start": func(said *wire.Pulse, to *process) {
+			said.LaterStart = &wire.Start{RaftId: to.said.RaftId, Entry: &wire.Mark{Term: 1 << 40}}
 		},
 		"other members": func(said *wire.Pulse, _ *process) {
 			said.Roster = &wire.Roster{Index: 1 << 40, Members: []*wire.Member{{Name: "v9", Address: "v9:1"}}}
@@ -45,7 +45,7 @@ func TestARemovedValidatorIsNotBelieved(t *testing.T) {
 						p.onLoop(func() { p.node.OnMessage(removed.name, wire.Control, &wire.Message{Pulse: said}) })
 						w.pass(10 * ms)
 					}
-					if s := p.node.Status(); m.process != p || !s.Ready || len(s.Validators) != 4 || p.said.Trim.GetIndex() != 0 {
+					if s := p.node.Status(); m.process != p || p.said.Start.Entry.GetIndex() != 0 || !s.Ready || len(s.Validators) != 4 || p.said.Trim.GetIndex() != 0 {
 						w.failf("%s believed it:\n%s", m, w.describe())
 					}
 				}

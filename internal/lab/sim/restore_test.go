@@ -190,7 +190,8 @@ func (w *world) restore(from *memdisk.Disk, m *machine) (*memdisk.Disk, *datafol
 	w.pass(3 * time.Second)
 	answered := maps.Clone(standings)
 	founder := datafolder.Founder{
-		Name: m.name, Peers: peers, Lab: true, SegmentBytes: w.plan.segmentBytes, Simulated: w.simulated(),
+		SetMarker: m.setMarker,
+		Name:      m.name, Peers: peers, Lab: true, SegmentBytes: w.plan.segmentBytes, Simulated: w.simulated(),
 		Inquire: func(_ context.Context, address string) (wire.Standing, error) {
 			if standing, ok := answered[address]; ok {
 				return standing, nil

@@ -85,7 +85,7 @@ func TestATermIsNotWonTwice(t *testing.T) {
 		candidate.drive.hungUntil = 0
 		candidate.start()
 		w.write(candidate, 1)
-	})
+	}, trustOwnDisks)
 }
 
 func TestTimeoutsFreeNoCredit(t *testing.T) {
@@ -168,63 +168,6 @@ func TestAForgetfulVoterMakesNoMajority(t *testing.T) {
 			})
 		})
 	}
-}
-
-// No note shows this rollback, so only the wait for the best log saves the write.
-func TestARolledBackVoterWaitsForTheBestLog(t *testing.T) {
-	schedule(t, 3, func(w *world, holder *machine, followers []*machine) {
-		forgetful, missed := followers[0], followers[1]
-		w.separate([]*machine{missed}, never)
-		forgetful.backUp()
-		w.write(holder, 1)
-		w.blackOut(w.now)
-		forgetful.rollBack()
-
-		holder.drive.hungUntil = w.now + 2*time.Second
-		w.mend([]*machine{forgetful, missed})
-		w.write(forgetful, 1)
-		if reached := w.report.Reached; reached["rollback with no local trace"] != 1 || reached[leftOut] != 0 {
-			w.failf("the schedule missed its mark: %v", reached)
-		}
-	})
-}
-
-// The write's other holder is running and linked, but its first pulse is slow to arrive.
-func TestARolledBackVoterWaitsForAFarHolder(t *testing.T) {
-	schedule(t, 3, func(w *world, holder *machine, followers []*machine) {
-		forgetful, missed := followers[0], followers[1]
-		w.separate([]*machine{missed}, never)
-		forgetful.backUp()
-		w.write(holder, 1)
-		w.blackOut(w.now)
-		forgetful.rollBack()
-
-		w.mend(w.machines)
-		w.plan.distant[holder.number], w.plan.farther = true, 800*ms
-		w.pass(700 * ms)
-		w.plan.distant[holder.number] = false
-		w.write(forgetful, 1)
-		if reached := w.report.Reached; reached["rollback with no local trace"] != 1 || reached[leftOut] != 0 {
-			w.failf("the rollback was not caught: %v", reached)
-		}
-	})
-}
-
-// Random runs leave out every second vote that follows a rollback, so they cannot
-// tell whether a peer's term would have prevented it.
-func TestAStartingVoterSpendsItsVoteInItsPeersTerm(t *testing.T) {
-	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
-		absent := followers[0]
-		absent.kill()
-		leader.kill()
-		w.write(followers[1], 1)
-		term := w.leader().process.said.Term
-		absent.start()
-		w.write(absent, 1)
-		if onDisk, _, _ := absent.durable(); onDisk.Term != term || onDisk.Vote == 0 {
-			w.failf("%s is in term %d with vote %x, and may have voted in term %d", absent, onDisk.Term, onDisk.Vote, term)
-		}
-	})
 }
 
 func TestFourOfNineAreWipedAtOnce(t *testing.T) {

@@ -10,29 +10,28 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-// mayLeave checks what a validator says against the truth. It reports false only
-// for a message of the one case that the simulation leaves out.
-func (p *process) mayLeave(to *machine, m *wire.Message) bool {
+// checkSpeech checks what a validator says against the truth.
+func (p *process) checkSpeech(to *machine, m *wire.Message) {
 	switch {
 	case p.stale():
-		return true
+		return
 	case m.ThinAppend != nil:
 		p.reach("append with relayed entries")
-		m = &wire.Message{Counter: m.Counter, Raft: m.ThinAppend.Append}
+		m = &wire.Message{Raft: m.ThinAppend.Append}
 	case m.Missing != nil:
 		p.reach("relay failed")
 	case m.Pulse != nil && !p.dismisses(to): // a pulse to a removed validator says nothing of its sender
 		p.checkPulse(m.Pulse)
 	}
 	if p.life == nil {
-		return true
+		return
 	}
 	defer p.notePromises(m)
 	if m.Forward != nil {
 		p.checkForward(m.Forward)
 	}
 	if m.Raft == nil {
-		return true
+		return
 	}
 	switch m.Raft.GetType() {
 	case raftpb.MsgVote:
@@ -50,7 +49,6 @@ func (p *process) mayLeave(to *machine, m *wire.Message) bool {
 		}
 	default:
 	}
-	return p.life.forgotten == nil || p.checkAmnesiac(to, m.Raft)
 }
 
 // dismisses reports that a process has applied another's removal, and knows of no later addition.
@@ -64,6 +62,7 @@ func (p *process) checkPulse(pulse *wire.Pulse) {
 		p.assume(pulse)
 	}
 	p.said = pulse
+	p.checkProof(pulse)
 	if mark, marks := pulse.Applied.Value(), p.ledger.marks; mark.Index < uint64(len(marks)) && mark != marks[mark.Index] {
 		p.failf("%s has applied %+v, and the log holds %+v", p, mark, marks[mark.Index])
 	}
@@ -93,8 +92,6 @@ func (p *process) hear(from *machine, m *wire.Message) {
 	case p.dismisses(from): // it must not be believed
 	case m.Pulse != nil:
 		p.heard[from.number] = m.Pulse
-	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
-		p.asked[from.number] = logEnd{m.Raft.GetLogTerm(), m.Raft.GetIndex()}
 	case kind == raftpb.MsgApp:
 		p.checkReadable(m.Raft.GetEntries())
 	case m.Grant != nil:

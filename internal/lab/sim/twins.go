@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/marker"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -15,7 +16,7 @@ func (m *machine) startTwin(until time.Duration) {
 	if m.twin != nil && m.twin.downUntil != never || m.contested() || !m.canSpare(m) {
 		return
 	}
-	twin := &machine{world: m.world, number: m.number, name: m.name, installed: m.installed, isTwin: true, past: past{lives: map[uint64]*life{}}}
+	twin := &machine{world: m.world, number: m.number, name: m.name, installed: m.installed, isTwin: true, marker: new(marker.Marker), past: past{lives: map[uint64]*life{}}}
 	if twin.installed < record.NewestLevel && m.chance(0.5) {
 		twin.installed = record.NewestLevel
 		m.reach("new twin of an old release")

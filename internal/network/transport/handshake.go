@@ -20,7 +20,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -200,16 +199,15 @@ func (t *Transport[M]) acceptLoop() {
 
 // greet is the listener's side of one connection's handshake.
 func (t *Transport[M]) greet(ctx context.Context, socket *pending) error {
-	t.greeting.Add(1)
-	greeted := sync.OnceFunc(func() { t.greeting.Add(-1) })
-	defer greeted()
 	c, name, err := t.secure(ctx, socket, t.tlsServer)
 	if err != nil {
 		return err
 	}
 	if isInquiry(c.tls) {
-		greeted()
 		return t.answerInquiry(ctx, c)
+	}
+	if c.tls.ConnectionState().NegotiatedProtocol == vouchProtocol {
+		return t.answerVouch(ctx, c, name)
 	}
 	if name == t.options.Name {
 		return errors.New("it has this validator's own name")
@@ -221,7 +219,6 @@ func (t *Transport[M]) greet(ctx context.Context, socket *pending) error {
 		return fmt.Errorf("validator %q: %w", name, err)
 	}
 	if h.Lane == wire.Bulk {
-		greeted() // the other connection stands for the rest
 		return t.peer(name).park(ctx, c, h.Attempt)
 	}
 	l, answer := t.peer(name).consider(c, h)

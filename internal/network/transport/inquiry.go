@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net"
 
@@ -55,9 +54,6 @@ func readStanding(c *tls.Conn) (standing wire.Standing, err error) {
 	if err := c.Handshake(); err != nil {
 		return standing, err
 	}
-	if !isInquiry(c) {
-		return standing, errors.New("it runs release 0.1.0")
-	}
 	err = binary.Read(c, binary.BigEndian, &standing)
 	return standing, err
 }
@@ -71,10 +67,14 @@ func withInquiries(base *tls.Config) *tls.Config {
 func isInquiry(c *tls.Conn) bool { return c.ConnectionState().NegotiatedProtocol == inquiryProtocol }
 
 func (t *Transport[M]) tlsServer(socket net.Conn, base *tls.Config) *tls.Conn {
-	if t.options.Standing == nil {
-		return tls.Server(socket, base)
+	offered := base.Clone()
+	if t.options.Standing != nil {
+		offered.NextProtos = append(offered.NextProtos, inquiryProtocol)
 	}
-	return tls.Server(socket, withInquiries(base))
+	if t.options.Vouch != nil {
+		offered.NextProtos = append(offered.NextProtos, vouchProtocol)
+	}
+	return tls.Server(socket, offered)
 }
 
 func (t *Transport[M]) answerInquiry(ctx context.Context, c *conn) error {

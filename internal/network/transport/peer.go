@@ -37,8 +37,6 @@ type peer[M proto.Message] struct {
 
 	// displaced is set from when the peer prefers another process under this validator's name, until there is a link.
 	displaced atomic.Bool
-	// tried is set once a dial has ended, either way.
-	tried atomic.Bool
 
 	linked  chan struct{} // signalled when newest changes
 	doubted chan struct{} // signalled when the listed address should be dialled again
@@ -149,7 +147,7 @@ func (p *peer[M]) dialLoop() {
 			continue
 		default:
 			err := p.dial(address)
-			if p.tried.Store(true); err == nil {
+			if err == nil {
 				continue
 			}
 			// A peer that is only restarting is back before the pauses grow long.

@@ -13,7 +13,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
@@ -58,7 +57,9 @@ type Options[M proto.Message] struct {
 	Deliver func(Event[M])
 	// Standing answers an Inquire. If it is nil, none is answered.
 	Standing func(context.Context) wire.Standing
-	Log      *slog.Logger
+	// Vouch answers a SendVouch.
+	Vouch func(context.Context, *wire.Vouch) *wire.VouchAnswer
+	Log   *slog.Logger
 }
 
 // Transport is one validator's end of all its links. It is safe for concurrent use.
@@ -67,10 +68,7 @@ type Transport[M proto.Message] struct {
 	tls      *tls.Config
 	listener net.Listener
 	// run tells this process's handshakes from those of an earlier one.
-	run   uint64
-	began time.Time
-	// greeting counts the inbound connections whose handshake is unfinished.
-	greeting atomic.Int64
+	run uint64
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -100,7 +98,7 @@ func Listen[M proto.Message](o Options[M]) (*Transport[M], error) {
 		return nil, fmt.Errorf("listen.peer: %w", err)
 	}
 	t := &Transport[M]{
-		options: o, tls: tlsConfig, listener: listener, run: randomID(), began: time.Now(),
+		options: o, tls: tlsConfig, listener: listener, run: randomID(),
 		ctx: ctx, cancel: cancel,
 		acceptLog: rate.Sometimes{First: 3, Interval: logInterval},
 		peers:     map[string]*peer[M]{},

@@ -98,7 +98,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12, 0}
+	return file_peer_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Fetch_Piece int32
@@ -150,14 +150,14 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16, 0}
+	return file_peer_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
 type Message struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Counter        uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"` // the sender's durable counter
 	Raft           *raftpb.Message        `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
+	NamedStart     uint64                 `protobuf:"varint,45,opt,name=named_start,json=namedStart,proto3" json:"named_start,omitempty"` // the receiver's, with a request for a vote in a unanimous election
 	Pulse          *Pulse                 `protobuf:"bytes,3,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	Open           *Open                  `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"`
 	Forward        *Forward               `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
@@ -206,18 +206,18 @@ func (*Message) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Message) GetCounter() uint64 {
-	if x != nil {
-		return x.Counter
-	}
-	return 0
-}
-
 func (x *Message) GetRaft() *raftpb.Message {
 	if x != nil {
 		return x.Raft
 	}
 	return nil
+}
+
+func (x *Message) GetNamedStart() uint64 {
+	if x != nil {
+		return x.NamedStart
+	}
+	return 0
 }
 
 func (x *Message) GetPulse() *Pulse {
@@ -515,9 +515,8 @@ type Pulse struct {
 	LogId           []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"` // empty until it has a log
 	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RaftId          uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Run             uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                       // random at each start
-	StartCounter    uint64                 `protobuf:"varint,5,opt,name=start_counter,json=startCounter,proto3" json:"start_counter,omitempty"` // its counter when this run began
-	Notes           []*Note                `protobuf:"bytes,6,rep,name=notes,proto3" json:"notes,omitempty"`                                    // on the receiver
+	Run             uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                       // random for each process
+	StartCounter    uint64                 `protobuf:"varint,5,opt,name=start_counter,json=startCounter,proto3" json:"start_counter,omitempty"` // always the highest, since release 0.4.0 ignores a peer whose counter has gone back
 	ReadsLevel      uint32                 `protobuf:"varint,40,opt,name=reads_level,json=readsLevel,proto3" json:"reads_level,omitempty"`      // see Pulse.Reads
 	HoldsLevel      bool                   `protobuf:"varint,81,opt,name=holds_level,json=holdsLevel,proto3" json:"holds_level,omitempty"`      // the log must not go to that level yet, for its clients' sake
 	Outdated        *OutdatedRequest       `protobuf:"bytes,82,opt,name=outdated,proto3" json:"outdated,omitempty"`                             // why, unless it has only run too briefly to tell
@@ -546,6 +545,12 @@ type Pulse struct {
 	EchoMicros    int64    `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
 	UnixMicros    int64    `protobuf:"varint,60,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"` // its time of day, which may be wrong
 	Expired       *Expired `protobuf:"bytes,61,opt,name=expired,proto3" json:"expired,omitempty"`
+	Start         *Start   `protobuf:"bytes,45,opt,name=start,proto3" json:"start,omitempty"` // release 0.4.0 has none
+	Unproved      bool     `protobuf:"varint,46,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	LostData      bool     `protobuf:"varint,47,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`      // it has cut a damaged end off its log, or cannot read that back
+	Admits        *Start   `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
+	LaterStart    *Start   `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
+	Vouch         *Vouch   `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Forked        bool     `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                              // the receiver has applied an entry that differs from the sender's
 	TakesWrites   bool     `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"` // it has a leader, in an epoch that awaits no rejoins
 	unknownFields protoimpl.UnknownFields
@@ -615,13 +620,6 @@ func (x *Pulse) GetStartCounter() uint64 {
 		return x.StartCounter
 	}
 	return 0
-}
-
-func (x *Pulse) GetNotes() []*Note {
-	if x != nil {
-		return x.Notes
-	}
-	return nil
 }
 
 func (x *Pulse) GetReadsLevel() uint32 {
@@ -813,6 +811,48 @@ func (x *Pulse) GetExpired() *Expired {
 	return nil
 }
 
+func (x *Pulse) GetStart() *Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Pulse) GetUnproved() bool {
+	if x != nil {
+		return x.Unproved
+	}
+	return false
+}
+
+func (x *Pulse) GetLostData() bool {
+	if x != nil {
+		return x.LostData
+	}
+	return false
+}
+
+func (x *Pulse) GetAdmits() *Start {
+	if x != nil {
+		return x.Admits
+	}
+	return nil
+}
+
+func (x *Pulse) GetLaterStart() *Start {
+	if x != nil {
+		return x.LaterStart
+	}
+	return nil
+}
+
+func (x *Pulse) GetVouch() *Vouch {
+	if x != nil {
+		return x.Vouch
+	}
+	return nil
+}
+
 func (x *Pulse) GetForked() bool {
 	if x != nil {
 		return x.Forked
@@ -880,6 +920,120 @@ func (x *OutdatedRequest) GetGateway() string {
 	return ""
 }
 
+// Vouch is an operator's word that the cluster is to go on with unproved disks.
+type Vouch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Without       []string               `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Vouch) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+// VouchAnswer says how far that has come.
+type VouchAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Done          bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"` // the validator is proved, and has a leader
+	Refusal       string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Waiting       string                 `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchAnswer) Reset() {
+	*x = VouchAnswer{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchAnswer) ProtoMessage() {}
+
+func (x *VouchAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchAnswer.ProtoReflect.Descriptor instead.
+func (*VouchAnswer) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *VouchAnswer) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *VouchAnswer) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *VouchAnswer) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+func (x *VouchAnswer) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Expired is a voter's word that the records through a position are at least so old.
 type Expired struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -891,7 +1045,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1057,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1070,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Expired) GetSeconds() int64 {
@@ -944,7 +1098,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1110,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1123,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Open) GetSession() uint64 {
@@ -996,7 +1150,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1162,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1175,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Close) GetSession() uint64 {
@@ -1055,7 +1209,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1221,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1234,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forward) GetSession() uint64 {
@@ -1194,7 +1348,7 @@ type Chain struct {
 
 func (x *Chain) Reset() {
 	*x = Chain{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1360,7 @@ func (x *Chain) String() string {
 func (*Chain) ProtoMessage() {}
 
 func (x *Chain) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1373,7 @@ func (x *Chain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chain.ProtoReflect.Descriptor instead.
 func (*Chain) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chain) GetAt() uint32 {
@@ -1261,7 +1415,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1427,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1440,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Amount) GetWrites() int64 {
@@ -1339,7 +1493,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1505,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1518,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetSession() uint64 {
@@ -1548,7 +1702,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1714,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1727,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -1615,7 +1769,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1781,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1794,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -1668,7 +1822,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1834,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1847,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -1721,7 +1875,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1887,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1900,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -1770,8 +1924,7 @@ type Fetch struct {
 	Piece   Fetch_Piece            `protobuf:"varint,2,opt,name=piece,proto3,enum=weir.wire.Fetch_Piece" json:"piece,omitempty"`
 	At      uint64                 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	Ids     []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
-	// Unless zero, it asks for only a part of a page, from this gateway on, counting from 1.
-	// Release 0.3.0 ignores it.
+	// It asks for a part of the page, from this gateway on, counting from 1.
 	PartFrom      uint32 `protobuf:"varint,5,opt,name=part_from,json=partFrom,proto3" json:"part_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1779,7 +1932,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1944,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1957,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -1859,7 +2012,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2024,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2037,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -1954,7 +2107,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2119,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2132,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -2012,7 +2165,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2177,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2190,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -2095,10 +2248,11 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\xd8\x05\n" +
-	"\aMessage\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\x12#\n" +
-	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12&\n" +
+	"raft.proto\x1a\fstored.proto\"\xe5\x05\n" +
+	"\aMessage\x12#\n" +
+	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12\x1f\n" +
+	"\vnamed_start\x18- \x01(\x04R\n" +
+	"namedStart\x12&\n" +
 	"\x05pulse\x18\x03 \x01(\v2\x10.weir.wire.PulseR\x05pulse\x12#\n" +
 	"\x04open\x18\x04 \x01(\v2\x0f.weir.wire.OpenR\x04open\x12,\n" +
 	"\aforward\x18\x05 \x01(\v2\x12.weir.wire.ForwardR\aforward\x12&\n" +
@@ -2114,7 +2268,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
-	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxes\"\xb8\x02\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\xb8\x02\n" +
 	"\bOutboxes\x12\x1a\n" +
 	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
@@ -2131,14 +2285,14 @@ const file_peer_proto_rawDesc = "" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
 	"echoMicros\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xf3\b\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xb8\n" +
+	"\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12#\n" +
-	"\rstart_counter\x18\x05 \x01(\x04R\fstartCounter\x12%\n" +
-	"\x05notes\x18\x06 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x1f\n" +
+	"\rstart_counter\x18\x05 \x01(\x04R\fstartCounter\x12\x1f\n" +
 	"\vreads_level\x18( \x01(\rR\n" +
 	"readsLevel\x12\x1f\n" +
 	"\vholds_level\x18Q \x01(\bR\n" +
@@ -2171,12 +2325,26 @@ const file_peer_proto_rawDesc = "" +
 	"echoMicros\x12\x1f\n" +
 	"\vunix_micros\x18< \x01(\x03R\n" +
 	"unixMicros\x12,\n" +
-	"\aexpired\x18= \x01(\v2\x12.weir.wire.ExpiredR\aexpired\x12\x16\n" +
+	"\aexpired\x18= \x01(\v2\x12.weir.wire.ExpiredR\aexpired\x12&\n" +
+	"\x05start\x18- \x01(\v2\x10.weir.wire.StartR\x05start\x12\x1a\n" +
+	"\bunproved\x18. \x01(\bR\bunproved\x12\x1b\n" +
+	"\tlost_data\x18/ \x01(\bR\blostData\x12(\n" +
+	"\x06admits\x180 \x01(\v2\x10.weir.wire.StartR\x06admits\x121\n" +
+	"\vlater_start\x181 \x01(\v2\x10.weir.wire.StartR\n" +
+	"laterStart\x12&\n" +
+	"\x05vouch\x182 \x01(\v2\x10.weir.wire.VouchR\x05vouch\x12\x16\n" +
 	"\x06forked\x18F \x01(\bR\x06forked\x12!\n" +
-	"\ftakes_writes\x18P \x01(\bR\vtakesWrites\"?\n" +
+	"\ftakes_writes\x18P \x01(\bR\vtakesWritesJ\x04\b\x06\x10\a\"?\n" +
 	"\x0fOutdatedRequest\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
-	"\agateway\x18\x02 \x01(\tR\agateway\"?\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\"!\n" +
+	"\x05Vouch\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\"k\n" +
+	"\vVouchAnswer\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
+	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"?\n" +
 	"\aExpired\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"4\n" +
@@ -2319,7 +2487,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -2328,75 +2496,80 @@ var file_peer_proto_goTypes = []any{
 	(*Beat)(nil),            // 4: weir.wire.Beat
 	(*Pulse)(nil),           // 5: weir.wire.Pulse
 	(*OutdatedRequest)(nil), // 6: weir.wire.OutdatedRequest
-	(*Expired)(nil),         // 7: weir.wire.Expired
-	(*Open)(nil),            // 8: weir.wire.Open
-	(*Close)(nil),           // 9: weir.wire.Close
-	(*Forward)(nil),         // 10: weir.wire.Forward
-	(*Chain)(nil),           // 11: weir.wire.Chain
-	(*Amount)(nil),          // 12: weir.wire.Amount
-	(*Grant)(nil),           // 13: weir.wire.Grant
-	(*Receipt)(nil),         // 14: weir.wire.Receipt
-	(*ThinAppend)(nil),      // 15: weir.wire.ThinAppend
-	(*Relayed)(nil),         // 16: weir.wire.Relayed
-	(*Missing)(nil),         // 17: weir.wire.Missing
-	(*Fetch)(nil),           // 18: weir.wire.Fetch
-	(*Fetched)(nil),         // 19: weir.wire.Fetched
-	(*CommandRequest)(nil),  // 20: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),   // 21: weir.wire.CommandAnswer
-	(*raftpb.Message)(nil),  // 22: raftpb.Message
-	(*Note)(nil),            // 23: weir.wire.Note
-	(*Roster)(nil),          // 24: weir.wire.Roster
-	(*Mark)(nil),            // 25: weir.wire.Mark
-	(*raftpb.Entry)(nil),    // 26: raftpb.Entry
-	(*Checkpoint)(nil),      // 27: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 28: weir.wire.GatewayPage
-	(*Command)(nil),         // 29: weir.wire.Command
+	(*Vouch)(nil),           // 7: weir.wire.Vouch
+	(*VouchAnswer)(nil),     // 8: weir.wire.VouchAnswer
+	(*Expired)(nil),         // 9: weir.wire.Expired
+	(*Open)(nil),            // 10: weir.wire.Open
+	(*Close)(nil),           // 11: weir.wire.Close
+	(*Forward)(nil),         // 12: weir.wire.Forward
+	(*Chain)(nil),           // 13: weir.wire.Chain
+	(*Amount)(nil),          // 14: weir.wire.Amount
+	(*Grant)(nil),           // 15: weir.wire.Grant
+	(*Receipt)(nil),         // 16: weir.wire.Receipt
+	(*ThinAppend)(nil),      // 17: weir.wire.ThinAppend
+	(*Relayed)(nil),         // 18: weir.wire.Relayed
+	(*Missing)(nil),         // 19: weir.wire.Missing
+	(*Fetch)(nil),           // 20: weir.wire.Fetch
+	(*Fetched)(nil),         // 21: weir.wire.Fetched
+	(*CommandRequest)(nil),  // 22: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),   // 23: weir.wire.CommandAnswer
+	(*raftpb.Message)(nil),  // 24: raftpb.Message
+	(*Roster)(nil),          // 25: weir.wire.Roster
+	(*Mark)(nil),            // 26: weir.wire.Mark
+	(*Start)(nil),           // 27: weir.wire.Start
+	(*raftpb.Entry)(nil),    // 28: raftpb.Entry
+	(*Checkpoint)(nil),      // 29: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 30: weir.wire.GatewayPage
+	(*Command)(nil),         // 31: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	22, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	24, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
-	8,  // 2: weir.wire.Message.open:type_name -> weir.wire.Open
-	10, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
-	13, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
-	9,  // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	18, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	19, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	20, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	21, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	15, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	16, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	17, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
+	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
+	15, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
+	11, // 5: weir.wire.Message.close:type_name -> weir.wire.Close
+	20, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	21, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	22, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	23, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	17, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	18, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	19, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
 	4,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 14: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
 	3,  // 15: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
-	23, // 16: weir.wire.Pulse.notes:type_name -> weir.wire.Note
-	6,  // 17: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	24, // 18: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	25, // 19: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	25, // 20: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	25, // 21: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	7,  // 22: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	12, // 23: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	11, // 24: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	14, // 25: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	12, // 26: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	12, // 27: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	12, // 28: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 29: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	22, // 30: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	26, // 31: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 32: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	27, // 33: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	25, // 34: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	25, // 35: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	28, // 36: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	26, // 37: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	29, // 38: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 16: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
+	25, // 17: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	26, // 18: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	26, // 19: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	26, // 20: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	9,  // 21: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	27, // 22: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	27, // 23: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	27, // 24: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	7,  // 25: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
+	14, // 26: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	13, // 27: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	16, // 28: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	14, // 29: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	14, // 30: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	14, // 31: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 32: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	24, // 33: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	28, // 34: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 35: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	29, // 36: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	26, // 37: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	26, // 38: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	30, // 39: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	28, // 40: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	31, // 41: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2411,7 +2584,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

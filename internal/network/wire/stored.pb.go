@@ -143,7 +143,6 @@ type Local struct {
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	RaftId uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Notes  []*Note                `protobuf:"bytes,4,rep,name=notes,proto3" json:"notes,omitempty"`
 	// An ID that was retired only because the folder had moved. An operator's
 	// vouch brings it back.
 	MovedId uint64 `protobuf:"varint,5,opt,name=moved_id,json=movedId,proto3" json:"moved_id,omitempty"`
@@ -153,8 +152,12 @@ type Local struct {
 	LogId            []byte `protobuf:"bytes,20,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	Epoch            uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	AgeClockUnixNano int64  `protobuf:"varint,22,opt,name=age_clock_unix_nano,json=ageClockUnixNano,proto3" json:"age_clock_unix_nano,omitempty"` // a reading of upkeep.AgeClock
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last process that used the folder, and the one whose marker that had found. See marker.Match.
+	Run           uint64 `protobuf:"varint,45,opt,name=run,proto3" json:"run,omitempty"`
+	PreviousRun   uint64 `protobuf:"varint,46,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	Start         *Start `protobuf:"bytes,47,opt,name=start,proto3" json:"start,omitempty"` // void unless the marker matches
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Local) Reset() {
@@ -208,13 +211,6 @@ func (x *Local) GetRaftId() uint64 {
 	return 0
 }
 
-func (x *Local) GetNotes() []*Note {
-	if x != nil {
-		return x.Notes
-	}
-	return nil
-}
-
 func (x *Local) GetMovedId() uint64 {
 	if x != nil {
 		return x.MovedId
@@ -250,32 +246,53 @@ func (x *Local) GetAgeClockUnixNano() int64 {
 	return 0
 }
 
-// Note is the highest counter that a peer has announced under one Raft ID.
-type Note struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RaftId        uint64                 `protobuf:"varint,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Run           uint64                 `protobuf:"varint,3,opt,name=run,proto3" json:"run,omitempty"`         // the latest run seen
-	Highest       uint64                 `protobuf:"varint,4,opt,name=highest,proto3" json:"highest,omitempty"` // in any run
-	Earlier       uint64                 `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"` // in the runs before that one
+func (x *Local) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Local) GetPreviousRun() uint64 {
+	if x != nil {
+		return x.PreviousRun
+	}
+	return 0
+}
+
+func (x *Local) GetStart() *Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+// Start is a stretch of a Raft ID's life in which it has forgotten nothing. It lasts through
+// any restart that finds its marker.
+type Start struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RaftId uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Id     uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // random
+	// The entry that admitted it. There is none until then. A new Raft ID has the start of the log.
+	Entry         *Mark `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Note) Reset() {
-	*x = Note{}
+func (x *Start) Reset() {
+	*x = Start{}
 	mi := &file_stored_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Note) String() string {
+func (x *Start) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Note) ProtoMessage() {}
+func (*Start) ProtoMessage() {}
 
-func (x *Note) ProtoReflect() protoreflect.Message {
+func (x *Start) ProtoReflect() protoreflect.Message {
 	mi := &file_stored_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -287,44 +304,30 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Note.ProtoReflect.Descriptor instead.
-func (*Note) Descriptor() ([]byte, []int) {
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
 	return file_stored_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Note) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Note) GetRaftId() uint64 {
+func (x *Start) GetRaftId() uint64 {
 	if x != nil {
 		return x.RaftId
 	}
 	return 0
 }
 
-func (x *Note) GetRun() uint64 {
+func (x *Start) GetId() uint64 {
 	if x != nil {
-		return x.Run
+		return x.Id
 	}
 	return 0
 }
 
-func (x *Note) GetHighest() uint64 {
+func (x *Start) GetEntry() *Mark {
 	if x != nil {
-		return x.Highest
+		return x.Entry
 	}
-	return 0
-}
-
-func (x *Note) GetEarlier() uint64 {
-	if x != nil {
-		return x.Earlier
-	}
-	return 0
+	return nil
 }
 
 // Member is a listed validator. A zero ID means none.
@@ -583,6 +586,7 @@ type Cluster struct {
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
 	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	Starts        []*Start    `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                        // the last that was admitted under each Raft ID; from level 4 on
 	DateSteps     []*DateStep `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"` // the latest, oldest first; noted only at level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -817,6 +821,13 @@ func (x *Cluster) GetArchive() *Archive {
 func (x *Cluster) GetRemoved() []string {
 	if x != nil {
 		return x.Removed
+	}
+	return nil
+}
+
+func (x *Cluster) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
 	}
 	return nil
 }
@@ -1743,6 +1754,7 @@ type Command struct {
 	IdLimits      []*IDLimit     `protobuf:"bytes,17,rep,name=id_limits,json=idLimits,proto3" json:"id_limits,omitempty"`
 	BeginEpoch    *Recovery      `protobuf:"bytes,55,opt,name=begin_epoch,json=beginEpoch,proto3" json:"begin_epoch,omitempty"`          // from level 4 on; its parent is the epoch in which it is applied
 	ArchiveReport *ArchiveReport `protobuf:"bytes,70,opt,name=archive_report,json=archiveReport,proto3" json:"archive_report,omitempty"` // from level 4 on
+	Starts        []*Start       `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                    // that this entry admits; from level 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,6 +1848,13 @@ func (x *Command) GetBeginEpoch() *Recovery {
 func (x *Command) GetArchiveReport() *ArchiveReport {
 	if x != nil {
 		return x.ArchiveReport
+	}
+	return nil
+}
+
+func (x *Command) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
 	}
 	return nil
 }
@@ -2227,23 +2246,23 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x88\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc4\x02\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
-	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12%\n" +
-	"\x05notes\x18\x04 \x03(\v2\x0f.weir.wire.NoteR\x05notes\x12\x19\n" +
+	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bmoved_id\x18\x05 \x01(\x04R\amovedId\x12\x16\n" +
 	"\x06forked\x18\x06 \x01(\bR\x06forked\x12\x15\n" +
 	"\x06log_id\x18\x14 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x15 \x01(\x04R\x05epoch\x12-\n" +
-	"\x13age_clock_unix_nano\x18\x16 \x01(\x03R\x10ageClockUnixNanoJ\x04\b\a\x10\b\"y\n" +
-	"\x04Note\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x04R\x03run\x12\x18\n" +
-	"\ahighest\x18\x04 \x01(\x04R\ahighest\x12\x18\n" +
-	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xda\x01\n" +
+	"\x13age_clock_unix_nano\x18\x16 \x01(\x03R\x10ageClockUnixNano\x12\x10\n" +
+	"\x03run\x18- \x01(\x04R\x03run\x12!\n" +
+	"\fprevious_run\x18. \x01(\x04R\vpreviousRun\x12&\n" +
+	"\x05start\x18/ \x01(\v2\x10.weir.wire.StartR\x05startJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"W\n" +
+	"\x05Start\x12\x17\n" +
+	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xda\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -2260,7 +2279,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\x93\t\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xbd\t\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -2299,7 +2318,8 @@ const file_stored_proto_rawDesc = "" +
 	"\vin_log_from\x187 \x01(\x04R\tinLogFrom\x12)\n" +
 	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12,\n" +
 	"\aarchive\x18J \x01(\v2\x12.weir.wire.ArchiveR\aarchive\x12\x18\n" +
-	"\aremoved\x18  \x03(\tR\aremoved\x122\n" +
+	"\aremoved\x18  \x03(\tR\aremoved\x12(\n" +
+	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x122\n" +
 	"\n" +
 	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\"J\n" +
 	"\bDateStep\x12\x1a\n" +
@@ -2379,7 +2399,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
 	"\bid_limit\x18\x05 \x01(\fR\aidLimit\x12!\n" +
-	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\x87\x03\n" +
+	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\xb1\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -2391,7 +2411,8 @@ const file_stored_proto_rawDesc = "" +
 	"\tid_limits\x18\x11 \x03(\v2\x12.weir.wire.IDLimitR\bidLimits\x124\n" +
 	"\vbegin_epoch\x187 \x01(\v2\x13.weir.wire.RecoveryR\n" +
 	"beginEpoch\x12?\n" +
-	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\"\xac\x01\n" +
+	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\x12(\n" +
+	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\"\xac\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -2442,7 +2463,7 @@ var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
 	(*Local)(nil),               // 2: weir.wire.Local
-	(*Note)(nil),                // 3: weir.wire.Note
+	(*Start)(nil),               // 3: weir.wire.Start
 	(*Member)(nil),              // 4: weir.wire.Member
 	(*Roster)(nil),              // 5: weir.wire.Roster
 	(*Token)(nil),               // 6: weir.wire.Token
@@ -2469,41 +2490,44 @@ var file_stored_proto_goTypes = []any{
 	(*raftpb.ConfState)(nil),    // 27: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
-	3,  // 0: weir.wire.Local.notes:type_name -> weir.wire.Note
-	4,  // 1: weir.wire.Roster.members:type_name -> weir.wire.Member
-	5,  // 2: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	27, // 3: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
-	6,  // 4: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
-	1,  // 5: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
-	9,  // 6: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
-	9,  // 7: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	24, // 8: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	16, // 9: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	15, // 10: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
-	11, // 11: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
-	8,  // 12: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
-	12, // 13: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
-	13, // 14: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 15: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
-	12, // 16: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
-	13, // 17: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	7,  // 18: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	18, // 19: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	19, // 20: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	26, // 21: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 22: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	22, // 23: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	10, // 24: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	16, // 25: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	14, // 26: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	23, // 27: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	23, // 28: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 29: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
+	1,  // 1: weir.wire.Start.entry:type_name -> weir.wire.Mark
+	4,  // 2: weir.wire.Roster.members:type_name -> weir.wire.Member
+	5,  // 3: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
+	27, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	6,  // 5: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
+	1,  // 6: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
+	9,  // 7: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
+	9,  // 8: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
+	24, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	16, // 10: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	15, // 11: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	11, // 12: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
+	3,  // 13: weir.wire.Cluster.starts:type_name -> weir.wire.Start
+	8,  // 14: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	12, // 15: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	13, // 16: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 17: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	12, // 18: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	13, // 19: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	7,  // 20: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	18, // 21: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	19, // 22: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	26, // 23: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 24: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	22, // 25: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	10, // 26: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	16, // 27: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	14, // 28: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 29: weir.wire.Command.starts:type_name -> weir.wire.Start
+	23, // 30: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	23, // 31: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 32: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }

@@ -41,6 +41,8 @@ type Founder struct {
 
 	Now       time.Time
 	Simulated Simulated
+	// SetMarker, unless nil, makes the host's marker match the new folder, so that its first start is proved.
+	SetMarker func(run, counter uint64) error
 }
 
 // RecoveryOptions says how to force a recovery.
@@ -331,7 +333,10 @@ func (r *Recovery) cutIDs() error {
 // state at that entry, so that no validator applies an older change of members to it.
 func (r *Recovery) beginEpoch(f *Folder) error {
 	id, index := r.Cluster.Roster.Member(r.founder.Name).Voter, r.snapshot.Checkpoint.Index
-	local, err := (&wire.Local{Name: r.founder.Name, RaftId: id, LogId: r.Cluster.LogId, Epoch: r.Cluster.Epoch, AgeClockUnixNano: r.ageClock}).Encode()
+	local, err := (&wire.Local{
+		Run: id, Start: &wire.Start{RaftId: id, Id: id, Entry: &wire.Mark{}},
+		Name: r.founder.Name, RaftId: id, LogId: r.Cluster.LogId, Epoch: r.Cluster.Epoch, AgeClockUnixNano: r.ageClock,
+	}).Encode()
 	if err != nil {
 		return err
 	}
@@ -350,6 +355,11 @@ func (r *Recovery) beginEpoch(f *Folder) error {
 	}
 	if err := errors.Join(f.Log.ClearSuspect(), f.Log.ClearDoubt()); err != nil {
 		return err
+	}
+	if r.founder.SetMarker != nil {
+		if err := r.founder.SetMarker(id, stored.Counter); err != nil {
+			return err
+		}
 	}
 	return r.snapshot.Save(r.dir, state.Snapshot{})
 }

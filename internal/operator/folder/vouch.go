@@ -70,6 +70,7 @@ func (f *Folder) vouchedIdentity(name string) (*wire.Local, error) {
 		return nil, nil
 	}
 	local.RaftId, local.MovedId = local.MovedId, 0
+	local.Run, local.PreviousRun, local.Start = 0, 0, nil // they spoke for the new ID
 	return local, nil
 }
 
@@ -85,7 +86,7 @@ func (f *Folder) checkVouchable() error {
 }
 
 // Vouch takes an operator's word that the named validator's folder was moved on
-// purpose, and is its newest and only copy, so that it goes on as the voter it was.
+// purpose, and is the only copy in use, so that it goes on as the voter it was. That does not prove it.
 func Vouch(dir disk.FS, name string, simulated Simulated) error {
 	f, err := Inspect(dir)
 	if err != nil {

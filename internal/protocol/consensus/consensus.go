@@ -36,6 +36,12 @@ type Machine interface {
 	CanApply() bool
 	// Apply returns the change that an entry makes to Raft's configuration, if any.
 	Apply(e *raftpb.Entry) *raftpb.ConfChangeV2
+	// Roll is nil unless a unanimous election is both needed and possible.
+	Roll(now time.Time) *Roll
+	// SetStart changes this validator's start, and saves that with the next change on disk.
+	SetStart(*wire.Start)
+	// EntryNaming returns the data of an entry that admits some starts.
+	EntryNaming(starts []*wire.Start, beginsEpoch bool) []byte
 }
 
 // Options starts a Raft. The Writer must be idle.
@@ -52,8 +58,8 @@ type Options struct {
 	Applied record.Mark
 	// Tail is the entries after Applied. Any in the log beyond it are ignored.
 	Tail []*raftpb.Entry
-	// Doubt is that of logstore.Recovery.
-	Doubt bool
+	// Starts is those that the applied entries have admitted.
+	Starts []*wire.Start
 }
 
 // Raft is one life of a Raft node. It is driven by the validator's loop.
@@ -75,15 +81,14 @@ type Raft struct {
 
 	candidacy Candidacy
 
-	// candidates holds the end of the log with which each peer last asked for a vote.
-	candidates map[string]record.Mark
-
 	// toldCommit is the commit index in Raft's last append to each follower.
 	toldCommit map[uint64]uint64
 	// sentAfter is the term of the last append with entries to each follower, and the index before them.
 	sentAfter map[uint64]record.Mark
 
 	election election
+	campaign campaign
+	proofs   proofs
 	silences silences
 	thin     thinLinks
 	reads    reads
@@ -94,7 +99,7 @@ func Start(o Options) (*Raft, error) {
 	w, now := o.Writer, o.Writer.now()
 	hard := w.State()
 	r := &Raft{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
-	r.candidates, r.toldCommit, r.sentAfter = map[string]record.Mark{}, map[uint64]uint64{}, map[uint64]record.Mark{}
+	r.toldCommit, r.sentAfter = map[uint64]uint64{}, map[uint64]record.Mark{}
 	r.storage = &storage{
 		log: w.log, host: w.host, now: w.now, conf: o.Conf,
 		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
@@ -102,7 +107,9 @@ func Start(o Options) (*Raft, error) {
 		terms: slices.DeleteFunc(w.log.Terms(), func(m record.Mark) bool { return m.Index > o.Applied.Index }),
 	}
 	r.storage.add(o.Tail)
-	r.noteLast(o.Tail)
+	r.proofs = proofs{named: map[uint64]*wire.Start{}, admitting: map[uint64]*wire.Start{}, elected: map[uint64]*wire.Start{}}
+	r.noteStarts(o.Starts)
+	r.noteEntries(o.Tail)
 	r.Tail = nil
 	r.spread = spread.New(bulkLanes{o.Peers}, o.SpreadRate, r.stepAppend)
 
@@ -222,6 +229,7 @@ func (r *Raft) Advance(now time.Time, candidacy Candidacy) {
 	r.candidacy = candidacy
 	r.drainReady()
 	r.keepTime(now)
+	r.nameStarts()
 	r.reads.advance(now, r)
 	r.drainReady()
 	r.storage.expireChunks(now)
@@ -242,8 +250,8 @@ func (r *Raft) drainReady() {
 }
 
 func (r *Raft) handle(ready raft.Ready) {
-	r.noteLast(ready.Entries)
 	r.noteState(ready.HardState, ready.SoftState, ready.Entries)
+	r.noteEntries(ready.Entries)
 	r.reads.onIndexes(ready.ReadStates)
 
 	// Raft sends a request for votes before the candidate's own term is on disk.
@@ -276,12 +284,6 @@ func (r *Raft) handle(ready raft.Ready) {
 	r.Writer.append(write, afterSync)
 }
 
-func (r *Raft) noteLast(entries []*raftpb.Entry) {
-	if n := len(entries); n > 0 {
-		r.last = record.Mark{Index: entries[n-1].GetIndex(), Term: entries[n-1].GetTerm()}
-	}
-}
-
 func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries []*raftpb.Entry) {
 	wasLeading, oldTerm, oldLeader := r.Leading(), r.term, r.leader
 	if hard != nil {
@@ -293,10 +295,18 @@ func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries [
 	stillLeads := wasLeading && r.Leading() && r.term == oldTerm
 	if wasLeading && !stillLeads {
 		r.resignedTerm = oldTerm
+		clear(r.proofs.admitting)
+		clear(r.proofs.elected)
+	}
+	if r.role == raft.StateCandidate && r.campaign.roll != nil {
+		r.giveUpProof()
 	}
 	if r.Leading() && !stillLeads {
 		first := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.term })
 		r.firstOfTerm = entries[first].GetIndex()
+		if roll := r.campaign.roll; roll != nil {
+			r.admitRoll(roll, entries[first])
+		}
 	}
 	if r.term != oldTerm || r.leader != oldLeader {
 		r.onLeaderChange(r.Writer.now(), r.term != oldTerm)
@@ -328,25 +338,24 @@ func (r *Raft) noteVoters(conf *raftpb.ConfState) {
 	r.Writer.handoff.proves.Store(slices.Equal(conf.GetVoters(), []uint64{r.id}))
 }
 
-// give hands Raft a message that has passed every guard.
+// give hands Raft a message that has passed every guard. Raft fails only at a response from a node that is not a member.
 func (r *Raft) give(m *raftpb.Message) {
-	if grantsVote(m) {
-		r.count(m)
-	} else {
-		_ = r.node.Step(m) // it fails only for a response from a node that is not a member
+	if !grantsVote(m) {
+		_ = r.node.Step(m)
+		return
+	}
+	for _, vote := range r.countable(m) {
+		_ = r.node.Step(vote)
 	}
 }
 
 func (r *Raft) deliver(m *raftpb.Message) {
-	if grantsVote(m) && r.InDoubt() {
-		m.Context = castInDoubt
-	}
 	if m.GetTo() == r.id {
 		r.give(m)
 		return
 	}
 	switch peer := r.Peers.WithID(m.GetTo()); {
-	case peer == nil || r.regretsVote(peer, m):
+	case peer == nil:
 	case m.GetType() == raftpb.MsgApp:
 		if r.onlyNewsOfCommit(m) {
 			return
@@ -358,6 +367,8 @@ func (r *Raft) deliver(m *raftpb.Message) {
 		r.spread.Send(r.Writer.now(), peer.Name, m)
 	case m.GetType() == raftpb.MsgPreVote:
 		r.sendPreVote(r.Writer.now(), peer, m)
+	case m.GetType() == raftpb.MsgVote:
+		r.askForVote(peer, wire.Control, m)
 	default:
 		r.Peers.Send(peer.Name, wire.Control, &wire.Message{Raft: m})
 	}

@@ -22,9 +22,7 @@ const (
 	silenceMargin   = 2
 	silenceHalfLife = 10 * time.Second
 
-	// A validator that has not caught up holds out for a longer log for this many timeouts.
-	holdOutTimeouts = 8
-	maxBackoff      = 3 // doublings
+	maxBackoff = 3 // doublings
 	// maxSyncWait keeps a hung disk's delay from putting elections off for as long.
 	maxSyncWait = 5 * time.Second
 )
@@ -49,13 +47,6 @@ type election struct {
 	yielded   bool      // to a pre-vote, since the last campaign
 	terms     int       // that have begun without a leader
 	rivals    rivals
-
-	preVotes, votes ballot
-
-	// timeInReach is how long each voter has been in reach without a leader, over all
-	// its links: one that flaps must not put an election off for ever.
-	timeInReach map[uint64]time.Duration
-	countedAt   time.Time
 }
 
 // syncWait is time that was allowed for a count of syncs, each of a delay.
@@ -77,7 +68,6 @@ func (r *Raft) shortenSyncWait(now time.Time) {
 
 func (r *Raft) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
-	r.countTimeInReach(now)
 	r.watchLeadersLinks(now)
 	r.retryLostVote(now)
 	r.shortenSyncWait(now)
@@ -99,9 +89,24 @@ func (r *Raft) keepTime(now time.Time) {
 			r.silences.note(now, now.Sub(e.heardLeader)) // if that was a mistake, it is not made again
 			_ = r.node.ForgetLeader()                    // it cannot fail on a follower
 		}
-	case !now.Before(e.turnsFrom) && r.mayCampaign() && !now.Before(e.turnsFrom.Add(r.turn(now))):
+	case !now.Before(e.turnsFrom) && r.mayCampaign():
+		r.campaignInTurn(now)
+	}
+}
+
+func (r *Raft) campaignInTurn(now time.Time) {
+	switch e, roll := &r.election, r.Machine.Roll(now); {
+	case roll == nil && !r.Proved():
+		e.turnsFrom = now.Add(settleTime) // so that the turns begin when the last voter comes
+	case !now.Before(e.turnsFrom.Add(r.turn(now, roll != nil))):
+		if roll != nil && roll.BeginsEpoch {
+			r.passUnknownTerms()
+		}
 		_ = r.node.Campaign() // it cannot fail
-		e.yielded, e.preVotes = false, ballot{}
+		// Raft may have declined, and still be counting the votes of the last.
+		if e.yielded = false; r.node.BasicStatus().RaftState == raft.StatePreCandidate {
+			r.campaign = campaign{roll: roll}
+		}
 		e.turnsFrom = now.Add(r.jitter(2 * r.turnLength()))
 	}
 }
@@ -115,17 +120,15 @@ func (r *Raft) mayCampaign() bool {
 func (r *Raft) turnLength() time.Duration { return turnTime + 2*r.Peers.RoundTrip() }
 
 // turn is how long this node lets better-placed voters try first.
-func (r *Raft) turn(now time.Time) time.Duration {
-	if r.tooOldToElect(now, r.last.Term, r.last.Index) {
-		return time.Hour // in effect, until it stops holding out
-	}
+func (r *Raft) turn(now time.Time, unanimous bool) time.Duration {
 	var wait time.Duration
 	if r.candidacy.Unfit {
 		wait = r.Peers.Timeout()
 	}
 	for _, p := range r.Peers.Voters(now) {
 		better := cmp.Or(compareLogs(p, r.last.Term, r.last.Index), cmp.Compare(r.Peers.Self.Name, p.Name)) > 0
-		if better && p.In(api.PhaseFollower) && p.Pulse.CanLead && !p.Pulse.Unfit {
+		stands := p.In(api.PhaseFollower) && p.Pulse.CanLead || unanimous && p.In(api.PhaseUnproved)
+		if better && stands && !p.Pulse.Unfit {
 			wait += r.turnLength()
 		}
 	}
@@ -134,47 +137,6 @@ func (r *Raft) turn(now time.Time) time.Duration {
 
 func compareLogs(p *peers.Peer, term, index uint64) int {
 	return cmp.Or(cmp.Compare(p.Pulse.LastTerm, term), cmp.Compare(p.Pulse.LastIndex, index))
-}
-
-// tooOldToElect reports whether a log is too old to vote for. Until this node has
-// caught up it cannot be sure that it forgot nothing, so it holds out for the
-// best log in reach, unless that voter has had its chance and not won.
-func (r *Raft) tooOldToElect(now time.Time, term, index uint64) bool {
-	if r.reads.caughtUp {
-		return false
-	}
-	for _, p := range r.Peers.Voters(now) {
-		inReach := r.election.timeInReach[p.Pulse.RaftId]
-		if p.Pulse.CanLead && compareLogs(p, term, index) > 0 && inReach < holdOutTimeouts*r.Peers.Timeout() {
-			return true
-		}
-	}
-	return false
-}
-
-// regretsVote reports whether a vote should not leave after all, because a better log
-// has come in reach since it was asked for.
-func (r *Raft) regretsVote(to *peers.Peer, m *raftpb.Message) bool {
-	if !grantsVote(m) {
-		return false
-	}
-	log := r.candidates[to.Name]
-	return r.tooOldToElect(r.Writer.now(), log.Term, log.Index)
-}
-
-func (r *Raft) countTimeInReach(now time.Time) {
-	e := &r.election
-	if r.leader != raft.None || r.reads.caughtUp {
-		return
-	}
-	if e.timeInReach == nil {
-		e.timeInReach, e.countedAt = map[uint64]time.Duration{}, now
-	}
-	step := min(now.Sub(e.countedAt), r.Peers.Timeout()) // a pause of this process gives nobody a chance
-	e.countedAt = now
-	for _, p := range r.Peers.Voters(now) {
-		e.timeInReach[p.Pulse.RaftId] += step
-	}
 }
 
 func (r *Raft) hearLeader(now time.Time, m *raftpb.Message) {

@@ -3,10 +3,10 @@ package consensus
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/protocol/peers"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // readContextBytes is the length of the context in Raft's own heartbeats.
@@ -14,8 +14,11 @@ const readContextBytes = 8
 
 // step takes a Raft message from a trusted peer. Raft checks little of what it
 // is given, and panics at some of it.
-func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
-	if !r.takes(from, m) || r.ProvesLoss(from, m) {
+func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedStart uint64) {
+	if !r.takes(from, m) || !r.mayHear(from, m, namedStart) {
+		return
+	}
+	if r.proofs.forgot = r.proofs.forgot || r.provesLoss(m); r.proofs.forgot {
 		return
 	}
 	if kind := m.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && r.shuns(now, m.GetTerm()) {
@@ -30,12 +33,15 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		r.hearLeader(now, m)
 		defer r.announceBase(from, m)
+		if !r.Proved() {
+			m = r.withoutCommit(m)
+		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if r.tooOldToElect(now, m.GetLogTerm(), m.GetIndex()) {
+		r.hearCandidate(now, from, m)
+		if m.GetType() == raftpb.MsgVote && namedStart != 0 {
+			r.answerRoll(m)
 			return
 		}
-		r.candidates[from.Name] = record.Mark{Index: m.GetIndex(), Term: m.GetLogTerm()}
-		r.hearCandidate(now, from, m)
 	case raftpb.MsgPreVoteResp:
 		if !m.GetReject() && r.standsAside(now) {
 			return
@@ -47,9 +53,10 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 			r.spread.Acknowledged(from.Name, m.GetIndex())
 		}
 	case raftpb.MsgTimeoutNow:
-		if r.candidacy.Abstaining {
+		if r.candidacy.Abstaining || r.node.BasicStatus().RaftState != raft.StateFollower {
 			return
 		}
+		r.campaign = campaign{}
 	case raftpb.MsgReadIndex:
 		if !r.Established() {
 			return // Raft would queue it without bound; the sender asks again
@@ -57,12 +64,6 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message) {
 	default:
 	}
 	r.give(m)
-}
-
-// ProvesLoss reports whether a message shows that the leader has seen this Raft ID
-// acknowledge more than it holds. Raft would panic at it.
-func (r *Raft) ProvesLoss(from *peers.Peer, m *raftpb.Message) bool {
-	return m.GetType() == raftpb.MsgHeartbeat && r.takes(from, m) && m.GetTerm() >= r.term && m.GetCommit() > r.last.Index
 }
 
 func (r *Raft) takes(from *peers.Peer, m *raftpb.Message) bool {

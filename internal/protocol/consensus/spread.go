@@ -15,14 +15,14 @@ func (r *Raft) Receive(now time.Time, from *peers.Peer, m *wire.Message) {
 	if spread.Carries(m) {
 		r.spread.Receive(now, from.Name, m)
 	} else {
-		r.step(now, from, m.Raft)
+		r.step(now, from, m.Raft, m.NamedStart)
 	}
 }
 
 // stepAppend takes an append that may have waited for a relay, and outlived its link.
 func (r *Raft) stepAppend(now time.Time, from string, m *raftpb.Message) {
 	if peer := r.Peers.Named(from); peer != nil && peer.Trusted() {
-		r.step(now, peer, m)
+		r.step(now, peer, m, 0)
 	}
 }
 

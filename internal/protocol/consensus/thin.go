@@ -86,5 +86,5 @@ func (r *Raft) sendPreVote(now time.Time, to *peers.Peer, m *raftpb.Message) {
 	case asking < turnTime && !r.Peers.Lagging(now, to):
 		m.Context = ballast // Raft reads it only to tell a handover
 	}
-	r.Peers.Send(to.Name, lane, &wire.Message{Raft: m})
+	r.askForVote(to, lane, m)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/marker"
 )
 
 const (
@@ -23,9 +24,10 @@ const (
 // during the last. It outlives a Raft, which is made anew when the Raft ID or
 // the log is replaced.
 type Writer struct {
-	log  *logstore.Log
-	host host.Host
-	now  func() time.Time
+	log    *logstore.Log
+	marker *marker.Marker
+	host   host.Host
+	now    func() time.Time
 
 	// queue is bounded by the leader's limit on what is in flight to a follower,
 	// and on the leader by credit.
@@ -62,16 +64,13 @@ type change struct {
 
 // NewWriter continues from the state that the log was opened with. While a sync is
 // under way, it appends for the next whenever aheadBytes have gathered.
-func NewWriter(log *logstore.Log, state logstore.State, h host.Host, now func() time.Time, aheadBytes int) *Writer {
+func NewWriter(log *logstore.Log, state logstore.State, m *marker.Marker, h host.Host, now func() time.Time, aheadBytes int) *Writer {
 	state.Local = nil
-	return &Writer{log: log, host: h, now: now, wanted: state, durable: state, handoff: handoff{log: log, now: now, aheadBytes: aheadBytes}}
+	return &Writer{log: log, marker: m, host: h, now: now, wanted: state, durable: state, handoff: handoff{log: log, now: now, aheadBytes: aheadBytes}}
 }
 
 // State is the term, vote and commit index, whether durable yet or not.
 func (w *Writer) State() logstore.State { return w.wanted }
-
-// Counter is the durable counter, which may be announced.
-func (w *Writer) Counter() uint64 { return w.durable.Counter }
 
 // Durable is the state on disk.
 func (w *Writer) Durable() logstore.State { return w.durable }
@@ -165,8 +164,7 @@ func supersede(older, newer []*raftpb.Message) []*raftpb.Message {
 	return older
 }
 
-// promise queues a change that peers will rely on. Only those raise the counter:
-// if saving notes did, peers would never stop saving theirs.
+// promise queues a change that peers will rely on. Only those raise the counter.
 func (w *Writer) promise(c *change) {
 	w.wanted.Counter++
 	w.enqueue(c)
@@ -246,6 +244,7 @@ func (w *Writer) finish(count int, startedAt time.Time) {
 		}
 		w.handed, w.syncs = w.handed-count, w.syncs+1
 		w.durable, w.durable.Local = last.state, nil
+		w.marker.Advance(last.state.Counter)
 	}
 
 	var entries []*raftpb.Entry

@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/marker"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -45,7 +46,7 @@ func newRig(t *testing.T, syncEnds func(start time.Duration) time.Duration) *rig
 	r := &rig{Disk: memdisk.New(), syncEnds: syncEnds}
 	log, _, err := logstore.Open(r, logstore.Options{SectorBytes: memdisk.TearBytes})
 	must(t, err)
-	r.Writer = NewWriter(log, logstore.State{}, r, func() time.Time { return time.Unix(1e9, 0).Add(r.now) }, DefaultAheadBytes)
+	r.Writer = NewWriter(log, logstore.State{}, new(marker.Marker), r, func() time.Time { return time.Unix(1e9, 0).Add(r.now) }, DefaultAheadBytes)
 	return r
 }
 
@@ -180,8 +181,8 @@ func TestJobsDoNotPileUpBehindASlowRename(t *testing.T) {
 	}
 	names, err := r.List()
 	must(t, err)
-	if !slices.Contains(names, fmt.Sprintf("log-counter-%016x", r.Counter())) {
-		t.Fatalf("the counter is %d, and the folder holds %v", r.Counter(), names)
+	if !slices.Contains(names, fmt.Sprintf("log-counter-%016x", r.marker.Counter())) {
+		t.Fatalf("the counter is %d, and the folder holds %v", r.marker.Counter(), names)
 	}
 }
 
@@ -200,8 +201,8 @@ func TestAPowerLossTakesNothingThatWasCalledDurable(t *testing.T) {
 		r.PowerLoss(rng)
 		log, found, err := logstore.Open(r.Disk, logstore.Options{SectorBytes: memdisk.TearBytes})
 		must(t, err)
-		if log.Last().Index < durable || found.State.Counter < r.Counter() || found.Suspect != "" || found.Doubt {
-			t.Fatalf("seed %d: entry %d and counter %d were durable, and the log opens at %d with %+v", seed, durable, r.Counter(), log.Last().Index, found)
+		if log.Last().Index < durable || found.State.Counter < r.marker.Counter() || found.Suspect != "" || found.Doubt {
+			t.Fatalf("seed %d: entry %d and counter %d were durable, and the log opens at %d with %+v", seed, durable, r.marker.Counter(), log.Last().Index, found)
 		}
 	}
 }
@@ -242,8 +243,8 @@ func TestASoleVoterWaitsForRoomToProveASync(t *testing.T) {
 	r.renamesFail = true
 	for range 3 {
 		r.appendEntry(100)
-		if step(); r.Counter() != 1 || r.Err() != nil {
-			t.Fatalf("with no room the counter is %d: %v", r.Counter(), r.Err())
+		if step(); r.marker.Counter() != 1 || r.Err() != nil {
+			t.Fatalf("with no room the counter is %d: %v", r.marker.Counter(), r.Err())
 		}
 	}
 	r.renamesFail = false
@@ -253,6 +254,6 @@ func TestASoleVoterWaitsForRoomToProveASync(t *testing.T) {
 	names, err := r.List()
 	must(t, err)
 	if !r.Idle() || !slices.Contains(names, fmt.Sprintf("log-counter-%016x", 4)) {
-		t.Errorf("the counter is %d, and a power cut leaves %v", r.Counter(), names)
+		t.Errorf("the counter is %d, and a power cut leaves %v", r.marker.Counter(), names)
 	}
 }

@@ -17,7 +17,7 @@ func Stalled(delay, median time.Duration) bool { return delay > SlowDisk && dela
 func (v *View) healthy(p *Peer) bool { return !p.ShortOfSpace && v.keepsUp(p) }
 
 func (v *View) keepsUp(p *Peer) bool {
-	return p.Current && p.Match >= v.Cluster.Roster.Index && !Stalled(p.syncDelay(), v.MedianSyncDelay)
+	return p.Current && !p.Unproved && p.Match >= v.Cluster.Roster.Index && !Stalled(p.syncDelay(), v.MedianSyncDelay)
 }
 
 // self is the leader as its peers are described. Its own lag in applying holds no commit back.

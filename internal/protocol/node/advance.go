@@ -33,6 +33,7 @@ func (n *Node) Advance() (next time.Time) {
 		if n.running() {
 			n.raft.Advance(now, n.candidacy)
 		}
+		n.showProof()
 		next = earliest(n.tickedAt.Add(tick), n.lead(now))
 		next = earliest(next, n.Ingress.Advance(now, n.situation()))
 	}
@@ -60,6 +61,7 @@ func (n *Node) tick(now time.Time) {
 	n.learnMembers()
 	n.commands.Expire(now)
 	n.fetch(now)
+	n.noteStuck(now)
 	n.keepUp(now)
 	n.tendOutboxes(now)
 	if n.running() {

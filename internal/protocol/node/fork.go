@@ -7,17 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// A sole voter commits without asking anyone, so after a rollback it makes a second log under
-// the same ID and epoch. Its counter may pass every peer's note before it meets one, but the
-// terms of the two logs differ for good.
-
-// termLeap bounds the random number of terms that a voter skips when it may begin a fork,
-// so that two starts from one snapshot do not lead in the same term.
-const termLeap = 1 << 20
+// Logs fork only outside the promise: if a majority go back to snapshots together, a disk is trusted
+// wrongly, or an operator goes on without a voter that held writes. This limits the harm.
 
 // ErrForked stops a validator, and keeps it from starting again on the same folder.
 var ErrForked = errors.New("this folder has gone back to a time when it held the only vote, so it may differ from the log: " +
@@ -28,17 +25,6 @@ func (n *Node) soleVoter() bool {
 	return len(conf.GetVotersOutgoing()) == 0 && slices.Equal(conf.GetVoters(), []uint64{n.peers.Self.RaftID})
 }
 
-// mayFork reports whether a starting voter is about to elect a leader, though it could have made
-// a majority with those that are out of reach, and forgotten that.
-func (n *Node) mayFork(now time.Time) bool {
-	roster := n.peers.Roster()
-	// A leap would unseat a leader.
-	led := slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool {
-		return p.Pulse.TakesWrites || p.In(api.PhaseLeader)
-	})
-	return n.soleVoter() || n.votes() && !led && roster.Voters()-n.intactVoters(now)+1 >= roster.Majority()
-}
-
 // checkFork distrusts a peer that has committed what this log has not, and never will.
 // It stops a sole voter, whose log must hold all that anyone has committed.
 func (n *Node) checkFork(p *peers.Peer) (forked bool) {
@@ -46,9 +32,9 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 		return false
 	}
 	theirs := p.Pulse.GetApplied().Value()
-	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs)
+	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs) || n.undone(theirs)
 	// While a committed entry waits to be applied, it may have given others a vote.
-	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
+	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.proved() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
 	n.forks.note(p, differs)
 	if !differs && !lacks && !p.Pulse.Forked {
 		return false
@@ -57,6 +43,13 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 		n.onForgot()
 	}
 	return true
+}
+
+// undone reports whether the cluster has gone on without an entry. Unlike its own log, that outlasts a trim.
+func (n *Node) undone(m record.Mark) bool {
+	return slices.ContainsFunc(n.State.Cluster().Recoveries, func(r *wire.Recovery) bool {
+		return r.InLog && m.Term < r.LastTerm+consensus.EpochTerms && (m.Term > r.LastTerm || m.Position > r.LastPosition)
+	})
 }
 
 // forks is the members whose applied entries have differed from this validator's. Only the one

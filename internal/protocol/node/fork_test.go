@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -24,6 +26,10 @@ func TestASoleVoterStopsAtAPeerThatHasCommittedWhatItHasNot(t *testing.T) {
 			theirs(pulse.Applied)
 			r.OnMessage("b", wire.Control, &wire.Message{Pulse: pulse})
 			r.awaitFailure(ErrForked)
+			r.PowerLoss(rand.New(rand.NewPCG(1, 2)))
+			if _, err := Open(r.options); !errors.Is(err, ErrForked) {
+				t.Fatalf("starting again gave %v", err)
+			}
 		})
 	}
 }

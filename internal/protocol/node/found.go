@@ -30,6 +30,7 @@ func (n *Node) Found(request api.Found, done func(api.CommandResult, error)) {
 			done(api.CommandResult{}, api.Errorf(api.Rejected, "saving the new log: %v", err))
 			return
 		}
+		machine{n}.SetStart(n.peers.Self.Start.At(&wire.Mark{})) // no disk is older than a log made just now
 		n.options.Log.Info("founded the log", "log_id", founding.LogID)
 		done(api.CommandResult{Message: "founded log " + founding.LogID.String()}, nil)
 	})

@@ -7,20 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
-const (
-	saveNotesEvery = time.Second
-	// stragglerWait is how long a starting validator waits for the notes of the
-	// peers beyond a majority.
-	stragglerWait = 300 * time.Millisecond
-	// linkWait bounds its wait for links that are being made. With a round trip of 600 ms,
-	// a link brings its first pulse after 2.7 s. A sole voter must be dialled, which takes longer.
-	linkWait, soleLinkWait = 3 * time.Second, 4 * time.Second
-)
+const saveEvery = time.Second
 
 // identity is the life of the Raft ID. An ID belongs to one life of one folder:
 // a validator that may have forgotten something takes a new one, and joins as a
@@ -30,10 +23,7 @@ type identity struct {
 	// an older one that the roster lacks may have voted before it was replaced.
 	minted  bool
 	wantsIn bool
-	// checked is set once notes have been compared with a majority.
-	checked    bool
-	majorityAt time.Time
-	savedAt    time.Time
+	savedAt time.Time
 	// movedID was retired only because the folder had moved.
 	movedID uint64
 	// forked is set if the folder has gone back to when it held the only vote.
@@ -56,15 +46,15 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 	n.lineage = lineage{local.LogId, local.Epoch}
 	n.peers.JoinOnly(cmp.Or(local.Epoch, n.options.JoinEpoch))
 	n.retention.Clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
-	n.peers.Notes.Restore(local.Notes)
 	n.peers.Self.RaftID = local.RaftId
+	n.judgeFolder(local, found)
 	if found.OnlyMoved {
 		n.identity.movedID = cmp.Or(local.MovedId, local.RaftId)
 	} else if found.Suspect == "" {
 		n.identity.movedID = local.MovedId
 	}
 	if n.identity.doubt = found.Doubt; found.Doubt {
-		n.options.Log.Warn("the log's last write was damaged, and is cut off; until this validator has caught up, its vote counts only if all voters agree")
+		n.options.Log.Warn("the log's last write was damaged, and is cut off")
 	}
 	switch {
 	case found.Suspect != "":
@@ -78,20 +68,20 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 
 func (n *Node) local(id uint64) []byte {
 	local, err := (&wire.Local{
-		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, Notes: n.peers.Notes.All(),
+		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked,
+		Run: n.peers.Self.Run, PreviousRun: n.previousRun, Start: n.peers.Self.Start,
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()),
 	}).Encode()
 	if err != nil {
 		n.Fail(err)
 	}
-	n.peers.Notes.Changed = false
 	return local
 }
 
 // onForgot acts on a peer's proof that the folder has gone back in time. Raft can
-// mend any such log but a sole voter's, which commits without asking anyone.
+// mend any such log but that of a sole voter that was believed, and so may have committed alone.
 func (n *Node) onForgot() {
-	n.identity.forked = n.identity.forked || slices.Equal(n.State.Cluster().GetConf().GetVoters(), []uint64{n.peers.Self.RaftID})
+	n.identity.forked = n.identity.forked || n.soleVoter() && n.proved()
 	n.retire("a peer has seen it hold more than its folder does")
 }
 
@@ -112,13 +102,14 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.stopRaft()
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.recall.warnedBy = nil // of the ID that is given up
 	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, doubt: n.identity.doubt}
 
 	id := wire.RaftID(n.options.Random.Uint64())
+	n.peers.Self.Start = n.newStart(id).At(&wire.Mark{}) // it has promised nothing
 	hard := n.writer.State()
 	n.writer.SetLocal(n.local(id))
 	n.writer.Save(hard.Term, 0, min(hard.Commit, committedThrough), func() {
+		n.options.Marker.Claim(n.peers.Self.Run)
 		adopt := func() { n.peers.Self.RaftID = id }
 		switch {
 		case n.identity.forked:
@@ -140,7 +131,7 @@ func (n *Node) SaveCommit() (err error) {
 	return err
 }
 
-// tendIdentity saves the notes, and follows the ID into and out of the roster.
+// tendIdentity saves what no sync has carried, and follows the ID into and out of the roster.
 func (n *Node) tendIdentity(now time.Time) {
 	id, me := n.peers.Self.RaftID, &n.identity
 	if id == 0 {
@@ -149,19 +140,21 @@ func (n *Node) tendIdentity(now time.Time) {
 	if n.running() && n.membersUnsaved() {
 		n.writer.Flush() // a restart must not forget who the voters are
 	}
-	if me.doubt && n.running() && !n.raft.InDoubt() {
+	if me.doubt && n.running() && n.proved() {
 		me.doubt = false
 		n.writer.Alone(n.log.ClearDoubt, nil)
 	}
-	if now.Sub(me.savedAt) >= saveNotesEvery {
+	if now.Sub(me.savedAt) >= saveEvery {
 		me.savedAt = now
 		if n.retention.Clock.Unsaved(now) && n.log.Last().Position > n.log.Base().Position {
 			n.writer.SetLocal(n.local(id))
 		}
 		n.writer.Flush()
-		if n.peers.Notes.Changed {
-			n.writer.SetLocal(n.local(id))
-		}
+	}
+	if n.running() && !n.proved() && n.spared(now) &&
+		slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return leads(p) && p.Pulse.Start == nil }) {
+		n.retire("its disk is unproved, and a leader of release 0.4.0 can admit it only under a new ID")
+		return
 	}
 	member := n.peers.Roster().Member(n.options.Name)
 	if member.Has(id) {
@@ -171,45 +164,20 @@ func (n *Node) tendIdentity(now time.Time) {
 			n.writer.SetLocal(n.local(id))
 			n.writer.Flush()
 		}
-	} else if me.checked && member != nil && !me.minted {
+	} else if member != nil && !me.minted && n.rosterIsCurrent(now) {
 		n.retire("the cluster no longer lists it")
 		return
 	}
-	me.wantsIn = me.checked && me.minted
+	me.wantsIn = n.running() && me.minted
 }
 
-// checkNotes reports whether the validator may speak in Raft: it has compared
-// notes with enough intact voters to make a majority, and briefly waited for the rest.
-func (n *Node) checkNotes(now time.Time) bool {
-	me, roster := &n.identity, n.peers.Roster()
-	if me.checked {
-		return true
-	}
-	if n.heedWarnings() {
-		return false
-	}
-	intact := n.intactVoters(now)
-	if intact < roster.Majority() {
-		me.majorityAt = time.Time{}
-		return false
-	}
-	if me.majorityAt.IsZero() || n.expectsNotes(now) {
-		me.majorityAt = now
-	}
-	// A sole voter always waits: after a rollback, its roster lacks today's voters.
-	heardAll := intact == roster.Voters() && intact > 1
-	me.checked = me.minted || heardAll || now.Sub(me.majorityAt) >= stragglerWait
-	return me.checked
+// rosterIsCurrent reports whether a majority is in reach, with a leader that has applied all earlier terms.
+func (n *Node) rosterIsCurrent(now time.Time) bool {
+	return n.running() && n.intactVoters(now) >= n.peers.Roster().Majority() && slices.ContainsFunc(n.peers.Members(now), leads)
 }
 
-// expectsNotes reports whether a peer may be running, and be too far away to have been heard yet.
-func (n *Node) expectsNotes(now time.Time) bool {
-	o, sole, waited := &n.options, n.soleVoter(), now.Sub(n.openedAt)
-	if waited > soleLinkWait || waited > linkWait && !sole {
-		return false
-	}
-	unheard := func(p *peers.Peer) bool { return !p.Trusted() && p.Distrust == "" && !n.wasRemoved(p.Name) }
-	return slices.ContainsFunc(n.peers.Linked(), unheard) || o.Linking != nil && (o.Linking() || sole && o.AwaitsCallers())
+func leads(p *peers.Peer) bool {
+	return p.In(api.PhaseLeader) && p.Pulse.Applied.GetTerm() == p.Pulse.Term
 }
 
 // intactVoters counts the voters in reach under their own IDs, this one included.

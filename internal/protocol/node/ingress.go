@@ -23,12 +23,15 @@ func (n *Node) knownLeader() ingress.Leader {
 
 func (n *Node) situation() ingress.Situation {
 	leader := n.knownLeader()
+	if n.Unproved() {
+		leader = ingress.Leader{}
+	}
 	situation := ingress.Situation{
 		Leader: leader, Reason: api.NoLeader, Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTripTo(leader.Name),
 		Behind: n.progress.behind(n.applied.Index), Refusing: !n.stopping.IsZero() || n.congestion.Congested(),
 		Scope: n.scope,
 	}
-	if !n.running() || n.identity.wantsIn || n.congestion.Congested() {
+	if !n.running() || n.Unproved() || n.identity.wantsIn || n.congestion.Congested() {
 		situation.Reason = api.CatchingUp
 	}
 	return situation
@@ -36,7 +39,7 @@ func (n *Node) situation() ingress.Situation {
 
 // refusalScope says whether other validators may be taking writes while this one cannot.
 func (n *Node) refusalScope(now time.Time) api.Scope {
-	alone := !n.running() || n.identity.wantsIn || !n.stopping.IsZero() || n.congestion.Congested() ||
+	alone := !n.running() || n.Unproved() || n.identity.wantsIn || !n.stopping.IsZero() || n.congestion.Congested() ||
 		n.progress.behind(n.applied.Index) || n.peers.Roster().Member(n.options.Name) == nil ||
 		!n.peers.Reachable(now, n.peers.Named(n.knownLeader().Name)) && n.intactVoters(now) < n.peers.Roster().Majority()
 	if alone {

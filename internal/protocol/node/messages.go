@@ -8,7 +8,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/spread"
 )
 
-// OnLinkUp starts the comparison of notes that a link must begin with.
+// OnLinkUp sends the pulse that a link must begin with.
 func (n *Node) OnLinkUp(peer string) {
 	now := n.options.Now()
 	n.sendPulse(now, n.peers.OnLinkUp(now, peer))
@@ -30,24 +30,22 @@ func (n *Node) OnLinkDown(peer string) {
 // OnMessage takes a message from a peer.
 func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	now := n.options.Now()
-	if n.Recalling() {
-		n.keepWarning(peer, m.Pulse)
-	}
 	if n.Recalling() || n.wasRemoved(peer) {
 		n.peers.Ignore(now, peer, lane)
 		return
 	}
-	from, forgot := n.peers.OnMessage(now, peer, lane, m)
+	from := n.peers.OnMessage(now, peer, lane, m)
 	if from != nil && n.checkFork(from) {
 		return
-	}
-	if forgot || from != nil && n.running() && n.raft.ProvesLoss(from, m.Raft) {
-		n.onForgot()
 	}
 	switch {
 	case from == nil || n.Err() != nil:
 	case n.running() && (m.Raft != nil || spread.Carries(m)):
-		n.raft.Receive(now, from, m)
+		if n.raft.Receive(now, from, m); n.raft.Forgot() {
+			n.onForgot()
+		}
+	case m.Pulse != nil:
+		n.hearOfStart(from)
 	case m.Outboxes != nil:
 		n.onOutboxes(now, peer, m.Outboxes)
 	case m.Fetch != nil:

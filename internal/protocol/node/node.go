@@ -36,6 +36,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/marker"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -59,8 +60,10 @@ type Options struct {
 	// Lost fails once the folder is known to lack a file, and never waits for the disk. It may be nil.
 	Lost func() error
 	Host host.Host
-	// Linking and AwaitsCallers are the transport's. Both are nil where links take no time to make.
-	Linking, AwaitsCallers func() bool
+	// Marker outlives the process, and not the boot. Nil means a blank one.
+	Marker *marker.Marker
+	// TrustOwnDisk is that of the configuration.
+	TrustOwnDisk bool
 	// Now measures durations, and never jumps. TimeOfDay is the machine's clock, which
 	// may be wrong; nil means Now.
 	Now, TimeOfDay func() time.Time
@@ -119,6 +122,7 @@ type Node struct {
 	forks      forks
 	recovery   recovery
 	recall     recall
+	vouch      vouch
 	leading    *leader.Leader // nil unless it leads
 	commands   leader.Forwarder
 	transfers  *transfer.Planner
@@ -136,15 +140,18 @@ type Node struct {
 	scope       api.Scope // of refusals
 
 	// loopback holds messages between the leader's own ingress and its sequencer.
-	loopback []*wire.Message
-	openedAt time.Time
-	tickedAt time.Time
-	said     pulseSummary
-	leader   ingress.Leader // as last logged
-	stopping time.Time      // when a shutdown began
-	current  atomic.Bool
+	loopback   []*wire.Message
+	tickedAt   time.Time
+	stuckSince time.Time // zero unless it cannot read its folder back without its peers
+	said       pulseSummary
+	leader     ingress.Leader // as last logged
+	stopping   time.Time      // when a shutdown began
+	current    atomic.Bool
 	// confirmed is the opposite of api.Info.Unconfirmed.
 	confirmed atomic.Bool
+	unproved  atomic.Bool
+	// previousRun is the process whose marker this one found, or zero.
+	previousRun uint64
 }
 
 // Open reads the data folder's tail. The rest of recovery happens as it advances.
@@ -156,6 +163,7 @@ func Open(o Options) (*Node, error) {
 	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
 	o.WatchClients = cmp.Or(o.WatchClients, defaultWatchClients)
 	o.Reads = cmp.Or(o.Reads, record.NewestLevel)
+	o.Marker = cmp.Or(o.Marker, new(marker.Marker))
 	if o.TimeOfDay == nil {
 		o.TimeOfDay = o.Now
 	}
@@ -173,14 +181,14 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	now := o.Now()
-	n.log, n.outboxes, n.openedAt, n.tickedAt = log, outboxes.New(now, func(at time.Time) time.Time { return n.clock.best(at) }), now, now
+	n.log, n.outboxes, n.tickedAt = log, outboxes.New(now, func(at time.Time) time.Time { return n.clock.best(at) }), now
 	n.recall.through = found.State.Commit
 	n.commands = leader.Forwarder{Random: o.Random, Send: n.send}
 	n.Reader = reader.New(log, n.State, cmp.Or(o.BatchCacheBytes, batches.DefaultCacheBytes))
 	n.upkeep = n.newUpkeep(reserved)
-	n.writer = consensus.NewWriter(log, found.State, o.Host, o.Now, o.AheadBytes)
-	self := peers.Self{Name: o.Name, Run: o.Random.Uint64(), StartCounter: found.State.Counter}
-	n.peers = peers.New(now, self, o.Host, o.Seeds, n.writer.Counter)
+	n.writer = consensus.NewWriter(log, found.State, o.Marker, o.Host, o.Now, o.AheadBytes)
+	self := peers.Self{Name: o.Name, Run: o.Random.Uint64() | 1}
+	n.peers = peers.New(now, self, o.Host, o.Seeds)
 	n.retention.Log, n.retention.Peers = log, n.peers
 	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}
 	n.Reader.IndexTimes(o.Disk, timeBlock(o.IndexSpan))
@@ -201,6 +209,7 @@ func Open(o Options) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.Reader.SetLacksStart(n.transfers.MayLackStart()) // a read may come before the first tick
+	n.showProof()
 	return n, nil
 }
 

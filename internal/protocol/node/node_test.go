@@ -18,6 +18,7 @@ import (
 	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/marker"
 )
 
 // rig is a cluster of one, with its host and its disk. It is for the faults
@@ -25,9 +26,10 @@ import (
 type rig struct {
 	*Node
 	*memdisk.Disk
-	t    *testing.T
-	now  time.Time
-	jobs []func()
+	t      *testing.T
+	now    time.Time
+	jobs   []func()
+	marker marker.Marker
 
 	onFree       func() error
 	writeErr     error
@@ -97,6 +99,7 @@ func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 func (r *rig) start(o Options) {
 	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
 	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
+	o.Marker = &r.marker
 	o.FoundingTokenSHA256 = make([]byte, sha256.Size)
 	o.RunChecks = func(claims []*signature.Claim, _ bool) (fullness float64) {
 		signature.Check(claims)
@@ -188,21 +191,6 @@ func TestATrimIsTakenOnlyFromAHolderOfThisLog(t *testing.T) {
 	}
 	if index := hear(r.State.Cluster().LogId); index != 99 {
 		t.Fatalf("a peer with this log moved the trim point to %d, want 99", index)
-	}
-}
-
-// It has committed alone, under a term that the others may have used too.
-func TestASoleVoterThatWasRolledBackStopsForGood(t *testing.T) {
-	r := newRig(t)
-	r.addGateway()
-	r.OnLinkUp("b")
-	r.OnMessage("b", wire.Bulk, &wire.Message{})
-	note := &wire.Note{Name: "a", RaftId: r.peers.Self.RaftID, Run: r.peers.Self.Run, Earlier: 1000}
-	r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: r.State.Cluster().LogId, Epoch: 1, Notes: []*wire.Note{note}}})
-	r.awaitFailure(ErrForked)
-	r.PowerLoss(rand.New(rand.NewPCG(1, 2)))
-	if _, err := Open(r.options); !errors.Is(err, ErrForked) {
-		t.Fatalf("starting again gave %v", err)
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	placing phase = iota
 	// replaying reads the log from there, and applies what is known to be committed.
 	replaying
-	// checking compares notes with a majority.
+	// checking has read the log.
 	checking
 	// resuming saves the term at which Raft will start.
 	resuming
@@ -31,7 +31,7 @@ func (n *Node) enter(next phase) {
 		n.raft, err = consensus.Start(consensus.Options{
 			Writer: n.writer, Peers: n.peers, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
 			Conf: n.State.Cluster().Conf, Applied: n.applied, Tail: n.recovery.tail, SpreadRate: n.options.SpreadRate,
-			Doubt: n.identity.doubt,
+			Starts: n.State.Cluster().Starts,
 		})
 		if err != nil {
 			n.Fail(err)
@@ -67,12 +67,12 @@ func (n *Node) reportedPhase() api.Phase {
 		return api.PhaseEmpty
 	case member == nil:
 		return api.PhaseRemoved
-	case n.phase < checking:
+	case !n.running():
 		return api.PhaseRecovering
-	case n.phase < running:
-		return api.PhaseChecking
 	case n.raft.Leading():
 		return api.PhaseLeader
+	case !n.proved():
+		return api.PhaseUnproved
 	case n.votes():
 		return api.PhaseFollower
 	case member.Replica && member.Has(n.peers.Self.RaftID):

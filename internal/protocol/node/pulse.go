@@ -24,6 +24,7 @@ type pulseSummary struct {
 
 type urgent struct {
 	raftID, leader, resignedTerm, laggingTerm uint64
+	lastAdmission                             uint64
 	phase                                     api.Phase
 	shortOfSpace                              bool
 }
@@ -32,6 +33,7 @@ func (n *Node) sendPulses(now time.Time) {
 	news := urgent{raftID: n.peers.Self.RaftID, phase: n.reportedPhase(), shortOfSpace: n.shortOfSpace()}
 	if n.running() {
 		news.leader, news.resignedTerm, news.laggingTerm = n.raft.Leader(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
+		news.lastAdmission = n.raft.LastAdmission()
 	}
 	if news == n.said.urgent && now.Sub(n.said.at) < pulseEvery {
 		return
@@ -54,6 +56,11 @@ func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	default:
 		pulse := n.pulse()
 		pulse.Forked = n.forks.proven[p.Name]
+		if n.running() && p.Pulse != nil {
+			if pulse.LaterStart = n.raft.Voided(p); p.Pulse.Unproved || !n.raft.Established() {
+				pulse.Admits = n.raft.Admission(p.Pulse.RaftId)
+			}
+		}
 		n.peers.Pulse(now, p, pulse)
 	}
 }
@@ -70,7 +77,8 @@ func (n *Node) pulse() *wire.Pulse {
 	trim, horizon := n.retention.TrimPoint()
 	pulse := &wire.Pulse{
 		Phase: string(n.reportedPhase()), WantsIn: n.identity.wantsIn && !n.transfers.LacksStart(), Term: n.writer.State().Term,
-		CanLead: n.votes() && n.stopping.IsZero(), Unfit: !n.running() || n.candidacy.Unfit,
+		Unproved: !n.proved(), LostData: n.lostData(), Vouch: n.vouch.at(n.tickedAt),
+		CanLead: n.votes() && n.proved() && n.stopping.IsZero(), Unfit: !n.running() || n.candidacy.Unfit,
 		ReadsLevel: uint32(n.options.Reads),
 		Links:      uint32(n.progress.links),
 		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(trim), Horizon: horizon,

@@ -59,31 +59,3 @@ func TestAValidatorIsNotMovedByAPeerWhoseRemovalItHasYetToReplay(t *testing.T) {
 		return r.Ingress.Ready()
 	})
 }
-
-// The peer is heard only while the log is being replayed.
-func TestAWarningThatComesDuringAReplayIsHeededAfterIt(t *testing.T) {
-	for _, removed := range []bool{false, true} {
-		r := newRig(t)
-		r.await("b is added", r.admin(&api.Command{AddValidator: &api.AddValidator{Name: "b", Address: "b:1"}}))
-		r.upkeepStuck = true
-		r.addGateway()
-		if removed {
-			r.await("b is to leave", r.admin(&api.Command{RemoveValidator: &api.Named{Name: "b"}}))
-			r.await("b is removed", func() bool { return r.wasRemoved("b") })
-		}
-		r.restartBeforeACheckpoint()
-		if !r.Recalling() {
-			t.Fatal("it has nothing to replay, so this shows nothing")
-		}
-		note := &wire.Note{Name: "a", RaftId: r.peers.Self.RaftID, Highest: 1 << 40}
-		r.OnLinkUp("b")
-		r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: r.State.Cluster().LogId, Epoch: 1, Notes: []*wire.Note{note}}})
-		r.OnLinkDown("b")
-		for until := r.now.Add(time.Second); r.now.Before(until); {
-			r.turn()
-		}
-		if heeded := r.peers.Self.RaftID != note.RaftId; heeded == removed {
-			t.Errorf("with b removed: %t, it gave up its Raft ID: %t", removed, heeded)
-		}
-	}
-}

@@ -159,9 +159,8 @@ func (n *Node) recover(now time.Time) {
 	case !n.canApply() && n.applied.Index < commit:
 	case n.phase == replaying:
 		n.readTail(next, end, commit)
-	case !n.checkNotes(now):
 	case n.phase == checking:
-		n.resumeAtHighestTerm(now)
+		n.resume(now)
 		n.enter(resuming)
 	default:
 		n.enter(running)
@@ -260,20 +259,17 @@ func (n *Node) readTail(next, end, commit uint64) {
 	})
 }
 
-// resumeAtHighestTerm takes the highest term that any peer reports, and casts no vote in it, in
-// case one was cast that nothing here remembers.
-func (n *Node) resumeAtHighestTerm(now time.Time) {
+// resume saves this process's run and start, and the term at which Raft will begin. That is the highest in reach: the log
+// may start from a peer's trim point, and Raft confirms all that it knows to be committed to any leader of its term.
+func (n *Node) resume(now time.Time) {
 	hard := n.writer.State()
 	term := max(hard.Term, n.log.Last().Term)
 	for _, p := range n.peers.Members(now) {
 		term = max(term, p.Pulse.Term)
 	}
-	if term > 0 && n.mayFork(now) {
-		term += n.options.Random.Uint64N(termLeap)
-	}
-	if term != hard.Term || hard.Vote == 0 {
-		hard.Vote = n.peers.Self.RaftID
+	if term != hard.Term {
+		hard.Vote = 0
 	}
 	n.writer.SetLocal(n.local(n.peers.Self.RaftID)) // the lineage goes before any entry
-	n.writer.Save(term, hard.Vote, n.applied.Index, nil)
+	n.writer.Save(term, hard.Vote, n.applied.Index, func() { n.options.Marker.Claim(n.peers.Self.Run) })
 }

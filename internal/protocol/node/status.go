@@ -34,6 +34,7 @@ func (n *Node) Status() api.Status {
 		Retention: state.Retention(cluster),
 		Tokens:    map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
 	}
+	_, status.Awaited = n.awaitedForProof(now)
 	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
 	status.Ingress, status.Flow = n.Ingress.Status()
@@ -135,6 +136,7 @@ func (n *Node) swappingIn(id uint64) bool {
 // obstacle says what keeps the validator from serving, if anything does.
 func (n *Node) obstacle(now time.Time) string {
 	roster := n.peers.Roster()
+	forProof, _ := n.awaitedForProof(now)
 	earlierIntact, earlier := n.outgoingVoters(now)
 	switch {
 	case n.peers.Self.RaftID == 0:
@@ -157,7 +159,7 @@ func (n *Node) obstacle(now time.Time) string {
 		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case !n.running() && !n.reachesBase():
 		return "it is fetching a checkpoint or IDs from a peer"
-	case n.phase < checking:
+	case !n.running():
 		return "it is replaying its log"
 	case n.knownLeader().Name == "" && n.intactVoters(now) < roster.Majority():
 		return fmt.Sprintf("only %d of %d voters are in reach with their data intact, and %d are needed; missing: %s",
@@ -165,14 +167,14 @@ func (n *Node) obstacle(now time.Time) string {
 	case n.knownLeader().Name == "" && earlier > 0 && earlierIntact <= earlier/2:
 		return fmt.Sprintf("a change of members is half done, and only %d of the %d earlier voters are in reach with their data intact; %d are needed",
 			earlierIntact, earlier, earlier/2+1)
-	case n.knownLeader().Name == "" && n.identity.doubt && n.intactVoters(now) < roster.Voters():
-		return "its log's last write was damaged, so its vote counts only if all voters agree; missing: " + strings.Join(n.missingVoters(now), ", ")
-	case n.knownLeader().Name == "" && n.identity.doubt:
-		return "its log's last write was damaged, and there is no leader; if that is so on a majority, the write may be lost, and they wait for `weir recover`"
+	case forProof != "":
+		return forProof
 	case n.congestion.Congested():
 		return "its link to the leader is too slow to answer writes in time, so it refuses them"
 	case n.returning() && len(n.missingVoters(now)) > 0:
 		return "its name was once removed, so it joins only once every voter has heard that it is back; start or remove: " + strings.Join(n.missingVoters(now), ", ")
+	case !n.proved():
+		return "its disk is unproved, until a leader admits it or every voter agrees on one"
 	case n.knownLeader().Name == "":
 		return "there is no leader yet"
 	case state.AwaitsRejoins(n.State.Cluster()):

@@ -8,7 +8,7 @@ import (
 func TestAPeerOutOfReachIsSoughtAtItsConfiguredAddressToo(t *testing.T) {
 	now, e, founded := time.Unix(1000, 0), &end{}, cluster()
 	founded.Roster.Member("b").Address = "listed:1"
-	e.Table = New(now, Self{Name: "a"}, e, map[string]string{"b": "configured:1"}, nil)
+	e.Table = New(now, Self{Name: "a"}, e, map[string]string{"b": "configured:1"})
 	e.SetLog(founded)
 	dialled := func() map[string]bool {
 		seen := map[string]bool{}

@@ -32,7 +32,7 @@ func (t *Table) InTermSince(now, since time.Time, term uint64) bool {
 		agreed++
 	}
 	for _, p := range t.Voters(now) {
-		if p.Pulse.Term <= term && time.Duration(p.Pulse.EchoMicros)*time.Microsecond > since.Sub(t.origin) {
+		if !p.Pulse.Unproved && p.Pulse.Term <= term && time.Duration(p.Pulse.EchoMicros)*time.Microsecond > since.Sub(t.origin) {
 			agreed++
 		}
 	}

@@ -1,17 +1,18 @@
 // Package peers is what a validator knows of the others from their pulses: who
-// can be reached, how each is doing, who the members are, and the notes that
-// show whether anyone has forgotten what it once had on disk.
+// can be reached, how each is doing, and who the members are.
 package peers
 
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -53,9 +54,10 @@ func (p *Peer) SyncDelay() time.Duration {
 type Self struct {
 	Name string
 	// RaftID is zero while a new one is on its way to the disk.
-	RaftID       uint64
-	Run          uint64
-	StartCounter uint64
+	RaftID uint64
+	Run    uint64
+	// Start is replaced, and never changed.
+	Start *wire.Start
 	// LogID is empty until there is a log.
 	LogID []byte
 	// Epoch is the base epoch of that log.
@@ -64,12 +66,10 @@ type Self struct {
 
 // Table is driven by the validator's loop.
 type Table struct {
-	Self  Self
-	Notes Notes
+	Self Self
 
 	host      host.Host
 	addresses addresses
-	counter   func() uint64
 	origin    time.Time // of the clock in pulses
 	linked    []*Peer   // by name
 	roster    *wire.Roster
@@ -79,10 +79,10 @@ type Table struct {
 	timeout    time.Duration
 }
 
-// New starts linking to the seeds. counter returns the durable counter.
-func New(now time.Time, self Self, h host.Host, seeds map[string]string, counter func() uint64) *Table {
+// New starts linking to the seeds.
+func New(now time.Time, self Self, h host.Host, seeds map[string]string) *Table {
 	h.SetPeers(seeds)
-	return &Table{Self: self, host: h, counter: counter, origin: now, timeout: leastTimeout, addresses: addresses{configured: seeds}}
+	return &Table{Self: self, host: h, origin: now, timeout: leastTimeout, addresses: addresses{configured: seeds}}
 }
 
 // Roster is the newest known, which may be a peer's. It is nil before founding.
@@ -203,13 +203,10 @@ func (t *Table) MedianSyncDelay(now time.Time, own time.Duration) time.Duration 
 	return delays[len(delays)/2]
 }
 
-// Send sends a message with this validator's counter on it.
-func (t *Table) Send(peer string, lane wire.Lane, m *wire.Message) {
-	m.Counter = t.counter()
-	t.host.Send(peer, lane, m)
-}
+// Send sends a message to a peer.
+func (t *Table) Send(peer string, lane wire.Lane, m *wire.Message) { t.host.Send(peer, lane, m) }
 
-// OnLinkUp starts a link, which is trusted once notes have been compared.
+// OnLinkUp starts a link, which is trusted once it has been heard on both lanes.
 func (t *Table) OnLinkUp(now time.Time, name string) *Peer {
 	t.OnLinkDown(name)
 	p := &Peer{Name: name, LinkedAt: now, heard: [2]time.Time{now, now}}
@@ -218,31 +215,27 @@ func (t *Table) OnLinkUp(now time.Time, name string) *Peer {
 	return p
 }
 
-// OnLinkDown forgets a peer, but for the notes on it.
+// OnLinkDown forgets a peer.
 func (t *Table) OnLinkDown(name string) {
 	t.linked = slices.DeleteFunc(t.linked, func(p *Peer) bool { return p.Name == name })
 }
 
 // OnMessage notes a message, and returns its sender if the rest of it may be acted on.
-// forgot is true if the peer's note shows that this validator's folder has gone back in time.
-func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Message) (from *Peer, forgot bool) {
+func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Message) (from *Peer) {
 	p := t.Named(name)
 	if p == nil {
-		return nil, false
+		return nil
 	}
 	p.heard[lane] = now
 	p.bulkWorks = p.bulkWorks || lane == wire.Bulk
 	p.lastBeat = cmp.Or(m.Beat, p.lastBeat)
 	if m.Pulse != nil {
-		forgot = t.onPulse(now, p, m.Pulse)
-	}
-	if p.Pulse != nil && p.Distrust == "" {
-		t.Notes.raise(p.Pulse.RaftId, m.Counter)
+		t.onPulse(now, p, m.Pulse)
 	}
 	if !p.Trusted() {
-		return nil, forgot
+		return nil
 	}
-	return p, forgot
+	return p
 }
 
 // Ignore takes a message of which nothing may be believed, and forgets what its sender has said before.
@@ -252,7 +245,7 @@ func (t *Table) Ignore(now time.Time, name string, lane wire.Lane) {
 	}
 }
 
-func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) (forgot bool) {
+func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 	p.Pulse, p.pulseAt = pulse, now
 	t.chooseEpoch()
 	if pulse.EchoMicros > 0 {
@@ -264,43 +257,28 @@ func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) (forgot bool)
 		p.leastTrip = min(cmp.Or(p.leastTrip, sample), sample)
 		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
 	}
-	if forgot = t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {
+	if t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {
 		if pulse.Roster.GetIndex() > t.roster.GetIndex() {
 			t.rosterFrom = pulse
 		}
 		t.Learn(pulse.Roster)
 	}
-	return forgot
 }
 
-// judge compares identities and notes with a peer, both ways.
-func (t *Table) judge(p *Peer) (forgot bool) {
+// judge compares identities with a peer.
+func (t *Table) judge(p *Peer) {
 	pulse, self := p.Pulse, &t.Self
 	bothHaveLogs := len(self.LogID) > 0 && len(pulse.LogId) > 0
 	switch {
+	case p.lastBeat != nil && !p.lastBeat.WeighsEpochs, pulse.Phase != "" && pulse.Reads() < record.OldestLevelInService:
+		p.Distrust = "it runs a release older than 0.4.0; upgrade it to that first"
 	case bothHaveLogs && !bytes.Equal(self.LogID, pulse.LogId):
 		p.Distrust = "it holds another log"
-		return false
 	case t.inOtherEpoch(p):
 		p.Distrust = "it is in another epoch"
-		return false
+	default:
+		p.Distrust = ""
 	}
-	p.Distrust = ""
-	if note := t.Notes.meet(p.Name, pulse, t.roster); pulse.StartCounter < note.Earlier {
-		p.Distrust = "its folder has gone back in time"
-	}
-	return t.Warns(pulse)
-}
-
-// Warns reports whether a pulse's notes show that this validator's folder has gone back in time.
-func (t *Table) Warns(pulse *wire.Pulse) bool {
-	self := &t.Self
-	if len(self.LogID) > 0 && len(pulse.LogId) > 0 && (!bytes.Equal(self.LogID, pulse.LogId) || pulse.Epoch != self.Epoch) {
-		return false
-	}
-	return slices.ContainsFunc(pulse.Notes, func(note *wire.Note) bool {
-		return note.RaftId == self.RaftID && self.StartCounter < beforeRun(note, self.Run)
-	})
 }
 
 // Pulse tells a peer of this validator. It completes the pulse, and sends a
@@ -311,7 +289,7 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 		return
 	}
 	pulse.LogId, pulse.Epoch, pulse.RaftId = self.LogID, self.Epoch, self.RaftID
-	pulse.Run, pulse.StartCounter, pulse.Notes = self.Run, self.StartCounter, t.Notes.on(p.Name)
+	pulse.Run, pulse.Start, pulse.StartCounter = self.Run, self.Start, math.MaxUint64
 	pulse.Trusts = p.Trusted()
 	if t.roster != nil {
 		pulse.RosterIndex = t.roster.Index

@@ -23,19 +23,17 @@ type script struct {
 type end struct {
 	*Table
 	host.Host
-	script  *script
-	counter uint64
+	script *script
 	// lost picks the lanes on which what it sends does not arrive.
 	lost      []wire.Lane
 	dropped   []string
 	addresses map[string]string
-	forgot    bool
 }
 
 func newScript(t *testing.T) *script {
 	s := &script{t: t, now: time.Unix(1000, 0), ends: map[string]*end{}}
 	for _, name := range []string{"a", "b", "c"} {
-		s.start(name, 0, nil)
+		s.start(name)
 	}
 	s.pass(2 * pulseEvery)
 	return s
@@ -47,13 +45,12 @@ func cluster() *wire.Cluster {
 	}}}
 }
 
-// start begins a new run from a folder with this counter and these notes, and links it to the others.
-func (s *script) start(name string, counter uint64, notes []*wire.Note) *end {
+// start begins a new run, and links it to the others.
+func (s *script) start(name string) *end {
 	s.runs++
-	e := &end{script: s, counter: counter}
-	self := Self{Name: name, RaftID: cluster().Roster.Member(name).Voter, Run: s.runs, StartCounter: counter}
-	e.Table = New(s.now, self, e, nil, func() uint64 { return e.counter })
-	e.Notes.Restore(notes)
+	e := &end{script: s}
+	self := Self{Name: name, RaftID: cluster().Roster.Member(name).Voter, Run: s.runs}
+	e.Table = New(s.now, self, e, nil)
 	e.SetLog(cluster())
 	s.ends[name] = e
 	for otherName, other := range s.ends {
@@ -70,8 +67,7 @@ func (e *end) SetPeers(addresses map[string]string) { e.addresses = addresses }
 
 func (e *end) Send(peer string, lane wire.Lane, m *wire.Message) {
 	if to := e.script.ends[peer]; !slices.Contains(e.lost, lane) {
-		_, forgot := to.OnMessage(e.script.now, e.Self.Name, lane, m)
-		to.forgot = to.forgot || forgot
+		to.OnMessage(e.script.now, e.Self.Name, lane, m)
 	}
 }
 
@@ -121,7 +117,7 @@ func TestASilentPeerIsOutOfReachAndThenDropped(t *testing.T) {
 
 func TestALinkNeedsBothLanes(t *testing.T) {
 	s := newScript(t)
-	s.start("b", 0, nil).lost = []wire.Lane{wire.Bulk}
+	s.start("b").lost = []wire.Lane{wire.Bulk}
 	s.pass(2 * pulseEvery)
 	s.reaches("a", "c")
 	s.ends["b"].lost = nil
@@ -143,34 +139,6 @@ func TestALinkIsSteadyOnlyOnceADeadOneWouldHaveGone(t *testing.T) {
 	s.expect("new links do not count", a.SteadyLinks(s.now) == 0)
 	s.pass((deadLinkTimeouts + 1) * a.Timeout())
 	s.expect("lasting links count", a.SteadyLinks(s.now) == 2)
-}
-
-func TestARestartWithTheWholeFolderIsTrusted(t *testing.T) {
-	s := newScript(t)
-	s.ends["b"].counter = 9
-	s.pass(pulseEvery)
-	b := s.start("b", 9, nil)
-	b.counter = 12 // what this run announces is no evidence against its start
-	s.pass(3 * pulseEvery)
-	s.reaches("a", "b", "c")
-	s.expect("b has forgotten nothing", !b.forgot)
-}
-
-func TestAFolderThatWentBackIsFoundOutFromSavedNotes(t *testing.T) {
-	s := newScript(t)
-	s.ends["b"].counter = 9
-	s.pass(pulseEvery)
-	s.start("a", 0, s.ends["a"].Notes.All())
-	s.start("c", 0, nil)
-	b := s.start("b", 8, nil)
-	s.pass(2 * pulseEvery)
-	s.reaches("a", "c")
-	s.expect("b learns that it has forgotten something", b.forgot)
-
-	b.Self.RaftID, b.forgot = 7, false
-	s.pass(2 * pulseEvery)
-	s.expect("a trusts it under a new ID", s.ends["a"].WithID(7) != nil && !b.forgot)
-	s.reaches("a", "c") // but not as a voter
 }
 
 func TestANewerRosterSpreadsButNotFromAnotherLog(t *testing.T) {

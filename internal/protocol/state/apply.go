@@ -54,8 +54,10 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if !isCommand || unmarshalWhole(data, &stored) != nil {
 		return Applied{}, fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", s.index)
 	}
-	if stored.BeginEpoch != nil {
-		s.beginEpoch(stored.BeginEpoch)
+	if len(stored.Starts) > 0 || stored.BeginEpoch != nil {
+		if s.noteStarts(StartsIn(e)); stored.BeginEpoch != nil {
+			s.beginEpoch(stored.BeginEpoch)
+		}
 		return Applied{}, nil
 	}
 	if stored.RaiseLevel != 0 {

@@ -72,8 +72,8 @@ func (s *Server) piece(h Holdings, request *wire.Fetch, answer *wire.Fetched) (w
 		if page == nil {
 			return nil, errors.New("it has no such page of gateways")
 		}
-		if request.PartFrom == 0 { // from release 0.3.0
-			return func() error { answer.Page = page.Encode(); return nil }, nil
+		if request.PartFrom == 0 {
+			return nil, errors.New("the request names no part of the page")
 		}
 		return func() error { answer.Page = page.EncodePart(request.PartFrom); return nil }, nil
 	case request.Piece == wire.Fetch_ENTRIES:

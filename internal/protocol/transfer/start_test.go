@@ -19,7 +19,7 @@ func TestOnlyARestoredLogMayStartLateOnAMajoritysWord(t *testing.T) {
 	now, base := time.Unix(1e9, 0), &wire.Mark{Index: 50}
 	roster := &wire.Roster{Members: []*wire.Member{{Name: "a", Voter: 1}, {Name: "b", Voter: 2}, {Name: "dead", Voter: 3}, {Name: "new"}}}
 	for epoch, want := range map[uint64]bool{1: false, 2: true} {
-		p := &Planner{State: &state.State{}, Peers: peers.New(now, peers.Self{Name: "new"}, quietHost{}, nil, nil)}
+		p := &Planner{State: &state.State{}, Peers: peers.New(now, peers.Self{Name: "new"}, quietHost{}, nil)}
 		p.State.Restore(state.Snapshot{Checkpoint: &wire.Checkpoint{Cluster: &wire.Cluster{Epoch: epoch, Roster: roster}}})
 		p.Peers.Learn(roster)
 		for _, m := range roster.Members[:2] {

@@ -2,8 +2,12 @@ package clustertest
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
@@ -41,7 +45,7 @@ func Snapshot(t testing.TB, dir string) (rollBack func()) {
 	}
 }
 
-// Fork makes the rollback that cannot be detected, in a cluster of three. It calls commit twice, to
+// Fork rolls back one voter of three, and goes on without the one that could prove that. It calls commit twice, to
 // write through the first validator. The second alone then holds the first writes, and the others the rest.
 func Fork(t testing.TB, c *cluster.Cluster, commit func()) {
 	ctx := t.Context()
@@ -49,14 +53,35 @@ func Fork(t testing.TB, c *cluster.Cluster, commit func()) {
 	must(t, c.Kill(1))
 	must(t, c.Stop(ctx, 0))
 	rollBack := Snapshot(t, c.DataDir(0))
-	// Each side holds one election from the same term, so only a leap tells their logs apart.
 	must(t, c.Restart(0, 1))
 	must(t, c.WaitReady(ctx, 0, 1))
 	commit()
 	must(t, c.Stop(ctx, 1, 0))
 	rollBack()
 	must(t, c.Restart(0, 2))
+	Vouch(t, c, 0, 1)
 	must(t, c.WaitReady(ctx, 0, 2))
 	commit()
 	must(t, c.Restart(1))
+}
+
+// Vouch waits until a validator says that the cluster awaits some others, and has it go on without them.
+func Vouch(t testing.TB, c *cluster.Cluster, at int, without ...int) {
+	t.Helper()
+	var names []string
+	for _, i := range without {
+		names = append(names, c.Name(i))
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		status, err := c.Status(t.Context(), at)
+		if err == nil && slices.Equal(status.Awaited, names) {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%s awaits %v, and not %v: %s %v", c.Name(at), status.Awaited, names, status.Waiting, err)
+		}
+	}
+	vouch := exec.CommandContext(t.Context(), Binary(t), "vouch", "--config", c.ConfigPath(at), "--without", strings.Join(names, ","), "--yes")
+	if output, err := vouch.CombinedOutput(); err != nil {
+		t.Fatalf("weir vouch: %v\n%s", err, output)
+	}
 }

@@ -1,0 +1,153 @@
+package consensus
+
+// A validator that starts without its marker may be on a snapshot of its disk, and so may have
+// forgotten votes and entries. Its wire.Start then goes through three stages:
+//
+//  1. Unadmitted. It acknowledges nothing, heartbeats included, and takes no part in an ordinary election.
+//  2. Admitted. A leader has committed, without it, a new entry that names this start. It follows that
+//     leader and later ones. A unanimous election admits it too: see unanimous.go.
+//  3. Proved. Its disk holds that entry, and so all that it could have forgotten.
+//
+// Every clause here is needed. test/model finds the loss that follows from leaving one out.
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// proofs is what a Raft knows of starts, by Raft ID.
+type proofs struct {
+	// named is the latest that any entry of the log has named.
+	named map[uint64]*wire.Start
+	// admitting is those that this leader has appended an entry for, and elected those that all voted for it.
+	admitting, elected map[uint64]*wire.Start
+	// matched is how far the leader of its term has said that this log holds its own.
+	matched record.Mark
+	forgot  bool
+}
+
+// Proved reports whether this validator's disk is known to hold all that it ever acknowledged.
+func (r *Raft) Proved() bool {
+	term, _ := r.storage.Term(r.storage.last) // the last entry has one
+	return r.Peers.Self.Start.ProvedBy(record.Mark{Index: r.storage.last, Term: term})
+}
+
+func (r *Raft) noteStarts(starts []*wire.Start) {
+	for _, start := range starts {
+		if wire.CompareEnds(start.Entry.Value(), r.proofs.named[start.RaftId].GetEntry().Value()) > 0 {
+			r.proofs.named[start.RaftId] = start
+		}
+	}
+}
+
+func (r *Raft) noteEntries(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		r.last = record.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
+		r.noteStarts(state.StartsIn(e))
+	}
+}
+
+// Voided returns the later start that voids a peer's, if the log names one. The peer's marker is then a former
+// host's. That entry committed without it, so any majority that it could complete holds one that knows.
+func (r *Raft) Voided(p *peers.Peer) *wire.Start {
+	if named := r.proofs.named[p.Pulse.GetRaftId()]; named.Voids(p.Pulse.GetStart()) {
+		return named
+	}
+	return nil
+}
+
+// nameStarts has a leader append an entry for each unproved member that it has none for.
+func (r *Raft) nameStarts() {
+	if !r.Established() {
+		return
+	}
+	for _, p := range r.Peers.Linked() {
+		if !p.Trusted() || !p.Pulse.Unproved {
+			continue
+		}
+		start := p.Pulse.Start
+		if r.proofs.admitting[start.RaftId].GetId() == start.Id || r.proofs.elected[start.RaftId].GetId() == start.Id {
+			continue
+		}
+		if _, member := r.Matches()[start.RaftId]; !member {
+			continue
+		}
+		if index, ok := r.Propose(r.Machine.EntryNaming([]*wire.Start{start.At(nil)}, false)); ok {
+			r.proofs.admitting[start.RaftId] = start.At(&wire.Mark{Index: index, Term: r.term})
+		}
+	}
+}
+
+// Admission returns the start under which a leader lets a Raft ID follow it, or nil.
+func (r *Raft) Admission(id uint64) *wire.Start {
+	if start := r.proofs.admitting[id]; start != nil && start.Entry.Index <= r.commit {
+		return start
+	}
+	return r.proofs.elected[id]
+}
+
+// LastAdmission rises whenever a leader has a new one to tell of.
+func (r *Raft) LastAdmission() (index uint64) {
+	for id := range r.proofs.admitting {
+		index = max(index, r.Admission(id).GetEntry().GetIndex())
+	}
+	return index
+}
+
+// OnAdmission takes a peer's Admission. One of an earlier term is void, since this start may have voted since.
+func (r *Raft) OnAdmission(admitted *wire.Start) {
+	own := r.Peers.Self.Start
+	if admitted.GetId() == own.Id && admitted.Entry.GetTerm() >= r.term && !r.Proved() && wire.CompareEnds(admitted.Entry.Value(), own.Entry.Value()) > 0 {
+		r.Machine.SetStart(own.At(admitted.Entry))
+	}
+}
+
+// mayHear reports whether Raft may have a message. namedStart is the one that came with it.
+func (r *Raft) mayHear(from *peers.Peer, m *raftpb.Message, namedStart uint64) bool {
+	own := r.Peers.Self.Start
+	if r.Voided(from) != nil {
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return namedStart == own.Id || namedStart == 0 && r.Proved()
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		return r.campaign.roll != nil || r.Proved()
+	case raftpb.MsgTimeoutNow:
+		return r.Proved()
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		// To the leader of an earlier term, Raft only says that it is deposed.
+		return m.GetTerm() < r.term || own.Admitted() && m.GetTerm() >= own.Entry.Term
+	default:
+		return own.Admitted()
+	}
+}
+
+// Forgot reports whether the leader has seen this Raft ID acknowledge an entry that it does not
+// hold. A leader never sends such an entry again, so the ID is of no more use.
+func (r *Raft) Forgot() bool { return r.proofs.forgot }
+
+func (r *Raft) provesLoss(m *raftpb.Message) bool {
+	switch matched := r.proofs.matched; {
+	case m.GetTerm() < r.term:
+	case m.GetType() == raftpb.MsgHeartbeat:
+		return m.GetCommit() > r.last.Index
+	case m.GetType() == raftpb.MsgApp && m.GetTerm() == matched.Term && m.GetIndex() <= matched.Index:
+		return r.Contradicts(record.Mark{Index: m.GetIndex(), Term: m.GetLogTerm()})
+	}
+	return false
+}
+
+// withoutCommit is for a heartbeat to an unproved validator. Its commit index rests on what an earlier
+// start acknowledged, and this disk may hold other entries there.
+func (r *Raft) withoutCommit(heartbeat *raftpb.Message) *raftpb.Message {
+	r.proofs.matched = record.Mark{Index: heartbeat.GetCommit(), Term: heartbeat.GetTerm()}
+	heartbeat = proto.CloneOf(heartbeat)
+	heartbeat.Commit = nil
+	return heartbeat
+}

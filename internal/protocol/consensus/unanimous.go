@@ -1,0 +1,118 @@
+package consensus
+
+// While the proved voters are no majority, a leader needs the vote of every voter. A committed entry is on a
+// majority, and only a minority may have forgotten it, so some voter refuses any candidate that lacks it.
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+)
+
+// Roll is who must vote in a unanimous election.
+type Roll struct {
+	// Starts has the present start of each, the candidate's included. They are named before any is asked,
+	// so that no vote counts beside one that was cast before that voter could have forgotten something.
+	Starts []*wire.Start
+	// BeginsEpoch is set if an operator has let the election do without a proof.
+	BeginsEpoch bool
+}
+
+// startOf is zero for an ID that is not on the roll, and for no roll.
+func (r *Roll) startOf(id uint64) uint64 {
+	if r != nil {
+		if i := slices.IndexFunc(r.Starts, func(s *wire.Start) bool { return s.RaftId == id }); i >= 0 {
+			return r.Starts[i].Id
+		}
+	}
+	return 0
+}
+
+// campaign is this validator's latest.
+type campaign struct {
+	// roll is nil for an ordinary one.
+	roll *Roll
+	// Raft would win on a majority, so it gets none of these until there is one from each on the roll.
+	preVotes, votes []*raftpb.Message
+}
+
+func grantsVote(m *raftpb.Message) bool {
+	return (m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp) && !m.GetReject()
+}
+
+// countable returns the votes that Raft may count, now that one more has been granted.
+func (r *Raft) countable(vote *raftpb.Message) []*raftpb.Message {
+	c := &r.campaign
+	if c.roll == nil {
+		if len(vote.GetContext()) > 0 { // release 0.4.0 so marks the vote of a log with a damaged end
+			return nil
+		}
+		return []*raftpb.Message{vote}
+	}
+	held, term := &c.votes, r.node.BasicStatus().GetTerm()
+	if vote.GetType() == raftpb.MsgPreVoteResp {
+		held, term = &c.preVotes, term+1
+	}
+	repeats := slices.ContainsFunc(*held, func(m *raftpb.Message) bool { return m.GetFrom() == vote.GetFrom() })
+	if repeats || vote.GetTerm() != term || c.roll.startOf(vote.GetFrom()) == 0 {
+		return nil
+	}
+	if *held = append(*held, vote); len(*held) < len(c.roll.Starts) {
+		return nil
+	}
+	return *held
+}
+
+// askForVote sends a request for a vote or a pre-vote, unless there is a roll and the peer is not on it.
+func (r *Raft) askForVote(to *peers.Peer, lane wire.Lane, request *raftpb.Message) {
+	if named := r.campaign.roll.startOf(request.GetTo()); named != 0 || r.campaign.roll == nil {
+		r.Peers.Send(to.Name, lane, &wire.Message{Raft: request, NamedStart: named})
+	}
+}
+
+// EpochTerms is more terms than any epoch's elections use.
+const EpochTerms = 1 << 24
+
+// passUnknownTerms gives a new epoch terms of its own. An absent voter may hold entries of terms that all those present
+// have forgotten, and its log must neither pass for theirs nor outrank it. The random part does the same for a forgotten epoch.
+func (r *Raft) passUnknownTerms() {
+	if first := r.last.Term + EpochTerms; r.term < first {
+		r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(first + r.Random.Uint64N(EpochTerms))})
+	}
+}
+
+// giveUpProof goes to the disk with a vote in a unanimous election. Nobody then counts in an ordinary one
+// without the winner's first entry, which names the starts and may begin an epoch.
+func (r *Raft) giveUpProof() {
+	if own := r.Peers.Self.Start; own.Admitted() {
+		r.Machine.SetStart(own.At(nil))
+	}
+}
+
+// answerRoll takes a request for a vote in a unanimous election.
+func (r *Raft) answerRoll(request *raftpb.Message) {
+	granted := func() bool {
+		now := r.node.BasicStatus()
+		return now.GetTerm() == request.GetTerm() && now.GetVote() == request.GetFrom()
+	}
+	if granted() {
+		return // Raft would grant it again, but the candidate may have won this term and forgotten that
+	}
+	if r.give(request); granted() {
+		r.giveUpProof()
+	}
+}
+
+// admitRoll fills in the empty entry with which Raft begins a term, before any copy of it has left.
+// Were it the second entry, the first alone could override an absent voter's log, with no new epoch.
+func (r *Raft) admitRoll(roll *Roll, first *raftpb.Entry) {
+	first.Data = r.Machine.EntryNaming(roll.Starts, roll.BeginsEpoch)
+	for _, start := range roll.Starts {
+		r.proofs.elected[start.RaftId] = start.At(&wire.Mark{Index: first.GetIndex(), Term: first.GetTerm()})
+	}
+	r.Machine.SetStart(r.proofs.elected[r.id])
+	r.Log.Info("won a unanimous election", "voters", len(roll.Starts), "begins_epoch", roll.BeginsEpoch)
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// judgeFolder decides whether this process goes on with the folder's last start, or begins an unproved one.
+func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery) {
+	marker, self := n.options.Marker, &n.peers.Self
+	rebooted := marker.Blank()
+	n.previousRun = marker.Match(local.Run, local.PreviousRun, found.State.Counter)
+	matched := n.previousRun != 0
+	if self.Start = local.Start; !matched {
+		marker.Clear()
+		self.Start = n.newStart(local.RaftId)
+	}
+	if last := n.log.Last(); n.options.TrustOwnDisk && (matched || rebooted) && !found.Doubt && !self.Start.ProvedBy(last) {
+		self.Start = self.Start.At(wire.MarkOf(last))
+	}
+	if !matched && !rebooted && local.Run != 0 {
+		n.options.Log.Warn("the data folder is not as this host last left it, and may be a snapshot", "counter", found.State.Counter, "marker", marker.Counter())
+	}
+}
+
+func (n *Node) newStart(raftID uint64) *wire.Start {
+	return &wire.Start{RaftId: raftID, Id: n.options.Random.Uint64() | 1}
+}
+
+// proved reports whether the folder is known to hold all that its Raft ID ever acknowledged.
+func (n *Node) proved() bool {
+	if n.running() {
+		return n.raft.Proved()
+	}
+	return n.peers.Self.Start.ProvedBy(n.log.Last())
+}
+
+// Unproved reports whether the validator may be on an old disk, and so serves no records. Any goroutine may call it.
+func (n *Node) Unproved() bool { return n.unproved.Load() }
+
+// showProof keeps Unproved up to date.
+func (n *Node) showProof() {
+	switch unproved := !n.proved(); {
+	case n.unproved.Load() == unproved:
+	case unproved:
+		n.unproved.Store(true)
+		n.options.Log.Info("this validator's disk is unproved; it needs a leader, or every voter")
+	default:
+		n.unproved.Store(false)
+		n.options.Log.Info("this validator's disk is proved")
+	}
+}
+
+// hearOfStart acts on what a peer's pulse says of this validator's start.
+func (n *Node) hearOfStart(from *peers.Peer) {
+	switch self := &n.peers.Self; {
+	case self.RaftID == 0:
+	case from.Pulse.LaterStart.Voids(self.Start):
+		n.options.Log.Warn("this data folder has since run on another host, so this one's marker is void", "says", from.Name)
+		n.stopRaft()
+		self.Start = n.newStart(self.RaftID)
+		n.peers.DropAll()
+	case n.running():
+		n.raft.OnAdmission(from.Pulse.Admits)
+	}
+}
+
+func (m machine) SetStart(start *wire.Start) {
+	m.peers.Self.Start = start
+	m.writer.SetLocal(m.local(start.RaftId))
+}
+
+// EntryNaming gives an empty entry below level 4. That proves a disk as well, but voids no former host's marker.
+func (m machine) EntryNaming(starts []*wire.Start, beginsEpoch bool) []byte {
+	if m.State.Level() < record.Level4 {
+		return nil
+	}
+	command := &wire.Command{}
+	if beginsEpoch {
+		command = state.BeginEpoch(m.options.Random.Uint64(), m.applied.Position, m.log.Last())
+	}
+	command.Starts = starts
+	data, err := proto.Marshal(command)
+	m.Fail(err)
+	return record.CommandData(data)
+}

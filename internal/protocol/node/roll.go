@@ -1,0 +1,153 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// attendance is who could take part in a unanimous election at one moment.
+type attendance struct {
+	conf [2][]uint64 // the voters, and during a change the outgoing ones
+	// present is the voters in reach under their own Raft IDs, this one included.
+	present []*wire.Start
+	// proved is the IDs of those that are. lost is the IDs that are known to have lost data: their
+	// validators run under new ones, or say so.
+	proved, lost []uint64
+	// missing names the validators that are out of reach, or have yet to read their logs.
+	missing []string
+	// ahead names a peer that has applied an entry which this validator lacks.
+	ahead string
+	// sole is set if no other validator could contradict this one's disk.
+	sole bool
+}
+
+// takeAttendance goes by the members that have been applied, as Raft does. Raft must be running.
+func (n *Node) takeAttendance(now time.Time) attendance {
+	cluster := n.State.Cluster()
+	counted := state.Counted(cluster, cluster.Roster, nil)
+	a := attendance{conf: [2][]uint64{cluster.Conf.GetVoters(), cluster.Conf.GetVotersOutgoing()}, sole: counted == 1}
+	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
+	for _, m := range cluster.Roster.Members {
+		pulse := &wire.Pulse{Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(), LostData: n.lostData()}
+		if p := n.peers.Named(m.Name); n.peers.Reachable(now, p) && n.raft.Voided(p) == nil {
+			pulse = p.Pulse
+		} else if m.Name != n.options.Name {
+			pulse = nil
+		}
+		if wire.CompareEnds(pulse.GetApplied().Value(), n.raft.Last()) > 0 {
+			a.ahead = m.Name
+		}
+		// One that has yet to rejoin after a recovery may have done so, in a time that this disk has forgotten.
+		if state.Counted(cluster, cluster.Roster, m) < counted {
+			a.add(m, pulse)
+		}
+	}
+	return a
+}
+
+func (a *attendance) add(m *wire.Member, pulse *wire.Pulse) {
+	phase := api.Phase(pulse.GetPhase()) // none if it is out of reach, or takes this validator for one that was removed
+	replaced := phase != "" && m.Voter != 0 && pulse.RaftId != m.Voter
+	lost := replaced || pulse.GetLostData()
+	if lost {
+		a.lost = append(a.lost, m.Voter)
+	}
+	switch runs := phase != "" && phase != api.PhaseRecovering && phase != api.PhaseEmpty; {
+	case !runs && !lost:
+		a.missing = append(a.missing, m.Name)
+	case runs && pulse.RaftId == m.Voter:
+		// Release 0.4.0 has no starts, and votes whichever is named.
+		a.present = append(a.present, cmp.Or(pulse.Start, &wire.Start{RaftId: m.Voter, Id: pulse.Run | 1}).At(nil))
+		if !pulse.Unproved {
+			a.proved = append(a.proved, m.Voter)
+		}
+	}
+}
+
+// lostData is true of a log with a damaged end, and of a folder that the peers have failed to mend, which only a leader can replace.
+func (n *Node) lostData() bool {
+	return n.identity.doubt || !n.stuckSince.IsZero() && n.tickedAt.Sub(n.stuckSince) > repairPatience
+}
+
+func (n *Node) noteStuck(now time.Time) {
+	if n.stuckSince = cmp.Or(n.stuckSince, now); n.running() || n.reachesBase() && n.recovery.blockedAt == 0 || len(n.peers.Members(now)) == 0 {
+		n.stuckSince = time.Time{}
+	}
+}
+
+func isMajority(ids, voters []uint64) bool {
+	others := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return slices.Contains(ids, id) })
+	return 2*len(others) < len(voters)
+}
+
+func (a *attendance) isQuorum(ids []uint64) bool {
+	return isMajority(ids, a.conf[0]) && (len(a.conf[1]) == 0 || isMajority(ids, a.conf[1]))
+}
+
+// needsAll reports whether the proved voters are too few for an ordinary election.
+func (a *attendance) needsAll() bool { return !a.isQuorum(a.proved) }
+
+// enoughPresent reports whether those present could commit, once they had a leader.
+func (a *attendance) enoughPresent() bool {
+	var ids []uint64
+	for _, start := range a.present {
+		ids = append(ids, start.RaftId)
+	}
+	return a.isQuorum(ids)
+}
+
+// mostHaveLost reports whether every copy of some write may be gone.
+func (a *attendance) mostHaveLost() bool {
+	return !a.sole && (isMajority(a.lost, a.conf[0]) || isMajority(a.lost, a.conf[1]))
+}
+
+func (m machine) Roll(now time.Time) *consensus.Roll {
+	a := m.takeAttendance(now)
+	if !a.needsAll() || !a.enoughPresent() || a.mostHaveLost() || a.ahead != "" || m.peers.Roster().GetIndex() > m.raft.Last().Index {
+		return nil
+	}
+	if len(a.missing) == 0 && (!a.sole || m.options.TrustOwnDisk) {
+		return &consensus.Roll{Starts: a.present}
+	}
+	if m.State.Level() >= record.Level4 && m.vouchedWithout(now, a.missing) {
+		return &consensus.Roll{Starts: a.present, BeginsEpoch: true}
+	}
+	return nil
+}
+
+// awaitedForProof says why unproved disks keep the cluster from electing a leader, if they
+// do, and names the validators that it waits for. A sole voter names itself.
+func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
+	if !n.running() || n.raft.Leader() != 0 {
+		return "", nil
+	}
+	a := n.takeAttendance(now)
+	goOn := "`weir vouch`"
+	if !a.sole {
+		goOn = "`weir vouch --without " + strings.Join(a.missing, ",") + "`"
+	}
+	if goOn = "run " + goOn + " on this host, which begins an epoch, since writes may be lost"; n.State.Level() < record.Level4 {
+		goOn = "start once with `trust_own_disk: true`, if this disk is surely no snapshot"
+	}
+	switch {
+	case !a.needsAll() || !a.enoughPresent():
+		return "", nil
+	case a.mostHaveLost():
+		return "a majority of the voters have lost data or the end of their logs, so a write may be lost, and they wait for `weir recover`", nil
+	case len(a.missing) > 0:
+		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
+			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing
+	case a.sole && !n.options.TrustOwnDisk:
+		return "it is the only voter, and nothing shows that its disk is not an old snapshot. To go on, " + goOn, []string{n.options.Name}
+	}
+	return "", nil
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// vouchLasts is short, so that an operator's word speaks for no later outage. The command repeats it while it waits.
+const vouchLasts = 2 * time.Second
+
+// vouch is an operator's word that the cluster is to go on with unproved disks.
+type vouch struct {
+	*wire.Vouch
+	until time.Time
+}
+
+func (v *vouch) at(now time.Time) *wire.Vouch {
+	if now.After(v.until) {
+		return nil
+	}
+	return v.Vouch
+}
+
+// Vouch lets the validators in reach elect a leader without those that are named, or a sole voter
+// elect itself. The winner begins an epoch. The caller repeats it until the answer is done or a refusal.
+func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
+	now := n.options.Now()
+	answer := &wire.VouchAnswer{Epoch: n.State.Cluster().GetEpoch(), Waiting: n.obstacle(now)}
+	for _, name := range request.Without {
+		if name == n.options.Name || n.peers.Roster().Member(name) == nil && n.State.Cluster().GetRoster().Member(name) == nil {
+			answer.Refusal = fmt.Sprintf("%q is not another validator of this cluster", name)
+			return answer
+		}
+	}
+	switch {
+	case n.State.Cluster() == nil:
+		answer.Refusal = answer.Waiting
+	case !n.running():
+	case n.raft.Leader() != 0:
+		n.vouch, answer.Done = vouch{}, n.proved() && n.applied.Term == n.raft.Term()
+	default:
+		if answer.Refusal = n.refuseVouch(now, request); answer.Refusal == "" {
+			n.vouch = vouch{request, now.Add(vouchLasts)}
+		}
+	}
+	return answer
+}
+
+func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {
+	switch a := n.takeAttendance(now); {
+	case !a.needsAll():
+	case !a.enoughPresent():
+		return "only a minority of the voters can be done without; start more of them, or see `weir recover`"
+	case a.mostHaveLost():
+		return n.obstacle(now)
+	case !covers(request, a.missing):
+		return "the cluster waits for " + strings.Join(a.missing, ", ") + "; start each, or name it with --without"
+	case n.State.Level() < record.Level4 && (a.sole || len(a.missing) > 0):
+		return "no epoch can begin until the upgrade is complete; if these disks are surely no snapshots, start each once with `trust_own_disk: true`"
+	}
+	return ""
+}
+
+func covers(v *wire.Vouch, missing []string) bool {
+	return v != nil && !slices.ContainsFunc(missing, func(name string) bool { return !slices.Contains(v.Without, name) })
+}
+
+// vouchedWithout takes the word that any member was given, since only the one with the best log can win.
+func (n *Node) vouchedWithout(now time.Time, missing []string) bool {
+	return covers(n.vouch.at(now), missing) ||
+		slices.ContainsFunc(n.peers.Members(now), func(p *peers.Peer) bool { return covers(p.Pulse.Vouch, missing) })
+}

@@ -1,0 +1,45 @@
+// Package marker remembers, in memory that outlives a process and not a boot, how far a data
+// folder has come. No snapshot of a disk holds it, so a folder that it matches is not an old copy.
+package marker
+
+import "sync/atomic"
+
+// Marker is mapped onto a file in tmpfs, so a change costs one store and no system call.
+// Its layout is that file's format. The zero value is what a reboot leaves.
+type Marker struct {
+	// run is the random ID of the last process that used the folder, or zero.
+	run atomic.Uint64
+	// counter is that of the last sync which anyone may have been told of.
+	counter atomic.Uint64
+}
+
+// Blank reports whether it speaks for no folder.
+func (m *Marker) Blank() bool { return m.run.Load() == 0 }
+
+// Counter is the last that Advance was given.
+func (m *Marker) Counter() uint64 { return m.counter.Load() }
+
+// Match returns the marker's run if a folder is the one that it speaks for, and otherwise zero. The folder names the last
+// process that used it, and the one before, in case the last was killed between saving its ID and claiming the marker.
+func (m *Marker) Match(run, previousRun, counter uint64) uint64 {
+	if own := m.run.Load(); (own == run || own == previousRun) && counter >= m.counter.Load() {
+		return own
+	}
+	return 0
+}
+
+// Clear must come before any other change on behalf of a folder that did not match.
+func (m *Marker) Clear() { m.run.Store(0) }
+
+// Claim follows the sync that saved a run in the folder, and the Advance for it.
+func (m *Marker) Claim(run uint64) { m.run.Store(run) }
+
+// Advance goes between each sync and any word of it.
+func (m *Marker) Advance(counter uint64) { m.counter.Store(counter) }
+
+// Set takes all three steps, for a folder that no process is using.
+func (m *Marker) Set(run, counter uint64) {
+	m.Clear()
+	m.Advance(counter)
+	m.Claim(run)
+}
