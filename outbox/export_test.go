@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -56,4 +58,44 @@ func (c Config) WithClock(now func() time.Time) Config {
 func (o *Outbox) InMemory() (chunks, references int, err error) {
 	err = o.store.do(func(t *tx) { chunks, references = len(t.chunks.loaded), len(t.store.references.recent) })
 	return chunks, references, err
+}
+
+// Holds reports whether the store has a row for a reference.
+func (o *Outbox) Holds(reference string) (found bool) {
+	return o.store.do(func(t *tx) { _, found = t.find(reference) }) == nil && found
+}
+
+// OldRow is a transfer as release 0.4.0 stored it. Its payload is its reference.
+type OldRow struct {
+	Transfer
+	Renewed, FirstLeft, Withdrawn bool
+}
+
+// CreateOld makes a store that is yet to be migrated, from rows and the JSON of that release's facts.
+func (c Config) CreateOld(rows []OldRow, facts string) error {
+	if err := c.complete(); err != nil {
+		return err
+	}
+	f, err := openFolder(&c)
+	if err != nil {
+		return err
+	}
+	s, err := openStore(f, &c, true, func([]string) {})
+	if err != nil {
+		return err
+	}
+	err = s.do(func(t *tx) {
+		t.fail(json.Unmarshal([]byte(facts), &t.facts))
+		for _, old := range rows {
+			r := row{Transfer: old.Transfer, key: rowKey(old.ID), digest: digestOf([]byte(old.Reference)), renewed: old.Renewed, firstLeft: old.FirstLeft}
+			if r.State != Cancelled {
+				t.keep(&r, []byte(old.Reference))
+			}
+			if t.replace(row{}, r); old.Withdrawn {
+				_, stored := t.locate(r.key)
+				stored[17] |= withdrawnBit
+			}
+		}
+	})
+	return errors.Join(err, s.close(), f.watched.Close())
 }

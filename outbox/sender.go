@@ -34,15 +34,15 @@ type sender struct {
 	revived atomic.Bool
 
 	newTransfer, newVoid, newEpoch chan struct{}
-	// stuckChanged calls for a report, which no write may be there to carry.
-	stuckChanged chan struct{}
+	// reportDue calls for a report, which no write may be there to carry.
+	reportDue chan struct{}
 }
 
 func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error) {
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
-		stuckChanged: make(chan struct{}, 1),
+		reportDue: make(chan struct{}, 1),
 	}
 	var err error
 	if s.client, err = client.New(cluster); err != nil {
@@ -77,6 +77,7 @@ func (s *sender) run(ctx context.Context) {
 			s.sendInEpoch(ctx)
 		case !endsEpoch(err):
 			s.health.noteHeldBack(err)
+			pause.Wake(s.reportDue)
 			pause.For(ctx, retryAfterError)
 		}
 	}
@@ -108,6 +109,7 @@ func (s *sender) repeat(ctx context.Context, send func(context.Context) error) e
 			if !client.HasReason(err, client.ProxyLimit) && !client.HasReason(err, Stopped) {
 				s.health.noteRejection(err)
 			}
+			pause.Wake(s.reportDue)
 			pause.For(ctx, retryAfterError)
 		}
 	}

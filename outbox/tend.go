@@ -29,7 +29,7 @@ func (o *Outbox) tend(ctx context.Context) {
 			}
 			if now := o.sender.stuck(o.store.summary()); now != stuck {
 				stuck = now
-				pause.Wake(o.sender.stuckChanged)
+				pause.Wake(o.sender.reportDue)
 			}
 		}
 		revived := false

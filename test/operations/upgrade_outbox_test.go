@@ -63,12 +63,14 @@ func (s *oldSite) newOldOutbox(gateway string, ordered bool) *oldOutbox {
 
 func (o *oldOutbox) nowhere() string { return o.site.URL(0) + "/nowhere" }
 
-func (o *oldOutbox) start(flags ...string) {
+func (o *oldOutbox) start(flags ...string) { o.startAs(o.site.old, flags...) }
+
+func (o *oldOutbox) startAs(program string, flags ...string) {
 	s := o.site
 	cmd := s.oldCommand(s.t.Context(), append([]string{
 		"outbox", "--dir", o.config.Dir, "--key", o.keyFile, "--listen", o.listen, fmt.Sprint("--ordered=", !o.config.Unordered),
 	}, flags...)...)
-	cmd.Stderr = s.t.Output()
+	cmd.Path, cmd.Stderr = program, s.t.Output()
 	s.must(cmd.Start())
 	o.running = cmd
 	o.status()
