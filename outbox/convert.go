@@ -1,13 +1,19 @@
 package outbox
 
 import (
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/weirlog/weir/outbox/internal/firststore"
 )
 
 // convert copies the store of release 0.2.0 into this one, which is empty.
-func (s *store) convert(first *firststore.Store, keep time.Duration) error {
+func (s *store) convert(export io.ReadSeeker, keep time.Duration) error {
+	first, rows, err := firststore.Read(export)
+	if err != nil {
+		return fmt.Errorf("its export is damaged, so delete %s and export it again: %w", firststore.ExportName, err)
+	}
 	s.log.Info("converting the outbox's store from release 0.2.0", "transfers", first.Waiting+first.Committed+first.Cancelled+first.Lost)
 	var (
 		some  []firststore.Row
@@ -23,7 +29,7 @@ func (s *store) convert(first *firststore.Store, keep time.Duration) error {
 			some, bytes = some[:0], 0
 		})
 	}
-	for old, err := range first.Rows() {
+	for old, err := range rows {
 		if err != nil {
 			return err
 		}
@@ -35,17 +41,13 @@ func (s *store) convert(first *firststore.Store, keep time.Duration) error {
 			}
 		}
 	}
-	behind, err := first.Behind()
-	if err != nil {
-		return err
-	}
 	if err := save(); err != nil {
 		return err
 	}
 	return s.do(func(t *tx) {
 		// That release did not record what it had pruned.
 		t.Pruned.Through = rowKey(first.LastID)
-		if stated := (tally{Waiting: first.Waiting, Committed: first.Committed, Cancelled: first.Cancelled, Lost: first.Lost}); behind || found != stated {
+		if stated := (tally{Waiting: first.Waiting, Committed: first.Committed, Cancelled: first.Cancelled, Lost: first.Lost}); first.Behind || found != stated {
 			t.postNotice("The store of release 0.2.0 was damaged, and had lost some changes. It held %d transfers, and last counted %d.", found.rows(), stated.rows())
 			t.Outdated = true
 		}

@@ -1,26 +1,32 @@
 package outbox_test
 
 import (
-	"errors"
-	"fmt"
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/fstest"
 
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/outbox"
 	"github.com/weirlog/weir/outbox/internal/fakelog"
 	"github.com/weirlog/weir/outbox/internal/firststore"
 )
 
-// firstFolder is a copy of the sample that release 0.2.0 wrote. Each transfer's reference and payload are its state.
+// firstFolder has the export of a store of release 0.2.0. Each transfer's reference is its state.
 func firstFolder(t *testing.T) outbox.Config {
 	log, dir := fakelog.New(), t.TempDir()
 	log.SetDown(true)
-	must(t, os.CopyFS(dir, os.DirFS("../test/formats/testdata/v2/outbox")))
+	var export bytes.Buffer
+	must(t, firststore.Write(&export, firststore.Summary{Gateway: "shop", Waiting: 1, Committed: 1, Cancelled: 1}, func(yield func(firststore.Row, error) bool) {
+		for i, state := range []string{"waiting", "committed", "cancelled"} {
+			yield(firststore.Row{ID: client.NewID(), Reference: state, State: byte(1 + i), Payload: []byte(state)}, nil)
+		}
+	}))
+	must(t, os.CopyFS(dir, fstest.MapFS{"store/" + firststore.ExportName: {Data: export.Bytes()}}))
 	return outbox.Config{Dir: dir, Cluster: log.Cluster(), Key: fakelog.Key, Log: slog.New(slog.DiscardHandler)}
 }
 
@@ -54,39 +60,17 @@ func TestAConversionThatFailsAtAnyPointIsDoneAgain(t *testing.T) {
 		must(t, err)
 		wantSample(t, box)
 		must(t, box.Close())
-		if first, err := firststore.Open(filepath.Join(cfg.Dir, "store")); err == nil {
-			t.Fatal("release 0.2.0 could open the new store, and closed it with ", first.Close())
-		} else if !strings.Contains(err.Error(), "unknown format") {
-			t.Fatal(err)
-		}
 	}
 }
 
-func TestADamagedStoreOfTheFirstFormatIsNeverTakenForWhole(t *testing.T) {
+func TestADamagedExportIsNeverConverted(t *testing.T) {
 	t.Parallel()
-	files, err := os.ReadDir(filepath.Join(firstFolder(t).Dir, "store"))
-	must(t, err)
-	for _, file := range files {
-		for _, fromEnd := range []int{0, 3, 30, 100, 700} {
-			t.Run(fmt.Sprint(file.Name(), "-", fromEnd), func(t *testing.T) {
-				cfg := firstFolder(t)
-				if path := filepath.Join(cfg.Dir, "store", file.Name()); fromEnd == 0 {
-					must(t, os.Remove(path))
-				} else {
-					spoil(t, path, func(data []byte) int { return len(data) - fromEnd })
-				}
-				box, err := outbox.Open(cfg)
-				if err != nil {
-					if _, gone := os.Stat(filepath.Join(cfg.Dir, "store", firststore.Barrier)); !errors.Is(gone, os.ErrNotExist) {
-						t.Fatal("it failed, and yet gave up the old files: ", err)
-					}
-					return
-				}
-				if !box.Status().Forgot {
-					wantSample(t, box)
-				}
-				must(t, box.Close())
-			})
+	for part := range 20 {
+		cfg := firstFolder(t)
+		spoil(t, filepath.Join(cfg.Dir, "store", firststore.ExportName), func(data []byte) int { return len(data) - 1 - len(data)*part/21 })
+		if box, err := outbox.Open(cfg); err == nil { // the bit was padding
+			wantSample(t, box)
+			must(t, box.Close())
 		}
 	}
 }

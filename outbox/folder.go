@@ -15,6 +15,10 @@ import (
 // ErrLocked means that another outbox has the folder open.
 var ErrLocked = errors.New("another outbox is using this folder")
 
+// ErrNeedsExport means that the folder is from release 0.2.0, and has yet to be exported.
+var ErrNeedsExport = errors.New("its store is from release 0.2.0, and needs one step first. In a copy of Weir's source, " +
+	"run `go run -C outbox/export020 . FOLDER` with this folder's full path, as the outbox's user")
+
 const (
 	storeName = "store"
 	// usedName lies beside the store's folder, and so outlasts a mount that has failed.
@@ -72,13 +76,13 @@ func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
 	}
 	stamped := slices.Contains(names, stampName)
 
-	var first *firststore.Store
+	var first *os.File
 	if !stamped && slices.ContainsFunc(names, firststore.Owns) {
 		if used && slices.ContainsFunc(names, storeFile.MatchString) {
 			return nil, errors.New("it holds two stores, one of them from release 0.2.0; move away the files of the one that is not wanted")
 		}
-		if first, err = firststore.Open(f.path); errors.Is(err, firststore.ErrLocked) {
-			return nil, ErrLocked
+		if first, err = os.Open(filepath.Join(f.path, firststore.ExportName)); errors.Is(err, fs.ErrNotExist) {
+			return nil, ErrNeedsExport
 		} else if err != nil {
 			return nil, err
 		}

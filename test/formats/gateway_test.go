@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -60,11 +61,14 @@ func named(reference string) outbox.Name {
 func TestSampleOutboxesStillOpen(t *testing.T) {
 	for _, set := range setsWith(t, "outbox") {
 		c := restored(t, set)
-		box := openOutbox(t, c, copyOf(t, set, "outbox"))
+		dir := copyOf(t, set, "outbox")
 		states := map[string]outbox.State{"committed": outbox.Committed, "waiting": outbox.Waiting, "cancelled": outbox.Cancelling}
 		if filepath.Base(set) != "v2" {
 			states[journalled] = outbox.Cancelling
+		} else if output, err := exec.CommandContext(t.Context(), "go", "run", "-C", "../../outbox/export020", ".", dir).CombinedOutput(); err != nil {
+			t.Fatalf("the export ended with %v: %s", err, output)
 		}
+		box := openOutbox(t, c, dir)
 		stored := map[api.ID]outbox.Transfer{}
 		for reference, state := range states {
 			transfer, err := box.Get(named(reference))

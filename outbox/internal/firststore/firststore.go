@@ -1,23 +1,16 @@
-// Package firststore reads version 1 of the outbox's store, which release 0.2.0 kept in Pebble.
-// It changes nothing.
+// Package firststore carries version 1 of the outbox's store, which release 0.2.0 kept in Pebble, from the
+// program in outbox/export020 to the outbox. That program is a module of its own, so that no other links Pebble.
 package firststore
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
+	"cmp"
+	"compress/gzip"
+	"encoding/gob"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"io/fs"
+	"io"
 	"iter"
-	"os"
-	"path/filepath"
 	"regexp"
-	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/weirlog/weir/api"
 )
@@ -25,26 +18,16 @@ import (
 // Barrier is the name of a file that makes Pebble refuse a folder, as having an unknown format.
 const Barrier = "marker.format-version.999999.999"
 
-// ErrLocked means that release 0.2.0 has the store open.
-var ErrLocked = errors.New("the store is in use")
+// ExportName is the file that holds the export. It bars Pebble too, so the export cannot fall out of date.
+const ExportName = "marker.format-version.999998.998"
 
 var ownName = regexp.MustCompile(`^(\d+\.(sst|log)|(MANIFEST|OPTIONS)-\d+|marker\..*|temporary\..*|witness|LOCK)$`)
 
 // Owns reports whether a file belongs to such a store.
 func Owns(name string) bool { return name != Barrier && ownName.MatchString(name) }
 
-// The first byte of a key says what it holds. The other tables are indexes.
-const (
-	summaryKey    = "s" // JSON
-	rowPrefix     = 't' // and an ID
-	payloadPrefix = 'p' // and an ID
-)
-
-// Store is open for reading.
-type Store struct {
-	db      *pebble.DB
-	witness string
-
+// Summary is what the store says of itself.
+type Summary struct {
 	Format  int       `json:"format"`
 	Gateway string    `json:"gateway"`
 	LogID   api.LogID `json:"log_id"`
@@ -56,56 +39,8 @@ type Store struct {
 	Committed int64  `json:"committed"`
 	Cancelled int64  `json:"cancelled"`
 	Lost      int64  `json:"lost"`
-}
-
-// Open fails if Pebble finds no store, or a damaged one.
-func Open(path string) (s *Store, err error) {
-	s = &Store{witness: filepath.Join(path, "witness"), Format: 1}
-	s.db, err = pebble.Open(path, &pebble.Options{
-		ReadOnly: true, DisableTableStats: true, MaxOpenFiles: 64, Logger: quiet{},
-		// The default is a panic. The read that met the damage fails as well.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
-	if errors.Is(err, syscall.EAGAIN) {
-		return nil, ErrLocked
-	} else if err != nil {
-		return nil, fmt.Errorf("its store, from release 0.2.0, is damaged or unreadable: %w", err)
-	}
-	text, err := s.get([]byte(summaryKey))
-	if text != nil {
-		err = json.Unmarshal(text, s)
-	}
-	if err == nil && s.Format != 1 {
-		err = fmt.Errorf("it has the unknown format %d", s.Format)
-	}
-	if err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	return s, nil
-}
-
-// Close unlocks the store.
-func (s *Store) Close() error { return s.db.Close() }
-
-func (s *Store) get(key []byte) ([]byte, error) {
-	value, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
-}
-
-// Behind reports whether the store has lost transactions. Pebble takes damage near the end
-// of its log for an unfinished write, so their count was also kept in a file, with a CRC-32.
-func (s *Store) Behind() (bool, error) {
-	b, err := os.ReadFile(s.witness)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return len(b) == 12 && crc32.ChecksumIEEE(b[:8]) == binary.BigEndian.Uint32(b[8:]) && binary.BigEndian.Uint64(b) > s.Saved, err
+	// Behind means that it has lost transactions.
+	Behind bool `json:"-"`
 }
 
 // Row is a transfer. Its codes for State are those of the present format.
@@ -120,52 +55,40 @@ type Row struct {
 	Payload []byte
 }
 
-// A stored row is, with numbers big-endian and times in Unix milliseconds:
-//
-//	state(1) exposure(1) payloadBytes(4) acceptedAt(8) committedAt(8) position(8) epoch(8) digest(16) reference
-const rowHeadBytes = 54
-
-// Rows yields them in the order of their IDs, or ends with an error.
-func (s *Store) Rows() iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		cursor, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{rowPrefix}, UpperBound: []byte{rowPrefix + 1}})
-		if err != nil {
-			yield(Row{}, err)
-			return
+// Write writes an export: the summary and then each row as gobs, under gzip, whose checksum shows damage.
+func Write(w io.Writer, summary Summary, rows iter.Seq2[Row, error]) error {
+	packed := gzip.NewWriter(w)
+	encoder := gob.NewEncoder(packed)
+	if err := encoder.Encode(summary); err != nil {
+		return err
+	}
+	for r, err := range rows {
+		if err = cmp.Or(err, encoder.Encode(r)); err != nil {
+			return err
 		}
-		defer cursor.Close()
-		for cursor.First(); cursor.Valid(); cursor.Next() {
-			if r, err := s.decode(api.ID(cursor.Key()[1:]), cursor.Value()); !yield(r, err) || err != nil {
+	}
+	return packed.Close()
+}
+
+// Read undoes Write, once it has checked the whole export.
+func Read(r io.ReadSeeker) (summary Summary, rows iter.Seq2[Row, error], err error) {
+	packed, err := gzip.NewReader(r)
+	if err == nil {
+		_, damage := io.Copy(io.Discard, packed)
+		_, err = r.Seek(0, io.SeekStart)
+		err = cmp.Or(damage, err, packed.Reset(r))
+	}
+	if err != nil {
+		return summary, nil, err
+	}
+	decoder := gob.NewDecoder(packed)
+	err = decoder.Decode(&summary)
+	return summary, func(yield func(Row, error) bool) {
+		for {
+			var r Row
+			if err := decoder.Decode(&r); errors.Is(err, io.EOF) || !yield(r, err) || err != nil {
 				return
 			}
 		}
-		if err := cursor.Error(); err != nil {
-			yield(Row{}, fmt.Errorf("its store, from release 0.2.0, is damaged or unreadable: %w", err))
-		}
-	}
+	}, err
 }
-
-func (s *Store) decode(id api.ID, data []byte) (r Row, err error) {
-	if len(data) <= rowHeadBytes || data[0] < 1 || data[0] > 4 {
-		return Row{}, fmt.Errorf("transfer %s is damaged", id)
-	}
-	number := func(offset int) uint64 { return binary.BigEndian.Uint64(data[offset:]) }
-	r = Row{
-		ID: id, Reference: string(data[rowHeadBytes:]), State: data[0], Digest: [16]byte(data[38:]),
-		AcceptedAt: time.UnixMilli(int64(number(6))).UTC(), CommittedAt: time.UnixMilli(int64(number(14))).UTC(),
-		Position: number(22), Epoch: number(30),
-	}
-	if binary.BigEndian.Uint32(data[2:]) > 0 {
-		if r.Payload, err = s.get(append([]byte{payloadPrefix}, id[:]...)); pebble.IsCorruptionError(err) {
-			err = nil
-		}
-	}
-	return r, err
-}
-
-// quiet drops Pebble's messages. A store that only reads reports its failures as errors.
-type quiet struct{}
-
-func (quiet) Infof(string, ...any)              {}
-func (quiet) Errorf(string, ...any)             {}
-func (quiet) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
