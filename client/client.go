@@ -74,7 +74,6 @@ type Client struct {
 	bulkTurn atomic.Uint64
 
 	requestLimit requestLimit
-	relayed      atomic.Bool // see Relayed
 
 	mu       sync.Mutex
 	log      api.LogID // zero until it is told or chosen

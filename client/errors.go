@@ -19,7 +19,7 @@ const (
 	Unreachable api.Reason = "unreachable"
 	// NoAnswer is the unknown outcome of a timeout, a closed connection or a proxy's error.
 	NoAnswer api.Reason = "no_answer"
-	// ProxyLimit is the unknown outcome of a request that a proxy found too large. See also [Gateway.TrySizesFirst].
+	// ProxyLimit is the unknown outcome of a request that a proxy found too large.
 	ProxyLimit = pace.ProxyLimit
 )
 
@@ -32,11 +32,13 @@ var (
 	ErrGap = errors.New("gap in the log")
 )
 
-// WriteError describes an entry that a call left uncommitted.
+// WriteError describes an entry that a call did not see commit. Only an api.Conflict shows
+// that it is not in the log and never will be; to give any other up, see [Entry.Void].
 type WriteError struct {
 	ID api.ID
-	// Result is the entry's, so its Outcome speaks for every attempt.
+	// Result and InDoubt are the entry's.
 	api.Result
+	InDoubt bool
 	// Err is what ended the call early, such as its context, or nil.
 	Err error
 }
@@ -47,6 +49,9 @@ func (e *WriteError) Error() string {
 		if detail != "" {
 			text += ": " + detail
 		}
+	}
+	if e.InDoubt && e.Outcome == api.Invalid {
+		text += " (an earlier attempt is in doubt)"
 	}
 	if e.Err != nil {
 		text += fmt.Sprintf(" (%v)", e.Err)

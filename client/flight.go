@@ -33,11 +33,9 @@ type outgoing struct {
 func (o outgoing) size() int { return wireSize(o.payload()) }
 
 // take gives the entry the result of an attempt in an epoch.
-func (o *outgoing) take(result api.Result, epoch uint64, way trip) {
-	o.travel(way)
-	o.barred, o.barredAfter = result.Reason == api.TooOld, result.Position
+func (o *outgoing) take(result api.Result, epoch uint64) {
 	if o.record(result); o.Committed() {
-		if o.Epoch, o.Relayed = epoch, false; o.OnCommit != nil {
+		if o.Epoch = epoch; o.OnCommit != nil {
 			o.OnCommit(o.Entry)
 		}
 	} else if result.Reason == api.Conflict {
@@ -168,11 +166,10 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 		}
 		writes[i] = *o.signed
 	}
-	var way trip
-	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes, &way)
+	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes)
 	for i := range group {
 		if results[i].Reason != Paused { // one that never left keeps the result of its last attempt
-			group[i].take(results[i], epoch, way)
+			group[i].take(results[i], epoch)
 		}
 	}
 	if err == nil && ctx.Err() != nil && !allSettled(group) {

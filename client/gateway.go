@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // Gateway writes under one key. Hints pace a whole gateway, so a program should
@@ -21,9 +20,6 @@ type Gateway struct {
 	signer   api.Signer
 	throttle *throttle
 	calls    calls
-	door     door
-	scout    scout
-	trials   trials
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 	source   atomic.Uint32                                 // see NameOutbox
 
@@ -41,7 +37,7 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 		return nil, fmt.Errorf("log %s is a restore drill, which takes no writes; use the live cluster's profile", c.logID())
 	}
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
-	g := &Gateway{client: c, key: key, signer: key.signer(), trials: trials{turn: make(chan struct{}, 1)}}
+	g := &Gateway{client: c, key: key, signer: key.signer()}
 	g.throttle = newThrottle(c.timeout, g.checkInIfDue)
 	return g, nil
 }
@@ -51,15 +47,6 @@ func (g *Gateway) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "gateway %q", g.k
 
 // Stats counts the gateway's attempts so far.
 func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
-
-// SendOldestFirst has calls that wait for the pace go in the order of their IDs, where they would
-// otherwise take turns. It is for a program that drains one queue through several calls: once the
-// log has forgotten an ID, each lower one of which the outcome is unknown is [api.TooOld].
-func (g *Gateway) SendOldestFirst() {
-	g.throttle.mu.Lock()
-	defer g.throttle.mu.Unlock()
-	g.throttle.byID = true
-}
 
 // Write returns once every entry is committed or invalid, or ctx ends. It waits
 // out refusals and outages, and retries each entry under its own ID.
@@ -133,35 +120,26 @@ func (g *Gateway) conclude(ctx context.Context, entries []*Entry, epoch uint64, 
 	return firstFailure(entries, c.tell(&c.toldOthers, cmp.Or(c.checkEpoch(epoch, 0), cause)))
 }
 
-// send makes the request that a permit is for, and fills in its trip.
-func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write, way *trip) ([]api.Result, uint64, error) {
-	refusal := g.trySize(ctx, call, order, writes)
-	if refusal.Outcome == "" {
-		refusal = g.askFirst(ctx, call, writes[0].ID)
-	}
-	way.after = g.scout.markIn(call)
-	entered := refusal.Outcome == "" && ctx.Err() == nil && g.door.enter(ctx)
-	if entered {
-		defer g.door.leave()
-	}
-	if !entered || !way.decide() {
+// send makes the request that a permit is for.
+func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	if ctx.Err() != nil {
 		g.throttle.land(p, 0, false)
-		return slices.Repeat([]api.Result{cmp.Or(refusal, api.Result{Outcome: api.Refused, Reason: Paused})}, len(writes)), 0, nil
+		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil
 	}
 	report := g.report()
 	writes[0].Outbox = report
 	began := time.Now()
-	results, epoch, err := g.client.submit(endpoint.WatchRelays(ctx, api.PathWrites, &way.relayed), call, order, writes)
-	if epoch != 0 && epoch != call { // positions of two epochs cannot be compared
-		way.after = mark{}
-	}
-	g.scout.learn(results, epoch, way.relayed)
-	g.trials.learn(results)
+	results, epoch, err := g.client.submit(ctx, call, order, writes)
 	if results[0].Outcome == api.Committed {
 		g.throttle.committed(time.Since(began), report.Waiting, results[0].Duplicate)
 	}
 	g.throttle.land(p, time.Since(began), answered(results))
 	return results, epoch, err
+}
+
+// answered reports whether a request's results are a validator's.
+func answered(results []api.Result) bool {
+	return !slices.Contains([]api.Reason{NoAnswer, Unreachable, ProxyLimit}, results[0].Reason)
 }
 
 // hint tells the entries that may be tried again when the gateway may next send.

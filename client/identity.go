@@ -50,9 +50,6 @@ func (c *Client) Info(ctx context.Context) (info api.Info, err error) {
 // needs a validator that has the log, and asks only the first time.
 func (c *Client) Identity(ctx context.Context) (api.Info, error) { return c.identity(ctx, 0) }
 
-// Relayed reports whether an answer to Identity has come by a way that would make an entry [Entry.Relayed].
-func (c *Client) Relayed() bool { return c.relayed.Load() }
-
 // identity is Identity for a call in an epoch, which is as in checkEpoch.
 func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
 	if info := c.learned(); info.LogID != (api.LogID{}) {
@@ -64,13 +61,9 @@ func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
 
 // identify checks that a validator serves the log and the epoch that a call expects.
 func (c *Client) identify(ctx context.Context, t Transport, epoch uint64) error {
-	var relayed bool
-	info, err := t.Info(endpoint.WatchRelays(ctx, api.PathInfo, &relayed))
+	info, err := t.Info(ctx)
 	if err != nil {
 		return err
-	}
-	if relayed {
-		c.relayed.Store(true)
 	}
 	if info.LogID == (api.LogID{}) {
 		return api.Errorf(api.CatchingUp, "validator %s has no log yet; a new cluster needs `weir found`", info.Validator)

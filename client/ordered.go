@@ -62,7 +62,6 @@ type orderedRequest struct {
 	weight   int
 	answered chan struct{}
 	results  []api.Result
-	trip     trip
 	err      error // one that ends the call
 }
 
@@ -144,12 +143,12 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 		c.launchAll(ctx, sending, sent)
 	}()
 
-	behind, way := api.Result{Outcome: api.Unknown, Reason: NoAnswer}, trip{}
+	behind := api.Result{Outcome: api.Unknown, Reason: NoAnswer}
 	for r := range sent {
 		<-r.answered
 		n := c.collect(ctx, r)
 		c.committed.Add(int64(n))
-		if err, way = r.err, r.trip; n < len(r.group) && r.results[n].Outcome != api.Unknown {
+		if err = r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
 			behind = outOfOrder
 		}
 		c.blocked = len(r.group) == 1 && r.group[0].SkipIfTooLarge && r.results[0].Reason == ProxyLimit
@@ -161,13 +160,6 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 	stop()
 	for r := range sent {
 		c.gateway.throttle.skip(len(r.group))
-		if r.trip.decide() { // it has not left, and now never will
-			refuseAll(r.group, outOfOrder)
-			continue
-		}
-		for _, o := range r.group {
-			o.travel(way)
-		}
 		refuseAll(r.group, behind)
 	}
 	return err
@@ -221,7 +213,7 @@ func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *order
 
 func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, group []outgoing, signatures []signature) *orderedRequest {
 	g := c.gateway
-	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{}), trip: trip{decided: new(atomic.Bool)}}
+	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{})}
 	c.requests.Go(func() {
 		defer close(r.answered)
 		writes := make([]api.Write, len(group))
@@ -230,7 +222,7 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e) })
 			writes[i] = s.write
 		}
-		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes, &r.trip)
+		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes)
 	})
 	return r
 }
@@ -240,10 +232,8 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed int) {
 	for i := range r.group {
 		o := &r.group[i]
-		if o.take(r.results[i], c.epoch, r.trip); committed == i && o.Committed() {
+		if o.take(r.results[i], c.epoch); committed == i && o.Committed() {
 			committed++
-		} else if o.TooOld() && !o.MayHaveCommitted() {
-			r.trip.relayed = false // no copy of the request has got past this entry, or ever will
 		}
 	}
 	// Only the first failure says anything of the cluster, and not if the caller gave up.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"container/list"
 	"context"
 	"math/rand/v2"
@@ -44,17 +43,13 @@ type throttle struct {
 	pacer     pace.Pacer
 	checkIns  pace.CheckIns
 	line      pace.Line
-	waiters   list.List // of *waiter; the first watches the clock
-	byID      bool      // see Gateway.SendOldestFirst
+	waiters   list.List // of waiter; the first watches the clock
 	heldUntil time.Duration
 	stats     Stats
 }
 
-// waiter is a caller in line. It goes before those of a higher rank.
-type waiter struct {
-	rank    api.ID
-	changed chan struct{} // tells the first waiter that it is first, or of an answer
-}
+// waiter is a caller in line. The first hears on it that it is first, or of an answer.
+type waiter chan struct{}
 
 // permit is leave to send one request. The zero value is none.
 type permit struct{ writes, bytes, load int }
@@ -112,7 +107,7 @@ func (t *throttle) take(now time.Duration, waiting []outgoing) permit {
 	return permit{n, bytes, t.line.Send(bytes)}
 }
 
-// wait is try, but lets at least one through. Callers of one rank take turns.
+// wait is try, but lets at least one through. Callers take turns.
 func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (permit, error) {
 	if ctx.Err() != nil {
 		return permit{}, context.Cause(ctx)
@@ -120,8 +115,8 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (
 	if p := t.tryPatiently(waiting, ordered); p.writes > 0 {
 		return p, nil
 	}
-	me := &waiter{changed: make(chan struct{}, 1)}
-	place := t.join(me, waiting[0].ID)
+	me := make(waiter, 1)
+	place := t.join(me)
 	defer t.leave(place)
 	for {
 		var fitting []outgoing
@@ -141,7 +136,7 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (
 		}
 		select {
 		case <-due:
-		case <-me.changed:
+		case <-me:
 		case <-ctx.Done():
 			return permit{}, context.Cause(ctx)
 		}
@@ -185,18 +180,10 @@ func (t *throttle) land(p permit, took time.Duration, answered bool) {
 	t.wake()
 }
 
-func (t *throttle) join(w *waiter, first api.ID) *list.Element {
+func (t *throttle) join(w waiter) *list.Element {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.byID {
-		w.rank = first
-	}
-	for ahead := t.waiters.Back(); ahead != nil; ahead = ahead.Prev() {
-		if bytes.Compare(ahead.Value.(*waiter).rank[:], w.rank[:]) <= 0 {
-			return t.waiters.InsertAfter(w, ahead)
-		}
-	}
-	return t.waiters.PushFront(w)
+	return t.waiters.PushBack(w)
 }
 
 func (t *throttle) leave(place *list.Element) {
@@ -209,7 +196,7 @@ func (t *throttle) leave(place *list.Element) {
 
 func (t *throttle) wake() {
 	if first := t.waiters.Front(); first != nil {
-		pause.Wake(first.Value.(*waiter).changed)
+		pause.Wake(first.Value.(waiter))
 	}
 }
 

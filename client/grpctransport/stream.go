@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"sync"
 
-	"google.golang.org/grpc/peer"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
@@ -35,8 +33,6 @@ type stream struct {
 	fail context.CancelCauseFunc
 	// requests has no buffer: a request waits with its caller, or is on the wire.
 	requests chan *weirpb.WriteRequest
-	// way is set before the first answer is handed out.
-	way route
 
 	mu      sync.Mutex
 	lastTag uint64
@@ -62,10 +58,6 @@ func (s *stream) run(weir weirpb.WeirClient) error {
 		return err
 	}
 	go s.send(wire)
-	s.way.header, _ = wire.Header() // Recv reports why there is none
-	if ends, known := peer.FromContext(wire.Context()); known {
-		s.way.ends = *ends
-	}
 	for {
 		answer, err := wire.Recv()
 		if err != nil {
@@ -100,7 +92,6 @@ func (s *stream) exchange(ctx context.Context, writes []api.Write) (*weirpb.Writ
 		case requests <- request:
 			requests = nil
 		case answer := <-answered:
-			s.way.note(ctx, api.PathWrites)
 			return answer, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()

@@ -151,12 +151,10 @@ func (t *transport) Info(ctx context.Context) (api.Info, error) {
 	if t.uploads.Load() > 0 {
 		weir = weirpb.NewWeirClient(t.spare)
 	}
-	var way route
-	answer, err := weir.Info(ctx, &weirpb.InfoRequest{}, grpc.Header(&way.header), grpc.Peer(&way.ends))
+	answer, err := weir.Info(ctx, &weirpb.InfoRequest{})
 	if err != nil {
 		return api.Info{}, weirpb.APIError(err)
 	}
-	way.note(ctx, api.PathInfo)
 	return answer.API()
 }
 
@@ -177,15 +175,11 @@ func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []
 		return nil, 0, err
 	}
 	defer t.uploading(writes)()
-	var way route
 	answer, err := t.weir.WriteOrdered(naming(ctx, client.LogOf(ctx)), &weirpb.OrderedWriteRequest{
 		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
-	}, grpc.Header(&way.header), grpc.Peer(&way.ends))
-	if err = weirpb.APIError(err); err == nil || api.ReasonOf(err) != "" {
-		way.note(ctx, api.PathWrites)
-	}
+	})
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, weirpb.APIError(err)
 	}
 	return answer.APIResults(), answer.GetEpoch(), nil
 }

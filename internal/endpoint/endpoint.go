@@ -154,23 +154,20 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 	}
 	// With no connection, nothing can have left. The transport asks for another
 	// only when it is safe to send the request again.
-	var connection atomic.Pointer[net.Conn]
+	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GetConn: func(string) { connection.Store(nil) },
-		GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) },
+		GetConn: func(string) { connected.Store(false) },
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
 	})
 	request, err := e.newRequest(ctx, target, post)
 	if err != nil {
 		return nil, 0, api.Errorf(api.Malformed, "%v", err)
 	}
 	response, err := e.Transport.RoundTrip(request)
-	if err != nil && connection.Load() == nil {
+	if err != nil && !connected.Load() {
 		return nil, 0, fmt.Errorf("%w to %s: %w", ErrUnreachable, e.URL, err)
 	} else if err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", e.URL, err)
-	}
-	if target == api.PathWrites || target == api.PathInfo {
-		NoteRelay(ctx, target, response.Header.Get(api.HeaderFrom), (*connection.Load()).LocalAddr())
 	}
 	epoch, _ = strconv.ParseUint(response.Header.Get(api.HeaderEpoch), 10, 64)
 	if response.StatusCode == http.StatusOK {

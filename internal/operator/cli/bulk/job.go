@@ -41,6 +41,7 @@ type Job struct {
 	// report hears of each write that was tried, in the input's order.
 	report func(line int, entry *client.Entry) error
 	pipe   bool
+	sent   bool          // by this run
 	writes int           // in the Input, if that is a file
 	waited time.Duration // in Identify, which counts against the first commit
 	made   *Name         // by this run, once it is about to send
@@ -74,7 +75,7 @@ func (j *Job) MayHaveLeft() bool { return j.IDs != nil || j.Format == JSONLines 
 // explain gives a failure its exit code, and says what to do next.
 func (j *Job) explain(err error) error {
 	switch {
-	case err == nil, !j.MayHaveLeft():
+	case err == nil, !j.sent:
 		return err
 	case client.HasReason(err, api.TooOld):
 		return cli.WithCode(cli.ExitUnknown, fmt.Errorf("%w\n%s", err, "It may have committed long ago, so nothing behind it was written now."))
@@ -97,6 +98,7 @@ func (j *Job) entries(items []item, before int) ([]*client.Entry, error) {
 			return nil, err
 		}
 	}
+	j.sent = true
 	entries := make([]*client.Entry, len(items))
 	for i, next := range items {
 		if j.Format != JSONLines {
