@@ -635,6 +635,7 @@ components:
         - type: object
           required: [phase, ready, raft_id, term, first_position, last_position, backed_up, gateways, bound, retention, flow, ingress, storage, validators]
           properties:
+            short: {type: boolean, description: "The validator cannot tell which tokens are valid. So it asks for none, and gives only what its metrics show and what it waits for."}
             lab: {type: boolean}
             phase: {$ref: "#/components/schemas/Phase"}
             waiting: {type: string, description: What keeps the validator from serving.}

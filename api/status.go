@@ -4,6 +4,9 @@ package api
 // from the start of its process.
 type Status struct {
 	Info
+	// Short is set by a validator that cannot tell which tokens are valid. It then asks for none, and leaves
+	// out all that its metrics do not show but what it waits for.
+	Short bool  `json:"short,omitempty"`
 	Lab   bool  `json:"lab,omitempty"`
 	Phase Phase `json:"phase"`
 	// Waiting says in words what keeps the validator from serving, if anything.
@@ -41,10 +44,13 @@ type Status struct {
 	Ingress    IngressStatus   `json:"ingress"`
 	Storage    StorageStatus   `json:"storage"`
 	Validators []PeerStatus    `json:"validators"`
-	// Release 0.1.0 gives neither of these, and a validator with no log gives no Format.
+	// A Short status has neither of these.
 	Outboxes *OutboxStatus `json:"outboxes,omitempty"`
 	Format   *FormatStatus `json:"format,omitempty"`
 }
+
+// FieldToken is the Field of a CatchingUp from a validator that does not know the token, which may be new.
+const FieldToken = "token"
 
 // Phase is how far a validator has come since it started.
 type Phase string

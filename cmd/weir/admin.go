@@ -71,6 +71,9 @@ func (a *admin) settings(cmd *cobra.Command) (*cli.Overview, error) {
 	if err == nil && overview.LogID == (api.LogID{}) {
 		return nil, api.Errorf(api.CatchingUp, "no validator that answered has a log; a new cluster needs `weir found`")
 	}
+	if err == nil && overview.Short {
+		return nil, api.Errorf(api.CatchingUp, "no validator that answered can tell which tokens are valid; `weir status` says why")
+	}
 	return overview, err
 }
 

@@ -86,9 +86,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
 	v := &validator{loop: l, door: door, foundingToken: foundingToken, checks: checks}
-	if err := v.tokens.resume(stampPath(cfg)); err != nil {
-		return err
-	}
+	v.tokens.resume(stampPath(cfg))
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,

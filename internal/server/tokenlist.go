@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,40 +28,53 @@ const (
 )
 
 // tokenList says how long the validator may rely on the tokens that it knows.
-// The zero value has no limit.
+// The zero value has expired.
 type tokenList struct{ confirmed atomic.Pointer[time.Time] }
 
 func (t *tokenList) confirm(at time.Time) { t.confirmed.Store(&at) }
 
 func (t *tokenList) expired(now time.Time) bool {
 	confirmed := t.confirmed.Load()
-	return confirmed != nil && now.Sub(*confirmed) > tokenListLife
+	return confirmed == nil || now.Sub(*confirmed) > tokenListLife
 }
 
-// stampPath is the file whose modification time says when the list was last confirmed.
+// stampPath is the file that says when the list was last confirmed, in seconds since 1970.
+// That is in its content, since a new or copied file gets a new date.
 func stampPath(cfg *config.Validator) string { return filepath.Join(cfg.Data, disk.LockName) }
 
-// resume takes up the life that an earlier run left in a file's modification time.
-// A time in the future means that the clock has gone back by at least so much.
-func (t *tokenList) resume(stamp string) error {
-	info, err := os.Stat(stamp)
-	if err != nil {
-		return err
+// resume takes up the life that an earlier run left, if any. A time in the future means
+// that the clock has gone back by at least so much.
+func (t *tokenList) resume(stamp string) {
+	text, _ := os.ReadFile(stamp)
+	if seconds, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 40); err == nil {
+		now := time.Now()
+		t.confirm(now.Add(-now.Sub(time.Unix(seconds, 0)).Abs()))
 	}
-	now := time.Now()
-	t.confirm(now.Add(-now.Sub(info.ModTime()).Abs()))
-	return nil
 }
 
-// keepStamped dates the file for the next run, until ctx ends. It may hang with the disk.
-// A date that fails or is lost only ends the list's life sooner, so it needs no sync.
+// keepStamped writes the file for the next run, until ctx ends. It may hang with the disk.
+// A time that fails or is lost only ends the list's life sooner, so it needs no sync.
 func (t *tokenList) keepStamped(ctx context.Context, stamp string) {
-	for due := time.Now(); pause.For(ctx, confirmEvery); {
-		if confirmed := *t.confirmed.Load(); confirmed.After(due) {
-			due = confirmed.Add(stampEvery)
-			_ = os.Chtimes(stamp, time.Time{}, confirmed)
+	for due, wait := time.Now(), confirmSoon; pause.For(ctx, wait); {
+		confirmed := t.confirmed.Load()
+		if confirmed == nil || !confirmed.After(due) {
+			continue
+		}
+		due, wait = confirmed.Add(stampEvery), confirmEvery
+		if f, err := os.OpenFile(stamp, os.O_WRONLY, 0); err == nil {
+			_, _ = fmt.Fprintln(f, confirmed.Unix())
+			_ = f.Close()
 		}
 	}
+}
+
+// tokensExpired first tries to renew the list, so that a validator which has just joined turns nobody away.
+func (v *validator) tokensExpired() bool {
+	asked := time.Now()
+	if v.tokens.expired(asked) && v.refresh() {
+		v.tokens.confirm(asked)
+	}
+	return v.tokens.expired(asked)
 }
 
 // confirmTokens renews the list's life with each read barrier, until ctx ends.

@@ -18,7 +18,7 @@ var (
 		"whether it is current; start the others, remove those that are gone, or for a read name a min_position")
 	errClone        = hint.Errorf(api.NoLeader, hint.CatchUp, "another process runs under this validator's name, so this one serves no records; stop one of the two")
 	errOldTokenList = hint.Errorf(api.CatchingUp, hint.CatchUp,
-		"this validator has not been current for 5 minutes, so it cannot tell whether the token has been removed; ask another")
+		"this validator cannot show that it has been current in the last 5 minutes, so it cannot tell whether the token has been removed; ask another")
 )
 
 // awaitRecall holds a read while the start's replay may yet remove its token, which is checked
@@ -36,8 +36,7 @@ func (v *validator) awaitRecall(ctx context.Context) {
 	}
 }
 
-// mayRead refuses where a removed token could still look valid. Status is not
-// held to it, since that is how an operator finds out what is wrong.
+// mayRead refuses where a removed token could still look valid.
 func (v *validator) mayRead() error {
 	switch {
 	case v.node.State.Cluster() == nil:
@@ -51,7 +50,7 @@ func (v *validator) mayRead() error {
 		return errForked
 	case v.links != nil && v.links.Displaced():
 		return errClone
-	case v.tokens.expired(time.Now()):
+	case v.tokensExpired():
 		return errOldTokenList
 	}
 	return nil
@@ -65,7 +64,7 @@ func (v *validator) MayProfile(ctx context.Context) error {
 // mayCommand keeps a validator that is far behind from passing on the command
 // of a removed token. One with no log has only the founding to do.
 func (v *validator) mayCommand() error {
-	if v.node.State.Cluster() != nil && v.tokens.expired(time.Now()) {
+	if v.node.State.Cluster() != nil && v.tokensExpired() {
 		return errOldTokenList
 	}
 	return nil
@@ -77,7 +76,9 @@ func (v *validator) Authorize(token string, need api.Role) error {
 		// The token may be new, so only current knowledge may call it wrong.
 		current := v.refresh()
 		if role, ok = v.roleOf(token); !ok && !current {
-			return hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator does not know the token, and cannot confirm that its list is current")
+			doubt := hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator does not know the token, and cannot confirm that its list is current")
+			doubt.Field = api.FieldToken
+			return doubt
 		}
 	}
 	switch {

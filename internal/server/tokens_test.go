@@ -16,7 +16,9 @@ import (
 )
 
 func TestAnOldListOfTokensAdmitsNobody(t *testing.T) {
-	v := foundedAlone(t)
+	v := &validator{loop: &loop{node: foundedAlone(t).node, recalled: make(chan struct{}), stopped: make(chan struct{})}}
+	close(v.recalled)
+	close(v.stopped) // so that it cannot renew the list
 	ctx := t.Context()
 	uses := map[string]func() error{
 		"local read":        func() error { return v.Await(ctx, 1) },
@@ -45,6 +47,7 @@ func TestAReadWaitsForTheReplayAndIsNotRefusedForIt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			v := &validator{loop: &loop{node: replayed.node, recalled: make(chan struct{}), stopped: make(chan struct{})}}
 			close(v.stopped) // so that the read ends where it would ask the loop
+			v.tokens.confirm(time.Now())
 			began, ends := time.Now(), time.AfterFunc(replay, func() { close(v.recalled) })
 			defer ends.Stop()
 			if _, err := v.Fetch(t.Context(), []byte{0x10, 2}); !errors.Is(err, errStopping) || time.Since(began) != min(replay, readWait) {

@@ -4,6 +4,8 @@ package access
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -35,42 +37,79 @@ func (s subject) awaitAnswer(t *testing.T, route string) {
 	}
 }
 
-func TestARestartGivesARemovedTokenNoMoreTime(t *testing.T) {
-	t.Parallel()
-	const records, profiler = "GET " + api.PathRecords + "?min_position=1", "GET /debug/pprof/cmdline"
-	s := newSubject(t)
-	stamp := filepath.Join(s.DataDir(0), disk.LockName)
-	restartAfter := func(outage time.Duration) {
-		check(t, s.Stop(t.Context(), 0))
-		check(t, os.Chtimes(stamp, time.Time{}, time.Now().Add(-outage)))
-		check(t, s.Restart(0))
-		s.awaitPhase(t, api.PhaseUnproved)
-	}
-	s.awaitAnswer(t, records)
-	check(t, s.Kill(1, 2))
-
-	restartAfter(time.Minute)
-	s.awaitAnswer(t, records)
-	s.awaitAnswer(t, profiler)
-
-	restartAfter(6 * time.Minute)
-	for _, route := range []string{records, profiler, "GET " + api.PathOutbox + "?gateway=" + gateway} {
-		if code, body := s.ask(t, route, s.Token(), ""); code != http.StatusServiceUnavailable || !strings.Contains(string(body), "5 minutes") {
-			t.Errorf("%s: got %d %.200q", route, code, body)
+// wantOnlyTheShortStatus expects a validator to make no difference between a token that it knows and none.
+func (s subject) wantOnlyTheShortStatus(t *testing.T, when string) {
+	t.Helper()
+	s.awaitAnswer(t, "GET "+api.PathStatus)
+	for _, token := range []string{s.Token(), "unknown", ""} {
+		var status api.Status
+		_, body := s.ask(t, "GET "+api.PathStatus, token, "")
+		if check(t, json.Unmarshal(body, &status)); !status.Short || status.Waiting == "" || len(status.Validators) != 3 {
+			t.Errorf("%s, the status is %s", when, body)
+		}
+		for _, secret := range []string{"127.0.0.1", s.DataDir(0), "founder", `"outboxes"`} {
+			if strings.Contains(string(body), secret) {
+				t.Errorf("%s, the status shows %s: %s", when, secret, body)
+			}
 		}
 	}
+	for _, route := range []string{localRead, profiler, "GET " + api.PathOutbox + "?gateway=" + gateway, "GET " + api.PathGateways} {
+		if code, body := s.ask(t, route, s.Token(), ""); code != http.StatusServiceUnavailable {
+			t.Errorf("%s, %s got %d %.200q", when, route, code, body)
+		}
+	}
+}
+
+const localRead, profiler = "GET " + api.PathRecords + "?min_position=1", "GET /debug/pprof/cmdline"
+
+func TestARestartGivesARemovedTokenNoMoreTime(t *testing.T) {
+	t.Parallel()
+	s := newSubject(t)
+	stamp := filepath.Join(s.DataDir(0), disk.LockName)
+	restart := func(change func() error) {
+		check(t, s.Stop(t.Context(), 0))
+		check(t, change())
+		check(t, s.Restart(0))
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+			if _, err := s.Status(t.Context(), 0); err == nil || time.Now().After(deadline) {
+				check(t, err)
+				return
+			}
+		}
+	}
+	// The file gets a new date, as it does from a copy.
+	after := func(outage time.Duration) func() error {
+		return func() error { return os.WriteFile(stamp, fmt.Appendln(nil, time.Now().Add(-outage).Unix()), 0o600) }
+	}
+	s.awaitAnswer(t, localRead)
+	check(t, s.Kill(1, 2))
+
+	restart(after(time.Minute))
+	s.awaitAnswer(t, localRead)
+	s.awaitAnswer(t, profiler)
+
+	restart(after(6 * time.Minute))
+	s.wantOnlyTheShortStatus(t, "after six minutes")
+	restart(func() error { return os.Remove(stamp) })
+	s.wantOnlyTheShortStatus(t, "with its lock deleted")
 
 	check(t, s.Restart(1))
-	s.awaitAnswer(t, records)
+	s.awaitAnswer(t, localRead)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		info, err := os.Stat(stamp)
-		if check(t, err); time.Since(info.ModTime()) < 5*time.Minute {
+		text, err := os.ReadFile(stamp)
+		if check(t, err); len(text) > 0 {
 			break
 		}
 		if time.Now().After(deadline) {
 			t.Fatal("a validator that is current again does not note that for its next start")
 		}
 	}
+	check(t, s.Kill(1))
+	restart(func() error { return nil })
+	s.awaitAnswer(t, localRead)
+
+	restart(func() error { return os.RemoveAll(s.DataDir(0)) })
+	s.wantOnlyTheShortStatus(t, "with an empty folder")
 }
 
 func TestAClonedValidatorServesNoRecords(t *testing.T) {

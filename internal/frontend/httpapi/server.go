@@ -270,7 +270,7 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 			return cause
 		}
 	}
-	if r.role == "" {
+	if r.role == "" || r.path == api.PathStatus { // which checks the token itself
 		return nil
 	}
 	return bearer.Authorize(s.svc, authorization(ctx), r.role)

@@ -4,9 +4,18 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/bearer"
 )
 
-func (s *Server) status(ctx *fasthttp.RequestCtx) error { return s.answerJSON(ctx, s.svc.Status()) }
+func (s *Server) status(ctx *fasthttp.RequestCtx) error {
+	if short, only := s.svc.ShortStatus(); only {
+		return s.answerJSON(ctx, short)
+	}
+	if err := bearer.Authorize(s.svc, authorization(ctx), api.RoleRead); err != nil {
+		return err
+	}
+	return s.answerJSON(ctx, s.svc.Status())
+}
 
 func (s *Server) info(ctx *fasthttp.RequestCtx) error { return s.answerJSON(ctx, s.svc.Info()) }
 

@@ -14,6 +14,8 @@ type Service interface {
 	// Info returns a zero LogID until the validator has a log.
 	Info() api.Info
 	Status() api.Status
+	// ShortStatus reports whether nobody may have more than a Short status, and if so returns that.
+	ShortStatus() (short api.Status, only bool)
 	// CheckIn checks every field of the request, and its signature in place of a token.
 	CheckIn(ctx context.Context, request *api.CheckIn) (api.CheckInResult, error)
 	ForgetOutbox(ctx context.Context, request api.ForgetOutbox) (api.GatewayOutbox, error)

@@ -72,16 +72,23 @@ func sendFound(ctx context.Context, cfg client.Config, settings api.Found) error
 		return Usagef("the profile names log %s, and no validator holds it; look for their data folders, or restore a backup. "+
 			"To found another log in its place, take log_id out of the profile", cfg.LogID)
 	}
-	// A validator with no log cannot call a token wrong, since a log that it has
-	// yet to join might know it. Its status needs nothing but the token.
-	brief := cfg
-	brief.Timeout = min(cfg.Timeout, time.Second)
-	if _, err := askOne(ctx, brief, first.Endpoint, (*client.Client).Status); client.HasReason(err, api.CatchingUp) && first.Value.LogID == (api.LogID{}) {
-		return WithCode(ExitDenied, fmt.Errorf("%s does not know this token; found the log with the profile that `weir init` wrote", first.Value.Validator))
+	// A validator with no log cannot call a token wrong, since a log that it has yet to join might know it.
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	denied := WithCode(ExitDenied, fmt.Errorf("%s does not know this token; found the log with the profile that `weir init` wrote", first.Value.Validator))
+	report := cfg.OnFailure
+	cfg.OnFailure = func(err error) {
+		if cause, ok := errors.AsType[*api.Error](err); ok && cause.Field == api.FieldToken && first.Value.LogID == (api.LogID{}) {
+			giveUp(denied)
+		}
+		report(err)
 	}
 	_, err := askOne(ctx, cfg, first.Endpoint, func(c *client.Client, ctx context.Context) (api.CommandResult, error) {
 		return c.Admin(ctx, api.Command{Found: &settings})
 	})
+	if errors.Is(context.Cause(ctx), denied) {
+		return denied
+	}
 	if errors.Is(err, endpoint.ErrNoValidator) { // the proxy may have passed the command on
 		return InDoubt(err)
 	}

@@ -59,6 +59,9 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 		return nil, failure
 	}
 	o.Status = slices.MaxFunc(slices.Collect(maps.Values(views)), byKnowledge)
+	if o.Short && failure != nil && exitCode(failure) == ExitDenied { // by one that knows better
+		return nil, failure
+	}
 	refused := map[string]float64{}
 	for name, view := range views {
 		o.Versions[name] = view.Version
@@ -84,6 +87,8 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 func byKnowledge(a, b api.Status) int {
 	rank := func(s api.Status) int {
 		switch {
+		case s.Short:
+			return -1
 		case s.Ready && s.Phase == api.PhaseLeader:
 			return 2
 		case s.Ready:
@@ -113,7 +118,7 @@ func (o *Overview) Print(w io.Writer) error {
 	}
 	if o.LogID != (api.LogID{}) {
 		row("Records", o.records())
-		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), DescribeRetention(o.Retention, o.FirstPosition)))
+		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), o.retention()))
 		row("Log", o.log())
 	}
 	if o.Archive != nil {
@@ -124,6 +129,9 @@ func (o *Overview) Print(w io.Writer) error {
 	}
 	if o.Format != nil {
 		row("Format", describeFormat(o.Format))
+	}
+	if o.Short {
+		row("Left out", "what waits at gateways, the settings and the addresses, since this validator cannot tell which tokens are valid")
 	}
 	row("Seen from", fmt.Sprintf("%s, running %s", o.Validator, o.Version))
 	for _, endpoint := range slices.Sorted(maps.Keys(o.Silent)) {
@@ -162,6 +170,13 @@ func (o *Overview) state() string {
 		return "taking writes, but holding back so that a validator can catch up"
 	}
 	return "taking writes, under capacity"
+}
+
+func (o *Overview) retention() string {
+	if o.Short {
+		return "retention not shown"
+	}
+	return DescribeRetention(o.Retention, o.FirstPosition)
 }
 
 func (o *Overview) limit() string {
@@ -240,7 +255,7 @@ func (o *Overview) PrintValidators(w io.Writer) error {
 			health = cmp.Or(v.Why, o.Waits[v.Name], "not current") + describeCatchUp(&v.PeerStatus)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-			Printable(v.Name), Printable(v.Address), Printable(role), behind, sync, trip, Printable(cmp.Or(v.Version, "-")), Printable(health))
+			Printable(v.Name), Printable(cmp.Or(v.Address, "-")), Printable(role), behind, sync, trip, Printable(cmp.Or(v.Version, "-")), Printable(health))
 	}
 	return table.Flush()
 }

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// LockName is the empty file that carries a folder's lock. Dir.List leaves it out.
+// LockName is the file that carries a folder's lock. Dir.List leaves it out.
 const LockName = "weir.lock"
 
 // ErrLocked reports a folder that another Dir has open.

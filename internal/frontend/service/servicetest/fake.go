@@ -154,6 +154,9 @@ func (f *Fake) Status() api.Status {
 
 var shop = api.GatewayOutbox{Name: "shop-17", Reported: true, Waiting: 120, OldestSeconds: 3.4}
 
+// ShortStatus implements service.Service.
+func (f *Fake) ShortStatus() (api.Status, bool) { return api.Status{}, false }
+
 // CheckIn implements service.Service.
 func (f *Fake) CheckIn(_ context.Context, request *api.CheckIn) (api.CheckInResult, error) {
 	last, _ := f.Applied()

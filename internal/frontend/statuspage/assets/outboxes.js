@@ -29,14 +29,15 @@ export function describeDominant({ waiting, without_largest: others, largest }) 
   return `Most of that is the report of ${largest[0].name}. Without it, ${count(others.waiting)} at ${describeTotals(others)}`;
 }
 
+/** A short status has no outboxes. */
 export function showOutboxes(outboxes) {
-  const largest = outboxes.largest ?? [];
-  let note = "No gateway reports any writes waiting.";
+  const largest = outboxes?.largest ?? [];
+  let note = outboxes ? "No gateway reports any writes waiting." : "This validator cannot tell which tokens are valid, so it does not show them.";
   if (largest.length > 0) note = [`At ${describeTotals(outboxes)}`, describeDominant(outboxes)].filter(Boolean).join(". ") + ".";
-  if (outboxes.silent) {
+  if (outboxes?.silent) {
     note += ` ${many(outboxes.silent_gateways, "gateway")} stopped sending with writes waiting: ${outboxes.silent.map(({ name }) => name).join(", ")}.`;
   }
-  setText("waiting", count(outboxes.waiting));
+  setText("waiting", outboxes ? count(outboxes.waiting) : "–");
   setText("waiting-note", note);
 
   byId("gateways").hidden = largest.length === 0;

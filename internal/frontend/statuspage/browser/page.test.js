@@ -155,6 +155,14 @@ test("it says when the total rests on one gateway's word, and when the rest will
   await sees(page, "#found", "no gateway of this name is registered");
 });
 
+test("a short status does not pass for one in which nothing waits", async (t) => {
+  const page = await open(t);
+  await editAnswers(page, (status) => Object.assign(status, { short: true, outboxes: undefined, format: undefined }));
+  await signIn(page);
+  await sees(page, "#waiting-note", "does not show them");
+  await sees(page, "#facts", "Format–");
+});
+
 test("behind a proxy it never subtracts one validator's counter from another's", async (t) => {
   const page = await open(t);
   let polls = 0;
