@@ -116,9 +116,9 @@ func soundHistory() *history {
 			{call: answered(800, 810, 401), key: key{"light", "a"}, failure: failure{Reason: "bad_signature"}, Own: true, Forged: true},
 		},
 		Searches: []search{
-			searchRange:   {read{call: answered(900, 910, 200), Kind: readPage, Entries: slices.Clone(log[1:2]), Next: 3, Last: 3}, filter{Since: 205, Until: 305}, true},
-			searchUndated: {read{call: answered(9300, 9310, 200), Kind: readTail, Entries: slices.Clone(log[3:4]), Next: 5}, filter{400, 500, "light"}, true},
-			searchTrimmed: {read{call: answered(9700, 9710, 410), Kind: readPage, failure: failure{"trimmed", 2}}, filter{Since: 205}, false},
+			searchRange:   {read{call: answered(900, 910, 200), Kind: readPage, Entries: slices.Clone(log[1:2]), Next: 3, Last: 3}, filter{Since: 205, Until: 305}, 0},
+			searchUndated: {read{call: answered(9300, 9310, 200), Kind: readTail, Entries: slices.Clone(log[3:4]), Next: 5}, filter{Since: 400, Until: 500, Gateway: "light", IncludeUndated: true}, 0},
+			searchTrimmed: {read{call: answered(9700, 9710, 410), Kind: readPage, failure: failure{"trimmed", 2}}, filter{Since: 205}, 0},
 		},
 		Strays: []stray{{call{HTTP: 503}, failure{Reason: "wrong_log"}, 115}},
 		Replays: []replay{{
@@ -182,7 +182,7 @@ func (h *history) misdate() {
 		last[i].Time += unixMS(day.Milliseconds())
 	}
 	found := read{call: answered(13_000, 13_010, 200), Kind: readPage, From: 6, Entries: slices.Clone(last), Next: 8, Last: 7}
-	h.Searches = append(h.Searches, search{found, filter{Since: 9000, Until: 9200}, false})
+	h.Searches = append(h.Searches, search{found, filter{Since: last[0].Time}, 0})
 }
 
 // starveAfterTheFaults has a class of gateways refused in the overload that follows them.
@@ -279,7 +279,13 @@ var alsoPlanted = []struct {
 	{"times are true", "none before any fault", func(h *history) { h.Reads[readDefault].Entries[0].Time = 0 }},
 	{"times are true", "before the write was sent", func(h *history) { h.Reads[readFinal].Entries[5].Time = 8000 }},
 	{"filtered reads miss nothing", "an undated record is left out", func(h *history) { h.Searches[searchUndated].Entries = nil }},
-	{"filtered reads miss nothing", "done too early", func(h *history) { h.Searches[searchRange].Filter.Until++ }},
+	{"filtered reads miss nothing", "next is past a match", func(h *history) { h.Searches[searchRange].Filter.Until, h.Searches[searchRange].Next = 306, 4 }},
+	{"filtered reads miss nothing", "an undated ID is not counted", func(h *history) {
+		s := &h.Searches[searchRange]
+		s.Filter.ByID, s.Entries = true, nil
+	}},
+	{"filtered reads add nothing", "an undated record, unasked", func(h *history) { h.Searches[searchUndated].Filter.IncludeUndated = false }},
+	{"filtered reads add nothing", "the wrong time is tested", func(h *history) { h.Searches[searchRange].Filter.ByID = true }},
 	{"filtered reads miss nothing", "silent about a trimmed match", func(h *history) { h.Searches[searchUndated].Filter.Since = 0 }},
 	{"filtered reads add nothing", "another gateway's record", func(h *history) { h.Searches[searchRange].Filter.Gateway = "light" }},
 	{"filtered reads add nothing", "a record at until", func(h *history) { h.Searches[searchRange].Filter = filter{Until: 205} }},

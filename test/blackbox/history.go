@@ -203,13 +203,16 @@ type filter struct {
 	Since   unixMS `json:"since,omitempty"`
 	Until   unixMS `json:"until,omitempty"`
 	Gateway string `json:"gateway,omitempty"`
+	// ByID makes the range one for the time in a record's ID.
+	ByID           bool `json:"by_id,omitempty"`
+	IncludeUndated bool `json:"include_undated,omitempty"`
 }
 
 // search is a filtered page, or all that a filtered tail sent.
 type search struct {
 	read
-	Filter filter `json:"filter"`
-	Done   bool   `json:"done,omitempty"`
+	Filter  filter `json:"filter"`
+	Undated uint64 `json:"undated,omitempty"`
 }
 
 // stray is a request that named another log.

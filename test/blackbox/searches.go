@@ -50,12 +50,21 @@ func (r *recorder) anyFilter(start instant, length time.Duration) filter {
 			f.Since, f.Until = 0, 0
 		}
 	}
+	if f.Since != 0 || f.Until != 0 {
+		f.ByID, f.IncludeUndated = rand.IntN(2) == 0, rand.IntN(8) == 0
+	}
 	return f
 }
 
 func (f filter) query(from uint64) string {
 	query := url.Values{"from": {strconv.FormatUint(from, 10)}}
+	if f.IncludeUndated {
+		query.Set("undated", "include")
+	}
 	for name, t := range map[string]unixMS{"since": f.Since, "until": f.Until} {
+		if f.ByID {
+			name = "created_" + name
+		}
 		if t != 0 {
 			query.Set(name, time.UnixMilli(int64(t)).UTC().Format(time.RFC3339Nano))
 		}
@@ -69,7 +78,7 @@ func (f filter) query(from uint64) string {
 // progress is how far a filtered page or tail has looked.
 type progress struct {
 	Next, Last uint64
-	Done       bool
+	Undated    uint64
 }
 
 // searchPages asks any validator for each page, and accepts what a trim has left.
@@ -86,15 +95,15 @@ func (r *recorder) searchPages(f filter) {
 		for _, rec := range reply.Records {
 			page.Entries = append(page.Entries, r.note(rec))
 		}
-		r.out.add(history{Searches: []search{{page, f, reply.Done}}})
-		if reply.Done || reply.Next > reply.Last {
+		r.out.add(history{Searches: []search{{page, f, reply.Undated}}})
+		if reply.Next > reply.Last {
 			return
 		}
 		from = max(from, reply.Next, reply.First)
 	}
 }
 
-// searchTail follows a filter until its range is complete, or for a few seconds.
+// searchTail follows a filter for a few seconds.
 func (r *recorder) searchTail(ctx context.Context, f filter, from uint64) {
 	ctx, cancel := context.WithTimeout(ctx, faultTime)
 	defer cancel()
@@ -117,7 +126,7 @@ func (r *recorder) searchTail(ctx context.Context, f filter, from uint64) {
 			case line.Error != nil:
 				s.failure = *line.Error
 			case line.Next > 0:
-				s.Next, s.Last, s.Done = line.Next, line.Last, line.Done
+				s.Next, s.Last, s.Undated = line.Next, line.Last, s.Undated+line.Undated
 			default:
 				s.Entries, s.Next = append(s.Entries, r.note(line.logRecord)), line.Position+1
 			}

@@ -1,7 +1,5 @@
 package main
 
-import "slices"
-
 // believed reports whether the fault kept the clocks wrong for long enough to date records by them.
 func (f fault) believed() bool { return f.Skew.Abs() > agreement && f.length() > agreement }
 
@@ -14,11 +12,4 @@ func (f *facts) trueTime(t unixMS) (corrected unixMS, wrong bool) {
 		}
 	}
 	return t, false
-}
-
-// underWrongClocks reports whether a call may have been answered while nothing contradicted the wrong times.
-func (f *facts) underWrongClocks(c call) bool {
-	return slices.ContainsFunc(f.Faults, func(fault fault) bool {
-		return fault.believed() && c.End > fault.Start && c.Start < fault.End+faultTime
-	})
 }
