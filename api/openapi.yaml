@@ -535,7 +535,7 @@ components:
         id: {$ref: "#/components/schemas/UUID"}
         signature: {type: string, format: byte, description: "64 bytes, over the bytes that docs/api.md gives for a lookup."}
         key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
-        later_from: {type: integer, format: int64, minimum: 0, description: "If set, asks for the gateway's first write from this position on with a later ID. If the log has trimmed what would tell, the answer is 410 trimmed."}
+        later_from: {type: integer, format: int64, minimum: 0, description: "Only for validators of release 0.4.0. Later ones answer upgrade_needed.", deprecated: true}
     GatewayMatch:
       type: object
       additionalProperties: false
@@ -735,7 +735,7 @@ components:
           items:
             type: object
             properties:
-              what: {type: string, enum: [id_is_no_uuid, no_epoch]}
+              what: {type: string, enum: [id_is_no_uuid, old_outbox, no_epoch]}
               gateway: {type: string}
               validator: {type: string}
         waits_for: {type: array, description: Validators that run an older release or are out of reach., items: {type: string}}

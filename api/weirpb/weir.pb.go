@@ -886,7 +886,7 @@ type OwnLookupRequest struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Names the gateway key that signed, which must not be retired. Zero means 1.
 	KeyVersion uint32 `protobuf:"varint,4,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
-	// If set, asks for the gateway's first write from this position on with a later ID.
+	// Only for validators of release 0.4.0. Later ones answer upgrade_needed.
 	LaterFrom     uint64 `protobuf:"varint,5,opt,name=later_from,json=laterFrom,proto3" json:"later_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

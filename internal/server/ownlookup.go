@@ -15,11 +15,15 @@ import (
 
 var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator is spending all the time that it can spare on lookups")
 
+var errNoSearch = api.FieldErrorf(api.UpgradeNeeded, "later_from", "validators of release 0.5.0 do not search for later IDs; upgrade this outbox or client")
+
 // LookupOwn judges the key only on current knowledge, so a key opens nothing from
 // the moment that its retirement is acknowledged. A live key opens all of its
 // gateway's writes, whichever key signed them.
 func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
 	switch {
+	case request.LaterFrom != 0: // NotFound would tell an old copy of an outbox that it may send
+		return api.Record{}, errNoSearch
 	case !api.ValidName(request.Gateway):
 		return api.Record{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
 	case request.ID == api.ID{}:
@@ -39,9 +43,6 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 		return api.Record{}, errLookupsBusy
 	}
 	defer func() { v.ownLookups.end(time.Now(), turn) }()
-	if request.LaterFrom != 0 {
-		return v.findLater(ctx, g, request.ID, request.LaterFrom)
-	}
 	found, err := v.lookupCurrent(ctx, request.Gateway, request.ID)
 	if limit := state.BackupLimit(v.node.State.Cluster()); err == nil && limit != math.MaxUint64 {
 		found.BackedUp = &limit

@@ -61,6 +61,7 @@ func TestAProofOpensOneWriteForAsLongAsItsKeyLives(t *testing.T) {
 	want(api.BadSignature, api.OwnLookup{Gateway: "shop", ID: mine})
 	want(api.UnknownKey, api.OwnLookup{Gateway: "shop", ID: mine, Signature: proof.Signature, KeyVersion: 2})
 	want(api.UnknownGateway, api.OwnLookup{Gateway: "shap", ID: mine, Signature: proof.Signature})
+	want(api.UpgradeNeeded, api.OwnLookup{Gateway: "shop", ID: mine, Signature: proof.Signature, LaterFrom: 1})
 
 	var result api.Result
 	_, err = validators[0].Call(ctx, api.PathWrite, api.Write{Gateway: "shop", ID: mine, Payload: []byte{}, Signature: proof.Signature}, &result)

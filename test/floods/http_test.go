@@ -47,7 +47,6 @@ func (s *site) httpFloods() (floods []flood) {
 		{"tail,filtered", api.PathTail + "?gateway=" + gateway, ""},
 		{"lookup", api.PathLookup + "?gateway=" + gateway + "&id=" + s.large.String(), ""},
 		{"lookup-own", api.PathOwnLookup, asJSON(s.ownLookup(api.OwnLookup{ID: s.large}))},
-		{"lookup-own,later", api.PathOwnLookup, asJSON(s.ownLookup(api.OwnLookup{ID: s.large, LaterFrom: 1}))},
 		{"check-in", api.PathCheckIn, asJSON(s.checkIn())},
 		{"lookup-own,large", api.PathOwnLookup, filled(most, `{"gateway":"`, "a", `"}`)},
 		{"lookup-own,few", api.PathOwnLookup, filled(most, `{"gateway":"`, "a", `"}`)},

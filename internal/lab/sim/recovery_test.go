@@ -259,7 +259,7 @@ func (l *ledger) beginEpoch(survivor *machine, commit uint64) (common, end recor
 	for _, c := range l.contents {
 		if c.position > common.Position {
 			delete(l.at, c.position)
-			*c.write = write{gateway: c.gateway, id: c.id}
+			*c.write = write{gateway: c.gateway, id: c.id, void: c.void}
 		}
 		c.accepted, c.lost, c.tooOld = nil, c.lost && c.position != 0, nil
 	}

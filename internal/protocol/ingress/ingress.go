@@ -61,6 +61,8 @@ type Ingress struct {
 	tally       tally
 	finished    []*request    // to call once mu is released
 	charges     []flow.Charge // Committed's
+	// sendsUnmarkedIDs holds, by gateway, the last source of reports that screenOldOutbox has cleared.
+	sendsUnmarkedIDs map[uint32]uint32
 }
 
 // request is one call of Submit that has accepted writes.
@@ -78,7 +80,7 @@ type request struct {
 func New(o Options) *Ingress {
 	return &Ingress{
 		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
-		tally: tally{failed: map[api.Reason]uint64{}},
+		tally: tally{failed: map[api.Reason]uint64{}}, sendsUnmarkedIDs: map[uint32]uint32{},
 	}
 }
 

@@ -303,21 +303,46 @@ func wantDemandOfThreeDuplicates(t *testing.T, r *rig, writes int64) {
 func TestBelowLevel4AVoidWaitsAndARawHashHoldsTheLevelBack(t *testing.T) {
 	r := newRig(t, 1000)
 	r.State.Cluster().RaisedLevel = uint32(record.Level3)
-	signed := func(change func(*api.Write)) *api.Result {
-		return r.write(func(w *api.Write) {
-			change(w)
-			signature := r.signer.Sign(w.AppendSigned(nil, api.LogID(r.State.Cluster().LogId)))
-			w.Signature = signature[:]
-		})
-	}
-	want(t, signed(func(w *api.Write) { w.Void, w.Payload = true, nil }), api.Refused, api.UpgradeNeeded)
-	want(t, signed(func(w *api.Write) { w.Void, w.Payload = true, []byte("pay") }), api.Invalid, api.Malformed)
+	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, nil }), api.Refused, api.UpgradeNeeded)
+	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, []byte("pay") }), api.Invalid, api.Malformed)
 
 	hash := func(w *api.Write) { w.ID = api.ID([]byte("0123456789abcdef")) }
 	if want(t, r.write(hash), api.Invalid, api.BadSignature); r.State.TakeTolerated() != nil {
 		t.Error("a forgery holds the level back")
 	}
-	if want(t, signed(hash), "", ""); r.State.TakeTolerated() == nil {
+	if want(t, r.writeSigned(hash), "", ""); r.State.TakeTolerated() == nil {
 		t.Error("a raw hash does not hold the level back")
 	}
+}
+
+// writeSigned is write with a signature that covers the change.
+func (r *rig) writeSigned(change func(*api.Write)) *api.Result {
+	return r.write(func(w *api.Write) {
+		change(w)
+		signature := r.signer.Sign(w.AppendSigned(nil, api.LogID(r.State.Cluster().LogId)))
+		w.Signature = signature[:]
+	})
+}
+
+func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
+	r := newRig(t, 1000)
+	send := func(mark string, source uint32, timeUS int64) *api.Result {
+		return r.writeSigned(func(w *api.Write) {
+			copy(w.ID[11:], mark)
+			w.Outbox = api.OutboxReport{Given: true, Source: source, TimeUS: timeUS}
+		})
+	}
+	const old = "\x0b\x0c"
+	r.State.Cluster().RaisedLevel = uint32(record.Level3)
+	if want(t, send(old, 7, 0), "", ""); r.State.TakeTolerated() == nil {
+		t.Error("it does not hold the level back")
+	}
+	r.State.Cluster().RaisedLevel = uint32(record.Level4)
+	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
+	want(t, send(old, 7, 1), "", "") // once it is upgraded
+
+	// Another program's ID has the mark by chance.
+	want(t, send("no", 9, 0), "", "")
+	want(t, send(old, 9, 0), "", "")
+	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
 }

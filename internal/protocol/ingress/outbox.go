@@ -1,10 +1,6 @@
 package ingress
 
-import (
-	"math"
-
-	"github.com/weirlog/weir/api"
-)
+import "github.com/weirlog/weir/api"
 
 // outboxReport is a report that came with an accepted write.
 type outboxReport struct {
@@ -30,11 +26,7 @@ func (r *request) holdOutboxReport(c *candidate, outbox api.OutboxReport) {
 func (in *Ingress) passOutboxReports(r *request) {
 	for _, held := range r.outboxReports {
 		result := &r.results[held.at]
-		// A gateway whose key is retired can send nothing else, and this write goes on waiting with the rest.
-		if result.Reason == api.RetiredKey {
-			held.Waiting, held.AtLeast = min(held.Waiting, math.MaxUint32-1)+1, true
-		}
-		if result.Outcome == api.Committed && !result.Duplicate || result.Reason == api.RetiredKey {
+		if result.Outcome == api.Committed && !result.Duplicate {
 			in.OnOutboxReport(r.deadline.Add(-WriteTimeout), held.gateway, held.OutboxReport)
 		}
 	}

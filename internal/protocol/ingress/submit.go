@@ -86,6 +86,7 @@ func (in *Ingress) afterCheck(s *scratch, fullness float64) {
 	genuine := in.checks.genuinePart()
 	if s.screened > 0 {
 		genuine = in.onVerified(s, s.Results, s.screened, fullness)
+		in.screenOldOutbox(s)
 		s.keepPrefix(s.Results)
 		s.waiting = in.accept(s, s.Writes, s.Results, s.Done)
 	}

@@ -103,6 +103,13 @@ func (c *cursor) seek(key sortKey) bool {
 			c.err = &damageError{r, "has a malformed link"}
 			return false
 		}
+		below := c.sought // worked out now, since the next page overwrites the links
+		if above > 0 {
+			below.low = sortKeyFrom(links[(above-1)*linkBytes:])
+		}
+		if next := max(above, 1) * linkBytes; next < len(links) {
+			below.high = sortKeyFrom(links[next:])
+		}
 		parent = c.number
 		p := c.nextPage(1)
 		if p == nil {
@@ -112,13 +119,7 @@ func (c *cursor) seek(key sortKey) bool {
 			c.leaf = r.leafReader(p.body(), p.count())
 			break
 		}
-		if above > 0 {
-			c.sought.low = sortKeyFrom(links[(above-1)*linkBytes:])
-		}
-		if next := max(above, 1) * linkBytes; next < len(links) {
-			c.sought.high = sortKeyFrom(links[next:])
-		}
-		links = p.body()[:p.count()*linkBytes]
+		links, c.sought = p.body()[:p.count()*linkBytes], below
 	}
 	for c.next() {
 		if c.entry().sortKey.compare(key) >= 0 {

@@ -87,7 +87,6 @@ type Index struct {
 
 	active      *table                // the loop's own; nil until the next Add
 	tops        tops                  // the loop's own
-	folders     folderTops            // likewise
 	cells       recentCells           // likewise
 	spare       atomic.Pointer[table] // empty, for the next span
 	added       atomic.Uint64         // the last position put in a table
@@ -121,7 +120,6 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	x.tableWrites = min(x.span, cmp.Or(o.maxTable, maxTable))
 	x.plan.Store(&Plan{})
 	x.tops = newTops(x.span)
-	x.folders = make(folderTops, 4*len(x.tops.highest))
 	x.fs, x.secret = fs, newSecret(o.Key)
 	v, err := x.readFolder()
 	if err == nil {
@@ -165,7 +163,6 @@ func (x *Index) Add(first uint64, heads []record.Head) {
 			batch[i] = x.probeFor(heads[position-first+uint64(i)].Key)
 		}
 		x.tops.add(position, batch)
-		x.folders.add(batch)
 		x.active.add(batch)
 		x.added.Store(x.active.last)
 		if x.active.last == x.active.limit {

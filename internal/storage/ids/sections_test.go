@@ -99,7 +99,11 @@ func (w twoOutboxes) run(t testing.TB, fs disk.FS) (cost backlogCost) {
 		}
 	}
 	ids := float64(w.drain / 2)
-	return backlogCost{cost.lookups / ids, cost.reads / ids, cost.bytes / ids, cost.loopNanos / ids}
+	cost = backlogCost{cost.lookups / ids, cost.reads / ids, cost.bytes / ids, cost.loopNanos / ids}
+	if cost.lookups > 0.025 || cost.reads > 0.03 {
+		t.Errorf("each ID of the backlog cost %+v", cost)
+	}
+	return cost
 }
 
 func TestABacklogBetweenOldIDsNeedsFewReads(t *testing.T) {
@@ -107,9 +111,7 @@ func TestABacklogBetweenOldIDsNeedsFewReads(t *testing.T) {
 	for _, w := range (twoOutboxes{span: span, history: 100 * span, drain: 40 * span}).variants() {
 		t.Run(w.String(), func(t *testing.T) {
 			t.Parallel()
-			if cost := w.run(t, memdisk.New()); cost.lookups > 0.025 || cost.reads > 0.03 {
-				t.Errorf("each ID of the backlog cost %+v", cost)
-			}
+			w.run(t, memdisk.New())
 		})
 	}
 }

@@ -91,9 +91,7 @@ func (t *table) add(probes []probe) {
 		if !t.watermarks.mayHold(p.gateway, 0) && p.cell < untimed {
 			t.gateways++
 		}
-		if t.note(p.gateway, p.cell); p.cell >= untimed {
-			t.noteFar(p.sortKey)
-		}
+		t.note(p.gateway, p.cell)
 	}
 	for i := range probes {
 		at := t.home(probes[i].hash)

@@ -61,7 +61,6 @@ func (w *writer) add(e entry) {
 		w.noteAllThrough(e.gateway, cellOf(e.highest()))
 	} else if w.run.kind.primary() {
 		w.note(e.gateway, cellOf(e.sortKey))
-		w.noteFar(e.sortKey)
 	}
 	w.last = e
 	w.entries++

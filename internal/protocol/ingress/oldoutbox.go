@@ -1,0 +1,36 @@
+package ingress
+
+import (
+	"slices"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/flow"
+)
+
+// screenOldOutbox refuses a verified request from an outbox of release 0.4.0, once the log is at level 4.
+// Its IDs are not derived, and other outboxes count on there being none such after api.Info.UpgradedAt.
+//
+// Such an outbox sends reports with a source and no time, and marks every ID. Other programs of that
+// release may send the same reports, and one of their IDs in 65,536 has the mark, so a single ID
+// without it clears that source. An outbox that has been upgraded dates its reports.
+func (in *Ingress) screenOldOutbox(s *scratch) {
+	if len(s.candidates) == 0 {
+		return
+	}
+	g, report := s.candidates[0].gateway, s.Writes[s.candidates[0].at].Outbox
+	if report.Source == 0 || report.TimeUS != 0 || in.sendsUnmarkedIDs[g.Number] == report.Source {
+		return
+	}
+	if slices.ContainsFunc(s.candidates, func(c candidate) bool { return string(c.record.ID[11:13]) != "\x0b\x0c" }) {
+		in.sendsUnmarkedIDs[g.Number] = report.Source
+		return
+	}
+	if in.State.Tolerates(api.OutdatedOutbox, g.Name) {
+		return
+	}
+	for _, c := range s.candidates {
+		s.Results[c.at] = flow.Refusal(api.UpgradeNeeded)
+		s.Results[c.at].Message = "the log takes no more transfers from outboxes of release 0.4.0; upgrade this one, and it will send what waits"
+	}
+	s.candidates = s.candidates[:0]
+}
