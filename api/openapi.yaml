@@ -439,9 +439,7 @@ components:
       description: >-
         Set by a proxy. With "reroutes", a refusal has the status 503 only if another validator may do better, and otherwise 429.
         With "resent", an earlier copy of the request got no answer, so a refusal is reported as unknown.
-        Any value says that the proxy hides no resend, and "once" says only that. The answer to a batch or to /v1/info
-        then has the header Weir-From with the value "proxy", and otherwise with the port from which the request came.
-      schema: {type: string, enum: [reroutes, resent, once]}
+      schema: {type: string, enum: [reroutes, resent]}
     min_position:
       name: min_position
       in: query

@@ -22,18 +22,4 @@ const (
 	// ProxyResent says that the proxy has already sent the request once, and got no
 	// answer. That attempt may commit, so a refusal is reported as unknown.
 	ProxyResent = "resent"
-	// ProxyOnce says only that the proxy sends no write twice.
-	ProxyOnce = "once"
 )
-
-// HeaderFrom is on every answer to a batch or to PathInfo, over gRPC too. It holds the port from which the
-// request came, or FromProxy. So a client can tell whether a proxy may have hidden an earlier attempt.
-// A proxy that sends HeaderProxy gives its own client's port in this header, so that it vouches for no proxy in front of it.
-const HeaderFrom = "Weir-From"
-
-// ConnectionHop goes in the Connection header of a proxy that sends HeaderFrom. HTTP has
-// any further proxy drop that header, so the first vouches for none behind it either.
-const ConnectionHop = "weir-hop"
-
-// FromProxy says that the request had a HeaderProxy and no port, and so came from a proxy that hides no resend.
-const FromProxy = "proxy"

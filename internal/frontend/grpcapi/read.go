@@ -15,7 +15,6 @@ import (
 )
 
 func (c *call) info() error {
-	c.stateSender()
 	if err := c.stream.RecvMsg(new(weirpb.InfoRequest)); err != nil {
 		return err
 	}

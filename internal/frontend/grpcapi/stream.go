@@ -59,7 +59,6 @@ type writeStream struct {
 }
 
 func (c *call) writeStream() error {
-	c.stateSender()
 	w := &writeStream{call: c, wake: make(chan struct{}, 1), lease: c.Budget.Bytes.Lease()}
 	defer context.AfterFunc(c.running, func() { w.close(feed.ErrStopping) })()
 	go w.receive()

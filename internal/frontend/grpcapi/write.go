@@ -3,9 +3,6 @@ package grpcapi
 import (
 	"errors"
 	"io"
-	"net"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -34,15 +31,8 @@ func (c *call) receiveWrites(raw *rawMessage) (request, error) {
 	return request{raw.bytes, tag, epoch, writes}, nil
 }
 
-// stateSender sets api.HeaderFrom. Without it the client assumes a proxy, so a failure does no harm.
-func (c *call) stateSender() {
-	_, port, _ := net.SplitHostPort(c.link.RemoteAddr().String())
-	_ = c.stream.SetHeader(metadata.Pairs(api.HeaderFrom, port))
-}
-
 // receiveOnly takes in the request of a call that has one.
 func (c *call) receiveOnly() (request, error) {
-	c.stateSender()
 	r, err := c.receiveWrites(new(rawMessage))
 	if errors.Is(err, io.EOF) {
 		err = api.Errorf(api.Malformed, "the call ended with no request")

@@ -1,10 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
-	"net"
-	"strconv"
-
 	"net/http"
 
 	"github.com/valyala/fasthttp"
@@ -18,18 +14,6 @@ type proxy struct{ resent, reroutes bool }
 func proxyOf(h *fasthttp.RequestHeader) proxy {
 	said := h.Peek(api.HeaderProxy)
 	return proxy{resent: string(said) == api.ProxyResent, reroutes: string(said) == api.ProxyReroutes}
-}
-
-// stateSender sets api.HeaderFrom.
-func stateSender(ctx *fasthttp.RequestCtx) {
-	h, from := &ctx.Request.Header, api.FromProxy
-	passedOn := len(h.Peek(api.HeaderFrom)) > 0 && !bytes.Contains(h.Peek(fasthttp.HeaderConnection), []byte(api.ConnectionHop))
-	if passedOn || len(h.Peek(api.HeaderProxy)) == 0 {
-		_, from, _ = net.SplitHostPort(ctx.RemoteAddr().String()) // with none, the client assumes a proxy
-	} else if port, err := strconv.ParseUint(string(h.Peek(api.HeaderFrom)), 10, 16); err == nil {
-		from = strconv.FormatUint(port, 10)
-	}
-	ctx.Response.Header.Set(api.HeaderFrom, from)
 }
 
 // keepInDoubt stops an answer from hiding an earlier attempt that only the proxy knows of. That

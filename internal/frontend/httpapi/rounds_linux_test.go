@@ -76,9 +76,6 @@ func (c *caller) next() answer {
 	if response.Header.Get("Date") != "" {
 		response.Header.Set("Date", "now")
 	}
-	if response.Header.Get("Weir-From") != "" {
-		response.Header.Set("Weir-From", "its own port")
-	}
 	response.Header.Set("Closes", fmt.Sprint(response.Close))
 	return answer{response.StatusCode, response.Header, body}
 }

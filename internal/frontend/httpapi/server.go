@@ -181,9 +181,6 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		ctx.Response.Header.Set(fasthttp.HeaderCacheControl, "no-store")
 	}
 	r := s.find(ctx.Path())
-	if r != nil && (r.path == api.PathWrites || r.path == api.PathInfo) {
-		stateSender(ctx)
-	}
 	conn(ctx).single = false
 	surplus := conn(ctx).Surplus()
 	if surplus {
