@@ -21,27 +21,28 @@ import (
 )
 
 var (
-	historyRecords = flag.Int("history", 2_000_000, "how many records BenchmarkTwoBacklogs begins with")
+	historyRecords = flag.Int("history", 100_000_000, "how many records BenchmarkTwoBacklogs begins with")
 	backlogRecords = flag.Int("backlog", 1_000_000, "how many transfers it drains in each trial")
 )
 
-// backlogs is a log whose one gateway has sent transfers that were created evenly over the two hours before now.
+// backlogs is a log whose one gateway has sent a history of transfers in order.
 type backlogs struct {
 	*testing.B
 	cluster *cluster.Cluster
 	key     client.Key
-	now     time.Time
-	made    int // outboxes
+	end     time.Time // of the history
+	made    int       // outboxes
 }
 
-const historyLasts = 2 * time.Hour
+// createdEvery is the pace of each outbox's merchant, at which 100 million transfers take two hours.
+const createdEvery = 72 * time.Microsecond
 
 // BenchmarkTwoBacklogs compares one outbox with two whose backlogs are an hour apart, on a disk of
 // 11 MiB/s with a minute's retention. The older backlog's IDs fall between those of the history.
 //
-//	go test -tags extras ./test/operations -run - -bench TwoBacklogs -v -timeout 0 -history 100000000
+//	go test -tags extras ./test/operations -run - -bench TwoBacklogs -v -timeout 0
 func BenchmarkTwoBacklogs(b *testing.B) {
-	s := &backlogs{B: b, key: seededKey("shop", 1), now: time.Now()}
+	s := &backlogs{B: b, key: seededKey("shop", 1), end: time.Now().Add(-time.Hour)}
 	s.key.Scheme = api.Synthetic
 	s.cluster = clustertest.Start(b, cluster.Options{
 		Validators: 1, Lab: true, Signatures: api.Synthetic, MaxProcs: 4, Retention: api.Retention{MaxSeconds: 60},
@@ -51,8 +52,10 @@ func BenchmarkTwoBacklogs(b *testing.B) {
 	s.must(s.cluster.SetDisk(b.Context(), 0, cluster.Disk{Sync: 2 * time.Millisecond, MiBPerSecond: 11}))
 	var one, two float64
 	for trial := range time.Duration(3) {
-		one += s.drain(-trial * time.Minute) // after all of the history, which is the cheapest case
-		two += s.drain(50*time.Minute-trial*10*time.Minute, 110*time.Minute-trial*10*time.Minute)
+		from := 2 * trial * time.Duration(*backlogRecords) * createdEvery
+		one += s.drain(from)
+		from += time.Duration(*backlogRecords) * createdEvery
+		two += s.drain(from, from-time.Hour)
 	}
 	b.ReportMetric(two/one, "two/one")
 }
@@ -89,11 +92,10 @@ func (s *backlogs) writeHistory() {
 	defer c.Close()
 	g, err := c.Gateway(s.key)
 	s.must(err)
-	gap := historyLasts / time.Duration(*historyRecords)
 	s.inParallel(4, *historyRecords/batch, func(n int) error {
 		entries := make([]*client.Entry, batch)
 		for i := range entries {
-			id, err := api.DeriveID(fmt.Sprint(n*batch+i), s.now.Add(gap*time.Duration(n*batch+i)-historyLasts))
+			id, err := api.DeriveID(fmt.Sprint(n*batch+i), s.end.Add(createdEvery*time.Duration(n*batch+i-*historyRecords)))
 			if entries[i] = (&client.Entry{ID: id}); err != nil {
 				return err
 			}
@@ -102,8 +104,8 @@ func (s *backlogs) writeHistory() {
 	})
 }
 
-// fill makes an outbox with a minute's transfers of some age, during an outage.
-func (s *backlogs) fill(age time.Duration, count int) outbox.Config {
+// fill makes an outbox during an outage, with transfers from some time after the history's end.
+func (s *backlogs) fill(from time.Duration, count int) outbox.Config {
 	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
 	defer down.Close()
 	cfg := outbox.Config{
@@ -115,7 +117,7 @@ func (s *backlogs) fill(age time.Duration, count int) outbox.Config {
 	s.made++
 	noise := api.NewSigner(api.Synthetic, s.key.Secret)
 	s.inParallel(1000, count, func(i int) error {
-		name := outbox.Name{Reference: fmt.Sprint(s.made, "-", i), Created: s.now.Add(time.Minute/time.Duration(count)*time.Duration(i) - age)}
+		name := outbox.Name{Reference: fmt.Sprint(s.made, "-", i), Created: s.end.Add(from + createdEvery*time.Duration(i))}
 		first := noise.Sign([]byte(name.Reference))
 		second := noise.Sign(first[:])
 		_, err := box.Put(name, append(first[:], second[:]...))
@@ -126,12 +128,12 @@ func (s *backlogs) fill(age time.Duration, count int) outbox.Config {
 	return cfg
 }
 
-// drain returns the commits a second of outboxes whose backlogs have these ages.
-func (s *backlogs) drain(ages ...time.Duration) float64 {
-	each := *backlogRecords / len(ages)
+// drain returns the commits a second of outboxes whose backlogs start at these times.
+func (s *backlogs) drain(starts ...time.Duration) float64 {
+	each := *backlogRecords / len(starts)
 	var configs []outbox.Config
-	for _, age := range ages {
-		configs = append(configs, s.fill(age, each))
+	for _, from := range starts {
+		configs = append(configs, s.fill(from, each))
 	}
 	s.must(s.cluster.DropCaches(0))
 	var boxes []*outbox.Outbox
@@ -150,7 +152,9 @@ func (s *backlogs) drain(ages ...time.Duration) float64 {
 			s.Fatalf("an outbox of %d transfers ends with %+v", each, status)
 		}
 	}
-	rate := float64(each*len(ages)) / time.Since(began).Seconds()
-	s.Logf("backlogs of age %v: %.0f a second", ages, rate)
+	rate := float64(each*len(starts)) / time.Since(began).Seconds()
+	status, err := s.cluster.Status(s.Context(), 0)
+	s.must(err)
+	s.Logf("backlogs from %v: %.0f a second; failures so far: %v", starts, rate, status.Ingress.Failed)
 	return rate
 }
