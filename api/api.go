@@ -58,9 +58,9 @@ type Info struct {
 	// UpgradedAt is when a log that was founded below level 4 reached it. A transfer that was created
 	// before then may have been paid under an ID that was not derived from its reference.
 	UpgradedAt Time `json:"upgraded_at"`
-	// Unconfirmed says that the validator is in no cluster that takes writes just now. Its epoch may then be one
+	// EpochUnconfirmed says that the validator is in no cluster that takes writes just now. Its epoch may then be one
 	// that has ended, or one that a restore began by mistake, so no client should move to it.
-	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	EpochUnconfirmed bool `json:"epoch_unconfirmed,omitempty"`
 	// Recoveries say how this epoch and its ancestors began, oldest first. See KeptSince.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }

@@ -12,6 +12,9 @@ const ParamCursor = "cursor"
 // ErrBadCursor is for text that no validator has handed out as a Cursor.
 var ErrBadCursor = &Error{Reason: Malformed, Field: ParamCursor, Message: "must be the whole cursor of a page or a record"}
 
+// ErrTwoStarts is for a read that names a cursor, and a position or an epoch too.
+var ErrTwoStarts = &Error{Reason: Malformed, Field: ParamCursor, Message: "says where to read and in which epoch, so leave out from and epoch"}
+
 // Cursor says how far a reader has read, and in which history. A reader stores it, as text or
 // JSON, with whatever it has made of the records. A validator goes on from it only if its own
 // log holds those same records. The zero Cursor names no place, and its text is empty.

@@ -44,20 +44,7 @@ func (r Recovery) kept(term uint64) uint64 {
 // If the log does not descend from that epoch, as when one backup has been restored
 // twice, the position is zero and any record may differ.
 func (i Info) KeptSince(epoch uint64) (position uint64, descends bool) {
-	position, descends, _ = i.since(epoch, 0)
-	return position, descends
-}
-
-// KeptAlways is KeptSince for the first epoch.
-func (i Info) KeptAlways() (position, epoch uint64) {
-	position, _ = i.KeptSince(FirstEpoch)
-	return position, FirstEpoch
-}
-
-// CutSince reports that the log has kept no record of an earlier epoch past the position that KeptSince gives.
-func (i Info) CutSince(epoch uint64) bool {
-	_, _, cut := i.since(epoch, 0)
-	return cut
+	return i.since(epoch, 0)
 }
 
 // Keeps reports whether no change of epoch has undone a record at or before a cursor.
@@ -65,21 +52,21 @@ func (i Info) Keeps(c Cursor) bool { return c.Log == i.LogID && i.Rewind(c).Posi
 
 // Rewind moves a cursor of this log into the present epoch, and back to the last record that is surely unchanged.
 func (i Info) Rewind(c Cursor) Cursor {
-	kept, _, _ := i.since(c.Epoch, c.Term)
+	kept, _ := i.since(c.Epoch, c.Term)
 	return Cursor{Log: i.LogID, Epoch: i.Epoch, Position: min(c.Position, kept)}
 }
 
-func (i Info) since(epoch, term uint64) (position uint64, descends, cut bool) {
+func (i Info) since(epoch, term uint64) (position uint64, descends bool) {
 	at := i.Epoch
-	position, cut = math.MaxUint64, true
+	position = math.MaxUint64
 	for _, r := range slices.Backward(i.Recoveries) {
 		if at == epoch || r.Epoch != at {
 			break
 		}
-		at, position, cut = r.FromEpoch, min(position, r.kept(term)), cut && r.Cut
+		at, position = r.FromEpoch, min(position, r.kept(term))
 	}
 	if at != epoch {
-		return 0, false, false
+		return 0, false
 	}
-	return position, true, cut
+	return position, true
 }

@@ -61,6 +61,9 @@ paths:
       operationId: read
       summary: Read a stretch of the log (read token)
       parameters:
+        - {$ref: "#/components/parameters/epoch"}
+        - {$ref: "#/components/parameters/epochInQuery"}
+        - {$ref: "#/components/parameters/cursor"}
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/since"
@@ -78,6 +81,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
         "410": {$ref: "#/components/responses/Trimmed"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -91,6 +95,8 @@ paths:
         A name that no gateway has gives 401 with the reason unknown_gateway. not_found is not final while an
         attempt with an unknown outcome can still commit. To get a final answer, send the write again.
       parameters:
+        - {$ref: "#/components/parameters/epoch"}
+        - {$ref: "#/components/parameters/epochInQuery"}
         - {name: gateway, in: query, required: true, schema: {$ref: "#/components/schemas/Name"}}
         - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/UUID"}}
         - $ref: "#/components/parameters/min_position"
@@ -101,6 +107,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
         "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -133,6 +140,9 @@ paths:
       operationId: tail
       summary: Follow the log (read token)
       parameters:
+        - {$ref: "#/components/parameters/epoch"}
+        - {$ref: "#/components/parameters/epochInQuery"}
+        - {$ref: "#/components/parameters/cursor"}
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
@@ -145,7 +155,7 @@ paths:
         "200":
           description: |
             One JSON value a line. An empty line is a keep-alive. A tail that fails ends with a line that
-            holds an error. To resume, ask any validator for the position after the last whole record.
+            holds an error. To resume, give any validator the cursor of the last whole line.
             With a filter, lines that hold next and last say how far the validator has looked, and how many
             undated records it has passed over since the last such line.
           content:
@@ -161,9 +171,11 @@ paths:
                     properties:
                       next: {type: integer, format: int64}
                       last: {type: integer, format: int64}
+                      cursor: {$ref: "#/components/schemas/Cursor"}
                       undated: {$ref: "#/components/schemas/Count"}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
         "410": {$ref: "#/components/responses/Trimmed"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -381,13 +393,18 @@ components:
     epoch:
       name: Weir-Epoch
       in: header
-      description: The epoch that the writes are meant for. A validator in a later one answers 503 with the reason wrong_epoch.
+      description: The epoch of the writes, or of from and min_position. Absent means 1, the first. In another, writes are refused as wrong_epoch.
       schema: {type: integer, minimum: 1}
     epochInQuery:
       name: epoch
       in: query
       description: The same as Weir-Epoch, for a proxy that drops headers.
       schema: {type: integer, minimum: 1}
+    cursor:
+      name: cursor
+      in: query
+      description: Where to go on, in place of from and epoch.
+      schema: {$ref: "#/components/schemas/Cursor"}
     outbox:
       name: Weir-Outbox
       in: header
@@ -476,6 +493,7 @@ components:
     NotFound: {description: There is no such thing., content: *error}
     Rejected: {description: The command does not fit the cluster's state., content: *error}
     Trimmed: {description: The log now starts at first_position., content: *error}
+    WrongEpoch: {description: A new epoch may have undone a record at or before a position that the request names., content: *error}
     TooOld: {description: "The log may have forgotten the ID. If the write committed, it is before first_position.", content: *error}
     Later: {description: "Ask again later, or ask another validator.", headers: *retry, content: *error}
     Done:
@@ -523,7 +541,7 @@ components:
             offset:
               {type: integer, format: int64, minimum: 0, maximum: 4294967295,
               description: How many writes of the sequence come before these. None of these commits unless all of those do.}
-            epoch: {type: integer, format: int64, minimum: 0, description: The only epoch in which the request may commit. Absent or 0 is any.}
+            epoch: {type: integer, format: int64, minimum: 0, description: The only epoch in which the request may commit. Absent or 0 leaves it to Weir-Epoch.}
     OwnLookup:
       type: object
       additionalProperties: false
@@ -567,6 +585,10 @@ components:
       required: [results]
       properties:
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Cursor:
+      type: string
+      maxLength: 96
+      description: How far a reader has read, and in which history. Store it whole. Pages and every line of a tail have one.
     Record:
       type: object
       required: [position, gateway, id, payload, signature]
@@ -585,10 +607,12 @@ components:
         void: {type: boolean, description: "A cancellation, which has no payload and moves no money."}
         trimmed: {type: boolean, description: "The write committed, but the log no longer holds its bytes."}
         backed_up: {type: integer, format: int64, description: "In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup."}
+        cursor: {$ref: "#/components/schemas/Cursor"}
     Page:
       type: object
-      required: [records, next, last]
+      required: [records, next, last, cursor]
       properties:
+        cursor: {$ref: "#/components/schemas/Cursor"}
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: integer, format: int64, description: "The position to read from next. With a filter, it says how far the validator has looked."}
         last: {type: integer, format: int64, description: The newest position that the validator had applied.}
@@ -604,12 +628,15 @@ components:
         scope: *scope
         ticket: {type: string}
         first_position: {$ref: "#/components/schemas/Count"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        kept_through: {type: integer, format: int64, description: "With wrong_epoch, undo what was read after this position, and go on from the cursor."}
     Info:
       type: object
       required: [log_id, epoch, signatures, validator, version]
       properties:
         log_id: {$ref: "#/components/schemas/UUID"}
-        epoch: {type: integer, format: int64, description: "Rises only when an operator restores a backup or forces a recovery, which may have lost writes."}
+        epoch: {type: integer, format: int64, description: "Changes only when an operator does something that may lose writes. Compare it only for equality."}
+        epoch_unconfirmed: {type: boolean, description: "The validator is in no cluster that takes writes just now, so no client should move to its epoch."}
         signatures: {type: string, enum: [ed25519, synthetic, ""], description: Empty until there is a log.}
         validator: {type: string}
         version: {type: string}
@@ -617,15 +644,18 @@ components:
         upgraded_at: {type: string, nullable: true, format: date-time, description: "When the log reached level 4, unless it was founded there. An earlier transfer may have been paid under an ID that was not derived."}
         recoveries:
           type: array
-          description: The latest 64 restores and forced recoveries that led to this epoch, oldest first. One made by release 0.1.0 is not listed.
+          description: How this epoch and up to 1,023 of its ancestors began, oldest first. One made by release 0.1.0 is not listed.
           items:
             type: object
             required: [epoch, from_epoch, kept_through]
             properties:
               epoch: {type: integer, format: int64, description: The epoch that it began.}
-              from_epoch: {type: integer, format: int64, description: The epoch of the folder or backup that it was made from.}
+              from_epoch: {type: integer, format: int64, description: Its parent.}
               kept_through: {type: integer, format: int64, description: The last position that is surely unchanged. Later ones may hold other records.}
               cut: {type: boolean, description: "The log ended at kept_through, so it kept no later record."}
+              last_term: {type: integer, format: int64, description: The last term of the Raft log that it kept whole.}
+              last_position: {type: integer, format: int64, description: The last position of that log.}
+              in_log: {type: boolean, description: "The running cluster began it, to go on without a voter."}
 
     Status:
       allOf:

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"net/http"
 )
 
 // Record is a committed write.
@@ -21,7 +22,9 @@ type Record struct {
 	// BackedUp, in a gateway's own lookup, is the last position that the log's backup
 	// holds. It is nil if retention waits for no backup.
 	BackedUp *uint64 `json:"backed_up,omitempty"`
-	// Epoch is the one in which the Go client read the record. Store it with the position.
+	// Cursor is where a reader goes on after this record. A lookup gives none.
+	Cursor Cursor `json:"cursor,omitzero"`
+	// Epoch is the one in which the Go client read the record.
 	Epoch uint64 `json:"-"`
 }
 
@@ -36,7 +39,9 @@ type Page struct {
 	// Undated counts the records before Next that a range passed over only because they lack the time
 	// which it tests. Each page of a read or a tail counts its own.
 	Undated uint64 `json:"undated,omitempty"`
-	// Epoch is the one in which the Go client read the page. Store it with Next.
+	// Cursor is where a reader goes on after this page. Store it, and not Next, which names no history.
+	Cursor Cursor `json:"cursor,omitzero"`
+	// Epoch is the one in which the Go client read the page.
 	Epoch uint64 `json:"-"`
 }
 
@@ -51,8 +56,20 @@ type Error struct {
 	// FirstPosition comes with Trimmed: the oldest record still held. With TooOld, the
 	// write is at no position from this one on.
 	FirstPosition uint64 `json:"first_position,omitempty"`
+	// KeptThrough and Cursor come with WrongEpoch, for a read that named its start. The reader
+	// undoes what it has read after that position, and goes on from that cursor.
+	KeptThrough *uint64 `json:"kept_through,omitempty"`
+	Cursor      Cursor  `json:"cursor,omitzero"`
 	// Ticket comes with TicketNeeded.
 	Ticket string `json:"ticket,omitempty"`
+}
+
+// HTTPStatus is the Reason's. But a write in the wrong epoch is only refused, while no retry helps a read.
+func (e *Error) HTTPStatus() int {
+	if e.Reason == WrongEpoch {
+		return http.StatusConflict
+	}
+	return e.Reason.HTTPStatus()
 }
 
 // Errorf builds an Error.

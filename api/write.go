@@ -38,6 +38,8 @@ type Write struct {
 	Void bool `json:"void,omitempty"`
 	// Outbox is optional. Over HTTP only a request's first write can have one, in HeaderOutbox.
 	Outbox OutboxReport `json:"-"`
+	// Epoch, inside a validator, is the one that the write's request names, or zero.
+	Epoch uint64 `json:"-"`
 }
 
 // Batch is many writes in one request. Each has its own outcome.

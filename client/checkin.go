@@ -46,7 +46,7 @@ func (g *Gateway) checkInOnce(ctx context.Context, report api.OutboxReport) {
 // CheckIn reports the outbox with no write. It fails like any lookup after a recovery.
 func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
 	c := g.client
-	result, epoch, err := read(ctx, c, &reading{epoch: c.Epoch(), told: &c.toldOthers}, 0, func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
+	result, epoch, err := read(ctx, c, c.Epoch(), func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
 		report := g.report()
 		result, epoch, err := g.checkInAt(ctx, t, report)
 		if err == nil && result.LatestUS > report.TimeUS { // it did not count, but the next will

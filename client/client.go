@@ -45,10 +45,8 @@ type Config struct {
 	// validator of another counts as unreachable. If it is zero, the client keeps
 	// to the log that most of its endpoints hold at its first call.
 	LogID api.LogID
-	// Epoch, if set, is the epoch that the caller last saw, so that a recovery
-	// forced since then is reported as an EpochError. Without it, that error comes to a write
-	// on a log that has ever been recovered, and to a read that starts past a position that any
-	// recovery has given out again.
+	// Epoch is the one in which the caller last wrote, and zero means api.FirstEpoch. Writes commit
+	// in no other until AcceptEpoch. Readers have no use for it, since each has its own cursor.
 	Epoch uint64
 
 	// Timeout is how long one validator gets to answer or to send more of its answer, how long a read goes on
@@ -77,17 +75,10 @@ type Client struct {
 
 	mu       sync.Mutex
 	log      api.LogID // zero until it is told or chosen
-	info     api.Info  // zero until a validator of the log has answered
-	accepted uint64    // the epoch that the caller knows of
-	newest   uint64    // the highest epoch seen
-	// named is whether the caller has given an epoch, in the Config or to AcceptEpoch.
-	named bool
-	// readers is the epoch of the positions that reads give with none, or zero if that may be any. It follows accepted,
-	// but not past a recovery of which only other calls have been told; see AcceptEpoch.
-	readers uint64
-	// The latest epochs that such reads, and all other calls, have had in an EpochError.
-	toldReaders, toldOthers uint64
-	bookmarks               []bookmark // oldest first
+	accepted uint64    // the epoch that writes name
+	newest   uint64    // accepted, or one that a working cluster has since shown
+	info     api.Info  // counts only if it is of the newest epoch
+	met      uint64    // the epoch of the validator that last said who it is, or zero
 }
 
 // New checks the configuration. It contacts nobody.
@@ -105,9 +96,10 @@ func New(cfg Config) (*Client, error) {
 			data = append(data, transport)
 		}
 	}
+	epoch := cmp.Or(cfg.Epoch, api.FirstEpoch)
 	c := &Client{
 		timeout: cmp.Or(cfg.Timeout, DefaultTimeout), log: cfg.LogID,
-		accepted: cfg.Epoch, newest: cfg.Epoch, named: cfg.Epoch != 0, readers: cfg.Epoch,
+		accepted: epoch, newest: epoch,
 	}
 	rules := ringRules{timeout: c.timeout, onFailure: cfg.OnFailure, naming: c.naming}
 	c.data, c.control = newRing(data, rules), newRing(control, rules)

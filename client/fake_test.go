@@ -79,7 +79,8 @@ func (f *fake) Write(_ context.Context, writes []api.Write) (results []api.Resul
 	return results, f.epoch, nil
 }
 
-func (f *fake) Tail(ctx context.Context, from uint64, _ api.Filter, deliver func(api.Page, uint64) error) error {
+func (f *fake) Tail(ctx context.Context, query client.Query, deliver func(api.Page, uint64) error) error {
+	from := query.From
 	return f.tail(ctx, from, func(r api.Record, epoch uint64) error { return deliver(api.Page{Records: []api.Record{r}}, epoch) })
 }
 

@@ -43,7 +43,7 @@ func TestAFilteredTailResumesWhereItHadLooked(t *testing.T) {
 		}
 	})
 	var got []string
-	for page, err := range c.TailFiltered(t.Context(), 0, api.Filter{Gateway: "shop"}) {
+	for page, err := range c.Follow(t.Context(), client.Query{Filter: api.Filter{Gateway: "shop"}}) {
 		if got = append(got, fmt.Sprint(len(page.Records), page.Next, page.Undated, err)); len(got) == 4 {
 			break
 		}

@@ -117,7 +117,7 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 func (g *Gateway) conclude(ctx context.Context, entries []*Entry, epoch uint64, cause error) error {
 	g.checkInIfDrained(ctx)
 	c := g.client
-	return firstFailure(entries, c.tell(&c.toldOthers, cmp.Or(c.checkEpoch(epoch, 0), cause)))
+	return firstFailure(entries, cmp.Or(c.checkEpoch(epoch, 0), cause))
 }
 
 // send makes the request that a permit is for.
@@ -199,9 +199,6 @@ func (g *Gateway) awaitLogID(ctx context.Context, call uint64, waiting []outgoin
 // knew none when the call began. If it cannot, it tells the entries why.
 func (g *Gateway) logID(ctx context.Context, call uint64, waiting []outgoing) (api.LogID, uint64, error) {
 	info, err := g.client.identity(ctx, call)
-	if err == nil {
-		err = g.client.checkWriter()
-	}
 	if err == nil && info.Signatures != g.key.Scheme {
 		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.key.Scheme)
 	}

@@ -60,9 +60,12 @@ func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (r
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {
-	target := withFilter(api.PathRecords, query.Filter, "from", query.From, "limit", query.Limit, "min_position", query.MinPosition)
-	epoch, err = t.Call(ctx, target, nil, &page)
+	epoch, err = t.Call(ctx, query.target(api.PathRecords), nil, &page)
 	return page, epoch, t.unlessBlank(unlessOldRanges(err), page.Next)
+}
+
+func (q Query) target(path string) string {
+	return withFilter(path, q.Filter, api.ParamCursor, q.Cursor.String(), "from", q.From, api.ParamEpoch, q.Epoch, "limit", q.Limit, "min_position", q.MinPosition)
 }
 
 // unlessBlank fails a 200 that lacks a position which every validator's would have.
@@ -78,8 +81,8 @@ func (t *httpTransport) Lookup(ctx context.Context, gateway string, id api.ID) (
 	return record, epoch, t.unlessBlank(err, record.Position)
 }
 
-func (t *httpTransport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) error {
-	body, epoch, err := t.Open(ctx, withFilter(api.PathTail, filter, "from", from), nil)
+func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
+	body, epoch, err := t.Open(ctx, query.target(api.PathTail), nil)
 	if err != nil {
 		return unlessOldRanges(err)
 	}
@@ -106,7 +109,7 @@ func (t *httpTransport) Tail(ctx context.Context, from uint64, filter api.Filter
 func decodeLine(line []byte) (page api.Page, ok bool) {
 	records := make([]api.Record, 1)
 	if err := json.Unmarshal(line, &records[0]); err != nil || records[0].Position != 0 {
-		return api.Page{Records: records}, err == nil
+		return api.Page{Records: records, Cursor: records[0].Cursor}, err == nil
 	}
 	var progress api.Page
 	err := json.Unmarshal(line, &progress)

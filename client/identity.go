@@ -41,34 +41,40 @@ func (c *Client) Info(ctx context.Context) (info api.Info, err error) {
 		if info, err = t.Info(ctx); err != nil || info.LogID == (api.LogID{}) {
 			return err
 		}
-		return c.learn(ctx, info, 0)
+		return c.learn(ctx, info)
 	})
 	return info, err
 }
 
-// Identity returns the log's ID, epoch and signature scheme. Unlike Info, it
-// needs a validator that has the log, and asks only the first time.
-func (c *Client) Identity(ctx context.Context) (api.Info, error) { return c.identity(ctx, 0) }
+// Identity returns what a writer must know: the log's ID, epoch and signature scheme. Unlike Info,
+// it asks only once in each epoch, and fails with an *EpochError if a write would.
+func (c *Client) Identity(ctx context.Context) (api.Info, error) { return c.identity(ctx, c.Epoch()) }
 
-// identity is Identity for a call in an epoch, which is as in checkEpoch.
+// identity is Identity for a call in an epoch.
 func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
-	if info := c.learned(); info.LogID != (api.LogID{}) {
+	if info := c.learned(); info.Epoch == c.newestEpoch() {
 		return info, c.checkEpoch(epoch, 0)
 	}
-	err := c.data.askInTime(ctx, func(ctx context.Context, t Transport) error { return c.identify(ctx, t, epoch) })
+	err := c.data.askInTime(ctx, func(ctx context.Context, t Transport) error {
+		info, err := c.meet(ctx, t)
+		if err != nil {
+			return err
+		}
+		return c.checkEpoch(epoch, info.Epoch)
+	})
 	return c.learned(), err
 }
 
-// identify checks that a validator serves the log and the epoch that a call expects.
-func (c *Client) identify(ctx context.Context, t Transport, epoch uint64) error {
+// meet checks that a validator holds the client's log.
+func (c *Client) meet(ctx context.Context, t Transport) (api.Info, error) {
 	info, err := t.Info(ctx)
 	if err != nil {
-		return err
+		return info, err
 	}
 	if info.LogID == (api.LogID{}) {
-		return api.Errorf(api.CatchingUp, "validator %s has no log yet; a new cluster needs `weir found`", info.Validator)
+		return info, api.Errorf(api.CatchingUp, "validator %s has no log yet; a new cluster needs `weir found`", info.Validator)
 	}
-	return c.learn(ctx, info, epoch)
+	return info, c.learn(ctx, info)
 }
 
 func (c *Client) learned() api.Info {
@@ -77,7 +83,7 @@ func (c *Client) learned() api.Info {
 	return c.info
 }
 
-func (c *Client) learn(ctx context.Context, info api.Info, epoch uint64) error {
+func (c *Client) learn(ctx context.Context, info api.Info) error {
 	log, err := c.chooseLog(ctx, info.LogID)
 	if err != nil {
 		return err
@@ -86,12 +92,18 @@ func (c *Client) learn(ctx context.Context, info api.Info, epoch uint64) error {
 		return err
 	}
 	c.mu.Lock()
-	if info.Epoch >= c.info.Epoch {
-		c.info = info
+	defer c.mu.Unlock()
+	// An old folder, or one that was restored by mistake, answers too. Its epoch must move no writer.
+	if c.met = info.Epoch; info.Epoch == c.newest || !info.EpochUnconfirmed && !c.hasEnded(info.Epoch) {
+		c.info, c.newest = info, info.Epoch
 	}
-	c.accepted = cmp.Or(c.accepted, info.Epoch) // so that nobody sees the identity without an epoch
-	c.mu.Unlock()
-	return c.checkEpoch(epoch, info.Epoch)
+	return nil
+}
+
+func (c *Client) lastMet() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.met
 }
 
 func checkLog(info api.Info, log api.LogID) error {

@@ -10,11 +10,12 @@ import (
 
 // Query picks a stretch of the log.
 type Query struct {
+	// Cursor, from a page or a record, says where to go on. If the log no longer holds all that
+	// was read through it, the read fails with an *EpochError. It takes the place of From and Epoch.
+	Cursor api.Cursor
 	// From is the first position wanted. Zero means the oldest still held.
 	From uint64
-	// Epoch is the one in which the positions before From were read, as a page or a record
-	// gives it. In any later one the read fails with an *EpochError, whatever the client has
-	// accepted. Zero leaves it to Config.Epoch and AcceptEpoch, which can speak for only one reader.
+	// Epoch is that of From and MinPosition, such as an Entry's. Zero means api.FirstEpoch.
 	Epoch uint64
 	// Limit is the most records wanted. Zero leaves it to the validator.
 	Limit int
@@ -30,29 +31,24 @@ type Query struct {
 // more follows: the reader is at the end once Next is past Last. With a filter, a
 // page may be empty, and a record that commits later may still be in its range.
 //
-// To go on, give the page's Next and Epoch in the next query.
+// To go on, give the page's Cursor in the next query.
 func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {
-	if err := query.Filter.Check(); err != nil {
+	if err := query.check(); err != nil {
 		return api.Page{}, err
 	}
-	r := c.beginReading(query.Epoch)
-	leave := c.takeBookmark(&r, query.From, query.Filter)
-	page, epoch, err := read(ctx, c, &r, query.From, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
-		if page, epoch, err = t.Read(ctx, query); err == nil {
-			_, err = positionAfter(&page, query.From, query.Filter)
+	page, epoch, err := read(ctx, c, 0, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
+		if page, epoch, err = t.Read(ctx, query.plain(c.logID())); err == nil {
+			_, err = positionAfter(&page, query.next(), query.Filter)
 		}
-		return page, epoch, err
+		return page, epoch, asEpochError(err, query, epoch)
 	})
-	setEpoch(&page, epoch)
-	leave(page.Next, err)
-	return page, err
-}
-
-func setEpoch(page *api.Page, epoch uint64) {
-	page.Epoch = epoch
-	for i := range page.Records {
-		page.Records[i].Epoch = epoch
+	if err == nil {
+		err = c.stamp(&page, query, epoch)
 	}
+	if err != nil {
+		return api.Page{}, err
+	}
+	return page, nil
 }
 
 // Lookup finds a write by its ID. If that has not committed, the error is an
@@ -60,17 +56,18 @@ func setEpoch(page *api.Page, epoch uint64) {
 // only writing it again gives a final answer. A name that no gateway has gives
 // api.UnknownGateway. api.TooOld says that the write may have committed and been forgotten.
 func (c *Client) Lookup(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
-	return c.lookUp(ctx, func(ctx context.Context, t Transport) (api.Record, uint64, error) { return t.Lookup(ctx, gateway, id) })
+	return c.lookUp(ctx, 0, func(ctx context.Context, t Transport) (api.Record, uint64, error) { return t.Lookup(ctx, gateway, id) })
 }
 
 // Lookup is Client.Lookup for the gateway's own writes, and needs no token. The key
-// must not be retired, and finds what the gateway's earlier keys wrote as well.
+// must not be retired, and finds what the gateway's earlier keys wrote as well. It fails with
+// an *EpochError if a write would, so that its answer is of the gateway's own epoch.
 func (g *Gateway) Lookup(ctx context.Context, id api.ID) (api.Record, error) {
 	return g.lookUp(ctx, api.OwnLookup{ID: id})
 }
 
 func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (api.Record, error) {
-	return g.client.lookUp(ctx, func(ctx context.Context, t Transport) (api.Record, uint64, error) {
+	return g.client.lookUp(ctx, g.client.Epoch(), func(ctx context.Context, t Transport) (api.Record, uint64, error) {
 		return t.LookupOwn(ctx, g.signed(request))
 	})
 }
@@ -83,41 +80,41 @@ func (g *Gateway) signed(request api.OwnLookup) api.OwnLookup {
 	return request
 }
 
-func (c *Client) lookUp(ctx context.Context, request func(context.Context, Transport) (api.Record, uint64, error)) (api.Record, error) {
-	record, epoch, err := read(ctx, c, &reading{epoch: c.Epoch(), told: &c.toldOthers}, 0, request)
+func (c *Client) lookUp(ctx context.Context, call uint64, request func(context.Context, Transport) (api.Record, uint64, error)) (api.Record, error) {
+	record, epoch, err := read(ctx, c, call, request)
 	record.Epoch = epoch
 	return record, err
 }
 
-// read returns an answer and its epoch, which are both zero with any error.
-func read[T any](ctx context.Context, c *Client, r *reading, from uint64, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, in uint64, err error) {
-	info, err := c.identity(ctx, r.epoch)
-	if err != nil {
-		return believed, 0, c.tell(r.told, err)
-	}
-	r.epoch = cmp.Or(r.epoch, info.Epoch)
-	err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
-		if from > 1 && c.learned().Epoch < r.epoch { // the client has yet to hear what the recovery kept
-			if err := c.identify(ctx, t, r.epoch); err != nil {
-				return err
-			}
-		}
-		if err := c.checkStart(*r, from); err != nil {
+// read returns an answer and its epoch. Unless call is zero, it is a writer's, and only answers in that epoch count.
+func read[T any](ctx context.Context, c *Client, call uint64, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, in uint64, err error) {
+	if call != 0 {
+		_, err = c.identity(ctx, call)
+	} else if c.lastMet() == 0 {
+		err = c.data.askInTime(ctx, func(ctx context.Context, t Transport) error {
+			_, err := c.meet(ctx, t)
 			return err
-		}
-		before := c.newestEpoch()
+		})
+	}
+	if err != nil {
+		return believed, 0, err
+	}
+	err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
+		before := cmp.Or(call, c.lastMet())
 		answer, epoch, err := request(ctx, t)
 		if isStranger(asStranger(err)) || epoch == 0 && err != nil && !permanent(err) { // it speaks of no epoch of ours
 			return err
 		}
 		epoch, doubt := c.answeredIn(ctx, t, before, epoch)
-		// "Not found" from another epoch is no more to be believed than a record.
-		if err = cmp.Or(c.checkEpoch(r.epoch, epoch), doubt, err); err == nil {
-			believed, in = answer, r.epoch
+		if call != 0 { // "not found" from another epoch is no more to be believed than a record
+			doubt = cmp.Or(c.checkEpoch(call, epoch), doubt)
+		}
+		if in, err = epoch, cmp.Or(doubt, err); err == nil {
+			believed = answer
 		}
 		return err
 	})
-	return believed, in, c.tell(r.told, err)
+	return believed, in, err
 }
 
 // positionAfter checks that a page starts where one is due, unless that is zero, and

@@ -20,8 +20,8 @@ type Transport interface {
 	LookupOwn(ctx context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error)
 	CheckIn(ctx context.Context, request api.CheckIn) (result api.CheckInResult, epoch uint64, err error)
 	// Tail delivers pages until something fails, deliver included, and returns that
-	// error. Without a filter, a page need only have its Records.
-	Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(page api.Page, epoch uint64) error) error
+	// error. Without a filter, a page need only have its Records and its Cursor.
+	Tail(ctx context.Context, query Query, deliver func(page api.Page, epoch uint64) error) error
 	Close() error
 }
 

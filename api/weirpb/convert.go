@@ -9,11 +9,14 @@ import (
 // FromInfo converts an api.Info.
 func FromInfo(i api.Info) *InfoResponse {
 	x := &InfoResponse{
-		LogId: i.LogID[:], Epoch: i.Epoch, Signatures: string(i.Signatures),
+		LogId: i.LogID[:], Epoch: i.Epoch, EpochUnconfirmed: i.EpochUnconfirmed, Signatures: string(i.Signatures),
 		Validator: i.Validator, Version: i.Version, Level: i.Level, UpgradedUnixMs: i.UpgradedAt.Milliseconds(),
 	}
 	for _, r := range i.Recoveries {
-		x.Recoveries = append(x.Recoveries, &Recovery{Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut})
+		x.Recoveries = append(x.Recoveries, &Recovery{
+			Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut,
+			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog,
+		})
 	}
 	return x
 }
@@ -25,11 +28,14 @@ func (x *InfoResponse) API() (api.Info, error) {
 		return api.Info{}, err
 	}
 	info := api.Info{
-		LogID: logID, Epoch: x.GetEpoch(), Signatures: api.Scheme(x.GetSignatures()),
+		LogID: logID, Epoch: x.GetEpoch(), EpochUnconfirmed: x.GetEpochUnconfirmed(), Signatures: api.Scheme(x.GetSignatures()),
 		Validator: x.GetValidator(), Version: x.GetVersion(), Level: x.GetLevel(), UpgradedAt: api.TimeOf(x.GetUpgradedUnixMs()),
 	}
 	for _, r := range x.GetRecoveries() {
-		info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough(), Cut: r.GetCut()})
+		info.Recoveries = append(info.Recoveries, api.Recovery{
+			Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough(), Cut: r.GetCut(),
+			LastTerm: r.GetLastTerm(), LastPosition: r.GetLastPosition(), InLog: r.GetInLog(),
+		})
 	}
 	return info, nil
 }
@@ -128,7 +134,9 @@ func (x *Page) API() (api.Page, error) {
 			return api.Page{}, err
 		}
 	}
-	return page, nil
+	cursor, err := api.ParseCursor(x.GetCursor())
+	page.Cursor = cursor
+	return page, err
 }
 
 // FromFilter converts an api.Filter.

@@ -24,14 +24,14 @@ var codeOfStatus = map[int]codes.Code{
 
 // FromError returns the gRPC status error that carries e.
 func FromError(e *api.Error) error {
-	code, known := codeOfStatus[e.Reason.HTTPStatus()]
+	code, known := codeOfStatus[e.HTTPStatus()]
 	if !known {
 		code = codes.Internal
 	}
 	plain := status.New(code, e.Error())
 	detailed, err := plain.WithDetails(&Error{
 		Reason: string(e.Reason), Field: e.Field, Message: e.Message,
-		RetryAfterMs: e.RetryAfterMS, FirstPosition: e.FirstPosition,
+		RetryAfterMs: e.RetryAfterMS, FirstPosition: e.FirstPosition, Cursor: e.Cursor.String(), KeptThrough: e.Cursor.Position,
 	})
 	if err != nil {
 		return plain.Err() // the message was not UTF-8
@@ -44,9 +44,10 @@ func FromError(e *api.Error) error {
 func APIError(err error) error {
 	for _, detail := range status.Convert(err).Details() {
 		if e, ok := detail.(*Error); ok {
+			cursor, _ := api.ParseCursor(e.GetCursor()) // the error stands without it
 			return &api.Error{
 				Reason: api.Reason(e.GetReason()), Field: e.GetField(), Message: e.GetMessage(),
-				RetryAfterMS: e.GetRetryAfterMs(), FirstPosition: e.GetFirstPosition(),
+				RetryAfterMS: e.GetRetryAfterMs(), FirstPosition: e.GetFirstPosition(), Cursor: cursor,
 			}
 		}
 	}

@@ -124,7 +124,7 @@ type InfoResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes, which every signature covers.
 	LogId []byte `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// Rises only when an operator forces a recovery, which may have lost writes.
+	// Changes only when an operator does something that may lose writes. Compare it only for equality.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// "ed25519", or "synthetic" in a lab.
 	Signatures string `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
@@ -137,8 +137,10 @@ type InfoResponse struct {
 	Level uint32 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"`
 	// When the log reached level 4, in milliseconds since 1970. Zero if it was founded there.
 	UpgradedUnixMs int64 `protobuf:"varint,41,opt,name=upgraded_unix_ms,json=upgradedUnixMs,proto3" json:"upgraded_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The validator is in no cluster that takes writes just now, so no client should move to its epoch.
+	EpochUnconfirmed bool `protobuf:"varint,55,opt,name=epoch_unconfirmed,json=epochUnconfirmed,proto3" json:"epoch_unconfirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
@@ -227,7 +229,14 @@ func (x *InfoResponse) GetUpgradedUnixMs() int64 {
 	return 0
 }
 
-// Recovery is a restore or a forced recovery, with which an epoch began.
+func (x *InfoResponse) GetEpochUnconfirmed() bool {
+	if x != nil {
+		return x.EpochUnconfirmed
+	}
+	return false
+}
+
+// Recovery is how an epoch began.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -236,7 +245,12 @@ type Recovery struct {
 	// The last position that it kept. Later ones were given anew.
 	KeptThrough uint64 `protobuf:"varint,3,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
 	// The log then ended there, so it kept no later record.
-	Cut           bool `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut bool `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
+	// The end of the Raft log that it kept whole, or zero.
+	LastTerm     uint64 `protobuf:"varint,55,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastPosition uint64 `protobuf:"varint,56,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// The running cluster began it, to go on without a voter.
+	InLog         bool `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +309,27 @@ func (x *Recovery) GetKeptThrough() uint64 {
 func (x *Recovery) GetCut() bool {
 	if x != nil {
 		return x.Cut
+	}
+	return false
+}
+
+func (x *Recovery) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Recovery) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *Recovery) GetInLog() bool {
+	if x != nil {
+		return x.InLog
 	}
 	return false
 }
@@ -430,7 +465,7 @@ type WriteRequest struct {
 	// Any number that the client likes. The answer repeats it.
 	Tag    uint64   `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	Writes []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	// If set, a validator in a later epoch refuses the writes as wrong_epoch.
+	// The only epoch in which the writes may commit. Zero means 1, the first.
 	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -497,7 +532,7 @@ type OrderedWriteRequest struct {
 	// How many writes of the sequence come before these. None of these commits
 	// unless all of those do.
 	Offset uint32 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	// If set, the only epoch in which the request may commit.
+	// The only epoch in which the writes may commit. Zero means 1, the first.
 	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -762,7 +797,11 @@ type ReadRequest struct {
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Zero makes the read linearizable. Otherwise the validator answers by
 	// itself once it has applied this position.
-	MinPosition   uint64 `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	MinPosition uint64 `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// A page's, in place of from and epoch.
+	Cursor string `protobuf:"bytes,55,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of from and min_position. Zero means 1, the first.
+	Epoch         uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,11 +857,27 @@ func (x *ReadRequest) GetMinPosition() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	MinPosition   uint64                 `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Gateway     string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Id          []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	MinPosition uint64                 `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// That of min_position. Zero means 1, the first.
+	Epoch         uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +929,13 @@ func (x *LookupRequest) GetId() []byte {
 func (x *LookupRequest) GetMinPosition() uint64 {
 	if x != nil {
 		return x.MinPosition
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1118,8 +1180,12 @@ func (x *CheckInResponse) GetLatestUs() int64 {
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the oldest record held.
-	From          uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	MinPosition   uint64 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	From        uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	MinPosition uint64 `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// A page's, in place of from and epoch.
+	Cursor string `protobuf:"bytes,55,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of from and min_position. Zero means 1, the first.
+	Epoch         uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1230,20 @@ func (x *TailRequest) GetFrom() uint64 {
 func (x *TailRequest) GetMinPosition() uint64 {
 	if x != nil {
 		return x.MinPosition
+	}
+	return 0
+}
+
+func (x *TailRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *TailRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1260,10 +1340,14 @@ func (x *Filter) GetUndated() string {
 type FilteredReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the start of the log: the call fails if a trimmed record may match.
-	From          uint64  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Limit         uint32  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	MinPosition   uint64  `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
-	Filter        *Filter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	From        uint64  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Limit       uint32  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	MinPosition uint64  `protobuf:"varint,3,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	Filter      *Filter `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	// A page's, in place of from and epoch.
+	Cursor string `protobuf:"bytes,55,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of from and min_position. Zero means 1, the first.
+	Epoch         uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,12 +1410,30 @@ func (x *FilteredReadRequest) GetFilter() *Filter {
 	return nil
 }
 
+func (x *FilteredReadRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FilteredReadRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type FilteredTailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in FilteredReadRequest.
-	From          uint64  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	MinPosition   uint64  `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
-	Filter        *Filter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	From        uint64  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	MinPosition uint64  `protobuf:"varint,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	Filter      *Filter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	// A page's, in place of from and epoch.
+	Cursor string `protobuf:"bytes,55,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of from and min_position. Zero means 1, the first.
+	Epoch         uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1487,20 @@ func (x *FilteredTailRequest) GetFilter() *Filter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *FilteredTailRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FilteredTailRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Record is a committed write.
@@ -1520,7 +1636,9 @@ type Page struct {
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How many records this page passed over only because they lack the time that the filter
 	// tests. It is present with every range, except from validators before release 0.5.0.
-	Undated       *uint64 `protobuf:"varint,65,opt,name=undated,proto3,oneof" json:"undated,omitempty"`
+	Undated *uint64 `protobuf:"varint,65,opt,name=undated,proto3,oneof" json:"undated,omitempty"`
+	// Where to go on after this page. Store it, and not next, which names no history.
+	Cursor        string `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1590,6 +1708,13 @@ func (x *Page) GetUndated() uint64 {
 	return 0
 }
 
+func (x *Page) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 // Error is the detail of a failed call.
 type Error struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1599,6 +1724,9 @@ type Error struct {
 	RetryAfterMs int64                  `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// Comes with "trimmed": the oldest record still held.
 	FirstPosition uint64 `protobuf:"varint,5,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// Come with "wrong_epoch": undo what was read after kept_through, and go on from the cursor.
+	Cursor        string `protobuf:"bytes,55,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	KeptThrough   uint64 `protobuf:"varint,56,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,13 +1796,27 @@ func (x *Error) GetFirstPosition() uint64 {
 	return 0
 }
 
+func (x *Error) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Error) GetKeptThrough() uint64 {
+	if x != nil {
+		return x.KeptThrough
+	}
+	return 0
+}
+
 var File_weir_proto protoreflect.FileDescriptor
 
 const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"weir.proto\x12\aweir.v1\"\r\n" +
-	"\vInfoRequest\"\x86\x02\n" +
+	"\vInfoRequest\"\xb3\x02\n" +
 	"\fInfoResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -1687,13 +1829,17 @@ const file_weir_proto_rawDesc = "" +
 	"recoveries\x18\x06 \x03(\v2\x11.weir.v1.RecoveryR\n" +
 	"recoveries\x12\x14\n" +
 	"\x05level\x18( \x01(\rR\x05level\x12(\n" +
-	"\x10upgraded_unix_ms\x18) \x01(\x03R\x0eupgradedUnixMs\"t\n" +
+	"\x10upgraded_unix_ms\x18) \x01(\x03R\x0eupgradedUnixMs\x12+\n" +
+	"\x11epoch_unconfirmed\x187 \x01(\bR\x10epochUnconfirmed\"\xcd\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12!\n" +
 	"\fkept_through\x18\x03 \x01(\x04R\vkeptThrough\x12\x10\n" +
-	"\x03cut\x18\x04 \x01(\bR\x03cut\"\xd2\x02\n" +
+	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x1b\n" +
+	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
+	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
+	"\x06in_log\x189 \x01(\bR\x05inLog\"\xd2\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -1731,15 +1877,18 @@ const file_weir_proto_rawDesc = "" +
 	"\x05field\x18\a \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\b \x01(\tR\amessage\x12\x14\n" +
 	"\x05scope\x18\x0f \x01(\tR\x05scope\x12\x12\n" +
-	"\x04void\x18( \x01(\bR\x04void\"Z\n" +
+	"\x04void\x18( \x01(\bR\x04void\"\x88\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
-	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\"\\\n" +
+	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12\x16\n" +
+	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"r\n" +
 	"\rLookupRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12!\n" +
-	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\"\x9a\x01\n" +
+	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12\x14\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\x9a\x01\n" +
 	"\x10OwnLookupRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1c\n" +
@@ -1761,26 +1910,32 @@ const file_weir_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1b\n" +
-	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\"D\n" +
+	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\"r\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
-	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\xb2\x01\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x16\n" +
+	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xb2\x01\n" +
 	"\x06Filter\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\tR\x05until\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12#\n" +
 	"\rcreated_since\x18\x04 \x01(\tR\fcreatedSince\x12#\n" +
 	"\rcreated_until\x18\x05 \x01(\tR\fcreatedUntil\x12\x18\n" +
-	"\aundated\x18\x06 \x01(\tR\aundated\"\x8b\x01\n" +
+	"\aundated\x18\x06 \x01(\tR\aundated\"\xb9\x01\n" +
 	"\x13FilteredReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
 	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12'\n" +
-	"\x06filter\x18\x04 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"u\n" +
+	"\x06filter\x18\x04 \x01(\v2\x0f.weir.v1.FilterR\x06filter\x12\x16\n" +
+	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xa3\x01\n" +
 	"\x13FilteredTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12'\n" +
-	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\"\xa7\x02\n" +
+	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\x12\x16\n" +
+	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xa7\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x0e\n" +
@@ -1795,21 +1950,24 @@ const file_weir_proto_rawDesc = "" +
 	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01\x12\x12\n" +
 	"\x04void\x18( \x01(\bR\x04voidB\f\n" +
 	"\n" +
-	"_backed_up\"\xa0\x01\n" +
+	"_backed_up\"\xb8\x01\n" +
 	"\x04Page\x12)\n" +
 	"\arecords\x18\x01 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1d\n" +
-	"\aundated\x18A \x01(\x04H\x00R\aundated\x88\x01\x01B\n" +
+	"\aundated\x18A \x01(\x04H\x00R\aundated\x88\x01\x01\x12\x16\n" +
+	"\x06cursor\x18\x0f \x01(\tR\x06cursorB\n" +
 	"\n" +
-	"\b_undatedJ\x04\b\x05\x10\x06\"\x9c\x01\n" +
+	"\b_undatedJ\x04\b\x05\x10\x06\"\xd7\x01\n" +
 	"\x05Error\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\x03R\fretryAfterMs\x12%\n" +
-	"\x0efirst_position\x18\x05 \x01(\x04R\rfirstPosition*x\n" +
+	"\x0efirst_position\x18\x05 \x01(\x04R\rfirstPosition\x12\x16\n" +
+	"\x06cursor\x187 \x01(\tR\x06cursor\x12!\n" +
+	"\fkept_through\x188 \x01(\x04R\vkeptThrough*x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +

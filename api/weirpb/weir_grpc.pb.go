@@ -64,7 +64,7 @@ type WeirClient interface {
 	// CheckIn reports what waits in an outbox, with no write. It needs no token.
 	CheckIn(ctx context.Context, in *CheckInRequest, opts ...grpc.CallOption) (*CheckInResponse, error)
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
-	// call it again from the last page's next.
+	// call it again from the last page's cursor.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
 	// ReadFiltered and TailFiltered give only the records that a filter picks. A page
 	// may have none, and its next says how far the validator has looked.
@@ -240,7 +240,7 @@ type WeirServer interface {
 	// CheckIn reports what waits in an outbox, with no write. It needs no token.
 	CheckIn(context.Context, *CheckInRequest) (*CheckInResponse, error)
 	// Tail follows the log. A page with no records is a keep-alive. To resume,
-	// call it again from the last page's next.
+	// call it again from the last page's cursor.
 	Tail(*TailRequest, grpc.ServerStreamingServer[Page]) error
 	// ReadFiltered and TailFiltered give only the records that a filter picks. A page
 	// may have none, and its next says how far the validator has looked.

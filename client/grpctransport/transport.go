@@ -191,12 +191,14 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 	if err := t.connect(ctx); err != nil {
 		return api.Page{}, 0, err
 	}
+	var trailer metadata.MD
 	answer := new(weirpb.Page)
 	err := t.fetch(t.authorized(ctx), weirpb.Weir_ReadFiltered_FullMethodName, &weirpb.FilteredReadRequest{
-		From: query.From, Limit: uint32(query.Limit), MinPosition: query.MinPosition, Filter: weirpb.FromFilter(query.Filter),
-	}, answer)
+		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch,
+		Limit: uint32(query.Limit), MinPosition: query.MinPosition, Filter: weirpb.FromFilter(query.Filter),
+	}, answer, grpc.Trailer(&trailer))
 	if err != nil {
-		return api.Page{}, 0, weirpb.APIError(err)
+		return api.Page{}, epochOf(trailer), weirpb.APIError(err)
 	}
 	page, err := answer.Answering(query.Filter)
 	return page, answer.GetEpoch(), err
@@ -226,10 +228,12 @@ func (t *transport) lookUp(ctx context.Context, method string, request any) (api
 	return record, epoch, err
 }
 
-func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, deliver func(api.Page, uint64) error) error {
+func (t *transport) Tail(ctx context.Context, query client.Query, deliver func(api.Page, uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pages, err := weirpb.NewWeirClient(t.tails).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{From: from, Filter: weirpb.FromFilter(filter)})
+	pages, err := weirpb.NewWeirClient(t.tails).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{
+		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter),
+	})
 	if err != nil {
 		return weirpb.APIError(err)
 	}
@@ -238,7 +242,7 @@ func (t *transport) Tail(ctx context.Context, from uint64, filter api.Filter, de
 		if err := t.arrivals.during(ctx, func() error { return pages.RecvMsg(answer) }); err != nil {
 			return weirpb.APIError(err)
 		}
-		page, err := answer.Answering(filter)
+		page, err := answer.Answering(query.Filter)
 		if err != nil {
 			return err
 		}

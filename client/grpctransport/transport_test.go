@@ -73,7 +73,7 @@ func TestWritesShareNoConnectionWithATail(t *testing.T) {
 	}
 	defer transports[0].Close()
 	_, _, write := transports[0].WriteOrdered(t.Context(), api.Order{}, nil)
-	tail := transports[0].Tail(t.Context(), 1, api.Filter{}, nil)
+	tail := transports[0].Tail(t.Context(), client.Query{}, nil)
 	address := regexp.MustCompile(`127\.0\.0\.1:\d+$`)
 	if a, b := address.FindString(write.Error()), address.FindString(tail.Error()); a == "" || b == "" || a == b {
 		t.Errorf("the write got %q, and the tail %q", write, tail)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/client"
 )
 
 // thinLine takes all that is sent at once, and passes on 14 KB a second.
@@ -121,7 +122,7 @@ func TestAQuestionAndATailGetThroughAFullQueue(t *testing.T) {
 	if _, err := line.Info(t.Context()); err != nil {
 		t.Error(err)
 	}
-	if err := line.Tail(t.Context(), 1, api.Filter{}, nil); !strings.HasSuffix(fmt.Sprint(err), "reached") {
+	if err := line.Tail(t.Context(), client.Query{}, nil); !strings.HasSuffix(fmt.Sprint(err), "reached") {
 		t.Errorf("the tail got %v", err)
 	}
 }

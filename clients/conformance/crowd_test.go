@@ -196,7 +196,7 @@ func (v *view) set(epoch uint64, ids []api.ID) {
 // read goes on until ctx ends.
 func (v *view) read(ctx context.Context, c *client.Client, tails bool) error {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		pages := c.TailIn(ctx, v.epoch, uint64(len(v.ids))+1, api.Filter{})
+		pages := c.Follow(ctx, client.Query{Epoch: v.epoch, From: uint64(len(v.ids)) + 1})
 		if !tails {
 			pages = func(yield func(api.Page, error) bool) {
 				yield(c.Read(ctx, client.Query{From: uint64(len(v.ids)) + 1, Epoch: v.epoch}))

@@ -113,7 +113,7 @@ func (d *goDriver) tail(ctx context.Context, r request, answer *response) error 
 			}
 		}
 	}
-	for page, err := range d.client.TailIn(ctx, r.Epoch, r.From, api.Filter{}) {
+	for page, err := range d.client.Follow(ctx, client.Query{Epoch: r.Epoch, From: r.From}) {
 		if err != nil || slices.ContainsFunc(page.Records, func(record api.Record) bool { return !more(record) }) {
 			return err
 		}

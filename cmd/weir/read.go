@@ -17,7 +17,8 @@ import (
 type readerFlags struct {
 	connection  cli.Connection
 	format      cli.RecordFormat
-	start       cli.Start
+	start       client.Query
+	rewind      bool
 	filter      api.Filter
 	last, limit uint64
 }
@@ -28,8 +29,9 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	r.connection.GRPCFlag(flags)
 	r.format.Flags(flags)
 	flags.Uint64Var(&r.start.From, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
-	flags.Uint64Var(&r.start.Epoch, "epoch", 0, "the `epoch` in which the positions before --from were read; --json prints each record's")
-	flags.BoolVar(&r.start.Rewind, "rewind", false, "if a restore or a forced recovery has given positions out again since --epoch, go back to the first and do not stop, unless there is a filter")
+	flags.Uint64Var(&r.start.Epoch, "epoch", 0, "the `epoch` that the positions belong to (default 1, the first)")
+	flags.String("cursor", "", "go on after the record with this `cursor`, which --json prints")
+	flags.BoolVar(&r.rewind, "rewind", false, "if a new epoch has undone records that were read, go back to the first and do not stop, unless there is a filter")
 	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")
 	flags.Uint64Var(&r.limit, "limit", 0, "stop after this `many` records; 0 is no limit")
 	cli.DeclareRanges(flags)
@@ -37,25 +39,28 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 		if r.filter, err = cli.ParseFilter(flags); err != nil {
 			return err
 		}
+		if r.start.Cursor, err = api.ParseCursor(flags.Lookup("cursor").Value.String()); err != nil || flags.Changed("cursor") && r.start.Cursor.IsZero() {
+			return cli.BadFlag(api.ErrBadCursor)
+		}
 		if flags.Changed("last") && !r.filter.IsZero() {
 			return cli.Usagef("--last counts all records, so it does not go with a range or --gateway")
 		}
 		return nil
 	}
-	cmd.MarkFlagsMutuallyExclusive("from", "last")
-	cmd.MarkFlagsMutuallyExclusive("epoch", "last")
+	cmd.MarkFlagsMutuallyExclusive("cursor", "from", "last")
+	cmd.MarkFlagsMutuallyExclusive("cursor", "epoch", "last")
 	cmd.MarkFlagsMutuallyExclusive("json", "raw")
 }
 
 // print runs read with a client and a printer.
 func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.RecordPrinter) error) error {
-	if r.start.Rewind && r.start.From > 1 && r.start.Epoch == 0 {
-		return cli.Usagef("--rewind needs the --epoch of --from, or it would go back at every start")
+	if r.rewind && r.start.From > 1 && r.start.Epoch == 0 {
+		return cli.Usagef("--rewind needs a --cursor, or the --epoch of --from, or it would go back at every start")
 	}
 	// With a filter, the next record printed may lie past the positions to undo, which would then never seem to go back.
-	r.start.Rewind = r.start.Rewind && r.filter.IsZero()
+	r.rewind = r.rewind && r.filter.IsZero()
 	return r.connection.Use(func(c *client.Client) error {
-		printer := r.format.Printer(cmd.OutOrStdout(), c.Epoch)
+		printer := r.format.Printer(cmd.OutOrStdout())
 		return cmp.Or(read(c, printer), printer.Flush())
 	})
 }
@@ -126,10 +131,10 @@ With --backup it reads a backup folder, and needs no cluster.`,
 	flags.Lookup("gateway").Usage = "print only the records of the gateway of this `name`"
 	flags.StringVar(&backup, "backup", "", "read this backup `folder`, and not the cluster")
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
-	for _, other := range append([]string{"from", "last", "limit", "min-position", "epoch", "rewind"}, cli.RangeFlags...) {
+	for _, other := range append([]string{"cursor", "from", "last", "limit", "min-position", "epoch", "rewind"}, cli.RangeFlags...) {
 		cmd.MarkFlagsMutuallyExclusive("id", "reference", other)
 	}
-	for _, other := range []string{"min-position", "epoch", "rewind", "key", "key-version"} {
+	for _, other := range []string{"min-position", "rewind", "key", "key-version"} {
 		cmd.MarkFlagsMutuallyExclusive("backup", other)
 	}
 	cmd.MarkFlagsMutuallyExclusive("last", "min-position")
@@ -150,24 +155,24 @@ func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli
 
 func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) error {
 	ctx := cmd.Context()
-	if err := r.start.InPresentEpoch(ctx, c, cmd.ErrOrStderr()); err != nil {
-		return err
-	}
 	query, limit, err := r.query(ctx, c.Read)
 	if err != nil {
 		return err
 	}
-	if query.MinPosition = minPosition; r.filter.IsZero() {
-		return cli.ReadRange(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print)
-	}
-	return cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print))
+	query.MinPosition = minPosition
+	return cli.Resuming(query, r.rewind, cmd.ErrOrStderr(), func(query client.Query) error {
+		if r.filter.IsZero() {
+			return cli.ReadRange(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print)
+		}
+		return cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print))
+	})
 }
 
 // query returns what the flags ask for, and the most records to print.
 func (r *readerFlags) query(ctx context.Context, read cli.Pages) (query client.Query, limit uint64, err error) {
-	query = client.Query{From: r.start.From, Filter: r.filter}
-	if r.last > 0 {
-		query.From, err = cli.BeforeEnd(ctx, read, r.last)
+	if query = r.start; r.last > 0 {
+		query, err = cli.BeforeEnd(ctx, read, r.last)
 	}
+	query.Filter = r.filter
 	return query, cmp.Or(r.limit, r.last, math.MaxUint64), err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -25,9 +26,19 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 		return err
 	}
 	defer archive.Close()
-	printer := r.format.Printer(cmd.OutOrStdout(), archive.Epoch)
+	printer := r.format.Printer(cmd.OutOrStdout())
 	if id != "" {
 		return cmp.Or(r.lookUpInBackup(cmd.Context(), archive, printer, id), printer.Flush())
+	}
+	// A backup holds one history, so a position that names no epoch is one of that.
+	if r.start.Epoch != 0 && r.start.From > 1 {
+		r.start.Cursor = api.Cursor{Log: archive.Info().LogID, Epoch: r.start.Epoch, Position: r.start.From - 1}
+	}
+	if cursor := r.start.Cursor; !cursor.IsZero() {
+		if info := archive.Info(); !info.Keeps(cursor) {
+			return cli.WithCode(cli.ExitRecovered, fmt.Errorf("the backup is of log %s in epoch %d, which does not continue that history", info.LogID, info.Epoch))
+		}
+		r.start = client.Query{From: cursor.Position + 1}
 	}
 	pages := func(_ context.Context, query client.Query) (api.Page, error) {
 		return archive.Read(query.From, query.Limit, query.Filter)
@@ -55,5 +66,6 @@ func (r *readerFlags) lookUpInBackup(ctx context.Context, archive *folder.Archiv
 	if err != nil {
 		return err
 	}
+	record.Epoch = archive.Info().Epoch
 	return printer.Print(&record)
 }

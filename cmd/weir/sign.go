@@ -68,7 +68,7 @@ func logToSignFor(cmd *cobra.Command, connection *cli.Connection, given string) 
 		return log, nil
 	}
 	err = connection.Use(func(c *client.Client) error {
-		info, err := c.Identity(cmd.Context())
+		info, err := cli.InPresentEpoch(c, func() (api.Info, error) { return c.Identity(cmd.Context()) })
 		log = info.LogID
 		return err
 	})

@@ -20,9 +20,8 @@ func newTailCommand() *cobra.Command {
 		Long: `Print records as they commit, until Ctrl-C. When a validator fails, the tail goes on
 at another from the same position, so no record is missed or repeated.
 
-To resume later, give the next position as --from, and the last record's epoch as
---epoch. The tail stops if a restore or a forced recovery has given out again a
-position before --from.
+To resume later, give --cursor the cursor that --json printed with the last record.
+The tail stops if a new epoch, as after a restore, has undone a record that was read.
 
 ` + cli.TimesHelp + `
 With a range, the tail starts at its first record. It takes no --until, since a record of
@@ -30,7 +29,7 @@ any time may yet commit.`,
 		Example: `  weir tail
   weir tail --last 10
   weir tail --gateway shop-17 --since 2030-01-31
-  weir tail --from 5000 --epoch 1 --json`,
+  weir tail --json --cursor "$(tail -1 read.ndjson | jq -r .cursor)"`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !reader.filter.Until.IsZero() {
@@ -42,13 +41,14 @@ any time may yet commit.`,
 				warning.Do(func() { cmd.PrintErrln("trying another validator:", cli.Printable(err.Error())) })
 			}
 			err := reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) (err error) {
-				if !cmd.Flags().Changed("from") && !reader.filter.HasRange() {
-					if reader.start.From, err = cli.BeforeEnd(ctx, c.Read, reader.last); err != nil {
+				query := reader.start
+				if !cmd.Flags().Changed("from") && query.Cursor.IsZero() && !reader.filter.HasRange() {
+					if query, err = cli.BeforeEnd(ctx, c.Read, reader.last); err != nil {
 						return err
 					}
-					reader.start.Epoch = c.Epoch()
 				}
-				return cli.Follow(ctx, c, reader.start, reader.filter, reader.limit, cmd.ErrOrStderr(), printer.Print)
+				query.Filter = reader.filter
+				return cli.Follow(ctx, c, query, reader.rewind, reader.limit, cmd.ErrOrStderr(), printer.Print)
 			})
 			if errors.Is(err, context.Canceled) {
 				return nil // the only way for a tail to end

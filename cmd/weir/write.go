@@ -110,13 +110,12 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 			return err
 		}
 		job.Gateway = gateway
-		info, err := job.Identify(cmd.Context(), c)
+		_, err = cli.InPresentEpoch(c, func() (api.Info, error) { return job.Identify(cmd.Context(), c) })
 		if err != nil && job.MayHaveLeft() {
 			return cli.InDoubt(err)
 		} else if err != nil {
 			return err
 		}
-		c.AcceptEpoch(info.Epoch) // a run keeps no positions, and its rerun sends every line again
 		return use()
 	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -10,11 +11,9 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// books is the balances after exactly the records up to Position.
+// books is the balances after exactly the records up to Cursor.
 type books struct {
-	LogID    api.LogID `json:"log_id"`
-	Epoch    uint64    `json:"epoch"`
-	Position uint64    `json:"position"`
+	Cursor api.Cursor `json:"cursor"`
 	// Skipped counts the records that were not transfers. Weir checks who signed
 	// a payload, and not what it says.
 	Skipped uint64 `json:"skipped"`
@@ -30,11 +29,18 @@ func loadBooks(path string) (*books, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return b, json.Unmarshal(text, b)
+	// Books from before there were cursors have its parts.
+	var old struct {
+		Log             api.LogID `json:"log_id"`
+		Epoch, Position uint64
+	}
+	err = errors.Join(json.Unmarshal(text, b), json.Unmarshal(text, &old))
+	b.Cursor = cmp.Or(b.Cursor, api.Cursor{Log: old.Log, Epoch: old.Epoch, Position: old.Position})
+	return b, err
 }
 
 func (b *books) apply(record api.Record) {
-	b.Position = record.Position
+	b.Cursor = record.Cursor
 	var transfer struct {
 		From, To string
 		Cents    int64

@@ -1,12 +1,13 @@
 // Command settlement keeps Lanternpost's balances from the log. It applies each
 // transfer exactly once, however often it crashes, because it saves the balances
-// and its position together.
+// and its cursor together.
 //
 //	WEIR_TOKEN=$(weir token add settlement) go run ./examples/settlement
 //	cat books.json
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"log"
@@ -38,42 +39,42 @@ func run(ctx context.Context, cfg client.Config, path string, saveEvery time.Dur
 	if err != nil {
 		return err
 	}
-	// A position means something only in the log and the epoch where it was read.
-	cfg.LogID, cfg.Epoch = books.LogID, books.Epoch
+	cfg.LogID = cmp.Or(books.Cursor.Log, cfg.LogID)
 	weir, err := client.New(cfg)
 	if err != nil {
 		return err
 	}
 	defer weir.Close()
-	info, err := weir.Identity(ctx)
-	if err != nil {
-		return err
-	}
-	books.LogID, books.Epoch = info.LogID, info.Epoch
 
 	records, failed := make(chan api.Record), make(chan error, 1)
-	tail := weir.Tail(ctx, books.Position+1)
+	query := client.Query{Cursor: books.Cursor}
+	if books.Cursor.IsZero() {
+		query.From = 1 // balances need every record, so a trimmed start must be an error
+	}
 	go func() {
-		for record, err := range tail {
+		// If a restore has undone a record in the books, this ends in a *client.EpochError.
+		for page, err := range weir.Follow(ctx, query) {
 			if err != nil {
 				failed <- err
 				return
 			}
-			records <- record
+			for _, record := range page.Records {
+				records <- record
+			}
 		}
 	}()
-	for saved, ticks := books.Position, time.Tick(saveEvery); ; {
+	for saved, ticks := books.Cursor, time.Tick(saveEvery); ; {
 		select {
 		case record := <-records:
 			books.apply(record)
 		case <-ticks:
-			if books.Position == saved {
+			if books.Cursor == saved {
 				continue
 			}
 			if err := books.save(path); err != nil {
 				return err
 			}
-			saved = books.Position
+			saved = books.Cursor
 		case err := <-failed:
 			return err
 		}

@@ -42,7 +42,10 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	if state.AloneAfterRecovery(s.Cluster()) && !worksAlone(command) {
 		return nil, errAlone
 	}
-	if s.Cluster() != nil && s.Level() < record.OldestLevelInService { // those levels read some commands differently
+	if s.Cluster() == nil {
+		return nil, hint.Errorf(api.CatchingUp, hint.Election, "this validator has no log yet; a new cluster needs `weir found`")
+	}
+	if s.Level() < record.OldestLevelInService { // those levels read some commands differently
 		return nil, hint.Errorf(api.CatchingUp, hint.Moment, "the log has yet to leave the format of an old release")
 	}
 	if command.Trim != nil || command.ReportBackup != nil || command.PreviewRetention != nil || command.RaiseLevel != 0 {

@@ -105,6 +105,15 @@ func (v *validator) lookupCurrent(ctx context.Context, gateway string, id api.ID
 		"outcome was unknown still may, so send it again under this ID for a final answer")
 }
 
+// End reads the position first, so that the term and the epoch are no older than its record.
+func (v *validator) End() api.Cursor {
+	last, _ := v.Applied()
+	term, info := v.node.CommittedBy(), v.Info()
+	return api.Cursor{Log: info.LogID, Epoch: info.Epoch, Term: term, Position: last}
+}
+
+func (v *validator) Tolerates(what api.Outdated) bool { return v.node.State.Tolerates(what, "") }
+
 // Scan checks before each piece, since a tail may take days over the history.
 func (v *validator) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
 	if err := v.mayRead(); err != nil {

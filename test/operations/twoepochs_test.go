@@ -80,8 +80,8 @@ func TestAnEmptyValidatorJoinsNeitherOfTwoEpochsUntilOneIsNamed(t *testing.T) {
 	s.awaitVotes(2)
 	s.write(batchWrites, 0, 1)
 	s.checkLog(0, 1)
-	if other := s.status(2); !other.Unconfirmed {
-		t.Fatalf("the other epoch's validator says %+v", other.Info)
+	if other := s.status(2); other.Ready || !other.EpochUnconfirmed {
+		t.Fatalf("the other epoch's validator says %+v", other)
 	}
 }
 

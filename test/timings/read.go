@@ -140,7 +140,7 @@ func (s *site) tail(q search) row {
 	for way, c := range s.clients {
 		r.cells[way] = ready(func(ctx context.Context) error {
 			got := 0
-			for page, err := range c.TailFiltered(ctx, q.from, q.filter) {
+			for page, err := range c.Follow(ctx, client.Query{From: q.from, Filter: q.filter}) {
 				if got += len(page.Records); err != nil || got >= q.records {
 					return err
 				}

@@ -38,10 +38,9 @@ var ErrStopping = hint.Errorf(api.NoLeader, hint.Moment, "this validator is stop
 type Request struct {
 	// Token is checked again after each wait and each scan. A validator applies the
 	// removal of a token before any later record, so the token never gets one of those.
-	Token       string
-	From        uint64 // zero is the oldest record
-	MinPosition uint64 // zero makes the read linearizable
-	Filter      api.Filter
+	Token string
+	service.Start
+	Filter api.Filter
 	// Encode appends one record to a piece.
 	Encode func(piece []byte, r *api.Record) []byte
 }
@@ -54,6 +53,9 @@ type Reader struct {
 	svc     service.Service
 	budget  *limits.Budget
 	request Request
+	history service.History
+	// end is a cursor that is no older than the records that have been read.
+	end api.Cursor
 	// step is how many records to ask for: about what fitted in the last piece.
 	step int
 	// undated counts for the client until TakeUndated.
@@ -66,11 +68,18 @@ type Reader struct {
 // Open takes a reader's place in the budget, and waits until the read may go
 // ahead. Every error of a Reader, other than one from a callback, is an *api.Error.
 func Open(ctx context.Context, svc service.Service, budget *limits.Budget, request Request) (*Reader, error) {
+	start := request.Start
+	if !request.Cursor.IsZero() {
+		request.From = request.Cursor.Position + 1
+	}
 	if !budget.Readers.Take(1) {
 		return nil, limits.ErrReaders
 	}
-	r := &Reader{Next: request.From, svc: svc, budget: budget, request: request, step: pieceRecords}
-	err := svc.Await(ctx, request.MinPosition)
+	r := &Reader{Next: request.From, svc: svc, budget: budget, request: request, end: svc.End(), step: pieceRecords}
+	var err error
+	if r.history, err = start.History(ctx, svc); err == nil {
+		err = svc.Await(ctx, request.MinPosition)
+	}
 	if err == nil && !request.Filter.IsZero() {
 		err = r.seek(ctx)
 	}
@@ -101,6 +110,17 @@ func (r *Reader) seek(ctx context.Context) (err error) {
 		return ErrStopping
 	}
 	return err
+}
+
+// Cursor is where the client goes on after the last piece.
+func (r *Reader) Cursor() api.Cursor { return r.end.At(r.Next - 1) }
+
+// CursorAfter is for the record that is being encoded.
+func (r *Reader) CursorAfter(record *api.Record) api.Cursor {
+	if record.Position > r.end.Position {
+		r.end = r.svc.End()
+	}
+	return r.end.At(record.Position)
 }
 
 // Filtered reports whether the client needs Next to know how far the reader has looked.
@@ -155,14 +175,19 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 	} else if r.request.Filter.Gateway != "" || !r.request.Filter.CreatedRange().IsZero() {
 		lane = r.budget.Search
 	}
-	length, from, undated := len(*dst), r.Next, r.undated
+	length, from, undated, before := len(*dst), r.Next, r.undated, r.end
 	if lane.Run(ctx, r.Last, func() uint64 {
 		n, err = r.scan(dst, end, min(limit, r.step))
 		return max(r.Next, from) - from
 	}) != nil {
 		return 0, ErrStopping
 	}
-	if refusal := r.authorize(); refusal != nil {
+	refusal := r.authorize()
+	if r.end = r.svc.End(); refusal == nil && r.end.Epoch != before.Epoch {
+		refusal = r.history.Check(ctx, r.svc)
+	}
+	if refusal != nil {
+		r.end = before
 		*dst, r.Next, r.undated = (*dst)[:length], from, undated
 		return 0, refusal
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
@@ -19,7 +20,7 @@ import (
 func open(t *testing.T, fake *servicetest.Fake, from uint64) *Reader {
 	t.Helper()
 	reader, err := Open(t.Context(), fake, limits.New(config.Limits{Readers: 1}), Request{
-		Token: servicetest.ReadToken, From: from,
+		Token: servicetest.ReadToken, Start: service.Start{From: from},
 		Encode: func(piece []byte, r *api.Record) []byte {
 			return append(binary.BigEndian.AppendUint64(piece, r.Position), r.Payload...)
 		},

@@ -46,7 +46,7 @@ func (g *growing) follow(t *testing.T, readers int, length time.Duration) (caugh
 	var count atomic.Int32
 	for range readers {
 		all.Go(func() {
-			r, err := Open(ctx, g, budget, Request{Token: servicetest.ReadToken, From: 1})
+			r, err := Open(ctx, g, budget, Request{Token: servicetest.ReadToken, Start: service.Start{From: 1}})
 			for err == nil && (r.Last == 0 || r.Next+liveRecords/2 < r.Last) {
 				_, err = r.takeTurn(ctx, new([]byte), pieceBytes, pieceRecords)
 			}

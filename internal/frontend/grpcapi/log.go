@@ -19,7 +19,7 @@ func namedLog(ctx context.Context) []byte {
 func (c *call) checkLog(writes bool) *api.Error { return service.CheckLog(c.svc, c.log, writes) }
 
 func (c *call) checkWrites(r request) *api.Error {
-	if cause := c.checkLog(true); cause != nil || r.epoch == 0 {
+	if cause := c.checkLog(true); cause != nil {
 		return cause
 	}
 	return service.CheckEpoch(c.svc, r.epoch)

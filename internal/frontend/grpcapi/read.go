@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 func (c *call) info() error {
@@ -35,7 +36,7 @@ func (c *call) lookup() error {
 	}
 	ctx, cancel := c.context()
 	defer cancel()
-	record, err := c.svc.Lookup(ctx, request.GetGateway(), id, request.GetMinPosition())
+	record, err := service.Lookup(ctx, c.svc, request.GetGateway(), id, service.Start{MinPosition: request.GetMinPosition(), Epoch: request.GetEpoch()})
 	// The validator may have learnt meanwhile that the token was removed.
 	if err = cmp.Or(bearer.Authorize(c.svc, c.authorization(), api.RoleRead), err); err != nil {
 		return err
@@ -90,7 +91,7 @@ func (c *call) read() error {
 	}
 	ctx, cancel := c.context()
 	defer cancel()
-	reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition(), request.GetFilter())
+	reader, err := c.open(ctx, &request)
 	if err != nil {
 		return err
 	}
@@ -132,7 +133,7 @@ func (c *call) tail() error {
 	return c.watch(limits.SendTimeout, func() error {
 		ctx, cancel := c.context()
 		defer cancel()
-		reader, err := c.open(ctx, request.GetFrom(), request.GetMinPosition(), request.GetFilter())
+		reader, err := c.open(ctx, &request)
 		if err != nil {
 			return err
 		}
@@ -153,18 +154,33 @@ func (c *call) tail() error {
 	})
 }
 
-func (c *call) open(ctx context.Context, from, minPosition uint64, picked *weirpb.Filter) (*feed.Reader, error) {
-	filter, cause := picked.API()
+// feedRequest is what the requests for a page and for a tail share.
+type feedRequest interface {
+	GetCursor() string
+	GetFrom() uint64
+	GetMinPosition() uint64
+	GetEpoch() uint64
+	GetFilter() *weirpb.Filter
+}
+
+func (c *call) open(ctx context.Context, request feedRequest) (*feed.Reader, error) {
+	filter, cause := request.GetFilter().API()
 	if cause != nil {
 		return nil, cause
 	}
+	cursor, err := api.ParseCursor(request.GetCursor())
+	if err != nil {
+		return nil, err
+	}
 	return feed.Open(ctx, c.svc, c.Budget, feed.Request{
-		Token: bearer.Token(c.authorization()), From: from, MinPosition: minPosition, Filter: filter, Encode: appendRecord,
+		Token: bearer.Token(c.authorization()), Filter: filter, Encode: appendRecord,
+		Start: service.Start{Cursor: cursor, From: request.GetFrom(), MinPosition: request.GetMinPosition(), Epoch: request.GetEpoch()},
 	})
 }
 
 func (c *call) endPage(piece *[]byte, reader *feed.Reader) {
-	*piece = appendPageEnd(*piece, reader.Next, reader.Last, c.svc.Info().Epoch)
+	cursor := reader.Cursor()
+	*piece = appendBytes(appendPageEnd(*piece, reader.Next, reader.Last, cursor.Epoch), pageCursor, cursor.String())
 	if undated, ranged := reader.TakeUndated(); ranged {
 		*piece = protowire.AppendVarint(protowire.AppendTag(*piece, pageUndated, protowire.VarintType), undated)
 	}

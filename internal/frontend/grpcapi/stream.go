@@ -143,6 +143,7 @@ func (w *writeStream) work() {
 			j.finishFunc()
 		} else {
 			j.batch = parseRequest(*j.message, j.writes)
+			j.batch.SetEpoch(w.svc, j.epoch)
 			j.batch.Submit(w.svc, &w.Metrics.Acks, j.finishFunc)
 		}
 		size := cap(*j.message)

@@ -37,6 +37,7 @@ const (
 	fieldVoid = 40
 
 	pageRecords, pageNext, pageLast, pageEpoch = 1, 2, 3, 4
+	pageCursor                                 = 15
 	pageUndated                                = 65
 )
 

@@ -45,7 +45,7 @@ func (c *call) refuse(r request, cause *api.Error) error {
 }
 
 func (c *call) answer(tag uint64, batch *submit.Batch) error {
-	response := encodeResponse(tag, c.svc.Info().Epoch, batch.Results)
+	response := encodeResponse(tag, batch.Epoch, batch.Results)
 	batch.Release()
 	return c.send(response)
 }
@@ -68,7 +68,6 @@ func (c *call) writeOrdered() error {
 		limits.PutBuffer(r.message)
 		return cause
 	}
-	r.epoch = 0 // the ingress judges an order's
 	return c.submit(r, order)
 }
 
@@ -87,6 +86,7 @@ func (c *call) submit(r request, order *api.Order) error {
 
 	batch, answered := parseRequest(*r.message, r.writes), make(chan struct{})
 	batch.Order = order
+	batch.SetEpoch(c.svc, r.epoch)
 	batch.Submit(c.svc, &c.Metrics.Acks, func() { close(answered) })
 	limits.PutBuffer(r.message)
 	lease.Shrink(size)

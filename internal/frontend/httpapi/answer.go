@@ -42,7 +42,7 @@ func (s *Server) fail(ctx *fasthttp.RequestCtx, writes bool, err error) {
 	if string(ctx.Path()) == api.PathAdmin && proxyOf(&ctx.Request.Header).resent {
 		cause = keepCommandInDoubt(cause)
 	}
-	status := cause.Reason.HTTPStatus()
+	status := cause.HTTPStatus()
 	setStatus(&ctx.Response, status, cause.RetryAfterMS)
 	if status == http.StatusUnauthorized {
 		ctx.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/sockets"
 	"github.com/weirlog/weir/internal/frontend/submit"
 )
@@ -107,6 +108,10 @@ func (d *desk) take(c *client, text []byte) bool {
 		d.uri.Parse(h.Host(), h.RequestURI()) != nil || s.checkLog(h, true) != nil {
 		return false
 	}
+	named, cause := service.ParseEpoch(h.Peek(api.HeaderEpoch), nil)
+	if cause != nil || service.CheckEpoch(s.svc, named) != nil {
+		return false
+	}
 	body, batch := text[len(text)-h.ContentLength():], submit.New(1)
 	decoded := d.decoded[len(d.decoded):]
 	if d.parser.run((*parser).single, body, decoded, batch) != nil || !s.svc.Registered(&batch.Writes[0]) || attachReport(h, batch.Writes) != "" {
@@ -114,6 +119,7 @@ func (d *desk) take(c *client, text []byte) bool {
 		return false
 	}
 	d.decoded = d.decoded[:len(d.decoded)+decodedBytes(len(body))]
+	batch.SetEpoch(s.svc, named)
 	c.batch, c.proxy = batch, proxyOf(h)
 	if c.abandoned {
 		batch.Results[0] = submit.Failure(errAbandoned)
@@ -126,11 +132,11 @@ func (d *desk) take(c *client, text []byte) bool {
 
 func (d *desk) answer(clients []*client) {
 	s, response := d.server, &d.response
-	epoch, stopping := s.svc.Info().Epoch, s.running.Err() != nil
+	stopping := s.running.Err() != nil
 	for _, c := range clients {
 		response.Header.Reset()
 		setResult(response, c.proxy, &c.batch.Results[0])
-		setEpoch(response, epoch)
+		setEpoch(response, c.batch.Epoch)
 		c.batch.Release()
 		c.batch, c.stage = nil, resting
 		if stopping || c.last {

@@ -53,6 +53,9 @@ func appendError(dst []byte, e *api.Error) []byte {
 	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, e.RetryAfterMS)))
 	dst = appendText(dst, `,"scope":`, string(e.Scope))
 	dst = appendNumber(dst, `,"first_position":`, e.FirstPosition)
+	if e.KeptThrough != nil {
+		dst = strconv.AppendUint(append(appendCursor(dst, e.Cursor), `,"kept_through":`...), *e.KeptThrough, 10)
+	}
 	dst = appendText(dst, `,"ticket":`, e.Ticket)
 	return append(dst, '}')
 }
@@ -74,7 +77,15 @@ func appendRecord(dst []byte, r *api.Record) []byte {
 	if r.BackedUp != nil {
 		dst = strconv.AppendUint(append(dst, `,"backed_up":`...), *r.BackedUp, 10)
 	}
-	return append(dst, '}')
+	return append(appendCursor(dst, r.Cursor), '}')
+}
+
+func appendCursor(dst []byte, c api.Cursor) []byte {
+	if c.IsZero() {
+		return dst
+	}
+	dst, _ = c.AppendText(append(dst, `,"cursor":"`...))
+	return append(dst, '"')
 }
 
 // appendNumber and appendText leave out a field that has its zero value.

@@ -87,7 +87,7 @@ func compareFields(t *testing.T, path string, typ reflect.Type, schema *openapi3
 		compareFields(t, path, typ.Elem(), schema)
 	case typ.Kind() == reflect.Slice && schema.Items != nil:
 		compareFields(t, path, typ.Elem(), schema.Items.Value)
-	case typ.Kind() == reflect.Struct && typ != reflect.TypeFor[api.Time]():
+	case typ.Kind() == reflect.Struct && typ != reflect.TypeFor[api.Time]() && typ != reflect.TypeFor[api.Cursor]():
 		properties := openapi3.Schemas{}
 		maps.Copy(properties, schema.Properties)
 		for _, part := range schema.AllOf {

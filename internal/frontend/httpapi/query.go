@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 // query reads a request's parameters. The first thing wrong sticks in err.
@@ -45,6 +46,24 @@ func (q *query) fail(name, problem string) {
 
 // position returns a parameter that is a place in the log, or zero if it is absent.
 func (q *query) position(name string) uint64 { return q.number(name, math.MaxInt64) }
+
+// epoch returns the one that a request names, or zero.
+func (q *query) epoch(h *fasthttp.RequestHeader) uint64 {
+	epoch, cause := service.ParseEpoch(h.Peek(api.HeaderEpoch), q.args.Peek(api.ParamEpoch))
+	if cause != nil {
+		q.fail(cause.Field, cause.Message)
+	}
+	return epoch
+}
+
+// start returns the positions that a read names.
+func (q *query) start(h *fasthttp.RequestHeader) service.Start {
+	cursor, err := api.ParseCursor(string(q.args.Peek(api.ParamCursor)))
+	if err != nil || cursor.IsZero() && q.args.Has(api.ParamCursor) { // an empty one must not replay the log
+		q.fail(api.ParamCursor, api.ErrBadCursor.Message)
+	}
+	return service.Start{Cursor: cursor, From: q.position("from"), MinPosition: q.position("min_position"), Epoch: q.epoch(h)}
+}
 
 // number returns a parameter, or zero if it is absent.
 func (q *query) number(name string, most uint64) uint64 {

@@ -15,11 +15,12 @@ import (
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
-	q := newQuery(ctx, "gateway", "id", "min_position")
-	gateway, minPosition := q.name("gateway"), q.position("min_position")
+	q := newQuery(ctx, "gateway", "id", "min_position", api.ParamEpoch)
+	gateway, start := q.name("gateway"), q.start(&ctx.Request.Header)
 	id, problem := parseID(q.text("id"))
 	if problem != "" {
 		q.fail("id", problem)
@@ -27,7 +28,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if q.err != nil {
 		return q.err
 	}
-	record, err := s.svc.Lookup(s.running, gateway, id, minPosition)
+	record, err := service.Lookup(s.running, s.svc, gateway, id, start)
 	// The validator may have learnt meanwhile that the token was removed.
 	if err = cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleRead), err); err != nil {
 		return err
@@ -57,8 +58,8 @@ func (s *Server) answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) erro
 // records reads its first piece before it answers, so that a failure gets its
 // status. One that comes later only shortens the page, and meets the next read.
 func (s *Server) records(ctx *fasthttp.RequestCtx) error {
-	q := newQuery(ctx, append([]string{"from", "limit", "min_position"}, api.FilterParams...)...)
-	request := feed.Request{Token: bearer.Token(authorization(ctx)), From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter()}
+	q := newQuery(ctx, append([]string{api.ParamCursor, "from", api.ParamEpoch, "limit", "min_position"}, api.FilterParams...)...)
+	request := feed.Request{Token: bearer.Token(authorization(ctx)), Start: q.start(&ctx.Request.Header), Filter: q.filter()}
 	limit := q.number("limit", api.MaxPageRecords)
 	if q.err != nil {
 		return q.err
@@ -113,6 +114,7 @@ func appendPageEnd(dst []byte, reader *feed.Reader) []byte {
 func appendProgress(dst []byte, reader *feed.Reader) []byte {
 	dst = strconv.AppendUint(append(dst, `"next":`...), reader.Next, 10)
 	dst = strconv.AppendUint(append(dst, `,"last":`...), reader.Last, 10)
+	dst = appendCursor(dst, reader.Cursor())
 	if undated, _ := reader.TakeUndated(); undated > 0 {
 		dst = strconv.AppendUint(append(dst, `,"undated":`...), undated, 10)
 	}
@@ -120,10 +122,15 @@ func appendProgress(dst []byte, reader *feed.Reader) []byte {
 }
 
 func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
-	q := newQuery(ctx, append([]string{"from", "min_position"}, api.FilterParams...)...)
+	var reader *feed.Reader
+	q := newQuery(ctx, append([]string{api.ParamCursor, "from", api.ParamEpoch, "min_position"}, api.FilterParams...)...)
 	request := feed.Request{
-		Token: bearer.Token(authorization(ctx)), From: q.position("from"), MinPosition: q.position("min_position"), Filter: q.filter(),
-		Encode: func(piece []byte, r *api.Record) []byte { return append(appendRecord(piece, r), '\n') },
+		Token: bearer.Token(authorization(ctx)), Start: q.start(&ctx.Request.Header), Filter: q.filter(),
+		Encode: func(piece []byte, r *api.Record) []byte {
+			line := *r
+			line.Cursor = reader.CursorAfter(r)
+			return append(appendRecord(piece, &line), '\n')
+		},
 	}
 	if q.err != nil {
 		return q.err

@@ -18,7 +18,7 @@ import (
 
 func TestPagesCoverTheLog(t *testing.T) {
 	d := open(t, config.Limits{})
-	if a := d.get(api.PathRecords, readToken); string(a.body) != `{"records":[],"next":1,"last":0}`+"\n" {
+	if a := d.get(api.PathRecords, readToken); string(a.body) != `{"records":[],"next":1,"last":0,"cursor":"`+d.fake.End().String()+`"}`+"\n" {
 		t.Errorf("the empty log reads as %s", a.body)
 	}
 	d.fake.Commit(servicetest.Writes(1500, 160))
@@ -110,7 +110,7 @@ func TestTailReplaysFollowsAndEndsWithACause(t *testing.T) {
 		if position > 1000 {
 			d.fake.Commit(servicetest.Writes(1, position))
 		}
-		if got := decode[api.Record](t, next()); !reflect.DeepEqual(got, d.fake.Records()[position-1]) {
+		if got := decode[api.Record](t, next()); !reflect.DeepEqual(got, d.inTail(d.fake.Records()[position-1])) {
 			t.Fatalf("at %d got %+v", position, got)
 		}
 	}
@@ -149,4 +149,9 @@ func TestReaderThatLeavesFreesItsPlace(t *testing.T) {
 		response.Body.Close()
 		servicetest.Eventually(t, "the place is free", func() bool { return d.Budget.Readers.Used() == 0 })
 	}
+}
+
+func (d *door) inTail(r api.Record) api.Record {
+	r.Cursor = d.fake.End().At(r.Position)
+	return r
 }

@@ -218,12 +218,11 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 	}
 }
 
-// stateEpoch comes last, since a validator may get its log while a request waits.
-// It keeps that epoch for as long as it runs. To a client that means another log,
-// it would look like a recovery.
+// stateEpoch comes last, since a validator may get its log while a request waits. But the results of writes
+// keep the epoch that took them. To a client that means another log, it would look like a recovery.
 func (s *Server) stateEpoch(ctx *fasthttp.RequestCtx) {
-	if epoch := s.svc.Info().Epoch; s.checkLog(&ctx.Request.Header, false) == nil {
-		setEpoch(&ctx.Response, epoch)
+	if len(ctx.Response.Header.Peek(api.HeaderEpoch)) == 0 && s.checkLog(&ctx.Request.Header, false) == nil {
+		setEpoch(&ctx.Response, s.svc.Info().Epoch)
 	}
 }
 
@@ -260,10 +259,11 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 	}
 	if r.writes {
 		q := newQuery(ctx, api.ParamEpoch) // a misspelt one must not turn the guard off
+		epoch := q.epoch(&ctx.Request.Header)
 		if q.err != nil {
 			return q.err
 		}
-		if cause := service.CheckNamedEpoch(s.svc, q.args.Peek(api.ParamEpoch)); cause != nil {
+		if cause := service.CheckEpoch(s.svc, epoch); cause != nil {
 			return cause
 		}
 	}
@@ -274,10 +274,7 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 }
 
 func (s *Server) checkLog(h *fasthttp.RequestHeader, writes bool) *api.Error {
-	if cause := service.CheckLog(s.svc, h.Peek(api.HeaderLog), writes); cause != nil || !writes {
-		return cause
-	}
-	return service.CheckNamedEpoch(s.svc, h.Peek(api.HeaderEpoch))
+	return service.CheckLog(s.svc, h.Peek(api.HeaderLog), writes)
 }
 
 func authorization(ctx *fasthttp.RequestCtx) string {

@@ -30,7 +30,7 @@ func TestWritesPagesAndTailsOverTLS(t *testing.T) {
 		t.Error("the page differs from the log")
 	}
 	for _, want := range d.fake.Records() {
-		if got := decode[api.Record](t, next()); !reflect.DeepEqual(got, want) {
+		if got := decode[api.Record](t, next()); !reflect.DeepEqual(got, d.inTail(want)) {
 			t.Fatalf("the tail differs from the log at position %d", want.Position)
 		}
 	}

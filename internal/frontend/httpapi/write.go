@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/submit"
 )
 
@@ -112,6 +113,9 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx, x *exchange, many bool) error 
 	if problem := attachReport(&ctx.Request.Header, x.batch.Writes); problem != "" {
 		ctx.Response.Header.Set(api.HeaderOutboxError, problem)
 	}
+	named, _ := service.ParseEpoch(ctx.Request.Header.Peek(api.HeaderEpoch), ctx.QueryArgs().Peek(api.ParamEpoch)) // checkAccess has passed it
+	x.batch.SetEpoch(s.svc, named)
+	setEpoch(&ctx.Response, x.batch.Epoch)
 	x.batch.Submit(s.svc, &s.Metrics.Acks, x.signal)
 	return nil
 }

@@ -61,6 +61,10 @@ type Service interface {
 	// Applied returns the last position applied, and a channel that is closed once
 	// there is a later one.
 	Applied() (last uint64, more <-chan struct{})
+	// End returns the cursor of the last position applied.
+	End() api.Cursor
+	// Tolerates reports whether an authorized request may pass, since the log's upgrade is incomplete.
+	Tolerates(what api.Outdated) bool
 
 	// Authorize checks a bearer token against the role that a request needs.
 	Authorize(token string, need api.Role) error

@@ -23,6 +23,8 @@ type Batch struct {
 	Order *api.Order
 	// Results is complete once Submit has called done.
 	Results []api.Result
+	// Epoch is the one that their positions belong to.
+	Epoch uint64
 
 	rejected []rejection
 	acks     *metrics.Histogram
@@ -70,6 +72,14 @@ func (b *Batch) Reject(cause *api.Error) {
 	last := len(b.Writes) - 1
 	b.Writes[last] = api.Write{}
 	b.rejected = append(b.rejected, rejection{last, cause})
+}
+
+// SetEpoch gives the writes the epoch that their request names, or zero. It comes just before Submit.
+func (b *Batch) SetEpoch(svc service.Service, named uint64) {
+	b.Epoch = svc.Info().Epoch
+	for i := range b.Writes {
+		b.Writes[i].Epoch = named
+	}
 }
 
 // Submit hands the writes to svc, and is finished with their bytes when it

@@ -172,6 +172,7 @@ func (w *world) request(p *process, order *api.Order, attempts []*attempt, answe
 	writes, results := make([]api.Write, len(attempts)), make([]api.Result, len(attempts))
 	for i, a := range attempts {
 		writes[i] = w.sign(a)
+		writes[i].Epoch = w.ledger.state.Cluster().Epoch
 		a.committedBefore = a.position != 0
 		a.keyKnown = w.ledger.state.Gateways.ByName(a.gateway.name).Key(a.key.version) != nil
 	}

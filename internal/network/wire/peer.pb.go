@@ -1487,6 +1487,7 @@ type Grant struct {
 	CommitDelayMicros int64   `protobuf:"varint,13,opt,name=commit_delay_micros,json=commitDelayMicros,proto3" json:"commit_delay_micros,omitempty"`
 	Backlog           *Amount `protobuf:"bytes,14,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Slack             bool    `protobuf:"varint,15,opt,name=slack,proto3" json:"slack,omitempty"`
+	Epoch             uint64  `protobuf:"varint,55,opt,name=epoch,proto3" json:"epoch,omitempty"` // in which the session's writes commit; release 0.4.0 gives none
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1687,6 +1688,13 @@ func (x *Grant) GetSlack() bool {
 		return x.Slack
 	}
 	return false
+}
+
+func (x *Grant) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Receipt settles a run of writes, whose positions follow on from the one given.
@@ -2377,7 +2385,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xa4\x06\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xba\x06\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -2407,7 +2415,8 @@ const file_peer_proto_rawDesc = "" +
 	"commitRate\x12.\n" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
-	"\x05slack\x18\x0f \x01(\bR\x05slackJ\x04\b\x14\x10\x15\"\xca\x02\n" +
+	"\x05slack\x18\x0f \x01(\bR\x05slack\x12\x14\n" +
+	"\x05epoch\x187 \x01(\x04R\x05epochJ\x04\b\x14\x10\x15\"\xca\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +

@@ -66,5 +66,5 @@ func (s *Signing) Lookup(ctx context.Context, connection *Connection, c *client.
 	if err != nil {
 		return api.Record{}, err
 	}
-	return gateway.Lookup(ctx, id)
+	return InPresentEpoch(c, func() (api.Record, error) { return gateway.Lookup(ctx, id) })
 }

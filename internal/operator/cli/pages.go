@@ -42,7 +42,7 @@ func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64
 		for ; len(stretches) < count && next <= end; next += api.MaxPageRecords {
 			pages := make(chan fetched, 1)
 			stretches = append(stretches, pages)
-			go fetchStretch(ctx, read, next, min(next+api.MaxPageRecords-1, end), pages)
+			go fetchStretch(ctx, read, first.Epoch, next, min(next+api.MaxPageRecords-1, end), pages)
 		}
 	}
 	keepFetching(1)
@@ -76,11 +76,11 @@ func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64
 }
 
 // fetchStretch needs no leader, since the positions are known to be committed.
-func fetchStretch(ctx context.Context, read Pages, from, through uint64, pages chan<- fetched) {
+func fetchStretch(ctx context.Context, read Pages, epoch, from, through uint64, pages chan<- fetched) {
 	defer close(pages)
 	for from <= through {
 		began := time.Now()
-		page, err := read(ctx, client.Query{From: from, Limit: int(through - from + 1), MinPosition: through})
+		page, err := read(ctx, client.Query{From: from, Epoch: epoch, Limit: int(through - from + 1), MinPosition: through})
 		bytes := float64(bytesOnLine(page.Records))
 		wide := bytes >= max(leastPageBytes, wideLineRate*time.Since(began).Seconds())
 		select {
@@ -94,9 +94,9 @@ func fetchStretch(ctx context.Context, read Pages, from, through uint64, pages c
 	}
 }
 
-// BeforeEnd returns the position n records before the end, or the oldest held.
-func BeforeEnd(ctx context.Context, read Pages, n uint64) (uint64, error) {
+// BeforeEnd returns a query that starts n records before the end, or at the oldest held.
+func BeforeEnd(ctx context.Context, read Pages, n uint64) (client.Query, error) {
 	page, err := read(ctx, client.Query{Limit: 1})
 	oldest := page.Next - uint64(len(page.Records))
-	return max(oldest, page.Last+1-min(n, page.Last)), err
+	return client.Query{From: max(oldest, page.Last+1-min(n, page.Last)), Epoch: page.Epoch}, err
 }

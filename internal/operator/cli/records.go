@@ -67,15 +67,13 @@ func (f *RecordFormat) Flags(flags *pflag.FlagSet) {
 type RecordPrinter struct {
 	*Lines
 	format RecordFormat
-	epoch  func() uint64
 	escape bool
 	line   []byte
 }
 
-// Printer returns a printer to w, which asks epoch for each record's. The caller
-// flushes it at the end.
-func (f RecordFormat) Printer(w io.Writer, epoch func() uint64) *RecordPrinter {
-	return &RecordPrinter{Lines: NewLines(w), format: f, epoch: epoch, escape: !f.Raw || IsTerminal(w)}
+// Printer returns a printer to w. The caller flushes it at the end.
+func (f RecordFormat) Printer(w io.Writer) *RecordPrinter {
+	return &RecordPrinter{Lines: NewLines(w), format: f, escape: !f.Raw || IsTerminal(w)}
 }
 
 // Print prints one record.
@@ -85,7 +83,7 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 		return json.NewEncoder(p.Lines).Encode(&struct {
 			api.Record
 			Epoch uint64 `json:"epoch"`
-		}{*r, p.epoch()})
+		}{*r, r.Epoch})
 	}
 	if p.format.Raw && r.Void { // an empty line would pass for an empty payload
 		return nil

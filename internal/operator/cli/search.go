@@ -86,7 +86,7 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, v
 		undated += page.Undated
 		more := limit > 0 && page.Next <= end
 		// The next page needs no leader, since its positions are known to be committed.
-		query.From, query.Limit, query.MinPosition = page.Next, int(min(limit, api.MaxPageRecords)), end
+		query = client.Query{From: page.Next, Epoch: page.Epoch, Limit: int(min(limit, api.MaxPageRecords)), MinPosition: end, Filter: query.Filter}
 		var next api.Page
 		fetched := make(chan error, 1)
 		if more {

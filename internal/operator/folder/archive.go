@@ -55,8 +55,8 @@ func (f *Folder) lastState(ctx context.Context) (*state.State, error) {
 	})
 }
 
-// Epoch is that of the backup's records.
-func (a *Archive) Epoch() uint64 { return a.cluster().GetEpoch() }
+// Info describes the log that the backup holds.
+func (a *Archive) Info() api.Info { return state.InfoOf(a.cluster()) }
 
 // Read returns a page of up to limit records, as a validator would.
 func (a *Archive) Read(from uint64, limit int, filter api.Filter) (page api.Page, err error) {
@@ -69,8 +69,10 @@ func (a *Archive) Read(from uint64, limit int, filter api.Filter) (page api.Page
 		return api.Page{}, fmt.Errorf("%w: %w", ErrDamaged, a.Broken())
 	}
 	var records []api.Record
+	start := api.Cursor{Log: api.LogID(a.cluster().LogId), Epoch: a.cluster().Epoch}
 	page, err = a.records.Scan(from, limit, filter, func(r *api.Record) {
 		kept := *r
+		kept.Cursor, kept.Epoch = start.At(r.Position), start.Epoch
 		kept.Payload, kept.Signature = bytes.Clone(r.Payload), bytes.Clone(r.Signature)
 		records = append(records, kept)
 	})

@@ -73,6 +73,8 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 		results[c.at].Scope = in.refusalScope
 	case session.grant.Stop != "":
 		in.refuse(c, api.Reason(session.grant.Stop), results)
+	case !in.inEpoch(c, s):
+		in.refuseForEpoch(c, s)
 	default:
 		room := session.room(passed.all)
 		room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1

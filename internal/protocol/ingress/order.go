@@ -25,11 +25,8 @@ func (in *Ingress) screenOrder(s *scratch, results []api.Result) {
 		return
 	}
 	var whole api.Result
-	switch cluster := in.State.Cluster(); {
-	case s.order.Offset > 0 && s.order.Sequence == uuid.Nil:
+	if s.order.Offset > 0 && s.order.Sequence == uuid.Nil {
 		whole = invalid(api.Malformed, "order.sequence", "is needed with an offset")
-	case s.order.Epoch != 0 && s.order.Epoch != cluster.Epoch:
-		whole = in.gate.Refuse(api.WrongEpoch, 0, 0)
 	}
 	gateway := s.candidates[0].gateway.Number
 	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool {

@@ -147,9 +147,10 @@ type Node struct {
 	leader     ingress.Leader // as last logged
 	stopping   time.Time      // when a shutdown began
 	current    atomic.Bool
-	// confirmed is the opposite of api.Info.Unconfirmed.
-	confirmed atomic.Bool
-	unproved  atomic.Bool
+	// confirmed is the opposite of api.Info.EpochUnconfirmed.
+	confirmed   atomic.Bool
+	committedBy atomic.Uint64
+	unproved    atomic.Bool
 	// previousRun is the process whose marker this one found, or zero.
 	previousRun uint64
 }

@@ -23,10 +23,19 @@ func (n *Node) publish() {
 	if past := cluster.GetRecoveries(); len(past) > 0 && !past[len(past)-1].InLog {
 		shown = max(shown, min(n.applied.Position, past[len(past)-1].KeptThrough))
 	}
+	term := max(n.committedBy.Load(), n.writer.State().Term, n.applied.Term)
+	if n.running() {
+		term = max(term, n.raft.Term())
+	}
+	n.committedBy.Store(term)
 	// An epoch may begin with a leader's first entry.
 	n.confirmed.Store(n.takesWrites() && n.applied.Term == n.knownLeader().Term)
 	n.Reader.PublishPart(n.applied, shown)
 }
+
+// CommittedBy is a term by which every published record had committed. A record's own term would not do,
+// since a log of a later term can lack it if it committed later still. Any goroutine may call it.
+func (n *Node) CommittedBy() uint64 { return n.committedBy.Load() }
 
 // HeldIndex is the last entry in the state that a majority of all validators are known to hold.
 func (n *Node) HeldIndex() uint64 { return n.progress.held.index }

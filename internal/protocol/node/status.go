@@ -18,7 +18,7 @@ import (
 func (n *Node) Info() api.Info {
 	info := n.State.Info()
 	info.Validator, info.Version = n.options.Name, n.options.Version
-	info.Unconfirmed = !n.confirmed.Load()
+	info.EpochUnconfirmed = !n.confirmed.Load()
 	return info
 }
 

@@ -248,6 +248,15 @@ func (f *Fake) Applied() (last uint64, more <-chan struct{}) {
 	return uint64(len(f.records)), f.more
 }
 
+// End implements service.Service.
+func (f *Fake) End() api.Cursor {
+	last, _ := f.Applied()
+	return api.Cursor{Log: logID, Epoch: Epoch, Term: 1, Position: last}
+}
+
+// Tolerates implements service.Service.
+func (*Fake) Tolerates(api.Outdated) bool { return true }
+
 // MayProfile implements service.Service.
 func (f *Fake) MayProfile(context.Context) error { return nil }
 

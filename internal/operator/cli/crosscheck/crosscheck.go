@@ -46,6 +46,7 @@ type validator struct {
 type comparison struct {
 	Verdict
 	validators []*validator
+	epoch      uint64
 }
 
 // Run compares the records from one position through another, on every endpoint.
@@ -78,12 +79,12 @@ func (c *comparison) notef(format string, args ...any) {
 func (c *comparison) meet(ctx context.Context, cfg client.Config) error {
 	answers := cli.Survey(ctx, cfg, (*client.Client).Status)
 	best := slices.MaxFunc(answers, func(a, b cli.Answer[api.Status]) int {
-		return cmp.Or(cmp.Compare(a.Value.Epoch, b.Value.Epoch), cmp.Compare(a.Value.LastPosition, b.Value.LastPosition))
+		return cmp.Or(cmp.Compare(standing(a.Value.Info), standing(b.Value.Info)), cmp.Compare(a.Value.LastPosition, b.Value.LastPosition))
 	})
 	if best.Value.Epoch == 0 {
 		return cmp.Or(best.Err, errors.New("no validator in reach has a log"))
 	}
-	c.Last = best.Value.LastPosition
+	c.Last, c.epoch = best.Value.LastPosition, best.Value.Epoch
 	unseen := map[string]bool{}
 	for _, listed := range best.Value.Validators {
 		unseen[listed.Name] = true
@@ -113,9 +114,20 @@ func (c *comparison) meet(ctx context.Context, cfg client.Config) error {
 	return nil
 }
 
+// standing ranks a validator of a working cluster first, and one with no log last.
+func standing(info api.Info) int {
+	switch {
+	case info.Epoch == 0:
+		return 0
+	case info.EpochUnconfirmed:
+		return 1
+	}
+	return 2
+}
+
 // step compares one page, and returns the position to go on from.
 func (c *comparison) step(ctx context.Context, from uint64) (next uint64) {
-	query := client.Query{From: from, Limit: int(min(c.Last-from+1, api.MaxPageRecords)), MinPosition: from}
+	query := client.Query{From: from, Epoch: c.epoch, Limit: int(min(c.Last-from+1, api.MaxPageRecords)), MinPosition: from}
 	var reading sync.WaitGroup
 	for _, v := range c.validators {
 		reading.Go(func() {

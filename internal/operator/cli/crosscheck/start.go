@@ -27,7 +27,7 @@ func (c *comparison) compareStarts(ctx context.Context) {
 // be from before a trim that the others had applied, but a read is not.
 func (v *validator) servesBefore(ctx context.Context, position uint64) (first uint64, ok bool) {
 	for first = v.first; first < position; {
-		page, err := v.client.Read(ctx, client.Query{From: first, Limit: 1})
+		page, err := v.client.Read(ctx, client.Query{From: first, Epoch: v.client.Epoch(), Limit: 1})
 		trimmed, refused := errors.AsType[*api.Error](err)
 		if !refused || trimmed.Reason != api.Trimmed || trimmed.FirstPosition <= first {
 			return first, err == nil && len(page.Records) > 0

@@ -55,7 +55,7 @@ func (r *List) Compare(ctx context.Context, c *client.Client, progress io.Writer
 	defer cli.Progress(progress, func() string {
 		return fmt.Sprintf("checked %s; compared with %s", cli.Count(checked.Load(), "key"), cli.Count(compared.Load(), "registered gateway"))
 	})()
-	info, err := c.Identity(ctx)
+	info, err := c.Info(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/weirlog/weir/api"
+)
+
+func (q Query) check() error {
+	if !q.Cursor.IsZero() && (q.From != 0 || q.Epoch != 0) {
+		return api.ErrTwoStarts
+	}
+	if err := q.Filter.Check(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// next is the first position wanted, or zero for the oldest.
+func (q Query) next() uint64 {
+	if q.Cursor.IsZero() {
+		return q.From
+	}
+	return q.Cursor.Position + 1
+}
+
+// epoch is that of the query's positions, or zero if it names none.
+func (q Query) epoch() uint64 {
+	if q.next() <= 1 && q.MinPosition == 0 {
+		return 0
+	}
+	return cmp.Or(q.Cursor.Epoch, q.Epoch, api.FirstEpoch)
+}
+
+// plain says the same in the fewest words, which a validator of release 0.4.0 may know too.
+func (q Query) plain(log api.LogID) Query {
+	if q.Cursor.Term == 0 && q.Cursor.Log == log || q.Cursor.IsZero() {
+		if q.Cursor, q.From, q.Epoch = (api.Cursor{}), q.next(), q.epoch(); q.Epoch == api.FirstEpoch {
+			q.Epoch = 0
+		}
+	}
+	return q
+}
+
+// stamp gives each record of a page its cursor. The page answers a query, in an epoch.
+func (c *Client) stamp(page *api.Page, query Query, epoch uint64) error {
+	if page.Cursor.IsZero() { // a validator of release 0.4.0 gives none, and checks none
+		if known := query.epoch(); known != 0 && known != epoch {
+			return &EpochError{Known: known, Now: epoch}
+		}
+		page.Cursor = api.Cursor{Log: c.logID(), Epoch: epoch, Position: page.Next - 1}
+	}
+	if page.Cursor.Log != c.logID() {
+		return strangerError{"the validator holds log " + page.Cursor.Log.String()}
+	}
+	page.Epoch = page.Cursor.Epoch
+	for i := range page.Records {
+		record := &page.Records[i]
+		record.Cursor, record.Epoch = page.Cursor.At(record.Position), page.Epoch
+	}
+	return nil
+}
+
+// asEpochError converts a validator's api.WrongEpoch for a query, and passes any other error on.
+func asEpochError(err error, query Query, stated uint64) error {
+	if answer, ok := errors.AsType[*api.Error](err); ok && answer.Reason == api.WrongEpoch {
+		return &EpochError{Known: query.epoch(), Now: cmp.Or(answer.Cursor.Epoch, stated), Resume: answer.Cursor}
+	}
+	return err
+}

@@ -1,0 +1,49 @@
+package ingress
+
+import (
+	"cmp"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// A write commits only in the epoch that its sender means. One that was held up across a restore could
+// otherwise commit after its sender has made up for it, or ahead of lost writes that it was to follow.
+
+// namedEpoch is zero if a write's request names none.
+func (s *scratch) namedEpoch(c *candidate) uint64 {
+	if s.order != nil && s.order.Epoch != 0 {
+		return s.order.Epoch
+	}
+	return s.Writes[c.at].Epoch
+}
+
+// sessionEpoch is zero while the validator has yet to apply the entry with which its leader began an epoch.
+func (in *Ingress) sessionEpoch() uint64 {
+	if own := in.State.Cluster().GetEpoch(); own == cmp.Or(in.session.grant.Epoch, own) {
+		return own
+	}
+	return 0
+}
+
+func (in *Ingress) inEpoch(c *candidate, s *scratch) bool {
+	switch named := s.namedEpoch(c); {
+	case cmp.Or(named, api.FirstEpoch) == in.sessionEpoch():
+		return true
+	case named != 0 || in.sessionEpoch() == 0:
+		return false
+	case s.screened == 0: // a forgery must not hold the level back
+		return in.State.Level() < record.Level4
+	}
+	return in.State.Tolerates(api.OutdatedEpoch, c.gateway.Name)
+}
+
+func (in *Ingress) refuseForEpoch(c *candidate, s *scratch) {
+	if in.sessionEpoch() == 0 {
+		in.refuse(c, api.CatchingUp, s.Results)
+		return
+	}
+	if in.refuse(c, api.WrongEpoch, s.Results); s.namedEpoch(c) == 0 {
+		s.Results[c.at].Message = "the log has left its first epoch, and may have lost writes; check yours, and then name the new epoch in " + api.HeaderEpoch
+	}
+}
