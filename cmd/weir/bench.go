@@ -45,7 +45,7 @@ gateways there for good. It asks first, unless that cluster is a lab.`,
 	}
 	flags, tuning := cmd.Flags(), &f.options.Cluster
 	f.outputs.declare(flags)
-	flags.Float64Var(&f.options.Scale, "scale", 1, "`factor` for the rates, gateway counts and disk rates")
+	flags.Float64Var(&f.options.Scale, "scale", 1, "`factor` for the rates, gateway counts, disk rates and retention")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed, in place of the file's")
 	flags.IntVar(&f.proxies, "proxies", 0, "how many proxies to start, in place of the file's number")
 	flags.StringVar(&tuning.Dir, "dir", "", "`folder` in which to make the run's own (default: the system's temporary one)")

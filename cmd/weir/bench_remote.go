@@ -34,7 +34,7 @@ func (r *benchRemote) declare(flags *pflag.FlagSet) {
 	flags.AddFlag(profile)
 	r.confirm.Flags(flags)
 	flags.Lookup("yes").Usage = "with --profile: load the cluster even if it is not a lab"
-	flags.StringSliceVar(&r.endpoints, "endpoint", nil, "with --profile: the `URLs` of proxies to send writes through")
+	flags.StringSliceVar(&r.endpoints, "endpoint", nil, "with --profile: the `URLs` of proxies to send writes through, or of the scenario's edges")
 	flags.StringVar(&r.part, "part", "1/1", "with --profile: this machine's `share` of the gateways, such as 2/4")
 	flags.StringVar(&r.startAt, "start-at", "", "with --profile: the `time` when all parts start, in RFC 3339 or Unix seconds")
 }

@@ -43,7 +43,7 @@ func (r *rig) offer(group string, rate float64, via ...int) {
 	r.t.Helper()
 	s, err := scenario.Parse(fmt.Appendf(nil, "{name: faults, gateways: [%s], phases: [{for: 1h, rate: %f}]}", group, rate))
 	r.must(err)
-	population := load.NewPopulation(s, load.Whole, api.Synthetic, r.Token())
+	population := load.NewPopulation(s, load.Whole, load.Signing{Scheme: api.Synthetic, Secret: r.Token()})
 	r.must(r.AddGateways(r.ctx, population.Registrations()))
 	if len(via) == 0 {
 		via = r.all()
@@ -53,10 +53,10 @@ func (r *rig) offer(group string, rate float64, via ...int) {
 		endpoints = append(endpoints, load.Endpoint{Address: r.HTTPAddrs()[i]})
 	}
 
-	ledger := check.NewLedger(s.GatewayCount(), population, &r.violations)
+	ledger := population.NewLedger(&r.violations)
 	tr := &traffic{log: check.NewLog(ledger, 1, true)}
 	tr.generator, err = load.New(load.Options{
-		Population: population, LogID: r.LogID(), Endpoints: endpoints, Connections: maxConnections, Ledger: ledger, Observer: tr,
+		Population: population, LogID: r.LogID(), Main: load.Route{Endpoints: endpoints}, Connections: maxConnections, Ledger: ledger, Observer: tr,
 	})
 	r.must(err)
 	tr.generator.Warm()
@@ -68,14 +68,16 @@ func (r *rig) offer(group string, rate float64, via ...int) {
 	r.awaitAcks(1)
 }
 
-func (tr *traffic) Acked(position uint64, _ time.Time) {
+func (tr *traffic) Acked(position uint64, _ time.Duration) {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
 	tr.acked++
 	tr.highest = max(tr.highest, position)
 }
 
-func (tr *traffic) ReadBack(load.Receipt) {} // no group here asks for any
+// No group here asks for either.
+func (tr *traffic) ReadBack(load.Receipt) {}
+func (tr *traffic) LookUp(load.Lookup)    {}
 
 // progress counts the acknowledgements so far, and gives their highest position.
 func (tr *traffic) progress() (acked int, highest uint64) {

@@ -113,7 +113,7 @@ func (a *answers) check(ctx context.Context, target Target) (c Check, err error)
 			tell(n)
 		}
 	}
-	ledger.ReportLost(func(uint64) bool { return false })
+	ledger.Finish(func(uint64) bool { return false })
 	c.Violations = violations.List()
 	return c, nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
 )
 
@@ -25,7 +26,7 @@ func (r *run) audit(ctx context.Context, faults *faults) {
 		return
 	}
 	r.say("The load has ended. Checking the log.")
-	await(ctx, stragglerWait, func() bool { return r.readBacks.pending.Load() == 0 })
+	await(ctx, stragglerWait, r.questions.answered)
 	// A fault with no end stays for the drain, unless it prevents it.
 	await(ctx, stragglerWait, r.monitor.drained)
 	faults.finish()
@@ -44,6 +45,8 @@ func (r *run) audit(ctx context.Context, faults *faults) {
 	if whole {
 		r.log.Finish()
 		r.reread(ctx)
+	} else {
+		r.questions.ledger.Finish(func(uint64) bool { return true }) // for the stray records among those that were read
 	}
 }
 
@@ -59,7 +62,7 @@ func (r *run) readToEnd(ctx context.Context) bool {
 		r.violations.Add(check.LostWrite, "readers saw the log reach %d, and now it ends at %d", seen, last)
 		return false
 	}
-	r.readBacks.ledger.Retained(first)
+	r.questions.ledger.Retained(first)
 	r.readers.expect(last)
 	if !awaitProgress(ctx, r.log.Next, func() bool { return r.log.Next() > last }) {
 		r.violations.Add(check.Unreadable, "the log ends at %d, but no reader gets past %d", last, r.log.Next()-1)
@@ -103,7 +106,7 @@ func (r *run) reread(ctx context.Context) {
 				}
 				var count int64
 				checker := r.log.Reader("the last read", max(first, stretch*rereadStretch))
-				r.readers.read(ctx, checker, turn, min(last, (stretch+1)*rereadStretch-1), func(uint64) { count++ })
+				r.readers.read(ctx, checker, turn, min(last, (stretch+1)*rereadStretch-1), func(records []api.Record) { count += int64(len(records)) })
 				// To ask for each trimmed stretch in turn would look like no progress.
 				stretch = max(stretch+1, checker.Next()/rereadStretch) - 1
 				checker.Flush()

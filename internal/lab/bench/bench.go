@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -47,8 +49,8 @@ type run struct {
 	generator  *load.Generator
 	monitor    *monitor
 	readers    *readers
-	readBacks  *readBacks
-	checkIns   *checkIns
+	questions  *questions
+	cpuBefore  time.Duration // its own, when the load began
 	start      time.Time
 	result     report.Run
 }
@@ -62,7 +64,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 		return nil, err
 	}
 
-	population := load.NewPopulation(r.scenario, r.site.part, r.site.info.Signatures, r.site.token)
+	population := load.NewPopulation(r.scenario, r.site.part, load.Signing{Scheme: r.site.info.Signatures, Secret: r.site.token, ExposeKeys: r.site.lab})
 	gateways := population.Registrations()
 	r.say("Registering %d gateways.", len(gateways))
 	if err := r.site.register(ctx, gateways); err != nil {
@@ -72,18 +74,21 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	ledger := check.NewLedger(r.scenario.GatewayCount(), population, &r.violations)
+	ledger := population.NewLedger(&r.violations)
 	r.log = check.NewLog(ledger, last+1, r.Remote != nil)
 	r.readers = newReaders(r, last+1)
-	r.readBacks, r.checkIns = newReadBacks(r, ledger), newCheckIns(r.site)
-	r.generator, err = load.New(load.Options{
-		Population: population, LogID: r.site.info.LogID, Endpoints: r.site.endpoints, Direct: r.site.direct, Trunks: r.site.trunks,
-		Connections: connectionBudget(r.scenario), Ledger: ledger, Observer: observer{r.readers, r.readBacks, r.checkIns},
-	})
-	if err != nil {
+	r.questions = newQuestions(r.site, ledger)
+	generation := load.Options{
+		Population: population, LogID: r.site.info.LogID, Epoch: r.site.info.Epoch, Main: r.site.mainRoute, Edges: r.site.edgeRoute,
+		Connections: connectionBudget(r.scenario), Ledger: ledger, Observer: observer{r.readers, r.questions},
+	}
+	if r.Remote == nil { // or else the distances are real
+		generation.RoundTrips = r.scenario.Cluster.RoundTrips()
+	}
+	if r.generator, err = load.New(generation); err != nil {
 		return nil, err
 	}
-	r.generator.Warm()
+	r.warm(ctx)
 	if err := r.chooseStart(); err != nil {
 		r.generator.Close()
 		return nil, err
@@ -94,8 +99,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 // observer hands what gateways hear to those who check it.
 type observer struct {
 	*readers
-	*readBacks
-	*checkIns
+	*questions
 }
 
 // connectionBudget is the file descriptors left once readers have theirs.
@@ -105,7 +109,11 @@ func connectionBudget(s *scenario.Scenario) int {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return least
 	}
-	return max(int(min(limit.Cur, most))-own-s.Readers-s.ReplayReaders-s.SearchReaders-s.StalledReaders, least)
+	taken := own
+	if slices.ContainsFunc(s.Gateways, func(g scenario.Group) bool { return g.LookupsPerSecond > 0 }) {
+		taken += 2 * lookupWorkers // as many again may be idle
+	}
+	return max(int(min(limit.Cur, most))-taken-s.Readers-s.ReplayReaders-s.SearchReaders-s.StalledReaders, least)
 }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }
@@ -115,6 +123,17 @@ func (r *run) note(format string, args ...any) {
 }
 
 func (r *run) now() time.Duration { return time.Since(r.start) }
+
+// warm connects the gateways, late enough that no validator closes the connections as idle, and clears away the garbage of the set-up.
+func (r *run) warm(ctx context.Context) {
+	const ahead = 20 * time.Second
+	if r.Remote != nil && time.Until(r.Remote.StartAt) > 0 {
+		r.say("Starting in %v.", time.Until(r.Remote.StartAt).Round(time.Second))
+		pause.For(ctx, time.Until(r.Remote.StartAt)-ahead)
+	}
+	r.generator.Warm()
+	runtime.GC()
+}
 
 // chooseStart leaves time for readers to connect, and for a slow disk to finish
 // with the new gateways, which would otherwise count against the first phase.
@@ -127,7 +146,6 @@ func (r *run) chooseStart() error {
 		if lead = time.Until(r.Remote.StartAt); lead < 0 {
 			return fmt.Errorf("the start time passed %v before this part was ready; choose a later one", -lead.Round(time.Millisecond))
 		}
-		r.say("Starting in %v.", lead.Round(time.Second))
 	}
 	r.start = time.Now().Add(lead)
 	r.result.StartedAt = r.start.UTC()
@@ -142,41 +160,52 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cpuBefore := ownCPU()
 
 	r.monitor = newMonitor(r.site, r.start)
 	faults := newFaults(r)
 	background.Go(func() { r.monitor.run(ctx) })
-	background.Go(func() { r.readBacks.run(ctx) })
-	background.Go(func() { r.checkIns.run(ctx) })
+	background.Go(func() { r.questions.run(ctx) })
 	background.Go(func() { faults.run(ctx) })
 	r.readers.start(ctx)
 	defer r.readers.stop()
 
-	r.record(ctx, r.generator.Start(ctx, r.start), faults)
+	done, crossed := r.generator.Start(ctx, r.start), make(chan *int64, 1)
+	background.Go(func() { crossed <- r.countCrossings(ctx, done) })
+	r.record(ctx, done, faults)
 	// Idle connections could keep the last checks out of a validator at its limit.
 	r.generator.Close()
-	r.result.Counts.GeneratorCPU = report.Seconds(ownCPU() - cpuBefore)
+	r.result.Counts.GeneratorCPU = r.cost().CPU
 	r.readers.stopReplay()
 	r.audit(ctx, faults)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	return report.Build(r.measurements(faults)), errors.Join(faults.err(), r.site.proxyErr())
+	measured := r.measurements(faults)
+	measured.Cluster.CrossRegionBytes = <-crossed
+	return report.Build(measured), errors.Join(faults.err(), r.site.proxyErr())
 }
 
-func ownCPU() time.Duration {
+func ownUsage() (cpu time.Duration, peakRSSBytes int64) {
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return 0
+		return 0, 0
 	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	if peakRSSBytes = usage.Maxrss; runtime.GOOS != "darwin" {
+		peakRSSBytes <<= 10
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakRSSBytes
+}
+
+func (r *run) cost() report.Cost {
+	cpu, peakRSSBytes := ownUsage()
+	return report.Cost{CPU: report.Seconds(cpu - r.cpuBefore), PeakRSSMiB: peakRSSBytes / mebibyte}
 }
 
 // measurements gathers what the run's parts have not already put into the result.
 func (r *run) measurements(faults *faults) *report.Run {
 	m, s := &r.result, r.scenario
 	m.Version, m.Name, m.Seed, m.Scale, m.LogID = report.FormatVersion, s.Name, s.Seed, r.Scale, r.site.info.LogID
+	m.Regions = s.Cluster.Regions.Names()
 	m.Parts, m.PartCount = []int{r.site.part.Index + 1}, r.site.part.Of
 	if limit := s.DiskLimit(); limit > 0 {
 		m.DiskLimit, m.DiskRate = &limit, s.Cluster.Disk.BytesPerSecond()
@@ -185,13 +214,16 @@ func (r *run) measurements(faults *faults) *report.Run {
 	r.monitor.fill(m)
 	m.Cluster.LastPosition = r.log.Next() - 1
 	r.readers.fill(m)
-	r.readBacks.fill(m)
+	r.questions.fill(m)
 	r.site.fill(m)
 	if r.site.local != nil && r.site.local.Err() != nil {
 		r.violations.Add(check.Crash, "%v", r.site.local.Err())
 	}
 	if m.Counts.UncheckedRecords = r.log.Unread(); m.Counts.UncheckedRecords > 0 {
 		r.note("%d records were trimmed before any reader reached them, and went unchecked", m.Counts.UncheckedRecords)
+	}
+	if age := s.Cluster.RememberIDs; age != nil && *age == 0 && s.Cluster.RetainMiB > 0 && r.Remote == nil {
+		r.note("remember_ids is 0, so trims sealed no IDs; that stands in for a retention that outlasts the rush")
 	}
 	m.Violations = r.violations.List()
 	return m

@@ -72,7 +72,7 @@ replay_readers: 1
 search_readers: 1
 stalled_readers: 1
 gateways:
-  - {name: plain, count: 50, zipf: 0.9, timeout: 1m, read_back: 0.2, conflicts: 0.1, resend: {fraction: 0.2, after: 50ms}}
+  - {name: plain, count: 50, zipf: 0.9, timeout: 1m, read_back: 0.2, lookups_per_s: 100, conflicts: 0.1, resend: {fraction: 0.2, after: 50ms}}
   - {name: batched, count: 2, batch: 20, ids: random, timeout: 1m, arrivals: {every: 200ms}, payload_bytes: [0, 2000]}
   - {name: blind, count: 5, timeout: 1m, retry: {after: 5ms, times: 3, double: true}, via: [1]}
   - {name: forgers, count: 5, timeout: 1m, retry: none, bad_signatures: 1, share: 0.2}
@@ -92,6 +92,9 @@ func TestAnHonestClusterPasses(t *testing.T) {
 			rush := r.Phases["rush"]
 			if rush.Refused == 0 || r.Settle == nil || r.ReadBacks == 0 {
 				t.Errorf("refused %v a second, settled in %v, read back %d", rush.Refused, r.Settle, r.ReadBacks)
+			}
+			if r.Lookups == 0 || r.LookupP99 == nil {
+				t.Errorf("%d lookups were answered, and %d not", r.Lookups, r.LookupsUnavailable)
 			}
 			if r.SearchPerSecond == 0 || log.searched.Load() == nil || *log.searched.Load() != "plain-50" {
 				t.Errorf("searched %v records a second, or not for the last plain gateway", r.SearchPerSecond)
@@ -207,6 +210,7 @@ func TestPlantedBugsAreReported(t *testing.T) {
 		{"resend committed again", "resend: {fraction: 1}", check.BadResend, func(l *fakeLog) { l.answer = l.Append }},
 		{"conflict committed", "conflicts: 1", check.BadConflict, func(l *fakeLog) { l.answer = l.Append }},
 		{"own write not found", "read_back: 1", check.BadReadBack, func(l *fakeLog) { l.forgetful = true }},
+		{"older write not found", "lookups_per_s: 100", check.BadReadBack, func(l *fakeLog) { l.forgetful = true }},
 		{"backlog over the bound", "", check.OverBound, func(l *fakeLog) {
 			var asked atomic.Int64
 			l.backlog = func() int64 {
@@ -223,7 +227,7 @@ func TestPlantedBugsAreReported(t *testing.T) {
 			log := newFakeLog()
 			c.plant(log)
 			r := run(t, options(t, fmt.Sprintf(steady, c.keys), log.start(t)))
-			if !slices.ContainsFunc(r.Violations, func(v string) bool { return strings.HasPrefix(v, string(c.want)) }) {
+			if !broke(r, c.want) {
 				t.Errorf("want %s, got %q", c.want, r.Violations)
 			}
 		})
@@ -304,7 +308,7 @@ func TestADeadEndpointCostsNoWrite(t *testing.T) {
 
 func TestPartsAddUpToTheWhole(t *testing.T) {
 	t.Parallel()
-	text := fmt.Sprintf(steady, "zipf: 1")
+	text := fmt.Sprintf(steady, "zipf: 1, outboxes: 4")
 	whole := run(t, options(t, text, newFakeLog().start(t)))
 
 	log := newFakeLog()

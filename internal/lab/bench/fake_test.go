@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/time/rate"
 
 	"github.com/weirlog/weir/api"
@@ -46,13 +47,20 @@ type fakeLog struct {
 	backlog func() int64
 	// forgetful makes lookups find nothing.
 	forgetful bool
+	// disorderly makes an ordered request go on past a refusal.
+	disorderly bool
+
+	ordering sync.Mutex
+	passed   map[uuid.UUID]uint32 // how many writes of each sequence have committed
+	// joined counts the requests that committed behind another of their sequence.
+	joined atomic.Int64
 }
 
 func newFakeLog() *fakeLog {
 	l := &fakeLog{
 		Fake: servicetest.New(), capacity: rate.NewLimiter(rate.Inf, 0),
 		serve:   func(_ int, records []api.Record) []api.Record { return records },
-		backlog: func() int64 { return 0 },
+		backlog: func() int64 { return 0 }, passed: map[uuid.UUID]uint32{},
 	}
 	l.OncePerID, l.answer = true, l.honest
 	l.Judge(func(w api.Write) api.Result {
@@ -77,6 +85,12 @@ func (l *fakeLog) honest(api.Write) api.Result {
 // start serves the log from three validators.
 func (l *fakeLog) start(t *testing.T) *bench.Remote {
 	t.Helper()
+	return serveValidators(t, 3, func(i int) service.Service { return &fakeValidator{fakeLog: l, index: i} })
+}
+
+// serveValidators puts the real front ends before some services.
+func serveValidators(t testing.TB, count int, validator func(i int) service.Service) *bench.Remote {
+	t.Helper()
 	remote := &bench.Remote{Part: load.Whole}
 	remote.Config.Token = servicetest.AdminToken
 	serve := func(server interface {
@@ -98,8 +112,8 @@ func (l *fakeLog) start(t *testing.T) *bench.Remote {
 		})
 		return listener.Addr().String()
 	}
-	for i := range 3 {
-		v, quiet := &fakeValidator{fakeLog: l, index: i}, slog.New(slog.DiscardHandler)
+	for i := range count {
+		v, quiet := validator(i), slog.New(slog.DiscardHandler)
 		budget := limits.New(config.Limits{
 			Connections: config.DefaultConnections, BufferedBytes: config.DefaultBufferedBytes, Readers: config.DefaultReaders,
 		})
@@ -159,4 +173,40 @@ func (v *fakeValidator) Lookup(ctx context.Context, gateway string, id api.ID, m
 		return api.Record{}, api.Errorf(api.NotFound, "no such write")
 	}
 	return v.Fake.Lookup(ctx, gateway, id, minPosition)
+}
+
+func (v *fakeValidator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
+	key, _ := v.keys.Load(request.Gateway)
+	if !api.Verify(api.Synthetic, key.(*[api.KeyBytes]byte), request.Signed(v.Info().LogID), request.Signature) {
+		return api.Record{}, api.Errorf(api.BadSignature, "not this gateway's")
+	}
+	return v.Lookup(ctx, request.Gateway, request.ID, 0)
+}
+
+// SubmitOrdered holds a request that comes early for a moment, and answers after a delay, so that several are under way.
+func (l *fakeLog) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
+	l.ordering.Lock()
+	defer l.ordering.Unlock()
+	for try := 0; try < 20 && l.passed[order.Sequence] < order.Offset; try++ {
+		l.ordering.Unlock()
+		time.Sleep(time.Millisecond)
+		l.ordering.Lock()
+	}
+	for i := range writes {
+		if results[i] = (api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}); !l.disorderly && l.passed[order.Sequence] != order.Offset+uint32(i) {
+			continue
+		}
+		if l.Submit(writes[i:i+1], results[i:i+1], func() {}); results[i].Outcome != api.Refused {
+			if l.passed[order.Sequence]++; i == 0 && order.Offset > 0 {
+				l.joined.Add(1)
+			}
+		}
+	}
+	// The Fake commits what it calls unknown, and all that follows such a write is in doubt too.
+	if first := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome == api.Unknown }); first >= 0 {
+		for i := range results[first:] {
+			results[first+i] = results[first]
+		}
+	}
+	time.AfterFunc(3*time.Millisecond, done)
 }

@@ -32,13 +32,13 @@ type faults struct {
 
 type fault struct {
 	scenario.Fault
-	seed   uint64
-	nodes  []int
-	copies []cluster.DiskCopy
-	chosen chan struct{} // closed once nodes is known
-	ended  chan struct{}
-	event  *report.Event // nil unless it began
-	err    error
+	seed         uint64
+	nodes, edges []int
+	copies       []cluster.DiskCopy
+	chosen       chan struct{} // closed once nodes is known
+	ended        chan struct{}
+	event        *report.Event // nil unless it began
+	err          error
 }
 
 // choiceTime is when a fault's targets are chosen: an old disk's when it is copied.
@@ -88,7 +88,7 @@ func (p *faults) until(ctx context.Context, at time.Duration) bool {
 func (p *faults) play(ctx context.Context, f *fault) (err error) {
 	reached := p.until(ctx, f.choiceTime())
 	if reached {
-		f.nodes, err = p.choose(ctx, f.Nodes)
+		err = p.aim(ctx, f)
 		defer p.release(f.nodes)
 	}
 	close(f.chosen)
@@ -107,6 +107,7 @@ func (p *faults) play(ctx context.Context, f *fault) (err error) {
 	f.event = &report.Event{Do: string(f.Do), Targets: p.targets(f), At: report.Seconds(p.bench.now())}
 	defer func() { f.event.Until = report.Seconds(p.bench.now()) }()
 	p.bench.say("       at %v: %s", f.At, f.event)
+	undoEdges := p.applyToEdges(ctx, f)
 	undo, err := p.apply(ctx, f)
 	if err != nil || undo == nil {
 		return err
@@ -119,7 +120,7 @@ func (p *faults) play(ctx context.Context, f *fault) (err error) {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return undo()
+	return errors.Join(undo(), undoEdges())
 }
 
 func (p *faults) targets(f *fault) []string {
@@ -131,6 +132,17 @@ func (p *faults) targets(f *fault) []string {
 		names = append(names, fmt.Sprint("proxy", i))
 	}
 	return names
+}
+
+// aim settles which validators and edges a fault hits.
+func (p *faults) aim(ctx context.Context, f *fault) (err error) {
+	if f.Region != "" {
+		if f.Nodes, f.edges, err = p.inRegion(ctx, f.Region); err != nil {
+			return err
+		}
+	}
+	f.nodes, err = p.choose(ctx, f.Nodes)
+	return err
 }
 
 // choose turns roles into validators, and marks them busy.

@@ -60,10 +60,10 @@ func newReaders(r *run, first uint64) *readers {
 }
 
 // Acked implements part of load.Observer.
-func (r *readers) Acked(position uint64, at time.Time) {
+func (r *readers) Acked(position uint64, at time.Duration) {
 	if position%timedEvery == 0 {
 		slot := &r.acks[position/timedEvery%timedSlots]
-		slot.at.Store(int64(at.Sub(r.run.start)))
+		slot.at.Store(int64(at))
 		slot.position.Store(position)
 		r.expect(position)
 	}
@@ -85,9 +85,9 @@ func (r *readers) start(ctx context.Context) {
 		t := &tailReader{checker: r.log.Reader(fmt.Sprintf("reader %d", i+1), r.first)}
 		t.next.Store(r.first)
 		r.tails = append(r.tails, t)
-		turn := i*r.site.part.Of + r.site.part.Index // so that parts read from different validators
+		turn := r.firstTurn(i)
 		r.workers.Go(func() {
-			r.read(ctx, t.checker, turn, math.MaxUint64, func(position uint64) { r.delivered(t, position) })
+			r.read(ctx, t.checker, turn, math.MaxUint64, func(records []api.Record) { r.delivered(t, records) })
 			t.checker.Flush()
 		})
 	}
@@ -104,11 +104,26 @@ func (r *readers) start(ctx context.Context) {
 	}
 }
 
-func (r *readers) delivered(t *tailReader, position uint64) {
-	t.next.Store(position + 1)
-	if position%timedEvery != 0 {
-		return
+// firstTurn gives the tails of all parts different validators, in the regions by turns.
+func (r *readers) firstTurn(tail int) int {
+	turn, regions := tail*r.site.part.Of+r.site.part.Index, r.scenario.Cluster.Regions
+	if len(regions) == 0 {
+		return turn
 	}
+	region := turn % len(regions)
+	return regions[:region].Validators() + turn/len(regions)%regions[region].Validators
+}
+
+func (r *readers) delivered(t *tailReader, records []api.Record) {
+	t.next.Store(t.checker.Next())
+	for i := range records {
+		if records[i].Position%timedEvery == 0 {
+			r.time(t, records[i].Position)
+		}
+	}
+}
+
+func (r *readers) time(t *tailReader, position uint64) {
 	var delay time.Duration // none, if the reader has it before the gateway
 	if slot := &r.acks[position/timedEvery%timedSlots]; slot.position.Load() >= position {
 		delay = r.now() - time.Duration(slot.at.Load())
@@ -120,7 +135,7 @@ func (r *readers) delivered(t *tailReader, position uint64) {
 
 // read takes a checker through a position, from the validator whose turn it is
 // and then from others, as each fails or falls behind.
-func (r *readers) read(ctx context.Context, checker *check.Reader, turn int, through uint64, seen func(position uint64)) {
+func (r *readers) read(ctx context.Context, checker *check.Reader, turn int, through uint64, seen func([]api.Record)) {
 	for checker.Next() <= through {
 		err := r.readFrom(ctx, r.site.validators.at(turn), checker, through, seen)
 		if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.Trimmed {
@@ -137,7 +152,7 @@ func (r *readers) read(ctx context.Context, checker *check.Reader, turn int, thr
 	}
 }
 
-func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Reader, through uint64, seen func(uint64)) error {
+func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Reader, through uint64, seen func([]api.Record)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var next atomic.Uint64
@@ -155,23 +170,19 @@ func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Rea
 			}
 		}
 	}()
-	return v.tail(ctx, checker.Next(), func(record *api.Record) bool {
-		checker.Visit(record)
+	return v.tail(ctx, checker.Next(), func(records []api.Record) bool {
+		records = records[:min(uint64(len(records)-1), through-checker.Next())+1]
+		checker.VisitAll(records)
 		next.Store(checker.Next())
-		seen(record.Position)
+		seen(records)
 		return checker.Next() <= through
 	})
 }
 
 func (r *readers) replay(ctx context.Context, i int) {
-	const countEvery = 64
 	for pause.For(ctx, resumeAfter) {
 		checker := r.log.Reader(fmt.Sprintf("replay reader %d", i+1), 1)
-		r.read(ctx, checker, len(r.tails)+i, r.log.Next()-1, func(position uint64) {
-			if position%countEvery == 0 {
-				r.replayed.Add(countEvery)
-			}
-		})
+		r.read(ctx, checker, len(r.tails)+i, r.log.Next()-1, func(records []api.Record) { r.replayed.Add(int64(len(records))) })
 	}
 }
 

@@ -20,18 +20,18 @@ const (
 type recorder struct {
 	*run
 	faults  *faults
-	cells   map[report.Slot]*report.Cell
 	settles map[int]*float64 // by phase
 	shown   int              // seconds
 }
 
 // record follows the load until it is done.
 func (r *run) record(ctx context.Context, done <-chan struct{}, faults *faults) {
-	c := &recorder{run: r, faults: faults, cells: map[report.Slot]*report.Cell{}, settles: map[int]*float64{}}
+	c := &recorder{run: r, faults: faults, settles: map[int]*float64{}}
 	for _, group := range r.scenario.Gateways {
 		r.result.Groups = append(r.result.Groups, report.Group{Name: group.Name, RecordBytes: group.RecordBytes()})
 	}
 	pause.For(ctx, -r.now())
+	r.cpuBefore, _ = ownUsage()
 	fmt.Fprint(r.Progress, report.ProgressHeader())
 	for c.now() < c.end() && pause.For(ctx, min(samplePeriod, c.end()-c.now())) {
 		c.watchSettling()
@@ -64,6 +64,7 @@ func (c *recorder) countOutboxes(until time.Duration) {
 		writes, _ := c.generator.Outboxes()
 		c.result.Outboxes = append(c.result.Outboxes, writes)
 		c.result.Reported = append(c.result.Reported, c.monitor.reported())
+		c.result.Costs = append(c.result.Costs, c.cost())
 	}
 }
 
@@ -87,15 +88,7 @@ func (c *recorder) watchSettling() {
 	}
 }
 
-func (c *recorder) collect() {
-	c.generator.Collect(func(slot report.Slot, tally *report.Tally) {
-		if c.cells[slot] == nil {
-			c.cells[slot] = &report.Cell{Slot: slot}
-			c.result.Cells = append(c.result.Cells, c.cells[slot])
-		}
-		c.cells[slot].Merge(tally)
-	})
-}
+func (c *recorder) collect() { c.generator.Collect(c.result.Count) }
 
 // show closes the next second's sample, and prints its line.
 func (c *recorder) show() {
@@ -111,10 +104,8 @@ func (c *recorder) show() {
 		if span.Start <= start {
 			second.Phase = span.Name
 		}
-		for g := range tallies {
-			if cell := c.cells[report.Slot{Second: c.shown, Phase: p, Group: g}]; cell != nil {
-				tallies[g].Merge(&cell.Tally)
-			}
+		for g := 0; g < len(tallies) && span.Start < start+time.Second && span.End > start; g++ {
+			tallies[g].Merge(c.result.BySecond.At(report.Slot{Second: c.shown, Phase: p, Group: g}))
 		}
 	}
 	second.Figures = report.Summarize(c.result.Groups, tallies, min(c.end()-start, time.Second).Seconds())

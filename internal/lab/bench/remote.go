@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,7 @@ type Remote struct {
 	Config client.Config
 	// GRPC lists the validators' gRPC ports, in the same order.
 	GRPC []string
-	// Endpoints, if any, are the URLs that take the writes.
+	// Endpoints, if any, are the URLs that take the writes, or in a scenario with edges those that go through them.
 	Endpoints []string
 	Part      load.Part
 	// StartAt is when all parts begin. Zero means as soon as this one is ready.
@@ -36,6 +37,9 @@ func (r *run) join(ctx context.Context) error {
 	switch {
 	case len(r.scenario.Faults) > 0:
 		return errors.New("the scenario has faults, which can be played only on a cluster that the bench starts itself")
+	case len(r.scenario.Cluster.Regions) > 0 && r.scenario.Cluster.Validators != len(cfg.Endpoints):
+		return fmt.Errorf("the scenario's regions have %d validators, and the profile lists %d; it must list them all, region by region",
+			r.scenario.Cluster.Validators, len(cfg.Endpoints))
 	case overGRPC && len(r.Remote.GRPC) != len(cfg.Endpoints):
 		return errors.New("the scenario uses gRPC, so the profile must list a grpc address for each endpoint")
 	}
@@ -59,8 +63,21 @@ func (r *run) join(ctx context.Context) error {
 	if s.info.LogID == (api.LogID{}) {
 		return errors.New("the cluster has no log yet; run `weir found` first")
 	}
+	status, err := admin.Status(ctx)
+	if err != nil {
+		return fmt.Errorf("reach the cluster: %w", err)
+	}
+	if s.lab = status.Lab; !s.lab && s.info.Signatures == api.Ed25519 {
+		r.note("the log is not a lab, so the gateways kept their keys secret, and signing took many times the CPU")
+	}
 	s.token, s.part = cfg.Token, r.Remote.Part
-	s.register = func(ctx context.Context, gateways []api.NewGateway) error { return register(ctx, cfg, gateways) }
+	s.register = func(ctx context.Context, gateways []api.NewGateway) error {
+		if err := register(ctx, cfg, gateways); err != nil || len(gateways) == 0 {
+			return err
+		}
+		s.validators.awaitGateway(ctx, gateways[len(gateways)-1].Name)
+		return nil
+	}
 	return nil
 }
 
@@ -79,6 +96,17 @@ func checkCertificates(ctx context.Context, targets []*validator) error {
 		})
 	}
 	return checks.Wait()
+}
+
+// awaitGateway gives each validator a little time to learn of a gateway. One may be down on purpose.
+func (f *fleet) awaitGateway(ctx context.Context, name string) {
+	var waits sync.WaitGroup
+	for _, v := range f.all() {
+		waits.Go(func() {
+			await(ctx, stragglerWait, func() bool { return v.get(ctx, api.PathGateways+"?name="+name, new(api.GatewayPage)) == nil })
+		})
+	}
+	waits.Wait()
 }
 
 // register keeps trying, since all parts register at once and the cluster

@@ -9,19 +9,18 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"unsafe"
 
 	"github.com/google/uuid"
 	"github.com/segmentio/asm/base64"
 	"github.com/segmentio/encoding/json"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/base/protofields"
+	"github.com/weirlog/weir/internal/lab/load"
 )
 
 // A general decoder takes 2 µs a record, which would make the bench's readers
@@ -33,7 +32,7 @@ func tailPath(from uint64) string { return api.PathTail + "?from=" + strconv.For
 
 // tail visits records from a position until visit returns false, which is no
 // error. A record is valid only during its visit.
-func (v *validator) tail(ctx context.Context, from uint64, visit func(*api.Record) bool) error {
+func (v *validator) tail(ctx context.Context, from uint64, visit func([]api.Record) bool) error {
 	if v.conn != nil {
 		return v.tailGRPC(ctx, from, visit)
 	}
@@ -44,12 +43,12 @@ func (v *validator) tail(ctx context.Context, from uint64, visit func(*api.Recor
 	defer body.Close()
 	lines := bufio.NewScanner(body)
 	lines.Buffer(make([]byte, 64<<10), 2*api.MaxPayloadBytes)
-	var record api.Record
+	records := make([]api.Record, 1)
 	for lines.Scan() {
 		if len(lines.Bytes()) == 0 {
 			continue
 		}
-		if err := decodeLine(lines.Bytes(), &record); err != nil || !visit(&record) {
+		if err := decodeLine(lines.Bytes(), &records[0]); err != nil || !visit(records) {
 			return err
 		}
 	}
@@ -110,33 +109,24 @@ const (
 	recordSignature = 6
 )
 
-// pageCodec receives a message's bytes into a *[]byte, whose room it reuses.
-type pageCodec struct{ encoding.CodecV2 }
-
-func (pageCodec) Unmarshal(data mem.BufferSlice, into any) error {
-	page := into.(*[]byte)
-	*page = slices.Grow((*page)[:0], data.Len())[:data.Len()]
-	data.CopyTo(*page)
-	return nil
-}
-
-func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func(*api.Record) bool) error {
+func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func([]api.Record) bool) error {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.Token))
 	defer cancel()
-	stream, err := weirpb.NewWeirClient(v.conn).Tail(ctx, &weirpb.TailRequest{From: from}, grpc.ForceCodecV2(pageCodec{encoding.GetCodecV2(proto.Name)}))
+	stream, err := weirpb.NewWeirClient(v.conn).Tail(ctx, &weirpb.TailRequest{From: from}, grpc.ForceCodecV2(load.RawCodec{}))
 	if err != nil {
 		return err
 	}
-	var record api.Record
+	var records []api.Record
 	var page []byte
 	for {
 		if err := stream.RecvMsg(&page); err != nil {
 			return weirpb.APIError(err)
 		}
 		f := protofields.Scanner{Rest: page}
-		for f.Next() {
+		for records = records[:0]; f.Next(); {
 			if f.IsBytes(pageRecords) {
-				if err := decodeMessage(f.Bytes, &record); err != nil || !visit(&record) {
+				records = append(records, api.Record{})
+				if err := decodeMessage(f.Bytes, &records[len(records)-1]); err != nil {
 					return err
 				}
 			}
@@ -144,18 +134,21 @@ func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func(*api.R
 		if f.Broken {
 			return errNoRecord
 		}
+		if len(records) > 0 && !visit(records) {
+			return nil
+		}
 	}
 }
 
+// decodeMessage leaves the record pointing into the message, for its gateway's name too.
 func decodeMessage(message []byte, r *api.Record) error {
-	*r = api.Record{}
 	f := protofields.Scanner{Rest: message}
 	for f.Next() {
 		switch {
 		case f.IsVarint(recordPosition):
 			r.Position = f.Varint
 		case f.IsBytes(recordGateway):
-			r.Gateway = string(f.Bytes)
+			r.Gateway = unsafe.String(unsafe.SliceData(f.Bytes), len(f.Bytes))
 		case f.IsBytes(recordID):
 			copy(r.ID[:], f.Bytes)
 		case f.IsBytes(recordPayload):

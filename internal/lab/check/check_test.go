@@ -128,6 +128,30 @@ func TestHistories(t *testing.T) {
 			w.read(0, 1)
 		}, []Kind{BadTooOld}},
 		{"the newest is too old", func(w *world) { w.answer(w.send(0), tooOld(0)) }, []Kind{BadTooOld}},
+		{"in doubt, dropped, and there twice", func(w *world) {
+			a := w.send(0)
+			a.Last = true
+			w.answer(a, unknown)
+			w.read(0, 1)
+			w.read(0, 2)
+		}, []Kind{Duplicate}},
+		{"in doubt, and there twice", func(w *world) { w.answer(w.send(0), unknown); w.read(0, 1); w.read(0, 2) }, []Kind{Duplicate}},
+		{"in doubt, and committed again by its retry", func(w *world) {
+			w.answer(w.send(0), unknown)
+			w.read(0, 1)
+			w.answer(retried(w.send(0)), at(2))
+			w.read(0, 2)
+		}, []Kind{Duplicate}},
+		{"two at one position", func(w *world) { w.answer(w.send(1), at(1)); w.commit(0) }, []Kind{LostWrite}},
+		{"at a position that is already paired", func(w *world) { w.commit(0); w.answer(w.send(1), at(1)) }, []Kind{LostWrite}},
+		{"in order", func(w *world) { w.ledger.KeepsOrder(0); w.commit(0); w.commit(1) }, nil},
+		{"rightly acknowledged in the wrong order", func(w *world) {
+			w.ledger.KeepsOrder(0)
+			w.answer(w.send(0), at(2))
+			w.answer(w.send(1), at(1))
+			w.read(1, 1)
+			w.read(0, 2)
+		}, []Kind{BrokenOrder}},
 		{"lost", func(w *world) { w.answer(w.send(0), at(1)) }, []Kind{LostWrite}},
 		{"twice", func(w *world) { w.commit(0); w.read(0, 2) }, []Kind{Duplicate}},
 		{"gap", func(w *world) { w.commit(0); w.commit(2) }, []Kind{Gap}},
@@ -175,17 +199,6 @@ func TestHistories(t *testing.T) {
 		if got := w.kinds(); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %q, want %v", c.name, w.violations.List(), c.want)
 		}
-	}
-}
-
-func TestOnlyFlagsOutliveAComparison(t *testing.T) {
-	const writes = 10 * ChunkRecords
-	w := newWorld()
-	for seq := range uint32(writes) {
-		w.commit(seq)
-	}
-	if waiting, packed := len(w.ledger.stripes[0].waiting), len(w.ledger.histories[0].packed); waiting > 0 || packed != writes/2 {
-		t.Errorf("%d claims and %d bytes of flags are left", waiting, packed)
 	}
 }
 

@@ -2,147 +2,66 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"sync"
-
-	"github.com/zeebo/xxh3"
+	"sync/atomic"
 
 	"github.com/weirlog/weir/api"
 )
 
-// Key names a write of this run: its gateway's index and its sequence number there.
-type Key struct{ Gateway, Seq uint32 }
-
-// Digest stands for all of a write's bytes.
-func Digest(gateway string, id *api.ID, payload, signature []byte) uint64 {
-	digest := xxh3.HashString(gateway)
-	digest = xxh3.HashSeed(id[:], digest)
-	digest = xxh3.HashSeed(signature, digest)
-	return xxh3.HashSeed(payload, digest)
+// claim is what one side says of a write: the gateway or the log. Position zero is no claim.
+type claim struct {
+	key              Key
+	position, digest uint64
 }
 
-// Names connects keys with what is in the log.
-type Names interface {
-	// Key finds the write that a gateway and an ID would be, if the gateway is
-	// one of this run's.
-	Key(gateway string, id *api.ID) (key Key, ours bool)
-	Name(gateway uint32) string
-}
-
-// Purpose is why a gateway makes an attempt.
-type Purpose uint8
-
-// The purposes.
-const (
-	Honest   Purpose = iota // a write not yet acknowledged
-	Forged                  // the same, with a wrong signature
-	Resend                  // an acknowledged write, unchanged
-	Conflict                // an acknowledged ID with another payload
-)
-
-// Attempt is one sending of a write.
-type Attempt struct {
-	Key
-	Purpose Purpose
-	// Retry is true if an earlier attempt with this purpose failed.
-	Retry bool
-	// Resent is true if a proxy said that it sent this attempt twice.
-	Resent bool
-	// Position is where the write was acknowledged, for Resend and Conflict.
-	Position uint64
-	Digest   uint64
-}
-
-// flags is all that is kept of a write once its two sides have been compared.
-type flags uint8
-
-const (
-	inFlight flags = 1 << iota // an honest attempt is out
-	doubted                    // an honest attempt ended unknown
-	acked
-	inLog
-
-	flagBits = 4
-	flagMask = 1<<flagBits - 1
-)
-
-// history holds one gateway's flags, two writes a byte.
-type history struct {
-	sent   uint32
-	packed []uint8
-}
-
-func (h *history) get(seq uint32) flags {
-	return flags(h.packed[seq/2] >> (seq % 2 * flagBits) & flagMask)
-}
-
-func (h *history) set(seq uint32, f flags) {
-	shift := seq % 2 * flagBits
-	h.packed[seq/2] = h.packed[seq/2]&^(flagMask<<shift) | uint8(f)<<shift
-}
-
-// claim is what one side said of a write: the gateway or the log. A gateway in
-// doubt knows the bytes but not the position.
-type claim struct{ position, digest uint64 }
-
-// stripe guards the gateways whose index it shares, modulo stripes.
-type stripe struct {
-	sync.Mutex
-	// waiting holds the log's claim for a write with the flag inLog, and
-	// otherwise the gateway's.
-	waiting map[Key]claim
-	// tooOld holds the last position that a write may have, if it got that answer and no other.
-	tooOld map[Key]uint64
-	_      [40]byte // keeps each lock on its own cache line
-}
-
-const stripes = 256
-
-// Ledger compares what gateways were told with what the log holds. It keeps
-// half a byte for each write sent, and a claim only until the other side's
-// arrives. It is safe for concurrent use.
+// Ledger compares what gateways were told with what the log holds. Every acknowledgement must
+// pair off with the record at its position, and every record with an acknowledgement or with an
+// attempt that ended in doubt. A pair is forgotten at once, and a refusal is never kept, so memory
+// does not grow with a run's length. It is safe for concurrent use.
 type Ledger struct {
 	names      Names
 	violations *Violations
+	pairs      pairs
 	histories  []history
-	stripes    [stripes]stripe
+	// due is, for a sender that keeps an order, one more than the lowest sequence number that
+	// the log may show next. It is zero for the others.
+	due        []uint32
+	generation atomic.Uint32
 	// forgotten is the highest position that a too_old has named.
 	forgotten struct {
 		sync.Mutex
 		through uint64
 	}
+	_      [64]byte // keeps the reader's counter off the line that senders read
+	logged uint64
 }
 
-// NewLedger returns a ledger for gateways with indexes below count.
+// NewLedger returns a ledger for senders with indexes below count.
 func NewLedger(count int, names Names, violations *Violations) *Ledger {
-	l := &Ledger{names: names, violations: violations, histories: make([]history, count)}
-	for i := range l.stripes {
-		l.stripes[i].waiting, l.stripes[i].tooOld = map[Key]claim{}, map[Key]uint64{}
-	}
-	return l
+	return &Ledger{names: names, violations: violations, histories: make([]history, count), due: make([]uint32, count)}
 }
 
-func (l *Ledger) lock(key Key) (*stripe, *history) {
-	s := &l.stripes[key.Gateway%stripes]
-	s.Lock()
-	return s, &l.histories[key.Gateway]
+// KeepsOrder says that a sender's writes must be in the log in the order of their sequence
+// numbers. Call it before anything is Logged.
+func (l *Ledger) KeepsOrder(sender uint32) { l.due[sender] = 1 }
+
+func (l *Ledger) lock(key Key) *history {
+	h := &l.histories[key.Sender]
+	h.Lock()
+	return h
 }
 
 func (l *Ledger) report(kind Kind, key Key, format string, args ...any) {
-	l.violations.Add(kind, "write %d of %s %s", key.Seq, l.names.Name(key.Gateway), fmt.Sprintf(format, args...))
+	l.violations.Add(kind, "write %d of %s %s", key.Seq, l.names.Name(key.Sender), fmt.Sprintf(format, args...))
 }
 
-// Sending must be called before an attempt leaves. A write has at most one
-// Honest attempt out at a time.
+// Sending must be called before an attempt leaves, and Answered after it. A write has at most
+// one Honest attempt out at a time.
 func (l *Ledger) Sending(a *Attempt) {
-	s, h := l.lock(a.Key)
-	defer s.Unlock()
+	h := l.lock(a.Key)
 	h.sent = max(h.sent, a.Seq+1)
-	for len(h.packed) <= int(a.Seq/2) {
-		h.packed = append(h.packed, 0)
-	}
-	if a.Purpose == Honest {
-		h.set(a.Seq, h.get(a.Seq)|inFlight)
-	}
+	h.Unlock()
 }
 
 // Answered takes the outcome of an attempt. No answer is the outcome Unknown.
@@ -171,85 +90,80 @@ func (l *Ledger) Answered(a *Attempt, r *api.Result) {
 }
 
 func (l *Ledger) answered(a *Attempt, r *api.Result) {
-	s, h := l.lock(a.Key)
-	defer s.Unlock()
-	f := h.get(a.Seq) &^ inFlight
-	switch r.Outcome {
-	case api.Committed:
-		if r.Duplicate && a.Retry && !a.Resent && f&doubted == 0 {
-			l.report(CommittedRefusal, a.Key, "had only been refused, but a retry found it at %d", r.Position)
-		}
-		if r.Position == 0 {
-			l.report(WrongPosition, a.Key, "was acknowledged with no position")
-		}
-		f |= acked
-		l.claimed(s, a.Key, f, claim{r.Position, a.Digest})
-	case api.Unknown:
-		f |= doubted
-		l.claimed(s, a.Key, f, claim{digest: a.Digest})
-	default:
-		if r.Reason == api.TooOld {
-			l.leftBehind(s, h, a.Key, r.Position)
-		} else if r.Outcome == api.Invalid {
-			l.report(WronglyInvalid, a.Key, "was valid, but got %s: %s", r.Reason, r.Message)
-		}
-		if f == inLog {
-			l.report(CommittedRefusal, a.Key, "was %s on every attempt, but is at %d", r.Outcome, s.waiting[a.Key].position)
-		}
-	}
-	h.set(a.Seq, f)
-}
-
-// claimed takes the gateway's side.
-func (l *Ledger) claimed(s *stripe, key Key, f flags, sent claim) {
-	if f&inLog == 0 {
-		s.waiting[key] = sent
-		return
-	}
-	l.compare(key, sent, s.waiting[key])
-	if f&acked != 0 {
-		delete(s.waiting, key)
-	}
-}
-
-// Logged takes the log's side, once for each record, in any order.
-func (l *Ledger) Logged(key Key, position, digest uint64) {
-	found := claim{position, digest}
-	s, h := l.lock(key)
-	defer s.Unlock()
-	if key.Seq >= h.sent {
-		l.report(NeverSent, key, "is at %d, but was never sent", found.position)
-		return
-	}
-	if through, told := s.tooOld[key]; told && found.position > through {
-		l.report(BadTooOld, key, "was too old for any position after %d, but is at %d", through, found.position)
-	}
-	f := h.get(key.Seq)
 	switch {
-	case f&inLog != 0:
-		l.report(Duplicate, key, "is in the log a second time, at %d", found.position)
-		return
-	case f == 0:
-		l.report(CommittedRefusal, key, "was refused or invalid on every attempt, but is at %d", found.position)
-	case f&(acked|doubted) != 0:
-		l.compare(key, s.waiting[key], found)
-	}
-	h.set(key.Seq, f|inLog)
-	if f&acked != 0 {
-		delete(s.waiting, key)
-	} else {
-		s.waiting[key] = found
+	case r.Outcome == api.Committed:
+		l.acknowledged(a, r)
+	case r.Outcome == api.Unknown:
+		h := l.lock(a.Key)
+		defer h.Unlock()
+		q := h.questions[a.Seq]
+		q.doubted, q.dropped, q.sentDigest = true, a.Last, a.Digest
+		l.weigh(h, a.Key, q)
+	case r.Reason == api.TooOld:
+		l.leftBehind(a, r.Position)
+	case r.Outcome == api.Invalid:
+		l.report(WronglyInvalid, a.Key, "was valid, but got %s: %s", r.Reason, r.Message)
 	}
 }
 
-func (l *Ledger) compare(key Key, sent, found claim) {
-	if sent.position != 0 && sent.position != found.position {
-		l.report(WrongPosition, key, "was acknowledged at %d, but is at %d", sent.position, found.position)
+func (l *Ledger) acknowledged(a *Attempt, r *api.Result) {
+	if r.Position == 0 {
+		l.report(WrongPosition, a.Key, "was acknowledged with no position")
+		return
 	}
-	if sent.digest != found.digest {
-		l.report(ChangedBytes, key, "is at %d with another ID, payload or signature than was sent", found.position)
+	h := l.lock(a.Key)
+	h.markPlaced(a.Seq, l.generation.Load())
+	q, open := h.questions[a.Seq]
+	if r.Duplicate && a.Retry && !a.Resent && !q.doubted {
+		l.report(CommittedRefusal, a.Key, "had only been refused, but a retry found it at %d", r.Position)
+	}
+	if q.foundAt != 0 {
+		q.toldAt, q.sentDigest = r.Position, a.Digest
+		l.weigh(h, a.Key, q)
+		h.Unlock()
+		return
+	}
+	if open {
+		h.close(a.Seq)
+	}
+	h.Unlock()
+	l.pairs.add(told, claim{a.Key, r.Position, a.Digest}, l.unpaired)
+}
+
+// Overtaken takes an acknowledgement of an attempt that its sender had given up, since an ordered
+// request before it failed. Given is the outcome that was assumed for it.
+func (l *Ledger) Overtaken(a *Attempt, given api.Outcome, r *api.Result) {
+	if given != api.Unknown && !r.Duplicate {
+		l.report(BrokenOrder, a.Key, "was acknowledged at %d, though a write before it had been turned down", r.Position)
 	}
 }
+
+// Confirmed takes the positions in two acknowledgements of one write.
+func (l *Ledger) Confirmed(key Key, first, second uint64) {
+	if first != second {
+		l.report(WrongPosition, key, "was acknowledged at both %d and %d", first, second)
+	}
+}
+
+// Logged takes the log's side, once for each record. Calls must not overlap, and must come in the
+// log's order if any sender keeps an order.
+func (l *Ledger) Logged(key Key, position, digest uint64) {
+	if due := l.due[key.Sender]; due != 0 {
+		if key.Seq+1 < due {
+			l.report(BrokenOrder, key, "is at %d, after its sender's write %d", position, due-2)
+		}
+		l.due[key.Sender] = max(due, key.Seq+2)
+	}
+	l.pairs.add(found, claim{key, position, digest}, l.unpaired)
+	if l.logged++; l.logged%sweepRecords == 0 {
+		// These are mostly writes that ended in doubt, for which no acknowledgement will come.
+		l.pairs.evict(found, 0, position-min(position, sweepRecords), l.unpaired)
+		l.generation.Store(uint32(l.logged / generationRecords))
+	}
+}
+
+// Unread says that the positions from first up to end will never be Logged.
+func (l *Ledger) Unread(first, end uint64) { l.pairs.evict(told, first, end, func(side, claim) {}) }
 
 // ReadBack checks what a lookup of an acknowledged write found: nil for nothing.
 func (l *Ledger) ReadBack(a *Attempt, found *api.Record) {
@@ -263,16 +177,17 @@ func (l *Ledger) ReadBack(a *Attempt, found *api.Record) {
 	}
 }
 
-// ReportLost reports the acknowledged writes that were never Logged, but for those that went unread.
-func (l *Ledger) ReportLost(unread func(position uint64) bool) {
-	for i := range l.stripes {
-		s := &l.stripes[i]
-		s.Lock()
-		for key, sent := range s.waiting {
-			if l.histories[key.Gateway].get(key.Seq)&(acked|inLog) == acked && !unread(sent.position) {
-				l.report(LostWrite, key, "was acknowledged at %d, but is not in the log", sent.position)
-			}
+// Finish reports the acknowledgements and records that are left over, but for the writes that went
+// unread. Call it once every attempt is Answered and the whole log is Logged.
+func (l *Ledger) Finish(unread func(position uint64) bool) {
+	for _, s := range []side{told, found} {
+		l.pairs.evict(s, 0, math.MaxUint64, l.unpaired)
+	}
+	for sender := range l.histories {
+		h := l.lock(Key{Sender: uint32(sender)})
+		for seq, q := range h.questions {
+			l.conclude(Key{uint32(sender), seq}, q, unread)
 		}
-		s.Unlock()
+		h.Unlock()
 	}
 }

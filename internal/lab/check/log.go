@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,8 +25,22 @@ func (c *Chunk) add(position, digest uint64) {
 		c.First = position
 	}
 	c.Last = position
-	// An odd multiplier makes the sum depend on the order.
-	c.Digest = (c.Digest + digest) * 0x9e3779b97f4a7c15
+	// The product ties the record to its position. The sum lets chunks be joined.
+	high, low := bits.Mul64(digest, position*0x9e3779b97f4a7c15|1)
+	c.Digest += high ^ low
+}
+
+// JoinChunks returns fewer chunks for the same records, each within a stretch of so many
+// positions. That must be a multiple of the stretch that they have now.
+func JoinChunks(chunks []Chunk, positions uint64) (joined []Chunk) {
+	for _, c := range chunks {
+		if n := len(joined) - 1; n >= 0 && joined[n].Last+1 == c.First && c.First%positions != 0 {
+			joined[n].Last, joined[n].Digest = c.Last, joined[n].Digest+c.Digest
+		} else {
+			joined = append(joined, c)
+		}
+	}
+	return joined
 }
 
 // Contradicts reports whether two chunks cover the same positions with other records.
@@ -77,11 +92,12 @@ func (l *Log) Unread() (count uint64) {
 	return count
 }
 
-// Finish reports lost writes. Call it once the whole log has been read.
+// Finish reports lost writes and stray records. Call it once every attempt has its outcome, and
+// the whole log has been read.
 func (l *Log) Finish() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.ledger.ReportLost(func(position uint64) bool {
+	l.ledger.Finish(func(position uint64) bool {
 		return slices.ContainsFunc(l.unread, func(s span) bool { return s.first <= position && position < s.end })
 	})
 }
@@ -95,27 +111,37 @@ func (l *Log) chunk(position uint64) *Chunk {
 	return &l.chunks[i]
 }
 
-func (l *Log) extend(r *api.Record, digest uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if r.Position < l.next.Load() {
+// extend takes records in a row, and settles those that no other reader has brought.
+func (l *Log) extend(records []api.Record, digests []uint64) {
+	if records[len(records)-1].Position < l.Next() {
 		return
 	}
-	l.next.Store(r.Position + 1)
-	l.chunk(r.Position).add(r.Position, digest)
-	if key, ours := l.ledger.names.Key(r.Gateway, &r.ID); ours {
-		l.ledger.Logged(key, r.Position, digest)
-	} else if !l.shared {
-		l.ledger.violations.Add(NeverSent, "position %d holds a write of %q, which is no gateway of this run", r.Position, r.Gateway)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next := l.Next()
+	for i := range records {
+		r := &records[i]
+		if r.Position < next {
+			continue
+		}
+		next = r.Position + 1
+		l.chunk(r.Position).add(r.Position, digests[i])
+		if key, ours := l.ledger.names.Key(r.Gateway, &r.ID); ours {
+			l.ledger.Logged(key, r.Position, digests[i])
+		} else if !l.shared {
+			l.ledger.violations.Add(NeverSent, "position %d holds a write of %q, which is no gateway of this run", r.Position, r.Gateway)
+		}
 	}
+	l.next.Store(next)
 }
 
 // Reader checks one pass through the log. It is not safe for concurrent use.
 type Reader struct {
-	log   *Log
-	name  string
-	next  uint64
-	chunk Chunk
+	log     *Log
+	name    string
+	next    uint64
+	chunk   Chunk
+	digests []uint64
 }
 
 // Reader starts a pass at a position, which must not be past Next.
@@ -127,27 +153,43 @@ func (l *Log) Reader(name string, from uint64) *Reader {
 func (r *Reader) Next() uint64 { return r.next }
 
 // Visit takes the next record that the reader was given.
-func (r *Reader) Visit(record *api.Record) {
-	violations := r.log.ledger.violations
-	if record.Position < r.next {
-		violations.Add(OutOfOrder, "%s got position %d after %d", r.name, record.Position, r.next-1)
-		return
+func (r *Reader) Visit(record *api.Record) { r.VisitAll([]api.Record{*record}) }
+
+// VisitAll takes the next records. Readers that keep level with each other share a lock only once for each call.
+func (r *Reader) VisitAll(records []api.Record) {
+	for len(records) > 0 {
+		first, count := records[0].Position, 1
+		if first < r.next {
+			r.log.ledger.violations.Add(OutOfOrder, "%s got position %d after %d", r.name, first, r.next-1)
+			records = records[1:]
+			continue
+		}
+		if first > r.next {
+			r.log.ledger.violations.Add(Gap, "%s got position %d after %d", r.name, first, r.next-1)
+			r.chunk = Chunk{}
+		}
+		if first >= r.log.first {
+			for count < len(records) && records[count].Position == first+uint64(count) {
+				count++
+			}
+			r.visitRow(records[:count])
+		}
+		r.next, records = first+uint64(count), records[count:]
 	}
-	if record.Position > r.next {
-		violations.Add(Gap, "%s got position %d after %d", r.name, record.Position, r.next-1)
-		r.chunk = Chunk{}
+}
+
+// visitRow takes records whose positions follow each other.
+func (r *Reader) visitRow(records []api.Record) {
+	r.digests = r.digests[:0]
+	for i := range records {
+		record := &records[i]
+		r.digests = append(r.digests, Digest(record.Gateway, &record.ID, record.Payload, record.Signature))
 	}
-	r.next = record.Position + 1
-	if record.Position < r.log.first {
-		return
-	}
-	digest := Digest(record.Gateway, &record.ID, record.Payload, record.Signature)
-	if record.Position >= r.log.Next() {
-		r.log.extend(record, digest)
-	}
-	r.chunk.add(record.Position, digest)
-	if r.next%ChunkRecords == 0 {
-		r.Flush()
+	r.log.extend(records, r.digests)
+	for i, digest := range r.digests {
+		if r.chunk.add(records[i].Position, digest); (r.chunk.Last+1)%ChunkRecords == 0 {
+			r.Flush()
+		}
 	}
 }
 
@@ -178,6 +220,7 @@ func (r *Reader) Trimmed(first uint64) {
 	defer l.mu.Unlock()
 	if next := l.next.Load(); next < first {
 		l.unread = append(l.unread, span{next, first})
+		l.ledger.Unread(next, first)
 		l.next.Store(first)
 		*l.chunk(first) = Chunk{}
 	}

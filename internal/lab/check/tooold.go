@@ -12,15 +12,16 @@ func (l *Ledger) TooOld(a *Attempt, through uint64) {
 
 // leftBehind takes too_old for a write that has not been acknowledged. Only an attempt
 // in doubt, or a later write of its gateway, can have put its ID under a limit.
-func (l *Ledger) leftBehind(s *stripe, h *history, key Key, through uint64) {
-	f := h.get(key.Seq)
-	if f&doubted == 0 && h.sent == key.Seq+1 {
-		l.report(BadTooOld, key, "was too old, though it is its gateway's newest and had only been refused")
+func (l *Ledger) leftBehind(a *Attempt, through uint64) {
+	h := l.lock(a.Key)
+	defer h.Unlock()
+	q := h.questions[a.Seq]
+	if q.doubted {
+		q.dropped, q.barredFrom = true, through+1
+		l.weigh(h, a.Key, q)
+	} else if h.sent == a.Seq+1 && !a.Interleaved {
+		l.report(BadTooOld, a.Key, "was too old, though it is its gateway's newest and had only been refused")
 	}
-	if at := s.waiting[key].position; f&inLog != 0 && at > through {
-		l.report(BadTooOld, key, "is at %d, but was too old for any position after %d", at, through)
-	}
-	s.tooOld[key] = through
 }
 
 // Retained takes the oldest position that the log holds at the end of the run.

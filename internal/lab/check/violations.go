@@ -24,6 +24,7 @@ const (
 	WronglyInvalid   Kind = "wrongly_invalid"
 	Gap              Kind = "gap"
 	OutOfOrder       Kind = "out_of_order"
+	BrokenOrder      Kind = "broken_order"
 	ReadersDisagree  Kind = "readers_disagree"
 	BadReadBack      Kind = "bad_read_back"
 	BadTooOld        Kind = "bad_too_old"

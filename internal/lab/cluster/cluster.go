@@ -19,6 +19,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/ports"
+	"github.com/weirlog/weir/internal/lab/wan"
 	"github.com/weirlog/weir/internal/operator/layout"
 )
 
@@ -29,6 +30,8 @@ type Cluster struct {
 	http    *http.Transport
 	token   string
 	logID   api.LogID
+	network *wan.Network
+	cap     *wan.Cap // nil unless the regions have one
 
 	// failed ends, with the reason as its cause, when a validator exits unasked.
 	failed context.Context
@@ -49,6 +52,9 @@ type node struct {
 	layout.Member
 	dir     string
 	program *child.Program
+	region  int
+	// behindCap, if set, is where it listens for its peers.
+	behindCap string
 
 	// acting is held for each act on the process or its files, so that no fault
 	// is lost between a configuration file and the process that reads it.
@@ -82,6 +88,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	}
 	c := &Cluster{options: o, http: &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 5 * time.Second}}
 	c.failed, c.fail = context.WithCancelCause(context.Background())
+	c.layNetwork()
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -95,7 +102,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	c.token = c.folder.Token()
 	for _, m := range c.folder.Members() {
-		c.addNode(m)
+		if err := c.addNode(m); err != nil {
+			return err
+		}
 	}
 	if err := c.Restart(c.all()...); err != nil {
 		return err
@@ -171,7 +180,7 @@ func (c *Cluster) place(i, keptPeerPort int) (m layout.Member, err error) {
 	return m, err
 }
 
-func (c *Cluster) addNode(m layout.Member) {
+func (c *Cluster) addNode(m layout.Member) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := &node{Member: m, dir: c.folder.ValidatorDir(m.Name), disk: c.options.Disk}
@@ -183,7 +192,11 @@ func (c *Cluster) addNode(m layout.Member) {
 		Name: "validator " + m.Name, Path: command[0], Args: command[1:],
 		Env: c.options.environment(), Log: n.logPath(), Crashed: c.fail,
 	})
+	if n.region = c.options.Regions.of(len(c.nodes)); c.cap != nil {
+		n.behindCap, err = c.cap.Front(n.region, m.PeerPort)
+	}
 	c.nodes = append(c.nodes, n)
+	return err
 }
 
 // found also runs for a resumed cluster, whose founding may have been interrupted.
@@ -214,7 +227,9 @@ func (c *Cluster) AddValidator(ctx context.Context, replica bool) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	c.addNode(m)
+	if err := c.addNode(m); err != nil {
+		return 0, err
+	}
 	if err := c.tellAll(ctx); err != nil { // an isolation covers it too
 		return 0, err
 	}
@@ -249,6 +264,9 @@ func (c *Cluster) Close() error {
 	c.mu.Unlock()
 	err := c.Reboot(c.all()...) // so that no marker stays in memory
 	c.http.CloseIdleConnections()
+	if c.cap != nil {
+		c.cap.Close()
+	}
 	c.ports.Release()
 	return err
 }

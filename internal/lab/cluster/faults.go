@@ -5,6 +5,7 @@ package cluster
 // resumes, or from its configuration file when it starts.
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
@@ -130,8 +131,8 @@ func (c *Cluster) labConfig(n *node) *config.Lab {
 		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan,
 	}
 	for _, peer := range c.nodes {
-		if roundTrip := max(n.roundTrip, peer.roundTrip); roundTrip > 0 && peer != n {
-			lab.PeerDelays[peer.Name] = roundTrip / 2
+		if fault, apart := max(n.roundTrip, peer.roundTrip), c.options.Regions.roundTrip(n, peer); fault+apart > 0 && peer != n {
+			lab.PeerDelays[peer.Name] = (cmp.Or(fault, c.options.RoundTrip) + apart) / 2
 		}
 		if slices.ContainsFunc(c.isolations, func(i isolation) bool { return i.mutes(n.Name, peer.Name) }) {
 			lab.Mute = append(lab.Mute, peer.Name)

@@ -39,6 +39,9 @@ type Options struct {
 	SegmentBytes int64
 	IndexSpan    int
 
+	// Regions needs Lab too.
+	Regions Regions
+
 	TargetDelay  time.Duration
 	Limits       config.Limits
 	LogLevel     string
@@ -71,7 +74,7 @@ func (o *Options) Check() error {
 		return fmt.Errorf("want a port from 1 to %d, got %d", 65535-peerOffset-MaxValidators, o.HTTPPort)
 	case o.Binary == "" || o.Dir == "":
 		return errors.New("a cluster needs a program and a folder")
-	case !o.Lab && (o.Disk != Disk{} || o.RoundTrip != 0 || o.SegmentBytes != 0 || o.IndexSpan != 0):
+	case !o.Lab && (o.Disk != Disk{} || o.RoundTrip != 0 || o.Regions.Of != nil || o.SegmentBytes != 0 || o.IndexSpan != 0):
 		return errNotLab
 	}
 	return nil

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -61,6 +62,7 @@ func (c *Cluster) writeConfig(n *node) (config.Validator, error) {
 	cfg.JoinEpoch = c.joinEpoch
 	cfg.TargetDelay, cfg.Limits, cfg.LogLevel = c.options.TargetDelay, c.options.Limits, c.options.LogLevel
 	cfg.TrustOwnDisk = c.options.TrustOwnDisk
+	cfg.Listen.Peer = cmp.Or(n.behindCap, cfg.Listen.Peer)
 	if c.options.Lab {
 		cfg.Lab = c.labConfig(n)
 	}

@@ -3,6 +3,7 @@ package load
 import (
 	"encoding/binary"
 	"time"
+	"unsafe"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
@@ -14,42 +15,53 @@ import (
 // then tickBits that count steps of 256 ns.
 const tickBits = 12
 
-// nextTick is that of a gateway's next ID, which is above its last.
-func (g *gateway) nextTick(arrived time.Time) uint64 {
-	g.lastTick = max(uint64(arrived.UnixMilli())<<tickBits|uint64(arrived.Nanosecond()%1e6)>>8, g.lastTick+1)
+// nextTick is that of a sender's next ID, which is above its last. The time counts from 1970.
+func (g *sender) nextTick(arrived time.Duration) uint64 {
+	g.lastTick = max(uint64(arrived/time.Millisecond)<<tickBits|uint64(arrived%time.Millisecond)>>8, g.lastTick+1)
 	return g.lastTick
 }
 
-// An ID's last four bytes are its write's sequence number, so that the checker
-// needs no table of IDs. They are masked by a hash of the rest, so that they are
-// as hard to compress as a real client's random bits.
-const seqOffset = 12
+// An ID's last six bytes hold its outbox's number and its sequence number, so that the checker needs no
+// table of IDs. A hash of the rest masks them, so that they are as hard to compress as a client's random bits.
+const (
+	numberBits = 48
+	// derivedMark is the bit of byte 11 that api.DeriveID sets. It lies where an outbox's number has its highest.
+	derivedMark = 1 << 15
+)
 
-func seqMask(id *api.ID) uint32 {
-	return uint32(payload.Mix(payload.Mix(binary.BigEndian.Uint64(id[:])) + uint64(binary.BigEndian.Uint32(id[8:]))))
+func numberMask(id *api.ID) uint64 {
+	return payload.Mix(payload.Mix(binary.BigEndian.Uint64(id[:])) + uint64(binary.BigEndian.Uint16(id[8:])))
 }
 
-func seqOf(id *api.ID) uint32 { return binary.BigEndian.Uint32(id[seqOffset:]) ^ seqMask(id) }
+func numbersIn(id *api.ID) (outbox, seq uint32) {
+	numbers := binary.LittleEndian.Uint64(id[8:])>>(64-numberBits) ^ numberMask(id)
+	return uint32(numbers % derivedMark), uint32(numbers >> 16)
+}
 
 // id builds a UUIDv7 or a UUIDv4. Either depends on the time, so that a later
 // run against the same log uses other IDs.
 func (w *write) id() (id api.ID) {
-	noise := w.gateway.bits(w.Seq, drawID)
-	if w.gateway.group.IDs == scenario.Random {
-		binary.BigEndian.PutUint64(id[:], payload.Mix(noise+w.tick))
+	g := w.sender
+	noise, tick, mark := g.bits(w.Seq, drawID), w.tick, uint64(0)
+	if g.group.derived { // in no order within a millisecond
+		tick, mark = tick>>tickBits<<tickBits|noise>>(64-tickBits), derivedMark
+	}
+	if g.group.IDs == scenario.Random {
+		binary.BigEndian.PutUint64(id[:], payload.Mix(noise+tick))
 		id[6] = id[6]&0x0f | 0x40
 	} else {
-		binary.BigEndian.PutUint64(id[:], w.tick>>tickBits<<16|0x7000|w.tick&(1<<tickBits-1))
+		binary.BigEndian.PutUint64(id[:], tick>>tickBits<<16|0x7000|tick&(1<<tickBits-1))
 	}
-	binary.BigEndian.PutUint64(id[8:], noise)
-	id[8] = id[8]&0x3f | 0x80
-	binary.BigEndian.PutUint32(id[seqOffset:], w.Seq^seqMask(&id))
+	id[8], id[9] = byte(noise)&0x3f|0x80, byte(noise>>8)
+	numbers := (uint64(w.Seq)<<16 | uint64(g.outbox)) ^ numberMask(&id) | mark
+	binary.LittleEndian.PutUint16(id[10:], uint16(numbers))
+	binary.LittleEndian.PutUint32(id[12:], uint32(numbers>>16))
 	return id
 }
 
 // appendPayload appends the write's payload, or for a conflict a different one.
 func (w *write) appendPayload(dst []byte) []byte {
-	g, start := w.gateway, len(dst)
+	g, start := w.sender, len(dst)
 	dst = g.group.Payloads().Append(dst, payload.Write{
 		Gateway: g.bits(0, drawMerchant), Noise: g.bits(w.Seq, drawPayload), Seq: w.Seq, Turn: w.turn, At: w.arrived,
 	})
@@ -61,4 +73,39 @@ func (w *write) appendPayload(dst []byte) []byte {
 	}
 	dst[start] ^= 0xff
 	return dst
+}
+
+// signer makes the bytes of one write after another, in buffers that stay in the cache.
+type signer struct {
+	write     api.Write
+	name      []byte
+	signed    []byte
+	signature [api.SignatureBytes]byte
+}
+
+// sign returns a request's write, and tells the ledger that it is leaving. All of it, the
+// gateway's name too, is valid only until the next call.
+func (c *signer) sign(r *request, i int) *api.Write {
+	s, w, out := r.owner, &r.writes[i], &c.write
+	g := w.sender
+	out.ID, out.Outbox = w.id(), api.OutboxReport{}
+	if i == 0 || r.writes[i-1].sender != g {
+		c.name = g.appendName(c.name[:0])
+		out.Gateway, out.Outbox = unsafe.String(&c.name[0], len(c.name)), s.reportWith(w)
+	}
+	c.signed = api.AppendSigned(append(c.signed[:0], make([]byte, signingRoom)...), s.options.LogID, out.Gateway, out.ID, nil)
+	head := len(c.signed)
+	c.signed = w.appendPayload(c.signed) // which comes last in what is signed
+	c.signature = g.key.sign(s.options.Population.nonces, g.salt+uint64(w.Seq), c.signed)
+	if w.Purpose == check.Forged {
+		c.signature[w.Seq%api.SignatureBytes] ^= 1
+	}
+	out.Payload, out.Signature = c.signed[head:], c.signature[:]
+	w.Digest = check.Digest(out.Gateway, &out.ID, out.Payload, out.Signature)
+	s.options.Ledger.Sending(&w.Attempt)
+	if i == len(r.writes)-1 {
+		r.signed = true
+		r.markReady()
+	}
+	return out
 }

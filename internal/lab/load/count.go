@@ -2,7 +2,6 @@ package load
 
 import (
 	"time"
-	"unique"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
@@ -15,35 +14,49 @@ const (
 	smallRequestBytes = 32 << 10
 )
 
-func (s *shard) tally(g *group, at time.Duration) *report.Tally {
-	slot := report.Slot{Second: int(at / time.Second), Phase: s.schedule.Load().phase(at), Group: g.index}
-	if s.lastTally == nil || slot != s.lastSlot {
-		if s.tallies[slot] == nil {
-			s.tallies[slot] = &report.Tally{}
+// stretch is the tally of one group and region for the times from one up to another.
+type stretch struct {
+	*report.Tally
+	from, to time.Duration
+	// demand is what a gateway offers for each unit of its weight, if its senders each have a share of 1.
+	demand float64
+}
+
+// tally finds a stretch among the last two, which nearly always hold it. It is valid until the next call.
+func (s *shard) tally(g *group, region int, at time.Duration) *stretch {
+	recent := &s.recent[region*len(s.arrivals)+g.index]
+	for i := range recent {
+		if recent[i].from <= at && at < recent[i].to {
+			return &recent[i]
 		}
-		s.lastSlot, s.lastTally = slot, s.tallies[slot]
 	}
-	return s.lastTally
-}
-
-// demand is the bytes a second that a gateway offers at a time of arrival.
-func (s *shard) demand(gw *gateway, at time.Duration) uint64 {
 	schedule := s.schedule.Load()
-	rate := schedule.rates[gw.group.index][min(schedule.phase(at), len(schedule.spans)-1)]
-	return uint64(rate*gw.weight*gw.group.RecordBytes()*report.DemandUnit) + 1
+	slot := report.Slot{Second: int(at / time.Second), Phase: schedule.phase(at), Group: g.index, Region: region}
+	if s.tallies[slot] == nil {
+		s.tallies[slot] = &report.Tally{}
+	}
+	rate := schedule.rates[g.index][min(slot.Phase, len(schedule.spans)-1)]
+	from, to := schedule.bounds(slot.Phase)
+	recent[1], recent[0] = recent[0], stretch{
+		Tally: s.tallies[slot], from: max(from, at.Truncate(time.Second)), to: min(to, at.Truncate(time.Second)+time.Second),
+		demand: rate * float64(*g.Outboxes) * g.RecordBytes() * report.DemandUnit / *g.Weight,
+	}
+	return &recent[0]
 }
 
-func (s *shard) countArrival(gw *gateway, at time.Duration) {
+func (t *stretch) demandOf(g *sender) uint64 { return uint64(t.demand*g.share) + 1 }
+
+func (s *shard) countArrival(g *sender, at time.Duration) {
 	s.outboxes.add(at, 1)
-	t := s.tally(gw.group, at)
+	t := s.tally(g.group, int(g.region), at)
 	t.Offered++
-	demand := s.demand(gw, at)
-	gw.leftovers.arrive(gw.unborn.seq, demand, gw.waiting())
-	if gw.forged(gw.unborn.seq) {
+	demand := t.demandOf(g)
+	g.leftovers.arrive(g.unborn.seq, demand, g.waiting())
+	if g.forged(g.unborn.seq) {
 		return
 	}
 	s.activity.Asked.Set(at)
-	if gw.leftovers.held {
+	if g.leftovers.held {
 		t.DrainingDemand.Add(demand)
 	} else {
 		t.Demand.Add(demand)
@@ -72,10 +85,33 @@ func (l *leftovers) arrive(seq uint32, demand uint64, waiting int) {
 // delay reports whether a write that is still in the outbox arrived behind them.
 func (l *leftovers) delay(seq uint32) bool { return l.held && seq >= l.from }
 
-func (s *shard) countAnswer(r *request, w *write, result *api.Result, now time.Duration) {
-	t := s.tally(r.group, w.due)
+// countAnswers counts a request's attempts. It adds up a row of like failures before it looks for their reason.
+func (s *shard) countAnswers(r *request, answer results, now time.Duration) {
+	var (
+		in       *report.Tally
+		reason   api.Reason
+		failures int64
+	)
+	for i := range r.writes {
+		w, result := &r.writes[i], answer.at(i)
+		t := s.tally(r.group, r.region, w.due).Tally
+		if s.countAnswer(t, r, w, result, now); result.Outcome == api.Committed {
+			continue
+		}
+		if failures > 0 && (t != in || result.Reason != reason) {
+			in.AddReason(reason, failures)
+			failures = 0
+		}
+		in, reason, failures = t, result.Reason, failures+1
+	}
+	if failures > 0 {
+		in.AddReason(reason, failures)
+	}
+}
+
+func (s *shard) countAnswer(t *report.Tally, r *request, w *write, result *api.Result, now time.Duration) {
 	t.Attempts++
-	lag := r.signed - w.due
+	lag := r.ready - w.due
 	t.Lag.AddWait(lag)
 	// No machine sends a whole period's writes in the instant that they are due.
 	if lag > max(report.LateAfter, r.group.Arrivals.Every/2) {
@@ -93,13 +129,9 @@ func (s *shard) countAnswer(r *request, w *write, result *api.Result, now time.D
 	switch result.Outcome {
 	case api.Committed:
 		t.Ack.AddWait(now - w.due)
-		if w.Purpose == check.Honest {
-			s.countAck(r, w, result, now)
-		}
 		if w.Purpose == check.Resend {
-			s.tally(r.group, now).Resend.AddWait(now - w.resentAt)
+			s.tally(r.group, r.region, now).Resend.AddWait(now - w.resentAt)
 		}
-		return
 	case api.Refused:
 		t.Refused++
 		if result.Reason != reasonUnreachable {
@@ -110,8 +142,6 @@ func (s *shard) countAnswer(r *request, w *write, result *api.Result, now time.D
 	default:
 		t.Unknown++
 	}
-	// The reason may point into a connection's buffer.
-	t.AddReason(unique.Make(result.Reason).Value(), 1)
 }
 
 // countAck counts a write's first acknowledgement.
@@ -122,16 +152,16 @@ func (s *shard) countAck(r *request, w *write, result *api.Result, now time.Dura
 		if len(r.writes)*int(r.group.RecordBytes()) <= smallRequestBytes {
 			s.activity.Committed(r.sent, now)
 		}
-		s.options.Observer.Acked(result.Position, s.start.Add(now))
+		s.options.Observer.Acked(result.Position, now)
 	}
 	if !w.Retry && now-w.arrived <= firstTryWithin {
-		t := s.tally(r.group, w.arrived)
+		t := s.tally(r.group, r.region, w.arrived)
 		t.FirstTry++
 		if !w.behind {
-			t.FirstTryDemand.Add(s.demand(w.gateway, w.arrived))
+			t.FirstTryDemand.Add(t.demandOf(w.sender))
 		}
 	}
-	t := s.tally(r.group, now)
+	t := s.tally(r.group, r.region, now)
 	t.Settle.AddWait(now - w.arrived)
 	if now-w.due <= *r.group.Timeout {
 		t.Goodput++

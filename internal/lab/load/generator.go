@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,24 +13,28 @@ import (
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
-// Endpoint is a proxy or a validator that takes writes.
-type Endpoint struct {
-	Address string      // host:port
-	TLS     *tls.Config // nil for plain text
-}
-
 // Receipt is an acknowledged write that is to be read back.
 type Receipt struct {
-	Attempt  check.Attempt
-	Gateway  string
-	ID       api.ID
-	Endpoint int // that acknowledged it
+	Attempt check.Attempt
+	Gateway string
+	ID      api.ID
+	// Validator acknowledged it. It is -1 behind a proxy.
+	Validator int
 }
 
-// Observer hears of acknowledgements, from many goroutines. It must not block.
+// Lookup is a gateway's signed question about one of its acknowledged writes.
+type Lookup struct {
+	Attempt check.Attempt
+	Request api.OwnLookup
+}
+
+// Observer hears of acknowledgements, and makes the gateways' requests that are no writes.
+// It is called from many goroutines, and must not block.
 type Observer interface {
-	Acked(position uint64, at time.Time)
+	// Acked takes a time since the start of the load.
+	Acked(position uint64, at time.Duration)
 	ReadBack(Receipt)
+	LookUp(Lookup)
 	// CheckIn sends a signed request, and ignores its answer.
 	CheckIn(api.CheckIn)
 }
@@ -40,11 +43,12 @@ type Observer interface {
 type Options struct {
 	Population *Population
 	LogID      api.LogID
-	Endpoints  []Endpoint
-	// Direct says that each endpoint is one validator, and not a proxy.
-	Direct bool
-	// Trunks says that each endpoint is a builtin proxy, which takes many requests on one connection.
-	Trunks bool
+	// Epoch, if set, is the one that ordered requests name.
+	Epoch uint64
+	// Groups that go through edges take that route, and the others Main.
+	Main, Edges Route
+	// RoundTrips, if set, delays each request from one region to an endpoint in another.
+	RoundTrips [][]time.Duration
 	// Connections is the most HTTP connections to hold at once, and the most
 	// requests that one shard has out.
 	Connections int
@@ -55,51 +59,86 @@ type Options struct {
 // Generator runs a Population's load. It is safe for concurrent use.
 type Generator struct {
 	options    Options
-	endpoints  *endpoints
+	routes     []*route
+	stopProbes context.CancelFunc
 	shards     []*shard
 	busyShards atomic.Int32
 	start      time.Time
+	sinceEpoch time.Duration            // of start, from 1970
 	schedule   atomic.Pointer[schedule] // changes only while every shard is locked
 }
 
 // New prepares a generator. Call Close when done with it.
 func New(options Options) (*Generator, error) {
-	s := options.Population.scenario
-	g := &Generator{options: options, endpoints: newEndpoints(options.Endpoints)}
-	g.schedule.Store(fullSchedule(s))
+	g := &Generator{options: options}
+	g.schedule.Store(fullSchedule(options.Population.scenario))
+	g.layRoutes()
 	count := options.Population.shardCount()
 	g.busyShards.Store(int32(count))
 	for i := range count {
 		shard := newShard(g, i, count)
-		var err error
-		switch {
-		case s.Interface == scenario.GRPC:
-			shard.transport, err = newStreamSet(shard)
-		case options.Trunks:
-			shard.transport = newTrunkSet(shard)
-		default:
-			shard.transport, err = newPool(shard, max(options.Connections/count, 1))
-		}
-		if err != nil {
-			g.Close()
-			return nil, err
-		}
 		g.shards = append(g.shards, shard)
+		for _, r := range g.routes {
+			t, err := g.newTransport(shard, r, count)
+			if err != nil {
+				g.Close()
+				return nil, err
+			}
+			shard.transports = append(shard.transports, t)
+		}
 	}
 	return g, nil
 }
 
-// Warm opens the connections that the busiest phase should need, so that the
-// start of a rush does not measure handshakes.
+// layRoutes gives each group its way.
+func (g *Generator) layRoutes() {
+	p := g.options.Population
+	var open context.Context
+	open, g.stopProbes = context.WithCancel(context.Background())
+	given, laid := map[string]Route{"": g.options.Main, scenario.ThroughEdges: g.options.Edges}, map[string]*route{}
+	for i := range p.groups {
+		through := p.groups[i].Through
+		if laid[through] == nil {
+			laid[through] = &route{
+				Route: given[through], index: len(g.routes), health: make([]health, len(given[through].Endpoints)),
+				regional: len(p.scenario.Cluster.Regions) > 1, open: open,
+			}
+			g.routes = append(g.routes, laid[through])
+		}
+		p.groups[i].way = newWay(laid[through], p.groups[i].Via, p.scenario.Cluster.Regions.Count())
+	}
+}
+
+func (g *Generator) newTransport(s *shard, r *route, shards int) (transport, error) {
+	switch r.Protocol {
+	case GRPC:
+		return newStreamSet(s, r)
+	case Trunks:
+		return newTrunkSet(s, r), nil
+	}
+	pools := 0
+	for _, other := range g.routes {
+		if other.Protocol == HTTP {
+			pools += shards
+		}
+	}
+	return newPool(s, r, max(g.options.Connections/pools, 1))
+}
+
+// Warm opens the connections that the busiest phase should need, so that neither the
+// first second nor the start of a rush measures handshakes.
 func (g *Generator) Warm() {
 	poll.GrowTable()
-	inFlight := g.options.Population.requestsInFlight(typicalWait)
-	if !g.options.Direct {
-		inFlight = max(inFlight, min(g.options.Population.requestsInFlight(proxyWait), mostWarm*len(g.options.Endpoints)))
-	}
+	p := g.options.Population
 	var shards sync.WaitGroup
-	for _, shard := range g.shards {
-		shards.Go(func() { shard.transport.warm(inFlight / len(g.shards)) })
+	for _, r := range g.routes {
+		inFlight := p.requestsInFlight(r, typicalWait)
+		if !r.Direct {
+			inFlight = max(inFlight, min(p.requestsInFlight(r, proxyWait), mostWarm*len(r.Endpoints)))
+		}
+		for _, shard := range g.shards {
+			shards.Go(func() { shard.transports[r.index].warm(inFlight / len(g.shards)) })
+		}
 	}
 	shards.Wait()
 }
@@ -108,8 +147,13 @@ func (g *Generator) Warm() {
 // closes once the last phase has ended and every attempt has its outcome, or
 // once ctx is done.
 func (g *Generator) Start(ctx context.Context, at time.Time) <-chan struct{} {
-	g.start = at
+	g.start, g.sinceEpoch = at, time.Duration(at.UnixNano())
 	var shards sync.WaitGroup
+	for i := range g.options.Population.groups {
+		if group := &g.options.Population.groups[i]; group.sample != nil {
+			shards.Go(func() { g.lookUp(ctx, group) })
+		}
+	}
 	for _, shard := range g.shards {
 		shards.Go(func() { shard.run(ctx) })
 	}
@@ -124,7 +168,13 @@ func (g *Generator) Start(ctx context.Context, at time.Time) <-chan struct{} {
 // Close closes the connections. The load must have ended, or never started.
 func (g *Generator) Close() {
 	for _, shard := range g.shards {
-		shard.transport.close()
+		for _, t := range shard.transports {
+			t.close()
+		}
+	}
+	g.stopProbes()
+	for _, r := range g.routes {
+		r.probes.Wait()
 	}
 }
 
@@ -138,6 +188,7 @@ func (g *Generator) EndPhase(phase int) {
 	for _, shard := range g.shards {
 		shard.mu.Lock()
 		defer shard.mu.Unlock()
+		clear(shard.recent)
 	}
 	g.schedule.Store(g.schedule.Load().cut(phase, g.now()))
 }
@@ -159,7 +210,8 @@ func (g *Generator) Collect(visit func(report.Slot, *report.Tally)) {
 	for _, shard := range g.shards {
 		shard.mu.Lock()
 		tallies := shard.tallies
-		shard.tallies, shard.lastTally = map[report.Slot]*report.Tally{}, nil
+		shard.tallies = map[report.Slot]*report.Tally{}
+		clear(shard.recent)
 		shard.mu.Unlock()
 		for slot, tally := range tallies {
 			visit(slot, tally)

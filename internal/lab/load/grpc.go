@@ -19,7 +19,7 @@ const streamQueue = 1024
 // DialGRPC returns a client connection that comes back quickly after a fault.
 func DialGRPC(to Endpoint) (*grpc.ClientConn, error) {
 	// Fixed windows turn off gRPC's probing of the link, which costs a ping a message.
-	const windowBytes = 8 << 20
+	const windowBytes, bufferBytes = 8 << 20, 256 << 10
 	security := insecure.NewCredentials()
 	if to.TLS != nil {
 		security = credentials.NewTLS(to.TLS)
@@ -27,6 +27,7 @@ func DialGRPC(to Endpoint) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+to.Address,
 		grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
 		grpc.WithInitialWindowSize(windowBytes), grpc.WithInitialConnWindowSize(windowBytes),
+		grpc.WithWriteBufferSize(bufferBytes), grpc.WithReadBufferSize(bufferBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: shunFor, Multiplier: 1, MaxDelay: shunFor},
@@ -34,129 +35,180 @@ func DialGRPC(to Endpoint) (*grpc.ClientConn, error) {
 		}))
 }
 
-// streamSet is a shard's write streams, one to each endpoint.
-type streamSet struct {
-	senders []*sender
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+func answersGRPC(ctx context.Context, to Endpoint) bool {
+	conn, err := DialGRPC(to)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+	defer cancel()
+	_, err = weirpb.NewWeirClient(conn).Info(ctx, &weirpb.InfoRequest{})
+	return err == nil
 }
 
-func newStreamSet(s *shard) (transport, error) {
-	ctx, stop := context.WithCancel(context.Background())
-	set := &streamSet{stop: stop}
-	for i, endpoint := range s.endpoints.list {
+var rawCodec = grpc.ForceCodecV2(RawCodec{})
+
+// streamSet is a shard's gRPC connections, one to each endpoint. Each has a stream for
+// writes, and takes ordered requests as calls of their own.
+type streamSet struct {
+	shard    *shard
+	route    *route
+	encoder  encoder
+	lastTag  uint64
+	channels []*channel
+	open     context.Context
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+}
+
+// encoded is a request with its message.
+type encoded struct {
+	*request
+	tag     uint64
+	message *[]byte
+}
+
+func newStreamSet(s *shard, r *route) (transport, error) {
+	set := &streamSet{shard: s, route: r}
+	set.open, set.stop = context.WithCancel(context.Background())
+	for i, endpoint := range r.Endpoints {
 		conn, err := DialGRPC(endpoint)
 		if err != nil {
 			set.close()
 			return nil, err
 		}
-		sender := &sender{shard: s, endpoint: i, conn: conn, queue: make(chan *request, streamQueue), workers: &set.workers}
-		set.senders = append(set.senders, sender)
-		set.workers.Go(func() { sender.run(ctx) })
+		c := &channel{streamSet: set, endpoint: i, conn: conn, queue: make(chan encoded, streamQueue)}
+		set.channels = append(set.channels, c)
+		set.workers.Go(c.run)
 	}
 	return set, nil
 }
 
 func (set *streamSet) send(r *request) bool {
-	select {
-	case set.senders[r.endpoint].queue <- r:
-		return true
-	default:
+	c := set.channels[r.endpoint]
+	if len(c.queue) == cap(c.queue) {
 		return false
 	}
+	set.lastTag++
+	if e := (encoded{r, set.lastTag, set.encoder.encode(r, set.lastTag)}); r.ordered() {
+		set.workers.Go(func() { c.call(e) })
+	} else {
+		c.queue <- e
+	}
+	return true
 }
 
-// poll has nothing to do, since each stream has its own goroutines.
+// flush and poll have nothing to do, since each stream has its own goroutines.
 func (*streamSet) flush() {}
 
 func (*streamSet) poll() bool { return false }
 
 func (set *streamSet) warm(int) {
-	for _, sender := range set.senders {
-		sender.conn.Connect()
+	var openers sync.WaitGroup
+	for _, c := range set.channels {
+		openers.Go(func() { c.openStream() })
 	}
+	openers.Wait()
 }
 
 func (set *streamSet) close() {
 	set.stop()
 	set.workers.Wait()
-	for _, sender := range set.senders {
-		sender.conn.Close()
+	for _, c := range set.channels {
+		c.conn.Close()
 	}
 }
 
-// sender signs and sends for one endpoint, on a stream that it opens again
-// whenever it breaks.
-type sender struct {
-	shard    *shard
+// channel sends to one endpoint, on a stream that it opens again whenever it breaks.
+type channel struct {
+	*streamSet
 	endpoint int
 	conn     *grpc.ClientConn
-	queue    chan *request
-	workers  *sync.WaitGroup
-
-	stream  *stream
-	scribe  scribe
-	message weirpb.WriteRequest
-	writes  []*weirpb.Write
+	queue    chan encoded
+	stream   *stream
 }
 
-func (e *sender) run(ctx context.Context) {
+func (c *channel) run() {
 	for {
 		select {
-		case r := <-e.queue:
-			e.send(ctx, r)
-		case <-ctx.Done():
+		case e := <-c.queue:
+			if e.stale() || !c.route.usable(c.endpoint) || !c.openStream() {
+				c.shard.carry(e.request)
+			} else {
+				c.stream.send(e)
+			}
+		case <-c.open.Done():
 			return
 		}
 	}
 }
 
-func (e *sender) send(ctx context.Context, r *request) {
-	if r.stale() || !e.open(ctx) {
-		e.shard.carry(r)
-		return
-	}
-	writes := e.scribe.sign(r)
-	for i := range writes {
-		if i == len(e.writes) {
-			e.writes = append(e.writes, &weirpb.Write{})
-		}
-		from, to := &writes[i], e.writes[i]
-		to.Gateway, to.Id, to.Payload, to.Signature = from.Gateway, from.ID[:], from.Payload, from.Signature
-		to.SetOutbox(&from.Outbox)
-	}
-	e.message.Tag++
-	e.message.Writes = e.writes[:len(writes)]
-	e.stream.send(r, &e.message)
-}
-
-// open reports whether there is a stream to send on.
-func (e *sender) open(ctx context.Context) bool {
-	if e.stream != nil && e.stream.ctx.Err() == nil {
+// openStream reports whether there is a stream to send on.
+func (c *channel) openStream() bool {
+	if c.stream != nil && c.stream.ctx.Err() == nil {
 		return true
 	}
-	if e.shard.endpoints.shunned[e.endpoint].Load() {
-		return false
-	}
-	began := time.Now()
-	ctx, cancel := context.WithCancel(ctx)
-	client, err := weirpb.NewWeirClient(e.conn).WriteStream(ctx)
-	if err != nil {
+	ctx, cancel := context.WithCancel(c.open)
+	client, ok := c.begin(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, weirpb.Weir_WriteStream_FullMethodName)
+	if !ok {
 		cancel()
-		e.shard.endpoints.shun(e.endpoint, time.Since(began))
 		return false
 	}
-	e.stream = &stream{shard: e.shard, client: client, ctx: ctx, cancel: cancel, pending: map[uint64]*request{}}
-	e.workers.Go(e.stream.receive)
-	e.workers.Go(e.stream.sweep)
+	c.stream = &stream{streamSet: c.streamSet, client: client, ctx: ctx, cancel: cancel, pending: map[uint64]*request{}}
+	c.workers.Go(c.stream.receive)
+	c.workers.Go(c.stream.sweep)
 	return true
+}
+
+// begin starts a call, or shuns the endpoint.
+func (c *channel) begin(ctx context.Context, kind *grpc.StreamDesc, method string) (grpc.ClientStream, bool) {
+	began := time.Now()
+	client, err := c.conn.NewStream(ctx, kind, method, rawCodec)
+	if err != nil {
+		c.route.shun(c.endpoint, time.Since(began))
+	}
+	return client, err == nil
+}
+
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
+// call makes an ordered request.
+func (c *channel) call(e encoded) {
+	ctx, cancel := context.WithDeadline(c.open, c.shard.start.Add(e.deadline))
+	defer cancel()
+	client, ok := c.begin(ctx, &grpc.StreamDesc{}, weirpb.Weir_WriteOrdered_FullMethodName)
+	if !ok {
+		c.shard.carry(e.request)
+		return
+	}
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	e.sent = c.shard.now()
+	switch {
+	case client.SendMsg(e.message) == nil && client.RecvMsg(&d.message) == nil:
+		_, answer := d.decode()
+		e.finishWhole(answer)
+	case c.shard.now() >= e.deadline:
+		e.finishAll(timedOut)
+	default:
+		e.finishAll(closed)
+	}
+}
+
+// finishWhole takes an answer that must have a result for each write.
+func (r *request) finishWhole(answer results) {
+	if len(answer) != len(r.writes) {
+		answer = results{proxyError}
+	}
+	r.finish(answer)
 }
 
 // stream is one life of a write stream. Whoever removes a request from pending
 // finishes it.
 type stream struct {
-	shard  *shard
-	client grpc.BidiStreamingClient[weirpb.WriteRequest, weirpb.WriteResponse]
+	*streamSet
+	client grpc.ClientStream
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -165,17 +217,17 @@ type stream struct {
 	sending uint64              // the tag that Send is busy with, or zero
 }
 
-func (t *stream) send(r *request, message *weirpb.WriteRequest) {
+func (t *stream) send(e encoded) {
 	t.mu.Lock()
 	if t.pending == nil {
 		t.mu.Unlock()
-		t.shard.carry(r)
+		t.shard.carry(e.request)
 		return
 	}
-	r.sent = t.shard.now()
-	t.pending[message.Tag], t.sending = r, message.Tag
+	e.sent = t.shard.now()
+	t.pending[e.tag], t.sending = e.request, e.tag
 	t.mu.Unlock()
-	if t.client.Send(message) != nil {
+	if t.client.SendMsg(e.message) != nil {
 		t.cancel()
 	}
 	t.mu.Lock()
@@ -184,24 +236,15 @@ func (t *stream) send(r *request, message *weirpb.WriteRequest) {
 }
 
 func (t *stream) receive() {
-	for {
-		response, err := t.client.Recv()
-		if err != nil {
-			break
-		}
+	var d decoder
+	for t.client.RecvMsg(&d.message) == nil {
+		tag, answer := d.decode()
 		t.mu.Lock()
-		r := t.pending[response.GetTag()]
-		delete(t.pending, response.GetTag())
+		r := t.pending[tag]
+		delete(t.pending, tag)
 		t.mu.Unlock()
-		switch {
-		case r == nil: // it timed out
-		case len(response.GetResults()) != len(r.results):
-			r.finishAll(proxyError)
-		default:
-			for i, result := range response.GetResults() {
-				r.results[i] = result.API()
-			}
-			r.finish()
+		if r != nil { // or else it has timed out
+			r.finishWhole(answer)
 		}
 	}
 	t.cancel()
@@ -219,8 +262,10 @@ func (t *stream) sweep() {
 	for t.ctx.Err() == nil {
 		time.Sleep(sweepEvery)
 		var expired []*request
-		now := t.shard.now()
-		t.mu.Lock()
+		var now time.Duration
+		if t.mu.Lock(); len(t.pending) > 0 { // before the load, there is no clock
+			now = t.shard.now()
+		}
 		for tag, r := range t.pending {
 			if now < r.deadline {
 				continue
@@ -228,7 +273,7 @@ func (t *stream) sweep() {
 			delete(t.pending, tag)
 			expired = append(expired, r)
 			if tag == t.sending {
-				t.shard.endpoints.shun(r.endpoint, dialTimeout)
+				t.route.shun(r.endpoint, dialTimeout)
 				t.cancel()
 			}
 		}

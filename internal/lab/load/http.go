@@ -3,10 +3,11 @@ package load
 import (
 	"bufio"
 	"bytes"
-	"encoding/base64"
 	"encoding/hex"
+	"slices"
 	"strconv"
 
+	"github.com/segmentio/asm/base64"
 	"github.com/segmentio/encoding/json"
 	"github.com/valyala/fasthttp"
 
@@ -17,32 +18,37 @@ const maxAnswerBytes = 8 << 20
 
 // codec turns requests into HTTP and answers into results, in buffers that it reuses.
 type codec struct {
-	scribe     scribe
+	signer     signer
 	body, wire []byte
 
 	source   bytes.Reader
 	reader   bufio.Reader
 	response fasthttp.Response
 	batch    api.BatchResult
+	last     texts
 }
 
 // encode signs a request. The bytes are valid until the next call.
 func (c *codec) encode(r *request, host string) []byte {
-	writes, path := c.scribe.sign(r), api.PathWrite
-	if len(writes) == 1 {
-		c.body = appendWrite(c.body[:0], &writes[0])
+	first, path := c.signer.sign(r, 0), api.PathWrite
+	report := first.Outbox
+	if r.single() {
+		c.body = appendWrite(c.body[:0], first)
 	} else {
 		path = api.PathWrites
-		c.body = append(c.body[:0], `{"writes":[`...)
-		for i := range writes {
-			c.body = append(appendWrite(c.body, &writes[i]), ',')
+		c.body = appendWrite(append(c.body[:0], `{"writes":[`...), first)
+		for i := 1; i < len(r.writes); i++ {
+			c.body = appendWrite(append(c.body, ','), c.signer.sign(r, i))
 		}
-		c.body = append(c.body[:len(c.body)-1], "]}"...)
+		if c.body = append(c.body, ']'); r.ordered() {
+			c.body, _ = json.Append(append(c.body, `,"order":`...), &r.link.Order, 0) // an Order always encodes
+		}
+		c.body = append(c.body, '}')
 	}
 	wire := append(append(c.wire[:0], "POST "...), path...)
 	wire = append(append(wire, " HTTP/1.1\r\nHost: "...), host...)
-	if writes[0].Outbox.Given {
-		wire = writes[0].Outbox.AppendHeader(append(wire, "\r\n"+api.HeaderOutbox+": "...))
+	if report.Given {
+		wire = report.AppendHeader(append(wire, "\r\n"+api.HeaderOutbox+": "...))
 	}
 	wire = append(wire, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	wire = append(strconv.AppendInt(wire, int64(len(c.body)), 10), "\r\n\r\n"...)
@@ -57,9 +63,16 @@ func appendWrite(dst []byte, w *api.Write) []byte {
 	for _, part := range [...][]byte{w.ID[4:6], w.ID[6:8], w.ID[8:10], w.ID[10:]} {
 		dst = hex.AppendEncode(append(dst, '-'), part)
 	}
-	dst = base64.StdEncoding.AppendEncode(append(dst, `","payload":"`...), w.Payload)
-	dst = base64.StdEncoding.AppendEncode(append(dst, `","signature":"`...), w.Signature)
+	dst = appendBase64(append(dst, `","payload":"`...), w.Payload)
+	dst = appendBase64(append(dst, `","signature":"`...), w.Signature)
 	return append(dst, `"}`...)
+}
+
+func appendBase64(dst, data []byte) []byte {
+	size := base64.StdEncoding.EncodedLen(len(data))
+	dst = slices.Grow(dst, size)[:len(dst)+size]
+	base64.StdEncoding.Encode(dst[len(dst)-size:], data)
+	return dst
 }
 
 // parse reports whether the bytes hold a whole answer.
@@ -76,31 +89,34 @@ func (c *codec) finish(r *request) {
 	for i := range r.writes {
 		r.writes[i].Resent = resent
 	}
-	if len(r.writes) == 1 || c.response.StatusCode() != fasthttp.StatusOK {
-		result := &r.results[0]
-		if _, err := json.Parse(c.response.Body(), result, json.ZeroCopy); err != nil {
-			*result = proxyError
+	if r.single() || c.response.StatusCode() != fasthttp.StatusOK {
+		c.batch.Results = append(c.batch.Results[:0], api.Result{})
+		if _, err := json.Parse(c.response.Body(), &c.batch.Results[0], json.ZeroCopy); err != nil {
+			c.batch.Results[0] = proxyError
 		}
-		normalize(result)
-		r.finishAll(*result)
-		return
+	} else {
+		c.batch.Results = append(c.batch.Results[:0], make([]api.Result, len(r.writes))...)[:0] // Parse does not clear them
+		if _, err := json.Parse(c.response.Body(), &c.batch, json.ZeroCopy); err != nil || len(c.batch.Results) != len(r.writes) {
+			c.batch.Results = append(c.batch.Results[:0], proxyError)
+		}
 	}
-	c.batch.Results = r.results[:0]
-	if _, err := json.Parse(c.response.Body(), &c.batch, json.ZeroCopy); err != nil || len(c.batch.Results) != len(r.results) {
-		r.finishAll(proxyError)
-		return
+	for i := range c.batch.Results {
+		c.normalize(&c.batch.Results[i])
 	}
-	copy(r.results, c.batch.Results)
-	for i := range r.results {
-		normalize(&r.results[i])
-	}
-	r.finish()
+	r.finish(c.batch.Results)
 }
 
-func normalize(result *api.Result) {
-	switch result.Outcome {
-	case api.Committed, api.Refused, api.Unknown, api.Invalid:
-	default:
-		*result = proxyError
+// normalize also frees the result from the answer's buffer.
+func (c *codec) normalize(r *api.Result) {
+	outcomes := [...]api.Outcome{api.Committed, api.Refused, api.Unknown, api.Invalid}
+	at := slices.Index(outcomes[:], r.Outcome)
+	if at < 0 {
+		*r = proxyError
+		return
 	}
+	r.Outcome, r.Reason, r.Scope = outcomes[at], api.Reason(reuse(&c.last.reason, r.Reason)), api.Scope(reuse(&c.last.scope, r.Scope))
+	r.Field, r.Message = reuse(&c.last.field, r.Field), reuse(&c.last.message, r.Message)
 }
+
+// single reports whether the request takes the route for one write.
+func (r *request) single() bool { return len(r.writes) == 1 && !r.ordered() }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -16,16 +17,18 @@ import (
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
+var synthetic = Signing{Scheme: api.Synthetic, Secret: "secret"}
+
 func population(t *testing.T, text string) *Population {
 	t.Helper()
 	s, err := scenario.Parse([]byte("name: test\n" + text))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return NewPopulation(s, Whole, api.Synthetic, "secret")
+	return NewPopulation(s, Whole, synthetic)
 }
 
-func arrivals(c *schedule, g *identity) (times []time.Duration) {
+func arrivals(c *schedule, g *sender) (times []time.Duration) {
 	for next := (cursor{mark: g.gap(0)}); c.arrival(g.group, next.mark) != never; g.advance(&next) {
 		times = append(times, c.arrival(g.group, next.mark))
 	}
@@ -39,7 +42,7 @@ phases: [{for: 10s, rate: 1100}, {for: 5s, rate: 0}, {for: 2s, rate: 11000}]`)
 	c := fullSchedule(p.scenario)
 	for rank, want := range [][3]float64{{6000, 0, 12000}, {3000, 0, 6000}, {2000, 0, 4000}} {
 		var got [3]float64
-		times := arrivals(c, &p.identities[rank])
+		times := arrivals(c, &p.senders[rank])
 		for _, at := range times {
 			got[c.phase(at)]++
 		}
@@ -62,26 +65,26 @@ phases: [{for: 10s, rate: 200}, {for: 1s, rate: 200}]`)
 		t.Errorf("the load ends at %v", cut.end())
 	}
 	later := func(at time.Duration) bool { return at >= cutAt }
-	for i := range p.identities {
-		before, after := arrivals(full, &p.identities[i]), arrivals(cut, &p.identities[i])
+	for i := range p.senders {
+		before, after := arrivals(full, &p.senders[i]), arrivals(cut, &p.senders[i])
 		if !slices.Equal(before[:slices.IndexFunc(before, later)], after[:slices.IndexFunc(after, later)]) {
-			t.Errorf("%s: arrivals before the cut changed", p.identities[i].name)
+			t.Errorf("%s: arrivals before the cut changed", p.senders[i].name())
 		}
 	}
 	want := []time.Duration{0, time.Second, 2 * time.Second, cutAt}
-	if bursts := slices.Compact(arrivals(cut, &p.identities[1])); !slices.Equal(bursts, want) {
+	if bursts := slices.Compact(arrivals(cut, &p.senders[1])); !slices.Equal(bursts, want) {
 		t.Errorf("bursts at %v", bursts)
 	}
 }
 
-func (g *gateway) testWrite(seq uint32, arrived time.Time) *write {
-	return &write{Attempt: check.Attempt{Key: check.Key{Seq: seq}}, gateway: g, tick: g.nextTick(arrived)}
+func (g *sender) testWrite(seq uint32, arrived time.Time) *write {
+	return &write{Attempt: check.Attempt{Key: check.Key{Seq: seq}}, sender: g, tick: g.nextTick(time.Duration(arrived.UnixNano()))}
 }
 
 // IDs with a visible counter would flatter a format that packs them.
 func TestIDsAreAsRandomAsAClients(t *testing.T) {
 	const count = 4000
-	g := &gateway{identity: &population(t, "gateways: [{}]\nphases: [{for: 1s}]").identities[0]}
+	g := &population(t, "gateways: [{}]\nphases: [{for: 1s}]").senders[0]
 	var previous uint64
 	var flips [62]int
 	for seq := range uint32(count) {
@@ -100,13 +103,13 @@ func TestIDsAreAsRandomAsAClients(t *testing.T) {
 func TestAnIDLeadsBackToItsWrite(t *testing.T) {
 	p := population(t, "gateways: [{name: a-1, count: 2}, {name: a, count: 2, ids: random}]\nphases: [{for: 1s}]")
 	arrived := time.UnixMilli(1_800_000_000_123)
-	for i := range p.identities {
-		g := &gateway{identity: &p.identities[i]}
+	for i := range p.senders {
+		g := &p.senders[i]
 		var previous api.ID
 		for _, seq := range []uint32{0, 1, 255, 256, 1 << 20, math.MaxUint32} {
 			id := g.testWrite(seq, arrived).id()
-			if key, ours := p.Key(g.name, &id); !ours || key != (check.Key{Gateway: g.index, Seq: seq}) {
-				t.Errorf("write %d of %s came back as %v", seq, g.name, key)
+			if key, ours := p.Key(g.name(), &id); !ours || key != (check.Key{Sender: g.index, Seq: seq}) {
+				t.Errorf("write %d of %s came back as %v", seq, g.name(), key)
 			}
 			if g.group.IDs == scenario.Random {
 				if id.Version() != 4 {
@@ -125,8 +128,59 @@ func TestAnIDLeadsBackToItsWrite(t *testing.T) {
 	}
 }
 
+func TestAnOutboxsIDsAreLikeDerivedOnes(t *testing.T) {
+	p := population(t, "gateways: [{count: 2, outboxes: 300}]\nphases: [{for: 1s}]")
+	arrived := time.UnixMilli(1_800_000_000_123)
+	// The bits that are the same in all derived IDs of one time are the same in these, and no others.
+	fixed := func(id func(i int) api.ID) (always, ever api.ID) {
+		always = id(0)
+		for i := range p.senders {
+			for at, bits := range id(i) {
+				always[at], ever[at] = always[at]&bits, ever[at]|bits
+			}
+		}
+		return always, ever
+	}
+	always, ever := fixed(func(i int) api.ID {
+		g := &p.senders[i]
+		id := g.testWrite(uint32(i)<<20, arrived).id()
+		if key, ours := p.Key(g.name(), &id); !ours || key != (check.Key{Sender: g.index, Seq: uint32(i) << 20}) {
+			t.Errorf("a write of %s came back as %v", p.Name(g.index), key)
+		}
+		return id
+	})
+	wantAlways, wantEver := fixed(func(i int) api.ID {
+		id, _ := api.DeriveID(strconv.Itoa(i), arrived)
+		return id
+	})
+	if always != wantAlways || ever != wantEver || len(p.Registrations()) != 2 {
+		t.Errorf("the IDs span %v to %v, want %v to %v", always, ever, wantAlways, wantEver)
+	}
+}
+
+func TestPartsShareAGatewayAndKeepToTheirRegions(t *testing.T) {
+	whole := population(t, "cluster: {regions: {a: 1, b: 1, c: 1}}\ngateways: [{outboxes: 24}, {count: 10, region: b}]\nphases: [{for: 1s}]")
+	for of := 2; of <= 7; of++ {
+		owners := make([]int, len(whole.senders))
+		for index := range of {
+			p := NewPopulation(whole.scenario, Part{index, of}, synthetic)
+			for _, g := range p.senders {
+				if owners[g.index]++; g.region != whole.senders[g.index].region || of >= 3 && int(g.region) != index%3 || g.group.index == 1 && g.region != 1 {
+					t.Errorf("part %d of %d has %s, in region %d", index, of, p.Name(g.index), g.region)
+				}
+			}
+			if p.groups[0].share == 0 {
+				t.Errorf("part %d of %d has none of the first gateway's load", index, of)
+			}
+		}
+		if slices.Min(owners) != 1 || slices.Max(owners) != 1 {
+			t.Errorf("with %d parts, the senders have %v owners", of, owners)
+		}
+	}
+}
+
 func TestPayloadsCoverTheirRange(t *testing.T) {
-	g := &gateway{identity: &population(t, "gateways: [{payload_bytes: [0, 9]}]\nphases: [{for: 1s}]").identities[0]}
+	g := &population(t, "gateways: [{payload_bytes: [0, 9]}]\nphases: [{for: 1s}]").senders[0]
 	sizes := map[int]bool{}
 	for seq := range uint32(500) {
 		w, conflict := g.testWrite(seq, time.Time{}), g.testWrite(seq, time.Time{})

@@ -24,6 +24,7 @@ const (
 // for each connection costs twice the CPU.
 type pool struct {
 	shard  *shard
+	route  *route
 	poller *poll.Poller
 	codec  codec
 	limit  int
@@ -42,11 +43,11 @@ type pool struct {
 	buffer []byte
 }
 
-func newPool(s *shard, limit int) (transport, error) {
+func newPool(s *shard, r *route, limit int) (transport, error) {
 	poller, err := poll.New()
-	count := len(s.endpoints.list)
+	count := len(r.Endpoints)
 	return &pool{
-		shard: s, poller: poller, limit: limit, idle: make([][]*connection, count),
+		shard: s, route: r, poller: poller, limit: limit, idle: make([][]*connection, count),
 		dialing: make([]int, count), dialed: make(chan dialResult, count*maxDials),
 	}, err
 }
@@ -57,7 +58,7 @@ func (p *pool) send(r *request) bool {
 		return false
 	}
 	c.request, p.deadlines[c.socket.fd] = r, r.deadline
-	wire := p.codec.encode(r, p.shard.endpoints.list[c.endpoint].Address)
+	wire := p.codec.encode(r, p.route.Endpoints[c.endpoint].Address)
 	r.sent = p.shard.now()
 	if _, err := c.stream.Write(wire); err != nil {
 		p.drop(c, closed)
@@ -76,8 +77,8 @@ func (p *pool) take(r *request) *connection {
 	if len(p.idle[r.endpoint]) > 0 {
 		return pop(&p.idle[r.endpoint])
 	}
-	for _, endpoint := range p.shard.endpoints.among(r.group.Via) {
-		if len(p.idle[endpoint]) > 0 && !p.shard.endpoints.shunned[endpoint].Load() {
+	for _, endpoint := range r.group.way.near[p.route.Endpoints[r.endpoint].Region] {
+		if len(p.idle[endpoint]) > 0 && p.route.usable(endpoint) {
 			r.endpoint = endpoint
 			return pop(&p.idle[endpoint])
 		}
@@ -104,7 +105,7 @@ func (p *pool) grow(endpoint int) {
 	}
 	p.count++
 	p.dialing[endpoint]++
-	go func() { p.dialed <- p.shard.endpoints.dial(endpoint, false) }()
+	go func() { p.dialed <- p.route.dial(endpoint, false) }()
 }
 
 // adopt takes a connection that count already includes.
@@ -200,7 +201,7 @@ func (p *pool) warm(inFlight int) {
 	for endpoint := range made {
 		dialers.Go(func() {
 			for range each {
-				c := p.shard.endpoints.dial(endpoint, true).connection
+				c := p.route.dial(endpoint, true).connection
 				if c == nil {
 					return
 				}

@@ -1,14 +1,14 @@
 // Package load plays a scenario's gateways against a cluster, open loop.
 //
-// Everything about a write follows from the seed, its gateway and its sequence
-// number there: when it arrives, its ID, its payload, and whether it is later
-// sent again. An outbox of any length is therefore two cursors. Only a file's
-// lines go to whichever write is next to leave.
+// A sender is a gateway, or one of the outboxes that share a gateway's name. Everything
+// about a write follows from the seed, its sender and its sequence number there: when it
+// arrives, its ID, its payload, and whether it is later sent again. A backlog of any
+// length is therefore two cursors. Only a file's lines go to whichever write is next to leave.
 package load
 
 import (
 	"crypto/sha256"
-	"math"
+	"fmt"
 	"runtime"
 	"slices"
 	"strconv"
@@ -22,95 +22,148 @@ import (
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
-// Part is one of several machines' shares of the gateways.
-type Part struct {
-	Index int // from 0
-	Of    int
-}
-
-// Whole is the Part that holds every gateway.
-var Whole = Part{Of: 1}
-
-// group is a scenario's group, and where its gateways lie among all.
+// group is a scenario's group, and where its senders lie among all.
 type group struct {
 	*scenario.Group
 	index int
 	first uint32
-	turns atomic.Uint32 // writes that have left their outboxes
+	// batchLimit is the group's batch, or fewer writes if that could be too many bytes.
+	batchLimit int
+	overGRPC   bool
+	// derived says that its IDs are like those of api.DeriveID.
+	derived bool
+	// share is how much of its load this Part has.
+	share  float64
+	way    way
+	sample *sample        // nil unless it makes lookups
+	turns  *atomic.Uint32 // counts the lines that it has taken, if it has a payload file
 }
 
-// identity is all that is fixed about a gateway.
+// identity is all that is fixed about a sender.
 type identity struct {
+	key    key
 	group  *group
 	index  uint32
-	name   string
-	signer api.Signer
+	rank   uint32 // of its gateway in the group, from 1
+	outbox uint16
+	region uint16
 	salt   uint64  // of all its draws
-	weight float64 // its part of its group's rate
+	share  float64 // its part of its group's rate
 }
 
-// Population is the gateways that one Part drives.
+func (g *identity) appendName(dst []byte) []byte {
+	return strconv.AppendUint(append(append(dst, g.group.Name...), '-'), uint64(g.rank), 10)
+}
+
+func (g *identity) name() string { return string(g.appendName(nil)) }
+
+// Population is the senders that one Part drives. It serves one Generator.
 type Population struct {
 	scenario   *scenario.Scenario
 	part       Part
-	scheme     api.Scheme
+	signing    Signing
+	nonces     *nonces // nil unless signatures come from them
 	groups     []group
 	groupNames map[string]*group
-	identities []identity // every part.Of-th of all the scenario's
+	senders    []sender
+	ours       []bool // for each of the whole scenario's senders
 }
 
-// NewPopulation derives the gateways. Their keys come from the secret, so that
-// nobody else can sign for them, and a later run registers the same keys.
-func NewPopulation(s *scenario.Scenario, part Part, scheme api.Scheme, secret string) *Population {
-	p := &Population{scenario: s, part: part, scheme: scheme, groups: make([]group, len(s.Gateways)), groupNames: map[string]*group{}}
-	var index uint32
+// NewPopulation derives the senders.
+func NewPopulation(s *scenario.Scenario, part Part, signing Signing) *Population {
+	p := &Population{scenario: s, part: part, signing: signing, groups: make([]group, len(s.Gateways))}
+	p.senders = make([]sender, 0, s.SenderCount()/part.Of+1)
+	p.groupNames, p.ours = map[string]*group{}, make([]bool, s.SenderCount())
+	places := newPlacement(s.Cluster.Regions, part)
+	var first uint32
 	for i := range p.groups {
-		g := &p.groups[i]
-		*g = group{Group: &s.Gateways[i], index: i, first: index}
-		p.groupNames[g.Name] = g
-		var total float64
-		for rank := range *g.Count {
-			total += math.Pow(float64(rank+1), -g.Zipf)
-		}
-		for rank := range *g.Count {
-			if p.owns(index) {
-				p.identities = append(p.identities, identity{
-					group: g, index: index, name: g.Name + "-" + strconv.Itoa(rank+1),
-					salt:   payload.Mix(payload.Mix(s.Seed) + uint64(index)),
-					weight: math.Pow(float64(rank+1), -g.Zipf) / total,
-				})
+		p.groups[i] = newGroup(s, i, first)
+		p.groupNames[s.Gateways[i].Name] = &p.groups[i]
+		p.addSenders(&p.groups[i], places)
+		first += uint32(s.Gateways[i].Senders())
+	}
+	p.deriveKeys()
+	return p
+}
+
+func newGroup(s *scenario.Scenario, index int, first uint32) group {
+	g := group{Group: &s.Gateways[index], index: index, first: first}
+	g.batchLimit = min(*g.Batch, api.MaxRequestBytes/wireBytes(g.MaxPayloadBytes()))
+	g.overGRPC = s.Interface == scenario.GRPC && g.Through == ""
+	g.derived = g.IDs != scenario.Random && (g.Ordered || *g.Outboxes > 1)
+	if g.LookupsPerSecond > 0 {
+		g.sample = new(sample)
+	}
+	if g.PayloadFile != "" {
+		g.turns = new(atomic.Uint32)
+	}
+	return g
+}
+
+func (p *Population) addSenders(g *group, places *placement) {
+	index, skew := g.first, g.Skew()
+	for rank := range *g.Count {
+		for outbox := range *g.Outboxes {
+			if region, ours := places.next(g.Region); ours {
+				p.senders = append(p.senders, sender{identity: identity{
+					group: g, index: index, rank: uint32(rank + 1), outbox: uint16(outbox), region: uint16(region),
+					salt: payload.Mix(payload.Mix(p.scenario.Seed) + uint64(index)), share: skew(rank) / float64(*g.Outboxes),
+				}})
+				p.ours[index] = true
+				g.share += p.senders[len(p.senders)-1].share
 			}
 			index++
 		}
 	}
+}
+
+func (p *Population) deriveKeys() {
 	var workers sync.WaitGroup
-	for share := range slices.Chunk(p.identities, len(p.identities)/runtime.GOMAXPROCS(0)+1) {
+	if p.signing.pooled() {
+		workers.Go(func() { p.nonces = sharedNonces() })
+	}
+	for some := range slices.Chunk(p.senders, len(p.senders)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
-			for i := range share {
-				share[i].signer = api.NewSigner(scheme, sha256.Sum256([]byte("weir-bench\x00"+share[i].name+"\x00"+secret)))
+			for i := range some {
+				some[i].key = newKey(p.signing, sha256.Sum256([]byte("weir-bench\x00"+some[i].name()+"\x00"+p.signing.Secret)))
 			}
 		})
 	}
 	workers.Wait()
-	return p
 }
 
-func (p *Population) owns(index uint32) bool { return int(index)%p.part.Of == p.part.Index }
-
 // Registrations lists the gateways as the cluster must know them.
-func (p *Population) Registrations() []api.NewGateway {
-	list := make([]api.NewGateway, len(p.identities))
-	for i := range list {
-		key := p.identities[i].signer.PublicKey()
-		list[i] = api.NewGateway{Name: p.identities[i].name, PublicKey: key[:]}
+func (p *Population) Registrations() (list []api.NewGateway) {
+	for i := range p.senders {
+		if g := &p.senders[i]; i == 0 || g.group != p.senders[i-1].group || g.rank != p.senders[i-1].rank {
+			list = append(list, api.NewGateway{Name: g.name(), PublicKey: g.key.public[:], Weight: *g.group.Weight})
+		}
 	}
 	return list
 }
 
-// Name returns the name of one of the Part's gateways.
-func (p *Population) Name(gateway uint32) string { return p.identities[int(gateway)/p.part.Of].name }
+// NewLedger returns a ledger for the population's writes.
+func (p *Population) NewLedger(violations *check.Violations) *check.Ledger {
+	ledger := check.NewLedger(p.scenario.SenderCount(), p, violations)
+	for i := range p.senders {
+		if p.senders[i].group.Ordered {
+			ledger.KeepsOrder(p.senders[i].index)
+		}
+	}
+	return ledger
+}
 
-// Key finds the write that a record would be, if its gateway is one of the Part's.
+// Name implements check.Names.
+func (p *Population) Name(sender uint32) string {
+	g := &p.groups[slices.IndexFunc(p.groups, func(g group) bool { return sender < g.first+uint32(g.Senders()) })]
+	place := int(sender - g.first)
+	if *g.Outboxes == 1 {
+		return fmt.Sprintf("%s-%d", g.Name, place+1)
+	}
+	return fmt.Sprintf("outbox %d of %s-%d", place%*g.Outboxes+1, g.Name, place / *g.Outboxes + 1)
+}
+
+// Key implements check.Names.
 func (p *Population) Key(gateway string, id *api.ID) (key check.Key, ours bool) {
 	hyphen := strings.LastIndexByte(gateway, '-')
 	g := p.groupNames[gateway[:max(hyphen, 0)]]
@@ -118,8 +171,10 @@ func (p *Population) Key(gateway string, id *api.ID) (key check.Key, ours bool) 
 	if g == nil || err != nil || rank < 1 || rank > *g.Count {
 		return check.Key{}, false
 	}
-	key = check.Key{Gateway: g.first + uint32(rank-1), Seq: seqOf(id)}
-	return key, p.owns(key.Gateway)
+	outbox, seq := numbersIn(id)
+	outboxes := uint32(*g.Outboxes)
+	key = check.Key{Sender: g.first + uint32(rank-1)*outboxes + outbox%outboxes, Seq: seq}
+	return key, p.part.Of == 1 || p.ours[key.Sender]
 }
 
 // topic keeps apart the draws made for one write.
@@ -143,4 +198,9 @@ func (g *identity) bits(seq uint32, t topic) uint64 {
 // draw is uniform in [0, 1).
 func (g *identity) draw(seq uint32, t topic) float64 { return float64(g.bits(seq, t)>>11) / (1 << 53) }
 
-func (g *identity) forged(seq uint32) bool { return g.draw(seq, drawForged) < g.group.BadSignatures }
+// chosen picks a fraction of the writes.
+func (g *identity) chosen(seq uint32, t topic, fraction float64) bool {
+	return fraction > 0 && g.draw(seq, t) < fraction
+}
+
+func (g *identity) forged(seq uint32) bool { return g.chosen(seq, drawForged, g.group.BadSignatures) }

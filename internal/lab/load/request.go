@@ -2,10 +2,10 @@ package load
 
 import (
 	"encoding/base64"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/lab/check"
 )
 
 // batchLinger is the longest that a part-filled batch waits for more writes
@@ -16,40 +16,31 @@ const batchLinger = 10 * time.Millisecond
 // streamLinger is the same for a message on a stream, which fills sooner.
 const streamLinger = 2 * time.Millisecond
 
-// ReasonNeverSent is for a write that the generator gave up before sending it. Its gateway
-// counts that as a timeout, but no validator ever had it.
-const ReasonNeverSent api.Reason = "never_sent"
-
-// Other reasons that the generator gives for outcomes that no validator reported.
-const (
-	reasonUnreachable api.Reason = "unreachable"
-	reasonTimeout     api.Reason = "gateway_timeout"
-	reasonClosed      api.Reason = "connection_closed"
-	reasonProxy       api.Reason = "proxy_error"
-)
-
-var (
-	unreachable = api.Result{Outcome: api.Refused, Reason: reasonUnreachable}
-	timedOut    = api.Result{Outcome: api.Unknown, Reason: reasonTimeout}
-	neverSent   = api.Result{Outcome: api.Unknown, Reason: ReasonNeverSent}
-	closed      = api.Result{Outcome: api.Unknown, Reason: reasonClosed}
-	proxyError  = api.Result{Outcome: api.Unknown, Reason: reasonProxy}
-)
-
-// request is writes of one group that travel together.
+// request is writes of one group and region that travel together.
 type request struct {
-	owner *shard
-	group *group
-	// spread is true until a heavy gateway's request has gone to any shard to be sent.
+	owner  *shard
+	group  *group
+	region int
+	writes []write
+	// An ordered request has a link, and keeps its results until its turn. Any other has a lane.
+	link    link
+	results results
+	lane    *lane
+	// spread is true until a heavy sender's request has gone to any shard to be sent.
 	spread   bool
-	lane     *lane
-	writes   []write
-	results  []api.Result
+	signed   bool
 	deadline time.Duration
 	endpoint int
-	// signed is when the request was first ready to go, or zero before that,
-	// and sent is when it went.
-	signed, sent time.Duration
+	// ready is when the request could first have gone, or zero before that, and sent is when it went.
+	ready, sent time.Duration
+}
+
+func (r *request) ordered() bool { return r.lane == nil }
+
+func (r *request) markReady() {
+	if r.ready == 0 {
+		r.ready = r.owner.now()
+	}
 }
 
 // stale reports whether a request has spent half its timeout waiting to be sent.
@@ -59,125 +50,110 @@ func (r *request) stale() bool { return r.owner.now() >= r.deadline-*r.group.Tim
 
 // lane packs writes into requests.
 type lane struct {
-	open     *request
-	closes   time.Duration // when open goes, full or not
-	inFlight int
-	freed    time.Duration // when a request last came back
+	open       *request
+	closes     time.Duration // when open goes, full or not
+	inFlight   int32
+	lastLength int32         // of a request
+	freed      time.Duration // when a request last came back
 }
 
-// batchLimit is the group's batch, or fewer writes if that could be too many bytes.
-func (g *group) batchLimit() int {
-	const envelopeBytes = 320 // of JSON around a payload
-	return min(*g.Batch, api.MaxRequestBytes/(base64.StdEncoding.EncodedLen(g.MaxPayloadBytes())+envelopeBytes))
+// wireBytes is about the size of a write in JSON.
+func wireBytes(payloadBytes int) int {
+	const envelopeBytes = 320
+	return base64.StdEncoding.EncodedLen(payloadBytes) + envelopeBytes
 }
 
-func (s *shard) pack(l *lane, w *write) {
-	if l.open == nil {
-		if len(s.spare) > 0 {
-			l.open = pop(&s.spare)
-		} else {
-			l.open = &request{}
-		}
-		*l.open = request{
-			owner: s, group: w.gateway.group, spread: w.gateway.heavy, lane: l,
-			writes: l.open.writes[:0], results: l.open.results[:0],
-		}
-		s.out++
+func (s *shard) newRequest(g *sender) *request {
+	spare := &s.spare[g.group.index]
+	if len(*spare) == 0 {
+		*spare = append(*spare, new(request))
 	}
-	r := l.open
-	r.writes, r.results = append(r.writes, *w), append(r.results, api.Result{})
-	if len(r.writes) == r.group.batchLimit() {
-		s.dispatch(l, w.due)
-	} else if len(r.writes) == 1 {
-		l.closes = w.due + s.linger
+	r := pop(spare)
+	*r = request{owner: s, group: g.group, region: int(g.region), writes: r.writes[:0], results: r.results[:0]}
+	s.out++
+	return r
+}
+
+func (s *shard) recycle(r *request) {
+	s.out, s.writesOut = s.out-1, s.writesOut-len(r.writes)
+	s.spare[r.group.index] = append(s.spare[r.group.index], r)
+}
+
+// place returns room for a write in a sender's lane. The caller fills it, and then calls pack.
+func (s *shard) place(g *sender) *write {
+	l := g.lane
+	if l.open == nil {
+		l.open = s.newRequest(g)
+		l.open.lane, l.open.spread = l, g.heavy
+	}
+	r, count := l.open, len(l.open.writes)
+	if count == cap(r.writes) {
+		// Growing by steps would leave garbage just when a rush begins.
+		r.writes = slices.Grow(r.writes, max(int(l.lastLength)-count, 1))
+	}
+	r.writes = r.writes[:count+1]
+	s.writesOut++
+	return &r.writes[count]
+}
+
+// pack takes the write that has just been placed in a lane, and was due at a time.
+func (s *shard) pack(l *lane, due time.Duration) {
+	if len(l.open.writes) == l.open.group.batchLimit {
+		s.dispatch(l, due)
+	} else if len(l.open.writes) == 1 {
+		l.closes = due + l.open.group.linger()
 		s.packing.push(l.closes, l)
 	}
+}
+
+func (g *group) linger() time.Duration {
+	if g.overGRPC {
+		return streamLinger
+	}
+	return batchLinger
 }
 
 // dispatch closes a lane's request, which became free to go at a given time.
 func (s *shard) dispatch(l *lane, free time.Duration) {
 	r := l.open
-	l.open = nil
+	l.open, l.lastLength = nil, int32(len(r.writes))
 	l.inFlight++
 	for i := range r.writes {
 		// Waiting for a batch is the gateway's own choice, up to the linger.
 		// Any longer wait is the generator's, and counts.
 		w := &r.writes[i]
-		w.due = max(w.due, min(free, w.due+s.linger))
+		w.due = max(w.due, min(free, w.due+r.group.linger()))
 		r.deadline = max(r.deadline, w.due+*r.group.Timeout)
 	}
 	s.ready = append(s.ready, r)
 }
 
-// scribe makes the bytes of writes, in buffers that it reuses.
-type scribe struct {
-	writes []api.Write
-	bytes  []byte // every payload and signature
-	signed []byte
-}
-
-// sign returns a request's writes, which are valid until the next call.
-func (c *scribe) sign(r *request) []api.Write {
-	s := r.owner
-	c.writes, c.bytes = c.writes[:0], c.bytes[:0]
-	for i := range r.writes {
-		w, gw, start := &r.writes[i], r.writes[i].gateway, len(c.bytes)
-		c.writes = append(c.writes, api.Write{Gateway: gw.name, ID: w.id()})
-		out := &c.writes[i]
-		if i == 0 || r.writes[i-1].gateway != gw {
-			out.Outbox = w.outbox
-		}
-		c.bytes = w.appendPayload(c.bytes)
-		out.Payload = c.bytes[start:]
-		if !w.isSigned {
-			c.signed = api.AppendSigned(c.signed[:0], s.options.LogID, gw.name, out.ID, out.Payload)
-			w.signature, w.isSigned = gw.signer.Sign(c.signed), true
-			if w.Purpose == check.Forged {
-				w.signature[w.Seq%api.SignatureBytes] ^= 1
-			}
-		}
-		c.bytes = append(c.bytes, w.signature[:]...)
-		out.Signature = c.bytes[len(c.bytes)-len(w.signature):]
-		w.Digest = check.Digest(gw.name, &out.ID, out.Payload, out.Signature)
-		s.options.Ledger.Sending(&w.Attempt)
-	}
-	if r.signed == 0 {
-		r.signed = s.now()
-	}
-	return c.writes
-}
-
 // finishAll gives all of a request's writes the same result.
-func (r *request) finishAll(result api.Result) {
-	for i := range r.results {
-		r.results[i] = result
-	}
-	r.finish()
-}
+func (r *request) finishAll(result api.Result) { r.finish(results{result}) }
 
-// finish returns a request, whose results are filled in, to its owner. That
-// keeps none of their strings.
-func (r *request) finish() {
+// finish returns a request to its owner, from any goroutine.
+func (r *request) finish(answer results) {
 	s := r.owner
 	now := s.now()
-	if r.signed == 0 {
-		r.signed = now
-	} else {
-		for i := range r.writes {
-			s.options.Ledger.Answered(&r.writes[i].Attempt, &r.results[i])
-		}
+	r.markReady()
+	for i := 0; r.signed && !r.ordered() && i < len(r.writes); i++ {
+		s.options.Ledger.Answered(&r.writes[i].Attempt, answer.at(i))
 	}
-	if s.options.Direct && r.results[0].Scope == api.ScopeValidator {
-		s.endpoints.leave(r.group.Via, r.endpoint)
-	}
+	r.group.way.learn(r.endpoint, &answer[0], r.sent, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r.lane.inFlight--
-	r.lane.freed = now
-	for i := range r.writes {
-		s.countAnswer(r, &r.writes[i], &r.results[i], now)
-		s.react(&r.writes[i], &r.results[i], r.endpoint, now)
+	s.countAnswers(r, answer, now)
+	if r.ordered() {
+		r.results, r.link.answered = append(r.results, answer...), now
+		s.landed = append(s.landed, r)
+		return
 	}
-	s.out--
-	s.spare = append(s.spare, r)
+	r.lane.inFlight--
+	if r.lane.freed = now; r.lane.open != nil {
+		s.stir(r.writes[0].sender)
+	}
+	for i := range r.writes {
+		s.react(r, &r.writes[i], answer.at(i), now)
+	}
+	s.recycle(r)
 }

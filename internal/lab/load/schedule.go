@@ -16,7 +16,7 @@ const never = time.Duration(math.MaxInt64)
 // of the load.
 //
 // Arrivals are placed by mark: the number of writes that their group is
-// expected to have offered so far. A gateway's marks are a Poisson process of
+// expected to have offered so far. A sender's marks are a Poisson process of
 // fixed rate, so they need not change when a phase does, or ends early.
 type schedule struct {
 	scenario *scenario.Scenario
@@ -72,6 +72,14 @@ func (c *schedule) phase(at time.Duration) int {
 	return sort.Search(len(c.spans), func(p int) bool { return at < c.spans[p].End })
 }
 
+// bounds returns when a phase runs. The one after the last has no end.
+func (c *schedule) bounds(phase int) (from, to time.Duration) {
+	if phase == len(c.spans) {
+		return c.end(), never
+	}
+	return c.spans[phase].Start, c.spans[phase].End
+}
+
 // arrival returns when a group reaches a mark above zero.
 func (c *schedule) arrival(g *group, mark float64) time.Duration {
 	ends := c.ends[g.index]
@@ -86,14 +94,14 @@ func (c *schedule) arrival(g *group, mark float64) time.Duration {
 	return min(c.spans[p].Start+offset, c.spans[p].End-1)
 }
 
-// cursor points at one of a gateway's writes.
+// cursor points at one of a sender's writes.
 type cursor struct {
 	seq  uint32
 	mark float64
 }
 
 func (g *identity) gap(seq uint32) float64 {
-	return max(-math.Log(1-g.draw(seq, drawGap)), 1e-12) / g.weight
+	return max(-math.Log(1-g.draw(seq, drawGap)), 1e-12) / g.share
 }
 
 func (g *identity) advance(c *cursor) {

@@ -7,15 +7,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/weirlog/weir/client/pace"
 	"github.com/weirlog/weir/internal/lab/payload"
 	"github.com/weirlog/weir/internal/lab/poll"
 	"github.com/weirlog/weir/internal/lab/report"
-	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
 const (
-	// sendBatch is the most requests sent before a shard reads answers again.
-	sendBatch = 32
+	// A shard reads answers again once it has sent so many requests, or so many writes.
+	sendBatch, sendBatchWrites = 32, 2048
+	mostWritesOut              = 1 << 20
 	// sweepEvery is how late a request may time out.
 	sweepEvery = 10 * time.Millisecond
 )
@@ -33,57 +34,58 @@ type transport interface {
 	close()
 }
 
-// shard is a loop that runs some of the gateways. It signs and does its I/O
+// shard is a loop that runs some of the senders. It signs and does its I/O
 // outside its lock.
 type shard struct {
 	*Generator
-	transport transport
-	linger    time.Duration
-	turn      int // spreads requests over endpoints; only the loop touches it
+	// Only the loop touches these.
+	transports []transport                    // by route
+	waiting    [][]*request                   // by route, while its transport is full, until they are stale
+	travelling queue[time.Duration, *request] // on their way to another region
+	turn       int                            // spreads requests over endpoints
 
-	mu       sync.Mutex
-	random   *rand.Rand
-	arrivals []queue[float64, *gateway]     // by group: each gateway's next mark
-	wakes    queue[time.Duration, *gateway] // when pacers allow more
-	delayed  queue[time.Duration, write]    // blind retries and resends
-	packing  queue[time.Duration, *lane]    // when part-filled requests must go
-	stirred  []*gateway                     // may have something to send
-	ready    []*request                     // for the loop to hand to the transport
-	spare    []*request
-	out      int // requests not yet finished
+	mu             sync.Mutex
+	random         *rand.Rand
+	arrivals       []queue[float64, *sender]     // by group: each sender's next mark
+	wakes          queue[time.Duration, *sender] // when pacers allow more
+	delayed        queue[time.Duration, write]   // blind retries and resends
+	packing        queue[time.Duration, *lane]   // when part-filled requests must go
+	stirred        []*sender                     // may have something to send
+	ready          []*request                    // for the loop to hand to a transport
+	landed         []*request                    // ordered ones, for the loop to take their results
+	spare          [][]*request                  // by group, since their sizes differ
+	out, writesOut int                           // requests not yet finished, and their writes
 
-	outboxes  outboxes
-	activity  report.Activity
-	tallies   map[report.Slot]*report.Tally
-	lastSlot  report.Slot
-	lastTally *report.Tally
+	outboxes outboxes
+	activity report.Activity
+	tallies  map[report.Slot]*report.Tally
+	recent   [][2]stretch // by region and group
 }
 
-// newShard takes every count-th gateway of the population.
-func newShard(g *Generator, index, count int) *shard {
-	p := g.options.Population
+// newShard takes every count-th sender of the population.
+func newShard(generator *Generator, index, count int) *shard {
+	p := generator.options.Population
+	classes := len(p.groups) * p.scenario.Cluster.Regions.Count()
 	s := &shard{
-		Generator: g, linger: batchLinger,
+		Generator: generator, waiting: make([][]*request, len(generator.routes)),
 		random:   rand.New(rand.NewPCG(p.scenario.Seed, uint64(p.part.Index*count+index))),
-		arrivals: make([]queue[float64, *gateway], len(p.groups)),
-		tallies:  map[report.Slot]*report.Tally{},
+		arrivals: make([]queue[float64, *sender], len(p.groups)), spare: make([][]*request, len(p.groups)),
+		tallies: map[report.Slot]*report.Tally{}, recent: make([][2]stretch, classes),
 	}
-	// A stream is shared, so a message packs the writes of a whole group.
-	var groupLanes []lane
-	if p.scenario.Interface == scenario.GRPC {
-		groupLanes, s.linger = make([]lane, len(p.groups)), streamLinger
-	}
-	for i := index; i < len(p.identities); i += count {
-		gw := &gateway{identity: &p.identities[i], wake: never}
-		gw.lane = &gw.ownLane
-		if groupLanes != nil {
-			gw.lane = &groupLanes[gw.group.index]
-		} else {
-			gw.heavy = gw.weight > 0.5/float64(count*p.part.Of)
+	// A stream is shared, so a message packs the writes of a whole group in a region.
+	shared := make([]lane, classes)
+	for i := index; i < len(p.senders); i += count {
+		g := &p.senders[i]
+		g.wake, g.lane, g.heavy = never, &g.ownLane, g.share > 0.5/float64(count*p.part.Of)
+		if g.group.overGRPC {
+			g.lane = &shared[int(g.region)*len(p.groups)+g.group.index]
 		}
-		gw.unborn.mark = gw.gap(0)
-		gw.unsent = gw.unborn
-		s.arrivals[gw.group.index].push(gw.unborn.mark, gw)
+		if g.group.Ordered {
+			g.order = &order{call: new(call), line: pace.NewLine(*g.group.Timeout), turn: int(g.salt >> 32)}
+		}
+		g.unborn.mark = g.gap(0)
+		g.unsent = g.unborn
+		s.arrivals[g.group.index].push(g.unborn.mark, g)
 	}
 	return s
 }
@@ -92,52 +94,87 @@ func (s *shard) run(ctx context.Context) {
 	for ctx.Err() == nil && s.now() < 0 {
 		time.Sleep(min(-s.now(), sweepEvery))
 	}
-	// Requests wait here only while the transport is full, until they are stale.
-	var waiting []*request
-	// A shard whose own gateways are done may still have to carry another's requests.
+	// A shard whose own senders are done may still have to carry another's requests.
 	for done := false; ctx.Err() == nil && s.busyShards.Load() > 0; {
-		more := s.transport.poll()
+		more := false
+		for _, t := range s.transports {
+			more = t.poll() || more
+		}
 		s.mu.Lock()
 		now := s.now()
 		s.step(now)
-		waiting, s.ready = append(waiting, s.ready...), s.ready[:0]
+		for _, r := range s.ready {
+			s.waiting[r.group.way.index] = append(s.waiting[r.group.way.index], r)
+		}
+		s.ready = s.ready[:0]
 		if !done && s.out == 0 && now >= s.schedule.Load().end() {
 			done = true
 			s.busyShards.Add(-1)
 		}
 		s.mu.Unlock()
-
-		handed := 0
-		for handed < min(len(waiting), sendBatch) && s.handOver(waiting[handed]) {
-			handed++
-		}
-		waiting = slices.Delete(waiting, 0, handed)
-		s.transport.flush()
-		if !more && handed < sendBatch {
+		if !s.sendWaiting(now) && !more {
 			poll.Rest()
 		}
 	}
 }
 
+// sendWaiting reports whether more could go at once.
+func (s *shard) sendWaiting(now time.Duration) (more bool) {
+	for s.travelling.due(now) {
+		if _, r := s.travelling.pop(); !s.send(r) {
+			s.carry(r)
+		}
+	}
+	for route, waiting := range s.waiting {
+		handed, writes := 0, 0
+		for ; handed < len(waiting); handed++ {
+			if handed == sendBatch || writes >= sendBatchWrites {
+				more = true
+				break
+			}
+			if writes += len(waiting[handed].writes); !s.handOver(waiting[handed], now) {
+				break
+			}
+		}
+		s.waiting[route] = slices.Delete(waiting, 0, handed)
+		s.transports[route].flush()
+	}
+	return more
+}
+
 // handOver reports false if the request must wait for room.
-func (s *shard) handOver(r *request) bool {
+func (s *shard) handOver(r *request, now time.Duration) bool {
 	s.turn++
 	if r.spread {
 		r.spread = false
 		s.shards[payload.Mix(uint64(s.turn))%uint64(len(s.shards))].carry(r)
 		return true
 	}
-	endpoint, up := s.endpoints.pick(r.group.Via, s.turn)
-	switch {
+	way, turn, up := &r.group.way, s.turn, false
+	if r.ordered() && len(r.writes) < spreadFrom {
+		turn = r.writes[0].sender.order.turn
+	}
+	r.endpoint, up = way.pick(r.region, turn)
+	switch region := way.Endpoints[r.endpoint].Region; {
 	case r.stale():
 		r.finishAll(neverSent)
 	case !up:
 		r.finishAll(unreachable)
+	case region != r.region && s.options.RoundTrips != nil:
+		r.markReady()
+		s.travelling.push(now+s.options.RoundTrips[r.region][region], r)
 	default:
-		r.endpoint = endpoint
-		return s.transport.send(r)
+		return s.send(r)
 	}
 	return true
+}
+
+func (s *shard) send(r *request) bool {
+	if r.link.assumed != "" { // its sender has given it up
+		r.finishAll(outOfOrder)
+		return true
+	}
+	return s.transports[r.group.way.index].send(r)
 }
 
 // carry queues a request for this shard to send.
@@ -149,20 +186,24 @@ func (s *shard) carry(r *request) {
 
 // step turns all that is due into requests.
 func (s *shard) step(now time.Duration) {
+	for _, r := range s.landed {
+		s.land(r)
+	}
+	s.landed = s.landed[:0]
 	s.arrive(now)
 	if now < s.schedule.Load().end() {
 		for s.delayed.due(now) {
 			_, w := s.delayed.pop()
-			s.sendAgain(w)
+			s.sendAgain(&w)
 		}
 		for s.wakes.due(now) {
-			if at, gw := s.wakes.pop(); at == gw.wake {
-				gw.wake = never
-				s.stir(gw)
+			if at, g := s.wakes.pop(); at == g.wake {
+				g.wake = never
+				s.stir(g)
 			}
 		}
 		pumped := 0
-		for ; pumped < len(s.stirred) && s.room() > 0; pumped++ {
+		for ; pumped < len(s.stirred) && s.room(1) > 0; pumped++ {
 			s.stirred[pumped].stirred = false
 			s.pump(s.stirred[pumped], now)
 		}
@@ -175,35 +216,37 @@ func (s *shard) step(now time.Duration) {
 	}
 }
 
-// arrive puts new writes into their gateways' outboxes.
+// arrive puts new writes into their senders' backlogs.
 func (s *shard) arrive(now time.Duration) {
 	schedule := s.schedule.Load()
 	for i := range s.arrivals {
 		for q := &s.arrivals[i]; len(*q) > 0; {
-			gw := (*q)[0].value
-			at := schedule.arrival(gw.group, gw.unborn.mark)
+			g := (*q)[0].value
+			at := schedule.arrival(g.group, g.unborn.mark)
 			if at > now {
 				break
 			}
-			s.countArrival(gw, at)
-			gw.advance(&gw.unborn)
-			q.replaceFirst(gw.unborn.mark, gw)
-			if gw.wake == never {
-				s.stir(gw)
+			s.countArrival(g, at)
+			g.advance(&g.unborn)
+			q.replaceFirst(g.unborn.mark, g)
+			if g.wake == never {
+				s.stir(g)
 			} else {
-				s.checkIn(gw, now)
+				s.checkIn(g, now)
 			}
 		}
 	}
 }
 
-// room is how many more requests the shard may make. Beyond that, writes stay in
-// their outboxes, where they cost nothing, and are late when they leave.
-func (s *shard) room() int { return s.options.Connections - s.out }
+// room is how many more writes the shard may send, in batches of a size. Beyond that, they stay in
+// their backlogs, where they cost nothing, and are late when they leave.
+func (s *shard) room(batch int) int {
+	return min((s.options.Connections-s.out)*batch, mostWritesOut-s.writesOut)
+}
 
-func (s *shard) stir(gw *gateway) {
-	if !gw.stirred {
-		gw.stirred = true
-		s.stirred = append(s.stirred, gw)
+func (s *shard) stir(g *sender) {
+	if !g.stirred {
+		g.stirred = true
+		s.stirred = append(s.stirred, g)
 	}
 }

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
 // Rough costs in seconds of CPU, which only size the generator.
 const (
 	requestCost     = 25e-6
-	writeCost       = 3e-6
-	payloadByteCost = 5e-9
+	writeCost       = 1.5e-6
+	payloadByteCost = 3e-9
 	ed25519Cost     = 50e-6
 
 	// shardLoad is how busy a shard may be and still be punctual.
@@ -26,31 +25,45 @@ const (
 )
 
 // requestRate guesses how many requests a second carry a group's writes.
-func requestRate(g *scenario.Group, rate float64) float64 {
-	gathered := rate / float64(*g.Count) * max(batchLinger, g.Arrivals.Every).Seconds()
+func (g *group) requestRate(rate float64) float64 {
+	if g.overGRPC && !g.Ordered {
+		return rate / float64(*g.Batch)
+	}
+	gathered := rate / float64(g.Senders()) * max(batchLinger, g.Arrivals.Every).Seconds()
 	return rate / min(max(gathered, 1), float64(*g.Batch))
 }
 
-// requestsInFlight guesses how many the busiest phase has.
-func (p *Population) requestsInFlight(wait time.Duration) int {
-	return int(p.scenario.Peak(func(g *scenario.Group, rate float64) float64 {
-		return requestRate(g, rate) * max(wait, g.Arrivals.Every).Seconds()
-	})) / p.part.Of
+// peak sums some need over the groups, given each one's whole rate, and returns this Part's share in the busiest phase.
+func (p *Population) peak(need func(g *group, rate float64) float64) (peak float64) {
+	for phase := range p.scenario.Phases {
+		var sum float64
+		for i := range p.groups {
+			sum += need(&p.groups[i], p.scenario.Rate(phase, i)) * p.groups[i].share
+		}
+		peak = max(peak, sum)
+	}
+	return peak
+}
+
+// requestsInFlight guesses how many a route has in the busiest phase.
+func (p *Population) requestsInFlight(r *route, wait time.Duration) int {
+	return int(p.peak(func(g *group, rate float64) float64 {
+		if g.way.route != r {
+			return 0
+		}
+		return g.requestRate(rate) * max(wait, g.Arrivals.Every).Seconds()
+	}))
 }
 
 // shardCount is enough for the busiest phase and no more, since an idle shard
 // still polls. It leaves some cores to the readers.
 func (p *Population) shardCount() int {
-	cores := p.scenario.Peak(func(g *scenario.Group, rate float64) float64 {
+	cores := p.peak(func(g *group, rate float64) float64 {
 		perWrite := writeCost + g.RecordBytes()*payloadByteCost
-		if p.scheme == api.Ed25519 {
+		if p.signing.Scheme == api.Ed25519 && !p.signing.pooled() {
 			perWrite += ed25519Cost
 		}
-		requests := requestRate(g, rate)
-		if p.scenario.Interface == scenario.GRPC {
-			requests = rate / float64(*g.Batch)
-		}
-		cost := (requests*requestCost + rate*perWrite) * float64(1+min(g.Retry.Times, burstFactor))
+		cost := (g.requestRate(rate)*requestCost + rate*perWrite) * float64(1+min(g.Retry.Times, burstFactor))
 		if g.Arrivals.Every > 0 {
 			cost *= burstFactor
 		}
@@ -60,6 +73,6 @@ func (p *Population) shardCount() int {
 	if p.part.Of > 1 {
 		cores *= 2 // the part with the heaviest gateway drains the whole cluster's backlog
 	}
-	wanted := min(max(int(cores/shardLoad)/p.part.Of+1, least), most)
+	wanted := min(max(int(cores/shardLoad)+1, least), max(most, runtime.GOMAXPROCS(0)/2))
 	return max(min(wanted, runtime.GOMAXPROCS(0)*3/4), 1)
 }

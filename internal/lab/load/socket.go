@@ -55,7 +55,11 @@ func (s *socket) Write(data []byte) (int, error) {
 
 func (s *socket) flush() error {
 	sent, err := s.write(s.unsent)
-	s.unsent = s.unsent[sent:]
+	if sent == len(s.unsent) {
+		s.unsent = s.unsent[:0]
+	} else {
+		s.unsent = s.unsent[sent:]
+	}
 	return err
 }
 

@@ -17,6 +17,7 @@ const maxTrunkUnsent = 256 << 10
 // the number of requests in flight. journal/lab.md says why a pool will not do.
 type trunkSet struct {
 	shard     *shard
+	route     *route
 	codec     codec
 	trunks    []trunk // by endpoint
 	dialed    chan dialResult
@@ -30,9 +31,9 @@ type trunk struct {
 	requests    map[uint32]*request // in flight, by tag
 }
 
-func newTrunkSet(s *shard) *trunkSet {
-	count := len(s.endpoints.list)
-	return &trunkSet{shard: s, trunks: make([]trunk, count), dialed: make(chan dialResult, count)}
+func newTrunkSet(s *shard, r *route) *trunkSet {
+	count := len(r.Endpoints)
+	return &trunkSet{shard: s, route: r, trunks: make([]trunk, count), dialed: make(chan dialResult, count)}
 }
 
 func (set *trunkSet) send(r *request) bool {
@@ -46,7 +47,7 @@ func (set *trunkSet) send(r *request) bool {
 	}
 	set.lastTag++
 	t.requests[set.lastTag] = r
-	t.queue(set.lastTag, set.codec.encode(r, set.shard.endpoints.list[r.endpoint].Address))
+	t.queue(set.lastTag, set.codec.encode(r, set.route.Endpoints[r.endpoint].Address))
 	r.sent = set.shard.now()
 	return true
 }
@@ -66,7 +67,7 @@ func (set *trunkSet) flush() {
 func (set *trunkSet) open(endpoint int) {
 	if t := &set.trunks[endpoint]; !t.dialing {
 		t.dialing = true
-		go func() { set.dialed <- set.shard.endpoints.dial(endpoint, false) }()
+		go func() { set.dialed <- set.route.dial(endpoint, false) }()
 	}
 }
 
@@ -136,7 +137,7 @@ func (t *trunk) sweep(now time.Duration) {
 
 func (set *trunkSet) warm(int) {
 	for endpoint := range set.trunks {
-		set.adopt(set.shard.endpoints.dial(endpoint, false))
+		set.adopt(set.route.dial(endpoint, false))
 	}
 }
 

@@ -133,6 +133,20 @@ func (p *Process) Kill() {
 	}
 }
 
+// Pause sends SIGSTOP.
+func (p *Process) Pause() {
+	for _, w := range p.workers {
+		w.Pause()
+	}
+}
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() {
+	for _, w := range p.workers {
+		w.Resume()
+	}
+}
+
 // Restart starts the proxy if it is down, and waits until it listens.
 func (p *Process) Restart(ctx context.Context) error {
 	for _, w := range p.workers {

@@ -1,6 +1,9 @@
 package report
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Marks is a set of moments in a run, one bit for each millisecond.
 type Marks []byte
@@ -91,6 +94,26 @@ func (a *Activity) Merge(other *Activity) {
 	for step, count := range other.Held {
 		a.addHeld(step, count)
 	}
+}
+
+// blurred returns a copy that compresses better. It has no gap of up to shortest, and each so many
+// steps of Held have their lowest count, which is still a lower bound.
+func (a *Activity) blurred(shortest time.Duration, steps int) Activity {
+	b := Activity{Asked: slices.Clone(a.Asked), Acked: slices.Clone(a.Acked), Slow: a.Slow}
+	for ms, last := 0, -1; ms < 8*len(a.Acked); ms++ {
+		if !a.Acked.has(ms) {
+			continue
+		}
+		for hole := last + 1; last >= 0 && int64(ms-last-1) <= shortest.Milliseconds() && hole < ms; hole++ {
+			b.Acked.Set(time.Duration(hole) * time.Millisecond)
+		}
+		last = ms
+	}
+	b.Asked.merge(b.Acked) // no gap begins there anyway
+	for counts := range slices.Chunk(a.Held, steps) {
+		b.Held = append(b.Held, slices.Repeat([]int64{slices.Min(counts)}, len(counts))...)
+	}
+	return b
 }
 
 // gap is a stretch in which writes were waiting and none was acknowledged.

@@ -1,6 +1,8 @@
 package report
 
 import (
+	"encoding/json"
+	"errors"
 	"iter"
 	"math"
 	"math/bits"
@@ -14,8 +16,8 @@ const precision = 6
 // Histogram counts values in log-linear buckets, and holds only the range in
 // use: a run keeps several for each second. The zero value is empty.
 type Histogram struct {
-	First  int      `json:"first"`
-	Counts []uint32 `json:"counts"`
+	First  int
+	Counts []uint64
 }
 
 func bucketOf(value uint64) int {
@@ -35,16 +37,60 @@ func (h *Histogram) Add(value uint64) { h.add(bucketOf(value), 1) }
 // AddWait counts a duration, in microseconds.
 func (h *Histogram) AddWait(wait time.Duration) { h.Add(uint64(max(wait.Microseconds(), 0))) }
 
-func (h *Histogram) add(bucket int, count uint32) {
+// blurred returns a copy with so many bits less precision, whose values are rounded up.
+func (h *Histogram) blurred(bits int) (copied Histogram) {
+	for i, count := range h.Counts {
+		copied.add((h.First+i)|(1<<bits-1), count)
+	}
+	return copied
+}
+
+// MarshalJSON gives the first bucket, the step to the next that may be in use, and the counts at those.
+func (h Histogram) MarshalJSON() ([]byte, error) {
+	offsets := 1 << precision
+	for i, count := range h.Counts {
+		if count > 0 {
+			offsets |= i
+		}
+	}
+	step := offsets & -offsets
+	numbers := []uint64{uint64(h.First), uint64(step)}
+	for i := 0; i < len(h.Counts); i += step {
+		numbers = append(numbers, h.Counts[i])
+	}
+	return json.Marshal(numbers)
+}
+
+// UnmarshalJSON undoes MarshalJSON.
+func (h *Histogram) UnmarshalJSON(text []byte) error {
+	const buckets = 64 << precision
+	var numbers []uint64
+	if err := json.Unmarshal(text, &numbers); err != nil {
+		return err
+	}
+	if len(numbers) < 2 || max(numbers[0], numbers[1]) > buckets || numbers[0]+numbers[1]*uint64(len(numbers)-2) > buckets {
+		return errors.New("a histogram is out of range")
+	}
+	for i, count := range numbers[2:] {
+		h.add(int(numbers[0])+i*int(numbers[1]), count)
+	}
+	return nil
+}
+
+func (h *Histogram) add(bucket int, count uint64) {
+	if i := bucket - h.First; uint(i) < uint(len(h.Counts)) {
+		h.Counts[i] += count
+		return
+	}
 	if len(h.Counts) == 0 {
 		h.First = bucket
 	}
 	if bucket < h.First {
-		h.Counts = slices.Insert(h.Counts, 0, make([]uint32, h.First-bucket)...)
+		h.Counts = slices.Insert(h.Counts, 0, make([]uint64, h.First-bucket)...)
 		h.First = bucket
 	}
 	if missing := bucket - h.First + 1 - len(h.Counts); missing > 0 {
-		h.Counts = append(h.Counts, make([]uint32, missing)...)
+		h.Counts = append(h.Counts, make([]uint64, missing)...)
 	}
 	h.Counts[bucket-h.First] += count
 }

@@ -17,18 +17,21 @@ func ReadPart(path string) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	var part struct{ Raw *Run }
+	var part struct{ Raw []byte }
 	if err := json.Unmarshal(text, &part); err != nil {
-		return nil, fmt.Errorf("%s: not a report: %w", path, err)
+		return nil, fmt.Errorf("%s: not a report of this release: %w", path, err)
 	}
-	run := part.Raw
-	switch {
-	case run == nil:
+	if part.Raw == nil {
 		return nil, fmt.Errorf("%s: not the report of one part among several", path)
+	}
+	run, err := unpack(part.Raw)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: its measurements are damaged: %w", path, err)
 	case run.Version != FormatVersion:
 		return nil, fmt.Errorf("%s: its format is version %d, and this program reads %d", path, run.Version, FormatVersion)
-	case len(run.Phases) == 0 || slices.ContainsFunc(run.Cells, func(c *Cell) bool {
-		return c == nil || min(c.Second, c.Phase, c.Group) < 0 || c.Group >= len(run.Groups)
+	case len(run.Phases) == 0 || run.step() <= 0 || slices.ContainsFunc(slices.Concat(run.ByPhase.List, run.BySecond.List), func(c *Cell) bool {
+		return c == nil || min(c.Second, c.Phase, c.Group, c.Region) < 0 || c.Group >= len(run.Groups) || c.Region >= max(len(run.Regions), 1)
 	}):
 		return nil, fmt.Errorf("%s: its counts do not fit its phases and groups", path)
 	}
@@ -51,6 +54,8 @@ func Merge(parts []*Run) (*Run, error) {
 		if err := whole.matches(part); err != nil {
 			return nil, fmt.Errorf("part %v does not belong with part %v: %w", part.Parts, whole.Parts, err)
 		}
+		whole.align(part)
+		part.align(whole)
 		whole.compareLogs(part)
 		whole.add(part)
 	}
@@ -65,7 +70,7 @@ func (r *Run) matches(other *Run) error {
 	samePhase := func(a, b Span) bool { return a.Name == b.Name && a.End == b.End }
 	switch {
 	case r.Name != other.Name || r.Seed != other.Seed || r.Scale != other.Scale || r.PartCount != other.PartCount ||
-		!slices.Equal(r.Groups, other.Groups) || !slices.EqualFunc(r.Phases, other.Phases, samePhase):
+		!slices.Equal(r.Groups, other.Groups) || !slices.Equal(r.Regions, other.Regions) || !slices.EqualFunc(r.Phases, other.Phases, samePhase):
 		return errors.New("it ran another scenario, seed, scale or number of parts")
 	case r.LogID != other.LogID:
 		return errors.New("it wrote to another log")
@@ -75,6 +80,14 @@ func (r *Run) matches(other *Run) error {
 		return errors.New("it is given twice")
 	}
 	return nil
+}
+
+// align gives up the detail that another part lacks.
+func (r *Run) align(other *Run) {
+	r.joinChunks(other.ChunkPositions)
+	for r.Blurred = r.Blurred || other.Blurred; r.Widened < other.Widened; {
+		r.widen()
+	}
 }
 
 func (r *Run) compareLogs(other *Run) {
@@ -100,11 +113,16 @@ func (r *Run) compareLogs(other *Run) {
 // its figures the worst stands.
 func (r *Run) add(other *Run) {
 	r.Parts = append(r.Parts, other.Parts...)
-	r.Cells = append(r.Cells, other.Cells...)
+	r.ByPhase.merge(&other.ByPhase)
+	r.BySecond.merge(&other.BySecond)
 	r.Violations = append(r.Violations, other.Violations...)
 	r.Notes = append(r.Notes, other.Notes...)
 	r.Activity.Merge(&other.Activity)
 	r.TailDelay.Merge(&other.TailDelay)
+	r.LookupWait.Merge(&other.LookupWait)
+	for i := range min(len(r.Costs), len(other.Costs)) {
+		r.Costs[i] = Cost{r.Costs[i].CPU + other.Costs[i].CPU, max(r.Costs[i].PeakRSSMiB, other.Costs[i].PeakRSSMiB)}
+	}
 	for i := range r.Phases {
 		r.Phases[i].Settle = slowest(r.Phases[i].Settle, other.Phases[i].Settle)
 	}
@@ -130,6 +148,9 @@ func (r *Run) add(other *Run) {
 	r.Counts.ReadBacks += other.Counts.ReadBacks
 	r.Counts.ReadBacksUnavailable += other.Counts.ReadBacksUnavailable
 	r.Counts.ReadBacksSkipped += other.Counts.ReadBacksSkipped
+	r.Counts.Lookups += other.Counts.Lookups
+	r.Counts.LookupsUnavailable += other.Counts.LookupsUnavailable
+	r.Counts.LookupsSkipped += other.Counts.LookupsSkipped
 	r.Counts.UncheckedRecords += other.Counts.UncheckedRecords
 	r.Counts.RereadRecords += other.Counts.RereadRecords
 	r.Counts.ReplayPerSecond += other.Counts.ReplayPerSecond

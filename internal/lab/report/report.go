@@ -36,6 +36,7 @@ type Report struct {
 	LongestGapMS int64     `json:"longest_gap_ms"`
 	Acknowledged int64     `json:"acknowledged"`
 	TailDelayP99 *float64  `json:"tail_delay_p99_ms"`
+	LookupP99    *float64  `json:"lookup_p99_ms"`
 	Stored
 	Counts
 
@@ -44,7 +45,7 @@ type Report struct {
 	Seconds []Second         `json:"seconds"`
 
 	// Raw is kept only in a part's report, for Merge.
-	Raw *Run `json:"raw,omitempty"`
+	Raw *Run `json:"-"`
 
 	phaseOrder []string
 }
@@ -56,8 +57,11 @@ type Phase struct {
 	Settle  *float64 `json:"settle_s,omitempty"`
 	// OfDisk is the goodput as a fraction of StoredLimit.
 	OfDisk *float64 `json:"of_disk"`
+	// GeneratorCores is the mean of the seconds that start in the phase.
+	GeneratorCores *float64 `json:"generator_cores"`
 	Stored
 	Figures
+	Regions map[string]Figures `json:"regions,omitempty"`
 }
 
 // Second is the figures of one second, counted from 0.
@@ -66,6 +70,9 @@ type Second struct {
 	Phase    string   `json:"phase"`
 	Outboxes int64    `json:"outboxes"`
 	Reported Reported `json:"reported"`
+	// These two are of the generator and the checker.
+	GeneratorCores  float64 `json:"generator_cores"`
+	GeneratorRSSMiB int64   `json:"generator_rss_mib"`
 	Sample
 	Stored
 	Figures
@@ -80,8 +87,8 @@ func duration(seconds float64) time.Duration { return time.Duration(seconds * fl
 func Build(run *Run) *Report {
 	r := &Report{
 		Header: run.Header, Cluster: run.Cluster, Counts: run.Counts, Valid: true,
-		Violations: append([]string{}, run.Violations...), Notes: append([]string{}, run.Notes...),
-		TailDelayP99: run.TailDelay.Millis(0.99), Phases: map[string]Phase{},
+		Violations: append([]string{}, run.Violations...), Notes: append(append([]string{}, run.Notes...), run.lostDetail()...),
+		TailDelayP99: run.TailDelay.Millis(0.99), LookupP99: run.LookupWait.Millis(0.99), Phases: map[string]Phase{},
 	}
 	if len(run.Parts) < run.PartCount {
 		r.Raw = run
@@ -89,9 +96,10 @@ func Build(run *Run) *Report {
 	r.addPhases(run)
 	r.addSeconds(run)
 	r.addStored()
+	r.addCores()
 	r.addGaps(run)
 	r.addBacklog(run)
-	if r.Raw == nil { // a part has only some of the outboxes
+	if r.Raw == nil && run.Widened == 0 { // a part has only some of the outboxes
 		r.Accuracy = accuracyOf(run)
 	}
 	return r
@@ -99,31 +107,24 @@ func Build(run *Run) *Report {
 
 func (r *Run) end() time.Duration { return r.Phases[len(r.Phases)-1].End }
 
-// fold sums the cells that fall within the load, by row and group.
-func (r *Run) fold(rows int, row func(Slot) int) [][]Tally {
-	sums := make([][]Tally, rows)
-	for i := range sums {
-		sums[i] = make([]Tally, len(r.Groups))
-	}
-	for _, cell := range r.Cells {
-		if cell.Phase < len(r.Phases) && row(cell.Slot) < rows {
-			sums[row(cell.Slot)][cell.Group].Merge(&cell.Tally)
-		}
-	}
-	return sums
-}
-
 func (r *Report) addPhases(run *Run) {
-	for _, cell := range run.Cells {
+	for _, cell := range run.ByPhase.List {
 		r.Acknowledged += int64(cell.Settle.below(math.Inf(1)))
 	}
 	var settles []*float64
-	for p, tallies := range run.fold(len(run.Phases), func(s Slot) int { return s.Phase }) {
+	regions := len(run.Regions)
+	byRegion := run.fold(&run.ByPhase, len(run.Phases)*regions, func(s Slot) int { return s.Phase*regions + s.Region })
+	for p, tallies := range run.fold(&run.ByPhase, len(run.Phases), func(s Slot) int { return s.Phase }) {
 		span := run.Phases[p]
 		length := span.End - span.Start
 		r.phaseOrder = append(r.phaseOrder, span.Name)
 		r.Phases[span.Name] = Phase{
 			Start: Seconds(span.Start), Seconds: Seconds(length), Settle: span.Settle, Figures: Summarize(run.Groups, tallies, length.Seconds()),
+			Regions: map[string]Figures{},
+		}
+		for i, name := range run.Regions {
+			own := sum(byRegion[p*regions+i])
+			r.Phases[span.Name].Regions[name] = own.figures(length.Seconds(), fairShare(run.Groups, tallies))
 		}
 		if span.UntilSettled {
 			settles = append(settles, span.Settle)
@@ -155,10 +156,16 @@ func slowest(times ...*float64) (worst *float64) {
 }
 
 func (r *Report) addSeconds(run *Run) {
-	end := run.end()
-	for i, tallies := range run.fold(int(math.Ceil(end.Seconds())), func(s Slot) int { return s.Second }) {
-		start := time.Duration(i) * time.Second
-		second := Second{Second: i, Figures: Summarize(run.Groups, tallies, min(end-start, time.Second).Seconds())}
+	end, step := run.end(), run.step()
+	var spent float64
+	for i, tallies := range run.fold(&run.BySecond, int((end+step-1)/step), func(s Slot) int { return s.Second }) {
+		start := time.Duration(i) * step
+		seconds := min(end-start, step).Seconds()
+		second := Second{Second: int(start / time.Second), Figures: Summarize(run.Groups, tallies, seconds)}
+		if i < len(run.Costs) {
+			cost := run.Costs[i]
+			second.GeneratorCores, second.GeneratorRSSMiB, spent = round((cost.CPU-spent)/seconds, 100), cost.PeakRSSMiB, cost.CPU
+		}
 		second.Phase = run.Phases[slices.IndexFunc(run.Phases, func(s Span) bool { return start < s.End })].Name
 		if i < len(run.Outboxes) {
 			second.Outboxes = run.Outboxes[i]
@@ -170,6 +177,21 @@ func (r *Report) addSeconds(run *Run) {
 			second.Sample = run.Samples[i]
 		}
 		r.Seconds = append(r.Seconds, second)
+	}
+}
+
+func (r *Report) addCores() {
+	for name, phase := range r.Phases {
+		var cores, seconds float64
+		for i := range r.Seconds {
+			if r.Seconds[i].Phase == name {
+				cores, seconds = cores+r.Seconds[i].GeneratorCores, seconds+1
+			}
+		}
+		if seconds > 0 {
+			phase.GeneratorCores = new(round(cores/seconds, 100))
+			r.Phases[name] = phase
+		}
 	}
 }
 
@@ -196,13 +218,26 @@ func (r *Report) addBacklog(run *Run) {
 	}
 }
 
-// WriteFile saves the report as JSON. A part's is not indented, as it holds
-// every histogram.
-func (r *Report) WriteFile(path string) error {
-	text, err := json.Marshal(r)
+// encode packs a part's seconds with its other measurements, from which Merge gives them back.
+func (r *Report) encode() ([]byte, error) {
 	if r.Raw == nil {
-		text, err = json.MarshalIndent(r, "", "  ")
+		return json.MarshalIndent(r, "", "  ")
 	}
+	packed, err := r.Raw.pack()
+	if err != nil {
+		return nil, err
+	}
+	part := struct {
+		Report
+		Raw []byte `json:"raw"`
+	}{*r, packed}
+	part.Seconds = []Second{}
+	return json.Marshal(&part)
+}
+
+// WriteFile saves the report as JSON.
+func (r *Report) WriteFile(path string) error {
+	text, err := r.encode()
 	if err != nil {
 		return err
 	}

@@ -17,12 +17,16 @@ const ms = time.Millisecond
 
 // newRun has a rush of 2 s, and half a second after it.
 func newRun(cells ...*Cell) *Run {
-	return &Run{
+	run := &Run{
 		Version: FormatVersion, Header: Header{Name: `<a & "b">`, Parts: []int{1}, PartCount: 1},
 		Groups:  []Group{{"g", 250}},
 		Phases:  []Span{{Name: "rush", End: 2000 * ms}, {Name: "after", Start: 2000 * ms, End: 2500 * ms}},
-		Cluster: Cluster{BacklogBound: 2}, Cells: cells,
+		Cluster: Cluster{BacklogBound: 2},
 	}
+	for _, cell := range cells {
+		run.Count(cell.Slot, &cell.Tally)
+	}
+	return run
 }
 
 func TestQuantilesErrOnlySlightlyAndOnlyUpward(t *testing.T) {
@@ -45,8 +49,8 @@ func TestQuantilesErrOnlySlightlyAndOnlyUpward(t *testing.T) {
 func TestLightGatewaysAreThoseUnderHalfTheFairShare(t *testing.T) {
 	// 100 gateways each ask for 10, 40 and 1,000. A share of 50 serves 10,000 in all.
 	tally := Tally{Goodput: 10_000}
-	for demand, firstTry := range map[uint64]uint32{10: 900, 40: 0, 1000: 0} {
-		tally.Demand.add(bucketOf(demand), 100*uint32(demand))
+	for demand, firstTry := range map[uint64]uint64{10: 900, 40: 0, 1000: 0} {
+		tally.Demand.add(bucketOf(demand), 100*demand)
 		tally.FirstTryDemand.add(bucketOf(demand), firstTry)
 	}
 	groups, tallies := []Group{{"g", 250}}, []Tally{tally}
@@ -70,8 +74,8 @@ func TestDrainingGatewaysTakeAWholeShare(t *testing.T) {
 
 func TestRatesArePerSecondOfTheirOwnStretch(t *testing.T) {
 	r := Build(newRun(
-		&Cell{Slot{0, 0, 0}, Tally{Offered: 100}}, &Cell{Slot{1, 0, 0}, Tally{Offered: 300}},
-		&Cell{Slot{2, 1, 0}, Tally{Offered: 50}}, &Cell{Slot{2, 2, 0}, Tally{Goodput: 7}},
+		&Cell{Slot{0, 0, 0, 0}, Tally{Offered: 100}}, &Cell{Slot{1, 0, 0, 0}, Tally{Offered: 300}},
+		&Cell{Slot{2, 1, 0, 0}, Tally{Offered: 50}}, &Cell{Slot{2, 2, 0, 0}, Tally{Goodput: 7}},
 	))
 	last := r.Seconds[len(r.Seconds)-1]
 	if r.Phases["rush"].Groups["g"].Offered != 200 || r.Phases["after"].Offered != 100 || last.Offered != 100 || last.Goodput != 0 || last.Phase != "after" {
@@ -79,8 +83,18 @@ func TestRatesArePerSecondOfTheirOwnStretch(t *testing.T) {
 	}
 }
 
+func TestAPhaseHasFiguresForEachRegion(t *testing.T) {
+	run := newRun(&Cell{Slot{0, 0, 0, 0}, Tally{Offered: 100}}, &Cell{Slot{0, 0, 0, 1}, Tally{Offered: 300}}, &Cell{Slot{2, 1, 0, 1}, Tally{Offered: 5}})
+	run.Regions = []string{"home", "far"}
+	r := Build(run)
+	rush, after := r.Phases["rush"].Regions, r.Phases["after"].Regions
+	if rush["home"].Offered != 50 || rush["far"].Offered != 150 || after["home"].Offered != 0 || after["far"].Offered != 10 || r.Seconds[0].Offered != 400 {
+		t.Errorf("got %+v and %+v", rush, after)
+	}
+}
+
 func TestTheDiskIsJudgedByStoredBytes(t *testing.T) {
-	run := newRun(&Cell{Slot{0, 0, 0}, Tally{Goodput: 180}})
+	run := newRun(&Cell{Slot{0, 0, 0, 0}, Tally{Goodput: 180}})
 	run.DiskRate = 10_000
 	run.Samples = []Sample{{Growth: Growth{Bytes: 12_000, Records: 100}}, {Growth: Growth{Bytes: 6000, Records: 80}}}
 	r := Build(run)

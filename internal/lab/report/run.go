@@ -11,27 +11,37 @@ import (
 )
 
 // FormatVersion is the version of Run's JSON form.
-const FormatVersion = 1
+const FormatVersion = 2
 
-// Run is everything measured, in a form that can be merged with no loss. Times
+// Run is everything measured, in a form that can be merged. Times
 // count from the start of the load.
 type Run struct {
 	Version int `json:"version"`
 	Header
-	Groups []Group `json:"groups"`
-	Phases []Span  `json:"phases"`
-	Faults []Event `json:"faults"`
+	Groups  []Group  `json:"groups"`
+	Regions []string `json:"regions"`
+	Phases  []Span   `json:"phases"`
+	Faults  []Event  `json:"faults"`
 
-	Cells    []*Cell       `json:"cells"`
+	ByPhase  Cells         `json:"by_phase"`
+	BySecond Cells         `json:"by_second"`
 	Activity Activity      `json:"activity"`
 	Outboxes []int64       `json:"outboxes"` // at the end of each second
 	Reported []Reported    `json:"reported"` // at the same moments
+	Costs    []Cost        `json:"costs"`    // at the same moments
 	Samples  []Sample      `json:"samples"`  // one for each second
 	Chunks   []check.Chunk `json:"chunks"`
 
-	Cluster   Cluster   `json:"cluster"`
-	Counts    Counts    `json:"counts"`
-	TailDelay Histogram `json:"tail_delay"`
+	// A part's report may have less detail. Each of its Chunks then covers up to ChunkPositions,
+	// and each "second" has been doubled Widened times.
+	ChunkPositions uint64 `json:"chunk_positions"`
+	Widened        uint8  `json:"widened"`
+	Blurred        bool   `json:"blurred"`
+
+	Cluster    Cluster   `json:"cluster"`
+	Counts     Counts    `json:"counts"`
+	TailDelay  Histogram `json:"tail_delay"`
+	LookupWait Histogram `json:"lookup_wait"`
 
 	Violations []string `json:"violations"`
 	Notes      []string `json:"notes"`
@@ -94,6 +104,12 @@ type Sample struct {
 	Growth             Growth  `json:"growth"`
 }
 
+// Cost is what the generator and the checker have used since the load began.
+type Cost struct {
+	CPU        float64 `json:"cpu_s"`
+	PeakRSSMiB int64   `json:"peak_rss_mib"`
+}
+
 // Cluster is the figures of the validators. What only their host can tell is
 // nil for a cluster that runs elsewhere.
 type Cluster struct {
@@ -112,6 +128,8 @@ type Cluster struct {
 	PeakRSSMiB *float64 `json:"peak_rss_mib"`
 	LogBytes   *int64   `json:"log_bytes"`
 	CPU        *float64 `json:"cpu_s"`
+	// CrossRegionBytes is what validators sent to those of other regions during the load.
+	CrossRegionBytes *int64 `json:"cross_region_bytes"`
 }
 
 // Counts is the figures that add up over the parts of a run.
@@ -119,6 +137,9 @@ type Counts struct {
 	ReadBacks            int64   `json:"read_backs"`
 	ReadBacksUnavailable int64   `json:"read_backs_unavailable"`
 	ReadBacksSkipped     int64   `json:"read_backs_skipped"`
+	Lookups              int64   `json:"lookups"`
+	LookupsUnavailable   int64   `json:"lookups_unavailable"`
+	LookupsSkipped       int64   `json:"lookups_skipped"`
 	UncheckedRecords     uint64  `json:"unchecked_records"`
 	RereadRecords        int64   `json:"reread_records"`
 	ReplayPerSecond      float64 `json:"replay_records_per_s"`

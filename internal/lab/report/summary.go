@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -43,6 +44,9 @@ func (r *Report) Summary(out io.Writer) error {
 				summarizeRow(table, name+"/"+group, Phase{Figures: phase.Groups[group]})
 			}
 		}
+		for _, region := range slices.Sorted(maps.Keys(phase.Regions)) {
+			summarizeRow(table, name+"@"+region, Phase{Figures: phase.Regions[region]})
+		}
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -67,7 +71,17 @@ func (r *Report) Summary(out io.Writer) error {
 	if r.CPU != nil {
 		line("validators  %.0f s of CPU; the worst used %s of memory and logged %s", *r.CPU, show("%.0f MiB", r.PeakRSSMiB), show("%d bytes", r.LogBytes))
 	}
-	line("the lab     %.0f s of CPU in the generator and readers, %.0f s in its proxies", r.GeneratorCPU, r.ProxyCPU)
+	if r.CrossRegionBytes != nil {
+		line("regions     %d MiB crossed between them", *r.CrossRegionBytes>>20)
+	}
+	var cores float64
+	for _, phase := range r.Phases {
+		cores = max(cores, *cmp.Or(phase.GeneratorCores, &cores))
+	}
+	line("the lab     %.0f s of CPU in the generator and readers, with %.1f cores in their busiest phase; %.0f s in its proxies", r.GeneratorCPU, cores, r.ProxyCPU)
+	if r.Lookups+r.LookupsUnavailable > 0 {
+		line("lookups     %d checked, with a p99 of %s; %d unavailable, and %d skipped", r.Lookups, show("%.1f ms", r.LookupP99), r.LookupsUnavailable, r.LookupsSkipped)
+	}
 	line("checked     %d acknowledged writes against a log of %d; %d read back, and %d more unavailable",
 		r.Acknowledged, r.LastPosition, r.ReadBacks, r.ReadBacksUnavailable)
 	for _, note := range r.Notes {

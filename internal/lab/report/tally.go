@@ -6,12 +6,13 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// Slot is one group's part of one second of one phase. After the last phase,
-// Phase is the number of phases.
+// Slot is one group's part of one second of one phase, in one region. After the
+// last phase, Phase is the number of phases.
 type Slot struct {
 	Second int `json:"second"`
 	Phase  int `json:"phase"`
 	Group  int `json:"group"`
+	Region int `json:"region,omitempty"`
 }
 
 // Tally is what gateways counted in a Slot. A write's own counts belong to when
@@ -84,12 +85,6 @@ func (t *Tally) Merge(other *Tally) {
 	t.Resend.Merge(&other.Resend)
 }
 
-// Cell is a Tally with its Slot.
-type Cell struct {
-	Slot
-	Tally
-}
-
 // Figures is the gateways' view of a stretch of time. Counts are per second.
 // A figure with nothing to measure is nil.
 type Figures struct {
@@ -150,15 +145,22 @@ func (t *Tally) figures(seconds, fairShare float64) Figures {
 // Summarize turns each group's tally for a stretch of time into figures.
 func Summarize(groups []Group, tallies []Tally, seconds float64) Figures {
 	share := fairShare(groups, tallies)
-	var all Tally
+	all := sum(tallies)
 	byGroup := map[string]Figures{}
 	for i := range tallies {
-		all.Merge(&tallies[i])
 		byGroup[groups[i].Name] = tallies[i].figures(seconds, share)
 	}
 	f := all.figures(seconds, share)
 	f.Groups = byGroup
 	return f
+}
+
+// sum adds up tallies.
+func sum(tallies []Tally) (all Tally) {
+	for i := range tallies {
+		all.Merge(&tallies[i])
+	}
+	return all
 }
 
 // fairShare finds the max-min fair share: the cap on each gateway's demand at

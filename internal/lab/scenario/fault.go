@@ -12,10 +12,11 @@ import (
 
 // Fault is one thing that goes wrong. With For zero it lasts until the load ends.
 type Fault struct {
-	At    time.Duration `yaml:"at"`
-	Do    Action        `yaml:"do"`
-	Nodes []Node        `yaml:"nodes"`
-	For   time.Duration `yaml:"for"`
+	At     time.Duration `yaml:"at"`
+	Do     Action        `yaml:"do"`
+	Nodes  []Node        `yaml:"nodes"`
+	Region string        `yaml:"region"`
+	For    time.Duration `yaml:"for"`
 
 	OneWay         bool           `yaml:"one_way"`
 	Sync           time.Duration  `yaml:"sync"`

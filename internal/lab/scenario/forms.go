@@ -7,6 +7,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 // Arrivals is how a group's writes are spread in time.
@@ -86,6 +87,19 @@ func (r *Range) UnmarshalYAML(node *yaml.Node) error {
 	} else {
 		return lineError(node, "payload_bytes must be a number or a range such as [128, 192]")
 	}
+	return nil
+}
+
+// Age is in seconds, or api.Forever.
+type Age int64
+
+// UnmarshalYAML reads what `weir retention --remember-ids` does.
+func (a *Age) UnmarshalYAML(node *yaml.Node) error {
+	var age cli.AgeOrForever
+	if err := age.Set(node.Value); err != nil {
+		return lineError(node, "remember_ids: %v", err)
+	}
+	*a = Age(age.Age)
 	return nil
 }
 

@@ -64,6 +64,8 @@ func (s *Scenario) UnmarshalYAML(node *yaml.Node) error {
 		g.Count = cmp.Or(g.Count, new(1))
 		g.Share = cmp.Or(g.Share, new(1.0))
 		g.Batch = cmp.Or(g.Batch, new(1))
+		g.Weight = cmp.Or(g.Weight, new(1.0))
+		g.Outboxes = cmp.Or(g.Outboxes, new(1))
 		g.IDs = cmp.Or(g.IDs, Ordered)
 		g.Timeout = cmp.Or(g.Timeout, new(time.Second))
 	}

@@ -23,6 +23,9 @@ func (g *Group) Payloads() payload.Source { return g.payloads.source }
 // MaxPayloadBytes is a size that none of the group's payloads exceeds.
 func (g *Group) MaxPayloadBytes() int { return g.payloads.most }
 
+// MeanPayloadBytes is the mean size of the group's payloads.
+func (g *Group) MeanPayloadBytes() float64 { return g.payloads.mean }
+
 // RecordBytes is the mean size of the group's records, as the disk limit counts it.
 func (g *Group) RecordBytes() float64 { return g.payloads.mean + recordOverhead }
 

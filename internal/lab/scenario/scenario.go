@@ -21,6 +21,7 @@ type Scenario struct {
 	Cluster        Cluster   `yaml:"cluster"`
 	Proxies        int       `yaml:"proxies"`
 	Proxy          string    `yaml:"proxy"`
+	Edges          int       `yaml:"edges"`
 	Interface      Interface `yaml:"interface"`
 	Readers        int       `yaml:"readers"`
 	ReplayReaders  int       `yaml:"replay_readers"`
@@ -50,31 +51,58 @@ type Cluster struct {
 	Disk       config.Disk   `yaml:"disk"`
 	RoundTrip  time.Duration `yaml:"round_trip"`
 	RetainMiB  float64       `yaml:"retain_mib"`
+	// RememberIDs is nil for the product's default.
+	RememberIDs *Age `yaml:"remember_ids"`
+
+	Regions             Regions                  `yaml:"regions"`
+	RegionRoundTrips    map[string]time.Duration `yaml:"region_round_trips"`
+	RegionMbitPerSecond float64                  `yaml:"region_mbit_per_s"`
 }
 
 // Group is a set of like gateways. Pointers mark the keys whose default is not
 // zero; after Load, only PayloadBytes may be nil.
 type Group struct {
-	Name          string         `yaml:"name"`
-	Count         *int           `yaml:"count"`
-	Share         *float64       `yaml:"share"`
-	Zipf          float64        `yaml:"zipf"`
-	Arrivals      Arrivals       `yaml:"arrivals"`
-	PayloadBytes  *Range         `yaml:"payload_bytes"`
-	Payload       string         `yaml:"payload"`
-	PayloadFile   string         `yaml:"payload_file"`
-	Batch         *int           `yaml:"batch"`
-	IDs           IDs            `yaml:"ids"`
-	Timeout       *time.Duration `yaml:"timeout"`
-	Retry         Retry          `yaml:"retry"`
-	Resend        Resend         `yaml:"resend"`
-	Conflicts     float64        `yaml:"conflicts"`
-	BadSignatures float64        `yaml:"bad_signatures"`
-	Via           []int          `yaml:"via"`
-	ReadBack      float64        `yaml:"read_back"`
-	NoReports     bool           `yaml:"no_reports"`
+	Name             string         `yaml:"name"`
+	Count            *int           `yaml:"count"`
+	Share            *float64       `yaml:"share"`
+	Zipf             float64        `yaml:"zipf"`
+	Arrivals         Arrivals       `yaml:"arrivals"`
+	PayloadBytes     *Range         `yaml:"payload_bytes"`
+	Payload          string         `yaml:"payload"`
+	PayloadFile      string         `yaml:"payload_file"`
+	Batch            *int           `yaml:"batch"`
+	IDs              IDs            `yaml:"ids"`
+	Timeout          *time.Duration `yaml:"timeout"`
+	Retry            Retry          `yaml:"retry"`
+	Resend           Resend         `yaml:"resend"`
+	Conflicts        float64        `yaml:"conflicts"`
+	BadSignatures    float64        `yaml:"bad_signatures"`
+	Via              []int          `yaml:"via"`
+	ReadBack         float64        `yaml:"read_back"`
+	NoReports        bool           `yaml:"no_reports"`
+	Through          string         `yaml:"through"`
+	Region           string         `yaml:"region"`
+	Weight           *float64       `yaml:"weight"`
+	Outboxes         *int           `yaml:"outboxes"`
+	Ordered          bool           `yaml:"ordered"`
+	LookupsPerSecond float64        `yaml:"lookups_per_s"`
 
 	payloads payloads
+}
+
+// ThroughEdges is the one value of a group's Through.
+const ThroughEdges = "edges"
+
+// Senders counts the outboxes of all the group's gateways.
+func (g *Group) Senders() int { return *g.Count * *g.Outboxes }
+
+// Skew returns the part of the group's rate that each gateway has, by its rank from 0.
+func (g *Group) Skew() func(rank int) float64 {
+	var total float64
+	for rank := range *g.Count {
+		total += math.Pow(float64(rank+1), -g.Zipf)
+	}
+	return func(rank int) float64 { return math.Pow(float64(rank+1), -g.Zipf) / total }
 }
 
 // IDs is how a group chooses its IDs.
@@ -124,19 +152,6 @@ func (s *Scenario) Rate(phase, group int) float64 {
 	return p.Rate * p.share(&s.Gateways[group]) / s.totalShare(p)
 }
 
-// Peak sums some need over the groups, given each one's rate, and returns the
-// highest sum of any phase.
-func (s *Scenario) Peak(need func(g *Group, rate float64) float64) (peak float64) {
-	for p := range s.Phases {
-		var sum float64
-		for g := range s.Gateways {
-			sum += need(&s.Gateways[g], s.Rate(p, g))
-		}
-		peak = max(peak, sum)
-	}
-	return peak
-}
-
 // Duration is how long the phases take if none ends early.
 func (s *Scenario) Duration() (total time.Duration) {
 	for _, phase := range s.Phases {
@@ -149,6 +164,14 @@ func (s *Scenario) Duration() (total time.Duration) {
 func (s *Scenario) GatewayCount() (total int) {
 	for i := range s.Gateways {
 		total += *s.Gateways[i].Count
+	}
+	return total
+}
+
+// SenderCount is the number of outboxes in all groups.
+func (s *Scenario) SenderCount() (total int) {
+	for i := range s.Gateways {
+		total += s.Gateways[i].Senders()
 	}
 	return total
 }
@@ -170,16 +193,24 @@ func (s *Scenario) DiskLimit() float64 {
 	return s.Cluster.Disk.BytesPerSecond() * writes / bytes
 }
 
-// Scaled returns a copy whose rates, gateway counts and byte rates of disks and
-// links are multiplied by factor. A group keeps at least one gateway.
+// smallGroup is the count under which a group does not shrink, since its shape is the point of it.
+const smallGroup = 10
+
+// Scaled returns a copy whose rates, gateway counts, retention and byte rates of disks
+// and links are multiplied by factor. A group keeps at least one gateway.
 func (s *Scenario) Scaled(factor float64) *Scenario {
 	c := *s
 	c.Gateways, c.Phases, c.Faults = slices.Clone(s.Gateways), slices.Clone(s.Phases), slices.Clone(s.Faults)
 	c.Cluster.Disk.MiBPerSecond *= factor
+	c.Cluster.RetainMiB *= factor
+	c.Cluster.RegionMbitPerSecond *= factor
 	c.Cluster.Disk.CapMiBPerSecond *= factor
 	c.Cluster.Disk.SyncBytes = int64(float64(c.Cluster.Disk.SyncBytes) * factor)
 	for i := range c.Gateways {
-		c.Gateways[i].Count = new(max(1, int(math.Round(float64(*c.Gateways[i].Count)*factor))))
+		g := &c.Gateways[i]
+		if g.LookupsPerSecond *= factor; *g.Count >= smallGroup || factor > 1 {
+			g.Count = new(max(1, int(math.Round(float64(*g.Count)*factor))))
+		}
 	}
 	for i := range c.Phases {
 		c.Phases[i].Rate *= factor

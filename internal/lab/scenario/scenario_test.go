@@ -38,6 +38,25 @@ func TestScalingKeepsTheShape(t *testing.T) {
 	}
 }
 
+func TestThePeakScalesAndLastsFortyMinutes(t *testing.T) {
+	text, err := os.ReadFile("../../../scenarios/peak-json.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	full, err := Parse([]byte(strings.NewReplacer("for: 60s", "for: 40m", "validators: 9", "region_mbit_per_s: 800").Replace(string(text))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := full.Scaled(0.25)
+	c := s.Cluster
+	if s.Duration() < 40*time.Minute || s.Gateways[0].Senders() != 48 || *s.Gateways[2].Count != 250_000 || c.RetainMiB != 768 || c.RegionMbitPerSecond != 200 {
+		t.Errorf("scaled to %+v", s)
+	}
+	if trips := c.RoundTrips(); *c.RememberIDs != 0 || c.Regions.Of(2) != 0 || c.Regions.Of(3) != 1 || trips[1][0] != 10*time.Millisecond || trips[2][2] != 0 {
+		t.Errorf("the cluster is %+v", c)
+	}
+}
+
 func TestDefaultsAndForms(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "saved-on-windows.yaml")
 	text := "\ufeffname: forms\r\n\r\ngateways:\r\n" +
@@ -102,6 +121,20 @@ func TestMistakesNameTheirLineAndCause(t *testing.T) {
 		group + phase: "name is missing",
 		name + phase:  "gateways must list",
 		name + group:  "phases must list",
+
+		name + group + phase + "cluster: {regions: [a, b]}":                "line 4: regions must give each name a count",
+		name + group + phase + "cluster: {regions: {a: 0}}":                "line 4: a must be from 1",
+		name + group + phase + "cluster: {regions: {eu-west: 1}}":          `line 4: regions cannot have the name "eu-west"`,
+		name + group + phase + "cluster: {validators: 9, regions: {a: 1}}": "line 4: validators is 9, but the regions have 1",
+		name + group + phase + "cluster: {region_round_trips: {a-b: 1ms}}": `line 4: region_round_trips names "a-b"`,
+		name + group + phase + "cluster: {region_mbit_per_s: 5}":           "line 4: region_mbit_per_s needs two regions",
+		name + group + phase + "cluster: {remember_ids: soon}":             "line 4: remember_ids",
+		name + group + phase + "faults: [{do: pause, region: leader}]":     "line 4: region needs cluster.regions",
+		name + group + phase + "faults: [{do: move_leader, region: a}]":    "line 4: region does not apply",
+		name + phase + "gateways: [{through: edges}]":                      "line 3: through needs edges",
+		name + phase + "gateways: [{ordered: true, retry: none}]":          "line 3: ordered needs retry: hint",
+		name + phase + "gateways: [{outboxes: 0}]":                         "line 3: outboxes must be from 1",
+		name + phase + "gateways: [{weight: 0}]":                           "line 3: weight must be above zero",
 
 		name + group + phase + "proxys: 2":                             `line 4: unknown key "proxys"`,
 		name + group + phase + "proxy: envoy":                          "line 4: proxy must be one of",

@@ -23,7 +23,9 @@ const (
 	maxDuration   = 7 * 24 * time.Hour
 	// maxGroupName leaves room for a hyphen and a gateway's number.
 	maxGroupName = api.MaxNameBytes - 9
-	// maxWrites keeps a gateway's sequence numbers inside 32 bits.
+	// maxOutboxes fits the bits that an ID has for an outbox's number.
+	maxOutboxes = 1 << 15
+	// maxWrites keeps a sender's sequence numbers inside 32 bits.
 	maxWrites = 4e9
 )
 
@@ -79,6 +81,7 @@ func (s *Scenario) validate(root *yaml.Node) error {
 	top.key("name").require(s.Name != "", "is missing")
 	s.Cluster.validate(top.key("cluster"))
 	within(top.key("proxies"), s.Proxies, 0, maxProxies)
+	within(top.key("edges"), s.Edges, 0, maxProxies)
 	oneOf(top.key("proxy"), s.Proxy, "builtin", "nginx", "haproxy")
 	oneOf(top.key("interface"), s.Interface, HTTP, GRPC)
 	within(top.key("readers"), s.Readers, 0, maxReaders)
@@ -88,7 +91,7 @@ func (s *Scenario) validate(root *yaml.Node) error {
 
 	groups := top.key("gateways")
 	groups.require(len(s.Gateways) > 0, "must list at least one group")
-	groups.require(s.GatewayCount() <= maxGateways, "must number at most %d in all", maxGateways)
+	groups.require(s.SenderCount() <= maxGateways, "must number at most %d in all, counting each outbox", maxGateways)
 	for i := range s.Gateways {
 		s.validateGroup(groups.item(i), i)
 	}
@@ -96,10 +99,14 @@ func (s *Scenario) validate(root *yaml.Node) error {
 	for i := range s.Faults {
 		s.validateFault(top.key("faults").item(i), &s.Faults[i])
 	}
+	if len(problems) == 0 {
+		top.key("phases").require(s.mostWrites() <= maxWrites, "must offer at most %.0f writes from any one sender; give the heaviest gateway more outboxes", maxWrites)
+	}
 	return errors.Join(problems...)
 }
 
 func (c *Cluster) validate(p place) {
+	c.validateRegions(p)
 	within(p.key("validators"), c.Validators, 1, maxValidators)
 	notNegative(p.key("max_backlog"), c.MaxBacklog)
 	oneOf(p.key("signatures"), c.Signatures, api.Synthetic, api.Ed25519)
@@ -133,8 +140,20 @@ func (s *Scenario) validateGroup(p place, index int) {
 	within(p.key("conflicts"), g.Conflicts, 0, 1)
 	within(p.key("bad_signatures"), g.BadSignatures, 0, 1)
 	within(p.key("read_back"), g.ReadBack, 0, 1)
+	within(p.key("outboxes"), *g.Outboxes, 1, maxOutboxes)
+	p.key("weight").require(*g.Weight > 0 && !math.IsInf(*g.Weight, 0), "must be above zero, not %v", *g.Weight)
+	p.key("ordered").require(!g.Ordered || g.Retry.Policy == Hint, "needs retry: hint, since an outbox keeps each write until it commits")
+	p.key("ordered").require(!g.Ordered || g.BadSignatures == 0, "cannot go with bad_signatures, since an outbox stops at the first")
+	notNegative(p.key("lookups_per_s"), g.LookupsPerSecond)
+	s.Cluster.validateRegion(p.key("region"), g.Region)
+	endpoints := cmp.Or(s.Proxies, s.Cluster.Validators)
+	if g.Through != "" {
+		oneOf(p.key("through"), g.Through, ThroughEdges)
+		p.key("through").require(s.Edges > 0, "needs edges to be 1 or more")
+		endpoints = s.Edges
+	}
 	for _, via := range g.Via {
-		within(p.key("via"), via, 0, cmp.Or(s.Proxies, s.Cluster.Validators)-1)
+		within(p.key("via"), via, 0, endpoints-1)
 	}
 }
 
@@ -154,7 +173,6 @@ func (s *Scenario) validatePhases(list place) {
 		p.key("rate").require(phase.Rate == 0 || s.totalShare(phase) > 0, "is above zero, but every group's share is zero")
 	}
 	list.require(s.Duration() <= maxDuration, "must last at most %v in all", maxDuration)
-	list.require(s.writes() <= maxWrites, "must offer at most %.0f writes in all", maxWrites)
 }
 
 func (s *Scenario) validateFault(p place, f *Fault) {
@@ -167,6 +185,12 @@ func (s *Scenario) validateFault(p place, f *Fault) {
 		"nodes": len(f.Nodes) > 0, "for": f.For != 0, "one_way": f.OneWay, "sync": f.Sync != 0,
 		"mib_per_s": f.MiBPerSecond != 0, "copied_at": f.CopiedAt != nil, "in_place": f.InPlace, "proxies": len(f.Proxies) > 0,
 		"syncs_per_s": f.SyncsPerSecond != 0, "round_trip": f.RoundTrip != 0, "mbit_per_s": f.MbitPerSecond != 0,
+	}
+	if region := p.key("region"); f.Region != "" {
+		region.require(!set["nodes"], "cannot go with nodes")
+		set["nodes"] = slices.Contains(takes.required, "nodes")
+		region.require(set["nodes"], "does not apply to %s", f.Do)
+		s.Cluster.validateRegion(region, f.Region, LeaderRegion)
 	}
 	for _, key := range slices.Sorted(maps.Keys(set)) {
 		if slices.Contains(takes.required, key) {
@@ -213,8 +237,8 @@ func (s *Scenario) CheckOverrides(scale float64) error {
 	if !(scale > 0) {
 		return fmt.Errorf("the scale must be above zero, not %v", scale)
 	}
-	if float64(s.GatewayCount())*scale > maxGateways || s.writes()*scale > maxWrites {
-		return fmt.Errorf("a scale of %v passes the limit of %d gateways or %.0f writes", scale, maxGateways, maxWrites)
+	if float64(s.SenderCount())*scale > maxGateways || s.Scaled(scale).mostWrites() > maxWrites {
+		return fmt.Errorf("a scale of %v passes the limit of %d gateways, or of %.0f writes from one sender", scale, maxGateways, maxWrites)
 	}
 	if s.Proxies < 0 || s.Proxies > maxProxies {
 		return fmt.Errorf("proxies must be from 0 to %d, not %d", maxProxies, s.Proxies)
@@ -222,9 +246,14 @@ func (s *Scenario) CheckOverrides(scale float64) error {
 	return nil
 }
 
-func (s *Scenario) writes() (total float64) {
-	for _, phase := range s.Phases {
-		total += phase.Rate * phase.For.Seconds()
+// mostWrites is how many the busiest sender offers.
+func (s *Scenario) mostWrites() (most float64) {
+	for i := range s.Gateways {
+		var total float64
+		for p, phase := range s.Phases {
+			total += s.Rate(p, i) * phase.For.Seconds()
+		}
+		most = max(most, total*s.Gateways[i].Skew()(0)/float64(*s.Gateways[i].Outboxes))
 	}
-	return total
+	return most
 }
