@@ -58,7 +58,7 @@ func FromWrites(tag uint64, writes []api.Write) *WriteRequest {
 
 // SetOutbox gives x a report, or none. It keeps a pointer into the report.
 func (x *Write) SetOutbox(report *api.OutboxReport) {
-	x.OutboxWaiting, x.OutboxOldestMs, x.OutboxSource = nil, report.OldestMS, report.Source
+	x.OutboxWaiting, x.OutboxOldestMs, x.OutboxSource, x.OutboxTimeUs = nil, report.OldestMS, report.Source, report.TimeUS
 	if report.Given {
 		x.OutboxWaiting = &report.Waiting
 	}
