@@ -29,12 +29,13 @@ const (
 	derivedMark = 1 << 15
 )
 
-func numberMask(id *api.ID) uint64 {
-	return payload.Mix(payload.Mix(binary.BigEndian.Uint64(id[:])) + uint64(binary.BigEndian.Uint16(id[8:])))
+// numberMask takes the index of the gateway's first sender, or two gateways would now and then make the same ID.
+func numberMask(id *api.ID, gateway uint32) uint64 {
+	return payload.Mix(payload.Mix(binary.BigEndian.Uint64(id[:])) + uint64(gateway)<<16 + uint64(binary.BigEndian.Uint16(id[8:])))
 }
 
-func numbersIn(id *api.ID) (outbox, seq uint32) {
-	numbers := binary.LittleEndian.Uint64(id[8:])>>(64-numberBits) ^ numberMask(id)
+func numbersIn(id *api.ID, gateway uint32) (outbox, seq uint32) {
+	numbers := binary.LittleEndian.Uint64(id[8:])>>(64-numberBits) ^ numberMask(id, gateway)
 	return uint32(numbers % derivedMark), uint32(numbers >> 16)
 }
 
@@ -53,7 +54,7 @@ func (w *write) id() (id api.ID) {
 		binary.BigEndian.PutUint64(id[:], tick>>tickBits<<16|0x7000|tick&(1<<tickBits-1))
 	}
 	id[8], id[9] = byte(noise)&0x3f|0x80, byte(noise>>8)
-	numbers := (uint64(w.Seq)<<16 | uint64(g.outbox)) ^ numberMask(&id) | mark
+	numbers := (uint64(w.Seq)<<16 | uint64(g.outbox)) ^ numberMask(&id, g.index-uint32(g.outbox)) | mark
 	binary.LittleEndian.PutUint16(id[10:], uint16(numbers))
 	binary.LittleEndian.PutUint32(id[12:], uint32(numbers>>16))
 	return id

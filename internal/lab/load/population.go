@@ -171,9 +171,10 @@ func (p *Population) Key(gateway string, id *api.ID) (key check.Key, ours bool) 
 	if g == nil || err != nil || rank < 1 || rank > *g.Count {
 		return check.Key{}, false
 	}
-	outbox, seq := numbersIn(id)
 	outboxes := uint32(*g.Outboxes)
-	key = check.Key{Sender: g.first + uint32(rank-1)*outboxes + outbox%outboxes, Seq: seq}
+	first := g.first + uint32(rank-1)*outboxes
+	outbox, seq := numbersIn(id, first)
+	key = check.Key{Sender: first + outbox%outboxes, Seq: seq}
 	return key, p.part.Of == 1 || p.ours[key.Sender]
 }
 
