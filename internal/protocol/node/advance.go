@@ -21,9 +21,7 @@ func (n *Node) Advance() (next time.Time) {
 	if now.Sub(n.tickedAt) >= tick {
 		n.tick(now)
 	}
-	if !n.running() {
-		n.recover(now)
-	}
+	n.startUp(now)
 	for again := true; again; again = len(n.loopback) > 0 {
 		messages := n.loopback
 		n.loopback = nil

@@ -44,11 +44,11 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 		return nil, nil
 	case names[0] != n.options.Name:
 		return nil, api.Errorf(api.Rejected, "only %s can found the log", names[0])
-	case n.recovery.remains:
+	case n.remains:
 		return nil, notEmpty(n.options.Name)
 	case request.Lab != n.options.Lab:
 		return nil, api.Errorf(api.Rejected, "a log is founded as a lab if, and only if, its validators are configured as one")
-	case n.recovery.held || n.peers.Self.RaftID == 0:
+	case n.changingFolder() || n.peers.Self.RaftID == 0:
 		return nil, hint.Errorf(api.CatchingUp, hint.Election, "this validator is still starting")
 	}
 	f := &state.Founding{Found: request, TokenSHA256: n.options.FoundingTokenSHA256, Level: n.options.Reads}

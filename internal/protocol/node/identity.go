@@ -99,7 +99,7 @@ func (n *Node) retireKeeping(why string, through uint64) {
 // mint makes a Raft ID, and says nothing to anyone until it is on disk. The log
 // is kept: Raft reuses what matches the leader's.
 func (n *Node) mint(suspect bool, committedThrough uint64) {
-	n.stopRaft()
+	n.on(unsettled)
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
 	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, doubt: n.identity.doubt}

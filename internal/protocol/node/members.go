@@ -28,7 +28,7 @@ func (n *Node) learnMembers() {
 	for _, pulse := range n.peers.Witnesses() {
 		if applied := pulse.GetApplied().Value(); applied.Index > known && n.raft.Holds(applied) {
 			n.options.Log.Info("a peer has seen the members change", "index", applied.Index)
-			n.stopRaft()
+			n.on(unsettled)
 			// The term comes too: Raft confirms all that it knows to be committed to
 			// any leader of its term, and an older one may hold other entries there.
 			hard := n.writer.State()

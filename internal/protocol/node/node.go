@@ -116,11 +116,13 @@ type Node struct {
 	applied record.Mark
 	phase   phase
 	err     error
+	// remains is set if the folder had no usable checkpoint, but held what is left of a log.
+	remains bool
 
 	identity   identity
 	lineage    lineage
 	forks      forks
-	recovery   recovery
+	replay     replay
 	recall     recall
 	vouch      vouch
 	leading    *leader.Leader // nil unless it leads
@@ -173,7 +175,7 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	o.Disk = reserved.Whole()
-	n := &Node{options: o, State: &state.State{}}
+	n := &Node{options: o, State: &state.State{}, phase: fetching}
 	n.retention = &retention.Keeper{State: n.State, Now: o.Now, TimeOfDay: o.TimeOfDay, Logger: o.Log, Go: o.Host.Go}
 	log, found, err := logstore.Open(reserved.Half(), logstore.Options{
 		SegmentBytes: o.SegmentBytes, SectorBytes: o.SectorBytes, Salt: o.Random.Uint64(), Now: n.retention.SegmentDate,

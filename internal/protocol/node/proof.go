@@ -62,7 +62,7 @@ func (n *Node) hearOfStart(from *peers.Peer) {
 	case self.RaftID == 0:
 	case from.Pulse.LaterStart.Voids(self.Start):
 		n.options.Log.Warn("this data folder has since run on another host, so this one's marker is void", "says", from.Name)
-		n.stopRaft()
+		n.on(unsettled)
 		self.Start = n.newStart(self.RaftID)
 		n.peers.DropAll()
 	case n.running():

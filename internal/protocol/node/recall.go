@@ -18,5 +18,5 @@ func (n *Node) Recalling() bool {
 
 // replayNeedsPeers covers a full disk, on which only a peer's word of a trim can make room.
 func (n *Node) replayNeedsPeers() bool {
-	return !n.reachesBase() || n.recovery.blockedAt != 0 || n.shortOfSpace() && (n.index.Full() || n.peers.Self.RaftID == 0)
+	return !n.reachesBase() || n.replay.blockedAt != 0 || n.shortOfSpace() && (n.index.Full() || n.peers.Self.RaftID == 0)
 }

@@ -79,7 +79,7 @@ func (n *Node) lostData() bool {
 }
 
 func (n *Node) noteStuck(now time.Time) {
-	if n.stuckSince = cmp.Or(n.stuckSince, now); n.running() || n.reachesBase() && n.recovery.blockedAt == 0 || len(n.peers.Members(now)) == 0 {
+	if n.stuckSince = cmp.Or(n.stuckSince, now); n.running() || n.reachesBase() && n.replay.blockedAt == 0 || len(n.peers.Members(now)) == 0 {
 		n.stuckSince = time.Time{}
 	}
 }

@@ -143,14 +143,14 @@ func (n *Node) obstacle(now time.Time) string {
 		return "it is saving a new identity; if this lasts, its disk is full or stalled"
 	case n.epochObstacle() != "":
 		return n.epochObstacle()
-	case roster == nil && n.recovery.remains:
+	case roster == nil && n.remains:
 		return "its checkpoint is damaged or missing, and it needs a peer that has one; with none, see `weir recover` and `weir restore`"
 	case roster == nil:
 		return "it has no log: start the other validators, and for a new cluster run `weir found` once"
 	case roster.Member(n.options.Name) == nil:
 		return "the cluster does not list it: run `weir validator add`, or shut it down"
-	case !n.running() && n.recovery.blockedAt != 0:
-		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.recovery.blockedAt)
+	case !n.running() && n.replay.blockedAt != 0:
+		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.replay.blockedAt)
 	case n.transfers.AwaitsStart():
 		return "the leader's log starts past the trim point, so it waits for a voter that has the rest; start every voter, or remove those that are gone"
 	case n.transfers.LacksStart():

@@ -102,7 +102,7 @@ func TestNothingElseIsReadWhileTheReplayWaitsForTheDisk(t *testing.T) {
 	r.must(r.Close())
 	r.readersStuck = true
 	r.start(Options{})
-	r.await("the replay has begun", func() bool { return r.recovery.reading })
+	r.await("the replay has begun", func() bool { return r.replay.reading })
 	before, since := r.bytesRead, r.now
 	r.await("inspections have been due", func() bool { return r.now.Sub(since) > time.Second })
 	if r.bytesRead != before {
