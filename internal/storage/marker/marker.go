@@ -29,7 +29,10 @@ func (m *Marker) Match(run, previousRun, counter uint64) uint64 {
 }
 
 // Clear must come before any other change on behalf of a folder that did not match.
-func (m *Marker) Clear() { m.run.Store(0) }
+func (m *Marker) Clear() {
+	m.run.Store(0)
+	m.counter.Store(0)
+}
 
 // Claim follows the sync that saved a run in the folder, and the Advance for it.
 func (m *Marker) Claim(run uint64) { m.run.Store(run) }
