@@ -36,7 +36,7 @@ So each folder decides for itself, once, the time at or before which an unknown 
 
 Three cases are beyond this guard, and the upgrade's steps rule each out:
 
-- An old outbox goes on paying after a new folder of its gateway has started, or after the log has reached level 4. Its own folder still knows those references, but another does not.
+- An old outbox goes on accepting transfers after a new folder of its gateway has started, or after the log has reached level 4, and the caller repeats one elsewhere. Holding such rows back would strand the whole backlog of every outbox that is merely upgraded late.
 - A caller gives an old transfer a time that is later than the upgrade.
 - Release 0.4.0 starts on an old copy, takes repeats before it has reached the log, and is upgraded only after the validators.
 

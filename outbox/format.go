@@ -140,8 +140,6 @@ func rowSize(referenceBytes, payloadBytes int) int64 {
 	return int64(rowOverhead + 2*referenceBytes + payloadBytes)
 }
 
-func (r *row) size() int64 { return rowSize(len(r.Reference), r.payloadBytes) }
-
 // in returns the row in a state that has no position.
 func (r row) in(state State) row { return r.with(verdict{state: state}, time.Time{}) }
 

@@ -25,7 +25,7 @@ func (s *shop) journals(disk *memdisk.Disk) map[string][]byte {
 }
 
 // loseChanges kills the outbox, and starts it on a disk that has lost what lost did in both copies of the journal.
-func (s *shop) loseChanges(disk *memdisk.Disk, lost, then func()) *memdisk.Disk {
+func (s *shop) loseChanges(disk *memdisk.Disk, lost, then func()) {
 	before := s.journals(disk)
 	lost()
 	after := s.journals(disk)
@@ -41,7 +41,6 @@ func (s *shop) loseChanges(disk *memdisk.Disk, lost, then func()) *memdisk.Disk 
 		must(s.t, mirror.Replace(killed, name, data))
 	}
 	s.restartOn(killed)
-	return killed
 }
 
 func TestACancellationOutlivesDamageToBothJournals(t *testing.T) {
