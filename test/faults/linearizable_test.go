@@ -211,6 +211,10 @@ func TestWritesAndDefaultReadsAreLinearizable(t *testing.T) {
 			func(minority []int) error { return r.PowerLoss(random.Uint64(), minority...) },
 			func([]int) error {
 				r.must(r.PowerLoss(random.Uint64(), r.all()...))
+				return r.Restart(r.all()...)
+			},
+			func([]int) error {
+				r.must(r.Kill(r.all()...))
 				return r.Restart(random.Perm(r.Size())[:5]...)
 			},
 		} {

@@ -71,7 +71,7 @@ func TestAStartDoesNotHideLostFilesFromARecovery(t *testing.T) {
 		s.must(os.Remove(path))
 	}
 	s.must(s.Restart(0))
-	s.await(0, "a new Raft ID", func(status api.Status) bool { return status.Phase == api.PhaseUnproved })
+	s.await(0, "a new Raft ID", func(status api.Status) bool { return status.Phase == api.PhaseJoining })
 	s.must(s.Stop(s.context(), 0))
 
 	recovery := []string{"recover", "--config", s.ConfigPath(0), "--yes"}

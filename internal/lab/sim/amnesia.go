@@ -74,7 +74,7 @@ func (p *process) assume(pulse *wire.Pulse) {
 			p.failf("%s has forgotten something, and starts as proved", p)
 		}
 		p.reach(traceless)
-		p.life.forgotten = &promised
+		p.life.forgotten, p.life.promised.counter = &promised, p.startCounter
 	}
 }
 
