@@ -8,9 +8,6 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// These calls go on working when the epoch rises: they are how an operator
-// looks into a recovery.
-
 // Status returns one validator's view of itself and of the cluster.
 func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	return control[api.Status](ctx, c, api.PathStatus, nil)

@@ -50,11 +50,12 @@ groups:
           summary: "{{ $labels.job }} gets more than one invalid write for every hundred that it accepts."
 
       # A recovery follows an outage, in which there are no samples or only the 0 of
-      # an empty validator. So this looks far back, and failing that assumes epoch 1.
+      # an empty validator. So this looks far back. Epochs are random, so it compares them as labels.
       - alert: WeirEpochRaised
         expr: |
-          max by (job) (weir_epoch)
-          > (max by (job) (max_over_time(weir_epoch[2w] offset 1h)) > 0 or group by (job) (weir_epoch))
+          group by (job) (
+            count_values by (job) ("epoch", weir_epoch != 0 != 1)
+            unless count_values by (job) ("epoch", last_over_time(weir_epoch[2w] offset 1h)))
         labels: {severity: critical}
         annotations:
           summary: "A recovery was forced in {{ $labels.job }}; acknowledged writes may be lost."
@@ -211,7 +212,7 @@ groups:
           < last_over_time((max by (job) (weir_last_position) > 0)[2w:15m] offset 26h)
           and (max by (job) (weir_retention_waits_for_backup) == 1 or max by (job) (max_over_time(weir_backed_up_position[2w])) > 0)
           unless (max by (job) (weir_backed_up_position) > 0
-            and max by (job) (weir_epoch) > last_over_time((max by (job) (weir_epoch) > 0)[2w:15m] offset 26h))
+            and max by (job) (weir_epoch) != last_over_time((max by (job) (weir_epoch) > 0)[2w:15m] offset 26h))
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -129,8 +129,8 @@ tests:
   - name: an empty validator joins, and later a recovery is forced
     interval: 1m
     input_series:
-      - {series: 'weir_epoch{job="weir", instance="v1"}', values: 1x80 2x20}
-      - {series: 'weir_epoch{job="weir", instance="v2"}', values: 0x15 1x64 2x20}
+      - {series: 'weir_epoch{job="weir", instance="v1"}', values: 9000000000000002x80 9000000000000001x20}
+      - {series: 'weir_epoch{job="weir", instance="v2"}', values: 0x15 9000000000000002x64 9000000000000001x20}
     alert_rule_test:
       - {eval_time: 70m, alertname: WeirEpochRaised, exp_alerts: []}
       - eval_time: 82m

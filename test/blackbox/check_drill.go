@@ -197,7 +197,7 @@ func checkNoSecondCluster(d *drill, v *verdict) {
 
 func checkKept(d *drill, v *verdict) {
 	for _, e := range d.Epochs {
-		v.measure(e.Told.Epoch > e.From && e.Told.Kept >= e.Owed, 1, "%s kept %d of %d, and had to keep %d", e.How, e.Told.Kept, e.Before[len(e.Before)-1].Position, e.Owed)
+		v.measure(e.Told.Epoch != 0 && e.Told.Epoch != e.From && e.Told.Kept >= e.Owed, 1, "%s kept %d of %d, and had to keep %d", e.How, e.Told.Kept, e.Before[len(e.Before)-1].Position, e.Owed)
 		for _, h := range e.Before {
 			if h.Position <= e.Told.Kept {
 				v.expect(d.holds(h), func() string { return fmt.Sprintf("%+v is gone after weir %s", h, e.How) })

@@ -161,11 +161,11 @@ func (d *driller) restore(ctx context.Context) error {
 }
 
 // resend sends records of the backup again. Every other one is from its end, where the horizon is.
-func (d *driller) resend() {
+func (d *driller) resend(epoch int64) {
 	for i := range 400 {
 		old := d.archive[len(d.archive)-1-d.rng.IntN(len(d.archive)>>(i%2))]
 		var answer result
-		_, _ = d.api.withToken("").do(d.rng.IntN(d.size()), "/v1/write", old.write, &answer) // a failure has no outcome
+		_, _ = d.api.withToken("").do(d.rng.IntN(d.size()), fmt.Sprint("/v1/write?epoch=", epoch), old.write, &answer) // a failure has no outcome
 		d.seen.Resends = append(d.seen.Resends, resend{old.Position, answer})
 	}
 }
@@ -219,11 +219,11 @@ func (d *driller) beginEpoch(ctx context.Context, node int, owed uint64, args ..
 		change.ReaderExit = exit.ExitCode()
 	}
 	d.seen.Epochs = append(d.seen.Epochs, change)
-	d.resend()
+	d.resend(change.Told.Epoch)
 	return d.writeLate(leader.Status)
 }
 
-// writeLate sends each validator two new writes that name the epoch before, in the header and in the query.
+// writeLate sends each validator new writes that name the epoch before, in the header and in the query, and one that names none.
 func (d *driller) writeLate(before status) error {
 	log, err := parseUUID(before.LogID)
 	if err != nil {
@@ -240,7 +240,7 @@ func (d *driller) writeLate(before status) error {
 	withHeader := plain
 	withHeader.epoch = epoch
 	for node := range d.size() {
-		for path, api := range map[string]client{"/v1/write": withHeader, "/v1/write?epoch=" + epoch: plain} {
+		for path, api := range map[string]client{"/v1/write": withHeader, "/v1/write?epoch=" + epoch: plain, "/v1/write?": plain} {
 			var answer result
 			_, _ = api.do(node, path, s.sign(timeOrderedID(), randomBytes(32)), &answer) // a failure has no outcome
 			d.seen.Late = append(d.seen.Late, answer)

@@ -68,8 +68,8 @@ func (s *site) checkLog(nodes ...int) {
 func (s *site) readAll(node int, reader *check.Reader) {
 	s.t.Helper()
 	c, ctx := s.client(node), s.context()
-	for from := uint64(0); from <= s.last(); {
-		page, err := c.Read(ctx, client.Query{From: from, Limit: api.MaxPageRecords})
+	for from, epoch := uint64(0), uint64(0); from <= s.last(); {
+		page, err := c.Read(ctx, client.Query{From: from, Epoch: epoch, Limit: api.MaxPageRecords})
 		if client.HasReason(err, api.Trimmed) && from != 0 {
 			from = 0 // retention overtook the reader
 			continue
@@ -84,7 +84,7 @@ func (s *site) readAll(node int, reader *check.Reader) {
 			r.Signature = nil
 			reader.Visit(&r)
 		}
-		from = page.Next
+		from, epoch = page.Next, page.Epoch
 	}
 }
 

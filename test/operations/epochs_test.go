@@ -29,7 +29,13 @@ type shop struct {
 	sales  int
 	reader *client.Client
 	// read is the payloads that the reader has applied, from position 1.
-	read []string
+	read   []string
+	cursor api.Cursor
+}
+
+// saleNamed dates each sale after the last, since one seed's log forgets IDs as soon as it trims.
+func saleNamed(sale int) outbox.Name {
+	return outbox.Name{Reference: fmt.Sprint("sale-", sale), Created: testsBegan.Add(time.Duration(sale) * time.Millisecond)}
 }
 
 func (s *shop) sell(count int) {
@@ -37,9 +43,9 @@ func (s *shop) sell(count int) {
 	for range count {
 		s.sales++
 		reference := fmt.Sprint("sale-", s.sales)
-		_, err := s.box.Put(transferNamed(reference), append([]byte(reference+" "), randomBytes(1000)...))
+		_, err := s.box.Put(saleNamed(s.sales), append([]byte(reference+" "), randomBytes(1000)...))
 		s.must(err)
-		_, err = s.box.Wait(s.context(), transferNamed(reference))
+		_, err = s.box.Wait(s.context(), saleNamed(s.sales))
 		s.must(err)
 	}
 	s.settle()
@@ -57,19 +63,16 @@ func (s *shop) settle() {
 		}
 	}
 	for ctx := s.context(); ; {
-		page, err := s.reader.Read(ctx, client.Query{From: uint64(len(s.read) + 1)})
-		if risen, ok := errors.AsType[*client.EpochError](err); ok {
-			kept, err := s.reader.KeptThrough(ctx, risen.Known)
-			s.must(err)
-			s.read = s.read[:min(int(kept), len(s.read))]
-			s.reader.AcceptEpoch(risen.Now)
+		page, err := s.reader.Read(ctx, client.Query{Cursor: s.cursor})
+		if lost, ok := errors.AsType[*client.EpochError](err); ok {
+			s.read, s.cursor = s.read[:lost.Resume.Position], lost.Resume
 			continue
 		}
 		if s.must(err); len(page.Records) == 0 {
 			break
 		}
 		for _, r := range page.Records {
-			s.read = append(s.read, string(r.Payload))
+			s.read, s.cursor = append(s.read, string(r.Payload)), r.Cursor
 		}
 	}
 	seen := map[string]int{}
@@ -79,7 +82,7 @@ func (s *shop) settle() {
 	}
 	for sale := 1; sale <= s.sales; sale++ {
 		reference := fmt.Sprint("sale-", sale)
-		transfer, err := s.box.Get(transferNamed(reference))
+		transfer, err := s.box.Get(saleNamed(sale))
 		if s.must(err); seen[reference] != 1 || int(transfer.Position) > len(s.read) || !strings.HasPrefix(s.read[transfer.Position-1], reference+" ") {
 			s.t.Fatalf("the reader has %s %d times, and the outbox says %+v", reference, seen[reference], transfer)
 		}
@@ -121,6 +124,8 @@ func (s *shop) deposedFolder(other client.Key) string {
 	s.putBack(before)
 	s.weir("vouch", "--config", s.ConfigPath(0), "--yes")
 	s.resume()
+	s.keepFolder() // so that the positions are given out again in a later term
+	s.resume()
 	return deposed
 }
 
@@ -131,7 +136,7 @@ func TestAnOutboxAndAReaderComeThroughEveryKindOfEpoch(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, other := rand.New(rand.NewPCG(seed, 0)), seededKey("other", 1)
-			s := &shop{site: start(t, cluster.Options{Validators: 1})}
+			s := &shop{site: start(t, cluster.Options{Validators: 1, TrustOwnDisk: true})}
 			s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: other.Gateway, PublicKey: other.PublicKey()}}))
 			s.weir("retention", "--remember-ids", []string{"0", "forever"}[seed%2], "--only-backed-up=false", "--yes")
 			cfg := outbox.Config{Dir: t.TempDir(), Cluster: s.config(), Key: s.key, CheckEvery: 100 * time.Millisecond, Log: slog.New(slog.DiscardHandler)}

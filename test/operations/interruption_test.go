@@ -54,12 +54,12 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{Validators: 1})
 	ctx, progress := t.Context(), new(folder.Progress)
-	// sound checks a folder, which must reach a position in an epoch.
-	sound := func(last, epoch uint64) func(*memdisk.Disk) error {
+	// sound checks a folder, which must reach a position after so many changes of epoch.
+	sound := func(last uint64, epochs int) func(*memdisk.Disk) error {
 		return func(d *memdisk.Disk) error {
 			verdict, err := folder.Verify(ctx, d, progress)
-			if err == nil && (verdict.ProblemCount > 0 || verdict.Last < last || verdict.Epoch < epoch) {
-				return fmt.Errorf("want position %d in epoch %d, got %+v", last, epoch, verdict)
+			if err == nil && (verdict.ProblemCount > 0 || verdict.Last < last || len(verdict.Ancestors) < epochs) {
+				return fmt.Errorf("want position %d after %d epochs, got %+v", last, epochs, verdict)
 			}
 			return err
 		}
@@ -77,19 +77,19 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		}
 		return errors.New("a validator would run on it")
 	}
-	backed := interrupt(t, memdisk.New(), backUp, unusable, sound(400, 1))
+	backed := interrupt(t, memdisk.New(), backUp, unusable, sound(400, 0))
 	// Each of the other attempts began in an empty folder at the same path, and so took back the report.
 	s.checkBackedUp(0)
 	s.must(backUp(backed))
 	s.checkBackedUp(400)
 	s.write(200)
 	s.trim(400, 0)
-	backed = interrupt(t, backed, backUp, sound(400, 1), sound(600, 1))
+	backed = interrupt(t, backed, backUp, sound(400, 0), sound(600, 0))
 	s.checkBackedUp(600)
 
 	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1", "v2": "v2:1"}, Membership: folder.NewMembers, Now: time.UnixMilli(1000)}
 	restored := interrupt(t, memdisk.New(), func(d *memdisk.Disk) error {
-		if sound(600, 1000)(d) == nil {
+		if sound(600, 1)(d) == nil {
 			return nil // only the last sync was cut short
 		}
 		_, err := folder.Restore(ctx, backed, d, folder.RestoreOptions{Founder: founder}, progress)
@@ -98,10 +98,9 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		if unusable(d) == nil {
 			return nil
 		}
-		return sound(600, 1000)(d)
-	}, sound(600, 1000))
+		return sound(600, 1)(d)
+	}, sound(600, 1))
 
-	// The clock has not moved, and the epoch must rise all the same.
 	recovered := interrupt(t, restored, func(d *memdisk.Disk) error {
 		recovery, err := folder.PlanRecovery(ctx, d, folder.RecoveryOptions{Founder: founder}, progress)
 		if err != nil {
@@ -110,12 +109,12 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		return recovery.Carry(ctx)
 	}, func(d *memdisk.Disk) error {
 		if folder.CheckServable(d) == nil {
-			return sound(600, 1000)(d)
+			return sound(600, 1)(d)
 		}
 		return nil
-	}, sound(600, 1001))
+	}, sound(600, 2))
 
-	interrupt(t, recovered.Copy(), func(d *memdisk.Disk) error { return folder.Vouch(d, "v1", folder.Simulated{}) }, sound(600, 1001), func(d *memdisk.Disk) error {
+	interrupt(t, recovered.Copy(), func(d *memdisk.Disk) error { return folder.Vouch(d, "v1", folder.Simulated{}) }, sound(600, 2), func(d *memdisk.Disk) error {
 		verdict, err := folder.Verify(ctx, d, progress)
 		if verdict.Suspect != "" {
 			return errors.New(verdict.Suspect)

@@ -7,12 +7,11 @@ import (
 	"testing"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
 func TestARestoredLogThatStartsLateTakesAJoinerWhileAVoterIsDown(t *testing.T) {
 	t.Parallel()
-	s, all, backup := start(t, cluster.Options{Validators: 5}), upTo(5), filepath.Join(t.TempDir(), "backup")
+	s, all, backup := startAtLevel3(t), upTo(5), filepath.Join(t.TempDir(), "backup")
 	s.write(1000)
 	s.trim(900, all...)
 	s.weir("backup", backup)

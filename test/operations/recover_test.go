@@ -73,7 +73,7 @@ func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {
 	s.write(100, 0, 1, 2, 3) // these will be lost
 	lost := s.at(s.last())
 	old := s.client()
-	_, err := old.Read(s.context(), client.Query{})
+	read, err := old.Read(s.context(), client.Query{})
 	s.must(err)
 	s.must(s.Kill(0))
 	s.must(s.Wipe(1, 2, 3))
@@ -98,12 +98,10 @@ func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVoters(upTo(5)...)
 
-	_, err = old.Read(s.context(), client.Query{})
-	rise, ok := errors.AsType[*client.EpochError](err)
-	if !ok || rise.Known != 1 {
-		t.Fatalf("a client of the old epoch got %v", err)
+	_, err = old.Read(s.context(), client.Query{Cursor: read.Cursor})
+	if undone, ok := errors.AsType[*client.EpochError](err); !ok || undone.Known != api.FirstEpoch || undone.Resume.Position != 1000 {
+		t.Fatalf("a reader of the old epoch got %v", err)
 	}
-	old.AcceptEpoch(rise.Now)
 	if _, err := old.Lookup(s.context(), "shop", lost.ID); !client.HasReason(err, api.NotFound) {
 		t.Fatalf("the lookup of a lost write gave %v", err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
 // checkNoWrite fails if the first validator acknowledges a write. It returns that write, which may commit later.
@@ -264,6 +265,13 @@ func (s *site) recoverAlone(flags ...string) {
 	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
 }
 
+// startAtLevel3 runs five validators on release 0.4.0, whose log 0.3.0 can restore. They restart on this one.
+func startAtLevel3(t *testing.T) *site {
+	s := startOld(t)
+	s.install(clustertest.Binary(t))
+	return s.site
+}
+
 // restoreBy030 has the weir of release 0.3.0 restore a backup into the first validator's folder.
 func (s *site) restoreBy030(backup string, flags ...string) {
 	s.t.Helper()
@@ -276,7 +284,7 @@ func (s *site) restoreBy030(backup string, flags ...string) {
 // That release marks nobody as having been listed at the recovery.
 func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 5}), filepath.Join(t.TempDir(), "backup")
+	s, dir := startAtLevel3(t), filepath.Join(t.TempDir(), "backup")
 	s.write(batchWrites)
 	s.backUp(dir)
 	s.must(s.Wipe(upTo(5)...))

@@ -18,6 +18,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/operator/layout"
 	"github.com/weirlog/weir/internal/server"
 )
@@ -55,7 +56,7 @@ func TestARestoreTakesItsMembersFromTheBackup(t *testing.T) {
 	s.awaitVoters(0, 2, 3)
 	s.write(100, 0)
 	s.checkLog(0, 2, 3)
-	want := []api.Recovery{{Epoch: s.status(0).Epoch, FromEpoch: 1, KeptThrough: 100, Cut: true}}
+	want := []api.Recovery{{Epoch: s.status(0).Epoch, FromEpoch: 1, KeptThrough: 100, Cut: true, LastTerm: weirJSON[folder.Verdict](s, "verify", dir).LastTerm, LastPosition: 100}}
 	if got := s.status(3).Recoveries; !slices.Equal(got, want) {
 		t.Fatalf("a validator that joined knows of the recoveries %+v, not %+v", got, want)
 	}
@@ -208,6 +209,6 @@ func TestADrillLeavesTheLiveClusterAlone(t *testing.T) {
 	stop()
 	s.awaitVoters(0, 1, 2)
 	if s.checkLog(0, 1, 2); s.status(0).Epoch != 1 {
-		t.Fatal("the live cluster's epoch rose")
+		t.Fatal("the live cluster's epoch changed")
 	}
 }

@@ -77,7 +77,7 @@ func (s *site) checkEpoch(h history, kept uint64) (barred int) {
 		s.t.Fatalf("readers must go back to position %d, and the log starts at %d", kept+1, status.FirstPosition)
 	}
 	for from := status.FirstPosition; from <= kept; {
-		page, err := c.Read(s.context(), client.Query{From: from, Limit: api.MaxPageRecords})
+		page, err := c.Read(s.context(), client.Query{From: from, Epoch: status.Epoch, Limit: api.MaxPageRecords})
 		s.must(err)
 		for _, r := range page.Records {
 			if r.Position <= kept && (r.ID != h[r.Position-1].ID || !bytes.Equal(r.Payload, h[r.Position-1].Payload)) {

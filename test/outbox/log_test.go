@@ -39,7 +39,7 @@ func (s *site) readLog() {
 	must(s.t, err)
 	defer reader.Close()
 	for end := ^uint64(0); uint64(len(s.logs[s.epoch])) < end; {
-		page, err := reader.Read(s.context(), client.Query{From: uint64(len(s.logs[s.epoch]) + 1)})
+		page, err := reader.Read(s.context(), client.Query{From: uint64(len(s.logs[s.epoch]) + 1), Epoch: s.epoch})
 		must(s.t, err)
 		for _, r := range page.Records {
 			s.logs[s.epoch] = append(s.logs[s.epoch], s.entryOf(r))

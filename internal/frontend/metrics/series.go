@@ -29,7 +29,7 @@ var failures = map[api.Outcome][]api.Reason{
 func (s sink) validator(v *api.Status) {
 	s.gauge("build_info", "Names the build, the validator and its log.", 1,
 		"version", v.Version, "validator", v.Validator, "log_id", v.LogID.String())
-	s.gauge("epoch", "Rises when an operator restores a backup or forces a recovery.", float64(v.Epoch))
+	s.gauge("epoch", "Changes, to a random number, when an operator does something that may lose writes.", float64(v.Epoch))
 	if v.Format != nil {
 		s.gauge("format_level", "The log's level, which says which stored formats it may hold.", float64(v.Format.Level))
 		s.flag("upgrade_complete", "1 while the log is at the highest level that any validator in reach reads.", v.Format.UpgradeComplete)

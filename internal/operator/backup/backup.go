@@ -90,6 +90,9 @@ func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, p
 	if unusable != nil {
 		return Result{}, r.failAfterLoss(ctx, found.label, unusable)
 	}
+	if found.broken == nil {
+		r.cluster.end = &found.last
+	}
 	if err := r.lowerReport(ctx, found.label, found.holds()); err != nil {
 		return Result{}, errors.Join(found.broken, err)
 	}
@@ -219,6 +222,12 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 		if err := r.checkJoin(ctx, f.Log.Base(), had, end); err != nil {
 			return snapshot, err
 		}
+		if f.Label.Epoch != r.cluster.epoch { // before any entry of that epoch
+			f.Label.Epoch = r.cluster.epoch
+			if err := f.Label.Write(r.dir); err != nil {
+				return snapshot, err
+			}
+		}
 		err = r.fillLog(ctx, snapshot.Checkpoint.Cluster, end)
 		gap, isGap := errors.AsType[*gapError](err)
 		switch {
@@ -250,6 +259,8 @@ func (r *run) checkJoin(ctx context.Context, base, had record.Mark, end *wire.Ma
 	}
 	entries, err := r.cluster.Entries(ctx, had.Index)
 	switch {
+	case errors.Is(err, folder.ErrGone) && trimmedAtOtherTerm(err, had):
+		return fmt.Errorf("the backup's entry %d is of another term than the cluster's, %s", had.Index, wentBack)
 	case errors.Is(err, folder.ErrGone):
 		return nil // copying tells whether that leaves a gap
 	case err == nil && entries[0].GetTerm() != had.Term:

@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -38,6 +39,8 @@ type cluster struct {
 	// logID is zero until the first answer, for a new backup.
 	logID api.LogID
 	epoch uint64
+	// end is that of a whole backup, until a validator has shown that it can go on.
+	end *record.Mark
 
 	current int
 	// base is where the current validator's log started. It is nil until that
@@ -160,10 +163,13 @@ func (c *cluster) checkpoint(ctx context.Context) (*wire.Fetched, error) {
 	if logID != c.logID {
 		return nil, fmt.Errorf("%w: it is of log %s, but the cluster holds %s; back up into a new folder", errOtherLog, c.logID, logID)
 	}
+	if c.end != nil && mayFollow(held, c.epoch, *c.end) {
+		c.epoch = held.Epoch
+	}
 	if err := c.checkEpoch(held.Epoch); err != nil {
 		return nil, err
 	}
-	c.base = answer.Base
+	c.base, c.end = answer.Base, nil
 	return answer, nil
 }
 

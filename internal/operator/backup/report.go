@@ -89,5 +89,5 @@ func (r *run) report(ctx context.Context) error {
 }
 
 func (r *run) send(ctx context.Context, command api.Command) error {
-	return r.cluster.Admin(ctx, r.folder.Label.LogID, r.folder.Label.Epoch, command)
+	return r.cluster.Admin(ctx, r.cluster.logID, r.cluster.epoch, command)
 }

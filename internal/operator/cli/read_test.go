@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
@@ -54,14 +55,17 @@ func TestAReaderIsStoppedByARecoveryOrRewinds(t *testing.T) {
 
 	var last struct{ Epoch uint64 }
 	u.must(json.Unmarshal([]byte(u.ok("read", "--last", "1", "--json")), &last))
-	now := fmt.Sprint(last.Epoch)
+	now, resume := fmt.Sprint(last.Epoch), api.Cursor{Log: u.cluster.LogID(), Epoch: last.Epoch, Position: 5}.String()
+	goOn := "--cursor " + resume
 	for _, command := range [][]string{{"read"}, {"tail"}, {"tail", "--grpc"}} {
 		one := func(args ...string) []string { return append(append(command, "--limit", "1"), args...) }
-		u.fails(cli.ExitRecovered, "--from 6 --epoch "+now, one("--from", "19")...)
-		u.fails(cli.ExitRecovered, "--from 6 --epoch "+now, one("--from", "7", "--epoch", "1")...)
-		u.fails(cli.ExitUsage, "needs the --epoch", one("--from", "19", "--rewind")...)
-		u.fails(cli.ExitUsage, "is in epoch "+now, one("--from", "19", "--epoch", now+"0")...)
-		u.fails(cli.ExitRecovered, "--from 6 --epoch "+now, one("--from", "19", "--epoch", "1", "--rewind", "--gateway", "shop")...)
+		u.fails(cli.ExitRecovered, goOn, one("--from", "19")...)
+		u.fails(cli.ExitRecovered, goOn, one("--from", "7", "--epoch", "1")...)
+		u.fails(cli.ExitUsage, "needs a --cursor", one("--from", "19", "--rewind")...)
+		u.fails(cli.ExitRecovered, "is now in epoch "+now, one("--from", "19", "--epoch", now+"0")...)
+		u.fails(cli.ExitRecovered, goOn, one("--from", "19", "--epoch", "1", "--rewind", "--gateway", "shop")...)
+		u.fails(cli.ExitUsage, "--cursor", one("--cursor", "")...)
+		u.prints("6\t20", one("--cursor", resume)...)
 		u.prints("6\t20", one("--from", "6")...)
 		u.prints("6\t20", one("--from", "19", "--epoch", "1", "--rewind")...)
 		u.prints("19\t20", one("--from", "19", "--epoch", now)...)

@@ -3,6 +3,7 @@ package folder
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 type Summary struct {
 	LogID api.LogID `json:"log_id"`
 	Epoch uint64    `json:"epoch"`
+	// Ancestors are the epochs that it descends from, its parent first.
+	Ancestors []uint64 `json:"ancestors,omitempty"`
 	// Validator last ran on the folder. A backup has Finished instead.
 	Validator string    `json:"validator,omitempty"`
 	Finished  time.Time `json:"finished,omitzero"`
@@ -49,6 +52,9 @@ func (f *Folder) Summary() (Summary, error) {
 		LogID: api.LogID(cluster.LogId), Epoch: cluster.Epoch, Validator: local.Name, Finished: f.Label.Finished,
 		First: base.Position + 1, Last: last.Position, Committed: last.Position, Trimmed: cluster.Trim.GetPosition(),
 		LastTerm: last.Term, LastEntry: last.Index, LogBytes: f.Log.Bytes(),
+	}
+	for _, r := range slices.Backward(cluster.Recoveries) {
+		s.Ancestors = append(s.Ancestors, r.FromEpoch)
 	}
 	if f.Label.Kind != Backup {
 		s.Suspect = f.found.Suspect
@@ -91,6 +97,9 @@ func (s Summary) Print(w io.Writer) error {
 		fmt.Fprintf(&text, "%-11s %s\n", name, fmt.Sprintf(format, args...))
 	}
 	line("Log", "%s, epoch %d", s.LogID, s.Epoch)
+	if len(s.Ancestors) > 0 {
+		line("Ancestors", "%d, the latest of which is epoch %d", len(s.Ancestors), s.Ancestors[0])
+	}
 	if s.Finished.IsZero() {
 		line("Folder of", "%q", s.Validator)
 	} else {

@@ -72,7 +72,7 @@ class Validator:
 
     def write(self, payload=b"x", id=None, timeout=7):
         id = id or new_id()
-        answer = self.call("/v1/write", self.cluster.sign(id, payload), timeout)[1]
+        answer = self.call(f"/v1/write?epoch={self.cluster.epoch}", self.cluster.sign(id, payload), timeout)[1]
         if answer.get("outcome") == "committed":
             self.cluster.acked.setdefault(str(id), answer["position"])
         return (answer if "outcome" in answer else {"outcome": "unknown", "reason": "no answer"}) | {"id": id}
@@ -91,6 +91,8 @@ def receive(link):
 
 class Cluster(list):
     """Laid out by `weir init`, as an operator would. `lab` is the lab section, if the fault hooks are needed."""
+
+    epoch = 1
 
     def __init__(self, count=3, lab=None, name="a", host="127.0.0.1"):
         self.folder, self.lab, self.acked = ROOT / name, lab, {}
@@ -179,7 +181,7 @@ class Load(threading.Thread):
 
 
 def restore(cluster, backup, *flags):
-    """Stops the cluster, and makes a new one from a backup, as docs/backup.md says. The new epoch."""
+    """Stops the cluster, and makes a new one from a backup, as docs/backup.md says. Later writes name its epoch."""
     for v in cluster:
         v.alive() and v.stop()
         shutil.rmtree(v.data)
@@ -188,7 +190,7 @@ def restore(cluster, backup, *flags):
     for v in cluster:
         v.start()
     need(cluster.whole(), "the restored cluster did not come up")
-    return cluster[0].call("/v1/info")[1]["epoch"]
+    cluster.epoch = cluster[0].call("/v1/info")[1]["epoch"]
 
 
 def records(cluster, *flags):
