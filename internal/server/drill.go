@@ -19,6 +19,12 @@ func asDrill(info api.Info) api.Info {
 
 func (d drill) Info() api.Info { return asDrill(d.Service.Info()) }
 
+func (d drill) End() api.Cursor {
+	end := d.Service.End()
+	end.Log = d.Info().LogID
+	return end
+}
+
 func (d drill) Status() api.Status {
 	status := d.Service.Status()
 	status.Info = asDrill(status.Info)

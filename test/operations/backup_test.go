@@ -86,7 +86,7 @@ func TestARestoredBackupReadsTheSameAndKnowsEveryID(t *testing.T) {
 	knowing := other.config()
 	knowing.Epoch = other.status(0).Epoch
 	other.restore(dir, s.through(second.Last), "--new-members", "--admit-token", "--all-history")
-	if _, err := other.connect(knowing).Read(s.context(), client.Query{}); !errors.As(err, new(*client.EpochError)) {
+	if _, err := other.connect(knowing).Identity(s.context()); !errors.As(err, new(*client.EpochError)) {
 		t.Fatalf("a client of the first restore got %v from the second", err)
 	}
 	if got := other.status(0).FirstPosition; got != first.First {

@@ -149,23 +149,26 @@ func TestAfterARestoreWhatNamesNoEpochMeansTheFirst(t *testing.T) {
 	}
 }
 
+// restartAndVouch starts a sole voter that cannot prove its disk.
+func (s *site) restartAndVouch() {
+	s.t.Helper()
+	s.must(s.Restart(0))
+	s.await(0, "its start", func(status api.Status) bool { return status.Phase == api.PhaseUnproved })
+	s.weir("vouch", "--config", s.ConfigPath(0), "--yes")
+}
+
 func TestAReaderAndABackupGoOnThroughAnEpochThatKeptAll(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
 	s.write(batchWrites)
 	s.backUp(dir)
-	vouch := func() {
-		s.must(s.Restart(0))
-		s.await(0, "its start", func(status api.Status) bool { return status.Phase == api.PhaseUnproved })
-		s.weir("vouch", "--config", s.ConfigPath(0), "--yes")
-		s.awaitVoters(0)
-	}
 	s.write(batchWrites)
 	before := s.readEach(s.client())
 	s.must(s.Reboot(0))
 	snapshot, err := s.CopyDisk(0)
 	s.must(err)
-	vouch()
+	s.restartAndVouch()
+	s.awaitVoters(0)
 	s.write(batchWrites)
 	after := s.readEach(s.client())
 	reader, later := before[len(before)-1], after[len(after)-1]
@@ -179,10 +182,11 @@ func TestAReaderAndABackupGoOnThroughAnEpochThatKeptAll(t *testing.T) {
 
 	// The snapshot begins a sibling of that epoch, which neither may follow.
 	s.must(s.Kill(0))
-	s.must(s.RestoreDisk(snapshot, true))
+	s.must(s.RestoreDisk(snapshot, false))
 	s.weir("vouch", "--config", s.ConfigPath(0), "--yes") // for the move
 	s.ledger = s.through(reader.cursor.Position)
-	vouch()
+	s.restartAndVouch()
+	s.awaitVoters(0)
 	s.write(2 * batchWrites)
 	again := s.readEach(s.client())
 	if s.checkResumes(s.client(), later, again[len(again)-1].read) {

@@ -267,7 +267,10 @@ func (s *site) recoverAlone(flags ...string) {
 
 // startAtLevel3 runs five validators on release 0.4.0, whose log 0.3.0 can restore. They restart on this one.
 func startAtLevel3(t *testing.T) *site {
-	s := startOld(t)
+	s := &oldSite{site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)}, installed: filepath.Join(t.TempDir(), "weir")}
+	s.install(release040.build(t))
+	s.Cluster = clustertest.StartProgram(t, s.installed, cluster.Options{Validators: 5, Lab: true, SegmentBytes: 32 << 10, IndexSpan: 512})
+	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
 	s.install(clustertest.Binary(t))
 	return s.site
 }
@@ -279,6 +282,7 @@ func (s *site) restoreBy030(backup string, flags ...string) {
 	if output, err := exec.CommandContext(s.t.Context(), release030.build(s.t), args...).CombinedOutput(); err != nil {
 		s.t.Fatalf("%v:\n%s", err, output)
 	}
+	s.nameEpochOf(0)
 }
 
 // That release marks nobody as having been listed at the recovery.
@@ -289,8 +293,8 @@ func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
 	s.backUp(dir)
 	s.must(s.Wipe(upTo(5)...))
 	s.restoreBy030(dir)
-	s.nameEpochOf(0)
 	s.must(s.Restart(0, 1, 2))
+	clustertest.Vouch(t, s.Cluster, 0, 3, 4) // that release left no marker
 	s.awaitVotes(3)
 	s.write(batchWrites, 0)
 	s.must(s.Kill(2))
