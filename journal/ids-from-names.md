@@ -43,6 +43,7 @@ Three cases are beyond this guard, and the upgrade's steps rule each out:
 ## Wrong guesses
 
 - I first judged a transfer's age by the outbox's own clock. A clock that jumped a year then turned down every transfer. Now a validator's time must agree, and until one has told it, the log decides.
+- I let later transfers pass one that was being cancelled. In `test/outbox`, a copy that the proxy had held then beat the void, and committed out of order. Now they wait for the void, unless the log takes none yet.
 - A chunk recorded the highest position of its commits only, so a restore passed over chunks that held nothing but voids.
 - Renaming "book" to "chunk" also renamed a field of the catalog. The stored samples caught it.
 

@@ -20,7 +20,7 @@ func (s *sender) followEpoch(ctx context.Context) error {
 		}
 		held, epoch := s.store.summary(), s.client.Epoch()
 		s.client.AcceptEpoch(epoch) // the store has the one to compare it with
-		switch {
+		switch s.noteLevel(info); {
 		case err != nil:
 			return err
 		case held.LogID != info.LogID:

@@ -60,7 +60,7 @@ type model struct {
 	cancelled map[string]bool
 	answers   []outbox.Transfer
 	// past has the whole log of each epoch that has ended, and backups any that may be restored.
-	past    [][]api.Record
+	past    map[uint64][]api.Record
 	backups []fakelog.Backup
 }
 
@@ -83,7 +83,7 @@ func emptyFolder() folder { return folder{memdisk.New(), map[outbox.Name]bool{}}
 
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), log: fakelog.New(), forgets: seed%4 == 3, cancelled: map[string]bool{}}
-	m.backups = append(m.backups, m.log.Copy())
+	m.past, m.backups = map[uint64][]api.Record{}, append(m.backups, m.log.Copy())
 	cluster := m.log.Cluster()
 	m.proxy = &unrulyProxy{Transport: cluster.Transports[0], random: rand.New(rand.NewPCG(seed, 1))}
 	cluster.Transports, cluster.Timeout = []client.Transport{m.proxy}, 2*time.Second
@@ -136,7 +136,7 @@ func (m *model) strike() {
 		m.backups = append(m.backups, m.log.Copy())
 	case 8:
 		m.log.SetDown(true) // so that the epoch ends with these records
-		m.past = append(m.past, m.log.Records())
+		m.past[m.log.Epoch()] = m.log.Records()
 		m.log.RestoreFrom(m.backups[m.random.IntN(len(m.backups))])
 		m.log.SetDown(false)
 	case 9:
@@ -216,11 +216,12 @@ func (m *model) finish() {
 			}
 		}
 	}
-	m.checkHistory(append(m.past, m.log.Records()))
+	m.past[m.log.Epoch()] = m.log.Records()
+	m.checkHistory(m.past)
 }
 
 func (m *model) wasPaid(name outbox.Name) bool {
-	return slices.ContainsFunc(slices.Concat(m.past...), func(r api.Record) bool { return string(r.Payload) == name.Reference })
+	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(m.past))...), func(r api.Record) bool { return string(r.Payload) == name.Reference })
 }
 
 func tells(transfer outbox.Transfer, r api.Record) bool {
@@ -228,23 +229,23 @@ func tells(transfer outbox.Transfer, r api.Record) bool {
 		(transfer.State == outbox.Cancelled && r.Void || transfer.State == outbox.Committed && string(r.Payload) == transfer.Reference)
 }
 
-func (m *model) checkHistory(epochs [][]api.Record) {
+func (m *model) checkHistory(epochs map[uint64][]api.Record) {
 	references, told := map[api.ID]string{}, map[outbox.State]int{}
 	for _, a := range m.answers {
 		references[a.ID] = a.Reference
 		if told[a.State]++; a.State != outbox.Committed && a.State != outbox.Cancelled {
 			continue
 		}
-		if a.Position == 0 || a.Position > uint64(len(epochs[a.Epoch-1])) || !tells(a, epochs[a.Epoch-1][a.Position-1]) {
+		if a.Position == 0 || a.Position > uint64(len(epochs[a.Epoch])) || !tells(a, epochs[a.Epoch][a.Position-1]) {
 			m.t.Fatalf("the log of that epoch does not bear out %+v", a)
 		}
 	}
-	for i, records := range epochs {
+	for epoch, records := range epochs {
 		seen := map[string]bool{}
 		for _, r := range records {
 			reference := references[r.ID]
 			if seen[reference] || r.Void && !m.cancelled[reference] || !r.Void && string(r.Payload) != reference {
-				m.t.Fatalf("epoch %d should not hold %+v, which is for %q", i+1, r, reference)
+				m.t.Fatalf("epoch %d should not hold %+v, which is for %q", epoch, r, reference)
 			}
 			seen[reference] = true
 		}

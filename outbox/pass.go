@@ -30,6 +30,8 @@ const (
 // batch is transfers that were claimed together.
 type batch struct {
 	claims []*claim
+	// through is the last key that was looked at.
+	through rowKey
 	// cancellations is the sender's count, as it was when they were last known to be waiting.
 	cancellations uint64
 }
@@ -74,9 +76,9 @@ func (p *pass) read(ctx context.Context) error {
 		next, batches, news := new(batch), p.batches, p.newTransfer
 		if !later(last, after) {
 			batches = nil
-		} else if err := p.store.do(func(t *tx) { after = p.claim(t, after, next) }); err != nil {
+		} else if err := p.store.do(func(t *tx) { next.through = p.claim(t, after, next) }); err != nil {
 			return err
-		} else if news = nil; len(next.claims) == 0 {
+		} else if after, news = next.through, nil; len(next.claims) == 0 {
 			continue
 		}
 		select {
@@ -124,7 +126,9 @@ func (p *pass) send(ctx context.Context) error {
 	defer close(p.verdicts)
 	for b := range p.batches {
 		for limit := batchWrites; ; {
-			p.dropCancelled(b)
+			if err := p.awaitVoids(ctx, b); err != nil {
+				return err
+			}
 			if b.claims = slices.DeleteFunc(b.claims, func(c *claim) bool { return c.dropped }); len(b.claims) == 0 {
 				break
 			}
@@ -139,6 +143,27 @@ func (p *pass) send(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitVoids drops a batch's cancelled transfers, and returns once the rest cannot overtake any that is being
+// cancelled. A copy of that one may still be on its way, and win. A log that takes no voids yet is not waited for.
+func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
+	for ; ctx.Err() == nil; await(ctx, p.voidsChanged) {
+		if p.dropCancelled(b); p.cfg.Unordered || !p.takesVoids.Load() || p.store.summary().Cancelling == 0 {
+			return nil
+		}
+		var open []row
+		err := p.store.do(func(t *tx) {
+			open = t.search(rowKey{}, 1, func(c *chunk) bool { return c.Cancelling > 0 && len(c.Payloads) > 0 && !later(c.First, b.through) },
+				func(r record) bool {
+					return r.state() == Cancelling && r.payloadBytes() > 0 && !later(r.key(), b.through)
+				})
+		})
+		if err != nil || len(open) == 0 {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // write makes one call. It gives that up if a transfer is cancelled meanwhile, so that an outage ends with the void alone.

@@ -25,9 +25,8 @@ func (s *shop) commitAndForget(references ...string) {
 
 func (s *shop) restoreFrom(backup fakelog.Backup, damaged ...int) {
 	s.t.Helper()
-	before := s.Status().Epoch
 	s.log.RestoreFrom(backup, damaged...)
-	waitFor(s.t, "the new epoch", func() bool { return s.Status().Epoch > before })
+	waitFor(s.t, "the new epoch", func() bool { return s.Status().Epoch == s.log.Epoch() })
 	s.drain()
 }
 

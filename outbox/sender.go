@@ -32,8 +32,10 @@ type sender struct {
 	cancellations atomic.Uint64
 	// revived means that a transfer waits again, which the pass may have gone by.
 	revived atomic.Bool
+	// takesVoids is whether the log's level was high enough, when it was last heard.
+	takesVoids atomic.Bool
 
-	newTransfer, newVoid, newEpoch chan struct{}
+	newTransfer, newVoid, voidsChanged, newEpoch chan struct{}
 	// reportDue calls for a report, which no write may be there to carry.
 	reportDue chan struct{}
 }
@@ -42,7 +44,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
-		reportDue: make(chan struct{}, 1),
+		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1),
 	}
 	var err error
 	if s.client, err = client.New(cluster); err != nil {

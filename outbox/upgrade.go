@@ -19,8 +19,6 @@ const (
 	clocksDiffer = time.Minute
 	// A search looks between the last searchedSpans runs of the folder's own records, in its last searchedChunks.
 	searchedSpans, searchedChunks = 256, 64
-	// voidLevel is the first at which no validator serves an earlier outbox.
-	voidLevel = 4
 )
 
 // upgrade is what the store knows of the transfers that earlier releases have paid.

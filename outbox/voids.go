@@ -6,7 +6,16 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
+
+// voidLevel is the log's first that takes voids, and takes no writes from outboxes of earlier releases.
+const voidLevel = 4
+
+func (s *sender) noteLevel(info api.Info) {
+	s.takesVoids.Store(info.Level >= voidLevel)
+	pause.Wake(s.voidsChanged)
+}
 
 // sendVoids sends those of the first rows that are Cancelling, or waits for one.
 func (s *sender) sendVoids(ctx context.Context) error {
@@ -44,5 +53,6 @@ func (s *sender) sendVoids(ctx context.Context) error {
 	if len(verdicts) == 0 {
 		return err
 	}
+	defer pause.Wake(s.voidsChanged)
 	return cmp.Or(s.settle(verdicts), err)
 }

@@ -58,6 +58,28 @@ func TestAVoidWinsOverATransferThatIsHeldUp(t *testing.T) {
 	}
 }
 
+func TestNothingOvertakesATransferWhoseVoidMayYetLose(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		var held atomic.Pointer[api.Write]
+		s.log.Judge(func(w api.Write) api.Result {
+			if string(w.Payload) == "later" {
+				return api.Result{}
+			}
+			held.CompareAndSwap(nil, &w)
+			return api.Result{Outcome: api.Refused, Reason: api.LookupsBusy, RetryAfterMS: 100}
+		})
+		s.put("earlier", "later")
+		waitFor(s.t, "a copy that a proxy holds", func() bool { return held.Load() != nil })
+		s.cancel("earlier")
+		time.Sleep(time.Minute)
+		s.restart()
+		time.Sleep(time.Minute)
+		s.log.Append(*held.Load())
+		s.log.Judge(nil)
+		s.wantPaid("earlier", "later")
+	})
+}
+
 // A proxy has repeated a request that had committed, and has passed on the refusal of the repeat.
 func TestARefusedTransferThatHasCommittedIsNotCancelled(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {

@@ -28,6 +28,7 @@ func (s *sender) watchLog(ctx context.Context) {
 		if epoch := s.store.summary().Epoch; endsEpoch(err) || founded && epoch != 0 && epoch != info.Epoch {
 			pause.Wake(s.newEpoch)
 		} else if founded {
+			s.noteLevel(info)
 			old.run(ctx, info.Epoch)
 		}
 		// Gateways that started together should not ask together.

@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -28,7 +29,7 @@ func transferNamed(reference string) outbox.Name {
 	return outbox.Name{Reference: reference, Created: testsBegan}
 }
 
-// oldOutbox is an outbox of release 0.4.0. Each transfer's reference and payload are its number.
+// oldOutbox is an outbox that began on release 0.4.0. Each transfer's reference and payload are its number.
 type oldOutbox struct {
 	site                   *oldSite
 	config                 outbox.Config
@@ -87,6 +88,7 @@ func (o *oldOutbox) call(method, path, body string, answer any) error {
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+o.token)
+	request.Header.Set(outboxhttp.HeaderCreated, time.Now().Format(time.RFC3339Nano)) // only old transfers are asked about twice
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
@@ -143,10 +145,11 @@ func (o *oldOutbox) awaitCommit() {
 	o.await("a commit", func(status outbox.Status) bool { return status.Committed > before.Committed })
 }
 
-// upgradeAndDrain kills the old outbox with a backlog and a cancelled transfer. This
-// release must find every transfer as it was, and get each into the log once.
-func (o *oldOutbox) upgradeAndDrain() {
+// upgrade kills the old outbox with a backlog and a cancelled transfer. This release must find every transfer as it was.
+func (o *oldOutbox) upgrade() {
 	s := o.site
+	o.start()
+	o.awaitCommit()
 	o.kill()
 	o.start("--endpoint", o.nowhere())
 	o.refill()
@@ -171,10 +174,17 @@ func (o *oldOutbox) upgradeAndDrain() {
 			s.t.Fatalf("the status %+v is now %+v", held, got)
 		}
 	})
+	o.startAs(clustertest.Binary(s.t))
+}
+
+// drain requires each transfer, or its void, to get into the log once.
+func (o *oldOutbox) drain() {
+	s := o.site
+	o.kill()
 	o.reopen(s.URLs(), func(box *outbox.Outbox) {
 		ctx := s.context()
 		for i, was := range o.transfers {
-			now, err := box.Wait(ctx, transferNamed(was.Reference))
+			now, err := box.Wait(ctx, outbox.Name{Reference: was.Reference, Created: cmp.Or(was.Created, testsBegan)})
 			if err != nil || now.Position == 0 || (now.State == outbox.Cancelled) != (was.State == outbox.Cancelled) || now.ID != was.ID {
 				s.t.Fatalf("the transfer %+v has ended as %+v, %v", was, now, err)
 			}
@@ -199,7 +209,7 @@ func (o *oldOutbox) checkLog() {
 	for _, transfer := range o.transfers {
 		byPosition[transfer.Position] = transfer
 	}
-	var before api.ID
+	var before outbox.Transfer
 	printed := s.weir("read", "--json", "--gateway", o.config.Key.Gateway, "--from", fmt.Sprint(s.status(0).FirstPosition))
 	for line := range strings.Lines(printed) {
 		var r api.Record
@@ -209,15 +219,22 @@ func (o *oldOutbox) checkLog() {
 			delete(byPosition, r.Position)
 			continue
 		}
-		if r.ID != want.ID || string(r.Payload) != want.Reference || !o.config.Unordered && r.ID.String() < before.String() {
-			s.t.Fatalf("after the ID %s the log holds %+v, and the outbox %+v", before, r, want)
+		if r.ID != want.ID || string(r.Payload) != want.Reference || !o.config.Unordered && acceptedBefore(want, before) {
+			s.t.Fatalf("after %+v the log holds %+v, and the outbox %+v", before, r, want)
 		}
 		delete(byPosition, r.Position)
-		before = r.ID
+		before = want
 	}
 	if len(byPosition) > 0 {
 		s.t.Fatalf("the log lacks %d transfers of %s", len(byPosition), o.config.Key.Gateway)
 	}
+}
+
+func acceptedBefore(a, b outbox.Transfer) bool {
+	if a.Created.IsZero() && b.Created.IsZero() { // the old release's IDs rise
+		return a.ID.String() < b.ID.String()
+	}
+	return a.AcceptedAt.Before(b.AcceptedAt)
 }
 
 // checkRetries sends every transfer again. Each must get its first position.

@@ -166,7 +166,7 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 
 	stop := s.overload()
 	for _, box := range s.outboxes {
-		box.start()
+		box.upgrade()
 	}
 	for _, i := range all[:last] {
 		s.move(i, current)
@@ -197,7 +197,7 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
 	s.weir("bound", "--max-backlog", "100000") // the small one lets through only a hundred retries a second
 	for _, box := range s.outboxes {
-		box.upgradeAndDrain()
+		box.drain()
 	}
 	s.checkLog(all...)
 	s.checkRetries(2000)

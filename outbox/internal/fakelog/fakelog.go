@@ -4,6 +4,7 @@ package fakelog
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -104,7 +105,7 @@ func (l *Log) RestoreFrom(b Backup, damaged ...int) {
 	}
 	l.Replace(records)
 	l.horizon = b.horizon
-	l.info.Epoch++
+	l.info.Epoch = 2 + rand.Uint64N(1<<52)
 	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept), Cut: len(damaged) == 0})
 }
 
@@ -139,6 +140,13 @@ func (l *Log) Upgrade() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.info.Level, l.info.UpgradedAt = 4, api.Time{Time: time.Now()}
+}
+
+// Epoch returns the present one.
+func (l *Log) Epoch() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.info.Epoch
 }
 
 // Lookups counts the calls of LookupOwn.
