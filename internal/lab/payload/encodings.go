@@ -31,11 +31,16 @@ func (t *transfer) appendAmount(dst []byte) []byte {
 	return appendDigits(append(strconv.AppendUint(dst, t.cents/100, 10), '.'), t.cents, 2)
 }
 
-// appendCreated gives RFC 3339 with milliseconds, in a third of the time that a layout with them takes.
+// appendCreated gives RFC 3339 with milliseconds, in a fraction of the time that a layout takes.
 func (t *transfer) appendCreated(dst []byte) []byte {
-	dst = t.created.AppendFormat(dst, time.RFC3339)
-	dst[len(dst)-1] = '.'
-	return append(appendDigits(dst, uint64(t.created.UnixMilli()), 3), 'Z')
+	year, month, day := t.created.Date()
+	hour, minute, second := t.created.Clock()
+	millis := t.created.Nanosecond() / 1e6
+	dst = appendPair(appendPair(dst, year/100), year)
+	dst = appendPair(append(appendPair(append(dst, '-'), int(month)), '-'), day)
+	dst = appendPair(append(appendPair(append(dst, 'T'), hour), ':'), minute)
+	dst = append(appendPair(append(dst, ':'), second), '.', '0'+byte(millis/100))
+	return append(appendPair(dst, millis), 'Z')
 }
 
 func add(dst []byte, texts ...string) []byte {
@@ -46,12 +51,15 @@ func add(dst []byte, texts ...string) []byte {
 }
 
 func appendJSON(dst []byte, t transfer) []byte {
-	dst = t.reference.append(add(dst, `{"reference":"`))
-	dst = t.debtor.appendIBAN(add(dst, `","debtor":"`))
-	dst = t.creditor.appendIBAN(add(dst, `","creditor":"`))
-	dst = t.appendAmount(add(dst, `","amount":"`))
-	dst = t.appendCreated(add(dst, `","currency":"`, t.creditor.currency, `","created":"`))
-	return add(dst, `","purpose":"`, purposes[t.purpose], `","channel":"`, channels[t.channel], `"}`)
+	dst = t.reference.append(append(dst, `{"reference":"`...))
+	dst = t.debtor.appendIBAN(append(dst, `","debtor":"`...))
+	dst = t.creditor.appendIBAN(append(dst, `","creditor":"`...))
+	dst = t.appendAmount(append(dst, `","amount":"`...))
+	dst = append(append(dst, `","currency":"`...), t.creditor.currency...)
+	dst = t.appendCreated(append(dst, `","created":"`...))
+	dst = append(append(dst, `","purpose":"`...), purposes[t.purpose]...)
+	dst = append(append(dst, `","channel":"`...), channels[t.channel]...)
+	return append(dst, `"}`...)
 }
 
 // appendISO20022 gives a pacs.008 credit transfer with one transaction.

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -57,17 +58,11 @@ func newAccount(d *dice, home int) account {
 }
 
 func (a *account) appendIBAN(dst []byte) []byte {
-	start := len(dst)
-	dst = append(append(dst, a.code...), "00"...)
-	dst = appendDigits(appendDigits(dst, a.bank, a.bankDigits), a.number, a.accountDigits)
 	// The check digits are ISO 7064's: the first four characters go last, and a letter counts as two digits.
-	var remainder uint64
-	for _, digit := range dst[start+4:] {
-		remainder = (remainder*10 + uint64(digit-'0')) % 97
-	}
+	remainder := (a.bank%97*(uint64(math.Pow10(a.accountDigits))%97) + a.number) % 97
 	remainder = ((remainder*100+uint64(a.code[0]-'A'+10))*100 + uint64(a.code[1]-'A'+10)) * 100 % 97
-	appendDigits(dst[:start+2], 98-remainder, 2)
-	return dst
+	dst = appendPair(append(dst, a.code[0], a.code[1]), 98-remainder)
+	return appendDigits(appendDigits(dst, a.bank, a.bankDigits), a.number, a.accountDigits)
 }
 
 func (a *account) appendBIC(dst []byte) []byte {
@@ -105,7 +100,10 @@ func (r reference) append(dst []byte) []byte {
 	dst = append(dst, r.prefix...)
 	if r.token {
 		d := dice(r.number)
-		return appendDrawn(dst, &d, capitals, 12)
+		for range 12 { // as appendDrawn, without its divisions
+			dst = append(dst, capitals[d.below(len(capitals))])
+		}
+		return dst
 	}
 	return appendDigits(dst, r.number, 10)
 }
@@ -144,13 +142,27 @@ func newTransfer(w Write) transfer {
 // appendDigits appends the last digits of n, with zeros before them if it has too few.
 func appendDigits(dst []byte, n uint64, width int) []byte {
 	start := len(dst)
-	for range width {
-		dst = append(dst, '0')
+	dst = slices.Grow(dst, width)[:start+width]
+	digits := dst[start:]
+	for ; width >= 2; width, n = width-2, n/100 {
+		*(*[2]byte)(digits[width-2:]) = pairs[n%100]
 	}
-	for i := len(dst) - 1; i >= start && n > 0; i, n = i-1, n/10 {
-		dst[i] += byte(n % 10)
+	if width == 1 {
+		digits[0] = '0' + byte(n%10)
 	}
 	return dst
+}
+
+var pairs = func() (digits [100][2]byte) {
+	for n := range digits {
+		digits[n] = [2]byte{'0' + byte(n/10), '0' + byte(n%10)}
+	}
+	return digits
+}()
+
+// appendPair appends the last two digits of n.
+func appendPair[T int | uint64](dst []byte, n T) []byte {
+	return append(dst, pairs[n%100][0], pairs[n%100][1])
 }
 
 func appendDrawn(dst []byte, d *dice, alphabet string, count int) []byte {
