@@ -74,7 +74,8 @@ func (r *benchRemote) resolve(flags *pflag.FlagSet) (*bench.Remote, error) {
 // permit asks before loading a cluster that was not founded as a lab.
 func (r *benchRemote) permit(cmd *cobra.Command) error {
 	return r.connection.Use(func(c *client.Client) error {
-		if _, err := c.Identity(cmd.Context()); err != nil {
+		// The bench has no earlier writes, so any epoch will do.
+		if _, err := c.Identity(cmd.Context()); err != nil && !errors.As(err, new(*client.EpochError)) {
 			return err
 		}
 		status, err := c.Status(cmd.Context())
