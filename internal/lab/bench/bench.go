@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/check"
+	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/lab/report"
@@ -124,7 +124,7 @@ func (r *run) note(format string, args ...any) {
 
 func (r *run) now() time.Duration { return time.Since(r.start) }
 
-// warm connects the gateways, late enough that no validator closes the connections as idle, and clears away the garbage of the set-up.
+// warm connects the gateways, late enough that no validator closes the connections as idle.
 func (r *run) warm(ctx context.Context) {
 	const ahead = 20 * time.Second
 	if r.Remote != nil && time.Until(r.Remote.StartAt) > 0 {
@@ -132,7 +132,6 @@ func (r *run) warm(ctx context.Context) {
 		pause.For(ctx, time.Until(r.Remote.StartAt)-ahead)
 	}
 	r.generator.Warm()
-	runtime.GC()
 }
 
 // chooseStart leaves time for readers to connect, and for a slow disk to finish
@@ -185,20 +184,9 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	return report.Build(measured), errors.Join(faults.err(), r.site.proxyErr())
 }
 
-func ownUsage() (cpu time.Duration, peakRSSBytes int64) {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return 0, 0
-	}
-	if peakRSSBytes = usage.Maxrss; runtime.GOOS != "darwin" {
-		peakRSSBytes <<= 10
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakRSSBytes
-}
-
 func (r *run) cost() report.Cost {
-	cpu, peakRSSBytes := ownUsage()
-	return report.Cost{CPU: report.Seconds(cpu - r.cpuBefore), PeakRSSMiB: peakRSSBytes / mebibyte}
+	usage := child.OwnUsage()
+	return report.Cost{CPU: report.Seconds(usage.CPU - r.cpuBefore), PeakRSSMiB: usage.PeakRSSBytes / mebibyte}
 }
 
 // measurements gathers what the run's parts have not already put into the result.

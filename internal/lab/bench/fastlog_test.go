@@ -5,6 +5,7 @@ package bench_test
 import (
 	"context"
 	"encoding/binary"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,7 +65,8 @@ func newFastLog(rate float64) *fastLog {
 		l.slots[i].nameBytes = 1 // so that the pages are there before the load
 	}
 	for i := range l.ids {
-		l.ids[i].newer, l.ids[i].older = map[api.ID]uint64{}, map[api.ID]uint64{}
+		size := len(l.slots)/len(l.ids) + 2
+		l.ids[i].newer, l.ids[i].older = make(map[api.ID]uint64, size), make(map[api.ID]uint64, size)
 	}
 	return l
 }
@@ -72,6 +74,9 @@ func newFastLog(rate float64) *fastLog {
 func (l *fastLog) start(b *testing.B) *bench.Remote {
 	ctx, stop := context.WithCancel(context.Background())
 	b.Cleanup(stop)
+	// With the ring in the heap, the usual setting would take gigabytes of fresh pages for garbage.
+	usual := debug.SetGCPercent(10)
+	b.Cleanup(func() { debug.SetGCPercent(usual) })
 	go func() {
 		for before := time.Now(); ctx.Err() == nil; time.Sleep(commitEvery) {
 			now := time.Now()

@@ -65,15 +65,16 @@ func BenchmarkPeak(b *testing.B) {
 					log.plantAt = uint64(5e6 * *peakScale)
 				}
 				r := runProcesses(b, log, strings.Replace(c.scenario, "for: 60s", "for: "+peakRush.String(), 1), c.parts)
+				rush := r.Phases["rush"]
 				for _, kind := range c.planted {
 					if !broke(r, kind) {
 						b.Errorf("it missed the planted %s", kind)
 					}
 				}
 				if !r.Valid || len(r.Violations) != len(c.planted) || r.UncheckedRecords > 0 {
-					b.Errorf("valid is %v, with %d records unchecked, the violations %q and the notes %q", r.Valid, r.UncheckedRecords, r.Violations, r.Notes)
+					b.Errorf("valid is %v on %v cores, with %d records unchecked, the violations %q and the notes %q",
+						r.Valid, *rush.GeneratorCores, r.UncheckedRecords, r.Violations, r.Notes)
 				}
-				rush := r.Phases["rush"]
 				b.ReportMetric(rush.Attempts, "attempts/s")
 				b.ReportMetric(rush.Goodput, "checked/s")
 				b.ReportMetric(*rush.GeneratorCores, "cores")
@@ -96,7 +97,10 @@ func runProcesses(b *testing.B, log *fastLog, scenario string, parts int) *repor
 		}
 	}
 	remote := log.start(b)
-	profile, err := yaml.Marshal(config.Profile{Endpoints: remote.Config.Endpoints, GRPC: remote.GRPC, Token: remote.Config.Token, LogID: log.Info().LogID.String()})
+	profile, err := yaml.Marshal(config.Profile{
+		Endpoints: remote.Config.Endpoints, GRPC: remote.GRPC, Token: remote.Config.Token,
+		LogID: log.Info().LogID.String(),
+	})
 	must(err)
 	must(os.WriteFile(filepath.Join(dir, "profile.yaml"), profile, 0o600))
 	must(os.WriteFile(filepath.Join(dir, "scenario.yaml"), []byte(scenario), 0o600))
@@ -111,8 +115,9 @@ func runProcesses(b *testing.B, log *fastLog, scenario string, parts int) *repor
 			b.ReportMetric(float64(info.Size()), "part-bytes")
 		}
 	}
+	run := []string{"scenario.yaml", "--profile", "profile.yaml", "--scale", fmt.Sprint(*peakScale)}
 	if parts == 1 {
-		weir(b.Context(), "whole.json", "scenario.yaml", "--profile", "profile.yaml", "--cpu-profile", filepath.Join(b.ArtifactDir(), "cpu.prof"))
+		weir(b.Context(), "whole.json", append(run, "--cpu-profile", filepath.Join(b.ArtifactDir(), "cpu.prof"))...)
 	} else {
 		merge, start := []string{"merge"}, strconv.FormatInt(time.Now().Unix()+12, 10)
 		var machines sync.WaitGroup
@@ -120,7 +125,7 @@ func runProcesses(b *testing.B, log *fastLog, scenario string, parts int) *repor
 			report := fmt.Sprintf("part%d.json", i)
 			merge = append(merge, report)
 			machines.Go(func() {
-				weir(b.Context(), report, "scenario.yaml", "--profile", "profile.yaml", "--part", fmt.Sprint(i, "/", parts), "--start-at", start)
+				weir(b.Context(), report, append([]string{"--part", fmt.Sprint(i, "/", parts), "--start-at", start}, run...)...)
 			})
 		}
 		machines.Wait()

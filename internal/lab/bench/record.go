@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/report"
 )
 
@@ -31,7 +32,7 @@ func (r *run) record(ctx context.Context, done <-chan struct{}, faults *faults) 
 		r.result.Groups = append(r.result.Groups, report.Group{Name: group.Name, RecordBytes: group.RecordBytes()})
 	}
 	pause.For(ctx, -r.now())
-	r.cpuBefore, _ = ownUsage()
+	r.cpuBefore = child.OwnUsage().CPU
 	fmt.Fprint(r.Progress, report.ProgressHeader())
 	for c.now() < c.end() && pause.For(ctx, min(samplePeriod, c.end()-c.now())) {
 		c.watchSettling()

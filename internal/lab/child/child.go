@@ -276,3 +276,9 @@ func (p *Program) lastOutput() string {
 	}
 	return strings.TrimSpace(text[start:min(start+shown, len(text))])
 }
+
+// OwnUsage is that of this process.
+func OwnUsage() (usage Usage) {
+	usage.PeakRSSBytes, usage.CPU = measure(os.Getpid())
+	return usage
+}

@@ -2,6 +2,8 @@ package load
 
 import (
 	"context"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,8 +127,8 @@ func (g *Generator) newTransport(s *shard, r *route, shards int) (transport, err
 	return newPool(s, r, max(g.options.Connections/pools, 1))
 }
 
-// Warm opens the connections that the busiest phase should need, so that neither the
-// first second nor the start of a rush measures handshakes.
+// Warm gets the connections and the memory that the busiest phase should need, so that neither
+// the first second nor the start of a rush measures handshakes or page faults.
 func (g *Generator) Warm() {
 	poll.GrowTable()
 	p := g.options.Population
@@ -140,7 +142,20 @@ func (g *Generator) Warm() {
 			shards.Go(func() { shard.transports[r.index].warm(inFlight / len(g.shards)) })
 		}
 	}
+	heap := p.peak(func(_ *group, rate float64) float64 { return rate * heapPerRate })
+	for range g.shards {
+		shards.Go(func() { touchHeap(int(min(heap, mostHeap)) / len(g.shards)) })
+	}
 	shards.Wait()
+	runtime.GC()
+}
+
+// touchHeap has the host supply some pages, which a virtual machine can be very slow to do.
+func touchHeap(size int) {
+	memory := make([]byte, size)
+	for at := 0; at < size; at += os.Getpagesize() {
+		memory[at] = 1
+	}
 }
 
 // Start begins the first phase at a moment that may lie ahead. The channel

@@ -16,7 +16,9 @@ import (
 const (
 	// A shard reads answers again once it has sent so many requests, or so many writes.
 	sendBatch, sendBatchWrites = 32, 2048
-	mostWritesOut              = 1 << 20
+	// A shard that is behind leaves writes in their backlogs. Making requests of them all would take
+	// fresh memory, which puts it further behind.
+	mostWritesWaiting, mostWritesOut = 1 << 14, 1 << 20
 	// sweepEvery is how late a request may time out.
 	sweepEvery = 10 * time.Millisecond
 )
@@ -39,10 +41,12 @@ type transport interface {
 type shard struct {
 	*Generator
 	// Only the loop touches these.
-	transports []transport                    // by route
-	waiting    [][]*request                   // by route, while its transport is full, until they are stale
-	travelling queue[time.Duration, *request] // on their way to another region
-	turn       int                            // spreads requests over endpoints
+	transports    []transport                    // by route
+	waiting       [][]*request                   // by route, while its transport is full, until they are stale
+	travelling    queue[time.Duration, *request] // on their way to another region
+	writesWaiting int
+	writesLimit   int // on writesOut, during a step
+	turn          int // spreads requests over endpoints
 
 	mu             sync.Mutex
 	random         *rand.Rand
@@ -104,6 +108,7 @@ func (s *shard) run(ctx context.Context) {
 		now := s.now()
 		s.step(now)
 		for _, r := range s.ready {
+			s.writesWaiting += len(r.writes)
 			s.waiting[r.group.way.index] = append(s.waiting[r.group.way.index], r)
 		}
 		s.ready = s.ready[:0]
@@ -132,9 +137,11 @@ func (s *shard) sendWaiting(now time.Duration) (more bool) {
 				more = true
 				break
 			}
-			if writes += len(waiting[handed].writes); !s.handOver(waiting[handed], now) {
+			count := len(waiting[handed].writes)
+			if !s.handOver(waiting[handed], now) {
 				break
 			}
+			writes, s.writesWaiting = writes+count, s.writesWaiting-count
 		}
 		s.waiting[route] = slices.Delete(waiting, 0, handed)
 		s.transports[route].flush()
@@ -190,6 +197,7 @@ func (s *shard) step(now time.Duration) {
 		s.land(r)
 	}
 	s.landed = s.landed[:0]
+	s.writesLimit = min(s.writesOut+mostWritesWaiting-s.writesWaiting, mostWritesOut)
 	s.arrive(now)
 	if now < s.schedule.Load().end() {
 		for s.delayed.due(now) {
@@ -241,7 +249,7 @@ func (s *shard) arrive(now time.Duration) {
 // room is how many more writes the shard may send, in batches of a size. Beyond that, they stay in
 // their backlogs, where they cost nothing, and are late when they leave.
 func (s *shard) room(batch int) int {
-	return min((s.options.Connections-s.out)*batch, mostWritesOut-s.writesOut)
+	return min((s.options.Connections-s.out)*batch, s.writesLimit-s.writesOut)
 }
 
 func (s *shard) stir(g *sender) {

@@ -29,6 +29,8 @@ type trunk struct {
 	*connection // nil while there is none
 	dialing     bool
 	requests    map[uint32]*request // in flight, by tag
+	// No request has an earlier deadline than this.
+	earliest time.Duration
 }
 
 func newTrunkSet(s *shard, r *route) *trunkSet {
@@ -46,7 +48,7 @@ func (set *trunkSet) send(r *request) bool {
 		return false
 	}
 	set.lastTag++
-	t.requests[set.lastTag] = r
+	t.requests[set.lastTag], t.earliest = r, min(t.earliest, r.deadline)
 	t.queue(set.lastTag, set.codec.encode(r, set.route.Endpoints[r.endpoint].Address))
 	r.sent = set.shard.now()
 	return true
@@ -126,8 +128,14 @@ func (set *trunkSet) receive(t *trunk) bool {
 }
 
 func (t *trunk) sweep(now time.Duration) {
+	if now < t.earliest {
+		return
+	}
+	t.earliest = never
 	for tag, r := range t.requests {
-		if r.deadline <= now {
+		if r.deadline > now {
+			t.earliest = min(t.earliest, r.deadline)
+		} else {
 			delete(t.requests, tag)
 			t.queue(tag, nil)
 			r.finishAll(timedOut)
