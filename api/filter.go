@@ -101,6 +101,9 @@ type Filter struct {
 	// IncludeUndated picks a record that lacks a time which is tested. Otherwise it counts in Page.Undated.
 	IncludeUndated bool
 	Gateway        string
+
+	// undecided is set by ParseFilter for a range that does not say what to do with undated records.
+	undecided bool
 }
 
 // TimeRange is Since and Until.
@@ -160,7 +163,9 @@ func ParseFilter(param func(name string) string) (f Filter, failure *Error) {
 		fail("undated", "goes only with a range of times")
 	case undated == UndatedInclude:
 		f.IncludeUndated = true
-	case undated != "" && undated != UndatedCount:
+	case undated == "":
+		f.undecided = f.HasRange()
+	case undated != UndatedCount:
 		fail("undated", "must be count or include")
 	}
 	return f, failure
@@ -186,6 +191,15 @@ func (f Filter) Check() error {
 	params := f.Params()
 	if _, failure := ParseFilter(func(name string) string { return params[name] }); failure != nil {
 		return failure
+	}
+	return nil
+}
+
+// MayCount fails for the request of a program that may never look at Page.Undated.
+func (f Filter) MayCount() error {
+	if f.undecided {
+		return &Error{Reason: Malformed, Field: "undated", Message: "is needed, since the log has records that lack the time which this range tests; " +
+			"give include to get them too, or count to have each page count them"}
 	}
 	return nil
 }

@@ -433,8 +433,8 @@ components:
     undated:
       name: undated
       in: query
-      description: What a range does with a record that lacks the time which it tests.
-      schema: {type: string, enum: [count, include], default: count}
+      description: What a range does with a record that lacks the time which it tests. Without this, the read fails at such a record.
+      schema: {type: string, enum: [count, include]}
     until:
       name: until
       in: query

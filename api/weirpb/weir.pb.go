@@ -1259,7 +1259,7 @@ type Filter struct {
 	// The same for the time in a record's ID.
 	CreatedSince string `protobuf:"bytes,4,opt,name=created_since,json=createdSince,proto3" json:"created_since,omitempty"`
 	CreatedUntil string `protobuf:"bytes,5,opt,name=created_until,json=createdUntil,proto3" json:"created_until,omitempty"`
-	// "include" picks the records that lack a time which is tested. By default they are counted.
+	// "include" or "count" the records that lack a time which is tested. With neither, the call fails at one.
 	Undated       string `protobuf:"bytes,6,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

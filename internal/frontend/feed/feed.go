@@ -205,8 +205,11 @@ func (r *Reader) scan(dst *[]byte, end, limit int) (n int, err error) {
 			n++
 		}
 	})
-	if err == nil && full && page.Undated > 0 {
-		if page.Undated, err = r.recount(from, n); err != nil {
+	if err == nil && page.Undated > 0 {
+		if err = r.request.Filter.MayCount(); err == nil && full {
+			page.Undated, err = r.recount(from, n)
+		}
+		if err != nil {
 			*dst, r.Next, n = (*dst)[:length], from, 0
 		}
 	}

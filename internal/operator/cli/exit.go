@@ -31,10 +31,10 @@ const ExitCodes = `Exit codes:
   0    done
   1    any other failure
   2    bad flags, arguments or files
-  3    the cluster refused or could not be reached, or a range is incomplete; try again later
+  3    the cluster refused or could not be reached; try again later
   4    the outcome is unknown; run the same command again, and a write with its --job and --created
   5    the cluster rejected it; trying again cannot help
-  6    not found, or trimmed
+  6    not found, or trimmed, or a range has left out undated records
   7    the token is missing, wrong or of too low a role
   8    a restore or a forced recovery has changed the log under the command
   130  interrupted`

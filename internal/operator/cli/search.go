@@ -106,7 +106,7 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, v
 		}
 		if err = cmp.Or(err, <-fetched, ctx.Err()); !more {
 			if err == nil && undated > 0 {
-				return WithCode(ExitUnknown, undatedError(undated))
+				return WithCode(ExitNotFound, undatedError(undated))
 			}
 			break
 		}

@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -102,10 +103,14 @@ func TestAMonthIsReadByTheTimesInItsIDs(t *testing.T) {
 	for _, read := range [][]string{{"read"}, {"read", "--grpc"}, {"read", "--backup", "saved"}} {
 		with := func(args ...string) []string { return slices.Concat(read, month, args) }
 		u.printsOnly(january, with("--gateway", "shop")...)
-		u.fails(cli.ExitUnknown, "1 record", with()...)
+		u.fails(cli.ExitNotFound, "1 record", with()...)
 		u.printsOnly(january, with("--undated", "skip")...)
 		u.printsOnly(january+"undated,", with("--undated", "include")...)
 		u.fails(cli.ExitUsage, "--undated", with("--undated", "yes")...)
+	}
+	_, err := u.cluster.Endpoint(0).Call(t.Context(), api.PathRecords+"?created_since=2021-01-01", nil, new(api.Page))
+	if cause, _ := errors.AsType[*api.Error](err); cause == nil || cause.Field != "undated" {
+		t.Errorf("a program that may not know of undated records got %v", err)
 	}
 	u.fails(cli.ExitUsage, "weir read", "tail", "--until", "2999-01-01")
 	u.fails(cli.ExitRejected, "unknown_gateway", "tail", "--gateway", "cfae")
