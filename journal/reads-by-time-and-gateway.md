@@ -1,6 +1,6 @@
 # Reads by time and by gateway
 
-**Problem.** The log could be read only by position or by ID. It could not give January's transfers, one merchant's transfers, or a transfer that had been trimmed. The answer had to add no index and no write to a commit, since the disk's bytes are what limits a rush. [The manual](../docs/searching.md) describes the result.
+**Problem.** The log could be read only by position or by ID. It could not give January's transfers, one merchant's transfers, or a transfer that had been trimmed. The answer had to add no index and no write to a commit, since the disk's bytes are what limits a rush. [The manual](../docs/searching.md) describes the result. [Plain tests](filters-are-plain-tests.md) have since replaced the rules for times below.
 
 ## Finding a time
 

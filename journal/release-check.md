@@ -176,7 +176,7 @@ On `5c7cbe0` nginx carried its sixth of the rush from the start, and HAProxy aft
 
 - **Light gateways at full size.** On `6858487` they got 93.8% at the first attempt. Each asked for about 3 writes a second, which was the whole fair rate, and the manual calls a gateway light under half of it. The same writes now come from three times the gateways. The limit of 98% is unchanged, and a second model reviewed the change.
 - **Shares when nobody is short.** With the proxies collapsed, the cluster was barely over capacity. The obedient gateways got 99% of their attempts, a flooder six times as much, and the check called that unfair. The rule was left as it is.
-- **Clocks that are believed.** One run on `6858487` kept three validators' clocks a year ahead for 85 s. Every promise about IDs and data held. The four checks of times and filters failed, since they know nothing of the [spells of wrong times](../docs/searching.md#wrong-clocks) that the manual describes.
+- **Clocks that are believed.** One run on `6858487` kept three validators' clocks a year ahead for 85 s. Every promise about IDs and data held. The four checks of times and filters failed, since they know nothing of the spells of wrong times.
 
 ### Found by other means
 

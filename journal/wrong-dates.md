@@ -29,7 +29,7 @@ Dates now go back, and the state lists the positions at which they did.
 | Find them by their own dates only | A read of the day on which they were written would miss them. |
 | **Find them by their own dates, and in any range that they may belong to** | A wrong guess about which side was right adds records to an answer, and never hides one from its own date. |
 
-[A later entry](range-omits-records-after-slow-clocks.md) replaces the following guess. It was that the later clock is right, unless the dates afterwards leap forward as far as they went back. The present time counts as the latest clock, so a log or a backup of 0.2.0 that ends in wrong dates reads rightly before anything is written to it.
+[A later entry](filters-are-plain-tests.md) replaces the following guess. It was that the later clock is right, unless the dates afterwards leap forward as far as they went back. The present time counts as the latest clock, so a log or a backup of 0.2.0 that ends in wrong dates reads rightly before anything is written to it.
 
 ## What 10,000 seeds found
 

@@ -81,7 +81,7 @@ func TestABackupThatLacksItsFirstFilesSaysSo(t *testing.T) {
 		}
 		const why = "has lost records before position"
 		for _, flags := range [][]string{
-			nil, {"--limit", "1"}, {"--from", "1"}, {"--gateway", "shop"}, {"--since", "2001-01-01"}, {"--until", "2001-01-01"}, {"--gateway", "shop", "--id", early},
+			nil, {"--limit", "1"}, {"--from", "1"}, {"--gateway", "shop"}, {"--since", "2001-01-01"}, {"--until", "2999-01-01"}, {"--gateway", "shop", "--id", early},
 		} {
 			if output, code := s.run(append([]string{"read", "--backup", dir}, flags...)...); code != cli.ExitFailure || !strings.Contains(output, why) {
 				t.Errorf("without %s, a read with %v gave the exit code %d:\n%.300s", pattern, flags, code, output)

@@ -6,12 +6,15 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 const (
 	// New records are still in memory, so a step over them takes a few milliseconds.
-	newTimesStep, oldTimesStep = 32 << 20, 1 << 20
+	newTimesStep = 32 << 20
+	// Old ones come from the disk, which writes may need.
+	busyTimesStep, quietTimesStep = 512 << 10, 8 << 20
 	// refillAfter is the least time between two passes over the log for blocks that the index lacks.
 	refillAfter = time.Minute
 )
@@ -25,11 +28,11 @@ type Times interface {
 // timing is the jobs that keep the index of times. One follows the end of the log. Another
 // goes through what came before this process in spare time, and finds most of that indexed already.
 type timing struct {
-	newFrom             uint64
-	oldFrom, oldThrough uint64
-	nextStepAt          time.Time
-	passBegan           time.Time
-	warned              bool
+	newFrom              uint64
+	oldFrom, oldThrough  uint64
+	newStepAt, oldStepAt time.Time
+	passBegan            time.Time
+	warned               bool
 }
 
 func (u *Upkeep) keepsTimes(s *Situation) bool {
@@ -65,27 +68,37 @@ func (u *Upkeep) newTimesDue(now time.Time, s *Situation) bool {
 		t.oldFrom, t.oldThrough, t.passBegan = 1, s.Applied.Position/index.Block()*index.Block(), now
 		t.newFrom = t.oldThrough + 1
 	}
-	return t.newFrom+index.Block() <= s.Applied.Position+1 && !now.Before(t.nextStepAt)
+	return t.newFrom+index.Block() <= s.Applied.Position+1 && !now.Before(t.newStepAt)
 }
 
 // indexNewTimes rests after each step, so that it never keeps the worker from the other jobs.
 func (u *Upkeep) indexNewTimes(now time.Time, s *Situation) {
 	u.fillTimes(&u.timing.newFrom, s.Applied.Position, newTimesStep, func() {
 		ended := u.options.Now()
-		u.timing.nextStepAt = ended.Add(max(restRatio*ended.Sub(now), quietAfter))
+		u.timing.newStepAt = ended.Add(max(restRatio*ended.Sub(now), quietAfter))
 	})
 }
 
 func (u *Upkeep) oldTimesDue(now time.Time, s *Situation) bool {
 	t := &u.timing
-	return t.oldFrom != 0 && t.oldFrom <= t.oldThrough && u.mayWork(now, s) && u.calm(now) && !s.ShortOfSpace && !s.Behind
+	return t.oldFrom != 0 && t.oldFrom <= t.oldThrough && !now.Before(t.oldStepAt) &&
+		u.mayWork(now, s) && u.calm(now) && !s.ShortOfSpace && !s.Behind && u.index.Urgency() != ids.Pressing
 }
 
+// indexOldTimes leaves the other jobs half of the spare time.
 func (u *Upkeep) indexOldTimes(now time.Time, _ *Situation) {
-	u.fillTimes(&u.timing.oldFrom, u.timing.oldThrough, oldTimesStep, func() {
-		if ended := u.options.Now(); ended.Sub(u.appliedAt) < quietAfter {
-			u.rest(ended, ended.Sub(now))
+	step, quiet := busyTimesStep, now.Sub(u.appliedAt) >= quietAfter
+	if quiet {
+		step = quietTimesStep
+	}
+	u.fillTimes(&u.timing.oldFrom, u.timing.oldThrough, step, func() {
+		ended := u.options.Now()
+		took := ended.Sub(now)
+		if !quiet {
+			u.rest(ended, took)
+			took *= 2*restRatio + 1
 		}
+		u.timing.oldStepAt = ended.Add(took)
 	})
 }
 

@@ -98,9 +98,9 @@ var jobs = []job{
 	{(*Upkeep).newTimesDue, (*Upkeep).indexNewTimes},
 	{(*Upkeep).checkpointDue, (*Upkeep).stepCheckpoint},
 	{(*Upkeep).stateFileDue, (*Upkeep).checkStateFile},
+	{(*Upkeep).oldTimesDue, (*Upkeep).indexOldTimes},
 	{(*Upkeep).scrubDue, (*Upkeep).stepScrub},
 	{(*Upkeep).indexDue, (*Upkeep).stepIndex},
-	{(*Upkeep).oldTimesDue, (*Upkeep).indexOldTimes},
 }
 
 // Upkeep is driven by the validator's loop. One step runs at a time.

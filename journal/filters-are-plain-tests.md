@@ -1,0 +1,51 @@
+# A filter by time is a plain test
+
+**Problem.** A range promised the records that were *written* in it, and tried to recover true times from wrong clocks with steps, leaps and "sure" times. Three scripts showed records left out: with clocks behind from the founding, wrong for longer than their error, or wrong until the end. No rule can mend that, since equal shifts of all clocks give equal inputs. A month also needs the merchant's time, not the commit's.
+
+A range now tests stored bytes: the record's `time`, or the signed time in its ID. `done` went too, since a record of any time may yet commit.
+
+## Finding a range
+
+IDs arrive out of order, so bisection cannot find them.
+
+| Option | Against it |
+| --- | --- |
+| The least and greatest time of each segment | One straggler spoils 64 MiB, and segments differ between validators. |
+| Bounds from a batch's column of IDs | Every batch's header must still be read. |
+| Intervals kept as entries are applied | It adds work for each record to the leader's loop. |
+| **Up to 8 intervals for each 1,024 positions, made by upkeep** | It is one more kind of file. |
+
+Only the last was built. Fixed positions make a file's name say what it holds, and any block may be missing. The worker reads new batches from the cache. `BenchmarkAdd` gave 22 ns a record for fresh IDs and 48 ns for IDs spread over an hour, on a machine that other work kept busy.
+
+These are bytes read by the process, from `/proc/PID/io`, in single runs. Release 0.4.0 wrote the log of 450 MB and 4 million records, with one ID in 200 up to an hour late. The validator's figures include its scrub.
+
+| Range | 0.4.0 | Not yet indexed | Indexed |
+| --- | --- | --- | --- |
+| Validator, 50 ms of `time` | 1.7 MB | 2.5 MB | 1.0 MB |
+| Validator, 50 ms of IDs | No filter | 471 MB | 13.6 MB |
+| Validator, 1 s that only 12 stragglers have | No filter | 468 MB | 7.3 MB |
+| Backup, 50 ms of `time` | 28.6 MB | 28.8 MB | 28.9 MB |
+| Backup, 50 ms of IDs | No filter | 476 MB | 41.4 MB |
+
+Opening that backup takes 27.1 MB. The idle validator indexed its old files in under 2 s, from the page cache, into 150 KB. A range by ID reads about a second of log, since gaps of under a second are closed.
+
+## Undated records
+
+| Option | Against it |
+| --- | --- |
+| Always return them | They would be in every month. One trimmed record with no time would also fail every range for good. |
+| Return those whose neighbours are in the range | That is the guess again. |
+| Count them in the page | A program that ignores the count loses them silently. |
+| **Count or return them on request, and otherwise fail** | An old program meets an error. |
+
+We first built the third. The old black-box check, which reads as an old program does, then missed records 11,696 times in one run. So a request must now say what it wants.
+
+## Trimmed records
+
+Without a summary of them, every range would fail once anything is trimmed. The checkpoint therefore carries one, which a joiner receives with it. It is worked out before the checkpoint that saves the trim, and is no replicated state, so it needs no level. For records that an earlier release trimmed, the only bound is the next date and the highest from which the dates ever fell.
+
+At level 3 the state still notes steps, because a validator of 0.4.0 may fetch that checkpoint and searches by them.
+
+## What went wrong
+
+Old files were first indexed by upkeep's last job. The scrub and the ID index left it almost no turns, and an idle validator had saved nothing after six seconds. It now goes before them, and takes half of the spare time.
