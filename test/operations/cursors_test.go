@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -193,4 +194,47 @@ func TestAReaderAndABackupGoOnThroughAnEpochThatKeptAll(t *testing.T) {
 		t.Fatal("a cursor of the lost epoch went on")
 	}
 	s.refused("another log or epoch", "backup", dir)
+}
+
+func TestAWriterFollowsRestoresOfTheLastReleaseAndOldRequestsHoldItsUpgrade(t *testing.T) {
+	t.Parallel()
+	s, dir, all := startOn040(t, 3), filepath.Join(t.TempDir(), "backup"), upTo(3)
+	s.write(batchWrites)
+	s.oldDoes("backup", dir)
+	c, entry := s.client(), s.newEntries(1)[0]
+	g, err := c.Gateway(s.key)
+	s.must(err)
+	s.must(g.Write(s.context(), entry))
+	for _, want := range []uint64{s.last(), 0} { // the second does not descend from the first
+		s.must(s.Wipe(all...))
+		s.oldDoes("restore", dir, "--config", s.ConfigPath(0))
+		s.must(s.Restart(all...))
+		s.awaitVoters(all...)
+		_, lookup := g.Lookup(s.context(), entry.ID)
+		moved, ok := errors.AsType[*client.EpochError](g.Write(s.context(), entry))
+		if !ok || !errors.As(lookup, new(*client.EpochError)) {
+			t.Fatalf("after a restore, a write gave %+v and a lookup %v", entry.Result, lookup)
+		}
+		kept, err := c.KeptThrough(s.context(), moved.Known)
+		c.AcceptEpoch(moved.Now)
+		if s.must(errors.Join(err, g.Write(s.context(), entry))); kept != want || entry.Result.Duplicate || entry.Epoch != s.status(0).Epoch {
+			t.Fatalf("it kept %d, want %d, and the write gave %+v in epoch %d", kept, want, entry.Result, entry.Epoch)
+		}
+	}
+
+	s.install(clustertest.Binary(t))
+	s.must(s.Stop(s.context(), all...))
+	s.must(s.Restart(all...))
+	s.awaitVoters(all...)
+	bare := client.Query{From: entry.Result.Position + 1}
+	_, err = s.Endpoint(0).Call(s.context(), fmt.Sprint(api.PathRecords, "?from=", bare.From), nil, new(api.Page))
+	s.must(err)
+	s.await(0, "the level to be held", func(status api.Status) bool {
+		return len(status.Format.HeldBy) > 0 && status.Format.HeldBy[0].What == api.OutdatedEpoch
+	})
+	s.weir("upgrade", "finish")
+	s.await(0, "level 4", func(status api.Status) bool { return status.Level == 4 })
+	if _, err := s.client(0).Read(s.context(), bare); !errors.As(err, new(*client.EpochError)) {
+		t.Fatalf("at level 4, a position with no epoch gave %v", err)
+	}
 }

@@ -267,12 +267,19 @@ func (s *site) recoverAlone(flags ...string) {
 
 // startAtLevel3 runs five validators on release 0.4.0, whose log 0.3.0 can restore. They restart on this one.
 func startAtLevel3(t *testing.T) *site {
-	s := &oldSite{site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)}, installed: filepath.Join(t.TempDir(), "weir")}
-	s.install(release040.build(t))
-	s.Cluster = clustertest.StartProgram(t, s.installed, cluster.Options{Validators: 5, Lab: true, SegmentBytes: 32 << 10, IndexSpan: 512})
-	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
+	s := startOn040(t, 5)
 	s.install(clustertest.Binary(t))
 	return s.site
+}
+
+// startOn040 is start for that release.
+func startOn040(t *testing.T, validators int) *oldSite {
+	s := &oldSite{site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)}, installed: filepath.Join(t.TempDir(), "weir")}
+	s.old = release040.build(t)
+	s.install(s.old)
+	s.Cluster = clustertest.StartProgram(t, s.installed, cluster.Options{Validators: validators, Lab: true, SegmentBytes: 32 << 10, IndexSpan: 512})
+	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
+	return s
 }
 
 // restoreBy030 has the weir of release 0.3.0 restore a backup into the first validator's folder.
@@ -293,8 +300,11 @@ func TestALogThatAnEarlierReleaseRestoredCommitsOnlyOnAMajority(t *testing.T) {
 	s.backUp(dir)
 	s.must(s.Wipe(upTo(5)...))
 	s.restoreBy030(dir)
+	once := s.serve(s.ConfigPath(0), `echo 'trust_own_disk: true' >> "$1"`, nil) // that release left no marker
+	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
+	s.must(once.Process.Kill())
+	<-once.exited
 	s.must(s.Restart(0, 1, 2))
-	clustertest.Vouch(t, s.Cluster, 0, 3, 4) // that release left no marker
 	s.awaitVotes(3)
 	s.write(batchWrites, 0)
 	s.must(s.Kill(2))
