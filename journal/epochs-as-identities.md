@@ -13,7 +13,7 @@ An epoch is a random number with a parent. The validator checks every position a
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | What does no epoch mean? | The first. A log that was never restored needs no new header. | An error would break every client today. The present one was the bug. |
-| Who yields when two epochs meet? | Nobody. The status names both. | Any rule by size, age or liveness had a script that beat it. |
+| Who yields when two epochs meet? | Nobody. The status names both, and one that takes no writes serves no client while the other does. | Any rule by size, age or liveness had a script that beat it. |
 | Which epoch does an empty validator join? | One that takes writes, one that no configured peer disputes once all are heard, or the one in `join_epoch` | "One that a majority of its configured peers hold" would need the setting after every restore, and would block growing from one validator to three. Counting empty peers toward that majority lets a removed validator and one lost disk outvote a list of three. |
 | When does a client believe an epoch? | Only from a validator whose cluster takes writes | Once nobody exits, a stray restore answers for ever. It descends from the live epoch, so the lineage alone would send every outbox there. |
 | Does a writer move on by itself if nothing was lost? | No. The outbox does it for its callers. | A client does not know the positions that its program stored before it started. |

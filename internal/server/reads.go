@@ -20,6 +20,8 @@ const (
 var errTooFewCopies = hint.Errorf(api.CatchingUp, hint.CatchUp,
 	"this validator cannot confirm that a majority of all validators hold the newest records, since some have not rejoined after a recovery; ask another")
 
+var errBypassed = hint.Errorf(api.CatchingUp, hint.CatchUp, "the log takes writes in another epoch than this validator's; ask another")
+
 func (l *loop) barrier(ctx context.Context, wait time.Duration) bool {
 	current, _ := ask(ctx, l, func(answer func(bool)) { l.node.Barrier(wait, answer) })
 	return current

@@ -46,6 +46,8 @@ func (v *validator) mayRead() error {
 		return errRemoved
 	case v.node.Unproved():
 		return errUnproved
+	case v.node.Bypassed():
+		return errBypassed
 	case v.node.Stranded():
 		return errForked
 	case v.links != nil && v.links.Displaced():
@@ -64,6 +66,9 @@ func (v *validator) MayProfile(ctx context.Context) error {
 // mayCommand keeps a validator that is far behind from passing on the command
 // of a removed token. One with no log has only the founding to do.
 func (v *validator) mayCommand() error {
+	if v.node.Bypassed() {
+		return errBypassed
+	}
 	if v.node.State.Cluster() != nil && v.tokensExpired() {
 		return errOldTokenList
 	}

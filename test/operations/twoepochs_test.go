@@ -52,6 +52,13 @@ func TestAStrayRestoreStopsNoValidatorAndMisleadsNoClient(t *testing.T) {
 		t.Fatalf("a write committed in epoch %d", entry.Epoch)
 	}
 
+	s.await(0, "word that the others work", func(status api.Status) bool { return status.Short })
+	s.refused("in another epoch", "read", "--min-position", "1", "--endpoint", s.URL(0), "--timeout", "1s")
+	s.refused("in another epoch", "gateway", "revoke", "shop", "--endpoint", s.URL(0), "--timeout", "1s")
+	if overview := weirJSON[api.Status](s, "status"); overview.Epoch != api.FirstEpoch {
+		t.Fatalf("the status is that of %s", overview.Validator)
+	}
+
 	// Empty, it joins the epoch that takes writes.
 	s.wiped()
 	s.must(s.Restart(0))

@@ -71,6 +71,7 @@ func (n *Node) tick(now time.Time) {
 	}
 	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
 	n.tendForks(now)
+	n.watchEpochs()
 }
 
 // earliest ignores a zero time.

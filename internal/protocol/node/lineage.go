@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
 // lineage is the log and the base epoch that a folder's entries belong to. The checkpoint
@@ -57,6 +59,17 @@ func (n *Node) epochObstacle() string {
 	return fmt.Sprintf("it has no log, and cannot tell which epoch to join: %s; start the others with empty folders, or set join_epoch in its configuration",
 		strings.Join(others, ", "))
 }
+
+// watchEpochs decides Bypassed.
+func (n *Node) watchEpochs() {
+	n.bypassed.Store(!n.takesWrites() && slices.ContainsFunc(n.peers.InOtherEpochs(), func(p *peers.Peer) bool {
+		return p.Pulse.TakesWrites && bytes.Equal(p.Pulse.LogId, n.lineage.logID)
+	}))
+}
+
+// Bypassed reports whether the log takes writes in another epoch, and none in this one. A client that
+// the validator served would then miss those writes, or revoke a key in vain. Any goroutine may call it.
+func (n *Node) Bypassed() bool { return n.bypassed.Load() }
 
 // BaseEpoch is that of the folder, or zero if it has had no log.
 func (n *Node) BaseEpoch() uint64 { return n.lineage.epoch }

@@ -152,6 +152,7 @@ type Node struct {
 	// confirmed is the opposite of api.Info.EpochUnconfirmed.
 	confirmed   atomic.Bool
 	committedBy atomic.Uint64
+	bypassed    atomic.Bool
 	unproved    atomic.Bool
 	// previousRun is the process whose marker this one found, or zero.
 	previousRun uint64
