@@ -52,7 +52,7 @@ func (c *Client) AcceptEpoch(epoch uint64) {
 // hasEnded reports whether the newest epoch is known to descend from another.
 func (c *Client) hasEnded(epoch uint64) bool {
 	_, descends := c.info.KeptSince(epoch)
-	return descends && c.info.Epoch == c.newest && epoch != c.newest
+	return epoch != c.newest && (epoch == api.FirstEpoch || descends && c.info.Epoch == c.newest)
 }
 
 // KeptThrough returns the last position that still holds the record that it held in
