@@ -161,8 +161,9 @@ func gatewayOf(t *testing.T, c *client.Client, key client.Key) *client.Gateway {
 }
 
 // commit sends the writes that belong at some positions, and checks that they are there.
-func commit(t *testing.T, c *client.Client, first, last int) (entries []*client.Entry) {
+func commit(t *testing.T, c *client.Client, first, last int) {
 	t.Helper()
+	var entries []*client.Entry
 	g := gatewayOf(t, c, keyAt(first))
 	for position := first; position <= last; position++ {
 		entries = append(entries, entryAt(position))
@@ -173,7 +174,6 @@ func commit(t *testing.T, c *client.Client, first, last int) (entries []*client.
 			t.Fatalf("the write for position %d got %+v", first+i, e.Result)
 		}
 	}
-	return entries
 }
 
 // commitBatches sends each twenty as a lone write, a few, and enough to be compressed.

@@ -16,10 +16,10 @@ import (
 
 const retiredPage = "gateways-retired"
 
-// writeRetiredPage saves a gateway with three keys, of which two are retired and the first has a known end.
+// writeRetiredPage saves a gateway with three keys, of which two are retired.
 func writeRetiredPage(t *testing.T, set string) {
 	data, err := proto.Marshal(&wire.GatewayPage{Version: 9, Gateways: []*wire.GatewayPage_Gateway{
-		{Name: "shop", Weight: 1, Keys: make([]byte, 3*api.KeyBytes), Retired: 2, RetiredFrom: []uint64{rotatedAt + 1}},
+		{Name: "shop", Weight: 1, Keys: make([]byte, 3*api.KeyBytes), Retired: 2},
 	}})
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(set, retiredPage), data, 0o600))

@@ -1465,7 +1465,6 @@ type Checkpoint struct {
 	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch
 	DateDisorder  *DateDisorder          `protobuf:"bytes,65,opt,name=date_disorder,json=dateDisorder,proto3" json:"date_disorder,omitempty"`
 	TrimmedTimes  *TrimmedTimes          `protobuf:"bytes,66,opt,name=trimmed_times,json=trimmedTimes,proto3" json:"trimmed_times,omitempty"`
-	NextPosition  uint64                 `protobuf:"varint,40,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"` // of the next batch, or zero if an earlier release has dropped it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,13 +1546,6 @@ func (x *Checkpoint) GetTrimmedTimes() *TrimmedTimes {
 		return x.TrimmedTimes
 	}
 	return nil
-}
-
-func (x *Checkpoint) GetNextPosition() uint64 {
-	if x != nil {
-		return x.NextPosition
-	}
-	return 0
 }
 
 // DateDisorder says that the batches' dates have gone back. After a position they only rise.
@@ -2152,15 +2144,12 @@ func (x *MemberChange) GetReplaces() uint64 {
 }
 
 type GatewayPage_Gateway struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Weight  float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Keys    []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"` // 32 bytes each, oldest first
-	Retired uint32                 `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
-	IdLimit []byte                 `protobuf:"bytes,5,opt,name=id_limit,json=idLimit,proto3" json:"id_limit,omitempty"` // from level 3 on
-	// For each retired key, oldest first, a position from which no record has it.
-	// It may lack the last ones, or overstate any, so validators can differ in it.
-	RetiredFrom   []uint64 `protobuf:"varint,6,rep,packed,name=retired_from,json=retiredFrom,proto3" json:"retired_from,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Weight        float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"` // 32 bytes each, oldest first
+	Retired       uint32                 `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	IdLimit       []byte                 `protobuf:"bytes,5,opt,name=id_limit,json=idLimit,proto3" json:"id_limit,omitempty"` // from level 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2226,13 +2215,6 @@ func (x *GatewayPage_Gateway) GetRetired() uint32 {
 func (x *GatewayPage_Gateway) GetIdLimit() []byte {
 	if x != nil {
 		return x.IdLimit
-	}
-	return nil
-}
-
-func (x *GatewayPage_Gateway) GetRetiredFrom() []uint64 {
-	if x != nil {
-		return x.RetiredFrom
 	}
 	return nil
 }
@@ -2370,7 +2352,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x1b\n" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
-	"\x06in_log\x189 \x01(\bR\x05inLog\"\xdc\x02\n" +
+	"\x06in_log\x189 \x01(\bR\x05inLog\"\xbd\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -2379,27 +2361,25 @@ const file_stored_proto_rawDesc = "" +
 	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
 	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x12<\n" +
 	"\rdate_disorder\x18A \x01(\v2\x17.weir.wire.DateDisorderR\fdateDisorder\x12<\n" +
-	"\rtrimmed_times\x18B \x01(\v2\x17.weir.wire.TrimmedTimesR\ftrimmedTimes\x12#\n" +
-	"\rnext_position\x18( \x01(\x04R\fnextPositionJ\x04\b\x10\x10\x11\"B\n" +
+	"\rtrimmed_times\x18B \x01(\v2\x17.weir.wire.TrimmedTimesR\ftrimmedTimesJ\x04\b\x10\x10\x11J\x04\b(\x10)\"B\n" +
 	"\fDateDisorder\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x03R\ahighest\"B\n" +
 	"\fTrimmedTimes\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\fR\asummary\"\xe4\x02\n" +
+	"\asummary\x18\x02 \x01(\fR\asummary\"\xc7\x02\n" +
 	"\vGatewayPage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x12*\n" +
 	"\x11limits_only_since\x18\x03 \x01(\x04R\x0flimitsOnlySince\x12\x1b\n" +
 	"\tpart_from\x18\x04 \x01(\rR\bpartFrom\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\x1a\xa1\x01\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x1a\x84\x01\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
-	"\bid_limit\x18\x05 \x01(\fR\aidLimit\x12!\n" +
-	"\fretired_from\x18\x06 \x03(\x04R\vretiredFrom\"\xb1\x03\n" +
+	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xb1\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +

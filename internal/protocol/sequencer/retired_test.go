@@ -22,7 +22,7 @@ func TestARetiredKeyLearnsNothingOfAnyID(t *testing.T) {
 	c.send("b", underSecondKey(writeOf(1, 3, "proposed")))
 
 	for i, guess := range []record.Record{
-		writeOf(1, 1, "own"), writeOf(1, 2, "applied"), writeOf(1, 2, "wrong"), writeOf(1, 3, "proposed"), voidOf(1, 3), writeOf(1, 4, "unused"),
+		writeOf(1, 1, "own"), writeOf(1, 2, "applied"), writeOf(1, 2, "wrong"), writeOf(1, 3, "proposed"), voidOf(3), writeOf(1, 4, "unused"),
 	} {
 		c.send("a", guess)
 		c.expect("a", fmt.Sprintf("#%d retired_key", i))

@@ -6,8 +6,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-func voidOf(gateway uint32, id uint64) record.Record {
-	r := writeOf(gateway, id, "")
+func voidOf(id uint64) record.Record {
+	r := writeOf(1, id, "")
 	r.Void = true
 	return r
 }
@@ -17,9 +17,9 @@ func TestTheFirstOfAWriteAndItsVoidWinsAndTheOtherLearnsWhich(t *testing.T) {
 	for name, before := range map[string]func(*script){"proposed": func(*script) {}, "committed": (*script).commitAll, "applied": (*script).applyAll} {
 		t.Run(name, func(t *testing.T) {
 			c := newScript(t)
-			c.send("a", voidOf(1, 1), writeOf(1, 2, ""))
+			c.send("a", voidOf(1), writeOf(1, 2, ""))
 			before(c)
-			for _, w := range []record.Record{writeOf(1, 1, ""), voidOf(1, 2), voidOf(1, 1), writeOf(1, 2, "")} {
+			for _, w := range []record.Record{writeOf(1, 1, ""), voidOf(2), voidOf(1), writeOf(1, 2, "")} {
 				c.send("b", w)
 				c.endLookups()
 			}
@@ -33,7 +33,7 @@ func TestTheFirstOfAWriteAndItsVoidWinsAndTheOtherLearnsWhich(t *testing.T) {
 
 func TestAWriteIsNotCalledVoidedBeforeItsVoidCommits(t *testing.T) {
 	c := newScript(t)
-	c.forward("a", voidOf(1, 1))
+	c.forward("a", voidOf(1))
 	c.send("b", writeOf(1, 1, "pay"))
 	c.expect("b")
 	c.commitAll()
@@ -42,7 +42,7 @@ func TestAWriteIsNotCalledVoidedBeforeItsVoidCommits(t *testing.T) {
 
 func TestAVoidedWriteEndsAnOrderedRequest(t *testing.T) {
 	c := newScript(t)
-	c.send("b", voidOf(1, 2))
+	c.send("b", voidOf(2))
 	c.commitAll()
 	c.forwardChain("a", 1, 0, writeOf(1, 1, "first"), writeOf(1, 2, "second"), writeOf(1, 3, "third"))
 	c.wait(0)
@@ -53,7 +53,7 @@ func TestAVoidedWriteEndsAnOrderedRequest(t *testing.T) {
 
 func TestALeaderProposesNoVoidBelowLevel4(t *testing.T) {
 	c := newScriptAt(t, record.Level3)
-	c.send("a", voidOf(1, 1), writeOf(1, 2, "pay"))
+	c.send("a", voidOf(1), writeOf(1, 2, "pay"))
 	c.commitAll()
 	c.expect("a", "#0 not_checked", "#1 committed at 1")
 }

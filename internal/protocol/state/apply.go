@@ -40,9 +40,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	}
 	s.index = e.GetIndex()
 	if d, err := record.Describe(e); err != nil || d.Kind == record.KindBatch || d.Kind == record.KindEmpty {
-		if s.takeDate(&d); d.Kind == record.KindBatch {
-			s.next = d.First + uint64(d.Count)
-		}
+		s.takeDate(&d)
 		return Applied{}, err
 	}
 	s.changed = s.index

@@ -59,7 +59,6 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		MoveTrimBack(cluster, nil, 0)
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
-	forced.Checkpoint.NextPosition = f.End + 1
 	cutDates(forced.Checkpoint, s.Checkpoint, f.End)
 	for _, page := range s.Pages {
 		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}

@@ -50,9 +50,7 @@ func Found(f Founding) (Snapshot, error) {
 	for _, m := range cluster.Roster.Members {
 		cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 	}
-	checkpoint := checkpointOf(0, cluster)
-	checkpoint.NextPosition = 1
-	return Snapshot{Checkpoint: checkpoint}, checkBound(cluster)
+	return Snapshot{Checkpoint: checkpointOf(0, cluster)}, checkBound(cluster)
 }
 
 func byName(a, b *wire.Member) int { return cmp.Compare(a.Name, b.Name) }

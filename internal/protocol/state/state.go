@@ -24,7 +24,6 @@ type State struct {
 	index        uint64
 	changed      uint64
 	commanded    uint64
-	next         uint64 // the position of the next batch, or zero if that is not known
 	date         atomic.Int64
 	disorder     atomic.Pointer[wire.DateDisorder]
 	trimmedTimes atomic.Pointer[wire.TrimmedTimes]
@@ -75,7 +74,6 @@ func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
 	checkpoint := checkpointOf(s.index, s.Cluster())
 	checkpoint.DateUnixMilli, checkpoint.DateDisorder, checkpoint.TrimmedTimes = s.date.Load(), s.Disorder(), s.TrimmedTimes()
-	checkpoint.NextPosition = s.next
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
 	}
@@ -84,7 +82,7 @@ func (s *State) Snapshot() Snapshot {
 
 // Restore replaces the state.
 func (s *State) Restore(snapshot Snapshot) {
-	s.index, s.next = snapshot.Checkpoint.Index, snapshot.Checkpoint.NextPosition
+	s.index = snapshot.Checkpoint.Index
 	s.commanded = s.index // a checkpoint does not say
 	s.Gateways.restore(snapshot.Pages)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)

@@ -59,11 +59,6 @@ func (c cover) holds(at cell) bool {
 	return i < len(c) && c[i].low <= at
 }
 
-func (c cover) meets(other interval) bool {
-	i := c.search(other.low)
-	return i < len(c) && c[i].low <= other.high
-}
-
 func (c cover) holdsUntimed() bool { return c.search(untimed) < len(c) }
 
 // with adds a cell, in place.
