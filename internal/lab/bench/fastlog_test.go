@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/google/uuid"
 
@@ -172,7 +173,7 @@ func (l *fastLog) genuine(w *api.Write) bool {
 
 func (l *fastLog) record(position uint64) api.Record {
 	s := l.slot(position)
-	return api.Record{Position: position, Gateway: string(s.name[:s.nameBytes]), ID: s.id, Payload: s.payload[:s.payloadBytes], Signature: s.signature[:]}
+	return api.Record{Position: position, Gateway: unsafe.String(&s.name[0], s.nameBytes), ID: s.id, Payload: s.payload[:s.payloadBytes], Signature: s.signature[:]}
 }
 
 // fastValidator is a fakeValidator in front of a fastLog.

@@ -66,6 +66,11 @@ func BenchmarkPeak(b *testing.B) {
 				}
 				r := runProcesses(b, log, strings.Replace(c.scenario, "for: 60s", "for: "+peakRush.String(), 1), c.parts)
 				rush := r.Phases["rush"]
+				for _, s := range r.Seconds {
+					if s.GeneratorP99 != nil && *s.GeneratorP99 > 100 {
+						b.Logf("in second %d the generator ran %.0f ms late, on %v cores", s.Second, *s.GeneratorP99, s.GeneratorCores)
+					}
+				}
 				for _, kind := range c.planted {
 					if !broke(r, kind) {
 						b.Errorf("it missed the planted %s", kind)

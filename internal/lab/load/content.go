@@ -2,12 +2,14 @@ package load
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 	"unsafe"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/payload"
+	"github.com/weirlog/weir/internal/lab/quicksign"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
@@ -76,32 +78,26 @@ func (w *write) appendPayload(dst []byte) []byte {
 	return dst
 }
 
-// signer makes the bytes of one write after another, in buffers that stay in the cache.
+// signer makes the bytes of a few writes at a time, in buffers that stay in the cache.
 type signer struct {
-	write     api.Write
-	name      []byte
-	signed    []byte
-	signature [api.SignatureBytes]byte
+	writes [quicksign.Lanes]api.Write
+	jobs   [quicksign.Lanes]quicksign.Job
+	names  [quicksign.Lanes][]byte
 }
 
-// sign returns a request's write, and tells the ledger that it is leaving. All of it, the
-// gateway's name too, is valid only until the next call.
+// sign returns a request's writes, which must be asked for in turn, and tells the ledger that they
+// are leaving. All of a write, the gateway's name too, is valid only until the next call.
 func (c *signer) sign(r *request, i int) *api.Write {
-	s, w, out := r.owner, &r.writes[i], &c.write
-	g := w.sender
-	out.ID, out.Outbox = w.id(), api.OutboxReport{}
-	if i == 0 || r.writes[i-1].sender != g {
-		c.name = g.appendName(c.name[:0])
-		out.Gateway, out.Outbox = unsafe.String(&c.name[0], len(c.name)), s.reportWith(w)
+	if i%quicksign.Lanes == 0 {
+		c.prepare(r.owner, r.writes[i:min(i+quicksign.Lanes, len(r.writes))])
 	}
-	c.signed = api.AppendSigned(append(c.signed[:0], make([]byte, signingRoom)...), s.options.LogID, out.Gateway, out.ID, nil)
-	head := len(c.signed)
-	c.signed = w.appendPayload(c.signed) // which comes last in what is signed
-	c.signature = g.key.sign(s.options.Population.nonces, g.salt+uint64(w.Seq), c.signed)
+	s, w, out := r.owner, &r.writes[i], &c.writes[i%quicksign.Lanes]
+	if out.Outbox = (api.OutboxReport{}); i == 0 || r.writes[i-1].sender != w.sender {
+		out.Outbox = s.reportWith(w)
+	}
 	if w.Purpose == check.Forged {
-		c.signature[w.Seq%api.SignatureBytes] ^= 1
+		out.Signature[w.Seq%api.SignatureBytes] ^= 1
 	}
-	out.Payload, out.Signature = c.signed[head:], c.signature[:]
 	w.Digest = check.Digest(out.Gateway, &out.ID, out.Payload, out.Signature)
 	s.options.Ledger.Sending(&w.Attempt)
 	if i == len(r.writes)-1 {
@@ -109,4 +105,17 @@ func (c *signer) sign(r *request, i int) *api.Write {
 		r.markReady()
 	}
 	return out
+}
+
+func (c *signer) prepare(s *shard, writes []write) {
+	for i := range writes {
+		w, out, job := &writes[i], &c.writes[i], &c.jobs[i]
+		c.names[i] = w.sender.appendName(c.names[i][:0])
+		out.Gateway, out.ID = unsafe.String(&c.names[i][0], len(c.names[i])), w.id()
+		job.Buffer = api.AppendSigned(slices.Grow(job.Buffer[:0], quicksign.Room)[:quicksign.Room], s.options.LogID, out.Gateway, out.ID, nil)
+		head := len(job.Buffer)
+		job.Buffer, job.Nonce = w.appendPayload(job.Buffer), w.sender.salt+uint64(w.Seq) // the payload comes last in what is signed
+		out.Payload, out.Signature = job.Buffer[head:], job.Signature[:]
+	}
+	s.options.Population.signing.sign(c.jobs[:len(writes)], func(i int) *identity { return &writes[i].sender.identity })
 }

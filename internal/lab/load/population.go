@@ -62,7 +62,6 @@ type Population struct {
 	scenario   *scenario.Scenario
 	part       Part
 	signing    Signing
-	nonces     *nonces // nil unless signatures come from them
 	groups     []group
 	groupNames map[string]*group
 	senders    []sender
@@ -119,13 +118,10 @@ func (p *Population) addSenders(g *group, places *placement) {
 
 func (p *Population) deriveKeys() {
 	var workers sync.WaitGroup
-	if p.signing.pooled() {
-		workers.Go(func() { p.nonces = sharedNonces() })
-	}
 	for some := range slices.Chunk(p.senders, len(p.senders)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
 			for i := range some {
-				some[i].key = newKey(p.signing, sha256.Sum256([]byte("weir-bench\x00"+some[i].name()+"\x00"+p.signing.Secret)))
+				some[i].key = p.signing.newKey(sha256.Sum256([]byte("weir-bench\x00" + some[i].name() + "\x00" + p.signing.Secret)))
 			}
 		})
 	}
@@ -136,7 +132,8 @@ func (p *Population) deriveKeys() {
 func (p *Population) Registrations() (list []api.NewGateway) {
 	for i := range p.senders {
 		if g := &p.senders[i]; i == 0 || g.group != p.senders[i-1].group || g.rank != p.senders[i-1].rank {
-			list = append(list, api.NewGateway{Name: g.name(), PublicKey: g.key.public[:], Weight: *g.group.Weight})
+			public := g.key.signer.PublicKey()
+			list = append(list, api.NewGateway{Name: g.name(), PublicKey: public[:], Weight: *g.group.Weight})
 		}
 	}
 	return list

@@ -63,10 +63,15 @@ func TestARequestIsWhatGeneratedCodeWouldSend(t *testing.T) {
 			if !api.Verify(signing.Scheme, key, api.AppendSigned(nil, s.options.LogID, want.Gateway, want.ID, want.Payload), want.Signature) {
 				t.Errorf("%+v: the signature of write %d is wrong", signing, i)
 			}
+			// Only a lab's gateways may sign in the way that gives their keys away.
+			ordinary := r.writes[i].sender.key.signer.Sign(api.AppendSigned(nil, s.options.LogID, want.Gateway, want.ID, want.Payload))
+			if bytes.Equal(ordinary[:], want.Signature) == signing.ExposeKeys {
+				t.Errorf("%+v: write %d has the other signer's signature", signing, i)
+			}
 			nonces[string(want.Signature[:32])] = true
 		}
-		if len(nonces) != 20 || (s.options.Population.nonces != nil) != signing.ExposeKeys {
-			t.Errorf("%+v: %d different nonces, or the wrong signer", signing, len(nonces))
+		if len(nonces) != 20 {
+			t.Errorf("%+v: %d different nonces", signing, len(nonces))
 		}
 	}
 }
@@ -85,17 +90,6 @@ func TestAnAnswerReadsAsGeneratedCodeReadsIt(t *testing.T) {
 	d.message = message[:len(message)-5]
 	if _, got := d.decode(); got != nil {
 		t.Errorf("a cut answer gave %+v", got)
-	}
-}
-
-func BenchmarkSign(b *testing.B) {
-	for name, signing := range map[string]Signing{"synthetic": synthetic, "pooled": pooled, "ordinary": {Scheme: api.Ed25519}} {
-		b.Run(name, func(b *testing.B) {
-			p, buffer := idleShard(b, signing, "").options.Population, make([]byte, signingRoom+260)
-			for nonce := uint64(0); b.Loop(); nonce++ {
-				p.senders[0].key.sign(p.nonces, nonce, buffer)
-			}
-		})
 	}
 }
 

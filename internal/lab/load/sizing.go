@@ -76,5 +76,9 @@ func (p *Population) shardCount() int {
 		cores *= 2 // the part with the heaviest gateway drains the whole cluster's backlog
 	}
 	wanted := min(max(int(cores/shardLoad)+1, least), max(most, runtime.GOMAXPROCS(0)/2))
+	// Senders are dealt to regions and to shards by turns. A shard with one region's makes fewer, larger requests.
+	if regions := p.scenario.Cluster.Regions.Count(); p.part.Of == 1 {
+		wanted = (wanted + regions - 1) / regions * regions
+	}
 	return max(min(wanted, runtime.GOMAXPROCS(0)*3/4), 1)
 }
