@@ -182,7 +182,7 @@ func TestAlertsForARecoveryAfterALongOutage(t *testing.T) {
 	check(t, s.Stop(s.ctx, 0))
 	check(t, s.Wipe(1, 2))
 	s.hold(3*time.Hour, ready(0))
-	s.weir("recover", "--config", s.ConfigPath(0), "--yes")
+	s.weir(s.KeepingRights("recover", "--config", s.ConfigPath(0), "--yes")...)
 	check(t, s.Restart(0, 1, 2))
 	s.hold(5*time.Minute, s.allCurrent)
 	s.fires("WeirEpochRaised")

@@ -144,7 +144,7 @@ func testCrashes(t *testing.T, ordered bool) {
 			waitFor(t, "commits that the backup lacks", func() bool { return m.status().OldestWaitingMS < 100 })
 			undone = m.lastPosition()
 			must(t, m.Wipe(all...))
-			m.run("restore", backup, "--config", m.ConfigPath(0))
+			m.run(m.KeepingRights("restore", backup, "--config", m.ConfigPath(0))...)
 			must(t, m.Restart(all...))
 			must(t, m.WaitReady(t.Context()))
 		case crash%4 == 1:

@@ -23,7 +23,7 @@ import (
 func (f *fixture) backUp() (restore func()) {
 	dir := filepath.Join(f.TempDir(), "backup")
 	weir := func(args ...string) {
-		if out, err := exec.Command(clustertest.Binary(f.T), args...).CombinedOutput(); err != nil {
+		if out, err := exec.Command(clustertest.Binary(f.T), f.cluster.KeepingRights(args...)...).CombinedOutput(); err != nil {
 			f.Fatalf("%v: %s", err, out)
 		}
 	}

@@ -33,7 +33,7 @@ func (f *fixture) saveLog() (recover func()) {
 	restart()
 	return func() {
 		must(f.T, f.cluster.RestoreDisk(saved, false))
-		if out, err := exec.Command(clustertest.Binary(f.T), "recover", "--config", f.cluster.ConfigPath(0), "--yes").CombinedOutput(); err != nil {
+		if out, err := exec.Command(clustertest.Binary(f.T), f.cluster.KeepingRights("recover", "--config", f.cluster.ConfigPath(0), "--yes")...).CombinedOutput(); err != nil {
 			f.Fatalf("%v: %s", err, out)
 		}
 		restart()

@@ -51,9 +51,11 @@ The validators take their S3 credentials from their own environment.`,
 			if err := target.check(args[0]); err != nil {
 				return err
 			}
-			if _, err := a.send(cmd, api.Command{SetArchive: &target.SetArchive}); err != nil {
+			result, err := a.send(cmd, api.Command{SetArchive: &target.SetArchive})
+			if err != nil {
 				return err
 			}
+			cmd.PrintErrln(cli.Printable(result.Message))
 			return showArchive(cmd, &a, firstUploadWait, func(s *api.ArchiveStatus) bool { return s.Location == target.Location && s.Manifest != "" })
 		},
 	})

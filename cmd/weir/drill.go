@@ -24,7 +24,8 @@ func drill(cmd *cobra.Command, backup restorer, dir string, options folder.Resto
 	if err != nil {
 		return cli.Usage(err)
 	}
-	o := offline{config: cli.ConfigFile{Path: site.ConfigPath(drillValidator)}, admitToken: true, newMembers: true, drill: true, acceptTooOld: acceptTooOld}
+	o := offline{config: cli.ConfigFile{Path: site.ConfigPath(drillValidator)}, newMembers: true, drill: true, acceptTooOld: acceptTooOld}
+	o.rights.TokenSHA256 = hashOfToken(site.Token())
 	recovery, err := restore(cmd, backup, &o, options)
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 func newGatewayCommand() *cobra.Command {
 	return newParent("gateway", "Register gateways, and manage their keys and weights",
 		newGatewayKeygenCommand(), newGatewayAddCommand(), newGatewayImportCommand(), newGatewayListCommand(),
-		newGatewayWeightCommand(), newGatewayRotateCommand(), newGatewayRetireCommand(), newGatewayRevokeCommand(), newForgetOutboxCommand())
+		newGatewayWeightCommand(), newGatewayRotateCommand(), newGatewayRetireCommand(), newGatewayRevokeCommand(), newGatewayConfirmCommand(), newForgetOutboxCommand())
 }
 
 func newGatewayAddCommand() *cobra.Command {

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"time"
@@ -22,20 +21,21 @@ import (
 
 // offline is what the commands that change a stopped validator's folder share.
 type offline struct {
-	config                               cli.ConfigFile
-	rights                               folder.Rights
-	gone                                 []string
-	admitToken, newAddresses, newMembers bool
-	drill, acceptTooOld                  bool
+	config                   cli.ConfigFile
+	gone                     []string
+	newAddresses, newMembers bool
+	drill, acceptTooOld      bool
+	rights                   folder.Rights
+	// token is the one that was made for the new epoch, unless the operator gave a hash.
+	token string
 }
 
 // epochFlags declares the flags of a command that begins an epoch.
 func (o *offline) epochFlags(cmd *cobra.Command) {
 	o.config.Flags(cmd.Flags())
-	cmd.Flags().BoolVar(&o.admitToken, "admit-token", false, "make the configuration's founding token an admin token; of the others, only those in --keep-tokens stay")
 	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
-	cmd.Flags().StringSliceVar(&o.rights.KeepTokens, "keep-tokens", nil, "the `names` of the tokens that are still valid, if there are several; the others are removed")
-	cmd.Flags().StringSliceVar(&o.rights.Revoke, "revoke", nil, "the `names` of gateways that have since been revoked or given a new key")
+	cmd.Flags().BytesHexVar(&o.rights.TokenSHA256, "token-sha256", nil, "print no token, and admit the new one that has this `hash`")
+	cmd.Flags().BoolVar(&o.rights.KeysConfirmed, "confirm-keys", false, "do not suspend the gateways' keys; give this only if none can have been revoked or replaced since")
 	cmd.Flags().StringSliceVar(&o.gone, "gone", nil, "the `names` of old validators that are stopped for good, if their hosts do not answer")
 	cmd.Flags().BoolVar(&o.acceptTooOld, "accept-too-old", false, "go on even if some writes that are undone would get too_old when they are sent again")
 }
@@ -50,9 +50,13 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 		return nil, folder.Founder{}, cli.Usagef("peer_tls: %w", err)
 	}
 	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), AcceptTooOld: o.acceptTooOld}
-	if !o.drill {
-		o.rights.InUse = tokenInUse()
-		founder.Rights, founder.Gone = &o.rights, o.gone
+	if o.rights.TokenSHA256 == nil {
+		o.token, o.rights.TokenSHA256 = newToken()
+	} else if len(o.rights.TokenSHA256) != sha256.Size {
+		return nil, folder.Founder{}, cli.Usagef("--token-sha256 must be 64 hexadecimal digits")
+	}
+	if founder.Rights = &o.rights; !o.drill {
+		founder.Gone = o.gone
 		founder.Inquire = func(ctx context.Context, address string) (wire.Standing, error) {
 			return transport.Inquire(ctx, cfg.Name, cfg.PeerTLS, address)
 		}
@@ -66,10 +70,7 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	if cfg.Lab != nil {
 		founder.Lab, founder.SegmentBytes = true, cfg.Lab.SegmentBytes
 	}
-	if o.admitToken {
-		founder.TokenSHA256, err = hex.DecodeString(cfg.FoundingTokenSHA256)
-	}
-	return cfg, founder, cli.Usage(err)
+	return cfg, founder, nil
 }
 
 // advise says how to go on from a refusal to begin an epoch.
@@ -97,14 +98,4 @@ func (o *offline) withData(use func(disk.FS, folder.Founder) error) error {
 	}
 	defer dir.Close()
 	return use(dir, founder)
-}
-
-// tokenInUse returns the hash of the operator's token, if there is one at hand.
-func tokenInUse() []byte {
-	token := cli.TokenAtHand()
-	if token == "" {
-		return nil
-	}
-	hash := sha256.Sum256([]byte(token))
-	return hash[:]
 }

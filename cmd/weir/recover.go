@@ -21,7 +21,8 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Start the cluster again from one validator, after losing a majority",
 		Long: `Force a recovery from one stopped validator's folder. This is the last resort, and may
 lose acknowledged writes: only what this folder holds is kept. A new epoch begins, so that
-clients notice. The other validators then join with empty folders.
+clients notice. The other validators then join with empty folders. Every token is dropped,
+and a new one is printed. The gateways' keys are suspended until "weir gateway confirm".
 
 It refuses while any validator of the cluster runs. Stop them all first.
 Run it without --yes on each survivor to see what that holds,
@@ -43,9 +44,6 @@ and choose the one with the highest last term, and then the highest last entry.`
 				if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
 					return err
 				}
-				if err := recovery.CheckTokens(); err != nil {
-					return err
-				}
 				warning := fmt.Sprintf("Every write after position %d will be lost for good, even if it was acknowledged, "+
 					"and so will any other that this folder lacks.", recovery.End.Position)
 				if recovery.KeptThrough < recovery.End.Position {
@@ -58,7 +56,7 @@ and choose the one with the highest last term, and then the highest last entry.`
 				if err := recovery.Carry(cmd.Context()); err != nil {
 					return advise(err)
 				}
-				return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
+				return cli.PrintNextSteps(cmd.OutOrStdout(), recovery, o.token)
 			})
 		},
 	}

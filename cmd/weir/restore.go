@@ -23,8 +23,11 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore {BACKUP | ARCHIVE}",
 		Short: "Make the first validator of a cluster from a backup or an archive, or rehearse that",
 		Long: `Copy a backup into one validator's empty data folder, and begin a new epoch there, with the
-backup's members, tokens and keys. The other members then join with empty folders; do not
-run "weir found". Writes after the backup's end are lost. The backup is left as it is.
+backup's members. The others then join with empty folders; do not run "weir found". Writes
+after the backup's end are lost. The backup is left as it is.
+
+Every token is dropped, and a new one is printed. The gateways' keys are suspended until
+"weir gateway confirm", unless you restore the newest manifest of the cluster's own archive.
 
 It refuses while any validator of the old cluster runs. To rehearse, give --drill: that makes
 a cluster of one on this machine, with its own certificates, which cannot touch any other.`,
@@ -60,7 +63,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 			if err != nil {
 				return advise(err)
 			}
-			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery)
+			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery, o.token)
 		},
 	}
 	o.epochFlags(cmd)
@@ -71,7 +74,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup, restore all that is intact and name what is lost")
 	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
-	for _, other := range []string{"config", "new-members", "new-addresses", "admit-token", "keep-tokens", "revoke", "gone"} {
+	for _, other := range []string{"config", "new-members", "new-addresses", "token-sha256", "confirm-keys", "gone"} {
 		cmd.MarkFlagsMutuallyExclusive("drill", other)
 	}
 	return cmd

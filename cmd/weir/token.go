@@ -18,6 +18,13 @@ func newTokenCommand() *cobra.Command {
 		newTokenAddCommand(), newTokenListCommand(), newTokenRemoveCommand())
 }
 
+func newToken() (token string, hash []byte) {
+	token = "weir_" + rand.Text()
+	return token, hashOfToken(token)
+}
+
+func hashOfToken(token string) []byte { return new(sha256.Sum256([]byte(token)))[:] }
+
 func newTokenAddCommand() *cobra.Command {
 	var (
 		a    admin
@@ -32,9 +39,8 @@ To rotate a token, add one under a new name, move its users over, and remove the
   weir token add on-call --role admin`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			token := "weir_" + rand.Text()
-			hash := sha256.Sum256([]byte(token))
-			if _, err := a.send(cmd, api.Command{AddToken: &api.AddToken{Name: args[0], Role: role, SHA256: hash[:]}}); err != nil {
+			token, hash := newToken()
+			if _, err := a.send(cmd, api.Command{AddToken: &api.AddToken{Name: args[0], Role: role, SHA256: hash}}); err != nil {
 				return err
 			}
 			return a.print(cmd, map[string]string{"name": args[0], "role": string(role), "token": token}, token)

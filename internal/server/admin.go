@@ -20,16 +20,15 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 	if command.Found != nil {
 		return v.await(ctx, func(done commandDone) { v.node.Found(*command.Found, done) })
 	}
-	if command.SetArchive != nil {
-		if err := cmp.Or(archive.Normalize(command.SetArchive), state.CheckArchive(v.node.State.Level())); err != nil {
-			return api.CommandResult{}, err
-		}
-	}
 	stored, err := v.prepare(ctx, command, caller)
 	if err != nil {
 		return api.CommandResult{}, err
 	}
+	warning := v.leaveArchive(ctx, command.SetArchive)
 	result, err := v.await(ctx, func(done commandDone) { v.node.Command(stored, done) })
+	if result.Message += warning; err == nil && state.Retires(command) != "" {
+		return result, v.awaitArchived(ctx)
+	}
 	if err == nil && command.MoveLeader == nil {
 		v.refresh() // so that the caller's next request here sees the change
 	}
@@ -48,13 +47,21 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	if s.Level() < record.OldestLevelInService { // those levels read some commands differently
 		return nil, hint.Errorf(api.CatchingUp, hint.Moment, "the log has yet to leave the format of an old release")
 	}
-	if command.Trim != nil || command.ReportBackup != nil || command.PreviewRetention != nil || command.RaiseLevel != 0 {
+	if command.Trim != nil || command.SetArchive != nil || command.ReportBackup != nil || command.PreviewRetention != nil || command.RaiseLevel != 0 {
 		if err := v.mayRead(); err != nil {
 			return nil, err
 		}
 		if err := v.awaitCurrent(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if command.SetArchive != nil {
+		if err := cmp.Or(archive.Normalize(command.SetArchive), state.CheckArchive(s.Level())); err != nil {
+			return nil, err
+		}
+	}
+	if command.ConfirmKeys && !s.Cluster().GetKeysSuspended() && s.Level() < record.Level4 { // some validator may not know the command
+		return nil, api.Errorf(api.Rejected, "the keys are not suspended")
 	}
 	if err := state.CheckKeys(command, v.Info().Signatures); err != nil {
 		return nil, err

@@ -51,6 +51,9 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 }
 
 func (v *validator) checkProof(g *state.Gateway, keyVersion uint32, signed func(api.LogID) []byte, proof []byte) error {
+	if v.node.State.Cluster().GetKeysSuspended() {
+		return state.ErrKeysSuspended
+	}
 	if g == nil {
 		return reader.ErrUnknownGateway
 	}

@@ -35,7 +35,7 @@ func (v *validator) Status() api.Status {
 	if !ok {
 		return api.Status{Info: v.Info(), Waiting: "it is stopping"}
 	}
-	status.Archive = v.archiveStatus()
+	status.Archive, status.KeysSuspended = v.archiveStatus(), v.node.State.Cluster().GetKeysSuspended()
 	return status
 }
 

@@ -152,7 +152,7 @@ func keyAt(position int) client.Key {
 // gatewayOf writes in the log's present epoch, whatever recoveries a sample has had.
 func gatewayOf(t *testing.T, c *client.Client, key client.Key) *client.Gateway {
 	t.Helper()
-	if info, err := c.Identity(t.Context()); err == nil { // otherwise the write will say why
+	if info, err := c.Info(t.Context()); err == nil { // otherwise the write will say why
 		c.AcceptEpoch(info.Epoch)
 	}
 	g, err := c.Gateway(key)

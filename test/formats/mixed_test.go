@@ -47,7 +47,8 @@ func TestALogWithBothFormatsServesEveryOperation(t *testing.T) {
 	weir(t, "backup", backup, "--profile", c.ProfilePath())
 	weir(t, "verify", backup)
 	must(t, c.Wipe(0))
-	weir(t, "restore", backup, "--config", c.ConfigPath(0), "--keep-tokens", "samples,recovery")
+	weir(t, c.KeepingRights("restore", backup, "--config", c.ConfigPath(0))...)
+	admit(t, c.DataDir(0), readToken)
 	check(t, c, trimPoint+1, end)
 }
 

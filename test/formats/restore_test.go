@@ -43,6 +43,7 @@ func restoreFrom(t *testing.T, held state.Snapshot, args ...string) *cluster.Clu
 	}
 	c := start(t)
 	must(t, c.Wipe(0))
-	weir(t, append([]string{"restore", "--config", c.ConfigPath(0), "--new-addresses", "--admit-token", "--keep-tokens", "founder,samples"}, args...)...)
+	weir(t, append(c.KeepingRights("restore", "--config", c.ConfigPath(0), "--new-addresses"), args...)...)
+	admit(t, c.DataDir(0), readToken)
 	return c
 }

@@ -38,7 +38,7 @@ func TestWriteSamples(t *testing.T) {
 func writeFolders(t *testing.T, c *cluster.Cluster, set string) {
 	ctx := t.Context()
 	must(t, c.Stop(ctx, 0))
-	weir(t, "recover", "--config", c.ConfigPath(0), "--yes") // so that the state lists a recovery
+	weir(t, c.KeepingRights("recover", "--config", c.ConfigPath(0), "--yes")...) // so that the state lists a recovery
 	must(t, c.Restart(0))
 	must(t, c.WaitReady(ctx, 0))
 	admin := func(command api.Command) {

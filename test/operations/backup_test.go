@@ -65,7 +65,7 @@ func TestARestoredBackupReadsTheSameAndKnowsEveryID(t *testing.T) {
 	// Other addresses, certificates and token, and another number of validators.
 	other := start(t, cluster.Options{Validators: 2})
 	other.refused("another log", "backup", dir)
-	other.restore(dir, s.through(second.Last), "--new-members", "--admit-token")
+	other.restore(dir, s.through(second.Last), "--new-members")
 	restored, err := other.client().Read(s.context(), client.Query{Limit: api.MaxPageRecords})
 	s.must(err)
 	for i := range min(len(original.Records), len(restored.Records)) {
@@ -85,7 +85,7 @@ func TestARestoredBackupReadsTheSameAndKnowsEveryID(t *testing.T) {
 	// The same backup again loses those writes, so clients must be able to tell.
 	knowing := other.config()
 	knowing.Epoch = other.status(0).Epoch
-	other.restore(dir, s.through(second.Last), "--new-members", "--admit-token", "--all-history")
+	other.restore(dir, s.through(second.Last), "--new-members", "--all-history")
 	if _, err := other.connect(knowing).Identity(s.context()); !errors.As(err, new(*client.EpochError)) {
 		t.Fatalf("a client of the first restore got %v from the second", err)
 	}

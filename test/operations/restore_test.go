@@ -4,7 +4,6 @@ package operations
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"os"
@@ -59,37 +58,6 @@ func TestARestoreTakesItsMembersFromTheBackup(t *testing.T) {
 	want := []api.Recovery{{Epoch: s.status(0).Epoch, FromEpoch: 1, KeptThrough: 100, Cut: true, LastTerm: weirJSON[folder.Verdict](s, "verify", dir).LastTerm, LastPosition: 100}}
 	if got := s.status(3).Recoveries; !slices.Equal(got, want) {
 		t.Fatalf("a validator that joined knows of the recoveries %+v, not %+v", got, want)
-	}
-}
-
-func TestARestoreRevivesNoTokenAndNoKey(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.write(20)
-	s.weir("gateway", "revoke", "shop")
-	successor := s.config()
-	successor.Token = "the successor's secret"
-	hash := sha256.Sum256([]byte(successor.Token))
-	for _, command := range []api.Command{
-		{AddToken: &api.AddToken{Name: "successor", Role: api.RoleAdmin, SHA256: hash[:]}},
-		{RemoveToken: &api.Named{Name: "founder"}},
-	} {
-		_, err := s.Admin(s.context(), command)
-		s.must(err)
-	}
-	profile := filepath.Join(t.TempDir(), "profile.yaml")
-	s.must(os.WriteFile(profile, fmt.Appendf(nil, "endpoints: [%s]\ntoken: %s\n", s.URL(0), successor.Token), 0o600))
-	s.backUp(dir, "--profile", profile)
-
-	s.refused("give --keep-tokens successor", "restore", dir, "--config", s.wiped()) // the profile's token may be old or new
-	output, err := s.runAs(successor.Token, "restore", dir, "--config", s.wiped())
-	if err != nil || !strings.Contains(output, "successor (admin)\nGateways    0 with live keys, 1 revoked") || strings.Count(output, "Token ") != 1 {
-		t.Fatalf("the restore does not list what is live:\n%s", output)
-	}
-	s.must(s.Restart(0))
-	s.checkRecord(t, s.awaitPage(successor).Records[0])
-	if _, err := s.client().Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
-		t.Fatalf("the removed founding token got %v", err)
 	}
 }
 

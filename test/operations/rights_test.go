@@ -3,12 +3,15 @@
 package operations
 
 import (
-	"crypto/sha256"
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -18,145 +21,157 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
+// successor is whoever holds the token that a new epoch printed.
+type successor struct {
+	*client.Client
+	config  client.Config
+	profile string
+}
+
+// beginWithNoFlags runs a restore or a recovery for a sole validator, and starts that.
+func (s *site) beginWithNoFlags(args ...string) successor {
+	s.t.Helper()
+	output, err := exec.CommandContext(s.context(), clustertest.Binary(s.t), append(args, "--config", s.ConfigPath(0))...).CombinedOutput()
+	cfg := s.config()
+	if cfg.Token = string(regexp.MustCompile(`weir_\w{26}`).Find(output)); err != nil || cfg.Token == "" {
+		s.t.Fatalf("weir %v gave %v:\n%s", args, err, output)
+	}
+	s.must(s.Restart(0))
+	s.awaitPage(cfg)
+	info, err := s.connect(cfg).Info(s.context())
+	s.must(err)
+	cfg.Epoch = info.Epoch
+	next := successor{s.connect(cfg), cfg, filepath.Join(s.t.TempDir(), "profile.yaml")}
+	s.must(os.WriteFile(next.profile, fmt.Appendf(nil, "endpoints: [%s]\ntoken: %s\nlog_id: %s\n", s.URL(0), cfg.Token, s.LogID()), 0o600))
+	return next
+}
+
+// checkSuspended requires each key to get the same answer as one that was never registered.
+func (s *site) checkSuspended(next successor, keys ...client.Key) {
+	s.t.Helper()
+	if status, err := next.Status(s.context()); err != nil || !status.KeysSuspended {
+		s.t.Fatalf("the status is %+v, %v", status, err)
+	}
+	for _, key := range append(keys, seededKey("nobody", 1)) {
+		g, err := next.Gateway(key)
+		s.must(err)
+		e := s.newEntries(1)[0]
+		if err := g.TryWrite(s.context(), e); e.Result.Outcome != api.Refused || e.Result.Reason != api.CatchingUp {
+			s.t.Fatalf("a write of %s got %+v, %v", key.Gateway, e.Result, err)
+		}
+		if status := s.lookUpOnce(key); status != api.CatchingUp.HTTPStatus() {
+			s.t.Fatalf("a lookup by %s got HTTP %d", key.Gateway, status)
+		}
+	}
+}
+
+func (s *site) lookUpOnce(key client.Key) (httpStatus int) {
+	lookup := api.OwnLookup{Gateway: key.Gateway, KeyVersion: key.Version, ID: s.at(1).ID}
+	lookup.Signature = new(api.NewSigner(api.Ed25519, key.Secret).Sign(lookup.Signed(s.LogID())))[:]
+	body, err := json.Marshal(lookup)
+	s.must(err)
+	response, err := http.Post(s.URL(0)+api.PathOwnLookup, "application/json", bytes.NewReader(body))
+	s.must(err)
+	s.must(response.Body.Close())
+	return response.StatusCode
+}
+
+// checkWrite wants no reason for a write that must commit.
+func (s *site) checkWrite(next successor, key client.Key, want api.Reason) {
+	s.t.Helper()
+	g, err := next.Gateway(key)
+	s.must(err)
+	if err := g.Write(s.context(), s.newEntries(1)...); want == "" && err != nil || want != "" && !client.HasReason(err, want) {
+		s.t.Fatalf("key %d of %s got %v, and not %q", key.Version, key.Gateway, err, want)
+	}
+}
+
+func (s *site) register(name string) client.Key {
+	key := seededKey(name, 1)
+	s.must(s.AddGateways(s.context(), []api.NewGateway{{Name: name, PublicKey: key.PublicKey()}}))
+	return key
+}
+
+func (s *site) listOf(keys ...client.Key) string {
+	path, text := filepath.Join(s.t.TempDir(), "keys.csv"), "name,public_key\n"
+	for _, key := range keys {
+		text += key.Gateway + "," + base64.StdEncoding.EncodeToString(key.PublicKey()) + "\n"
+	}
+	s.must(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
 func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
 	t.Parallel()
-	named, admitted := []string{"--keep-tokens", "founder,reader"}, []string{"--keep-tokens", "reader", "--admit-token"}
-	for _, c := range []struct {
-		name string
-		keep []string
-	}{{"restore", named}, {"recover", named}, {"restore", admitted}, {"recover", admitted}} {
-		t.Run(c.name+" "+strings.Join(c.keep, " "), func(t *testing.T) {
+	for _, how := range []string{"restore", "recover"} {
+		t.Run(how, func(t *testing.T) {
 			t.Parallel()
-			s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-			holder := func(name string, role api.Role) client.Config {
-				cfg, hash := s.config(), sha256.Sum256([]byte(name))
-				cfg.Token = name
-				_, err := s.Admin(s.context(), api.Command{AddToken: &api.AddToken{Name: name, Role: role, SHA256: hash[:]}})
-				s.must(err)
-				return cfg
-			}
-			leaver, reader := holder("leaver", api.RoleAdmin), holder("reader", api.RoleRead)
+			s, dir := start(t, cluster.Options{Validators: 1}), t.TempDir()
+			leaver := strings.TrimSpace(s.weir("token", "add", "leaver", "--role", "admin"))
+			revoked, rotated, long := s.register("revoked"), s.register("rotated"), s.register("long-revoked")
+			s.weir("gateway", "revoke", long.Gateway)
 			s.write(batchWrites)
 			s.backUp(dir)
 			s.must(s.Stop(s.context(), 0))
-			command := []string{"recover", "--yes", "--config", s.ConfigPath(0)}
-			if c.name == "restore" {
-				command = []string{"restore", dir, "--config", s.wiped()}
+			command := []string{"recover", "--yes"}
+			if how == "restore" {
+				s.wiped()
+				command = []string{"restore", dir}
 			}
-
-			s.refused("still valid, of founder,leaver,reader", command...)
-			s.refused(`no token is named "raeder"`, append(command, "--keep-tokens", "founder,raeder")...)
-			s.refused("names no admin token", append(command, "--keep-tokens", "reader")...)
-			s.refused(`no gateway is named "shoq"`, append(command, "--keep-tokens", "founder", "--revoke", "shoq")...)
-			s.weir(slices.Concat(command, c.keep, []string{"--revoke", "shop"})...)
-
-			s.startAgain()
-			s.checkRecord(t, s.awaitPage(reader).Records[0])
-			s.checkRecord(t, s.awaitPage(s.config()).Records[0]) // with the founder's token
-			if _, err := s.connect(leaver).Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
-				t.Errorf("the token that was left out got %v", err)
+			next := s.beginWithNoFlags(command...)
+			for _, token := range []string{leaver, s.Token()} { // the second is also the configuration's
+				cfg := s.config()
+				cfg.Token = token
+				if _, err := s.connect(cfg).Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
+					t.Errorf("an old token got %v", err)
+				}
 			}
-			if err := s.gateway(s.key).Write(s.context(), s.newEntries(1)...); !client.HasReason(err, api.RetiredKey) {
-				t.Errorf("the revoked key got %v", err)
+			newer, later := seededKey("rotated", 2), seededKey("later", 1)
+			present := s.listOf(s.key, newer, later)
+			s.fails("gateway", "confirm", present, "--profile", next.profile)
+			s.fails("gateway", "confirm", s.listOf(s.key, long), "--profile", next.profile, "--yes")
+			s.must(s.Kill(0))
+			s.must(s.Restart(0))
+			s.awaitPage(next.config)
+			s.checkSuspended(next, s.key, revoked, rotated, newer, later)
+
+			s.weir("gateway", "confirm", present, "--profile", next.profile, "--yes")
+			for key, want := range map[client.Key]api.Reason{s.key: "", newer: "", later: "", revoked: api.RetiredKey, rotated: api.RetiredKey, long: api.RetiredKey} {
+				s.checkWrite(next, key, want)
 			}
 		})
 	}
 }
 
-func TestARestoreAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) {
+func TestOnlyAnArchiveThatHoldsEveryRevocationRestoresLiveKeys(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s, vault := start(t, cluster.Options{Validators: 1}), t.TempDir()
+	location, leaked := "file://"+vault, s.register("leaked")
 	s.write(batchWrites)
-	s.backUp(dir)
-	const later = "the secret of a token that was made after the backup"
-	restore := func(flags ...string) (string, error) {
-		cmd := exec.CommandContext(s.context(), clustertest.Binary(t), append([]string{"restore", dir, "--config", s.wiped()}, flags...)...)
-		cmd.Env = append(os.Environ(), "WEIR_TOKEN="+later)
-		output, err := cmd.CombinedOutput()
-		return string(output), err
-	}
-	if output, err := restore(); err == nil || !strings.Contains(output, "give --keep-tokens founder") {
-		t.Fatalf("the restore gave %v:\n%s", err, output)
-	}
-	if output, err := restore("--keep-tokens", "founder"); err != nil {
-		t.Fatalf("the restore gave %v:\n%s", err, output)
-	}
+	s.weir("archive", "set", location, "--no-encryption")
+	earlier, staleCopy := s.awaitArchived().Manifest, s.copyOf(vault)
 
-	// The other advice shuts the old token out.
-	text, err := os.ReadFile(s.ConfigPath(0))
-	s.must(err)
-	s.must(os.WriteFile(s.ConfigPath(0), []byte(strings.Replace(string(text), hashOf(s.Token()), hashOf(later), 1)), 0o600))
-	if output, err := restore(); err == nil || !strings.Contains(output, "give --keep-tokens founder") {
-		t.Fatalf("with the new configuration, the restore gave %v:\n%s", err, output)
-	}
-	if output, err := restore("--admit-token"); err != nil || !strings.Contains(output, "recovery (admin)") || strings.Contains(output, "founder (admin)") {
-		t.Fatalf("the restore gave %v:\n%s", err, output)
-	}
-}
+	s.must(os.Rename(vault, vault+"-away"))
+	s.fails("gateway", "revoke", leaked.Gateway)
+	s.checkWrite(successor{Client: s.client()}, leaked, api.RetiredKey)
+	s.must(os.Rename(vault+"-away", vault))
+	s.weir("gateway", "revoke", leaked.Gateway)
 
-func TestARecoveryAsksAboutItsOnlyTokenIfTheOperatorHoldsALaterOne(t *testing.T) {
-	t.Parallel()
-	s := start(t, cluster.Options{Validators: 1})
-	s.write(batchWrites)
-	s.must(s.Stop(s.context(), 0))
-	recoverWith := func(flags ...string) (string, error) {
-		cmd := exec.CommandContext(s.context(), clustertest.Binary(t), append([]string{"recover", "--yes", "--config", s.ConfigPath(0)}, flags...)...)
-		cmd.Env = append(os.Environ(), "WEIR_TOKEN=the secret of a token that this validator never heard of")
-		output, err := cmd.CombinedOutput()
-		return string(output), err
+	restore := func(args ...string) successor {
+		s.wiped()
+		return s.beginWithNoFlags(append([]string{"restore"}, args...)...)
 	}
-	if output, err := recoverWith(); err == nil || !strings.Contains(output, "give --keep-tokens founder") {
-		t.Fatalf("the recovery gave %v:\n%s", err, output)
-	}
-	if output, err := recoverWith("--keep-tokens", "founder"); err != nil {
-		t.Fatalf("the recovery gave %v:\n%s", err, output)
-	}
-}
+	next := restore(location)
+	s.checkWrite(next, leaked, api.RetiredKey)
+	s.checkWrite(next, s.key, "")
 
-func TestAnAdmittedTokenDisplacesNoneThatIsToBeKept(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.weir("token", "add", "recovery", "--role", "admin") // as an earlier --admit-token does
-	s.backUp(dir)
-	s.must(s.Kill(0))
-	other := start(t, cluster.Options{Validators: 1})
-	restore := func(flags ...string) []string {
-		return append([]string{"restore", dir, "--config", other.wiped(), "--new-members", "--admit-token"}, flags...)
-	}
-	s.refused(`cannot keep "recovery"`, restore("--keep-tokens", "founder,recovery")...)
-	s.refused("founding_token_sha256", restore()...) // the token at hand is not the one that would be admitted
-	if output := other.weir(restore()...); !strings.Contains(output, "recovery (admin)") || strings.Contains(output, "founder (admin)") {
-		t.Fatalf("with no token named, the restore gave:\n%s", output)
-	}
-	s.weir(restore("--keep-tokens", "founder")...)
-}
-
-func TestARestoreAsksAboutAnOnlyTokenThatIsNotTheFounders(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.write(batchWrites)
-	ops := slices.MaxFunc(strings.Fields(s.weir("token", "add", "ops", "--role", "admin")), func(a, b string) int { return len(a) - len(b) })
-	for _, command := range [][]string{{"token", "remove", "founder"}, {"backup", dir}} {
-		if output, err := s.runAs(ops, command...); err != nil {
-			t.Fatalf("weir %v gave %v:\n%s", command, err, output)
-		}
-	}
-	const later = "the secret of the token that has since replaced ops"
-	configPath := s.wiped()
-	text, err := os.ReadFile(configPath)
-	s.must(err)
-	s.must(os.WriteFile(configPath, []byte(strings.Replace(string(text), hashOf(s.Token()), hashOf(later), 1)), 0o600))
-	if output, err := s.runAs(later, "restore", dir, "--config", configPath); err == nil || !strings.Contains(output, "give --keep-tokens ops") {
-		t.Fatalf("the restore gave %v:\n%s", err, output)
-	}
-}
-
-func hashOf(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
-
-// runAs runs a command with a token in place of the profile's.
-func (s *site) runAs(token string, args ...string) (string, error) {
-	cmd := exec.CommandContext(s.context(), clustertest.Binary(s.t), args...)
-	cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN="+token)
-	output, err := cmd.CombinedOutput()
-	return string(output), err
+	s.weir("archive", "off", "--yes", "--profile", next.profile)
+	s.weir("gateway", "revoke", s.key.Gateway, "--profile", next.profile)
+	s.checkSuspended(restore(location), s.key)
+	s.must(os.RemoveAll(filepath.Join(vault, "left"))) // so that it is not the reason below
+	s.checkSuspended(restore("file://"+staleCopy), leaked)
+	next = restore(location, "--manifest", earlier)
+	s.checkSuspended(next, leaked)
+	s.weir("archive", "status", "--wait", patience.String(), "--profile", next.profile)
+	s.checkSuspended(restore(location), leaked)
 }

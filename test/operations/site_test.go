@@ -101,7 +101,7 @@ func (s *site) gateway(key client.Key, nodes ...int) *client.Gateway {
 // run runs a weir command against the cluster, and returns its output and exit code.
 func (s *site) run(args ...string) (output string, code int) {
 	s.t.Helper()
-	cmd := exec.CommandContext(s.context(), clustertest.Binary(s.t), args...)
+	cmd := exec.CommandContext(s.context(), clustertest.Binary(s.t), s.KeepingRights(args...)...)
 	cmd.Env = append(os.Environ(), "WEIR_PROFILE="+s.ProfilePath(), "WEIR_TOKEN=")
 	var stderr strings.Builder
 	cmd.Stderr = &stderr

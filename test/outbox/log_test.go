@@ -74,7 +74,7 @@ func (s *site) trim() {
 
 // restore goes back to the backup that retention follows, and sometimes to the same one again.
 func (s *site) restore() {
-	args := []string{"restore", s.backup(), "--config", s.cluster.ConfigPath(0)}
+	args := s.cluster.KeepingRights("restore", s.backup(), "--config", s.cluster.ConfigPath(0))
 	var flip func() // a bit of the backup, if this is a salvage
 	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.coin() && len(files) > 0 {
 		data, err := os.ReadFile(files[len(files)-1])

@@ -582,7 +582,9 @@ type Cluster struct {
 	Recoveries        []*Recovery    `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                                           // how this epoch and its ancestors began, oldest first
 	InLogFrom         uint64         `protobuf:"varint,55,opt,name=in_log_from,json=inLogFrom,proto3" json:"in_log_from,omitempty"`                         // see Cluster.BaseEpoch; zero unless this epoch began inside the log
 	Backup            *Backup        `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
-	Archive           *Archive       `protobuf:"bytes,74,opt,name=archive,proto3" json:"archive,omitempty"` // from level 4 on
+	// Only a restore or a forced recovery sets this, at any level. No earlier release may join until it is cleared.
+	KeysSuspended bool     `protobuf:"varint,75,opt,name=keys_suspended,json=keysSuspended,proto3" json:"keys_suspended,omitempty"`
+	Archive       *Archive `protobuf:"bytes,74,opt,name=archive,proto3" json:"archive,omitempty"` // from level 4 on
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
 	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
@@ -811,6 +813,13 @@ func (x *Cluster) GetBackup() *Backup {
 	return nil
 }
 
+func (x *Cluster) GetKeysSuspended() bool {
+	if x != nil {
+		return x.KeysSuspended
+	}
+	return false
+}
+
 func (x *Cluster) GetArchive() *Archive {
 	if x != nil {
 		return x.Archive
@@ -1022,6 +1031,7 @@ type Archive struct {
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // the entry that set it, or that last reported progress
 	Progress      *ArchiveProgress       `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	Problem       *ArchiveProblem        `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	SetAt         uint64                 `protobuf:"varint,6,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"` // the entry that set it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1099,13 @@ func (x *Archive) GetProblem() *ArchiveProblem {
 		return x.Problem
 	}
 	return nil
+}
+
+func (x *Archive) GetSetAt() uint64 {
+	if x != nil {
+		return x.SetAt
+	}
+	return 0
 }
 
 // ArchiveProgress is the last manifest that an uploader has read back.
@@ -2261,7 +2278,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xbd\t\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe4\t\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -2298,7 +2315,8 @@ const file_stored_proto_rawDesc = "" +
 	"recoveries\x18\x1e \x03(\v2\x13.weir.wire.RecoveryR\n" +
 	"recoveries\x12\x1e\n" +
 	"\vin_log_from\x187 \x01(\x04R\tinLogFrom\x12)\n" +
-	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12,\n" +
+	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12%\n" +
+	"\x0ekeys_suspended\x18K \x01(\bR\rkeysSuspended\x12,\n" +
 	"\aarchive\x18J \x01(\v2\x12.weir.wire.ArchiveR\aarchive\x12\x18\n" +
 	"\aremoved\x18  \x03(\tR\aremoved\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x122\n" +
@@ -2316,7 +2334,7 @@ const file_stored_proto_rawDesc = "" +
 	"ageSeconds\"9\n" +
 	"\aIDLimit\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\fR\x05limit\"\xcc\x01\n" +
+	"\x05limit\x18\x02 \x01(\fR\x05limit\"\xe3\x01\n" +
 	"\aArchive\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1e\n" +
 	"\n" +
@@ -2324,7 +2342,8 @@ const file_stored_proto_rawDesc = "" +
 	"recipients\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x126\n" +
 	"\bprogress\x18\x04 \x01(\v2\x1a.weir.wire.ArchiveProgressR\bprogress\x123\n" +
-	"\aproblem\x18\x05 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\"\xe7\x01\n" +
+	"\aproblem\x18\x05 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\x12\x15\n" +
+	"\x06set_at\x18\x06 \x01(\x04R\x05setAt\"\xe7\x01\n" +
 	"\x0fArchiveProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x14\n" +

@@ -23,6 +23,7 @@ type Archive struct {
 
 	store
 	identities []age.Identity
+	newest     bool
 }
 
 // Manifests names the newest, newest first.
@@ -41,7 +42,8 @@ func Describe(ctx context.Context, b bucket.Bucket, name string) (*Manifest, err
 
 // Open reads a manifest, or the newest if the name is empty. It never falls back to an earlier one, which would lose records.
 func Open(ctx context.Context, b bucket.Bucket, identities []age.Identity, name string) (a *Archive, err error) {
-	if name == "" {
+	a = &Archive{store: store{b}, identities: identities, newest: name == ""}
+	if a.newest {
 		names, err := Manifests(ctx, b, 1)
 		if err != nil {
 			return nil, err
@@ -51,7 +53,6 @@ func Open(ctx context.Context, b bucket.Bucket, identities []age.Identity, name 
 	if !strings.HasPrefix(name, manifestsFolder+"/") {
 		return nil, fmt.Errorf("a manifest's name begins with %s/", manifestsFolder)
 	}
-	a = &Archive{store: store{b}, identities: identities}
 	if a.Manifest, err = a.getManifest(ctx, name); err != nil {
 		return nil, err
 	}

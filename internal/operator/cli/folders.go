@@ -125,17 +125,14 @@ func PrintEpoch(w io.Writer, r *folder.Recovery) error {
 		}
 		fmt.Fprintf(&text, "%-11s %s at %s\n", kind, m.Name, m.Address)
 	}
-	for _, token := range r.Cluster.Tokens {
-		fmt.Fprintf(&text, "%-11s %s (%s)\n", "Token", token.Name, token.Role)
-	}
 	live, revoked := r.Gateways()
 	fmt.Fprintf(&text, "%-11s %d with live keys, %d revoked\n", "Gateways", live, revoked)
 	_, err := io.WriteString(w, printableLines(text.String()))
 	return err
 }
 
-// PrintNextSteps tells the operator how to grow a cluster from the recovered folder.
-func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
+// PrintNextSteps tells the operator how to grow a cluster from the recovered folder. The token is empty if the operator has it.
+func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 	if err := PrintEpoch(w, r); err != nil {
 		return err
 	}
@@ -149,18 +146,19 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery) error {
 		}
 	}
 	var text strings.Builder
-	text.WriteString("\nRepeat any later removal of a validator or a token, and any later change of a gateway's keys.\n" +
-		"To shut a gateway out from the first moment, run `weir recover --revoke NAME` here before you start it.\n")
-	if r.AddsToken {
-		text.WriteString("The configuration's founding token is now an admin token, named \"recovery\".\n")
-	} else {
-		text.WriteString("If you hold none of these admin tokens, run `weir recover --admit-token` here before you start it, with --keep-tokens for any that are to stay.\n")
+	if token != "" {
+		fmt.Fprintf(&text, "%-11s %s\n", "Token", token)
 	}
+	text.WriteString("\nEvery old token is gone. Put the new admin token in your profile now, since it cannot be shown again, and add others for readers.\n" +
+		"Repeat any later removal of a validator.\n")
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {
 		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until %d validators vote, or those that are gone have been removed.\n",
 			strings.Join(others, ", "), state.Copies(r.Cluster, r.Cluster.Roster, nil))
 		fmt.Fprintf(&text, "If any of them stays away, first add `join_epoch: %d` to the configurations of the rest.\n", r.Cluster.Epoch)
+	}
+	if r.Cluster.KeysSuspended {
+		text.WriteString("No gateway can write until you run `weir gateway confirm` with the present list of keys.\n")
 	}
 	text.WriteString("Clients stop at the new epoch until they accept it. Backups need a new folder.\n")
 	_, err := io.WriteString(w, printableLines(text.String()))

@@ -46,7 +46,7 @@ func TestAReaderIsStoppedByARecoveryOrRewinds(t *testing.T) {
 	rewinding, _ := follow("--rewind")
 
 	u.must(u.cluster.RestoreDisk(saved, false))
-	u.ok("recover", "--config", u.cluster.ConfigPath(0), "--yes")
+	u.ok(u.cluster.KeepingRights("recover", "--config", u.cluster.ConfigPath(0), "--yes")...)
 	u.must(u.cluster.Restart(0), u.cluster.WaitReady(ctx))
 	u.expect(0, repeating(20), "write", "--ordered")
 	if code := stopped(); code != cli.ExitRecovered || !rewinding.Scan() || rewinding.Text() != "transfer 0" {

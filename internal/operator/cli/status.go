@@ -121,6 +121,9 @@ func (o *Overview) Print(w io.Writer) error {
 		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), o.retention()))
 		row("Log", o.log())
 	}
+	if o.KeysSuspended {
+		row("Keys", "SUSPENDED since a restore; no gateway can write until `weir gateway confirm`")
+	}
 	if o.Archive != nil {
 		row("Archive", DescribeArchive(o.Archive))
 	}

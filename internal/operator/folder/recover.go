@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,9 +29,7 @@ type Founder struct {
 	Lab     bool
 	// SegmentBytes is zero for the default.
 	SegmentBytes int64
-	// TokenSHA256, unless empty, becomes an admin token if it is not one.
-	TokenSHA256 []byte
-	// Rights is nil where all are to stay, as in a drill.
+	// Rights is nil only in a simulation, where all stay as they are.
 	Rights *Rights
 	// Gone names old validators that the operator knows to be down, though their hosts do not answer.
 	Gone []string
@@ -74,8 +71,6 @@ type Recovery struct {
 	Salvaged *Salvaged
 	// Cluster is what the new epoch begins with.
 	Cluster *wire.Cluster
-	// AddsToken is set if the Founder's token was not an admin token.
-	AddsToken bool
 
 	dir      disk.FS
 	founder  Founder
@@ -89,8 +84,8 @@ type Recovery struct {
 	staleIDs bool
 	// closeFile is set if the newest file may have a bad frame, which a footer makes harmless.
 	closeFile bool
-	// unnamed is the result of CheckTokens.
-	unnamed error
+	// knowsRevocations is set if the source surely holds every one that was acknowledged.
+	knowsRevocations bool
 }
 
 // PlanRecovery reads the whole of a stopped validator's folder, and changes nothing.
@@ -248,12 +243,6 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 		return err
 	}
 	r.old = old
-	r.AddsToken = len(founder.TokenSHA256) > 0 && !state.Administers(old, founder.TokenSHA256)
-	if founder.Rights != nil && len(founder.Rights.Revoke) > 0 {
-		if current, err = current.WithRevoked(founder.Rights.Revoke); err != nil {
-			return inPlainWords(err)
-		}
-	}
 	endTerm := r.End.Term
 	if r.label.Salvaged { // stand-ins hold the place of some records
 		endTerm = 0
@@ -261,13 +250,14 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	r.snapshot, err = current.Force(state.Forcing{
 		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough,
 		Epoch: state.NewEpoch(founder.Simulated.Draw()), EndTerm: endTerm,
-		Members: founder.members(old.Roster), TokenSHA256: founder.TokenSHA256,
+		Members: founder.members(old.Roster),
 	})
 	r.Cluster = r.snapshot.Checkpoint.GetCluster()
 	if err != nil || founder.Rights == nil {
 		return inPlainWords(err)
 	}
-	return r.keepTokens(founder.Rights)
+	founder.Rights.grant(r.Cluster, r.knowsRevocations)
+	return nil
 }
 
 // inPlainWords keeps the state's refusal from passing for an answer of the cluster.
@@ -294,7 +284,7 @@ func (r *Recovery) Gateways() (live, revoked int) {
 // finished, and after an interruption it can be planned and carried again.
 func (r *Recovery) Carry(ctx context.Context) error {
 	// The plan may be hours old by now.
-	if err := cmp.Or(r.CheckTokens(), r.founder.checkDown(ctx, r.old)); err != nil {
+	if err := r.founder.checkDown(ctx, r.old); err != nil {
 		return err
 	}
 	if err := r.label.Write(r.dir); err != nil {

@@ -120,7 +120,7 @@ func (r *Recovery) planEpoch(ctx context.Context, current state.Snapshot, what r
 		}
 		state.MoveTrimBack(c, trim, what.start.Position)
 	}
-	return cmp.Or(o.checkListed(r.old.Roster), r.CheckTokens())
+	return o.checkListed(r.old.Roster)
 }
 
 // planWhole also returns the state at the backup's end.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -14,10 +15,14 @@ var retiredKey = invalid(api.RetiredKey, "key_version",
 
 // identify checks each write's form and finds its gateway and key.
 func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
-	refreshed, current := false, false
+	refreshed, current, suspended := false, false, in.State.Cluster().GetKeysSuspended()
 	for i := range writes {
 		w := &writes[i]
 		if !wellFormed(w, &results[i]) {
+			continue
+		}
+		if refusal := state.ErrKeysSuspended; suspended {
+			results[i] = api.Result{Outcome: api.Refused, Reason: refusal.Reason, RetryAfterMS: refusal.RetryAfterMS, Message: refusal.Message}
 			continue
 		}
 		version := max(w.KeyVersion, 1)

@@ -187,6 +187,9 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 		SetRetention(draft, c.SetRetention)
 		MoveHorizon(draft, s.Date())
 		return done("retention is set")
+	case c.ConfirmKeys:
+		draft.KeysSuspended = false
+		return done("the gateways' keys are confirmed")
 	case c.SetArchive != nil:
 		return s.setArchive(draft, c.SetArchive)
 	case c.ReportBackup != nil && c.ReportBackup.Folder == "": // see Decode

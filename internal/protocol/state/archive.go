@@ -57,7 +57,7 @@ func (s *State) setArchive(draft *wire.Cluster, set *api.SetArchive) (api.Comman
 	case set.Location == "":
 		draft.Archive = nil
 	default:
-		draft.Archive = &wire.Archive{Location: set.Location, Recipients: set.Recipients, Version: s.index}
+		draft.Archive = &wire.Archive{Location: set.Location, Recipients: set.Recipients, Version: s.index, SetAt: s.index}
 	}
 	if draft.Archive == nil {
 		return done("the log is not archived")

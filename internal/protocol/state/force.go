@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,9 +9,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 )
-
-// recoveredToken names the admin token that a forced recovery adds.
-const recoveredToken = "recovery"
 
 // Forcing is what a forced recovery changes.
 type Forcing struct {
@@ -24,8 +20,6 @@ type Forcing struct {
 	EndTerm uint64
 	// Members has one voter, the validator that is being recovered.
 	Members []*wire.Member
-	// TokenSHA256, unless empty, is a token that must be able to administer.
-	TokenSHA256 []byte
 }
 
 // Force returns the state with which a new epoch begins.
@@ -46,12 +40,6 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		}
 	}
 	cluster.Regrowing = !regrown(cluster.Roster)
-	if len(f.TokenSHA256) > 0 && !Administers(cluster, f.TokenSHA256) {
-		cluster.Tokens = slices.DeleteFunc(cluster.Tokens, func(t *wire.Token) bool {
-			return t.Name == recoveredToken || bytes.Equal(t.Sha256, f.TokenSHA256)
-		})
-		cluster.Tokens = append(cluster.Tokens, &wire.Token{Name: recoveredToken, Role: string(api.RoleAdmin), Sha256: f.TokenSHA256})
-	}
 
 	// The state may be ahead of the log. Nothing in it may name an index that
 	// the new epoch will give to another entry, and readers must be able to go back to KeptThrough.
@@ -79,23 +67,4 @@ func (s Snapshot) WithRevokedGateway(name string, publicKey []byte) (Snapshot, u
 	}
 	_, err := next.changeGateway(name, (*Gateway).revoke)
 	return next.Snapshot(), next.Gateways.ByName(name).Number, err
-}
-
-// WithRevoked revokes registered gateways. The result is good only for a Force.
-func (s Snapshot) WithRevoked(names []string) (Snapshot, error) {
-	var next State
-	next.Restore(s)
-	for _, name := range names {
-		if _, err := next.changeGateway(name, (*Gateway).revoke); err != nil {
-			return Snapshot{}, err
-		}
-	}
-	return next.Snapshot(), nil
-}
-
-// Administers reports whether the token with a hash has the admin role.
-func Administers(c *wire.Cluster, tokenSHA256 []byte) bool {
-	return slices.ContainsFunc(c.Tokens, func(t *wire.Token) bool {
-		return t.Role == string(api.RoleAdmin) && bytes.Equal(t.Sha256, tokenSHA256)
-	})
 }

@@ -1,5 +1,5 @@
 """Real validators on loopback, and a gateway that writes to them."""
-import base64, collections, http.client, json, random, shutil, signal, socket, tempfile, threading, uuid
+import base64, collections, hashlib, http.client, json, random, shutil, signal, socket, tempfile, threading, uuid
 
 import yaml
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_private_key
@@ -186,7 +186,7 @@ def restore(cluster, backup, *flags):
         v.alive() and v.stop()
         shutil.rmtree(v.data)
         v.data.with_suffix(".journal").unlink(missing_ok=True)
-    cluster.must("restore", backup, "--config", cluster[0].config, *flags)
+    cluster.must("restore", backup, "--config", cluster[0].config, "--confirm-keys", "--token-sha256", hashlib.sha256(cluster.token.encode()).hexdigest(), *flags)
     for v in cluster:
         v.start()
     need(cluster.whole(), "the restored cluster did not come up")
