@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 func (r read) String() string {
@@ -112,12 +113,20 @@ func checkLeaderlessReads(f *facts, v *verdict) {
 		if i == 0 || !f.prompt(call{span: span{own[i-1].Start, r.End}, Node: r.Node}) {
 			continue
 		}
-		if s := own[i-1].Status; !s.Ready && s.Last >= r.MinPosition {
+		if s := own[i-1].Status; !s.Ready && s.Last >= r.MinPosition && !f.mayBeUnproved(r.Node, own[:i]) {
 			v.expect(r.HTTP == http.StatusOK || r.Reason == "trimmed" || r.Reason == "repairing", func() string {
 				return fmt.Sprintf("%v, in phase %q with %d applied", r, s.Phase, s.Last)
 			})
 		}
 	}
+}
+
+// mayBeUnproved reports whether a validator was rebooted, and none of its samples so far has since shown it ready.
+func (f *facts) mayBeUnproved(node int, samples []sample) bool {
+	return slices.ContainsFunc(f.Faults, func(reboot fault) bool {
+		return strings.HasPrefix(reboot.Name, "reboot") && slices.Contains(reboot.Nodes, node) && reboot.Start < samples[len(samples)-1].End &&
+			!slices.ContainsFunc(samples, func(s sample) bool { return s.Start > reboot.Start && s.Status.Ready })
+	})
 }
 
 // checkTrims holds every sign of a trim to the retention setting.

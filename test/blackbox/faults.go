@@ -54,6 +54,8 @@ func (in injector) recipes() []recipe {
 		{"kill", 0, faultTime, crash, in.start, nil},
 		{"stop gracefully", 0, time.Second, stop, in.start, nil},
 		{"kill all", in.size(), time.Second, crash, in.start, nil},
+		{"reboot", 0, time.Second, in.reboot, in.rejoin, nil},
+		{"reboot all", in.size(), time.Second, in.reboot, in.rejoin, nil},
 		{"pause", 0, faultTime, in.pause, resume, nil},
 		{"pause a majority", in.majority(), faultTime, in.pause, resume, nil},
 		{"partition", 0, stallTime, in.partition, in.heal, in.askReady},
@@ -227,6 +229,17 @@ func (in injector) blockAllIfMajority(f *fault, floor time.Duration) {
 	if len(f.Nodes) >= in.majority() {
 		f.Blocked, f.Floor = in.everyone(), floor
 	}
+}
+
+// reboot removes the markers, so that the validators must prove their disks.
+func (in injector) reboot(_ context.Context, f *fault) error {
+	in.kill(f.Nodes)
+	for _, node := range f.Nodes {
+		if err := os.RemoveAll(filepath.Join(in.runtimeDir(), name(node))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (in injector) wipe(_ context.Context, f *fault) error {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -84,7 +85,12 @@ func newHost(weir, dir string, validators int) (*host, error) {
 func (h *host) close() error {
 	h.kill(h.everyone())
 	h.ports.Release()
-	return h.out.close()
+	return errors.Join(h.out.close(), os.RemoveAll(h.runtimeDir()))
+}
+
+// runtimeDir holds a folder for each validator's marker. Only Linux has it, so elsewhere a reboot is a kill.
+func (h *host) runtimeDir() string {
+	return fmt.Sprintf("/dev/shm/weir-blackbox-%d-%s", os.Getpid(), filepath.Base(h.dir))
 }
 
 func (h *host) size() int { return len(h.lives) }
@@ -149,6 +155,9 @@ func (h *host) layOut(ctx context.Context) error {
 			return err
 		}
 		config = regexp.MustCompile(`(?m)^lab:\n`).ReplaceAll(config, []byte("lab:\n  segment_bytes: 1048576\n  index_span: 8192\n"))
+		if runtime.GOOS == "linux" {
+			config = fmt.Appendf(config, "runtime_dir: %s\n", filepath.Join(h.runtimeDir(), name(node)))
+		}
 		if err := os.WriteFile(h.path(node, "weir.yaml"), config, 0o600); err != nil {
 			return err
 		}

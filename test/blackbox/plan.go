@@ -27,7 +27,7 @@ var (
 	quickPlan = plan{
 		validators: 3,
 		skipped: []string{
-			"stop gracefully", "cut outgoing", "cut incoming", "cut bulk traffic", "slow disks",
+			"stop gracefully", "reboot", "cut outgoing", "cut incoming", "cut bulk traffic", "slow disks",
 			"full disks", "fill a majority of disks, without reserves", "old copy in an empty folder",
 			"delay", "delay everywhere", "thin links", "a follower's thin link", "clocks a day ahead", "clocks a day behind",
 			"all clocks a year ahead", "stall disks", "stall a majority of disks", "stall all disks briefly", "a stall in a partition",

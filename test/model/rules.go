@@ -259,9 +259,8 @@ func (m *moves) admit(j, i int) {
 		}
 	}
 	switch {
-	case a.commit == 0:
 	case m.without == newEntry:
-		if m.confirmsLead(i) {
+		if a.commit > 0 && m.confirmsLead(i) {
 			admitAt(a.length)
 		}
 	case int(a.length) < m.entries:

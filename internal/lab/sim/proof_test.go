@@ -129,6 +129,47 @@ func TestAUnanimousElectionHoldsOnlyForTheStartsThatItNamed(t *testing.T) {
 	})
 }
 
+// The candidate's requests wait for its disk, and meanwhile a voter starts again.
+func TestAVoterAnswersNoRollOfAnEarlierStart(t *testing.T) {
+	schedule(t, 3, func(w *world, candidate *machine, voters []*machine) {
+		term := candidate.process.said.Term
+		w.appendAlone(candidate, 1)
+		w.blackOut(w.now)
+		w.mend(w.machines)
+		w.passWhile("nobody stands", func() bool { return candidate.process.node.Status().Term == term })
+		candidate.drive.hungUntil = w.now + 120*ms
+		voters[0].reboot()
+		voters[0].start()
+		if w.write(candidate, 1); w.ledger.leaders[term+1] != 0 {
+			w.failf("a start that it had not named has voted for %s", candidate)
+		}
+	})
+}
+
+// appendAlone cuts a leader off, and gives it entries that no other has.
+func (w *world) appendAlone(leader *machine, entries int) {
+	w.separate([]*machine{leader}, never)
+	for range entries {
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(20 * ms)
+	}
+}
+
+// The leader still counts on what the voter acknowledged, and says that it has committed.
+func TestARolledBackVoterCommitsNoOverriddenEntry(t *testing.T) {
+	schedule(t, 3, func(w *world, forgetful *machine, others []*machine) {
+		w.appendAlone(forgetful, 10)
+		forgetful.backUp()
+		w.write(others[0], 1)
+		overridden := forgetful.process.node.Status().Storage.UncommittedWrites
+		if w.mend(w.machines); overridden < 6 {
+			w.failf("the schedule missed its mark: only %d writes are overridden", overridden)
+		}
+		w.pass(2 * time.Second)
+		forgetful.rollBack()
+	}, func(p *plan) { p.bound.MaxBacklog = 100 })
+}
+
 // The voter that missed the writes was never rebooted. It must still know that the former host's marker is void.
 func TestAFormerHostsMarkerIsVoid(t *testing.T) {
 	for name, unanimous := range map[string]bool{"after a leader's admission": false, "after a unanimous election": true} {
@@ -137,12 +178,9 @@ func TestAFormerHostsMarkerIsVoid(t *testing.T) {
 				moved, missed, term := followers[0], followers[1], holder.process.said.Term
 				comeBack := moved.leaveHost()
 				if unanimous {
-					// The holder gets the longest log, so that it wins.
-					w.cut([]*machine{holder}, followers, w.now+50*ms, wire.Bulk)
-					w.submit(holder.process, w.newWrite(w.load.gateways[0]).attempt())
-					w.pass(40 * ms)
+					w.appendAlone(holder, 1) // so that it wins
 					holder.reboot()
-					holder.start()
+					w.mend(w.machines)
 					w.passWhile("no vote is cast", func() bool { return missed.process.checkedTerm <= term })
 				} else {
 					w.passWhile("it is not proved", func() bool { return !moved.proved })

@@ -107,7 +107,7 @@ func Start(o Options) (*Raft, error) {
 		terms: slices.DeleteFunc(w.log.Terms(), func(m record.Mark) bool { return m.Index > o.Applied.Index }),
 	}
 	r.storage.add(o.Tail)
-	r.proofs = proofs{named: map[uint64]*wire.Start{}, admitting: map[uint64]*wire.Start{}, elected: map[uint64]*wire.Start{}}
+	r.proofs = proofs{named: map[uint64]*wire.Start{}, admitting: map[uint64]*wire.Start{}}
 	r.noteStarts(o.Starts)
 	r.noteEntries(o.Tail)
 	r.Tail = nil
@@ -296,7 +296,6 @@ func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries [
 	if wasLeading && !stillLeads {
 		r.resignedTerm = oldTerm
 		clear(r.proofs.admitting)
-		clear(r.proofs.elected)
 	}
 	if r.role == raft.StateCandidate && r.campaign.roll != nil {
 		r.giveUpProof()

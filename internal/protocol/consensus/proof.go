@@ -24,8 +24,8 @@ import (
 type proofs struct {
 	// named is the latest that any entry of the log has named.
 	named map[uint64]*wire.Start
-	// admitting is those that this leader has appended an entry for, and elected those that all voted for it.
-	admitting, elected map[uint64]*wire.Start
+	// admitting is the latest that this leader has appended an entry for.
+	admitting map[uint64]*wire.Start
 	// matched is how far the leader of its term has said that this log holds its own.
 	matched record.Mark
 	forgot  bool
@@ -63,7 +63,7 @@ func (r *Raft) Voided(p *peers.Peer) *wire.Start {
 
 // nameStarts has a leader append an entry for each unproved member that it has none for.
 func (r *Raft) nameStarts() {
-	if !r.Established() {
+	if !r.Leading() {
 		return
 	}
 	for _, p := range r.Peers.Linked() {
@@ -71,7 +71,7 @@ func (r *Raft) nameStarts() {
 			continue
 		}
 		start := p.Pulse.Start
-		if r.proofs.admitting[start.RaftId].GetId() == start.Id || r.proofs.elected[start.RaftId].GetId() == start.Id {
+		if r.proofs.admitting[start.RaftId].GetId() == start.Id {
 			continue
 		}
 		if _, member := r.Matches()[start.RaftId]; !member {
@@ -83,12 +83,13 @@ func (r *Raft) nameStarts() {
 	}
 }
 
-// Admission returns the start under which a leader lets a Raft ID follow it, or nil.
+// Admission returns the start under which a leader lets a Raft ID follow it, or nil. Only
+// the first entry of a term need not have committed, since it names those that all voted.
 func (r *Raft) Admission(id uint64) *wire.Start {
-	if start := r.proofs.admitting[id]; start != nil && start.Entry.Index <= r.commit {
+	if start := r.proofs.admitting[id]; start != nil && start.Entry.Index <= max(r.commit, r.firstOfTerm) {
 		return start
 	}
-	return r.proofs.elected[id]
+	return nil
 }
 
 // LastAdmission rises whenever a leader has a new one to tell of.

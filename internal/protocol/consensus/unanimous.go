@@ -111,8 +111,8 @@ func (r *Raft) answerRoll(request *raftpb.Message) {
 func (r *Raft) admitRoll(roll *Roll, first *raftpb.Entry) {
 	first.Data = r.Machine.EntryNaming(roll.Starts, roll.BeginsEpoch)
 	for _, start := range roll.Starts {
-		r.proofs.elected[start.RaftId] = start.At(&wire.Mark{Index: first.GetIndex(), Term: first.GetTerm()})
+		r.proofs.admitting[start.RaftId] = start.At(&wire.Mark{Index: first.GetIndex(), Term: first.GetTerm()})
 	}
-	r.Machine.SetStart(r.proofs.elected[r.id])
+	r.Machine.SetStart(r.proofs.admitting[r.id])
 	r.Log.Info("won a unanimous election", "voters", len(roll.Starts), "begins_epoch", roll.BeginsEpoch)
 }

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// The log itself cannot show that once it has been trimmed, or while it is the shorter.
+func TestAnEpochShowsWhichPeersHoldWhatItUndid(t *testing.T) {
+	for _, beyond := range []uint64{0, 1} {
+		r := newRig(t)
+		r.addGateway()
+		r.write(api.ID{1}, []byte("kept"))
+		theirs := r.applied
+		r.marker.Clear()
+		r.restartBeforeACheckpoint()
+		r.await("it goes on", func() bool { return r.Vouch(&wire.Vouch{}).Done })
+
+		theirs.Position += beyond
+		r.OnLinkUp("b")
+		r.OnMessage("b", wire.Bulk, &wire.Message{})
+		r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: r.State.Cluster().LogId, Epoch: 1, Applied: wire.MarkOf(theirs)}})
+		if forked := r.ForkedFrom(); uint64(len(forked)) != beyond {
+			t.Errorf("with a peer %d records beyond what was kept, it has forked from %v", beyond, forked)
+		}
+	}
+}
