@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 )
 
 func (r read) String() string {
@@ -121,11 +120,12 @@ func checkLeaderlessReads(f *facts, v *verdict) {
 	}
 }
 
-// mayBeUnproved reports whether a validator was rebooted, and none of its samples so far has since shown it ready.
+// mayBeUnproved reports whether a validator was rebooted or given an old disk, and none of its samples has since shown it ready.
 func (f *facts) mayBeUnproved(node int, samples []sample) bool {
-	return slices.ContainsFunc(f.Faults, func(reboot fault) bool {
-		return strings.HasPrefix(reboot.Name, "reboot") && slices.Contains(reboot.Nodes, node) && reboot.Start < samples[len(samples)-1].End &&
-			!slices.ContainsFunc(samples, func(s sample) bool { return s.Start > reboot.Start && s.Status.Ready })
+	return slices.ContainsFunc(f.Faults, func(harm fault) bool {
+		unproves := slices.Contains([]string{"reboot", "reboot all", "old copy in place"}, harm.Name) && slices.Contains(harm.Nodes, node)
+		return unproves && harm.Start < samples[len(samples)-1].End &&
+			!slices.ContainsFunc(samples, func(s sample) bool { return s.Start > harm.Start && s.Status.Ready })
 	})
 }
 
