@@ -10,6 +10,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/consensus"
+	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -146,6 +147,8 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 	case len(a.missing) > 0:
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing
+	case slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return p.Pulse.Start == nil }):
+		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade the rest", nil
 	case a.sole && !n.options.TrustOwnDisk:
 		return "it is the only voter, and nothing shows that its disk is not an old snapshot. To go on, " + goOn, []string{n.options.Name}
 	}
