@@ -1,7 +1,9 @@
 package api
 
 import (
+	"encoding/hex"
 	"math"
+	"strings"
 	"testing"
 	"time"
 )
@@ -23,5 +25,15 @@ func TestOutboxHeader(t *testing.T) {
 		if got, problem := ParseOutboxHeader([]byte(text)); got != want || (problem == "") != want.Given {
 			t.Errorf("%q gives %+v and the problem %q", text, got, problem)
 		}
+	}
+}
+
+// The TypeScript client's test has the same bytes.
+func TestACheckInSignsTheBytesThatTheManualGives(t *testing.T) {
+	request := CheckIn{Gateway: "shop", Waiting: 300, OldestMS: 16, TimeUS: 1_893_456_000_000_000}
+	want := "weir-check-in-v1\x00" + strings.Repeat("\x00", 16) + "\x04shop"
+	numbers, found := strings.CutPrefix(string(request.Signed(LogID{})), want)
+	if !found || hex.EncodeToString([]byte(numbers)) != "0000012c00000010000000000006ba1694472000" {
+		t.Errorf("it signs %q", request.Signed(LogID{}))
 	}
 }

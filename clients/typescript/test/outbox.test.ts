@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
+import { createPublicKey, verify } from "node:crypto";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Entry } from "../src/index.js";
-import { commitAll, connect, type Seen } from "./fake.js";
+import { commitAll, connect, key, LOG_ID, type Seen } from "./fake.js";
 
 const entries = (count: number) => Array.from({ length: count }, () => new Entry("x"));
 const waiting = ({ headers }: Seen) => Number(/^waiting=(\d+), oldest_ms=\d+, time_us=\d{16}$/.exec(String(headers["weir-outbox"]))?.[1]);
@@ -43,6 +44,12 @@ test("a gateway that a rush pauses reports its growing outbox", async (t) => {
   await gateway.write(entries(1));
   assert.equal(checkIns.length, 1);
   assert.match(checkIns[0]!, /^\{"gateway":"shop","waiting":300,"oldest_ms":16,"time_us":\d{16},/);
+
+  const { time_us: timeUs, signature } = JSON.parse(checkIns[0]!);
+  const hex = `${LOG_ID.replaceAll("-", "")}0473686f700000012c0000001000000000${timeUs.toString(16).padStart(16, "0")}`;
+  const signed = Buffer.concat([Buffer.from("weir-check-in-v1\0"), Buffer.from(hex, "hex")]);
+  const publicKey = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: key.publicKey().toString("base64url") } });
+  assert.ok(verify(null, signed, publicKey, Buffer.from(signature, "base64")));
 });
 
 for (const duplicate of [true, false]) {

@@ -9,7 +9,8 @@ import (
 )
 
 // ask has one validator gather a gateway's reports from the others.
-func (r *rig) ask(validator int, gateway uint32) (answer api.GatewayOutbox) {
+func (r *rig) ask(validator int) (answer api.GatewayOutbox) {
+	const gateway = 7
 	asker := r.tables[validator]
 	question := asker.Inquiries.Begin(r.now, gateway, []string{"0", "1", "2"}, func() { answer = asker.Gateway(r.now, gateway, "shop") })
 	for i, peer := range r.tables {
@@ -45,7 +46,7 @@ func TestTheLatestReportsWinInAnyOrderOfArrival(t *testing.T) {
 			r.tables[random.IntN(3)].Take(r.now, 7, held[i])
 		}
 		want := latest[0] + latest[1] + latest[2] + latest[3]
-		if got := r.ask(random.IntN(3), 7); got.Waiting != want {
+		if got := r.ask(random.IntN(3)); got.Waiting != want {
 			t.Fatalf("seed %d: asked at once, a validator counts %d, want %d", seed, got.Waiting, want)
 		}
 		r.run(2*time.Second, rush)
@@ -57,7 +58,7 @@ func TestAReportThatWasHeldUpShowsItsAge(t *testing.T) {
 	r := newRig()
 	r.tables[0].Take(r.now, 7, api.OutboxReport{Given: true, Source: 1, TimeUS: r.now.Add(-time.Minute).UnixMicro()})
 	for validator := range r.tables {
-		if got := r.ask(validator, 7); !got.Reported || got.ReportAgeSeconds != 60 {
+		if got := r.ask(validator); !got.Reported || got.ReportAgeSeconds != 60 {
 			t.Errorf("validator %d says %+v", validator, got)
 		}
 	}
@@ -70,7 +71,7 @@ func TestAFastClockShutsOutNoOtherWriter(t *testing.T) {
 		r.tables[0].Take(r.now, 7, fast)
 		r.now = r.now.Add(time.Millisecond)
 		r.tables[0].Take(r.now, 7, api.OutboxReport{Given: true, Waiting: 30, Source: fast.Source, TimeUS: r.now.UnixMicro()})
-		if got := r.ask(1, 7); got.Waiting != 30 {
+		if got := r.ask(1); got.Waiting != 30 {
 			t.Errorf("after %+v the gateway shows %+v", fast, got)
 		}
 	}
@@ -85,13 +86,13 @@ func TestTheBacklogOfADeletedOutboxOutlastsRestartsUntilItIsForgotten(t *testing
 		r.run(time.Second, calm)
 	}
 	r.tables[1].Take(r.now, 7, api.OutboxReport{Given: true, Source: 2})
-	if got := r.ask(2, 7); got.Silent || got.Waiting != 30 || !got.Outboxes[0].Silent || r.tables[2].Status().SilentGateways != 1 {
+	if got := r.ask(2); got.Silent || got.Waiting != 30 || !got.Outboxes[0].Silent || r.tables[2].Status().SilentGateways != 1 {
 		t.Fatalf("while its other outbox writes, the gateway shows %+v", got)
 	}
 	r.tables[2].Forget(7, 1)
 	r.run(time.Second, calm)
 	for i, table := range r.tables {
-		if status, got := table.Status(), r.ask(i, 7); got.Waiting != 0 || len(got.Outboxes) != 1 || status.SilentGateways != 0 {
+		if status, got := table.Status(), r.ask(i); got.Waiting != 0 || len(got.Outboxes) != 1 || status.SilentGateways != 0 {
 			t.Errorf("validator %d still shows %+v in %+v", i, got, status)
 		}
 	}

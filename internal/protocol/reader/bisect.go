@@ -1,6 +1,8 @@
 package reader
 
 import (
+	"cmp"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -20,13 +22,11 @@ func (r *Reader) bisect(low, high uint64, within api.Range) (uint64, error) {
 		return high + 1, nil
 	}
 	for probe, end := high, high; low <= high; probe = low + (high-low)/2 {
-		switch d, err := r.describe(probe); {
-		case err != nil:
-			return low, nil // a read that gets so far meets the error then
-		case d.Date.Known && d.Date.UnixMilli < earliest:
+		// Only a read that gets as far as a damaged batch need fail for it.
+		if d, err := r.describe(probe); err == nil && d.Date.Known && d.Date.UnixMilli < earliest {
 			low = min(d.Last(), end) + 1
-		default:
-			high = d.First - 1
+		} else {
+			high = cmp.Or(d.First, probe) - 1
 		}
 	}
 	return low, nil
