@@ -54,18 +54,19 @@ var cases = []struct {
 	{name: "full requests spread over the validators", run: spread},
 	{name: "a tail resumes", run: tailResumes},
 	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
-	{name: "a new epoch stops the client", cluster: single, run: newEpoch},
-	{name: "a commit in a new epoch is reported, and stops the client", cluster: single, run: commitInANewEpoch},
+	{name: "a new epoch stops a gateway", cluster: single, run: newEpoch},
+	{name: "a commit in another epoch is not believed", cluster: single, run: commitInAnotherEpoch},
 	{name: "a write sent again after a recovery is really sent", cluster: single, run: resendAfterRecovery},
 	{name: "a reader that resumes after a recovery is stopped", cluster: single, run: readerAfterRecovery},
 	{name: "a writer with no epoch hears of any recovery", cluster: single, run: writerWithNoEpoch},
 	{name: "a running write keeps its epoch", cluster: single, run: runningWriteKeepsItsEpoch},
 	{name: "a running tail keeps its epoch", cluster: single, run: runningTailKeepsItsEpoch},
 	{name: "an ordered call keeps the epoch of the one before", cluster: single, run: orderKeepsItsEpoch},
-	{name: "a reader that names its epoch keeps it", cluster: single, run: namedEpochIsKept},
-	{name: "no other call lets a reader past reused positions", cluster: single, run: othersLeaveTheGuardOn},
-	{name: "one reader's acceptance does not speak for another", cluster: single, run: eachReaderIsTold},
-	{name: "a reader with no epoch hears of a restore that was given up", cluster: single, run: abandonedRestore},
+	{name: "every record has a cursor, which is of one log", cluster: single, run: cursors},
+	{name: "no other call lets a reader past reused positions", cluster: single, run: noOtherCallSpeaksForAReader},
+	{name: "a reader hears of a restore that was given up", cluster: single, run: abandonedRestore},
+	{name: "a stray validator's epoch moves no writer", cluster: single, run: strayEpochs},
+	{name: "a writer that accepts an ended epoch is told of the next", cluster: single, run: writerAcceptsAnEpochThatHasEnded},
 	{name: "many tasks share a client through recoveries", cluster: single, run: crowdThroughRecoveries},
 	{name: "short calls leave a silent endpoint", cluster: single, run: shortCallsFailOver},
 	{name: "a tail waits for a record that keeps arriving", cluster: single, run: tailOnAThinLine},
@@ -389,19 +390,17 @@ func newEpoch(f *fixture) {
 			sent.Add(1)
 		}
 	}})
-	writer, looker, tailer := f.open(tap.only()), f.open(tap.only()), f.open(tap.only())
+	writer, looker := f.open(tap.only()), f.open(tap.only())
 	entries := writer.write(transfers(1)...)
-	looker.want(none, request{Op: opRead})
-	tailer.want(none, request{Op: opRead})
+	looker.want(none, request{Op: opLookupOwn, ID: entries[0].ID})
 	f.saveLog()()
 
 	// Each client first hears of the recovery by its own kind of call, and then remembers it.
-	looker.want(epochRose, request{Op: opLookup, ID: uuid.New()})
-	looker.want(epochRose, request{Op: opTail, Limit: 1})
-	tailer.want(epochRose, request{Op: opTail, Limit: 1})
-	rise := writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)})
+	looker.want(epochChanged, request{Op: opLookupOwn, ID: uuid.New()})
+	looker.want(none, request{Op: opLookup, ID: entries[0].ID}) // which assumes nothing
+	rise := writer.want(epochChanged, request{Op: opWrite, Entries: transfers(1)})
 	before := sent.Load()
-	held := writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries[0]
+	held := writer.want(epochChanged, request{Op: opWrite, Entries: transfers(1)}).Entries[0]
 	f.wantResult(held, api.Refused, client.Paused)
 	if sent.Load() != before {
 		f.Fatal("a write was sent after the client had heard of the recovery")
@@ -412,8 +411,8 @@ func newEpoch(f *fixture) {
 	f.wantLog(append(entries, writer.write(held, rise.Entries[0])...))
 }
 
-// The tap raises the epoch that an answer states, as if the write had committed just after a recovery.
-func commitInANewEpoch(f *fixture) {
+// The tap changes the epoch that an answer states, as if a stray cluster stood behind the same proxy.
+func commitInAnotherEpoch(f *fixture) {
 	var epoch atomic.Uint64
 	epoch.Store(1)
 	tap := f.tap(0, edits{response: func(response *http.Response) error {
@@ -424,9 +423,10 @@ func commitInANewEpoch(f *fixture) {
 	entries := writer.write(transfers(1)...)
 
 	epoch.Store(2)
-	entries = append(entries, writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries...)
-	f.wantResult(writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)}).Entries[0], api.Refused, client.Paused)
-	f.wantLog(entries)
+	doubted := writer.want(uncommitted, request{Op: opTryWrite, Entries: transfers(1)}).Entries[0]
+	f.wantResult(doubted, api.Unknown, client.NoAnswer)
+	epoch.Store(1)
+	f.wantLog(append(entries, writer.write(doubted)...))
 }
 
 func strangers(f *fixture) {

@@ -3,9 +3,9 @@
 package conformance
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -84,7 +84,10 @@ type crowd struct {
 }
 
 func (c *crowd) run(ctx context.Context, answer *response) error {
-	var writers, readers errgroup.Group
+	var (
+		writers errgroup.Group
+		readers sync.WaitGroup
+	)
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	for i := range crowdWriters {
@@ -92,19 +95,16 @@ func (c *crowd) run(ctx context.Context, answer *response) error {
 	}
 	views := make([]view, crowdReaders)
 	for i := range views {
-		views[i].epoch = 1
-		readers.Go(func() error { return views[i].read(reading, c.client, i%2 == 0) })
+		readers.Go(func() { views[i].read(reading, c.client, i%2 == 0) })
 	}
 	err := writers.Wait()
 	for i := range views {
-		for err == nil && ctx.Err() == nil && !views[i].holds(c.epoch, len(c.committed)) {
+		for err == nil && ctx.Err() == nil && !views[i].holds(c.committed) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	if stopReading(); err == nil {
-		err = readers.Wait()
-	}
-	if err != nil {
+	stopReading()
+	if readers.Wait(); err != nil {
 		return err
 	}
 	for _, e := range c.committed {
@@ -147,7 +147,7 @@ func (c *crowd) store(ctx context.Context, batch []*client.Entry, failure error)
 	case failure == nil && batch[0].Epoch == c.epoch:
 		c.committed = append(c.committed, batch...)
 		return nil
-	case recovered && risen.Now > c.epoch:
+	case recovered && risen.Known == c.epoch:
 		kept, err := keptThrough(ctx, c.client, c.epoch)
 		if err != nil {
 			return err
@@ -176,47 +176,40 @@ func keptThrough(ctx context.Context, c *client.Client, epoch uint64) (uint64, e
 
 // view is one reader's disk.
 type view struct {
-	mu    sync.Mutex // for those who only look
-	epoch uint64
-	ids   []api.ID
+	mu     sync.Mutex // for those who only look
+	cursor api.Cursor
+	ids    []api.ID
 }
 
-func (v *view) holds(epoch uint64, records int) bool {
+// holds reports whether the reader has reached the last of the entries.
+func (v *view) holds(committed []*client.Entry) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.epoch == epoch && len(v.ids) >= records
+	last := slices.MaxFunc(committed, func(a, b *client.Entry) int { return cmp.Compare(a.Result.Position, b.Result.Position) })
+	return uint64(len(v.ids)) >= last.Result.Position && v.ids[last.Result.Position-1] == last.ID
 }
 
-func (v *view) set(epoch uint64, ids []api.ID) {
+func (v *view) set(cursor api.Cursor, ids []api.ID) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.epoch, v.ids = epoch, ids
+	v.cursor, v.ids = cursor, ids
 }
 
 // read goes on until ctx ends.
-func (v *view) read(ctx context.Context, c *client.Client, tails bool) error {
+func (v *view) read(ctx context.Context, c *client.Client, tails bool) {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		pages := c.Follow(ctx, client.Query{Epoch: v.epoch, From: uint64(len(v.ids)) + 1})
+		query := client.Query{Cursor: v.cursor}
+		pages := c.Follow(ctx, query)
 		if !tails {
-			pages = func(yield func(api.Page, error) bool) {
-				yield(c.Read(ctx, client.Query{From: uint64(len(v.ids)) + 1, Epoch: v.epoch}))
-			}
+			pages = func(yield func(api.Page, error) bool) { yield(c.Read(ctx, query)) }
 		}
 		for page, err := range pages {
-			if risen, ok := errors.AsType[*client.EpochError](err); ok {
-				kept, err := keptThrough(ctx, c, v.epoch)
-				if err != nil {
-					return err
-				}
-				v.set(risen.Now, v.ids[:min(kept, uint64(len(v.ids)))])
+			if changed, ok := errors.AsType[*client.EpochError](err); ok {
+				v.set(changed.Resume, v.ids[:changed.Resume.Position])
 			}
 			for _, record := range page.Records {
-				if record.Epoch != v.epoch {
-					return fmt.Errorf("a reader in epoch %d got a record of epoch %d", v.epoch, record.Epoch)
-				}
-				v.set(v.epoch, append(v.ids, record.ID))
+				v.set(record.Cursor, append(v.ids, record.ID))
 			}
 		}
 	}
-	return nil
 }

@@ -52,11 +52,12 @@ type request struct {
 	Epoch     uint64    `json:"epoch,omitempty"`
 	TimeoutMS int64     `json:"timeout_ms,omitempty"`
 
-	Entries     []entry `json:"entries,omitempty"`
-	From        uint64  `json:"from,omitempty"`
-	Limit       int     `json:"limit,omitempty"`
-	MinPosition uint64  `json:"min_position,omitempty"`
-	ID          api.ID  `json:"id,omitzero"`
+	Entries     []entry    `json:"entries,omitempty"`
+	Cursor      api.Cursor `json:"cursor,omitzero"`
+	From        uint64     `json:"from,omitempty"`
+	Limit       int        `json:"limit,omitempty"`
+	MinPosition uint64     `json:"min_position,omitempty"`
+	ID          api.ID     `json:"id,omitzero"`
 	// Gateway is the filter of an opRead.
 	Gateway string `json:"gateway,omitempty"`
 }
@@ -80,8 +81,12 @@ type response struct {
 	// Failure is empty, one of the constants below, or the reason of an api.Error.
 	Failure failure `json:"failure"`
 	Message string  `json:"message"`
-	// Epoch is the new one with epochRose, and otherwise that of a page or a tail's last record.
+	// Epoch is the new one with epochChanged, and otherwise that of a page or a tail's last record.
 	Epoch uint64 `json:"epoch"`
+	// Known is the old one with epochChanged.
+	Known uint64 `json:"known"`
+	// Cursor is that of a page or a tail's last record. With epochChanged it is where to resume, after the position Last.
+	Cursor api.Cursor `json:"cursor"`
 
 	Entries []entry      `json:"entries"`
 	Records []api.Record `json:"records"`
@@ -94,10 +99,10 @@ type response struct {
 type failure string
 
 const (
-	none        failure = ""
-	uncommitted failure = "uncommitted"
-	epochRose   failure = "epoch_rose"
-	wrongLog    failure = "wrong_log"
-	unreachable failure = "unreachable"
-	other       failure = "other"
+	none         failure = ""
+	uncommitted  failure = "uncommitted"
+	epochChanged failure = "new_epoch"
+	wrongLog     failure = "wrong_log"
+	unreachable  failure = "unreachable"
+	other        failure = "other"
 )

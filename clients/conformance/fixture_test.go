@@ -64,7 +64,7 @@ func (f *fixture) open(r request) session {
 	if r.KeyFile == "" {
 		r.KeyFile = f.save(f.key)
 	}
-	r.Op, r.Token = opOpen, cmp.Or(r.Token, f.cluster.Token())
+	r.Op, r.Token, r.LogID = opOpen, cmp.Or(r.Token, f.cluster.Token()), cmp.Or(r.LogID, f.cluster.LogID())
 	s := session{f, f.newDriver(f.T)}
 	s.want(none, r)
 	return s

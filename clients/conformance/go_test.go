@@ -31,7 +31,7 @@ func newGoDriver(t *testing.T) driver {
 			answer.Failure, answer.Message = classify(err), err.Error()
 		}
 		if risen, ok := errors.AsType[*client.EpochError](err); ok {
-			answer.Epoch = risen.Now
+			answer.Known, answer.Epoch, answer.Cursor, answer.Last = risen.Known, risen.Now, risen.Resume, risen.Resume.Position
 		}
 		return answer
 	}
@@ -78,8 +78,8 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		answer.Records = []api.Record{record}
 		return err
 	case opRead:
-		page, err := d.client.Read(ctx, client.Query{From: r.From, Epoch: r.Epoch, Limit: r.Limit, MinPosition: r.MinPosition, Filter: api.Filter{Gateway: r.Gateway}})
-		answer.Records, answer.Next, answer.Last, answer.Epoch = page.Records, page.Next, page.Last, page.Epoch
+		page, err := d.client.Read(ctx, client.Query{Cursor: r.Cursor, From: r.From, Epoch: r.Epoch, Limit: r.Limit, MinPosition: r.MinPosition, Filter: api.Filter{Gateway: r.Gateway}})
+		answer.Records, answer.Next, answer.Last, answer.Epoch, answer.Cursor = page.Records, page.Next, page.Last, page.Epoch, page.Cursor
 		return err
 	case opLookup:
 		record, err := d.client.Lookup(ctx, d.name, r.ID)
@@ -103,17 +103,17 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 
 func (d *goDriver) tail(ctx context.Context, r request, answer *response) error {
 	more := func(record api.Record) bool {
-		answer.Records, answer.Epoch = append(answer.Records, record), record.Epoch
+		answer.Records, answer.Epoch, answer.Cursor = append(answer.Records, record), record.Epoch, record.Cursor
 		return len(answer.Records) != r.Limit
 	}
-	if r.Epoch == 0 {
+	if r.Epoch == 0 && r.Cursor.IsZero() {
 		for record, err := range d.client.Tail(ctx, r.From) {
 			if err != nil || !more(record) {
 				return err
 			}
 		}
 	}
-	for page, err := range d.client.Follow(ctx, client.Query{Epoch: r.Epoch, From: r.From}) {
+	for page, err := range d.client.Follow(ctx, client.Query{Cursor: r.Cursor, Epoch: r.Epoch, From: r.From}) {
 		if err != nil || slices.ContainsFunc(page.Records, func(record api.Record) bool { return !more(record) }) {
 			return err
 		}
@@ -176,7 +176,7 @@ func (d *goDriver) write(ctx context.Context, call func(context.Context, ...*cli
 
 func classify(err error) failure {
 	if _, ok := errors.AsType[*client.EpochError](err); ok {
-		return epochRose
+		return epochChanged
 	}
 	if errors.Is(err, client.ErrWrongLog) {
 		return wrongLog

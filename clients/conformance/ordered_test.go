@@ -126,7 +126,7 @@ func orderAfterARecovery(f *fixture) {
 	charge := s.want(none, request{Op: opWriteOrdered, Entries: transfers(1)}).Entries
 	forceRecovery()
 
-	refund := s.want(epochRose, request{Op: opWriteOrdered, Entries: transfers(1)})
+	refund := s.want(epochChanged, request{Op: opWriteOrdered, Entries: transfers(1)})
 	f.wantLog(nil)
 	s.want(none, request{Op: opAcceptEpoch, Epoch: refund.Epoch})
 	f.wantOrder(s.want(none, request{Op: opWriteOrdered, Entries: append(charge, refund.Entries...)}).Entries)

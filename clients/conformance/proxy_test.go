@@ -85,12 +85,12 @@ func recoveryBehindAProxyThatDropsHeaders(f *fixture) {
 		f.Errorf("a commit states epoch %d", lost[0].Epoch)
 	}
 	f.wantRecords(reader.want(none, request{Op: opTail, Limit: 4}).Records, append(kept, lost...))
-	asker.want(failure(api.NotFound), request{Op: opLookup, ID: api.ID{1}})
+	asker.want(failure(api.NotFound), request{Op: opLookupOwn, ID: api.ID{1}})
 	rollBack()
 
-	writer.want(epochRose, request{Op: opWrite, Entries: transfers(1)})
-	reader.want(epochRose, request{Op: opRead, From: 3})
-	asker.want(epochRose, request{Op: opLookup, ID: lost[0].ID})
+	writer.want(epochChanged, request{Op: opWrite, Entries: transfers(1)})
+	reader.want(epochChanged, request{Op: opRead, From: 5})
+	asker.want(epochChanged, request{Op: opLookupOwn, ID: lost[0].ID})
 	f.wantLog(kept) // a request that was meant for the old epoch commits nothing
 }
 

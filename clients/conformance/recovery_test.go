@@ -9,13 +9,13 @@ import (
 	"net/http"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
-	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 // single is enough to recover, and quick at it.
@@ -57,7 +57,7 @@ func resendThrough(f *fixture, way request) {
 	others := f.newcomer().write(transfers(3)...)
 
 	// Nothing has told this client of the recovery, so it has to ask.
-	rise := s.want(epochRose, request{Op: opWrite, Entries: lost[:1]})
+	rise := s.want(epochChanged, request{Op: opWrite, Entries: lost[:1]})
 	f.wantLog(slices.Concat(kept, others)) // a request that was meant for the old epoch commits nothing
 	if through := s.want(none, request{Op: opKeptThrough, Epoch: lost[1].Epoch}).Last; through != 2 || lost[1].Epoch != 1 {
 		f.Fatalf("epoch %d is said to be kept through position %d", lost[1].Epoch, through)
@@ -70,38 +70,60 @@ func resendThrough(f *fixture, way request) {
 	f.wantLog(append(append(kept, others...), again...))
 }
 
-func readerAfterRecovery(f *fixture) {
-	entries := f.open(request{}).write(transfers(5)...)
-	forceRecovery := f.saveLog()
-	f.open(request{}).write(transfers(13)...)
-	forceRecovery()
-	entries = append(entries, f.newcomer().write(transfers(20)...)...)
-
-	for _, op := range []op{opRead, opTail} {
-		for _, epoch := range []uint64{0, 1} {
-			s := f.open(request{Epoch: epoch})
-			s.want(epochRose, request{Op: op, From: 7, Limit: 1})
-			rise := s.want(epochRose, request{Op: op, From: 19, Limit: 1})
-			kept := s.want(none, request{Op: opKeptThrough, Epoch: 1}).Last
-			s.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
-			if r := s.want(none, request{Op: op, From: kept + 1, Limit: 1}).Records[0]; r.Position != 6 {
-				f.Fatalf("%s went back to position %d", op, r.Position)
-			}
-			f.open(request{Epoch: rise.Epoch}).want(none, request{Op: op, From: 19, Limit: 1})
+// editInfo is an edit of the answers that say who a validator is.
+func editInfo(change func(*api.Info)) edits {
+	return edits{response: func(response *http.Response) error {
+		if response.Request.URL.Path != api.PathInfo {
+			return nil
 		}
-		// A reader that starts in what was kept has missed nothing.
-		s := f.open(request{})
-		first := s.want(none, request{Op: op, From: 6, Limit: 3})
-		s.want(none, request{Op: op, From: 9, Limit: 3})
-		s.want(epochRose, request{Op: op, From: 9, Limit: 3}) // another reader's stored position, which the first has passed
-		s.want(none, request{Op: op, From: 13, Epoch: first.Epoch, Limit: 3})
-		s.want(epochRose, request{Op: op, From: 16, Limit: 1}) // where only a reader that named its epoch has ended
-		search := s.want(none, request{Op: opRead, From: 6, Limit: 9, Gateway: gatewayName})
-		s.want(epochRose, request{Op: op, From: search.Next, Limit: 1})
-		s.want(none, request{Op: opRead, From: search.Next, Limit: 1, Gateway: gatewayName})
-		s.want(epochRose, request{Op: op, From: 19, Limit: 1})
+		var info api.Info
+		defer response.Body.Close()
+		err := json.NewDecoder(response.Body).Decode(&info)
+		change(&info)
+		text, _ := json.Marshal(info)
+		response.Body = io.NopCloser(bytes.NewReader(text))
+		response.Header.Del("Content-Length")
+		return err
+	}}
+}
+
+func strayEpochs(f *fixture) {
+	f.saveLog()()
+	var written []entry
+	for _, stray := range []func(*api.Info){
+		func(info *api.Info) { info.Epoch, info.EpochUnconfirmed = info.Epoch+1, true }, // restored by mistake
+		func(info *api.Info) { info.Epoch, info.Recoveries = api.FirstEpoch, nil },      // left behind
+	} {
+		var astray atomic.Bool
+		through := f.tap(0, editInfo(func(info *api.Info) {
+			if astray.Load() {
+				stray(info)
+			}
+		})).only()
+		through.Epoch = f.epoch()
+		s := f.open(through)
+		written = append(written, s.write(transfers(1)...)...)
+		astray.Store(true)
+		s.want(none, request{Op: opTail, Limit: 1}) // which asks the validator who it is
+		written = append(written, s.write(transfers(1)...)...)
 	}
-	f.wantLog(entries)
+	f.wantLog(written)
+}
+
+func writerAcceptsAnEpochThatHasEnded(f *fixture) {
+	s := f.open(request{})
+	f.saveLog()()
+	second := s.want(epochChanged, request{Op: opWrite, Entries: transfers(1)}).Epoch
+	f.saveLog()()
+	s.want(none, request{Op: opKeptThrough, Epoch: api.FirstEpoch}) // by which the client hears of the third
+	s.want(none, request{Op: opAcceptEpoch, Epoch: second})
+	told := s.want(epochChanged, request{Op: opWrite, Entries: transfers(1)})
+	if told.Known != second || told.Epoch != f.epoch() {
+		f.Fatalf("after accepting epoch %d, the writer was told %+v", second, told)
+	}
+	s.want(none, request{Op: opAcceptEpoch, Epoch: told.Epoch})
+	s.want(none, request{Op: opAcceptEpoch, Epoch: second}) // by a task that is late
+	f.wantLog(s.write(told.Entries...))
 }
 
 func writerWithNoEpoch(f *fixture) {
@@ -110,25 +132,13 @@ func writerWithNoEpoch(f *fixture) {
 	forceRecovery()
 
 	// A log that release 0.1.0 restored lists no recovery.
-	unlisted := f.tap(0, edits{response: func(response *http.Response) error {
-		if response.Request.URL.Path != api.PathInfo {
-			return nil
-		}
-		var info api.Info
-		defer response.Body.Close()
-		err := json.NewDecoder(response.Body).Decode(&info)
-		info.Recoveries = nil
-		text, _ := json.Marshal(info)
-		response.Body = io.NopCloser(bytes.NewReader(text))
-		response.Header.Del("Content-Length")
-		return err
-	}})
-	f.open(unlisted.only()).want(epochRose, request{Op: opWrite, Entries: transfers(1)})
+	unlisted := f.tap(0, editInfo(func(info *api.Info) { info.Recoveries = nil }))
+	f.open(unlisted.only()).want(epochChanged, request{Op: opWrite, Entries: transfers(1)})
 
 	restarted := f.open(request{})
 	var rise response
 	for _, op := range []op{opWrite, opTryWrite, opWriteOrdered} {
-		rise = restarted.want(epochRose, request{Op: op, Entries: transfers(1)})
+		rise = restarted.want(epochChanged, request{Op: op, Entries: transfers(1)})
 		f.wantResult(rise.Entries[0], api.Refused, client.Paused)
 	}
 	restarted.want(none, request{Op: opAcceptEpoch, Epoch: rise.Epoch})
@@ -142,34 +152,5 @@ func suppliedID(f *fixture) {
 	got := f.open(request{}).want(uncommitted, request{Op: opTryWrite, Entries: append(transfers(1), unsent, committed)}).Entries
 	for i, want := range []api.Outcome{api.Refused, api.Refused, api.Unknown} {
 		f.wantResult(got[i], want, "unreachable")
-	}
-}
-
-func abandonedRestore(f *fixture) {
-	f.open(request{}).write(transfers(2)...)
-	restoreOld := f.backUp()
-	f.open(request{}).write(transfers(4)...)
-	restoreNew := f.backUp()
-	restoreOld()
-	f.newcomer().write(transfers(2)...)
-	abandoned := f.epoch()
-
-	for range 2 { // the second must not forget what the first knew
-		restoreNew()
-		for _, op := range []op{opRead, opTail} {
-			f.open(request{}).want(epochRose, request{Op: op, From: 4, Limit: 1})
-			f.open(request{}).want(none, request{Op: op, From: 3, Limit: 1})
-		}
-		for epoch, want := range map[uint64]uint64{1: 6, abandoned: 0} {
-			if kept := f.open(request{}).want(none, request{Op: opKeptThrough, Epoch: epoch}).Last; kept != want {
-				f.Errorf("epoch %d is said to be kept through position %d, want %d", epoch, kept, want)
-			}
-		}
-		for from, want := range map[string]int{"3": 0, "4": cli.ExitRecovered} {
-			read := exec.Command(clustertest.Binary(f.T), "read", "--profile", f.cluster.ProfilePath(), "--from", from)
-			if out, _ := read.CombinedOutput(); read.ProcessState.ExitCode() != want {
-				f.Errorf("weir read --from %s: %v, want %d: %s", from, read.ProcessState, want, out)
-			}
-		}
 	}
 }

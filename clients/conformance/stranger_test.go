@@ -88,11 +88,11 @@ func TestAnAddressPassesToAStrangerOverGRPC(t *testing.T) {
 	passAddress(f, (*cluster.Cluster).GRPCAddrs, func(addresses ...string) request { return request{GRPC: addresses} })
 }
 
-// The stranger knows the same gateway and key, and its epoch is higher.
+// The stranger knows the same gateway and key, and is in another epoch.
 func passAddress(f *fixture, ports func(*cluster.Cluster) []string, reaching func(...string) request) {
-	other := newFixture(f.T, f.newDriver, cluster.Options{Validators: 1, GRPC: true}, f.key)
-	other.saveLog()()
-	ours, theirs := ports(f.cluster)[0], ports(other.cluster)[0]
+	stranger := newFixture(f.T, f.newDriver, cluster.Options{Validators: 1, GRPC: true}, f.key)
+	stranger.saveLog()()
+	ours, theirs := ports(f.cluster)[0], ports(stranger.cluster)[0]
 
 	first, second := f.address(ours), f.address(ours)
 	s := f.open(reaching(first.Addr().String(), second.Addr().String()))
@@ -109,16 +109,16 @@ func passAddress(f *fixture, ports func(*cluster.Cluster) []string, reaching fun
 		a.handTo(ours)
 	}
 
-	// A client that is told no log starts at a random endpoint.
+	// A client starts at a random endpoint.
 	for range 10 {
-		entries = append(entries, f.open(reaching(theirs, ours, second.Addr().String())).write(transfers(1)...)...)
+		entries = append(entries, f.open(reaching(theirs, ours)).write(transfers(1)...)...)
 	}
-	torn := f.open(reaching(theirs, ours)).want(uncommitted, request{Op: opTryWrite, Entries: transfers(1)})
-	f.wantResult(torn.Entries[0], api.Refused, client.Unreachable)
-	told := reaching(theirs, ours)
-	told.LogID = f.cluster.LogID()
+	// With no log's ID, it could not tell whose cluster it had reached.
+	unnamed := reaching(theirs)
+	unnamed.Op, unnamed.KeyFile = opOpen, f.save(f.key)
+	session{f, f.newDriver(f.T)}.want(other, unnamed)
 	for range 5 {
-		f.wantRecords(f.open(told).want(none, request{Op: opTail, Limit: len(entries)}).Records, entries)
+		f.wantRecords(f.open(reaching(theirs, ours)).want(none, request{Op: opTail, Limit: len(entries)}).Records, entries)
 	}
 
 	first.handTo(theirs)
@@ -126,5 +126,5 @@ func passAddress(f *fixture, ports func(*cluster.Cluster) []string, reaching fun
 	s.want(wrongLog, request{Op: opLookup, ID: entries[0].ID})
 	f.wantResult(s.want(uncommitted, request{Op: opTryWrite, Entries: transfers(1)}).Entries[0], api.Refused, client.Unreachable)
 	f.wantLog(entries)
-	other.wantLog(nil)
+	stranger.wantLog(nil)
 }

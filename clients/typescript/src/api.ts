@@ -5,6 +5,9 @@ export const MAX_PAYLOAD_BYTES = 256 << 10;
 /** The log ID of a validator that has no log yet. */
 export const NO_LOG = "00000000-0000-0000-0000-000000000000";
 
+/** The epoch in which a log is founded. Every other is a random number, so none is later by its size. */
+export const FIRST_EPOCH = 1;
+
 /** Whether a log ID is the one that a restore drill gives for its copy of a log. */
 export const isDrill = (logId: string): boolean => logId.startsWith("6472696c-6c00-");
 
@@ -14,14 +17,16 @@ export type Scheme = "ed25519" | "synthetic";
 export interface Info {
   logId: string;
   epoch: number;
+  /** The validator is in no cluster that takes writes, so its epoch may be an old one, or that of a mistaken restore. */
+  epochUnconfirmed: boolean;
   signatures: Scheme;
   validator: string;
   version: string;
-  /** The latest that led to this epoch, oldest first. Before them come any that kept less, and were given up for a later one. */
+  /** The latest that led to this epoch, oldest first. */
   recoveries: Recovery[];
 }
 
-/** A restore or a forced recovery, with which an epoch began. */
+/** How an epoch began: with a restore, a forced recovery, or by going on without a voter. */
 export interface Recovery {
   epoch: number;
   /** The epoch of the folder or backup that it was made from. */
@@ -30,8 +35,8 @@ export interface Recovery {
   keptThrough: number;
 }
 
-/** The last position that holds the same record now as in an earlier epoch: zero if the log cannot tell. */
-export function keptSince(info: Info, epoch: number): number {
+/** The last position that holds the same record now as in another epoch, or undefined if the log does not descend from that. */
+export function keptSince(info: Info, epoch: number): number | undefined {
   let at = info.epoch;
   let position = Infinity;
   for (const recovery of info.recoveries.toReversed()) {
@@ -39,14 +44,7 @@ export function keptSince(info: Info, epoch: number): number {
     at = recovery.fromEpoch;
     position = Math.min(position, recovery.keptThrough);
   }
-  return at === epoch ? position : 0;
-}
-
-/** The last position that has held one record in every epoch that the log knows of, and an epoch in which the next may have held another. */
-export function keptAlways(info: Info): [position: number, epoch: number] {
-  let least: [number, number] = [keptSince(info, 1), 1];
-  for (const { keptThrough, epoch } of info.recoveries) if (keptThrough < least[0]) least = [keptThrough, epoch];
-  return least;
+  return at === epoch ? position : undefined;
 }
 
 /**
@@ -92,19 +90,27 @@ export interface LogRecord {
   trimmed: boolean;
   /** In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup. */
   backedUp?: number;
-  /** The epoch in which it was read. Store it with the position. */
+  /** The epoch in which it was read. */
   epoch: number;
 }
 
+/** A record of a page or a tail. */
+export interface ReadRecord extends LogRecord {
+  /** Where to go on after this record. Store it with whatever you make of the record. */
+  cursor: string;
+}
+
 export interface Page {
-  records: LogRecord[];
+  records: ReadRecord[];
   /** The position to read from next. With a filter, it says how far the validator has looked. */
   next: number;
   /** The newest position that the validator had applied. */
   last: number;
   /** How many records it passed over only because they lack the time that a range tests. */
   undated: number;
-  /** The epoch in which it was read. Store it with next. */
+  /** Where to go on after this page. Store it, and not next, which names no history. */
+  cursor: string;
+  /** The epoch in which it was read. */
   epoch: number;
 }
 
@@ -114,12 +120,13 @@ export interface OrderJson {
   epoch: number;
 }
 
-export type InfoJson = Omit<Info, "logId" | "recoveries"> & {
+export type InfoJson = Omit<Info, "logId" | "epochUnconfirmed" | "recoveries"> & {
   log_id: string;
+  epoch_unconfirmed?: boolean;
   recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];
 };
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
-export type PageJson = Omit<Page, "records" | "undated" | "epoch"> & { records?: RecordJson[] | null; undated?: number };
+export type PageJson = Pick<Page, "next" | "last"> & { records?: RecordJson[] | null; undated?: number; cursor?: string };
 
 export interface WriteJson {
   gateway: string;
@@ -137,6 +144,7 @@ export interface RecordJson extends Omit<WriteJson, "payload" | "signature"> {
   signature: string | null;
   trimmed?: boolean;
   backed_up?: number;
+  cursor?: string;
 }
 
 export interface ErrorJson {
@@ -148,12 +156,14 @@ export interface ErrorJson {
   retry_after_ms?: number;
   scope?: string;
   first_position?: number;
+  cursor?: string;
 }
 
-export function toInfo({ log_id, recoveries = [], ...rest }: InfoJson): Info {
+export function toInfo({ log_id, epoch_unconfirmed = false, recoveries = [], ...rest }: InfoJson): Info {
   if (typeof log_id !== "string") throw new Error("the answer names no log");
   return {
     logId: log_id,
+    epochUnconfirmed: epoch_unconfirmed,
     ...rest,
     recoveries: recoveries.map((r) => ({ epoch: r.epoch, fromEpoch: r.from_epoch, keptThrough: r.kept_through })),
   };
@@ -183,11 +193,6 @@ export function toRecord(json: RecordJson, epoch: number): LogRecord {
     epoch,
     ...(json.backed_up !== undefined && { backedUp: json.backed_up }),
   };
-}
-
-export function toPage({ records, next, last, undated = 0 }: PageJson, epoch: number): Page {
-  if (!(next > 0)) throw new Error("the answer is not a page");
-  return { records: (records ?? []).map((record) => toRecord(record, epoch)), next, last, undated, epoch };
 }
 
 /** Checks a UUID, and returns it as the API spells it. */

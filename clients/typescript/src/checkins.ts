@@ -65,7 +65,6 @@ export class CheckIns {
   /** Ignores the answer, which is no reason to leave an endpoint or to tell of a recovery. */
   async #send({ cluster, key }: Reporter, { waiting, oldestMs, timeUs }: Report): Promise<void> {
     const { logId } = cluster;
-    if (!logId) return;
     const numbers = Buffer.alloc(20); // the third is the source, which this client leaves zero
     numbers.writeUInt32BE(waiting, 0);
     numbers.writeUInt32BE(oldestMs, 4);

@@ -1,13 +1,14 @@
 import type { ConnectionOptions } from "node:tls";
-import { type Info, type LogRecord, type Page, type PageJson, parseUuid, toPage, toRecord } from "./api.js";
+import { FIRST_EPOCH, type Info, type LogRecord, NO_LOG, type Page, type PageJson, parseUuid, type ReadRecord, toRecord } from "./api.js";
 import { Cluster } from "./cluster.js";
 import { Endpoint } from "./endpoint.js";
 import { absent } from "./errors.js";
 import { type Filter, toParameters } from "./filter.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
+import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
 import { Ring, shuffled } from "./ring.js";
-import { positionAfter, recordsOf, tail } from "./tail.js";
+import { recordsOf, tail } from "./tail.js";
 import type { CallOptions } from "./wait.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -21,15 +22,11 @@ export interface Config {
   token?: string;
   /** For https endpoints, such as { ca }. The default trusts Node's authorities. */
   tls?: ConnectionOptions;
+  /** The only log that the client will write to or read, as `weir status` shows it. A validator of another counts as unreachable. */
+  logId: string;
   /**
-   * The only log that the client will write to or read. A validator of another counts as unreachable.
-   * Without it, the client keeps to the log that most of its endpoints hold at its first call.
-   */
-  logId?: string;
-  /**
-   * The epoch that the caller last saw, so that a recovery forced since then is an EpochError.
-   * Without it, that error comes to a write on a log that has ever been recovered, and to a read
-   * that starts past a position that any recovery has given out again.
+   * The epoch in which the caller last wrote, which is by default the first. Writes commit in
+   * no other until acceptEpoch. Readers have no use for it, since each has its own cursor.
    */
   epoch?: number;
   /**
@@ -44,14 +41,16 @@ export interface Config {
 /** A stretch of the log. */
 export interface Query extends Filter {
   /**
+   * Where to go on, as a page or a record gives it, in place of from and epoch. If the log no
+   * longer holds all that was read through it, the read fails with an EpochError.
+   */
+  cursor?: string;
+  /**
    * The first position wanted. The default is the oldest still held. With a filter it is the start of the log:
    * if a trimmed record may match, the read fails with "trimmed", whose firstPosition is where the rest begins.
    */
   from?: number;
-  /**
-   * The epoch in which the positions before from were read, as a page or a record gives it. In any later one the read fails with
-   * an EpochError, whatever the client has accepted. The default is left to the Config and acceptEpoch, which can speak for only one reader.
-   */
+  /** The epoch of from and minPosition, such as an entry's. The default is the first. */
   epoch?: number;
   /** The most records wanted. */
   limit?: number;
@@ -73,12 +72,13 @@ export class Client {
     if (!(timeoutMs > 0 && timeoutMs <= LONGEST_TIMER_MS)) {
       throw new RangeError(`timeoutMs must be from 1 to ${LONGEST_TIMER_MS}`);
     }
+    if (!logId || logId === NO_LOG) throw new TypeError("the client's configuration needs a logId; `weir status` shows it");
     checkWhole({ epoch });
     // A token that was read from a file ends in a newline.
     this.#token = token?.trim();
     if (/[^!-~]/.test(this.#token ?? "")) throw new TypeError("the token is not one word of ASCII");
     const ring = new Ring(shuffled(endpoints.map((url) => new Endpoint(url, tls))), timeoutMs, onFailure);
-    this.#cluster = new Cluster(ring, logId === undefined ? undefined : parseUuid(logId), epoch);
+    this.#cluster = new Cluster(ring, parseUuid(logId.trim()), epoch || FIRST_EPOCH);
   }
 
   /** Closes the client's connections. Abort any calls first, or they open new ones. */
@@ -86,28 +86,20 @@ export class Client {
     for (const endpoint of this.#cluster.ring.endpoints) endpoint.close();
   }
 
-  /**
-   * The epoch in which a call would begin now, or zero before the first answer. Another task
-   * may raise it, so store the epoch of an entry, record or page with its position.
-   */
+  /** The epoch in which a write would begin now. Another task may change it, so store an entry's own with its position. */
   get epoch(): number {
     return this.#cluster.epoch;
   }
 
-  /**
-   * Lets later calls begin in this epoch, after an EpochError. Calls that are under way keep theirs. If only writers
-   * have had the error, a reader that names no epoch still gets it, should it start past what the recovery kept.
-   */
+  /** Lets later writes begin in the epoch that an EpochError has given as now. Calls that are under way keep theirs. */
   acceptEpoch(epoch: number): void {
     checkWhole({ epoch });
     this.#cluster.acceptEpoch(epoch);
   }
 
   /**
-   * Returns the last position that still holds the record that it held in an earlier
-   * epoch, such as an EpochError's known. A reader undoes what it read past that
-   * position, and a gateway sends again what committed past it. It is zero if the
-   * log cannot tell, and Infinity for the present epoch.
+   * Returns the last position that still holds the record that it held in another epoch, such as an EpochError's known.
+   * A gateway sends again what committed past it. It is zero if the log cannot tell, and Infinity for the present epoch.
    */
   async keptThrough(epoch: number, { signal }: CallOptions = {}): Promise<number> {
     checkWhole({ epoch });
@@ -116,7 +108,7 @@ export class Client {
 
   /** Asks a validator who it is. Its logId is all zeros until the log is founded. */
   info({ signal }: CallOptions = {}): Promise<Info> {
-    return this.#cluster.ring.ask(signal, (endpoint) => this.#cluster.info(endpoint, 0, signal));
+    return this.#cluster.ring.ask(signal, (endpoint) => this.#cluster.info(endpoint, signal));
   }
 
   /** Returns a writer for the gateway that the key names. */
@@ -129,28 +121,21 @@ export class Client {
    * follows: the reader is at the end once next is past last. With a filter, a page
    * may be empty, and a record that commits later may still be in its range.
    *
-   * To go on, give the page's next and epoch in the next query.
+   * To go on, give the page's cursor in the next query.
    */
-  async read({ from = 0, epoch = 0, limit = 0, minPosition = 0, ...picked }: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
-    checkWhole({ from, epoch, limit, minPosition });
-    const filter = toParameters(picked);
-    const query = { from, limit, min_position: minPosition, ...filter };
-    const reading = this.#cluster.beginReading(epoch);
-    const convert = (json: PageJson, readIn: number) => {
-      const page = toPage(json, readIn);
-      positionAfter(page, from, filter);
-      return page;
-    };
-    const request = { path: "/v1/records", query, token: this.#token };
-    const leave = this.#cluster.takeBookmark(reading, from, filter);
-    try {
-      const page = await this.#cluster.read(reading, from, signal, () => request, convert);
-      leave(page.next);
-      return page;
-    } catch (error) {
-      leave(0, error);
-      throw error;
-    }
+  async read(query: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
+    const { limit = 0, minPosition = 0 } = query;
+    checkWhole({ limit, minPosition });
+    const start = startOf(query);
+    const filter = toParameters(query);
+    return this.#cluster.ask({
+      path: "/v1/records",
+      query: { ...startParameters(start), limit, min_position: minPosition, ...filter },
+      token: this.#token,
+      signal,
+      convert: (json: PageJson) => toPage(json, this.#cluster.logId, start, filter),
+      convertError: (error, epoch) => asEpochError(error, start, epoch),
+    });
   }
 
   /**
@@ -160,11 +145,11 @@ export class Client {
    */
   async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
     const request = { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, token: this.#token };
-    return this.#cluster.read(this.#cluster.beginLookup(), 0, signal, () => request, toRecord).catch(absent);
+    return this.#cluster.ask({ ...request, signal, convert: toRecord }).catch(absent);
   }
 
   /**
-   * Yields every record from a position on, once each and in order, waiting for
+   * Yields every record from a position on, or after a cursor, once each and in order, waiting for
    * new ones. Position zero means the oldest still held.
    *
    * It outlasts any outage by resuming at another validator. It also leaves one
@@ -172,28 +157,27 @@ export class Client {
    * just like an idle one. It throws only what retrying cannot cure: the signal's
    * reason, an EpochError, a WrongLogError or a GapError from every endpoint, or an
    * ApiError such as "trimmed".
-   *
-   * It keeps to one epoch: the one given, as in a Query, or else the one that the client has accepted now.
    */
-  tail(from = 0, { epoch, signal }: CallOptions & Pick<Query, "epoch"> = {}): AsyncIterableIterator<LogRecord> {
-    return recordsOf(this.tailFiltered({ from, epoch }, { signal }));
+  tail(start: number | string = 0, { epoch, signal }: CallOptions & Pick<Query, "epoch"> = {}): AsyncIterableIterator<ReadRecord> {
+    return recordsOf(this.tailFiltered(typeof start === "string" ? { cursor: start, epoch } : { from: start, epoch }, { signal }));
   }
 
   /**
    * As tail, for the records that a filter picks. It yields pages, so that a reader of rare records can
-   * store how far it has looked: a page may be empty, and its next is the position to resume from.
+   * store how far it has looked: a page may be empty, and its cursor is where to resume.
    *
    * It never ends by itself, since a record of any time may yet commit.
-   * Nothing less proves that the range is complete.
    */
-  tailFiltered(
-    { from = 0, epoch = 0, ...picked }: Filter & Pick<Query, "from" | "epoch">,
-    { signal }: CallOptions = {},
-  ): AsyncIterableIterator<Page> {
-    checkWhole({ from, epoch });
-    const filter = toParameters(picked);
-    return tail(this.#cluster, this.#cluster.beginReading(epoch), from, filter, this.#token, signal);
+  tailFiltered(query: Omit<Query, "limit" | "minPosition">, { signal }: CallOptions = {}): AsyncIterableIterator<Page> {
+    return tail(this.#cluster, startOf(query), toParameters(query), this.#token, signal);
   }
+}
+
+function startOf({ cursor, from = 0, epoch = 0 }: Query): Start {
+  checkWhole({ from, epoch });
+  if (cursor === undefined) return { cursor, from, epoch };
+  if (from || epoch) throw new TypeError("a cursor says where to read and in which epoch, so leave out from and epoch");
+  return startAfter(cursor);
 }
 
 /** Without this, a position that is NaN would quietly read from the start, and such an epoch would hide a recovery. */

@@ -1,56 +1,35 @@
-// What reads and writes share: the endpoints, and which log and epoch they must serve.
+// What reads and writes share: the endpoints, the log that they must serve, and the epoch of the writes.
 
-import { type Info, type InfoJson, isDrill, keptAlways, keptSince, NO_LOG, toInfo } from "./api.js";
-import { Bookmarks, type Leave } from "./bookmarks.js";
+import { type Info, type InfoJson, keptSince, NO_LOG, toInfo } from "./api.js";
 import type { Endpoint, Request } from "./endpoint.js";
-import { ApiError, EpochError, permanent, StrangerError, UnreachableError } from "./errors.js";
-import type { FilterParameters } from "./filter.js";
+import { ApiError, EpochError, permanent, StrangerError } from "./errors.js";
 import type { Ring } from "./ring.js";
 import { RequestLimit } from "./sizes.js";
-import { onAbort } from "./wait.js";
 
-/** The epoch of a log that has never been recovered. */
-const FIRST_EPOCH = 1;
-/** How long a client that was told no log waits for most of its endpoints to name one. */
-const POLL_WAIT_MS = 1000;
-
-/** Who has had an EpochError: a read or tail that named no epoch, or any other call. */
-export type Caller = "reader" | "other";
-
-/** The epochs of one read or tail, which it fixes when it begins. */
-export interface Reading {
-  /** The only one whose answers count. It is zero until the client knows one. */
-  epoch: number;
-  /** The one in which the positions before the start were read, or zero if that may be any. */
-  since: number;
-  caller: Caller;
+/** A request that is safe to repeat, and what to make of its answer. */
+export interface Question<Json, Answer> extends Pick<Request, "path" | "query" | "body" | "token" | "signal"> {
+  /** Is set for a writer, to whom "not found" from another epoch says no more than a record would. */
+  onlyIn?: number;
+  convert: (json: Json, epoch: number) => Answer;
+  convertError?: (error: unknown, epoch: number) => unknown;
 }
 
 export class Cluster {
   readonly requestLimit = new RequestLimit();
-  readonly #bookmarks = new Bookmarks();
   readonly #bulk: Ring<Endpoint>[];
   #bulkTurn = 0;
-  #logId: string | undefined;
-  #info: Info | undefined;
-  #accepted: number; // the epoch that the caller knows of
-  #newest: number; // the highest epoch seen
-  #named: boolean; // whether the caller has given an epoch, in the Config or to acceptEpoch
-  // The epoch of the positions that reads give with none, or zero if that may be any.
-  // It follows #accepted, but not past a recovery of which only others have been told.
-  #readers: number;
-  readonly #told: Record<Caller, number> = { reader: 0, other: 0 };
+  #accepted: number; // the epoch that writes name
+  #newest: number; // #accepted, or one that a working cluster has since shown
+  #info: Info | undefined; // counts only if it is of the newest epoch
+  #met = 0; // the epoch of the validator that last said who it is
 
   constructor(
     readonly ring: Ring<Endpoint>,
-    logId: string | undefined,
+    readonly logId: string,
     epoch: number,
   ) {
     this.#bulk = ring.fanOut();
-    this.#logId = logId;
     this.#accepted = this.#newest = epoch;
-    this.#named = epoch !== 0;
-    this.#readers = epoch;
   }
 
   /** Full requests take turns among the validators, so that no one of them checks all their signatures. */
@@ -66,199 +45,101 @@ export class Cluster {
     return this.#newest;
   }
 
-  /** Undefined until the client has been told a log or has chosen one. */
-  get logId(): string | undefined {
-    return this.#logId;
-  }
-
+  /** See Client.acceptEpoch. */
   acceptEpoch(epoch: number): void {
-    this.#named ||= epoch !== 0;
-    if (this.#told.reader >= epoch || this.#told.other < epoch) this.#readers = Math.max(this.#readers, epoch);
-    this.#accepted = Math.max(this.#accepted, epoch);
-    this.#newest = Math.max(this.#newest, epoch);
+    if (epoch === 0 || epoch === this.#accepted) return;
+    if (!this.#hasEnded(epoch)) this.#accepted = this.#newest = epoch;
+    else if (this.#accepted !== this.#newest) this.#accepted = epoch; // so the next error goes on from there
   }
 
-  /** Notes an error that a call is about to throw, and returns it. */
-  tell(caller: Caller, error: unknown): unknown {
-    if (error instanceof EpochError) this.#told[caller] = Math.max(this.#told[caller], error.now);
-    return error;
+  /** Whether the newest epoch is known to descend from this one. */
+  #hasEnded(epoch: number): boolean {
+    return this.#info?.epoch === this.#newest && epoch !== this.#newest && keptSince(this.#info, epoch) !== undefined;
   }
 
-  /** Takes the epoch that the reader has named, or zero. */
-  beginReading(named: number): Reading {
-    return named ? { epoch: named, since: named, caller: "other" } : { epoch: this.#accepted, since: this.#readers, caller: "reader" };
-  }
-
-  /** See Bookmarks.take. */
-  takeBookmark(reading: Reading, from: number, filter: FilterParameters): Leave {
-    return this.#bookmarks.take(reading, from, filter, this.#named);
-  }
-
-  /** A lookup starts from no position. */
-  beginLookup(): Reading {
-    return { epoch: this.#accepted, since: 0, caller: "other" };
-  }
-
-  /** Asks until an endpoint settles a read. The request is made once the log is known. */
-  async read<Json, Answer>(
-    reading: Reading,
-    from: number,
-    signal: AbortSignal | undefined,
-    requestFor: (logId: string) => Request,
-    convert: (json: Json, epoch: number) => Answer,
-  ): Promise<Answer> {
-    const { ring } = this;
-    try {
-      const info = await this.identity(reading.epoch, signal);
-      const epoch = (reading.epoch ||= info.epoch);
-      const request = { ...requestFor(info.logId), logId: info.logId, timeoutMs: ring.timeoutMs, signal };
-      return await ring.ask(signal, async (endpoint) => {
-        // The client may have yet to hear what the recovery kept.
-        if (from > 1 && this.#info!.epoch < epoch) await this.identify(endpoint, epoch, signal);
-        this.checkStart(reading, from);
-        return convert(await endpoint.call<Json>({ ...request, onEpoch: this.epochCheck(endpoint, epoch, signal) }), epoch);
-      });
-    } catch (error) {
-      throw this.tell(reading.caller, error);
-    }
-  }
-
-  /**
-   * Takes the epoch of an answer, which is zero if it stated none, to a call that belongs
-   * to an epoch. One that has none yet, as zero says, takes the accepted one.
-   */
+  /** Takes the epoch of an answer, which is zero if it stated none, to a writer's call. */
   checkEpoch(call: number, answer: number): void {
-    this.#accepted ||= answer;
-    this.#newest = Math.max(this.#newest, answer);
-    call ||= this.#accepted;
-    if (this.#newest > call) throw new EpochError(call, this.#newest);
-    if (answer !== 0 && answer < call) throw endedEpoch(answer);
+    if (this.#newest !== call) throw new EpochError(call, this.#newest);
+    if (answer !== 0 && answer !== call) throw otherEpoch(answer);
+  }
+
+  /** Asks until an endpoint settles the question. */
+  async ask<Json, Answer>({ onlyIn, convert, convertError, ...request }: Question<Json, Answer>): Promise<Answer> {
+    const { ring, logId } = this;
+    const { signal } = request;
+    if (onlyIn) await this.identity(onlyIn, signal);
+    else if (!this.#met) await ring.ask(signal, (endpoint) => this.meet(endpoint, signal));
+    return ring.ask(signal, async (endpoint) => {
+      let epoch = onlyIn ?? this.#met;
+      const onEpoch = async (stated: number, failure: ApiError | undefined) => {
+        if (!stated && failure && !permanent(failure)) return; // it speaks of no epoch of ours
+        epoch = await this.answeredIn(endpoint, onlyIn, epoch, stated, signal);
+        if (onlyIn) this.checkEpoch(onlyIn, epoch);
+      };
+      try {
+        const json = await endpoint.call<Json>({ ...request, logId, timeoutMs: ring.timeoutMs, onEpoch });
+        return convert(json, epoch);
+      } catch (error) {
+        throw convertError ? convertError(error, epoch) : error;
+      }
+    });
   }
 
   /**
-   * Returns the epoch of an answer, given the newest that was known before its request. A proxy may drop the headers that state
-   * the epoch and name the log, so an answer with no epoch, or a higher one, counts only once the endpoint has said whose it is.
+   * Returns the epoch of an answer, given a writer's own and the one that was expected before the request. A proxy may drop the headers
+   * that state the epoch and name the log, so an answer with no epoch, or another, counts only once the endpoint has said whose it is.
    */
-  async answeredIn(endpoint: Endpoint, call: number, before: number, stated: number, signal: AbortSignal | undefined): Promise<number> {
-    if (stated !== 0 && stated <= before) return stated;
-    const info = this.#checkLog(await this.#askInfo(endpoint, signal));
-    if (stated !== 0 || info.epoch === before) return stated || before;
-    this.checkEpoch(call, info.epoch);
+  async answeredIn(endpoint: Endpoint, call: number | undefined, before: number, stated: number, signal: AbortSignal | undefined): Promise<number> {
+    if (stated === before) return stated;
+    const { epoch } = await this.meet(endpoint, signal);
+    if (stated !== 0 || epoch === before) return stated || before;
+    if (call) this.checkEpoch(call, epoch);
     throw new Error("the answer states no epoch, and the log's has changed");
-  }
-
-  /** For a read that is about to be sent. "Not found" from another epoch is no more to be believed than a record. */
-  epochCheck(endpoint: Endpoint, call: number, signal: AbortSignal | undefined): NonNullable<Request["onEpoch"]> {
-    const before = this.#newest;
-    return async (stated, failure) => {
-      if (stated || !failure || permanent(failure)) this.checkEpoch(call, await this.answeredIn(endpoint, call, before, stated, signal));
-    };
-  }
-
-  /**
-   * Stops a reader if a recovery has given out again a position before its start.
-   * The client must have learned the log's identity in the reader's epoch.
-   */
-  checkStart({ epoch, since }: Reading, from: number): void {
-    const info = this.#info!;
-    const [kept, known] = since ? [keptSince(info, since), since] : keptAlways(info);
-    if (known < epoch && from - 1 > kept) throw new EpochError(known, info.epoch);
-  }
-
-  /**
-   * Stops a writer that has never said which epoch it knows, if the log has had a
-   * recovery. That may have lost what the program wrote before it last started.
-   */
-  checkWriter(): void {
-    if (!this.#named && this.#info && this.#info.epoch > FIRST_EPOCH) throw new EpochError(FIRST_EPOCH, this.#info.epoch);
   }
 
   /** See Client.keptThrough. */
   keptThrough(epoch: number, signal: AbortSignal | undefined): Promise<number> {
     return this.ring.ask(signal, async (endpoint) => {
-      const info = await this.identify(endpoint, 0, signal).catch((error: unknown) => {
-        if (error instanceof EpochError && this.#info) return this.#info;
-        throw error;
-      });
-      if (info.epoch < this.#newest) throw endedEpoch(info.epoch);
-      return keptSince(info, epoch);
+      const info = await this.meet(endpoint, signal);
+      if (info.epoch !== this.#newest) throw otherEpoch(info.epoch);
+      return keptSince(info, epoch) ?? 0;
     });
   }
 
-  /** Returns what is known of the log, asking only the first time. The call's epoch is as in checkEpoch. */
+  /** Returns what a writer's call must know of the log. It asks only once in each epoch. */
   async identity(call: number, signal: AbortSignal | undefined): Promise<Info> {
-    if (!this.#info) return this.ring.ask(signal, (endpoint) => this.identify(endpoint, call, signal));
-    this.checkEpoch(call, 0);
-    return this.#info;
+    if (this.#info?.epoch === this.#newest) {
+      this.checkEpoch(call, 0);
+      return this.#info;
+    }
+    return this.ring.ask(signal, async (endpoint) => {
+      const info = await this.meet(endpoint, signal);
+      this.checkEpoch(call, info.epoch);
+      return info;
+    });
   }
 
-  /** Checks that a validator serves the log and the epoch that a call expects. */
-  async identify(endpoint: Endpoint, call: number, signal: AbortSignal | undefined): Promise<Info> {
-    const info = await this.info(endpoint, call, signal);
+  /** Checks that a validator holds the client's log. */
+  async meet(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
+    const info = await this.info(endpoint, signal);
     if (info.logId !== NO_LOG) return info;
     const message = `validator ${info.validator} has no log yet; a new cluster needs \`weir found\``;
     throw new ApiError(503, { reason: "catching_up", message });
   }
 
-  /** As identify, but a validator with no log passes. */
-  async info(endpoint: Endpoint, call: number, signal: AbortSignal | undefined): Promise<Info> {
-    const info = await this.#askInfo(endpoint, signal);
+  /** As meet, but a validator with no log passes. */
+  async info(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
+    const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.ring.timeoutMs, signal }));
     if (info.logId === NO_LOG) return info;
-    if (!this.#logId) {
-      // The first validator to answer may be a stranger.
-      const chosen = this.ring.endpoints.length > 1 ? await this.#commonestLog(signal) : info.logId;
-      if (isDrill(chosen)) throw new StrangerError(`log ${chosen} is a restore drill, which only a client that names it may read`);
-      this.#logId ??= chosen;
+    if (info.logId !== this.logId) throw new StrangerError(`validator ${info.validator} holds log ${info.logId}, not ${this.logId}`);
+    this.#met = info.epoch;
+    // An old folder, or one that was restored by mistake, answers too. Its epoch must move no writer.
+    if (info.epoch === this.#newest || !(info.epochUnconfirmed || this.#hasEnded(info.epoch))) {
+      this.#info = info;
+      this.#newest = info.epoch;
     }
-    this.#checkLog(info);
-    if (info.epoch >= (this.#info?.epoch ?? 0)) this.#info = info;
-    this.checkEpoch(call, info.epoch);
     return info;
-  }
-
-  #checkLog(info: Info): Info {
-    if (info.logId !== this.#logId) throw new StrangerError(`validator ${info.validator} holds log ${info.logId}, not ${this.#logId}`);
-    return info;
-  }
-
-  async #askInfo(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
-    return toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.ring.timeoutMs, signal }));
-  }
-
-  /** Asks all endpoints at once. Once the wait is over, it makes do with the answers that it has. */
-  #commonestLog(caller: AbortSignal | undefined): Promise<string> {
-    const { endpoints, timeoutMs } = this.ring;
-    const poll = new AbortController();
-    const forget = onAbort(caller, () => poll.abort());
-    const votes = new Map<string, number>();
-    let left = endpoints.length;
-    let waited = false;
-    let timer: NodeJS.Timeout;
-    return new Promise<string>((resolve, reject) => {
-      const count = () => {
-        const [[leader, most] = ["", 0], [, next] = ["", 0]] = [...votes].sort((a, b) => b[1] - a[1]);
-        if (most > next && (most > endpoints.length / 2 || waited || left === 0)) resolve(leader);
-        else if (left === 0) reject(new UnreachableError("the endpoints do not agree on one log; name the one that you mean by its ID"));
-      };
-      timer = setTimeout(() => {
-        waited = true;
-        count();
-      }, Math.min(POLL_WAIT_MS, timeoutMs / 2));
-      for (const endpoint of endpoints) {
-        void this.#askInfo(endpoint, poll.signal)
-          .then(({ logId }) => logId, () => NO_LOG)
-          .then((logId) => {
-            left--;
-            if (logId !== NO_LOG) votes.set(logId, (votes.get(logId) ?? 0) + 1);
-            count();
-          });
-      }
-    }).finally(() => {
-      clearTimeout(timer);
-      forget();
-      poll.abort();
-    });
   }
 }
 
-const endedEpoch = (epoch: number) => new Error(`the validator is still in epoch ${epoch}, which a forced recovery ended`);
+const otherEpoch = (epoch: number) => new Error(`the validator is in epoch ${epoch}, which has ended or takes no writes yet`);

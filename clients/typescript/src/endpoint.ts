@@ -28,6 +28,7 @@ const FINAL_REASONS: Record<number, string[]> = {
   401: ["unauthorized", "unknown_gateway", "unknown_key", "retired_key", "bad_signature"],
   403: ["forbidden"],
   404: ["not_found"],
+  409: ["wrong_epoch"],
   410: ["trimmed", "too_old"],
 };
 
@@ -40,7 +41,7 @@ export interface Request {
   token?: string;
   /** The log that is meant. A validator of another turns the request away unread. */
   logId?: string;
-  /** The epoch that writes are meant for. A validator in a later one refuses them. */
+  /** The epoch that writes are meant for. A validator in another refuses them. */
   epoch?: number;
   /** The value of Weir-Outbox. */
   outbox?: string;

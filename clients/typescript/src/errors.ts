@@ -11,6 +11,8 @@ export class ApiError extends Error {
   readonly scope: string | undefined;
   /** With the reason "trimmed", the oldest record still held. */
   readonly firstPosition: number | undefined;
+  /** @internal With the reason "wrong_epoch", where a reader can go on. */
+  readonly cursor: string | undefined;
 
   constructor(
     readonly status: number,
@@ -23,6 +25,7 @@ export class ApiError extends Error {
     this.retryAfterMs = body.retry_after_ms;
     this.scope = body.scope;
     this.firstPosition = body.first_position;
+    this.cursor = body.cursor;
   }
 }
 
@@ -54,10 +57,9 @@ export class GapError extends Error {
 }
 
 /**
- * An operator forced a recovery, which may have lost acknowledged writes and
- * given their positions to others. Writes and reads fail with this until the
- * caller has put its records right, with the help of Client.keptThrough, and
- * calls Client.acceptEpoch.
+ * The log has begun a new epoch, as a restore does. That may have lost acknowledged writes, and given their
+ * positions to others. A writer's calls fail with this until it has put its records right, with the help of
+ * Client.keptThrough, and calls Client.acceptEpoch. A reader gets it only if a record that it has read may be gone.
  */
 export class EpochError extends Error {
   override readonly name = "EpochError";
@@ -65,8 +67,11 @@ export class EpochError extends Error {
   constructor(
     readonly known: number,
     readonly now: number,
+    /** For a reader that named its start: it undoes what it has read after the position, and goes on from the cursor. */
+    readonly resume?: { position: number; cursor: string },
   ) {
-    super(`the log's epoch rose from ${known} to ${now}: a forced recovery may have lost acknowledged writes`);
+    const advice = resume ? `; undo what was read after position ${resume.position}, and go on from the cursor ${resume.cursor}` : "";
+    super(`the log has gone from epoch ${known} to epoch ${now}, which may have lost acknowledged writes${advice}`);
   }
 }
 
@@ -100,6 +105,7 @@ const REFUSALS = new Set([
   "catching_up",
   "repairing",
   "upgrade_needed",
+  "wrong_epoch",
 ]);
 
 /** What an error for a whole request means for each write in it. */

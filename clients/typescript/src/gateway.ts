@@ -19,7 +19,7 @@ export class Gateway {
 
   /** @internal */
   constructor(cluster: Cluster, key: Key) {
-    if (isDrill(cluster.logId ?? "")) throw new Error(`log ${cluster.logId} is a restore drill, which takes no writes`);
+    if (isDrill(cluster.logId)) throw new Error(`log ${cluster.logId} is a restore drill, which takes no writes`);
     const checkIns = new CheckIns();
     const throttle = new Throttle(cluster.ring.timeoutMs, () => checkIns.sendIfDue(this.#sender));
     this.#sender = { cluster, key, throttle, outbox: new OutboxReporter(), checkIns };
@@ -99,20 +99,19 @@ export class Gateway {
 
   /**
    * As Client.lookup for the gateway's own writes, and needs no token. The key must not
-   * be retired, and finds what the gateway's earlier keys wrote as well.
+   * be retired, and finds what the gateway's earlier keys wrote as well. It throws an EpochError if a write would.
    */
   async lookup(id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
     const { cluster, key } = this.#sender;
-    const request = (logId: string) => {
-      const signature = key.signLookup(logId, id).toString("base64");
-      return { path: "/v1/lookup/own", body: JSON.stringify({ gateway: key.gateway, id: parseUuid(id), signature, key_version: key.version }) };
-    };
-    return cluster.read(cluster.beginLookup(), 0, signal, request, toRecord).catch(absent);
+    const signature = key.signLookup(cluster.logId, id).toString("base64");
+    const body = JSON.stringify({ gateway: key.gateway, id: parseUuid(id), signature, key_version: key.version });
+    return cluster.ask({ path: "/v1/lookup/own", body, signal, onlyIn: cluster.epoch, convert: toRecord }).catch(absent);
   }
 
-  /** Fixes the epoch of a call that begins now. #identify fills in what the client does not know yet. */
+  /** Fixes the epoch of a call that begins now. */
   #target(epoch = 0): Target {
-    return { logId: "", epoch: epoch || this.#sender.cluster.epoch };
+    const { cluster } = this.#sender;
+    return { logId: cluster.logId, epoch: epoch || cluster.epoch };
   }
 
   /** Runs one call, and returns the error that ended it, if any. */
@@ -128,7 +127,7 @@ export class Gateway {
     } catch (recovery) {
       cause = recovery; // before any other, since it may have undone the entries that read as committed
     }
-    return cluster.tell("other", cause);
+    return cause;
   }
 
   async #runInOrder(all: Entry[], patient: boolean, signal: AbortSignal | undefined): Promise<unknown> {
@@ -208,13 +207,11 @@ export class Gateway {
     }
   }
 
-  /** Completes a call's target. If it cannot, it tells the entries why. */
+  /** Checks that the log is in the call's epoch, and takes the key. If not, it tells the entries why. */
   async #identify(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
     const { cluster, key } = this.#sender;
     try {
-      const { logId, epoch, signatures } = await cluster.identity(target.epoch, signal);
-      cluster.checkWriter();
-      Object.assign(target, { logId, epoch: target.epoch || epoch });
+      const { signatures } = await cluster.identity(target.epoch, signal);
       if (signatures === key.scheme) return;
       const message = `the log takes ${signatures} signatures, and this key makes ${key.scheme} ones`;
       throw new ApiError(401, { reason: "bad_signature", message });

@@ -1,4 +1,4 @@
-export { type Info, type LogRecord, type Outcome, type Page, type Recovery, type Result, type Scheme, MAX_PAYLOAD_BYTES } from "./api.js";
+export { type Info, type LogRecord, type Outcome, type Page, type ReadRecord, type Recovery, type Result, type Scheme, MAX_PAYLOAD_BYTES } from "./api.js";
 export { Client, type Config, type Query } from "./client.js";
 export { deriveId } from "./derive.js";
 export { Entry, newId } from "./entry.js";

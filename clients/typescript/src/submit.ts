@@ -111,7 +111,7 @@ async function submitTo(
     cluster.checkEpoch(call, epoch);
     return attempt;
   } catch (error) {
-    // Results from the newest epoch stand. Those from an older one may have been undone.
+    // Results from the newest epoch stand. Those from another may have been undone.
     return error instanceof EpochError && epoch === error.now ? { ...attempt, error } : failed(error);
   }
 }

@@ -1,78 +1,56 @@
-import { type LogRecord, type Page, type PageJson, type RecordJson, toPage, toRecord } from "./api.js";
-import type { Cluster, Reading } from "./cluster.js";
+import type { Page, PageJson, ReadRecord, RecordJson } from "./api.js";
+import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
 import type { FilterParameters } from "./filter.js";
+import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
 import { STRANGER_ROUNDS } from "./ring.js";
 import { onAbort, pauseAfterRound } from "./wait.js";
 
-/** Checks that a page starts where one is due, unless that is zero, and returns where the next is. Only a filter may skip positions. */
-export function positionAfter(page: Page, due: number, filter: FilterParameters): number {
-  for (const { position } of page.records) {
-    if (position < due || (position > due && due !== 0 && !filter)) {
-      throw new GapError(`gap in the log: position ${position} came where ${due} was due`);
-    }
-    due = position + 1;
-  }
-  return filter ? Math.max(due, page.next) : due;
-}
-
-export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<LogRecord, void> {
+export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<ReadRecord, void> {
   for await (const page of pages) for (const record of page.records) yield record;
 }
 
 /** Reads a record, or a line that says how far a filtered tail has looked. */
-function parseLine(line: string, epoch: number): Page {
+function parseLine(line: string): PageJson {
   const json = JSON.parse(line) as RecordJson | PageJson;
-  if ("next" in json) return toPage(json, epoch);
-  return { records: [toRecord(json, epoch)], next: json.position + 1, last: json.position, undated: 0, epoch };
+  return "next" in json ? json : { records: [json], next: json.position + 1, last: json.position, cursor: json.cursor };
 }
 
 /** See Client.tail. */
 export async function* tail(
   cluster: Cluster,
-  reading: Reading,
-  from: number,
+  start: Start,
   filter: FilterParameters,
   token: string | undefined,
   signal: AbortSignal | undefined,
 ): AsyncGenerator<Page, void> {
   const round = cluster.ring.round();
-  let next = from;
   let failures = 0;
   let gaps = 0;
   let strangers = 0;
-  let failure: unknown;
-  const leave = cluster.takeBookmark(reading, from, filter);
-  try {
-    for (;;) {
-      for (const { endpoint, turn } of round) {
-        const began = performance.now();
-        const before = next;
-        try {
-          for await (const page of follow(cluster, endpoint, reading, next, filter, token, signal)) {
-            next = page.next;
-            failures = gaps = strangers = 0;
-            cluster.ring.heard(turn);
-            yield page;
-          }
-          strangers = 0;
-        } catch (error) {
-          if (signal?.aborted && next === before) cluster.ring.gaveUp(turn, began, undefined); // the log may only be idle
-          signal?.throwIfAborted();
-          if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw cluster.tell(reading.caller, error);
-          if (!(error instanceof StrangerError)) strangers = 0;
-          else if (++strangers === STRANGER_ROUNDS * round.length) throw new WrongLogError(error);
-          cluster.ring.onFailure(error);
-          if (++failures % round.length === 0) await pauseAfterRound(signal);
+  for (;;) {
+    for (const { endpoint, turn } of round) {
+      const began = performance.now();
+      const before = start.from;
+      try {
+        for await (const page of follow(cluster, endpoint, start, filter, token, signal)) {
+          start = startAfter(page.cursor);
+          failures = gaps = strangers = 0;
+          cluster.ring.heard(turn);
+          yield page;
         }
+        strangers = 0;
+      } catch (error) {
+        if (signal?.aborted && start.from === before) cluster.ring.gaveUp(turn, began, undefined); // the log may only be idle
+        signal?.throwIfAborted();
+        if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw error;
+        if (!(error instanceof StrangerError)) strangers = 0;
+        else if (++strangers === STRANGER_ROUNDS * round.length) throw new WrongLogError(error);
+        cluster.ring.onFailure(error);
+        if (++failures % round.length === 0) await pauseAfterRound(signal);
       }
     }
-  } catch (error) {
-    failure = error;
-    throw error;
-  } finally {
-    leave(next === from ? 0 : next, failure);
   }
 }
 
@@ -80,39 +58,33 @@ export async function* tail(
 async function* follow(
   cluster: Cluster,
   endpoint: Endpoint,
-  reading: Reading,
-  from: number,
+  start: Start,
   filter: FilterParameters,
   token: string | undefined,
   caller: AbortSignal | undefined,
 ): AsyncGenerator<Page, void> {
   // Positions mean nothing in another log, such as one founded at the same address.
-  const info = await cluster.identify(endpoint, reading.epoch, caller);
-  const epoch = (reading.epoch ||= info.epoch);
-  cluster.checkStart(reading, from);
-  reading.since = epoch; // for every later position
+  const info = await cluster.meet(endpoint, caller);
   caller?.throwIfAborted();
 
   const stream = new AbortController();
   const stop = () => stream.abort();
   const forget = onAbort(caller, stop);
   let quiet = setTimeout(stop, cluster.ring.timeoutMs);
-  const onEpoch = cluster.epochCheck(endpoint, epoch, stream.signal);
   try {
-    const request = { path: "/v1/tail", query: { from, ...filter }, token, logId: info.logId, signal: stream.signal, onEpoch };
+    const request = { path: "/v1/tail", query: { ...startParameters(start), ...filter }, token, logId: info.logId, signal: stream.signal };
     for await (const line of endpoint.lines(request, () => quiet.refresh())) {
       caller?.throwIfAborted();
-      cluster.checkEpoch(epoch, 0); // another call may have seen a newer one
-      const page = parseLine(line, epoch);
-      page.next = positionAfter(page, from, filter);
-      if (page.next === from && page.undated === 0) continue; // a keep-alive does not show that the validator is current
-      from = page.next;
+      const page = toPage(parseLine(line), info.logId, start, filter);
+      const news = page.records.length + page.undated > 0 || (filter && page.next > start.from);
+      if (!news) continue; // a keep-alive does not show that the validator is current
+      start = startAfter(page.cursor);
       clearTimeout(quiet); // a slow reader is not a quiet validator
       yield page;
       quiet = setTimeout(stop, cluster.ring.timeoutMs);
     }
   } catch (error) {
-    if (!stream.signal.aborted || caller?.aborted) throw error;
+    if (!stream.signal.aborted || caller?.aborted) throw asEpochError(error, start, info.epoch);
   } finally {
     clearTimeout(quiet);
     forget();

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, Entry, EpochError, type Gateway } from "../src/index.js";
 
 interface View {
-  epoch: number;
+  cursor?: string;
   ids: string[];
 }
 
@@ -24,11 +24,12 @@ export class Crowd {
 
   async run(): Promise<{ entries: Entry[]; views: string[][] }> {
     const reading = new AbortController();
-    const views: View[] = [0, 1, 2, 3].map(() => ({ epoch: 1, ids: [] }));
+    const views: View[] = [0, 1, 2, 3].map(() => ({ ids: [] }));
     const readers = views.map((view, i) => this.#read(view, i % 2 === 0, reading.signal));
     const written = async () => {
       await Promise.all([1, 1, 300, 1, 1, 300].map((size) => this.#write(size)));
-      while (!views.every(({ epoch, ids }) => epoch === this.#epoch && ids.length >= this.#committed.length)) await sleep(10, 0, this.options);
+      const last = this.#committed.reduce((a, b) => (a.result.position! > b.result.position! ? a : b));
+      while (!views.every(({ ids }) => ids[last.result.position! - 1] === last.id)) await sleep(10, 0, this.options);
     };
     await Promise.all([written().finally(() => reading.abort()), ...readers]);
     return { entries: this.#committed, views: views.map(({ ids }) => ids) };
@@ -52,7 +53,7 @@ export class Crowd {
       this.#committed = this.#committed.concat(batch);
       return;
     }
-    if (failure instanceof EpochError && failure.now > this.#epoch) {
+    if (failure instanceof EpochError && failure.known === this.#epoch) {
       const kept = await this.#keptThrough(this.#epoch);
       this.#unsent = this.#unsent.concat(this.#committed.filter(({ result }) => result.position! > kept));
       this.#committed = this.#committed.filter(({ result }) => result.position! <= kept);
@@ -72,14 +73,17 @@ export class Crowd {
 
   async #read(view: View, tails: boolean, signal: AbortSignal): Promise<void> {
     for (; !signal.aborted; await sleep(20)) {
-      const query = { from: view.ids.length + 1, epoch: view.epoch };
+      const query = { cursor: view.cursor };
       try {
         const pages = tails ? this.client.tailFiltered(query, { signal }) : [await this.client.read(query, { signal })];
-        for await (const page of pages) for (const { id } of page.records) view.ids.push(id);
+        for await (const page of pages) {
+          for (const { id } of page.records) view.ids.push(id);
+          view.cursor = page.cursor;
+        }
       } catch (error) {
         if (!(error instanceof EpochError)) continue; // an outage
-        view.ids.length = Math.min(view.ids.length, await this.#keptThrough(view.epoch));
-        view.epoch = error.now;
+        view.ids.length = error.resume!.position;
+        view.cursor = error.resume!.cursor;
       }
     }
   }

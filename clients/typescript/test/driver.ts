@@ -23,10 +23,11 @@ interface Request {
   token?: string;
   ca_file?: string;
   key_file: string;
-  log_id?: string;
+  log_id: string;
   epoch: number;
   timeout_ms?: number;
   entries: EntryJson[];
+  cursor?: string;
   from?: number;
   limit?: number;
   min_position?: number;
@@ -40,6 +41,7 @@ interface Response {
   epoch?: number;
   entries?: object[];
   records: object[];
+  cursor?: string;
   next?: number;
   last?: number;
   views?: string[][];
@@ -64,7 +66,7 @@ function toEntry({ id, payload, in_doubt, never_sent, reference, created, void: 
 }
 
 async function call(request: Request, response: Response): Promise<void> {
-  const { op, from, epoch, limit } = request;
+  const { op, cursor, from, epoch, limit } = request;
   const options = { signal: AbortSignal.timeout(request.deadline_ms) };
   switch (op) {
     case "open": {
@@ -85,7 +87,7 @@ async function call(request: Request, response: Response): Promise<void> {
       });
     }
     case "read": {
-      const page = await client.read({ from, epoch, limit, minPosition: request.min_position, gateway: request.gateway }, options);
+      const page = await client.read({ cursor, from, epoch, limit, minPosition: request.min_position, gateway: request.gateway }, options);
       Object.assign(response, page, { records: page.records.map(recordJson) });
       return;
     }
@@ -97,8 +99,8 @@ async function call(request: Request, response: Response): Promise<void> {
       return;
     }
     case "tail":
-      for await (const record of client.tail(from, { ...options, epoch })) {
-        response.epoch = record.epoch;
+      for await (const record of client.tail(cursor ?? from, { ...options, epoch })) {
+        Object.assign(response, { epoch: record.epoch, cursor: record.cursor });
         if (response.records.push(recordJson(record)) === limit) break;
       }
       return;
@@ -136,7 +138,7 @@ const recordJson = (record: weir.LogRecord) => ({
 });
 
 function classify(error: unknown): string {
-  if (error instanceof weir.EpochError) return "epoch_rose";
+  if (error instanceof weir.EpochError) return "new_epoch";
   if (error instanceof weir.WrongLogError) return "wrong_log";
   if (error instanceof weir.WriteError) return "uncommitted";
   if (error instanceof weir.ApiError) return error.reason;
@@ -147,7 +149,7 @@ async function answer(request: Request): Promise<Response> {
   const response: Response = { records: [] };
   await call(request, response).catch((error: unknown) => {
     Object.assign(response, { failure: classify(error), message: String(error) });
-    if (error instanceof weir.EpochError) response.epoch = error.now;
+    if (error instanceof weir.EpochError) Object.assign(response, { known: error.known, epoch: error.now, cursor: error.resume?.cursor, last: error.resume?.position });
   });
   return response;
 }

@@ -23,7 +23,12 @@ export type Script = (seen: Seen, response: http.ServerResponse) => unknown;
 
 export const commitAll: Script = ({ writes }) => ({ results: writes.map((_, i) => ({ outcome: "committed", position: i + 1 })) });
 
-export const recordAt = (position: number) => ({ position, gateway: "shop", id: LOG_ID, payload: "aGk=", signature: "" });
+export const cursorAt = (position: number, epoch = 1) => `${position}.4.${epoch}.${LOG_ID.replaceAll("-", "")}`;
+
+/** The end of a page, or a line that says how far a tail has looked. */
+export const endAt = (next: number, last: number) => ({ next, last, cursor: cursorAt(next - 1) });
+
+export const recordAt = (position: number) => ({ position, cursor: cursorAt(position), gateway: "shop", id: LOG_ID, payload: "aGk=", signature: "" });
 
 /** Starts a validator that answers /v1/info and check-ins itself, and everything else by the script. */
 export async function fake(t: TestContext, script: Script): Promise<{ url: string; seen: Seen[]; checkIns: string[]; stop(): void }> {
@@ -52,7 +57,7 @@ export async function fake(t: TestContext, script: Script): Promise<{ url: strin
 /** Starts a fake validator, and a client of it. */
 export async function connect(t: TestContext, script: Script, config: Partial<Config> = {}) {
   const validator = await fake(t, script);
-  const client = new Client({ endpoints: [validator.url], token: "secret", ...config });
+  const client = new Client({ endpoints: [validator.url], logId: LOG_ID, token: "secret", ...config });
   t.after(() => client.close());
   return { ...validator, client, gateway: client.gateway(key) };
 }

@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { connect, recordAt } from "./fake.js";
+import { connect, cursorAt, endAt, recordAt } from "./fake.js";
 
 const lines = (...values: unknown[]) => values.map((value) => `${JSON.stringify(value)}\n`).join("");
 
 test("a filtered page may skip positions, and its records have a time or null", async (t) => {
   const records = [{ ...recordAt(3), time: null }, { ...recordAt(9), time: "2030-01-31T17:00:00.250Z" }];
-  const { client, seen } = await connect(t, () => ({ records, next: 20, last: 30, undated: 2 }));
+  const { client, seen } = await connect(t, () => ({ records, ...endAt(20, 30), undated: 2 }));
   const page = await client.read({ since: new Date("2030-01-01"), createdUntil: new Date("2030-02-01"), gateway: "shop" });
   assert.deepEqual(page.records.map((record) => record.time), [null, new Date("2030-01-31T17:00:00.250Z")]);
   assert.deepEqual([page.next, page.undated], [20, 2]);
@@ -27,14 +27,14 @@ test("a bad filter is turned down before it is sent", async (t) => {
 
 test("a filtered tail resumes where it had looked", async (t) => {
   const { client, seen } = await connect(t, (_, response) => {
-    if (seen.length === 1) response.end(lines(recordAt(7), { next: 500, last: 900 }));
+    if (seen.length === 1) response.end(lines(recordAt(7), endAt(500, 900)));
     else if (seen.length === 2) response.writeHead(502).end();
-    else response.write(lines({ next: 500, last: 900 }, recordAt(800), { next: 801, last: 900, undated: 2 }));
+    else response.write(lines(endAt(500, 900), recordAt(800), { ...endAt(801, 900), undated: 2 }));
   });
   const pages = [];
   for await (const { records, next, undated } of client.tailFiltered({ gateway: "shop" })) {
     if (pages.push(`${records.length} ${next} ${undated}`) === 4) break;
   }
   assert.deepEqual(pages, ["1 8 0", "0 500 0", "1 801 0", "0 801 2"]);
-  assert.deepEqual(seen.map(({ url }) => url.searchParams.get("from")), [null, "500", "500"]);
+  assert.deepEqual(seen.map(({ url }) => url.searchParams.get("cursor")), [null, cursorAt(499), cursorAt(499)]);
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
 import { Client, Entry, MAX_PAYLOAD_BYTES, WriteError } from "../src/index.js";
-import { commitAll, connect, fake, key, type Script } from "./fake.js";
+import { commitAll, connect, endAt, fake, key, LOG_ID, type Script } from "./fake.js";
 
 const entries = (count: number, bytes = 10) => Array.from({ length: count }, () => new Entry(Buffer.alloc(bytes)));
 
@@ -88,7 +88,7 @@ test("writes leave a validator that is at a limit of its own", async (t) => {
     full ??= seen.headers.host;
     return (seen.headers.host === full ? status(503, '{"outcome":"refused","reason":"over_capacity"}') : commitAll)(seen, response);
   };
-  const client = new Client({ endpoints: [(await fake(t, script)).url, (await fake(t, script)).url] });
+  const client = new Client({ logId: LOG_ID, endpoints: [(await fake(t, script)).url, (await fake(t, script)).url] });
   t.after(() => client.close());
   await assert.rejects(client.gateway(key).tryWrite(new Entry("x")), /refused: over_capacity/);
   await client.gateway(key).tryWrite(new Entry("y"));
@@ -96,7 +96,7 @@ test("writes leave a validator that is at a limit of its own", async (t) => {
 
 test("a failed TLS handshake is unreachable", async (t) => {
   const { url } = await fake(t, commitAll);
-  await assert.rejects(new Client({ endpoints: [url.replace("http", "https")] }).info(), { name: "UnreachableError" });
+  await assert.rejects(new Client({ logId: LOG_ID, endpoints: [url.replace("http", "https")] }).info(), { name: "UnreachableError" });
 });
 
 test("requests stay under a proxy's limit, and carry no token", async (t) => {
@@ -149,18 +149,16 @@ test("a repeated call skips what has committed", async (t) => {
   assert.deepEqual(seen.map(({ writes }) => writes.map(({ id }) => id)), [[first.id], [second.id]]);
 });
 
-test("a commit from an epoch that has ended is not believed", async (t) => {
-  const { client, gateway } = await connect(t, commitAll);
-  await client.info();
-  client.acceptEpoch(2);
-  await assert.rejects(gateway.tryWrite(new Entry("x")), /unknown: no_answer: the validator is still in epoch 1/);
+test("a commit from another epoch is not believed", async (t) => {
+  const { gateway } = await connect(t, (seen, response) => commitAll(seen, response.setHeader("Weir-Epoch", 2)));
+  await assert.rejects(gateway.tryWrite(new Entry("x")), /unknown: no_answer/);
 });
 
 test("bad arguments are named", async () => {
-  assert.throws(() => new Client({ endpoints: [] }), /no endpoints/);
-  assert.throws(() => new Client({ endpoints: ["weir.example:7400"] }), /not a URL/);
-  assert.throws(() => new Client({ endpoints: ["http://127.0.0.1"], timeoutMs: Infinity }), /timeoutMs/);
-  const client = new Client({ endpoints: ["http://127.0.0.1"] });
+  assert.throws(() => new Client({ logId: LOG_ID, endpoints: [] }), /no endpoints/);
+  assert.throws(() => new Client({ logId: LOG_ID, endpoints: ["weir.example:7400"] }), /not a URL/);
+  assert.throws(() => new Client({ logId: LOG_ID, endpoints: ["http://127.0.0.1"], timeoutMs: Infinity }), /timeoutMs/);
+  const client = new Client({ logId: LOG_ID, endpoints: ["http://127.0.0.1"] });
   await assert.rejects(client.gateway(key).write("text" as never), /wrap each payload in an Entry/);
   assert.throws(() => client.tail(NaN), /from must be a whole number/);
 });
@@ -178,7 +176,7 @@ test("a backlog of large writes opens with few bytes", async (t) => {
 test("a page that keeps arriving may outlast the timeout", async (t) => {
   const script: Script = async (_, response) => {
     for (let i = 0; i < 15; i++) await new Promise((resolve) => response.write(" ".repeat(16 << 10), () => setTimeout(resolve, 100)));
-    return { records: [], next: 1, last: 0 };
+    return endAt(1, 0);
   };
   const { client } = await connect(t, script, { timeoutMs: 1000 });
   assert.equal((await client.read()).next, 1);

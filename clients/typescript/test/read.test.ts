@@ -2,11 +2,11 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { GapError, type LogRecord, newId } from "../src/index.js";
-import { connect, recordAt, type Seen } from "./fake.js";
+import { GapError, type LogRecord, newId, WrongLogError } from "../src/index.js";
+import { connect, cursorAt, endAt, recordAt, type Seen } from "./fake.js";
 
 const lines = (...positions: number[]) => positions.map((p) => `${JSON.stringify(recordAt(p))}\n`).join("");
-const from = ({ url }: Seen) => Number(url.searchParams.get("from"));
+const cursorOf = ({ url }: Seen) => url.searchParams.get("cursor");
 
 async function positionsUpTo(last: number, records: AsyncIterable<LogRecord>): Promise<number[]> {
   const positions = [];
@@ -18,12 +18,12 @@ async function positionsUpTo(last: number, records: AsyncIterable<LogRecord>): P
 }
 
 test("a page with a gap is never handed over", async (t) => {
-  const { client } = await connect(t, () => ({ records: [recordAt(1), recordAt(3)], next: 4, last: 3 }), { timeoutMs: 500 });
+  const { client } = await connect(t, () => ({ records: [recordAt(1), recordAt(3)], ...endAt(4, 3) }), { timeoutMs: 500 });
   await assert.rejects(client.read(), GapError);
 });
 
 test("an epoch that is no whole number is an error, wherever it is given", async (t) => {
-  const { client } = await connect(t, () => ({ records: [], next: 1, last: 0 }));
+  const { client } = await connect(t, () => ({ records: [], ...endAt(1, 0) }));
   for (const epoch of [null, NaN, "1", -1, 1.5, Infinity] as number[]) {
     await assert.rejects(connect(t, () => ({}), { epoch }), RangeError);
     assert.throws(() => client.acceptEpoch(epoch), RangeError);
@@ -33,9 +33,24 @@ test("an epoch that is no whole number is an error, wherever it is given", async
   }
 });
 
+test("a cursor that was lost or cut in storage does not read from the start", async (t) => {
+  const { client, seen } = await connect(t, () => endAt(1, 0));
+  for (const cursor of [null, "", "7", cursorAt(7).slice(0, -1)] as string[]) {
+    await assert.rejects(client.read({ cursor }), TypeError);
+    assert.throws(() => client.tail(cursor));
+  }
+  await assert.rejects(client.read({ cursor: cursorAt(7), from: 3 }), TypeError);
+  assert.equal(seen.length, 0);
+});
+
+test("a page of another log is never handed over", async (t) => {
+  const { client } = await connect(t, () => ({ records: [recordAt(1)], next: 2, last: 1, cursor: `1.4.1.${"a".repeat(32)}` }));
+  await assert.rejects(client.read(), WrongLogError);
+});
+
 test("a read asks again after a passing failure", async (t) => {
   const { client, seen } = await connect(t, (_, response) => {
-    if (seen.length > 1) return { records: [recordAt(5)], next: 6, last: 9 };
+    if (seen.length > 1) return { records: [recordAt(5)], ...endAt(6, 9) };
     response.statusCode = 503;
     return { reason: "no_leader" };
   });
@@ -52,11 +67,11 @@ test("a 404 that is not Weir's does not mean that a write is absent", async (t) 
 
 test("a tail resumes after a line that was cut", async (t) => {
   const { client, seen } = await connect(t, (request, response) => {
-    const next = from(request) || 1;
+    const next = parseInt(cursorOf(request) ?? "0") + 1;
     response.end(`\n${lines(next)}\n${lines(next + 1, next + 2).slice(0, -10)}`);
   });
   assert.deepEqual(await positionsUpTo(5, client.tail()), [1, 2, 3, 4, 5]);
-  assert.deepEqual(seen.map(from), [0, 3, 5]);
+  assert.deepEqual(seen.map(cursorOf), [null, cursorAt(2), cursorAt(4)]);
 });
 
 test("a tail leaves a validator that sends only keep-alives", async (t) => {
