@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"iter"
 
 	"github.com/weirlog/weir/api"
@@ -17,8 +16,11 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 // effect at most once, and never after one that was begun later. If the error is not
 // an *api.Error with a reason such as api.Rejected, it may have taken effect.
 func (c *Client) Admin(ctx context.Context, command api.Command) (result api.CommandResult, err error) {
+	if !c.namesLog() && command.Found == nil {
+		return result, ErrNoLogID
+	}
 	ticket := api.NewTicket
-	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) (err error) {
+	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) (err error) {
 		result, err = t.Command(ctx, command, &ticket)
 		return err
 	})
@@ -64,21 +66,11 @@ func (c *Client) FindGateway(ctx context.Context, name string) (api.Gateway, err
 	return page.Gateways[0], nil
 }
 
-// askControl first has a client with no log choose one, if it can do so at once.
-// These requests must also work where there is no log yet, but not where there are two.
-func (c *Client) askControl(ctx context.Context, request func(context.Context, *httpTransport) error) error {
-	if len(c.data.endpoints) > 1 {
-		brief, cancel := context.WithTimeout(ctx, min(pollWait, c.timeout))
-		_, err := c.chooseLog(brief, api.LogID{})
-		if cancel(); errors.Is(err, errSplit) {
-			return err
-		}
-	}
-	return c.control.ask(ctx, request)
-}
-
 func control[T any](ctx context.Context, c *Client, target string, request any) (answer T, err error) {
-	err = c.askControl(ctx, func(ctx context.Context, t *httpTransport) error {
+	if !c.namesLog() && target != api.PathStatus {
+		return answer, ErrNoLogID
+	}
+	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) error {
 		var fresh T
 		_, err := t.Call(ctx, target, request, &fresh)
 		if err == nil {

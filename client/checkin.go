@@ -60,7 +60,7 @@ func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
 
 func (g *Gateway) checkInAt(ctx context.Context, t Transport, report api.OutboxReport) (api.CheckInResult, uint64, error) {
 	request := api.NewCheckIn(g.key.Gateway, report)
-	signature := g.signer.Sign(request.Signed(g.client.logID()))
+	signature := g.signer.Sign(request.Signed(g.client.log))
 	request.Signature, request.KeyVersion = signature[:], g.key.Version
 	result, epoch, err := t.CheckIn(ctx, request)
 	if old, ok := t.(packing); ok && HasReason(err, api.Malformed) {

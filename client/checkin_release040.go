@@ -21,7 +21,7 @@ func (g *Gateway) checkInPacked(ctx context.Context, t packing, report api.Outbo
 	for i, n := range [...]uint32{report.Waiting, report.OldestMS, report.Source, 0xfffe0b0c} {
 		binary.BigEndian.PutUint32(request.ID[4*i:], n)
 	}
-	signature := g.signer.Sign(binary.BigEndian.AppendUint64(request.Signed(g.client.logID()), endpoint.PackedLaterFrom))
+	signature := g.signer.Sign(binary.BigEndian.AppendUint64(request.Signed(g.client.log), endpoint.PackedLaterFrom))
 	request.Signature = signature[:]
 	end, epoch, err := t.PackedCheckIn(ctx, request)
 	if HasReason(err, api.NotFound) { // the report was taken, and the log is empty

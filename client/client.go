@@ -4,7 +4,7 @@
 // and then moves to another. A [Gateway] signs writes with one key and paces
 // all of them by the cluster's hints:
 //
-//	c, err := client.New(client.Config{Endpoints: []string{"https://weir.example:7401"}})
+//	c, err := client.New(client.Config{Endpoints: []string{"https://weir.example:7401"}, LogID: logID})
 //	key, err := client.LoadKey("shop-17.key")
 //	gateway, err := c.Gateway(key)
 //
@@ -41,9 +41,9 @@ type Config struct {
 	// package grpctransport. The Client closes them.
 	Transports []Transport
 
-	// LogID is the only log that the client will write to, read or administer. A
-	// validator of another counts as unreachable. If it is zero, the client keeps
-	// to the log that most of its endpoints hold at its first call.
+	// LogID is the only log that the client will write to, read or administer, as `weir status`
+	// shows it. A validator of another counts as unreachable. Without it, only Info, Status
+	// and founding a log work, and all else fails with ErrNoLogID.
 	LogID api.LogID
 	// Epoch is the one in which the caller last wrote, and zero means api.FirstEpoch. Writes commit
 	// in no other until AcceptEpoch. Readers have no use for it, since each has its own cursor.
@@ -65,6 +65,7 @@ type Client struct {
 	data    *ring[Transport]
 	control *ring[*httpTransport]
 	timeout time.Duration
+	log     api.LogID
 
 	// Full requests take turns among the validators, since one alone checks
 	// signatures more slowly than the cluster commits.
@@ -74,11 +75,10 @@ type Client struct {
 	requestLimit requestLimit
 
 	mu       sync.Mutex
-	log      api.LogID // zero until it is told or chosen
-	accepted uint64    // the epoch that writes name
-	newest   uint64    // accepted, or one that a working cluster has since shown
-	info     api.Info  // counts only if it is of the newest epoch
-	met      uint64    // the epoch of the validator that last said who it is, or zero
+	accepted uint64   // the epoch that writes name
+	newest   uint64   // accepted, or one that a working cluster has since shown
+	info     api.Info // counts only if it is of the newest epoch
+	met      uint64   // the epoch of the validator that last said who it is, or zero
 }
 
 // New checks the configuration. It contacts nobody.

@@ -49,9 +49,9 @@ func (c *Client) stamp(page *api.Page, query Query, epoch uint64) error {
 		if known := query.epoch(); known != 0 && known != epoch {
 			return &EpochError{Known: known, Now: epoch}
 		}
-		page.Cursor = api.Cursor{Log: c.logID(), Epoch: epoch, Position: page.Next - 1}
+		page.Cursor = api.Cursor{Log: c.log, Epoch: epoch, Position: page.Next - 1}
 	}
-	if page.Cursor.Log != c.logID() {
+	if page.Cursor.Log != c.log {
 		return strangerError{"the validator holds log " + page.Cursor.Log.String()}
 	}
 	page.Epoch = page.Cursor.Epoch

@@ -43,10 +43,13 @@ func (c *Client) Epoch() uint64 {
 func (c *Client) AcceptEpoch(epoch uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if epoch == 0 || epoch == c.accepted || c.hasEnded(epoch) {
-		return
+	switch {
+	case epoch == 0 || epoch == c.accepted:
+	case !c.hasEnded(epoch):
+		c.accepted, c.newest = epoch, epoch
+	case c.accepted != c.newest: // so the next error goes on from what the caller has handled
+		c.accepted = epoch
 	}
-	c.accepted, c.newest = epoch, epoch
 }
 
 // hasEnded reports whether the newest epoch is known to descend from another.

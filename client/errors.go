@@ -26,6 +26,8 @@ const (
 var (
 	// ErrUnreachable marks a request that has certainly had no effect.
 	ErrUnreachable = endpoint.ErrUnreachable
+	// ErrNoLogID stops a client that could not tell whose cluster it has reached.
+	ErrNoLogID = errors.New("no log ID is given, and an address may lead to any cluster; `weir status` shows a log's ID")
 	// ErrWrongLog means that every endpoint serves another log than the client's.
 	ErrWrongLog = errors.New("every endpoint serves another log")
 	// ErrGap means that a validator skipped a position.
@@ -102,5 +104,5 @@ func outcomeOf(err error) api.Result {
 // permanent reports whether asking again, or elsewhere, cannot help.
 func permanent(err error) bool {
 	var epoch *EpochError
-	return errors.As(err, &epoch) || errors.Is(err, ErrWrongLog) || outcomeOf(err).Outcome == api.Invalid
+	return errors.As(err, &epoch) || errors.Is(err, ErrWrongLog) || errors.Is(err, ErrNoLogID) || outcomeOf(err).Outcome == api.Invalid
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -16,21 +15,26 @@ import (
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
-func TestNoCommandIsSentWhileTheEndpointsAreEvenlySplit(t *testing.T) {
-	var cfg client.Config
-	for _, log := range []api.LogID{{1}, {2}} {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != api.PathInfo {
-				t.Errorf("log %s got a request for %s", log, r.URL.Path)
-			}
-			_ = json.NewEncoder(w).Encode(api.Info{LogID: log, Epoch: 1})
-		}))
-		defer server.Close()
-		cfg.Endpoints = append(cfg.Endpoints, server.URL)
+func TestAClientWithNoLogIDNeitherWritesNorReadsNorCommands(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Error("it asked for", r.URL.Path) }))
+	defer server.Close()
+	c, err := client.New(client.Config{Endpoints: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
 	}
-	c, _ := connect(t, cfg)
-	if _, err := c.Admin(t.Context(), api.Command{SetWeight: &api.SetWeight{Name: "shop", Weight: 3}}); !errors.Is(err, client.ErrUnreachable) {
-		t.Errorf("the error is %v", err)
+	want := func(_ any, err error) {
+		t.Helper()
+		if !errors.Is(err, client.ErrNoLogID) {
+			t.Errorf("the error is %v", err)
+		}
+	}
+	want(c.Gateway(testKey))
+	want(c.Read(t.Context(), client.Query{}))
+	want(c.Lookup(t.Context(), "shop", client.NewID()))
+	want(c.FindGateway(t.Context(), "shop"))
+	want(c.Admin(t.Context(), api.Command{SetWeight: &api.SetWeight{Name: "shop", Weight: 3}}))
+	for record, err := range c.Tail(t.Context(), 1) {
+		want(record, err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -89,6 +90,7 @@ func connect(t *testing.T, cfg client.Config, validators ...*fake) (*client.Clie
 	for _, f := range validators {
 		cfg.Transports = append(cfg.Transports, f)
 	}
+	cfg.LogID = cmp.Or(cfg.LogID, testLog)
 	c, err := client.New(cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -22,7 +22,7 @@ func serving(t *testing.T, script http.HandlerFunc) *client.Client {
 		}
 	}))
 	t.Cleanup(server.Close)
-	c, err := client.New(client.Config{Endpoints: []string{server.URL}, Timeout: time.Second})
+	c, err := client.New(client.Config{LogID: testLog, Endpoints: []string{server.URL}, Timeout: time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,8 +33,11 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 	if !api.ValidName(key.Gateway) {
 		return nil, fmt.Errorf("the key's gateway name, %q, is not %s", key.Gateway, api.NameRule)
 	}
-	if api.IsDrill(c.logID()) {
-		return nil, fmt.Errorf("log %s is a restore drill, which takes no writes; use the live cluster's profile", c.logID())
+	if !c.namesLog() {
+		return nil, ErrNoLogID
+	}
+	if api.IsDrill(c.log) {
+		return nil, fmt.Errorf("log %s is a restore drill, which takes no writes; use the live cluster's profile", c.log)
 	}
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
 	g := &Gateway{client: c, key: key, signer: key.signer()}

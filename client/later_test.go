@@ -26,7 +26,7 @@ func (outrun) CheckIn(context.Context, api.CheckIn) (api.CheckInResult, uint64, 
 }
 
 func TestASearchForALaterIDDoesNotChaseTheEndOfTheLog(t *testing.T) {
-	c, err := client.New(client.Config{Transports: []client.Transport{outrun{newFake(), t}}})
+	c, err := client.New(client.Config{LogID: testLog, Transports: []client.Transport{outrun{newFake(), t}}})
 	if err != nil {
 		t.Fatal(err)
 	}

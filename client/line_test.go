@@ -51,7 +51,7 @@ func (l *line) WriteOrdered(ctx context.Context, _ api.Order, writes []api.Write
 
 // commitsOver returns how many writes of a long backlog commit from the tenth second to the fortieth.
 func commitsOver(t *testing.T, l *line, payloadBytes int, ordered bool) (commits float64, stats client.Stats) {
-	c, err := client.New(client.Config{Transports: []client.Transport{l}})
+	c, err := client.New(client.Config{LogID: testLog, Transports: []client.Transport{l}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -56,7 +56,7 @@ func TestAMistypedSchemeSendsNoTokenInPlainText(t *testing.T) {
 		server.Listener = tap
 		start(server)
 		defer server.Close()
-		c, err := client.New(client.Config{Endpoints: []string{"http://" + tap.Addr().String()}, Token: "secret", Timeout: time.Second})
+		c, err := client.New(client.Config{LogID: testLog, Endpoints: []string{"http://" + tap.Addr().String()}, Token: "secret", Timeout: time.Second})
 		if err != nil {
 			t.Fatal(err)
 		}

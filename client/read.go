@@ -37,7 +37,7 @@ func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {
 		return api.Page{}, err
 	}
 	page, epoch, err := read(ctx, c, 0, func(ctx context.Context, t Transport) (page api.Page, epoch uint64, err error) {
-		if page, epoch, err = t.Read(ctx, query.plain(c.logID())); err == nil {
+		if page, epoch, err = t.Read(ctx, query.plain(c.log)); err == nil {
 			_, err = positionAfter(&page, query.next(), query.Filter)
 		}
 		return page, epoch, asEpochError(err, query, epoch)
@@ -75,7 +75,7 @@ func (g *Gateway) lookUp(ctx context.Context, request api.OwnLookup) (api.Record
 // signed is for a client that knows its log.
 func (g *Gateway) signed(request api.OwnLookup) api.OwnLookup {
 	request.Gateway, request.KeyVersion = g.key.Gateway, g.key.Version
-	signature := g.signer.Sign(request.Signed(g.client.logID()))
+	signature := g.signer.Sign(request.Signed(g.client.log))
 	request.Signature = signature[:]
 	return request
 }

@@ -109,7 +109,7 @@ func (c *Client) follow(ctx context.Context, t Transport, query *Query, yield fu
 		return err
 	}
 	arriving := endpoint.WithProgress(c.naming(ctx), func() { quiet.Reset(c.timeout) }) // one record may take longer
-	err = t.Tail(arriving, query.plain(c.logID()), func(page api.Page, stated uint64) (err error) {
+	err = t.Tail(arriving, query.plain(c.log), func(page api.Page, stated uint64) (err error) {
 		if page.Next, err = positionAfter(&page, query.next(), query.Filter); err != nil || page.Next == query.next() && page.Undated == 0 {
 			return err // a keep-alive does not show that the validator is current
 		}

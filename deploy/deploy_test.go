@@ -49,7 +49,7 @@ func outboxMetrics(t *testing.T) string {
 	defer noLog.Close()
 	dir := t.TempDir()
 	check(t, outbox.Create(dir))
-	box, err := outbox.Open(outbox.Config{Dir: dir, Key: client.Key{Gateway: "shop"}, Cluster: client.Config{Endpoints: []string{noLog.URL}}})
+	box, err := outbox.Open(outbox.Config{Dir: dir, Key: client.Key{Gateway: "shop"}, Cluster: client.Config{LogID: client.NewID(), Endpoints: []string{noLog.URL}}})
 	check(t, err)
 	defer box.Close()
 	request, answer := httptest.NewRequest(http.MethodGet, "/metrics", nil), httptest.NewRecorder()

@@ -62,7 +62,7 @@ func newSite(t *testing.T, options cluster.Options) *site {
 	must(t, client.SaveKey(filepath.Join(s.dir, "gateway.key"), s.key))
 	must(t, s.cluster.AddGateways(t.Context(), []api.NewGateway{{Name: "shop", PublicKey: s.key.PublicKey()}}))
 	var err error
-	s.client, err = client.New(client.Config{Endpoints: s.cluster.URLs(), Token: s.cluster.Token()})
+	s.client, err = client.New(client.Config{LogID: s.cluster.LogID(), Endpoints: s.cluster.URLs(), Token: s.cluster.Token()})
 	must(t, err)
 	t.Cleanup(s.kill)
 	return s
@@ -77,7 +77,7 @@ func (s *site) build(example string) {
 // restart kills the example if it is running, and starts it.
 func (s *site) restart(args ...string) {
 	s.kill()
-	s.running = exec.Command("./example", append(args, "-endpoints", strings.Join(s.cluster.URLs(), ","))...)
+	s.running = exec.Command("./example", append(args, "-log-id", s.cluster.LogID().String(), "-endpoints", strings.Join(s.cluster.URLs(), ","))...)
 	s.running.Dir, s.running.Env, s.running.Stderr = s.dir, []string{"WEIR_TOKEN=" + s.cluster.Token()}, s.t.Output()
 	must(s.t, s.running.Start())
 }
@@ -157,7 +157,7 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 
 	// If its outbox still held a double, this would send it.
 	s.kill()
-	box, err := outbox.Open(outbox.Config{Dir: filepath.Join(s.dir, "outbox"), Cluster: client.Config{Endpoints: s.cluster.URLs()}, Key: s.key})
+	box, err := outbox.Open(outbox.Config{Dir: filepath.Join(s.dir, "outbox"), Cluster: client.Config{LogID: s.cluster.LogID(), Endpoints: s.cluster.URLs()}, Key: s.key})
 	must(t, err)
 	waitFor(t, "an empty outbox", func() bool { return box.Status().Waiting == 0 })
 	must(t, box.Close())

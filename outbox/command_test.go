@@ -173,7 +173,7 @@ func TestTheStatusCountsWhatWaitsInEachOutboxOfAGateway(t *testing.T) {
 			m := newMerchant(t, cluster.Options{Validators: 3, GRPC: true})
 			wantWaiting := func(want int64) {
 				for i := range 3 {
-					reader, err := client.New(client.Config{Endpoints: []string{m.URL(i)}, Token: m.Token()})
+					reader, err := client.New(client.Config{LogID: m.LogID(), Endpoints: []string{m.URL(i)}, Token: m.Token()})
 					must(t, err)
 					waitFor(t, fmt.Sprint(want, " waiting"), func() bool {
 						got, err := reader.Outbox(t.Context(), fakelog.Key.Gateway)
@@ -191,7 +191,7 @@ func TestTheStatusCountsWhatWaitsInEachOutboxOfAGateway(t *testing.T) {
 			time.Sleep(time.Second) // after which the first has no more to report
 			dir := t.TempDir()
 			must(t, outbox.Create(dir))
-			second, err := outbox.Open(outbox.Config{Dir: dir, Key: fakelog.Key, Cluster: client.Config{Endpoints: m.URLs()}})
+			second, err := outbox.Open(outbox.Config{Dir: dir, Key: fakelog.Key, Cluster: client.Config{LogID: m.LogID(), Endpoints: m.URLs()}})
 			must(t, err)
 			defer second.Close()
 			_, err = second.Put(named("a"), []byte("pay"))

@@ -173,7 +173,7 @@ func testCrashes(t *testing.T, ordered bool) {
 }
 
 func (m *merchant) reader() *client.Client {
-	reader, err := client.New(client.Config{Endpoints: m.URLs(), Token: m.Token()})
+	reader, err := client.New(client.Config{LogID: m.LogID(), Endpoints: m.URLs(), Token: m.Token()})
 	must(m.t, err)
 	m.t.Cleanup(func() { _ = reader.Close() })
 	return reader

@@ -40,7 +40,7 @@ func (b between) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Reco
 
 func (s *shop) restartBehind(b between) {
 	b.Transport = s.log.Cluster().Transports[0]
-	s.cfg.Cluster, s.cfg.Unordered = client.Config{Transports: []client.Transport{b}}, false
+	s.cfg.Cluster, s.cfg.Unordered = client.Config{LogID: s.cfg.Cluster.LogID, Transports: []client.Transport{b}}, false
 	s.restart()
 }
 

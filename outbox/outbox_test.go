@@ -424,7 +424,7 @@ func TestAFolderKeepsToItsGatewayAndItsLog(t *testing.T) {
 	}
 
 	stranger := fakelog.New()
-	s.cfg.Cluster = stranger.Cluster()
+	s.cfg.Cluster = client.Config{Transports: stranger.Cluster().Transports} // the folder knows its log
 	s.cfg.Cluster.Timeout = 50 * time.Millisecond
 	s.open()
 	s.put("b")

@@ -1,7 +1,7 @@
 // Package grpctransport lets a client write and read over gRPC:
 //
 //	transports, err := grpctransport.Dial(addresses, tlsConfig, token)
-//	c, err := client.New(client.Config{Transports: transports})
+//	c, err := client.New(client.Config{Transports: transports, LogID: logID})
 //
 // It is a package of its own so that a client that speaks HTTP links no gRPC.
 package grpctransport

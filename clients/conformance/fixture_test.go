@@ -142,7 +142,7 @@ func (f *fixture) wantLog(entries []entry) []api.Record {
 	reader := f.open(request{})
 	var records []api.Record
 	for page := (response{Next: 1, Last: 1}); page.Next <= page.Last; {
-		page = reader.want(none, request{Op: opRead, From: page.Next, Limit: 700})
+		page = reader.want(none, request{Op: opRead, Cursor: page.Cursor, Limit: 700})
 		records = append(records, page.Records...)
 	}
 	f.wantRecords(records, entries)

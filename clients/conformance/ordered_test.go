@@ -111,7 +111,7 @@ func ownLookups(f *fixture) {
 	stranger.Gateway = gatewayName
 	f.open(request{KeyFile: f.save(stranger)}).want(failure(api.BadSignature), own)
 
-	admin, err := client.New(client.Config{Endpoints: f.cluster.URLs(), Token: f.cluster.Token()})
+	admin, err := client.New(client.Config{LogID: f.cluster.LogID(), Endpoints: f.cluster.URLs(), Token: f.cluster.Token()})
 	must(f.T, err)
 	result, err := admin.Admin(f.Context(), api.Command{RotateGateway: &api.RotateGateway{Name: gatewayName, PublicKey: stranger.PublicKey()}})
 	must(f.T, errors.Join(err, admin.Close()))

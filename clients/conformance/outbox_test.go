@@ -19,7 +19,7 @@ func TestAReportReachesEveryValidator(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newGoDriver, cluster.Options{GRPC: true}, client.GenerateKey())
 	open := func(cfg client.Config) *client.Client {
-		cfg.Token = f.cluster.Token()
+		cfg.Token, cfg.LogID = f.cluster.Token(), f.cluster.LogID()
 		c, err := client.New(cfg)
 		must(t, err)
 		t.Cleanup(func() { c.Close() })

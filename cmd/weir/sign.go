@@ -3,20 +3,15 @@ package main
 import (
 	"cmp"
 
-	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/cli/bulk"
 )
 
 func newSignCommand() *cobra.Command {
-	var (
-		writer writerFlags
-		logID  string
-	)
+	var writer writerFlags
 	cmd := &cobra.Command{
 		Use:   "sign [TEXT]",
 		Short: "Print a signed write, to send with curl",
@@ -45,7 +40,7 @@ the whole of a file or of standard input. Sending the same body twice writes it 
 					return cli.Usagef("%s: %w", name, err)
 				}
 			}
-			log, err := logToSignFor(cmd, &writer.connection, logID)
+			log, err := writer.connection.LogID()
 			if err != nil {
 				return err
 			}
@@ -56,21 +51,5 @@ the whole of a file or of standard input. Sending the same body twice writes it 
 		},
 	}
 	writer.declare(cmd, "the write's `UUID` (default a new one)")
-	cmd.Flags().StringVar(&logID, "log-id", "", "sign for the log with this `UUID`, without asking the cluster")
 	return cmd
-}
-
-func logToSignFor(cmd *cobra.Command, connection *cli.Connection, given string) (log api.LogID, err error) {
-	if given != "" {
-		if log, err = uuid.Parse(given); err != nil {
-			return log, cli.Usagef("--log-id is not a UUID; `weir status` shows the log's")
-		}
-		return log, nil
-	}
-	err = connection.Use(func(c *client.Client) error {
-		info, err := cli.InPresentEpoch(c, func() (api.Info, error) { return c.Identity(cmd.Context()) })
-		log = info.LogID
-		return err
-	})
-	return log, err
 }

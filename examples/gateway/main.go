@@ -3,7 +3,7 @@
 // however often the gateway crashes and however long the cluster refuses.
 //
 //	weir outbox init --dir outbox
-//	go run ./examples/gateway -key weir-dev/demo.key
+//	go run ./examples/gateway -key weir-dev/demo.key -log-id LOG_ID
 //	curl -X PUT --oauth2-bearer "$(cat outbox/token)" -d '{"from": "ann", "to": "shop-17", "cents": 1250, "created": "2027-01-31T09:30:00Z"}' http://127.0.0.1:8400/transfers/till3-0001
 package main
 
@@ -30,7 +30,7 @@ func main() {
 		dir       = flag.String("outbox", "outbox", "the outbox's folder, which weir outbox init has made")
 		listen    = flag.String("listen", "127.0.0.1:8400", "where tills connect")
 	)
-	flag.TextVar(&logID, "log-id", logID, "the only log to write to; by default, the one that most endpoints hold")
+	flag.TextVar(&logID, "log-id", logID, "the only log to write to, as weir status shows it")
 	flag.Parse()
 	log.Fatal(run(client.Config{Endpoints: strings.Split(*endpoints, ","), LogID: logID}, *keyFile, *dir, *listen))
 }

@@ -2,7 +2,7 @@
 // transfer exactly once, however often it crashes, because it saves the balances
 // and its cursor together.
 //
-//	WEIR_TOKEN=$(weir token add settlement) go run ./examples/settlement
+//	WEIR_TOKEN=$(weir token add settlement) go run ./examples/settlement -log-id LOG_ID
 //	cat books.json
 package main
 
@@ -24,10 +24,13 @@ func main() {
 		endpoints = flag.String("endpoints", "http://127.0.0.1:7401", "the cluster's URLs, with commas between")
 		path      = flag.String("books", "books.json", "the file that holds the balances")
 		saveEvery = flag.Duration("save-every", time.Second, "how often to save; a crash only means reading that much again")
+		logID     api.LogID
 	)
+	flag.TextVar(&logID, "log-id", logID, "the only log to read, as weir status shows it")
 	flag.Parse()
 	cfg := client.Config{
 		Endpoints: strings.Split(*endpoints, ","),
+		LogID:     logID,
 		Token:     os.Getenv("WEIR_TOKEN"),
 		OnFailure: func(err error) { log.Print("trying another validator: ", err) },
 	}
@@ -39,7 +42,7 @@ func run(ctx context.Context, cfg client.Config, path string, saveEvery time.Dur
 	if err != nil {
 		return err
 	}
-	cfg.LogID = cmp.Or(books.Cursor.Log, cfg.LogID)
+	cfg.LogID = cmp.Or(cfg.LogID, books.Cursor.Log)
 	weir, err := client.New(cfg)
 	if err != nil {
 		return err

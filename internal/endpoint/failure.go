@@ -28,7 +28,7 @@ func (e Endpoint) failure(response *http.Response, target string, epoch uint64) 
 	path, _, _ := strings.Cut(target, "?")
 	status := response.StatusCode
 	if json.Unmarshal(text, &answer) == nil && answer.Reason != "" {
-		if answer.Outcome != "" || path != api.PathWrites && (epoch != 0 || e.passesForValidator(answer.Reason, status)) {
+		if answer.Outcome != "" || path != api.PathWrites && (epoch != 0 || e.passesForValidator(&answer.Error, status)) {
 			return &answer.Error
 		}
 	}
@@ -50,8 +50,8 @@ func (e Endpoint) failure(response *http.Response, target string, epoch uint64) 
 
 // passesForValidator judges an error that states no epoch. A validator gives a 503 of that kind
 // if it has no log or another one. Any other has lost its header on the way, or is a proxy's own.
-func (e Endpoint) passesForValidator(reason api.Reason, status int) bool {
-	if reason.HTTPStatus() != status || status == http.StatusInternalServerError {
+func (e Endpoint) passesForValidator(failure *api.Error, status int) bool {
+	if failure.HTTPStatus() != status || status == http.StatusInternalServerError {
 		return false
 	}
 	return status == http.StatusServiceUnavailable || e.statesEpoch == nil || !e.statesEpoch.Load()

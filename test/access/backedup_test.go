@@ -27,6 +27,7 @@ func TestAGatewayLearnsHowFarTheBackupReaches(t *testing.T) {
 	must(errors.Join(err, c.AddGateways(ctx, []api.NewGateway{{Name: key.Gateway, PublicKey: key.PublicKey()}})))
 	var gateways []*client.Gateway
 	for _, cfg := range []client.Config{{Endpoints: c.URLs()}, {Transports: transports}} {
+		cfg.LogID = c.LogID()
 		weir, err := client.New(cfg)
 		must(err)
 		defer weir.Close()

@@ -22,7 +22,7 @@ func TestAProofOpensOneWriteForAsLongAsItsKeyLives(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	weir, err := client.New(client.Config{Endpoints: c.URLs()})
+	weir, err := client.New(client.Config{LogID: c.LogID(), Endpoints: c.URLs()})
 	must(err)
 	defer weir.Close()
 	// Two gateways have one key and one ID, so that only the name tells their writes apart.

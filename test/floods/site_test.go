@@ -33,7 +33,7 @@ func newSite(b *testing.B) *site {
 	}
 	must(b, s.AddGateways(b.Context(), gateways))
 
-	weir, err := client.New(client.Config{Endpoints: s.URLs()})
+	weir, err := client.New(client.Config{LogID: s.LogID(), Endpoints: s.URLs()})
 	must(b, err)
 	defer weir.Close()
 	writer, err := weir.Gateway(key)

@@ -192,7 +192,7 @@ func start(t *testing.T) *cluster.Cluster {
 
 func connect(t *testing.T, c *cluster.Cluster, validator int) *client.Client {
 	t.Helper()
-	opened, err := client.New(client.Config{Endpoints: []string{c.URL(validator)}, Token: readToken})
+	opened, err := client.New(client.Config{LogID: c.LogID(), Endpoints: []string{c.URL(validator)}, Token: readToken})
 	must(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened

@@ -23,11 +23,11 @@ func (s *site) checkNoClientTakesADrillForItsLog(profilePath string) {
 		drill.TLS.RootCAs, err = pki.LoadBundle(profile.CA)
 		s.must(err)
 	}
-	for _, log := range []api.LogID{{}, s.LogID()} {
+	for log, want := range map[api.LogID]error{{}: client.ErrNoLogID, s.LogID(): client.ErrWrongLog} {
 		drill.LogID, drill.Epoch = log, 1
 		reader, err := client.New(drill)
 		s.must(err)
-		if _, err := reader.Read(s.context(), client.Query{}); !errors.Is(err, client.ErrWrongLog) {
+		if _, err := reader.Read(s.context(), client.Query{}); !errors.Is(err, want) {
 			s.t.Errorf("a reader of log %s got %v from the drill", log, err)
 		}
 		s.must(reader.Close())

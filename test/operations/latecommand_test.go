@@ -90,7 +90,7 @@ func TestALateCommandChangesNothing(t *testing.T) {
 
 	// A proxy delivers a second copy of every request, after later commands.
 	proxy := s.echoingProxy(0)
-	proxied := s.connect(client.Config{Endpoints: []string{proxy.URL}, Token: s.Token()})
+	proxied := s.connect(client.Config{LogID: s.LogID(), Endpoints: []string{proxy.URL}, Token: s.Token()})
 	hash := sha256.Sum256([]byte("secret"))
 	admin(proxied, api.Command{AddToken: &api.AddToken{Name: "x", Role: api.RoleAdmin, SHA256: hash[:]}})
 	admin(proxied, bound(1000))
@@ -132,7 +132,7 @@ func TestAReplacedTokenCommandsNothingThroughAValidatorThatIsBehind(t *testing.T
 	s.must(err)
 	s.must(add(s.client(leader), "ops", "the new secret"))
 
-	former := s.connect(client.Config{Endpoints: []string{s.URL(behind)}, Token: "the old secret"})
+	former := s.connect(client.Config{LogID: s.LogID(), Endpoints: []string{s.URL(behind)}, Token: "the old secret"})
 	if err := add(former, "extra", "another secret"); !client.HasReason(err, api.Unauthorized) {
 		t.Errorf("the old secret got %v", err)
 	}

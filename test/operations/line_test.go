@@ -132,8 +132,8 @@ func TestReadingCommandsFillAThinLine(t *testing.T) {
 			{"tail", "--json", "--from", "1"}, {"tail", "--json", "--from", "1", "--grpc"}, {"backup", backup},
 		} {
 			profile := filepath.Join(t.TempDir(), "profile.yaml")
-			s.must(os.WriteFile(profile, fmt.Appendf(nil, "endpoints: [http://%s]\ngrpc: [%s]\ntoken: %s\n",
-				thinLine(t, s.HTTPAddrs()[0]), thinLine(t, s.GRPCAddrs()[0]), s.Token()), 0o600))
+			s.must(os.WriteFile(profile, fmt.Appendf(nil, "endpoints: [http://%s]\ngrpc: [%s]\ntoken: %s\nlog_id: %s\n",
+				thinLine(t, s.HTTPAddrs()[0]), thinLine(t, s.GRPCAddrs()[0]), s.Token(), s.LogID()), 0o600))
 			ctx, stop := context.WithCancel(t.Context())
 			cmd := exec.CommandContext(ctx, clustertest.Binary(t), append(args, "--profile", profile)...)
 			var printed byteCount

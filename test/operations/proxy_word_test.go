@@ -38,7 +38,7 @@ func (s *site) forbidding() string {
 func TestAProxysRefusalNeitherCancelsNorDoublesAWrite(t *testing.T) {
 	s := start(t, cluster.Options{Validators: 1})
 	proxy := s.forbidding()
-	box, err := outbox.Open(outbox.Config{Dir: s.newOutbox(), Cluster: client.Config{Endpoints: []string{proxy}}, Key: s.key})
+	box, err := outbox.Open(outbox.Config{Dir: s.newOutbox(), Cluster: client.Config{LogID: s.LogID(), Endpoints: []string{proxy}}, Key: s.key})
 	s.must(err)
 	_, err = box.Put(transferNamed("sale"), []byte("pay"))
 	s.must(err)

@@ -67,7 +67,7 @@ func (s *site) context() context.Context {
 
 // config is for a client of some validators, or of all.
 func (s *site) config(nodes ...int) client.Config {
-	cfg := client.Config{Token: s.Token()}
+	cfg := client.Config{LogID: s.LogID(), Token: s.Token()}
 	for _, i := range nodes {
 		cfg.Endpoints = append(cfg.Endpoints, s.URL(i))
 	}

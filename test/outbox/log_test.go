@@ -35,7 +35,7 @@ func (s *site) readLog() {
 		s.logs[r.Epoch] = slices.Clone(s.logs[r.FromEpoch][:r.KeptThrough])
 	}
 	s.epoch, s.salvaged[status.Epoch] = status.Epoch, s.hasSalvaged
-	reader, err := client.New(client.Config{Endpoints: s.cluster.URLs(), Token: s.cluster.Token(), Epoch: s.epoch, Timeout: patience})
+	reader, err := client.New(client.Config{LogID: s.cluster.LogID(), Endpoints: s.cluster.URLs(), Token: s.cluster.Token(), Epoch: s.epoch, Timeout: patience})
 	must(s.t, err)
 	defer reader.Close()
 	for end := ^uint64(0); uint64(len(s.logs[s.epoch])) < end; {

@@ -58,10 +58,10 @@ func newSite(ctx context.Context, c *cluster.Cluster, binary, dir string) (s *si
 	if err != nil {
 		return nil, err
 	}
-	if s.clients[clientGRPC], err = client.New(client.Config{Transports: transports}); err != nil {
+	if s.clients[clientGRPC], err = client.New(client.Config{LogID: c.LogID(), Transports: transports}); err != nil {
 		return nil, err
 	}
-	if s.clients[clientHTTP], err = client.New(client.Config{Endpoints: c.URLs(), Token: c.Token()}); err != nil {
+	if s.clients[clientHTTP], err = client.New(client.Config{LogID: c.LogID(), Endpoints: c.URLs(), Token: c.Token()}); err != nil {
 		return nil, err
 	}
 	s.conn, err = grpc.NewClient(c.GRPCAddrs()[0], grpc.WithTransportCredentials(insecure.NewCredentials()),

@@ -100,8 +100,11 @@ func (s weirSystem) found(ctx context.Context, gateways []weirGateway) (status a
 		}
 	}
 	for _, command := range []api.Command{{Found: &api.Found{Lab: true, Signatures: api.Synthetic}}, {AddGateways: keys}} {
-		err := s.ask(ctx, founder, "found the log", func(ctx context.Context, c *client.Client) error {
+		err := s.ask(ctx, founder, status.LogID, "found the log", func(ctx context.Context, c *client.Client) error {
 			_, err := c.Admin(ctx, command)
+			if err == nil {
+				status, err = c.Status(ctx)
+			}
 			return err
 		})
 		if err != nil {
@@ -109,7 +112,7 @@ func (s weirSystem) found(ctx context.Context, gateways []weirGateway) (status a
 		}
 	}
 	for _, m := range s.members {
-		err := s.ask(ctx, m, "write through "+m.Name, func(ctx context.Context, c *client.Client) (err error) {
+		err := s.ask(ctx, m, status.LogID, "write through "+m.Name, func(ctx context.Context, c *client.Client) (err error) {
 			if status, err = c.Status(ctx); err == nil && (!status.Ready || status.Gateways < len(keys)) {
 				return errors.New("it is not ready")
 			}
@@ -122,8 +125,8 @@ func (s weirSystem) found(ctx context.Context, gateways []weirGateway) (status a
 	return status, nil
 }
 
-func (s weirSystem) ask(ctx context.Context, m layout.Member, what string, step func(context.Context, *client.Client) error) error {
-	c, err := client.New(client.Config{Endpoints: []string{s.cluster.URL(m)}, Token: s.cluster.Token()})
+func (s weirSystem) ask(ctx context.Context, m layout.Member, log api.LogID, what string, step func(context.Context, *client.Client) error) error {
+	c, err := client.New(client.Config{LogID: log, Endpoints: []string{s.cluster.URL(m)}, Token: s.cluster.Token()})
 	if err != nil {
 		return err
 	}

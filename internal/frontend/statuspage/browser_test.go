@@ -48,7 +48,7 @@ func TestInABrowser(t *testing.T) {
 // a new Gateway, which has heard no hint, so the refusals never let up.
 func rush(t *testing.T, c *cluster.Cluster, endpoint string) {
 	const gateways, payloadBytes, every = 20, 1000, 100 * time.Millisecond
-	weir, err := client.New(client.Config{Endpoints: []string{endpoint}})
+	weir, err := client.New(client.Config{Endpoints: []string{endpoint}, LogID: c.LogID()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/ports"
 	"github.com/weirlog/weir/internal/lab/wan"
@@ -120,6 +121,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	c.logID = status.LogID
+	if err := config.PinProfile(c.ProfilePath(), c.logID); err != nil {
+		return err
+	}
 	if c.options.Retention != (api.Retention{}) {
 		_, err = c.Admin(ctx, api.Command{SetRetention: c.options.Retention.Change()})
 	}

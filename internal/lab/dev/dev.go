@@ -15,7 +15,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
-	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/layout"
 )
@@ -38,9 +37,6 @@ func Run(ctx context.Context, o cluster.Options, out io.Writer) error {
 	}
 	defer c.Close()
 	if err := registerDemo(ctx, c, filepath.Join(o.Dir, layout.DevKeyFile)); err != nil {
-		return err
-	}
-	if err := config.PinProfile(c.ProfilePath(), c.LogID()); err != nil {
 		return err
 	}
 	printUsage(out, c, o.Dir)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/spf13/pflag"
 
 	"github.com/weirlog/weir/api"
@@ -29,6 +30,7 @@ type Connection struct {
 	profile   string
 	endpoints []string
 	ca        string
+	logID     string
 	grpc      bool
 	timeout   time.Duration
 	// OnFailure is passed on to the clients.
@@ -40,6 +42,7 @@ func (c *Connection) Flags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.profile, "profile", "", "`file` with the endpoints, CA and token (default $WEIR_PROFILE, or "+devProfile+")")
 	flags.StringSliceVar(&c.endpoints, "endpoint", nil, "`URL` to use in place of the profile's; may be repeated")
 	flags.StringVar(&c.ca, "ca", "", "PEM `file` that vouches for the endpoints, in place of the profile's")
+	flags.StringVar(&c.logID, "log-id", "", "`UUID` of the only log to talk to (default $WEIR_LOG_ID, or the profile's log_id)")
 	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long one validator gets to answer")
 }
 
@@ -52,7 +55,7 @@ func (c *Connection) profilePath() string {
 	return cmp.Or(c.profile, os.Getenv("WEIR_PROFILE"), devProfile)
 }
 
-// Profile returns the profile, with the flags and $WEIR_TOKEN laid over it.
+// Profile returns the profile, with the flags and the environment laid over it.
 func (c *Connection) Profile() (*config.Profile, error) {
 	path := c.profilePath()
 	profile, err := config.LoadProfile(path)
@@ -67,9 +70,11 @@ func (c *Connection) Profile() (*config.Profile, error) {
 	secure := slices.ContainsFunc(slices.Concat(profile.Endpoints, c.endpoints), usesTLS)
 	if len(c.endpoints) > 0 {
 		profile.Endpoints, profile.GRPC = c.endpoints, nil
-		if path == devProfile { // which nobody named, so the endpoints may be any cluster's
-			profile.LogID = ""
-		}
+	}
+	if log, err := c.givenLog(); err != nil {
+		return nil, err
+	} else if log != (api.LogID{}) {
+		profile.LogID = log.String()
 	}
 	profile.CA = cmp.Or(c.ca, profile.CA)
 	profile.Token = cmp.Or(strings.TrimSpace(os.Getenv("WEIR_TOKEN")), profile.Token)
@@ -80,6 +85,31 @@ func (c *Connection) Profile() (*config.Profile, error) {
 		}
 	}
 	return profile, nil
+}
+
+// givenLog is zero if neither the flag nor the environment names one.
+func (c *Connection) givenLog() (api.LogID, error) {
+	text := strings.TrimSpace(cmp.Or(c.logID, os.Getenv("WEIR_LOG_ID")))
+	log, err := uuid.Parse(text)
+	if text != "" && (err != nil || log == api.LogID{}) {
+		return api.LogID{}, Usagef("--log-id or $WEIR_LOG_ID is %.60q, and not a UUID such as `weir status` shows", text)
+	}
+	return log, nil
+}
+
+// LogID returns the log that is named, and contacts nobody.
+func (c *Connection) LogID() (api.LogID, error) {
+	if log, err := c.givenLog(); err != nil || log != (api.LogID{}) {
+		return log, err
+	}
+	profile, err := c.Profile()
+	if err != nil {
+		return api.LogID{}, err
+	}
+	if profile.Log() == (api.LogID{}) {
+		return api.LogID{}, client.ErrNoLogID
+	}
+	return profile.Log(), nil
 }
 
 func usesTLS(url string) bool { return strings.HasPrefix(strings.ToLower(url), "https://") }

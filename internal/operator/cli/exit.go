@@ -81,6 +81,8 @@ func exitCode(err error) int {
 		return ExitInterrupted
 	case errors.As(err, &coded):
 		return coded.code
+	case errors.Is(err, client.ErrNoLogID):
+		return ExitUsage
 	case errors.As(err, new(*client.EpochError)):
 		return ExitRecovered
 	case errors.As(err, &write):
@@ -151,8 +153,10 @@ func adviceFor(err error) string {
 	// net/http has no type for either. The second is a server that spoke before it was asked, as gRPC does.
 	case strings.Contains(err.Error(), "malformed HTTP"), strings.Contains(err.Error(), "readLoopPeekFailLocked: %!w(<nil>)"):
 		return "That port does not speak HTTP. Name the validator's HTTP port, not its gRPC or peer port."
+	case errors.Is(err, client.ErrNoLogID):
+		return "Put it in the profile as log_id, or give it with --log-id or $WEIR_LOG_ID."
 	case errors.Is(err, client.ErrWrongLog):
-		return "The profile's log_id names the log that it is for. Point it at that cluster, or use the other cluster's profile."
+		return "The profile's log_id names the log that it is for. Point it at that cluster, or use the other cluster's profile or --log-id."
 	case errors.Is(err, client.ErrUnreachable):
 		return "Check that the cluster is running, and that the profile or --endpoint points at its HTTP ports."
 	case errors.As(err, &write):

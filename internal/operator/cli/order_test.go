@@ -30,6 +30,8 @@ func TestAGatewayLooksUpItsOwnWriteWithNoToken(t *testing.T) {
 	u := newOperator(t, cluster.Options{Validators: 1})
 	u.ok("write", "--id", someID, "hello")
 	merchant := u.with("WEIR_PROFILE=" + u.save("merchant.yaml", "endpoints: ["+u.cluster.URL(0)+"]\n"))
+	merchant.expect(cli.ExitUsage, "", "read", "--id", someID)
+	merchant = merchant.with("WEIR_LOG_ID=" + u.cluster.LogID().String())
 	merchant.prints("hello", "read", "--id", someID)
 	u.with("WEIR_TOKEN=wrong").prints("hello", "read", "--id", someID, "--key", "shop.key")
 	u.ok("gateway", "revoke", "shop")

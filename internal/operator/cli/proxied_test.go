@@ -20,7 +20,7 @@ func TestAProxyWithNoValidatorBehindItMeansTryLater(t *testing.T) {
 	defer proxy.Close()
 	u := newUser(t).with("WEIR_KEY=shop.key").with("WEIR_TOKEN=secret")
 	u.ok("gateway", "keygen", "shop")
-	way := []string{"--endpoint", proxy.URL, "--timeout", "500ms"}
+	way := []string{"--endpoint", proxy.URL, "--timeout", "500ms", "--log-id", someID}
 	u.expect(cli.ExitTryLater, "", append(way, "read")...)
 	u.expect(cli.ExitTryLater, "", append(way, "write", "pay")...)
 	u.expect(cli.ExitUnknown, "", append(way, "write", "pay", "--id", someID)...)

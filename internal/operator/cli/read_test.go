@@ -95,9 +95,14 @@ func TestALookupNamesAMistypedGatewayAndATrimmedPayload(t *testing.T) {
 
 func TestAFoundedProfileTalksOnlyToItsLog(t *testing.T) {
 	u, other := newOperator(t, cluster.Options{Validators: 1}), newOperator(t, cluster.Options{Validators: 1})
-	for range 8 { // with no log named yet, each command starts at a random endpoint
-		u.ok("gateway", "list", "--endpoint", strings.Join([]string{other.cluster.URL(0), u.cluster.URL(0), u.cluster.URL(0)}, ","))
+	unnamed, err := os.ReadFile(u.cluster.ProfilePath())
+	u.must(err)
+	unnamed = []byte(strings.Replace(string(unnamed), "log_id: "+u.cluster.LogID().String(), "", 1))
+	u.must(os.WriteFile(u.cluster.ProfilePath(), unnamed, 0o600))
+	for _, args := range [][]string{{"write", "pay"}, {"sign", "pay"}, {"read"}, {"tail"}, {"gateway", "list"}, {"token", "add", "x"}, {"outbox", "--init", "--dir", "box"}} {
+		u.fails(cli.ExitUsage, "--log-id", args...)
 	}
+	u.prints(u.cluster.LogID().String(), "status")
 	u.ok("found")
 	profile, err := os.ReadFile(u.cluster.ProfilePath())
 	u.must(err)

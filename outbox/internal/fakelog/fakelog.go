@@ -62,7 +62,9 @@ func NewAs(id api.LogID, epoch uint64) *Log {
 
 // Cluster is the configuration of a client for the log.
 func (l *Log) Cluster() client.Config {
-	return client.Config{Transports: []client.Transport{link{log: l}}}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return client.Config{LogID: l.info.LogID, Transports: []client.Transport{link{log: l}}}
 }
 
 // SetDown makes the log unreachable, or brings it back.
