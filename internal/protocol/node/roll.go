@@ -57,12 +57,14 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 
 func (a *attendance) add(m *wire.Member, pulse *wire.Pulse) {
 	phase := api.Phase(pulse.GetPhase()) // none if it is out of reach, or takes this validator for one that was removed
-	replaced := phase != "" && m.Voter != 0 && pulse.RaftId != m.Voter
+	runs := phase != "" && phase != api.PhaseRecovering && phase != api.PhaseEmpty
+	// Until it has read its log back, a new ID may yet turn out to be a voter's, in a time that this disk has forgotten.
+	replaced := runs && m.Voter != 0 && pulse.RaftId != m.Voter
 	lost := replaced || pulse.GetLostData()
 	if lost {
 		a.lost = append(a.lost, m.Voter)
 	}
-	switch runs := phase != "" && phase != api.PhaseRecovering && phase != api.PhaseEmpty; {
+	switch {
 	case !runs && !lost:
 		a.missing = append(a.missing, m.Name)
 	case runs && pulse.RaftId == m.Voter:
