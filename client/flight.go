@@ -52,7 +52,6 @@ func (o *outgoing) take(result api.Result, epoch uint64) {
 // flight is the requests that one call has under way.
 type flight struct {
 	gateway *Gateway
-	log     api.LogID
 	epoch   uint64
 	landed  chan landing
 	// again holds the entries that came back unsettled.
@@ -69,8 +68,8 @@ type landing struct {
 	err   error // one that ends the call
 }
 
-func newFlight(g *Gateway, log api.LogID, epoch uint64) *flight {
-	return &flight{gateway: g, log: log, epoch: epoch, landed: make(chan landing)}
+func newFlight(g *Gateway, epoch uint64) *flight {
+	return &flight{gateway: g, epoch: epoch, landed: make(chan landing)}
 }
 
 func (f *flight) full() bool {
@@ -162,7 +161,7 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 	for i := range group {
 		o := &group[i]
 		if o.signed == nil {
-			o.signed = new(f.gateway.key.sign(f.gateway.signer, f.log, o.Entry))
+			o.signed = new(f.gateway.sign(o.Entry))
 		}
 		writes[i] = *o.signed
 	}

@@ -66,8 +66,8 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 	epoch := g.client.Epoch()
 	fresh := g.prepare(entries)
 	defer g.calls.begin(fresh)()
-	log, epoch, err := g.awaitLogID(ctx, epoch, fresh)
-	flight := newFlight(g, log, epoch)
+	err := g.awaitLog(ctx, epoch, fresh)
+	flight := newFlight(g, epoch)
 	for err == nil && len(fresh)+len(flight.again)+len(flight.aside)+flight.requests > 0 {
 		flight.recallDue()
 		source := &fresh
@@ -95,8 +95,8 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	epoch := g.client.Epoch()
 	fresh := g.prepare(entries)
 	defer g.calls.begin(fresh)()
-	log, epoch, err := g.logID(ctx, epoch, fresh)
-	flight := newFlight(g, log, epoch)
+	err := g.checkLog(ctx, epoch, fresh)
+	flight := newFlight(g, epoch)
 	for err == nil && len(fresh) > 0 {
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
@@ -119,9 +119,10 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 // cause, since it may have undone the entries that read as committed.
 func (g *Gateway) conclude(ctx context.Context, entries []*Entry, epoch uint64, cause error) error {
 	g.checkInIfDrained(ctx)
-	c := g.client
-	return firstFailure(entries, cmp.Or(c.checkEpoch(epoch, 0), cause))
+	return firstFailure(entries, cmp.Or(g.client.checkEpoch(epoch, 0), cause))
 }
+
+func (g *Gateway) sign(e *Entry) api.Write { return g.key.sign(g.signer, g.client.log, e) }
 
 // send makes the request that a permit is for.
 func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
@@ -185,28 +186,26 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 	return fresh
 }
 
-// awaitLogID is logID, but waits out whatever may pass.
-func (g *Gateway) awaitLogID(ctx context.Context, call uint64, waiting []outgoing) (api.LogID, uint64, error) {
+// awaitLog is checkLog, but waits out whatever may pass.
+func (g *Gateway) awaitLog(ctx context.Context, call uint64, waiting []outgoing) error {
 	for {
-		log, epoch, err := g.logID(ctx, call, waiting)
-		if err == nil || permanent(err) {
-			return log, epoch, err
+		if err := g.checkLog(ctx, call, waiting); err == nil || permanent(err) {
+			return err
 		}
-		if err = pauseAfterRound(ctx); err != nil {
-			return log, epoch, err
+		if err := pauseAfterRound(ctx); err != nil {
+			return err
 		}
 	}
 }
 
-// logID returns the log to sign for, and the call's epoch, which is the log's if the client
-// knew none when the call began. If it cannot, it tells the entries why.
-func (g *Gateway) logID(ctx context.Context, call uint64, waiting []outgoing) (api.LogID, uint64, error) {
+// checkLog checks that the log is in the call's epoch, and takes the key's signatures. If not, it tells the entries why.
+func (g *Gateway) checkLog(ctx context.Context, call uint64, waiting []outgoing) error {
 	info, err := g.client.identity(ctx, call)
 	if err == nil && info.Signatures != g.key.Scheme {
 		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.key.Scheme)
 	}
 	if err == nil {
-		return info.LogID, cmp.Or(call, info.Epoch), nil
+		return nil
 	}
 	result := outcomeOf(err)
 	if epoch := (*EpochError)(nil); errors.As(err, &epoch) {
@@ -217,5 +216,5 @@ func (g *Gateway) logID(ctx context.Context, call uint64, waiting []outgoing) (a
 	for _, o := range waiting {
 		o.record(result)
 	}
-	return api.LogID{}, call, err
+	return err
 }

@@ -36,7 +36,6 @@ func (g *Gateway) TryWriteOrdered(ctx context.Context, entries ...*Entry) error 
 // orderedCall is one call of WriteOrdered or TryWriteOrdered.
 type orderedCall struct {
 	gateway *Gateway
-	log     api.LogID
 	epoch   uint64
 	patient bool
 	// blocked means that a proxy has turned down the first waiting entry alone, and that is not to be tried again.
@@ -69,7 +68,7 @@ var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
 
 func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bool) (err error) {
 	epoch := cmp.Or(g.orderEpoch.Load(), g.client.Epoch())
-	call := &orderedCall{gateway: g, patient: patient, waiting: g.prepare(entries)}
+	call := &orderedCall{gateway: g, epoch: epoch, patient: patient, waiting: g.prepare(entries)}
 	if bad := slices.IndexFunc(entries, (*Entry).invalid); bad >= 0 {
 		ahead := len(slices.DeleteFunc(slices.Clone(entries[:bad]), (*Entry).Committed))
 		refuseAll(call.waiting[ahead:], outOfOrder)
@@ -77,9 +76,9 @@ func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bo
 	}
 	defer g.calls.begin(call.waiting)()
 	if patient {
-		call.log, call.epoch, err = g.awaitLogID(ctx, epoch, call.waiting)
+		err = g.awaitLog(ctx, epoch, call.waiting)
 	} else {
-		call.log, call.epoch, err = g.logID(ctx, epoch, call.waiting)
+		err = g.checkLog(ctx, epoch, call.waiting)
 	}
 	if err == nil {
 		call.signatures = make([]signature, len(call.waiting))
@@ -219,7 +218,7 @@ func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, gro
 		writes := make([]api.Write, len(group))
 		for i := range group {
 			s, e := &signatures[i], group[i].Entry
-			s.once.Do(func() { s.write = g.key.sign(g.signer, c.log, e) })
+			s.once.Do(func() { s.write = g.sign(e) })
 			writes[i] = s.write
 		}
 		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes)

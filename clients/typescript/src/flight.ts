@@ -28,12 +28,6 @@ export interface Sender extends Reporter {
   checkIns: CheckIns;
 }
 
-/** The log and the epoch that one call keeps to. */
-export interface Target {
-  logId: string;
-  epoch: number;
-}
-
 const sizeOf = ({ entry }: Outgoing) => wireSize(entry.payload);
 
 /** A request's part of MAX_BYTES_IN_FLIGHT, which so bounds the writes as well. */
@@ -46,13 +40,13 @@ export const fitRequest = ({ cluster }: Sender, next: Outgoing[]): number[] => w
 /** Makes one request, which is ordered if it has an order. */
 export async function send(
   { cluster, key, throttle, outbox, checkIns }: Sender,
-  { logId, epoch }: Target,
+  epoch: number,
   permit: Permit,
   group: Outgoing[],
   order: OrderJson | undefined,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
-  const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, logId, outgoing.entry)));
+  const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, cluster.logId, outgoing.entry)));
   const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
   const began = performance.now();
   const report = outbox.report(throttle.inFlight);
@@ -98,7 +92,7 @@ export class Flight {
 
   constructor(
     private readonly sender: Sender,
-    private readonly target: Target,
+    private readonly epoch: number,
     entries: Entry[],
     private readonly signal: AbortSignal | undefined,
   ) {
@@ -184,7 +178,7 @@ export class Flight {
   }
 
   async #attempt(permit: Permit, group: Outgoing[]): Promise<void> {
-    const { results, epoch, error } = await send(this.sender, this.target, permit, group, undefined, this.signal);
+    const { results, epoch, error } = await send(this.sender, this.epoch, permit, group, undefined, this.signal);
     group.forEach((outgoing, i) => take(this.sender, outgoing, results[i]!, epoch));
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.

@@ -3,7 +3,7 @@ import { CheckIns } from "./checkins.js";
 import type { Cluster } from "./cluster.js";
 import { Entry } from "./entry.js";
 import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, WriteError } from "./errors.js";
-import { Flight, type Sender, type Target } from "./flight.js";
+import { Flight, type Sender } from "./flight.js";
 import type { Key } from "./key.js";
 import { OrderedCall, OUT_OF_ORDER } from "./ordered.js";
 import { OutboxReporter, type OutboxSize } from "./outbox.js";
@@ -57,7 +57,7 @@ export class Gateway {
    */
   async write(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#run(all, this.#target(), (fresh, target) => this.#sendUntilSettled(fresh, target, signal));
+    const cause = await this.#run(all, this.#sender.cluster.epoch, (fresh, epoch) => this.#sendUntilSettled(fresh, epoch, signal));
     throwFirstFailure(all, cause);
   }
 
@@ -68,7 +68,7 @@ export class Gateway {
    */
   async tryWrite(entries: Entry | Iterable<Entry>, { signal }: CallOptions = {}): Promise<void> {
     const all = listOf(entries);
-    const cause = await this.#run(all, this.#target(), (fresh, target) => this.#sendOnce(fresh, target, signal));
+    const cause = await this.#run(all, this.#sender.cluster.epoch, (fresh, epoch) => this.#sendOnce(fresh, epoch, signal));
     this.#hint(all);
     throwFirstFailure(all, cause);
   }
@@ -108,22 +108,16 @@ export class Gateway {
     return cluster.ask({ path: "/v1/lookup/own", body, signal, onlyIn: cluster.epoch, convert: toRecord }).catch(absent);
   }
 
-  /** Fixes the epoch of a call that begins now. */
-  #target(epoch = 0): Target {
-    const { cluster } = this.#sender;
-    return { logId: cluster.logId, epoch: epoch || cluster.epoch };
-  }
-
   /** Runs one call, and returns the error that ended it, if any. */
-  async #run(all: Entry[], target: Target, send: (fresh: Entry[], target: Target) => Promise<void>): Promise<unknown> {
+  async #run(all: Entry[], epoch: number, send: (fresh: Entry[], epoch: number) => Promise<void>): Promise<unknown> {
     const { cluster, outbox, checkIns } = this.#sender;
     const fresh = this.#prepare(all);
     for (const entry of all) entry.countCall(1);
-    let cause = await outbox.during(fresh, () => send(fresh, target)).catch((error: unknown) => error);
+    let cause = await outbox.during(fresh, () => send(fresh, epoch)).catch((error: unknown) => error);
     for (const entry of all) entry.countCall(-1);
     await checkIns.sendIfDrained(this.#sender);
     try {
-      cluster.checkEpoch(target.epoch, 0);
+      cluster.checkEpoch(epoch, 0);
     } catch (recovery) {
       cause = recovery; // before any other, since it may have undone the entries that read as committed
     }
@@ -131,11 +125,11 @@ export class Gateway {
   }
 
   async #runInOrder(all: Entry[], patient: boolean, signal: AbortSignal | undefined): Promise<unknown> {
-    const target = this.#target(this.#orderEpoch);
-    const cause = await this.#run(all, target, (fresh) => this.#sendInOrder(all, fresh, target, patient, signal));
+    const epoch = this.#orderEpoch || this.#sender.cluster.epoch;
+    const cause = await this.#run(all, epoch, (fresh) => this.#sendInOrder(all, fresh, epoch, patient, signal));
     // A caller that has been told of a recovery begins again from the first lost write.
     if (cause instanceof EpochError) this.#orderEpoch = 0;
-    else if (all.some(({ committed }) => committed)) this.#orderEpoch = target.epoch;
+    else if (all.some(({ committed }) => committed)) this.#orderEpoch = epoch;
     return cause;
   }
 
@@ -158,9 +152,9 @@ export class Gateway {
     return entries.filter(({ settled }) => !settled);
   }
 
-  async #sendUntilSettled(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
-    await this.#awaitIdentity(entries, target, signal);
-    const flight = new Flight(this.#sender, target, entries, signal);
+  async #sendUntilSettled(entries: Entry[], epoch: number, signal: AbortSignal | undefined): Promise<void> {
+    await this.#awaitIdentity(entries, epoch, signal);
+    const flight = new Flight(this.#sender, epoch, entries, signal);
     try {
       while (!flight.failed && flight.waiting + flight.aside + flight.requests > 0) {
         if (flight.waiting === 0 || flight.full) await flight.landOrRecall();
@@ -172,9 +166,9 @@ export class Gateway {
     }
   }
 
-  async #sendOnce(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
-    await this.#identify(entries, target, signal);
-    const flight = new Flight(this.#sender, target, entries, signal);
+  async #sendOnce(entries: Entry[], epoch: number, signal: AbortSignal | undefined): Promise<void> {
+    await this.#identify(entries, epoch, signal);
+    const flight = new Flight(this.#sender, epoch, entries, signal);
     while (!flight.failed && !signal?.aborted && flight.waiting > 0) {
       const permit = this.#sender.throttle.try(flight.fit());
       if (!permit) break;
@@ -185,21 +179,21 @@ export class Gateway {
     signal?.throwIfAborted();
   }
 
-  async #sendInOrder(all: Entry[], entries: Entry[], target: Target, patient: boolean, signal: AbortSignal | undefined): Promise<void> {
+  async #sendInOrder(all: Entry[], entries: Entry[], epoch: number, patient: boolean, signal: AbortSignal | undefined): Promise<void> {
     const bad = all.findIndex(({ result }) => result.outcome === "invalid");
     if (bad >= 0) {
       const ahead = all.slice(0, bad).filter(({ committed }) => !committed).length;
       for (const entry of entries.splice(ahead)) entry.record(OUT_OF_ORDER);
     }
-    await (patient ? this.#awaitIdentity(entries, target, signal) : this.#identify(entries, target, signal));
-    await new OrderedCall(this.#sender, target, entries, patient, signal).run();
+    await (patient ? this.#awaitIdentity(entries, epoch, signal) : this.#identify(entries, epoch, signal));
+    await new OrderedCall(this.#sender, epoch, entries, patient, signal).run();
   }
 
   /** As #identify, but waits out whatever may pass. */
-  async #awaitIdentity(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
+  async #awaitIdentity(entries: Entry[], epoch: number, signal: AbortSignal | undefined): Promise<void> {
     for (;;) {
       try {
-        return await this.#identify(entries, target, signal);
+        return await this.#identify(entries, epoch, signal);
       } catch (error) {
         if (permanent(error)) throw error;
         await pauseAfterRound(signal);
@@ -208,10 +202,10 @@ export class Gateway {
   }
 
   /** Checks that the log is in the call's epoch, and takes the key. If not, it tells the entries why. */
-  async #identify(entries: Entry[], target: Target, signal: AbortSignal | undefined): Promise<void> {
+  async #identify(entries: Entry[], epoch: number, signal: AbortSignal | undefined): Promise<void> {
     const { cluster, key } = this.#sender;
     try {
-      const { signatures } = await cluster.identity(target.epoch, signal);
+      const { signatures } = await cluster.identity(epoch, signal);
       if (signatures === key.scheme) return;
       const message = `the log takes ${signatures} signatures, and this key makes ${key.scheme} ones`;
       throw new ApiError(401, { reason: "bad_signature", message });

@@ -11,7 +11,6 @@ import {
   type Outgoing,
   type Sender,
   send,
-  type Target,
   take,
   weightOf,
 } from "./flight.js";
@@ -35,7 +34,7 @@ export class OrderedCall {
   /** A patient call waits for its turns, and tries again after a failure. */
   constructor(
     private readonly sender: Sender,
-    private readonly target: Target,
+    private readonly epoch: number,
     entries: Entry[],
     private readonly patient: boolean,
     private readonly signal: AbortSignal | undefined,
@@ -49,7 +48,7 @@ export class OrderedCall {
       if (next.entry.settled) {
         return refuseAll(this.#outgoing.slice(this.#committed + 1), OUT_OF_ORDER);
       }
-      this.sender.cluster.checkEpoch(this.target.epoch, 0);
+      this.sender.cluster.checkEpoch(this.epoch, 0);
       this.signal?.throwIfAborted();
       if (next.due > performance.now()) await sleep(next.due - performance.now(), this.signal);
       await this.#sendUntilFailure();
@@ -62,7 +61,7 @@ export class OrderedCall {
     const { throttle } = this.sender;
     const stop = new AbortController();
     const forget = onAbort(this.signal, () => stop.abort());
-    const order = { sequence: "", offset: 0, epoch: this.target.epoch } satisfies OrderJson;
+    const order = { sequence: "", offset: 0, epoch: this.epoch } satisfies OrderJson;
     const sent: { collected: Promise<void>; weight: number }[] = [];
     let weight = 0;
     let behind: Result | undefined;
@@ -97,7 +96,7 @@ export class OrderedCall {
       // With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
       if (this.#committed === at) Object.assign(order, { sequence: randomUUID(), offset: 0 });
       const group = next.slice(0, n);
-      const answer = send(this.sender, this.target, permit, group, { ...order }, this.signal);
+      const answer = send(this.sender, this.epoch, permit, group, { ...order }, this.signal);
       last = last.then(() => collect(group, answer));
       sent.push({ collected: last, weight: weightOf(group) });
       weight += weightOf(group);

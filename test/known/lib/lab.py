@@ -4,5 +4,5 @@ from outbox import *
 from proxies import *
 from shipped import haproxy, nginx
 
-# Releases 0.2.0 and 0.3.0, and the TypeScript client of this checkout.
-OLD_WEIR, WEIR_0_3_0, NODE_LIBRARY = PROGRAMS / "weir-0.2.0", PROGRAMS / "weir-0.3.0", PROGRAMS / "typescript/dist/src/index.js"
+# Releases 0.2.0 and 0.3.0.
+OLD_WEIR, WEIR_0_3_0 = PROGRAMS / "weir-0.2.0", PROGRAMS / "weir-0.3.0"
