@@ -37,7 +37,7 @@ phases: [{name: rush, for: 60s, rate: 1100000}]
 `
 
 // BenchmarkPeak measures the bench itself, in its own process, against a stand-in for a cluster
-// that commits a million writes a second.
+// that commits just over a million writes a second.
 func BenchmarkPeak(b *testing.B) {
 	shipped := func(name string) string {
 		text, err := os.ReadFile(filepath.Join("../../../scenarios", name+".yaml"))
@@ -60,7 +60,7 @@ func BenchmarkPeak(b *testing.B) {
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
-				log := newFastLog(1e6 * *peakScale)
+				log := newFastLog(1.02e6 * *peakScale)
 				if c.planted != nil {
 					log.plantAt = uint64(5e6 * *peakScale)
 				}
@@ -111,7 +111,9 @@ func runProcesses(b *testing.B, log *fastLog, scenario string, parts int) *repor
 	must(os.WriteFile(filepath.Join(dir, "scenario.yaml"), []byte(scenario), 0o600))
 	weir := func(ctx context.Context, report string, args ...string) {
 		command := exec.CommandContext(ctx, binary, append(append([]string{"bench"}, args...), "--report", report)...)
-		command.Dir = dir
+		if command.Dir = dir; parts > 1 {
+			command.Env = append(os.Environ(), "GOMAXPROCS=8") // as on a machine of its own
+		}
 		output, err := command.CombinedOutput()
 		// It fails for a violation too, and the report then says so.
 		if info, missing := os.Stat(filepath.Join(dir, report)); missing != nil {

@@ -80,8 +80,9 @@ func (r *readers) expect(position uint64) {
 
 func (r *readers) start(ctx context.Context) {
 	ctx, r.cancel = context.WithCancel(ctx)
+	part := r.site.part
 	// The checker's memory stays small only while somebody reads.
-	for i := range max(r.scenario.Readers, 1) {
+	for i := range max(part.Share(r.scenario.Readers), 1) {
 		t := &tailReader{checker: r.log.Reader(fmt.Sprintf("reader %d", i+1), r.first)}
 		t.next.Store(r.first)
 		r.tails = append(r.tails, t)
@@ -93,20 +94,20 @@ func (r *readers) start(ctx context.Context) {
 	}
 	extra, cancel := context.WithCancel(ctx)
 	r.cancelExtra = cancel
-	for i := range r.scenario.ReplayReaders {
+	for i := range part.Share(r.scenario.ReplayReaders) {
 		r.workers.Go(func() { r.replay(extra, i) })
 	}
-	for i := range r.scenario.SearchReaders {
-		r.workers.Go(func() { r.search(extra, i) })
+	for i := range part.Share(r.scenario.SearchReaders) {
+		r.workers.Go(func() { r.search(extra, r.firstTurn(i)) })
 	}
-	for i := range r.scenario.StalledReaders {
-		r.workers.Go(func() { r.stall(extra, i) })
+	for i := range part.Share(r.scenario.StalledReaders) {
+		r.workers.Go(func() { r.stall(extra, r.firstTurn(i)) })
 	}
 }
 
-// firstTurn gives the tails of all parts different validators, in the regions by turns.
-func (r *readers) firstTurn(tail int) int {
-	turn, regions := tail*r.site.part.Of+r.site.part.Index, r.scenario.Cluster.Regions
+// firstTurn gives the readers of all parts different validators, in the regions by turns.
+func (r *readers) firstTurn(reader int) int {
+	turn, regions := reader*r.site.part.Of+r.site.part.Index, r.scenario.Cluster.Regions
 	if len(regions) == 0 {
 		return turn
 	}
@@ -182,7 +183,7 @@ func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Rea
 func (r *readers) replay(ctx context.Context, i int) {
 	for pause.For(ctx, resumeAfter) {
 		checker := r.log.Reader(fmt.Sprintf("replay reader %d", i+1), 1)
-		r.read(ctx, checker, len(r.tails)+i, r.log.Next()-1, func(records []api.Record) { r.replayed.Add(int64(len(records))) })
+		r.read(ctx, checker, r.firstTurn(len(r.tails)+i), r.log.Next()-1, func(records []api.Record) { r.replayed.Add(int64(len(records))) })
 	}
 }
 

@@ -11,6 +11,9 @@ type Part struct {
 // Whole is the Part that holds every sender.
 var Whole = Part{Of: 1}
 
+// Share is how many of some things this Part gets, when they are dealt out by turns.
+func (p Part) Share(count int) int { return (count - p.Index + p.Of - 1) / p.Of }
+
 // placement deals senders out to the regions, and then to the parts. Parts are in the regions by turns,
 // and get only senders of their own, unless there are too few parts for that.
 type placement struct {
@@ -32,7 +35,7 @@ func (p *placement) next(named string) (region int, ours bool) {
 		region = p.regions.Index(named)
 	}
 	if p.part.Of >= regions {
-		partsThere := (p.part.Of - region + regions - 1) / regions
+		partsThere := Part{region, regions}.Share(p.part.Of)
 		part = region + p.dealt[region]%partsThere*regions
 	}
 	p.all++

@@ -76,6 +76,9 @@ func (s *shard) newRequest(g *sender) *request {
 
 func (s *shard) recycle(r *request) {
 	s.out, s.writesOut = s.out-1, s.writesOut-len(r.writes)
+	if cap(r.writes) > 8*len(r.writes)+64 { // or in time every request would have the room of the largest
+		r.writes, r.results = nil, nil
+	}
 	s.spare[r.group.index] = append(s.spare[r.group.index], r)
 }
 
