@@ -40,11 +40,12 @@ type rig struct {
 	stuckUpkeep  []func()
 	free         int64
 	bytesRead    int
+	fetched      *wire.Fetched // the last that it sent
 }
 
-func (r *rig) Send(string, wire.Lane, *wire.Message) {}
-func (r *rig) Drop(string)                           {}
-func (r *rig) SetPeers(map[string]string)            {}
+func (r *rig) Send(_ string, _ wire.Lane, m *wire.Message) { r.fetched = cmp.Or(m.Fetched, r.fetched) }
+func (r *rig) Drop(string)                                 {}
+func (r *rig) SetPeers(map[string]string)                  {}
 
 func (r *rig) Go(worker host.Worker, work, done func()) {
 	switch {

@@ -59,3 +59,16 @@ func TestAValidatorIsNotMovedByAPeerWhoseRemovalItHasYetToReplay(t *testing.T) {
 		return r.Ingress.Ready()
 	})
 }
+
+func TestAPeerGetsAnEntryForARepairThoughItIsNotKnownToBeCommitted(t *testing.T) {
+	r := newRig(t)
+	r.await("b is added", r.admin(&api.Command{AddValidator: &api.AddValidator{Name: "b", Address: "b:1"}}))
+	r.raft.Machine = resting{r.raft.Machine}
+	index, _ := r.raft.Propose(nil)
+	r.await("it is stored", func() bool { return r.raft.Durable() >= index })
+	r.OnLinkUp("b")
+	r.serveFetch("b", &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: index})
+	if r.await("it answers", func() bool { return r.fetched != nil }); len(r.fetched.Entries) == 0 {
+		t.Error(r.fetched.Error)
+	}
+}

@@ -11,9 +11,9 @@ func (n *Node) serveFetch(peer string, request *wire.Fetch) {
 		return
 	}
 	holdings := n.holdings()
-	if !n.running() { // replay stops at damage, so the saved commit index may be well past applied
-		holdings.Committed = max(holdings.Committed, min(n.writer.Durable().Commit, n.log.Last().Index))
-	}
+	// A peer asks only to mend an entry whose index and term it knows. It may be a leader that
+	// must send that entry before anyone can learn that it has committed.
+	holdings.Through = n.log.Last().Index
 	n.server.Serve(holdings, request, func(answer *wire.Fetched) { n.send(peer, wire.Bulk, &wire.Message{Fetched: answer}) })
 }
 
@@ -24,5 +24,5 @@ func (n *Node) Serve(request *wire.Fetch, done func(*wire.Fetched)) {
 }
 
 func (n *Node) holdings() transfer.Holdings {
-	return transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Applied: n.applied, Committed: n.applied.Index}
+	return transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Applied: n.applied, Through: n.applied.Index}
 }

@@ -24,8 +24,8 @@ type Holdings struct {
 	// Index is nil while the validator has no log.
 	Index   *ids.Index
 	Applied record.Mark
-	// Committed is the last entry that it knows to be committed.
-	Committed uint64
+	// Through is the last entry that the caller may have.
+	Through uint64
 }
 
 // Server gives pieces of committed data to peers and backups.
@@ -77,11 +77,11 @@ func (s *Server) piece(h Holdings, request *wire.Fetch, answer *wire.Fetched) (w
 		}
 		return func() error { answer.Page = page.EncodePart(request.PartFrom); return nil }, nil
 	case request.Piece == wire.Fetch_ENTRIES:
-		if request.At > h.Committed {
+		if request.At > h.Through {
 			return nil, errors.New("it does not know that entry to be committed")
 		}
 		return func() (err error) {
-			answer.Entries, err = h.Log.Entries(request.At, h.Committed+1, entryBytes)
+			answer.Entries, err = h.Log.Entries(request.At, h.Through+1, entryBytes)
 			return err
 		}, nil
 	case request.Piece == wire.Fetch_IDS:

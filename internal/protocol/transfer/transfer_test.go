@@ -128,7 +128,7 @@ func TestAServerRefusesAtOnceWhenItIsBusy(t *testing.T) {
 	s := Server{Go: func(_ host.Worker, _, done func()) { ends = append(ends, done) }}
 	refusal := func(at uint64) (why string) {
 		request := &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: at}
-		s.Serve(Holdings{Index: new(ids.Index), Committed: 5}, request, func(f *wire.Fetched) { why = f.Error })
+		s.Serve(Holdings{Index: new(ids.Index), Through: 5}, request, func(f *wire.Fetched) { why = f.Error })
 		return why
 	}
 	if refusal(6) == "" {
