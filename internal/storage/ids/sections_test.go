@@ -100,7 +100,7 @@ func (w twoOutboxes) run(t testing.TB, fs disk.FS) (cost backlogCost) {
 	}
 	ids := float64(w.drain / 2)
 	cost = backlogCost{cost.lookups / ids, cost.reads / ids, cost.bytes / ids, cost.loopNanos / ids}
-	if cost.lookups > 0.025 || cost.reads > 0.03 {
+	if cost.lookups > 0.025 || cost.reads > 0.04 { // a false hit reads three pages of the largest runs
 		t.Errorf("each ID of the backlog cost %+v", cost)
 	}
 	return cost
