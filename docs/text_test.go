@@ -81,6 +81,7 @@ import ("context"; "crypto/tls"; "errors"; "fmt"; "time"; "github.com/weirlog/we
 var (ctx context.Context; tlsConfig *tls.Config; urls []string; token string; payload []byte)
 var (weir *client.Client; id api.ID; logID api.LogID; err error; saved struct{Position uint64}; apply func(api.Record))
 var (gateway *client.Gateway; transfer *client.Entry; order struct{Reference string; Created time.Time})
+var books struct{Cursor api.Cursor; undoAfter func(api.Cursor) error; apply func([]api.Record, api.Cursor)}
 func _() error {
 %s
 return nil }`

@@ -182,8 +182,9 @@ func TestSettlementAppliesEachTransferOnceWhenKilled(t *testing.T) {
 	gateway, err := s.client.Gateway(s.key)
 	must(t, err)
 	var books struct {
-		Position, Skipped uint64
-		Balances          map[string]int64
+		Cursor   api.Cursor
+		Skipped  uint64
+		Balances map[string]int64
 	}
 	savedThrough := func(position int) func() bool {
 		return func() bool {
@@ -191,7 +192,7 @@ func TestSettlementAppliesEachTransferOnceWhenKilled(t *testing.T) {
 			if err == nil {
 				must(t, json.Unmarshal(text, &books))
 			}
-			return books.Position >= uint64(position)
+			return books.Cursor.Position >= uint64(position)
 		}
 	}
 
