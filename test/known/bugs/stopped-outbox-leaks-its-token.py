@@ -16,7 +16,7 @@ token = door.accept()[0].recv(4096).decode().partition("Bearer ")[2].split()[0]
 door.close()
 sys.stdin.read()
 call = http.client.HTTPConnection("127.0.0.1", int(sys.argv[1]))
-call.request("PUT", "/v1/outbox/not-the-programs", "pay", {"Authorization": "Bearer " + token, "Weir-Created": CREATED})
+call.request("PUT", "/v1/outbox/not-the-programs", "pay", {"Authorization": "Bearer " + token, "Weir-Created": "2099-01-01T00:00:00Z"})
 print(call.getresponse().status)
 """
 outbox = Outbox(Cluster(1).found(), *([] if "--own-token" in sys.argv else ["--token-file", ROOT / "outbox" / "token"]))
