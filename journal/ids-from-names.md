@@ -28,6 +28,17 @@ A cancellation is then a void under the same ID. The price is that none is final
 - **The report of disorder after a salvage went.** It could speak of only one outbox, and the salvage itself names the damaged positions.
 - **`--init` is off by default.** An empty folder no longer pays twice, but it would hide a disk that failed to mount, with transfers waiting on it.
 
+## What it costs
+
+These ran on four cores of a busy machine, shared by the callers, the outbox and the cluster, so they are rough.
+
+| Benchmark in `outbox` | Release 0.4.0 | Now |
+| --- | --- | --- |
+| `Backlog`, draining with no pace, two runs | 45,800 and 51,500 a second | 51,700 and 52,400 |
+| `Steady`, putting and committing at once, median of five | 19,000 a second | 17,200 |
+
+I did not find out where the second row's tenth goes. Each request now has a header more, and a hash.
+
 ## The upgrade
 
 The log cannot recognize the repeat of a reference that was paid under an old ID. The first plan was for a gateway's first derived ID to raise its limit past all earlier IDs. That fails twice over. Outboxes upgrade first, so that ID commits under validators which know nothing of it. And under load some transfers are created before the last old ID but first put after it, and would be stranded.

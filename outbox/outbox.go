@@ -57,7 +57,7 @@ type Config struct {
 	// because a disk that has failed to mount looks just like a new folder, and the transfers on it would wait
 	// unnoticed. Turn it on where the volume is mounted for certain. See journal/ids-from-names.md.
 	Init bool
-	// Cluster needs no token. The outbox keeps the log's ID and epoch itself.
+	// Cluster needs no token. It needs a LogID unless the folder belongs to a log already. The outbox keeps the epoch itself.
 	// Its MaxConnections is by default an eighth of the limit on open files.
 	Cluster client.Config
 	Key     client.Key

@@ -80,7 +80,7 @@ func TestSampleOutboxesStillOpen(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		must(t, c.WaitReady(ctx, 0))
-		weir(t, "upgrade", "finish", "--profile", c.ProfilePath()) // since voids need level 4
+		weir(t, "upgrade", "finish", "--profile", c.ProfilePath(), "--log-id", box.Status().LogID.String()) // since voids need level 4
 		for reference := range states {
 			_, err := box.Wait(ctx, named(reference))
 			must(t, err)
