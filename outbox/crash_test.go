@@ -73,7 +73,7 @@ func (m *merchant) till(name int, told *receipts, closing *atomic.Bool) {
 
 // startDoomed starts an outbox, and returns the function that cuts its power.
 func (m *merchant) startDoomed(ordered bool, seed uint64) (cut func()) {
-	text, err := json.Marshal(doomed{Dir: m.dir, Listen: m.listen, Token: m.token, KeyFile: m.keyFile, Endpoints: m.URLs(), Ordered: ordered, Seed: seed})
+	text, err := json.Marshal(doomed{Dir: m.dir, Listen: m.listen, Token: m.token, KeyFile: m.keyFile, Endpoints: m.URLs(), LogID: m.LogID(), Ordered: ordered, Seed: seed})
 	must(m.t, err)
 	cmd := exec.Command(os.Args[0])
 	cmd.Env = append(os.Environ(), doomedVariable+"="+string(text), "GORACE=atexit_sleep_ms=0")

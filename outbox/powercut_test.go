@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -44,6 +45,7 @@ func TestMain(m *testing.M) {
 // which it may be about to lock.
 type doomed struct {
 	Dir, Listen, Token, KeyFile string
+	LogID                       api.LogID
 	Endpoints                   []string
 	Ordered                     bool
 	Seed                        uint64
@@ -96,6 +98,7 @@ func copyFiles(from, to disk.FS) error {
 
 func (d *doomed) serve(cfg outbox.Config, key client.Key) error {
 	cfg.Dir, cfg.Key, cfg.Cluster.Endpoints, cfg.Unordered, cfg.CheckEvery = d.Dir, key, d.Endpoints, !d.Ordered, time.Second
+	cfg.Cluster.LogID = d.LogID
 	box, err := outbox.Open(cfg)
 	if err != nil {
 		return err

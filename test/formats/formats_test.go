@@ -190,9 +190,26 @@ func start(t *testing.T) *cluster.Cluster {
 	return clustertest.Start(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 8 << 10, IndexSpan: 128})
 }
 
+// pinHeldLog returns the log that the first validator holds, and names it in the profile.
+// A sample's is not the one that the cluster was founded with.
+func pinHeldLog(t *testing.T, c *cluster.Cluster) api.LogID {
+	t.Helper()
+	asker, err := client.New(client.Config{Endpoints: []string{c.URL(0)}})
+	must(t, err)
+	defer asker.Close()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if info, err := asker.Info(t.Context()); info.LogID != (api.LogID{}) {
+			must(t, c.SetLogID(info.LogID))
+			return info.LogID
+		} else if time.Now().After(deadline) {
+			t.Fatal("the validator names no log:", err)
+		}
+	}
+}
+
 func connect(t *testing.T, c *cluster.Cluster, validator int) *client.Client {
 	t.Helper()
-	opened, err := client.New(client.Config{LogID: c.LogID(), Endpoints: []string{c.URL(validator)}, Token: readToken})
+	opened, err := client.New(client.Config{LogID: pinHeldLog(t, c), Endpoints: []string{c.URL(validator)}, Token: readToken})
 	must(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened

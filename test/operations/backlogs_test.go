@@ -124,7 +124,7 @@ func (s *backlogs) fill(from time.Duration, count int) outbox.Config {
 		return err
 	})
 	s.must(box.Close())
-	cfg.Cluster.Endpoints = s.cluster.URLs()
+	cfg.Cluster.LogID, cfg.Cluster.Endpoints = s.cluster.LogID(), s.cluster.URLs()
 	return cfg
 }
 

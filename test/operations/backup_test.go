@@ -65,6 +65,7 @@ func TestARestoredBackupReadsTheSameAndKnowsEveryID(t *testing.T) {
 	// Other addresses, certificates and token, and another number of validators.
 	other := start(t, cluster.Options{Validators: 2})
 	other.refused("another log", "backup", dir)
+	s.must(other.SetLogID(s.LogID()))
 	other.restore(dir, s.through(second.Last), "--new-members")
 	restored, err := other.client().Read(s.context(), client.Query{Limit: api.MaxPageRecords})
 	s.must(err)

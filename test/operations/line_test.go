@@ -94,7 +94,7 @@ func TestOutboxesFillAThinLine(t *testing.T) {
 		ordered          bool
 	}{{300, 32 << 10, false}, {300, 32 << 10, true}, {6000, 1000, false}, {6000, 1000, true}} {
 		cfg := outbox.Config{Dir: s.newOutbox(), Key: s.key, Unordered: !c.ordered, Log: slog.New(slog.DiscardHandler)}
-		cfg.Cluster.Endpoints = []string{"http://" + thinLine(t, s.HTTPAddrs()[0])}
+		cfg.Cluster.LogID, cfg.Cluster.Endpoints = s.LogID(), []string{"http://" + thinLine(t, s.HTTPAddrs()[0])}
 		box, err := outbox.Open(cfg)
 		s.must(err)
 		defer box.Close()

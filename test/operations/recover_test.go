@@ -126,6 +126,7 @@ func TestForcedRecoveryAtNewAddresses(t *testing.T) {
 	s := start(t, cluster.Options{})
 	s.must(s.Wipe(0, 1, 2))
 	s.must(os.CopyFS(s.DataDir(1), os.DirFS(old.DataDir(1))))
+	s.must(s.SetLogID(old.LogID()))
 	s.weir("recover", "--config", s.ConfigPath(1), "--yes", "--new-addresses")
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVoters(0, 1, 2)

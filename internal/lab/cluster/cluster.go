@@ -120,8 +120,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.logID = status.LogID
-	if err := config.PinProfile(c.ProfilePath(), c.logID); err != nil {
+	if err := c.SetLogID(status.LogID); err != nil {
 		return err
 	}
 	if c.options.Retention != (api.Retention{}) {
@@ -308,6 +307,12 @@ func (c *Cluster) Token() string { return c.token }
 
 // LogID is the identity that gateways sign over.
 func (c *Cluster) LogID() api.LogID { return c.logID }
+
+// SetLogID names the log in the profile too. A test calls it when it gives the validators another log's data.
+func (c *Cluster) SetLogID(log api.LogID) error {
+	c.logID = log
+	return config.PinProfile(c.ProfilePath(), log)
+}
 
 // ProfilePath is the profile for the weir commands.
 func (c *Cluster) ProfilePath() string { return filepath.Join(c.options.Dir, layout.ProfileFile) }
