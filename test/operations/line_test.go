@@ -100,7 +100,7 @@ func TestOutboxesFillAThinLine(t *testing.T) {
 		defer box.Close()
 		for i := range c.transfers {
 			running.Go(func() {
-				if _, err := box.Put(transferNamed(fmt.Sprint(i)), randomBytes(c.bytes)); err != nil {
+				if _, err := box.Put(transferNamed(fmt.Sprint(c, i)), randomBytes(c.bytes)); err != nil {
 					t.Error(err)
 				}
 			})
