@@ -29,7 +29,7 @@ file away from the validators, in two places at least. Nothing can be restored w
 		Example: `  weir archive keygen archive.key`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := age.GenerateX25519Identity()
+			key, err := age.GenerateHybridIdentity()
 			if err != nil {
 				return err
 			}

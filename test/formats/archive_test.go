@@ -28,7 +28,7 @@ func writeArchive(t *testing.T, set string) {
 		must(t, err)
 	}
 	upload := func() { weir(t, "archive", "status", "--wait", "1m", "--profile", c.ProfilePath()) }
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	must(t, err)
 	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
 	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})

@@ -28,6 +28,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/ports"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const s3Key, s3Secret = "archivist", "a-secret-of-this-test"
@@ -235,6 +236,11 @@ func TestAnImportedBackupGoesOnAsTheArchiveUnderItsOwnKeyOnly(t *testing.T) {
 	s.trim(s.last(), 0, 1, 2)
 
 	s.fails("verify", location, "--identity", otherIdentity)
+	drill := filepath.Join(t.TempDir(), "drill")
+	s.weir("restore", location, "--identity", identity, "--drill", drill)
+	if copied, err := state.Load(s.onDiskInMemory(filepath.Join(drill, "drill", "data"))); err != nil || copied.Checkpoint.Cluster.Archive != nil {
+		t.Fatalf("a drill has the live archive, or no state: %v", err)
+	}
 	s.restore(location, s.ledger, "--identity", identity, "--all-history")
 	s.checkWholeHistory()
 }

@@ -39,7 +39,7 @@ func (w *world) verify() folder.Verdict {
 func TestAWrongKeyOrAnotherLogAddsNothingAndHoldsRetention(t *testing.T) {
 	w := archived(t, 0)
 	before := w.bucket.below("")
-	other, _ := age.GenerateX25519Identity()
+	other, _ := age.GenerateHybridIdentity()
 	change := api.Command{SetArchive: &api.SetArchive{Location: "s3://vault", Recipients: []string{other.Recipient().String()}}}
 	if err := w.command(change); api.ReasonOf(err) != api.Rejected {
 		t.Fatalf("another key without replace got %v", err)
@@ -231,4 +231,23 @@ func TestNeitherAManifestNorARestoreGrowsWithTheArchivesAge(t *testing.T) {
 	if whole := w.restore("", true); whole.log.Base().Position != 0 {
 		t.Fatalf("with all history, the log starts after %+v", whole.log.Base())
 	}
+}
+
+func TestACopyOfIDsGoesOnAcrossRoundsAndFaults(t *testing.T) {
+	w := newWorld(t, 1)
+	w.writeUpTo(2000, 90)
+	w.trim()
+	w.setArchive(key)
+	s := &story{world: w, fault: refuses, archivedFrom: w.trimmed()}
+	for rounds := 0; w.cluster().Archive.Progress.GetIndex() == 0; rounds++ {
+		if s.atRequest = s.count + 1 + w.random.IntN(30); rounds == 100 || w.trimmed() > s.archivedFrom {
+			t.Fatalf("after %d rounds, the log is trimmed through %d, and the archive is %v", rounds, w.trimmed(), w.cluster().Archive)
+		}
+		w.write(1)
+		s.round(0)
+	}
+	if len(w.bucket.below("drafts/")) == 0 || !slices.ContainsFunc(w.bucket.below("ids/"), func(name string) bool { return len(w.bucket.objects[name]) > 1_000_000 }) {
+		t.Fatal("no copy took several rounds, or no run several objects")
+	}
+	w.restore("", false)
 }

@@ -44,7 +44,7 @@ func (d *Duty) Due(now time.Time, source *Source, candidates []string, leader st
 		}
 	}
 	// A revocation waits for its upload.
-	urgent := more || cluster.Archive.Problem == nil && source.Commanded > progress.GetIndex()
+	urgent := more || leader != "" && cluster.Archive.Problem == nil && source.Commanded > progress.GetIndex()
 	turn := slices.Index(candidates, d.Name)
 	if turn < 0 || now.Sub(d.workSince) < wait+time.Duration(turn)*joinEvery || !urgent && now.Sub(d.doneAt) < RoundEvery {
 		return false

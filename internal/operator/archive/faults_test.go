@@ -13,6 +13,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/bucket"
 )
 
@@ -149,10 +150,13 @@ func (s *story) play() {
 		s.trim()
 	}
 	s.archivedFrom = s.trimmed()
-	s.setArchive(key)
+	s.must(s.command(api.Command{SetArchive: &api.SetArchive{Location: "s3://vault", NoEncryption: true}})) // keys would take most of the time
 	for i, batches := range []int{8, 1, 3, 2} {
 		s.write(batches)
 		s.round(i % 2)
+	}
+	if state.Archived(s.cluster()).GetIndex() == 0 { // the fault has cost it the round in which it would have caught up
+		s.round(0)
 	}
 	s.write(1)
 	s.world = s.restore(s.newest(), false)

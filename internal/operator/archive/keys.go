@@ -41,14 +41,11 @@ func Normalize(set *api.SetArchive) error {
 
 func parseRecipients(texts []string) (recipients []age.Recipient, err error) {
 	for _, text := range texts {
-		var recipient age.Recipient
-		if recipient, err = age.ParseX25519Recipient(text); err != nil {
-			recipient, err = age.ParseHybridRecipient(text)
-		}
-		if err != nil {
+		parsed, err := age.ParseRecipients(strings.NewReader(text)) //nolint:staticcheck // most existing keys are X25519
+		if err != nil || strings.ContainsAny(text, " \t\r\n") {
 			return nil, errors.New("a recipient is mistyped, or is no public key of age; those begin with age1")
 		}
-		recipients = append(recipients, recipient)
+		recipients = append(recipients, parsed...)
 	}
 	return recipients, nil
 }

@@ -22,6 +22,9 @@ func newMemory() *memory { return &memory{objects: map[string][]byte{}} }
 func (m *memory) Put(_ context.Context, name string, data []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if _, held := m.objects[name]; held {
+		panic("an upload would replace " + name)
+	}
 	m.objects[name] = slices.Clone(data)
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package archive keeps a log's whole history in a bucket, as immutable objects that are named
 // by their content, and manifests that list them. docs/format-archive.md describes both.
 //
-// No name is ever given to other bytes, and each manifest stands alone. So
+// No name is ever used twice, and each manifest stands alone. So
 // uploaders need no lock: two at once, or one that is late, only add objects.
 package archive
 
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/weirlog/weir/api"
@@ -61,8 +62,9 @@ func spread(n uint64) string {
 }
 
 // put returns once it has read the object back. The index is that of an entry, and only sorts the names.
+// Their random part keeps a second upload of the same bytes, which a store might tear, from replacing the first.
 func (s store) put(ctx context.Context, folder string, index uint64, data []byte) (Object, error) {
-	o := Object{fmt.Sprintf("%s/%s-%x", folder, spread(index), sha256.Sum256(data)), len(data)}
+	o := Object{fmt.Sprintf("%s/%s-%08x-%x", folder, spread(index), rand.Uint32(), sha256.Sum256(data)), len(data)}
 	if err := s.Put(ctx, o.Name, data); err != nil {
 		return o, fmt.Errorf("uploading to %s: %w", folder, err)
 	}

@@ -27,7 +27,7 @@ import (
 var (
 	// tiny sizes give a few dozen records a tree of several heights.
 	tiny     = archive.Sizes{ObjectBytes: 600, AtOnce: 1, Round: 3, Loose: 2, List: 3}
-	key, _   = age.GenerateX25519Identity()
+	key, _   = age.GenerateHybridIdentity()
 	signer   = api.NewSigner(api.Synthetic, [api.KeyBytes]byte{1})
 	shopKey  = signer.PublicKey()
 	founding = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -107,17 +107,19 @@ func (w *world) command(c api.Command) error {
 	return w.send(stored)
 }
 
-func (w *world) setArchive(to *age.X25519Identity) {
+func (w *world) setArchive(to *age.HybridIdentity) {
 	w.must(w.command(api.Command{SetArchive: &api.SetArchive{Location: "s3://vault", Recipients: []string{to.Recipient().String()}, Replace: true}}))
 }
 
 // write commits batches a second apart. One ID in four is random, and so is never forgotten.
-func (w *world) write(batches int) {
+func (w *world) write(batches int) { w.writeUpTo(4, batches) }
+
+func (w *world) writeUpTo(records, batches int) {
 	for range batches {
 		first := w.last() + 1
 		date := record.Date{UnixMilli: founding.UnixMilli() + 1000*int64(first), Known: true}
 		var rows [][]byte
-		for range 1 + w.random.IntN(4) {
+		for range 1 + w.random.IntN(records) {
 			r := record.Record{Key: record.Key{Gateway: 1}, KeyVersion: 1, Payload: binary.AppendUvarint(nil, w.random.Uint64())}
 			binary.BigEndian.PutUint64(r.ID[:], uint64(date.UnixMilli)<<16|0x7000)
 			binary.BigEndian.PutUint64(r.ID[8:], w.random.Uint64()>>2|1<<63)
@@ -189,7 +191,7 @@ func (w *world) wantProblem(want api.ArchiveProblem) {
 
 func (w *world) openArchive(manifest string) *archive.Archive {
 	w.t.Helper()
-	a, err := archive.Open(w.t.Context(), w.bucket, []age.Identity{key}, manifest)
+	a, err := archive.Open(w.t.Context(), w.bucket, []age.Identity{key}[:len(w.cluster().Archive.Recipients)], manifest)
 	w.must(err)
 	return a
 }

@@ -20,6 +20,8 @@ type RestoreOptions struct {
 	// AllHistory also brings back the records that the cluster had trimmed, and
 	// turns retention off so that they stay.
 	AllHistory bool
+	// Unarchived makes a cluster that has no archive, so that a drill cannot touch the live one's.
+	Unarchived bool
 	// Salvage restores all that is intact in a damaged backup, instead of failing.
 	Salvage bool
 	// AcceptDoubles salvages in spite of ErrLostIDs.
@@ -111,6 +113,9 @@ func (r *Recovery) planEpoch(ctx context.Context, current state.Snapshot, what r
 	r.label = Label{Format: labelFormat, Kind: Restoring, LogID: r.Before.LogID, Epoch: r.Before.Epoch, Through: r.End.Index, Salvaged: o.Salvage}
 	if err := r.force(ctx, current); err != nil {
 		return err
+	}
+	if o.Unarchived {
+		r.Cluster.Archive = nil
 	}
 	if c := r.Cluster; o.AllHistory {
 		c.RetainBytes, c.RetainSeconds = 0, 0

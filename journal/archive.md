@@ -1,0 +1,61 @@
+# The cluster archives itself
+
+## The problem
+
+History went to a bucket by a shell recipe around `weir backup` and rclone. It lost records in five ways:
+
+- Retention waited for the local folder, and not for the upload.
+- A copy that was fetched during a failed upload passed the recipe's check, and then overwrote the archive.
+- A mistyped password began a second archive, and pruned.
+- Two runs that overlapped left a hole.
+- An unset password encrypted with a key of zeros.
+
+The first two had scripts, and each earlier fix had added another marker. The cause was that the bucket held a mutable copy of a folder, and that the cluster knew nothing of it.
+
+## Decisions
+
+**The log is the only lock.** An uploader reports each manifest in a Raft entry, which counts only if it names the last report. Conditional writes were the other option, but some stores ignore them silently, and minio-go drops them on multipart uploads. A lease would still have needed late uploads to be harmless. Names that hold the content's hash give that, so the choice of uploader is just timers.
+
+**Manifests are not encrypted, and validators hold no secret key.** Reading back compares the hash of the stored bytes, so uploads, takeovers and the scrub need only the public key. Encrypted manifests would have put the key to seven years of payments on nine machines. The cost is that the bucket shows positions and ranges of times, much as objects' sizes and dates already do. age's output differs each time, so two uploaders at once leave unused objects. Anyone with the public key can make a valid age file, so manifests carry a MAC under the log's index key.
+
+**The manifest is the root of a tree.** Seven years are 81 million objects of 16 MiB.
+
+| Shape | Written each round (calculated) | Requests to name one hour's objects |
+| --- | --- | --- |
+| One list | 20 GB | 2 |
+| A chain of manifests | 1 kB | Millions |
+| A tree of 64, whose right edge is in the manifest | 40 kB | About 26 (calculated) |
+| A tree of 1,024, with up to 31 loose objects in the manifest | 10 kB | 6 to 8 (measured, with only the lists near that hour stored) |
+
+Manifests' names count down by epoch and last entry, so one short listing finds the newest. A sequence number in their place was wrong: a lagging uploader's sixth manifest could then hide a fifth that reached further, after a trim.
+
+**No trim waits for IDs.** A restore needs the IDs of the records that it does not copy. Rebuilding them would read all 570 TB of three years. Copying them at each trim would rewrite a list of 60,000 runs every ten seconds. So they are copied once the trim point has moved by an eighth of the retention, and a restore starts at the last such point. Runs behind the horizon are replaced by the cluster's tombstones whenever they have doubled.
+
+**A restore cuts nothing.** The new epoch's manifest ends a part early, and points to the old epoch's last manifest for what was undone. Splitting the object would have needed the secret key.
+
+## What was wrong at first
+
+- Reading the manifest back is not enough. A bucket that is emptied between the objects and the manifest passes that, so a round ends by looking for its claim again.
+- The cure for a restored copy that takes over the archive was to turn the archive off and on. Retention could trim between the two, so `--replace` does it in one step.
+- With no encryption, two uploaders could give equal bytes one name, and a store that tore the second upload would have spoiled the first. Names now have a random part.
+- The scrub passed over the checkpoint, as every round replaces it. An idle log's does not, and the test that damages each object in turn found that.
+
+## Measurements
+
+These ran on three cores of a busy AMD EPYC, so they are rough. Records had 160-byte payloads that do not compress.
+
+| `BenchmarkUploadAndRead` | Uploaded and read back, records a second | Read by one reader |
+| --- | --- | --- |
+| A folder | 1,560,000 | 3,250,000 |
+| SeaweedFS 4.18, on the same three cores | 400,000 | 2,300,000 |
+
+In the first, uploading took about 1.1 µs of CPU for each record. Encrypting, hashing twice and copying take nearly all of it.
+
+Month-end ran at 0.15 of its scale, with a rush of 40 s and an archive in a folder. Its full scale needs more cores, and was not run.
+
+| Archive | Goodput in the rush | p99 | Most lag |
+| --- | --- | --- | --- |
+| Off | 6,583 | 97 ms | |
+| On, two runs | 6,607 and 6,584 | 95 and 98 ms | 5.3 s, in the second |
+
+The tests fail if any one of these is taken out: reading back, the last look at the claim, the rule that progress counts only in its own epoch, and the rule that drops saved IDs which reach past a restore.
