@@ -74,7 +74,7 @@ func TestACommandArrivesWholeEvenIfNoUpstreamIsHealthy(t *testing.T) {
 					return
 				}
 				body, _ := io.ReadAll(r.Body)
-				fmt.Fprintln(w, r.Method, r.URL, r.Header.Get("Weir-Proxy"), len(body))
+				fmt.Fprintln(w, r.Method, r.URL, r.Header.Values("Weir-Proxy"), len(body))
 			}))
 			t.Cleanup(upstream.Close)
 			p := start(t, Options{Kind: kind, Upstreams: []string{upstream.Listener.Addr().String()}, Threads: 1})
@@ -83,7 +83,7 @@ func TestACommandArrivesWholeEvenIfNoUpstreamIsHealthy(t *testing.T) {
 				t.Fatal(err)
 			}
 			got, _ := io.ReadAll(response.Body)
-			if response.Body.Close(); string(got) != "POST /v1/admin?ticket=a%2Bb once 1048576\n" {
+			if response.Body.Close(); string(got) != "POST /v1/admin?ticket=a%2Bb [] 1048576\n" {
 				t.Errorf("with a health of %d, the command arrived as %q", health, got)
 			}
 		}
