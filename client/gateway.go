@@ -126,9 +126,9 @@ func (g *Gateway) sign(e *Entry) api.Write { return g.key.sign(g.signer, g.clien
 
 // send makes the request that a permit is for.
 func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
-	if givenUp := ctx.Err() != nil; givenUp { // which the caller sees for itself
+	if ctx.Err() != nil {
 		g.throttle.land(p, 0, false)
-		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil
+		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil //nolint:nilerr // the results say it, and the caller reads its own context
 	}
 	report := g.report()
 	writes[0].Outbox = report
