@@ -92,7 +92,7 @@ func (l *fakeLog) start(t *testing.T) *bench.Remote {
 func serveValidators(t testing.TB, count int, validator func(i int) service.Service) *bench.Remote {
 	t.Helper()
 	remote := &bench.Remote{Part: load.Whole}
-	remote.Config.Token = servicetest.AdminToken
+	remote.Config.Token, remote.Config.LogID = servicetest.AdminToken, validator(0).Info().LogID
 	serve := func(server interface {
 		Serve(net.Listener) error
 		Shutdown(context.Context) error
