@@ -6,6 +6,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -34,6 +35,7 @@ type site struct {
 	ctx context.Context
 	// outbox is what its writes report, if anything.
 	outbox string
+	epoch  uint64 // that writes name; zero is the first
 }
 
 // healthy starts a site whose recording begins with two hours without an alert.
@@ -80,7 +82,7 @@ func (s site) write(ctx context.Context, gateway string, size int) bool {
 	signature := signer.Sign(api.AppendSigned(nil, s.LogID(), w.Gateway, w.ID, w.Payload))
 	w.Signature = signature[:]
 	body, _ := json.Marshal(w)
-	return s.request(ctx, http.MethodPost, s.URL(0)+api.PathWrite, body) == http.StatusOK
+	return s.request(ctx, http.MethodPost, fmt.Sprint(s.URL(0), api.PathWrite, "?epoch=", cmp.Or(s.epoch, api.FirstEpoch)), body) == http.StatusOK
 }
 
 func (s site) request(ctx context.Context, method, url string, body []byte) (status int) {
@@ -101,6 +103,8 @@ func (s site) commit() {
 		if time.Now().After(deadline) {
 			s.t.Fatal("no write commits")
 		}
+		status, _ := s.Status(s.ctx, 0) // the next attempt fails too
+		s.epoch = status.Epoch
 	}
 }
 
