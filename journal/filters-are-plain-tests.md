@@ -49,3 +49,5 @@ At level 3 the state still notes steps, because a validator of 0.4.0 may fetch t
 ## What went wrong
 
 Old files were first indexed by upkeep's last job. The scrub and the ID index left it almost no turns, and an idle validator had saved nothing after six seconds. It now goes before them, and takes half of the spare time.
+
+Its steps were then 8 MiB on an idle validator, which is how the 2 s above was measured. In `TestARestoredValidatorNeedNotReadItsLogBack` the first one held a slow disk through the election. It now waits for a leader, and fits its steps to the time of a sync, as the scrub does.

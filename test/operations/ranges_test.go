@@ -107,3 +107,19 @@ func TestAValidatorOfTheLastReleaseFindsARangeByANewCheckpoint(t *testing.T) {
 		t.Errorf("a trimmed range gave %v", err)
 	}
 }
+
+func TestAValidatorIndexesTheTimesOfFilesThatHaveNoIndex(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.write(1500)
+	first := filepath.Join(s.DataDir(0), "times-0000000000000000")
+	indexed := func(api.Status) bool {
+		_, err := os.Stat(first)
+		return err == nil
+	}
+	s.await(0, "the index of new records", indexed)
+	s.must(s.Stop(s.context(), 0))
+	s.must(os.Remove(first))
+	s.must(s.Restart(0))
+	s.await(0, "the index of old records", indexed)
+}

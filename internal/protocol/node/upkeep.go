@@ -35,7 +35,7 @@ func (n *Node) keepUp(now time.Time) {
 		Rush: n.Ingress.Limiting(), Replaying: n.replay.reading, Replacing: n.changingFolder(), Running: n.running(),
 		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(),
-		Applied: n.applied, NeededByPeers: n.applied.Index,
+		Applied: n.applied, NeededByPeers: n.applied.Index, HasLeader: n.knownLeader().Name != "",
 	}
 	s.TrimPoint, s.Horizon = n.retention.TrimPoint()
 	inPlace := n.votes() || n.reportedPhase() == api.PhaseReplica

@@ -13,8 +13,6 @@ import (
 const (
 	// New records are still in memory, so a step over them takes a few milliseconds.
 	newTimesStep = 32 << 20
-	// Old ones come from the disk, which writes may need.
-	busyTimesStep, quietTimesStep = 512 << 10, 8 << 20
 	// refillAfter is the least time between two passes over the log for blocks that the index lacks.
 	refillAfter = time.Minute
 )
@@ -31,6 +29,7 @@ type timing struct {
 	newFrom              uint64
 	oldFrom, oldThrough  uint64
 	newStepAt, oldStepAt time.Time
+	oldStep              stepSize
 	passBegan            time.Time
 	warned               bool
 }
@@ -81,20 +80,17 @@ func (u *Upkeep) indexNewTimes(now time.Time, s *Situation) {
 
 func (u *Upkeep) oldTimesDue(now time.Time, s *Situation) bool {
 	t := &u.timing
-	return t.oldFrom != 0 && t.oldFrom <= t.oldThrough && !now.Before(t.oldStepAt) &&
+	return t.oldFrom != 0 && t.oldFrom <= t.oldThrough && !now.Before(t.oldStepAt) && s.HasLeader &&
 		u.mayWork(now, s) && u.calm(now) && !s.ShortOfSpace && !s.Behind && u.index.Urgency() != ids.Pressing
 }
 
-// indexOldTimes leaves the other jobs half of the spare time.
-func (u *Upkeep) indexOldTimes(now time.Time, _ *Situation) {
-	step, quiet := busyTimesStep, now.Sub(u.appliedAt) >= quietAfter
-	if quiet {
-		step = quietTimesStep
-	}
+// indexOldTimes reads from the disk, so its steps are short. It leaves the other jobs half of the spare time.
+func (u *Upkeep) indexOldTimes(now time.Time, s *Situation) {
+	step, syncDelay, quiet := u.timing.oldStep.bytes(), s.SyncDelay, now.Sub(u.appliedAt) >= quietAfter
 	u.fillTimes(&u.timing.oldFrom, u.timing.oldThrough, step, func() {
 		ended := u.options.Now()
 		took := ended.Sub(now)
-		if !quiet {
+		if u.timing.oldStep.fit(step, took, syncDelay); !quiet {
 			u.rest(ended, took)
 			took *= 2*restRatio + 1
 		}

@@ -66,6 +66,8 @@ type Situation struct {
 	Running, MayDropAside bool
 	// Stalled is true while the log's writer is held up by the disk.
 	Stalled, ShortOfSpace bool
+	// HasLeader is false while an election may need the disk.
+	HasLeader bool
 	// Behind is true while the validator needs its disk to catch up with the others.
 	Behind bool
 	// SyncDelay is how long the log's last sync took.
