@@ -31,6 +31,8 @@ A sealed ID needed no new format. A void's digest is made under its own key, so 
 
 An ID is too old only once a later one of its gateway is forgotten. With two outboxes and no renewal, that delay is the longest that one may lag. It costs 24 bytes an ID, which is 360 GB at 25,000 a second (calculated).
 
+At first a void was forgotten like any ID. The black-box check, which remembers IDs for no time, then left 17,202 of 35,936 transfers `too_old`: an outbox sends voids ahead of its backlog, and they became limits. With seven days, the same would have stranded a sole outbox that cancelled a transfer and then went offline. A void now raises no limit, and is kept until one passes it.
+
 ## Raw hashes are refused
 
 The index used to guess, from each gateway's IDs, whether it sent hashes. No guess covers a gateway that sends both kinds. Seven raw hashes in eight now fail on the first day. Counters stay, because the manual allowed them and none reads as dated. The leader judges, after the lookup, so that a retry of an older hash still gets its position.

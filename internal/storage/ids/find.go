@@ -135,7 +135,7 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	for ok := c.seek(key); ok && c.entry().sortKey == key && !c.entry().isLimit(); ok = c.next() {
 		e := c.entry()
 		if p.run.kind.primary() {
-			return Match{Position: e.place, SamePayload: e.digest == l.digest(key, l.payload, l.void), Void: e.digest == l.digest(key, nil, true)}
+			return Match{Position: e.place, SamePayload: e.digest == l.digest(key, l.payload, l.void), Void: l.isVoid(key, e.digest)}
 		}
 		if !c.inPiece() {
 			continue

@@ -141,7 +141,7 @@ func (x *Index) newScanJob(s shape, runBytes int) *job {
 	case derived:
 		into = derivedCollector{newTable(s.first, s.last)}
 	case tombstone:
-		into = &tombstoneCollector{kept: sealedCollector{first: s.first}}
+		into = &tombstoneCollector{secret: &x.secret, kept: sealedCollector{first: s.first}}
 	}
 	var total int
 	j.gather = func(maxBytes int) (read int, err error) {

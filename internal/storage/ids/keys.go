@@ -133,3 +133,5 @@ func (s *secret) digest(k sortKey, payload []byte, void bool) uint64 {
 	}
 	return sipKey{key[0] ^ k.high, key[1] ^ k.low}.sum(payload)
 }
+
+func (s *secret) isVoid(k sortKey, digest uint64) bool { return digest == s.digest(k, nil, true) }

@@ -3,6 +3,7 @@ package ids
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -13,7 +14,8 @@ import (
 // that a limit should not stand for is kept whole, as in a sealed run.
 //
 // Safety needs only that every key is kept or under its gateway's limit. Dates decide
-// which, so that a limit is never so high that the gateway's new IDs fall under it.
+// which, so that a limit is never so high that the gateway's new IDs fall under it. A void raises
+// no limit either, since it is sent ahead of a backlog. It is kept until one has passed it.
 
 const (
 	// clockSlackMillis is how far an ID may be dated ahead of its commit, and be forgotten.
@@ -78,6 +80,7 @@ func (x *Index) misdated(r *run) bool { return datedAfter(r.highest, x.plan.Load
 
 // tombstoneCollector needs the payloads only of the records that it keeps.
 type tombstoneCollector struct {
+	*secret
 	kept   sealedCollector
 	limits []limit // by gateway
 }
@@ -86,6 +89,7 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 	type head struct {
 		sortKey
 		unixMilli int64
+		void      bool
 	}
 	heads, plan := make([]head, 0, e.count()), x.plan.Load()
 	err = x.scanHeads(e, func(position uint64, h *record.Head, unixMilli int64) {
@@ -93,11 +97,11 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 		if position <= plan.Horizon { // the clocks may have been set back since the batch was dated
 			unixMilli = min(unixMilli, plan.HorizonMilli)
 		}
-		heads = append(heads, head{sortKeyOf(h.Key), unixMilli})
+		heads = append(heads, head{sortKeyOf(h.Key), unixMilli, h.Void})
 	})
 	var keep []uint64
 	for i, h := range heads {
-		if !forgettable(h.sortKey, h.unixMilli) {
+		if h.void || !forgettable(h.sortKey, h.unixMilli) {
 			keep = append(keep, e.first+uint64(i))
 			continue
 		}
@@ -118,6 +122,10 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 }
 
 func (c *tombstoneCollector) finish(j *job) {
+	c.kept.entries = slices.DeleteFunc(c.kept.entries, func(e packedEntry) bool {
+		k := sortKey{e.high, e.low, e.gateway}
+		return c.isVoid(k, e.digest) && cellOf(k) < untimed && int(k.gateway) < len(c.limits) && c.limits[k.gateway].holds(k)
+	})
 	for gateway, l := range c.limits {
 		if l != (limit{}) {
 			c.kept.entries = append(c.kept.entries, packedEntry{l.high, l.low, 0, uint32(gateway), limitOffset})
@@ -129,31 +137,56 @@ func (c *tombstoneCollector) finish(j *job) {
 // forgetter makes a tombstone's entries from those of sealed runs or of other tombstones.
 type forgetter struct {
 	stream
+	*secret
 	unixMilli int64
-	pending   entry // the limit of the gateway that is passing, if it has one so far
-	held      entry // the next gateway's first, if holding
-	holding   bool
+	// These are of the gateway that is passing. Its limit may yet rise above the voids.
+	gateway uint32
+	limit   limit
+	voids   []entry
+
+	ready []entry
 }
 
+// maxHeldVoids bounds a forgetter's memory. A longer row of voids is kept.
+const maxHeldVoids = 1 << 16
+
 func (x *Index) newForgetter(sources tiling, unixMilli int64) *forgetter {
-	return &forgetter{stream: x.newMerger(sources, sortKey{}), unixMilli: unixMilli}
+	return &forgetter{stream: x.newMerger(sources, sortKey{}), secret: &x.secret, unixMilli: unixMilli}
 }
 
 func (f *forgetter) next() (e entry, wanted, ok bool) {
-	if e, wanted, ok = f.held, true, true; !f.holding {
-		e, wanted, ok = f.stream.next()
+	if len(f.ready) == 0 {
+		if e, wanted, ok = f.stream.next(); !ok || wanted && e.gateway != f.gateway {
+			f.endGateway()
+		}
+		if wanted {
+			f.take(e)
+		}
 	}
-	f.holding = false
-	switch {
-	case f.pending.isLimit() && (!ok || wanted && e.gateway != f.pending.gateway):
-		f.held, f.holding = e, ok
-		e, f.pending = f.pending, entry{}
-		return e, true, true
-	case wanted && (e.isLimit() || forgettable(e.sortKey, f.unixMilli)):
-		f.pending = limitEntry(e.gateway, f.pending.limit.raisedTo(e.highest()))
-		return e, false, true
+	if len(f.ready) == 0 {
+		return e, false, ok
 	}
-	return e, wanted, ok
+	e, f.ready = f.ready[0], f.ready[1:]
+	return e, true, true
+}
+
+func (f *forgetter) take(e entry) {
+	switch f.gateway = e.gateway; {
+	case e.isLimit() || forgettable(e.sortKey, f.unixMilli) && !f.isVoid(e.sortKey, e.digest):
+		f.limit = f.limit.raisedTo(e.highest())
+		f.voids = slices.DeleteFunc(f.voids, func(void entry) bool { return f.limit.holds(void.sortKey) })
+	case forgettable(e.sortKey, f.unixMilli) && len(f.voids) < maxHeldVoids:
+		f.voids = append(f.voids, e)
+	default:
+		f.ready, f.voids = append(append(f.ready, f.voids...), e), f.voids[:0]
+	}
+}
+
+func (f *forgetter) endGateway() {
+	if f.ready = append(f.ready, f.voids...); f.limit != (limit{}) {
+		f.ready = append(f.ready, limitEntry(f.gateway, f.limit))
+	}
+	f.limit, f.voids = limit{}, f.voids[:0]
 }
 
 // toForget is the oldest sealed piece that the horizon has passed, if there is one. A part
