@@ -10,8 +10,8 @@
 | A flag on each gateway | Gateways that registered after the backup would get `unknown_gateway`, which is final. One flag for the log refuses them too, so they retry. |
 | A new reason for the refusal | Clients and outboxes of 0.4.0 already retry `catching_up`, for lookups too. The status has `keys_suspended`. |
 | Suspend only at level 4 | Every existing backup is below it. |
-| Suspend after a restore from the archive too | It is safe, but adds a step to the worst outage, which an operator in a hurry would answer blindly. |
+| Leave the keys live after a restore from an archive's newest manifest | See below. |
 
-**The archive's exception.** A command that takes a key away answers only once a manifest holds it, and such a command starts a round at once. So the newest manifest knows every acknowledged revocation, but only while the cluster keeps that archive. A copy elsewhere is told by its location, an import by a flag, and an archive that was left by a marker, which is written before the command that leaves it.
+**The archive is no exception.** A command that takes a key away answers only once a manifest holds it, so the newest manifest knows every acknowledged revocation. At first a restore from that left the keys live, to save a step in the worst outage. It told a copy by its location, an import by a flag, and an abandoned archive by a marker. But a bucket that is rolled back in place, or left while out of reach, holds the same bytes as a current one, and an independent test had a revoked key commit that way. Only the operator knows when the cluster was lost, so those three guesses are gone.
 
-**What nothing can tell.** A bucket that was rolled back in place, or left while it was out of reach, holds the same bytes as a current one. The same goes for the archive of a cluster that was since restored from a backup made before that archive was set. A wrong list from the operator also revives a key.
+**What nothing can tell.** A wrong list, or a wrong confirmation, revives a key.

@@ -166,13 +166,9 @@ func (s *archiveSource) restorer(ctx context.Context, location string) (restorer
 		}
 		return err
 	}
-	parsed, err := bucket.Parse(location)
-	if err != nil {
-		return nil, cli.Usage(err)
-	}
 	a, err := s.open(ctx, location)
 	return func(ctx context.Context, dir disk.FS, o folder.RestoreOptions, progress *folder.Progress) (*folder.Recovery, error) {
-		recovery, err := folder.RestoreArchive(ctx, a, parsed.String(), dir, o, progress)
+		recovery, err := folder.RestoreArchive(ctx, a, dir, o, progress)
 		return recovery, advise(err)
 	}, advise(err)
 }

@@ -27,7 +27,7 @@ backup's members. The others then join with empty folders; do not run "weir foun
 after the backup's end are lost. The backup is left as it is.
 
 Every token is dropped, and a new one is printed. The gateways' keys are suspended until
-"weir gateway confirm", unless you restore the newest manifest of the cluster's own archive.
+"weir gateway confirm".
 
 It refuses while any validator of the old cluster runs. To rehearse, give --drill: that makes
 a cluster of one on this machine, with its own certificates, which cannot touch any other.`,

@@ -24,9 +24,8 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 	if err != nil {
 		return api.CommandResult{}, err
 	}
-	warning := v.leaveArchive(ctx, command.SetArchive)
 	result, err := v.await(ctx, func(done commandDone) { v.node.Command(stored, done) })
-	if result.Message += warning; err == nil && state.Retires(command) != "" {
+	if err == nil && state.Retires(command) != "" {
 		return result, v.awaitArchived(ctx)
 	}
 	if err == nil && command.MoveLeader == nil {

@@ -143,7 +143,7 @@ func TestANewEpochLetsInNobodyWhoWasShutOutLater(t *testing.T) {
 	}
 }
 
-func TestOnlyAnArchiveThatHoldsEveryRevocationRestoresLiveKeys(t *testing.T) {
+func TestNoRestoreFromAnArchiveRevivesAKey(t *testing.T) {
 	t.Parallel()
 	s, vault := start(t, cluster.Options{Validators: 1}), t.TempDir()
 	location, leaked := "file://"+vault, s.register("leaked")
@@ -162,16 +162,20 @@ func TestOnlyAnArchiveThatHoldsEveryRevocationRestoresLiveKeys(t *testing.T) {
 		return s.beginWithNoFlags(append([]string{"restore"}, args...)...)
 	}
 	next := restore(location)
+	s.checkSuspended(next, leaked, s.key)
+	s.weir("gateway", "confirm", "--yes", "--profile", next.profile) // the archive knows of the revocation
 	s.checkWrite(next, leaked, api.RetiredKey)
 	s.checkWrite(next, s.key, "")
 
+	s.must(os.Rename(vault, vault+"-away")) // it is left while out of reach
 	s.weir("archive", "off", "--yes", "--profile", next.profile)
 	s.weir("gateway", "revoke", s.key.Gateway, "--profile", next.profile)
+	s.must(os.Rename(vault+"-away", vault))
 	s.checkSuspended(restore(location), s.key)
-	s.must(os.RemoveAll(filepath.Join(vault, "left"))) // so that it is not the reason below
-	s.checkSuspended(restore("file://"+staleCopy), leaked)
-	next = restore(location, "--manifest", earlier)
-	s.checkSuspended(next, leaked)
-	s.weir("archive", "status", "--wait", patience.String(), "--profile", next.profile)
+	s.checkSuspended(restore(location, "--manifest", earlier), leaked)
+
+	s.wiped()
+	s.must(os.RemoveAll(vault))
+	s.must(os.Rename(staleCopy, vault)) // it is rolled back in place
 	s.checkSuspended(restore(location), leaked)
 }

@@ -40,9 +40,6 @@ type Manifest struct {
 	Encrypted bool      `json:"encrypted"`
 	Time      time.Time `json:"time"` // by the uploader's clock, and only for people
 
-	// Imported says that it was made from a backup, and not by a running cluster.
-	Imported bool `json:"imported,omitempty"`
-
 	// Records hold the entries after Start, through End.
 	Start   Mark  `json:"start"`
 	End     Mark  `json:"end"`

@@ -23,7 +23,6 @@ type Archive struct {
 
 	store
 	identities []age.Identity
-	newest     bool
 }
 
 // Manifests names the newest, newest first.
@@ -42,8 +41,8 @@ func Describe(ctx context.Context, b bucket.Bucket, name string) (*Manifest, err
 
 // Open reads a manifest, or the newest if the name is empty. It never falls back to an earlier one, which would lose records.
 func Open(ctx context.Context, b bucket.Bucket, identities []age.Identity, name string) (a *Archive, err error) {
-	a = &Archive{store: store{b}, identities: identities, newest: name == ""}
-	if a.newest {
+	a = &Archive{store: store{b}, identities: identities}
+	if name == "" {
 		names, err := Manifests(ctx, b, 1)
 		if err != nil {
 			return nil, err

@@ -64,7 +64,6 @@ type round struct {
 	recipients []age.Recipient
 	manifest   *Manifest
 	more       bool
-	importing  bool
 }
 
 // Step does one round, and returns what the log is to be told. With more, the next should follow at once.
@@ -123,7 +122,7 @@ func (r *round) run(ctx context.Context) (err error) {
 	} else if err := r.saveState(ctx); err != nil {
 		return err
 	}
-	m.Trimmed, m.Imported, m.Time = r.Trim.Position, r.importing, time.Now().UTC().Truncate(time.Second)
+	m.Trimmed, m.Time = r.Trim.Position, time.Now().UTC().Truncate(time.Second)
 	if err := r.putManifest(ctx, m, r.cluster.IndexKey); err != nil {
 		return err
 	}

@@ -229,7 +229,7 @@ func (w *world) restore(manifest string, allHistory bool) *world {
 	o := folder.RestoreOptions{AllHistory: allHistory, Founder: folder.Founder{
 		Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Simulated: folder.Simulated{Random: w.random.Uint64},
 	}}
-	recovery, err := folder.RestoreArchive(w.t.Context(), w.openArchive(manifest), "s3://vault", dir, o, &folder.Progress{})
+	recovery, err := folder.RestoreArchive(w.t.Context(), w.openArchive(manifest), dir, o, &folder.Progress{})
 	w.must(err)
 	snapshot, err := state.Load(dir)
 	w.must(err)

@@ -16,8 +16,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// RestoreArchive is Restore for an archive, which was opened at a location.
-func RestoreArchive(ctx context.Context, a *archive.Archive, location string, dir disk.FS, o RestoreOptions, progress *Progress) (*Recovery, error) {
+// RestoreArchive is Restore for an archive.
+func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o RestoreOptions, progress *Progress) (*Recovery, error) {
 	saved, start, end := a.IDs, record.Mark(a.Start), record.Mark(a.End)
 	if o.AllHistory {
 		saved = a.FirstIDs
@@ -41,9 +41,6 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, location string, di
 	}
 	r := &Recovery{
 		Before: summaryOf(a), End: end, KeptThrough: end.Position, founder: o.Founder, term: end.Term + 1, ageClock: upkeep.LastAgeReading(0, nil, o.Now),
-	}
-	if r.knowsRevocations, err = a.KnowsRevocations(ctx, c.Archive, location); err != nil {
-		return nil, err
 	}
 	what := restoring{Source: source, start: start}
 	if err := r.planEpoch(ctx, current, what, o); err != nil {

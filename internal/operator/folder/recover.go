@@ -84,8 +84,6 @@ type Recovery struct {
 	staleIDs bool
 	// closeFile is set if the newest file may have a bad frame, which a footer makes harmless.
 	closeFile bool
-	// knowsRevocations is set if the source surely holds every one that was acknowledged.
-	knowsRevocations bool
 }
 
 // PlanRecovery reads the whole of a stopped validator's folder, and changes nothing.
@@ -256,7 +254,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	if err != nil || founder.Rights == nil {
 		return inPlainWords(err)
 	}
-	founder.Rights.grant(r.Cluster, r.knowsRevocations)
+	founder.Rights.grant(r.Cluster)
 	return nil
 }
 

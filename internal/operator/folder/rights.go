@@ -5,7 +5,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-// Rights says who may use a new epoch. No folder knows who was shut out after it was written, so its own tokens and keys grant nothing.
+// Rights says who may use a new epoch. No folder or bucket knows who was shut out after it was written, so its own tokens and keys grant nothing.
 type Rights struct {
 	// TokenSHA256 is that of the only token.
 	TokenSHA256 []byte
@@ -13,8 +13,7 @@ type Rights struct {
 	KeysConfirmed bool
 }
 
-// grant takes a source that is known to hold every revocation as it is, which may still be suspended from an earlier restore.
-func (r *Rights) grant(c *wire.Cluster, knowsRevocations bool) {
+func (r *Rights) grant(c *wire.Cluster) {
 	c.Tokens = []*wire.Token{{Name: "recovery", Role: string(api.RoleAdmin), Sha256: r.TokenSHA256}}
-	c.KeysSuspended = !r.KeysConfirmed && (c.KeysSuspended || !knowsRevocations)
+	c.KeysSuspended = !r.KeysConfirmed
 }
