@@ -13,7 +13,7 @@ func CheckFolder(path string) error {
 	case path == "":
 		return errors.New("the folder's name is empty")
 	case strings.Contains(path, "://"), strings.HasPrefix(path, `\\`):
-		return fmt.Errorf("%q is an address, and this needs a folder of this machine; for a bucket, see `weir archive`", path)
+		return errors.New("that is an address, and this needs a folder of this machine; for a bucket, see `weir archive`") // it may hold a password
 	case strings.Contains(first, ":"):
 		return fmt.Errorf("%q looks like a remote place, and Weir works only on folders of this machine; for a folder of that name, put ./ before it", path)
 	case strings.HasPrefix(first, "~"):

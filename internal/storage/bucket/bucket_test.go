@@ -3,9 +3,12 @@ package bucket
 import (
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -65,5 +68,26 @@ func TestWithNoCredentialsNothingIsAsked(t *testing.T) {
 	written := os.WriteFile(file, []byte("[default]\naws_access_key_id = a\naws_secret_access_key = b\n"), 0o600)
 	if _, err := Open(location); err != nil {
 		t.Fatal(written, err)
+	}
+}
+
+func TestNoErrorRepeatsASessionTokenThatTheStoreQuotes(t *testing.T) {
+	const part = "sEsSiOn"
+	t.Setenv("AWS_ACCESS_KEY_ID", "archivist")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("AWS_SESSION_TOKEN", strings.Repeat(part, 200))
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Error(w, "bad token "+r.Header.Get("X-Amz-Security-Token"), http.StatusBadRequest)
+	}))
+	defer store.Close()
+	b, err := Open("s3://vault?region=r&endpoint=" + store.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, listing := b.First(t.Context(), "a", 1)
+	for _, err := range []error{listing, b.Put(t.Context(), "a/b", nil), b.Get(t.Context(), "a/b", io.Discard)} {
+		if err == nil || !strings.Contains(err.Error(), "bad token") || strings.Contains(err.Error(), part) {
+			t.Errorf("the error is %v", err)
+		}
 	}
 }

@@ -34,6 +34,19 @@ var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.D
 type s3 struct {
 	client         *minio.Core
 	bucket, prefix string
+	sessionToken   string
+}
+
+// hide ends an error, which goes into the log, before the one secret that a request carries.
+// Some stores and proxies quote the request, and the quote may be cut short.
+func (s *s3) hide(err error) error {
+	const telltale = 12
+	if err != nil && s.sessionToken != "" {
+		if before, _, found := strings.Cut(err.Error(), s.sessionToken[:min(len(s.sessionToken), telltale)]); found {
+			return errors.New(before + "[hidden]")
+		}
+	}
+	return err
 }
 
 func openS3(l Location) (Bucket, error) {
@@ -43,7 +56,8 @@ func openS3(l Location) (Bucket, error) {
 	}
 	// Neither provider asks a cloud's metadata address.
 	secrets := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if found, err := secrets.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
+	found, err := secrets.GetWithContext(nil)
+	if err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, errNoCredentials
 	}
 	shared, err := transport()
@@ -53,7 +67,7 @@ func openS3(l Location) (Bucket, error) {
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: secrets, Secure: endpoint.Scheme == "https", Region: cmp.Or(l.region, os.Getenv("AWS_REGION")), Transport: shared, MaxRetries: attempts,
 	})
-	return &s3{client: client, bucket: l.bucket, prefix: strings.TrimLeft(l.path+"/", "/")}, err
+	return &s3{client: client, bucket: l.bucket, prefix: strings.TrimLeft(l.path+"/", "/"), sessionToken: found.SessionToken}, err
 }
 
 func (s *s3) Put(ctx context.Context, name string, data []byte) error {
@@ -62,7 +76,7 @@ func (s *s3) Put(ctx context.Context, name string, data []byte) error {
 	sum := md5.Sum(data)
 	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
 		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
-	return err
+	return s.hide(err)
 }
 
 func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
@@ -72,7 +86,7 @@ func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return fmt.Errorf("%s: %w", name, ErrNotFound)
 	} else if err != nil {
-		return err
+		return s.hide(err)
 	}
 	defer body.Close()
 	_, err = io.Copy(w, body)
@@ -84,7 +98,7 @@ func (s *s3) First(ctx context.Context, folder string, limit int) (names []strin
 	defer cancel()
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder + "/", Recursive: true, MaxKeys: limit}) {
 		if object.Err != nil {
-			return nil, object.Err
+			return nil, s.hide(object.Err)
 		}
 		if strings.HasSuffix(object.Key, "/") { // some stores and tools make these for folders
 			continue
