@@ -55,6 +55,7 @@ Three cases are beyond this guard, and the upgrade's steps rule each out:
 
 - I first judged a transfer's age by the outbox's own clock. A clock that jumped a year then turned down every transfer. Now a validator's time must agree, and until one has told it, the log decides.
 - I let later transfers pass one that was being cancelled. In `test/outbox`, a copy that the proxy had held then beat the void, and committed out of order. Now they wait for the void, unless the log takes none yet.
+- I let every void overtake the backlog. The black box's drill remembers IDs for only 8 s, so the log forgot such a void, and 53,907 unsent transfers behind it became `too_old`. Making voids wait for their batch on such a log passed the drill, but was dropped for the simpler rule that a void never raises its gateway's limit.
 - A chunk recorded the highest position of its commits only, so a restore passed over chunks that held nothing but voids.
 - Renaming "book" to "chunk" also renamed a field of the catalog. The stored samples caught it.
 

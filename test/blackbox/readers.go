@@ -24,7 +24,6 @@ const (
 type logRecord struct {
 	write
 	Position uint64     `json:"position"`
-	Void     bool       `json:"void"`
 	Trimmed  bool       `json:"trimmed"`
 	Time     *time.Time `json:"time"`
 }

@@ -53,6 +53,7 @@ type write struct {
 	Payload    []byte `json:"payload"`
 	Signature  []byte `json:"signature"`
 	KeyVersion uint32 `json:"key_version,omitempty"`
+	Void       bool   `json:"void,omitempty"`
 
 	flaw     string
 	after    digest

@@ -79,13 +79,14 @@ func TestSampleOutboxesStillOpen(t *testing.T) {
 		must(t, c.Restart(0))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
+		reader := connect(t, c, 0) // which also puts the sample's log in the profile
 		must(t, c.WaitReady(ctx, 0))
-		weir(t, "upgrade", "finish", "--profile", c.ProfilePath(), "--log-id", box.Status().LogID.String()) // since voids need level 4
+		weir(t, "upgrade", "finish", "--profile", c.ProfilePath()) // since voids need level 4
 		for reference := range states {
 			_, err := box.Wait(ctx, named(reference))
 			must(t, err)
 		}
-		page, err := connect(t, c, 0).Read(t.Context(), client.Query{})
+		page, err := reader.Read(t.Context(), client.Query{})
 		must(t, err)
 		var paid []string
 		for _, r := range page.Records[records-trimmed:] {
