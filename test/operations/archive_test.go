@@ -29,13 +29,17 @@ func TestNoAddressIsTakenForAFolder(t *testing.T) {
 		return output, cmd.ProcessState.ExitCode()
 	}
 	for name, why := range map[string]string{
-		"s3://vault/weir": "is an address", here + "/gs://vault": "is an address", `\\nas\weir`: "is an address",
+		"gs://vault/weir": "is an address", here + "/gs://vault": "is an address", `\\nas\weir`: "is an address",
 		"vault:weir": "remote place", "ops@nas:/srv/weir": "remote place", "~/weir": "expanded",
 	} {
 		for _, command := range [][]string{
 			{"backup", "--rely"}, {"verify"}, {"read", "--backup"}, {"restore", "--config", s.ConfigPath(0)}, {"restore", dir, "--drill"},
 			{"init", "--dir"}, {"init", "--data"}, {"dev", "--port", "0", "--dir"}, {"outbox", "--dir"}, {"certs", "renew", "--dir"},
 		} {
+			why := why
+			if strings.HasPrefix(name, "gs:") && (command[0] == "verify" || command[1] == "--config") {
+				why = "s3://BUCKET" // these two take an archive's location
+			}
 			if output, code := weirHere(append(command, name)...); code != cli.ExitUsage || !strings.Contains(string(output), why) {
 				t.Fatalf("weir %v %s: exit code %d:\n%s", command, name, code, output)
 			}

@@ -33,7 +33,18 @@ func Main(m *testing.M) int {
 		return 1
 	}
 	defer os.RemoveAll(buildDir)
+	hideCloudCredentials()
 	return m.Run()
+}
+
+// hideCloudCredentials keeps the programs that tests start away from the machine's own buckets.
+func hideCloudCredentials() {
+	for _, setting := range os.Environ() {
+		if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "AWS_") {
+			os.Unsetenv(name)
+		}
+	}
+	os.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
 }
 
 var build = sync.OnceValues(func() (string, error) {
