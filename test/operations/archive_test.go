@@ -37,7 +37,7 @@ func TestNoAddressIsTakenForAFolder(t *testing.T) {
 			{"init", "--dir"}, {"init", "--data"}, {"dev", "--port", "0", "--dir"}, {"outbox", "--dir"}, {"certs", "renew", "--dir"},
 		} {
 			why := why
-			if strings.HasPrefix(name, "gs:") && (command[0] == "verify" || command[1] == "--config") {
+			if strings.Contains(name, "://") && (command[0] == "verify" || command[1] == "--config") {
 				why = "s3://BUCKET" // these two take an archive's location
 			}
 			if output, code := weirHere(append(command, name)...); code != cli.ExitUsage || !strings.Contains(string(output), why) {
