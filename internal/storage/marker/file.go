@@ -57,7 +57,13 @@ func lockAndMap(file *os.File) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	// A mapping would hold its descriptor's lock, and a killed process's memory can outlast it.
+	unlocked, err := os.OpenFile(file.Name(), os.O_RDWR|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unlocked.Close()
+	return unix.Mmap(int(unlocked.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 // Close leaves the marker for the next process. Nothing may use it afterwards.
