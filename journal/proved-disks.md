@@ -75,6 +75,7 @@ The model has no epochs, learners or damaged entries. The simulation has those.
 
 - **A majority of a former configuration.** If three have grown to nine, and those three go back together, their disks and all that they hear from one another are those of a cluster of three after a power cut. That must go on unaided. So they do too, unless a later member is in reach. `-without every-minority` shows the like in the model.
 - **A resumed snapshot of memory** has the same inputs as a pause.
+- **A vouch suspends no keys and drops no tokens,** unlike a forced recovery. It loses something only if a running voter is on an old disk, and a sole voter needs one after each reboot. A revocation can be among what is lost, so the runbook says to repeat it.
 - **Below level 4** the admitting entry is empty, so it voids no former host's marker, and no epoch can begin in the log.
 - **A folder of release 0.4.0** is unproved. To trust it would be to trust every snapshot from before the upgrade. Under a leader of that release it rejoins under a new ID. The longest gap in a rolling upgrade was 0.26 s with five overloaded voters, and under 0.1 s with three or nine lightly loaded ones, on a shared machine.
 
@@ -86,3 +87,4 @@ The model has no epochs, learners or damaged entries. The simulation has those.
 - **A leader kept two lists of starts,** and did nothing for an elected one that came back after a later one. One seed in 2,500 hung on that. Now there is one list.
 - **A rolled-back voter often cannot keep its Raft ID,** since the library never lowers what a follower has acknowledged. It then retires the ID, but only after it has been admitted.
 - **A leader with a damaged entry could not get it mended,** since its followers could not learn that their copies had committed. One seed in 4,000 hung on that. A peer now gives any entry for a repair, which checks the index and term.
+- **An outgoing Raft ID stood without being on its own roll,** when its folder came back during a swap, and panicked on winning. One seed in 10,000 found that.

@@ -115,7 +115,9 @@ func (a *attendance) mostHaveLost() bool {
 
 func (m machine) Roll(now time.Time) *consensus.Roll {
 	a := m.takeAttendance(now)
-	if !a.needsAll() || !a.enoughPresent() || a.mostHaveLost() || a.ahead != "" || m.peers.Roster().GetIndex() > m.raft.Last().Index {
+	// Raft lets an outgoing ID stand, though another has taken its name's place on the roll.
+	onRoll := slices.ContainsFunc(a.present, func(s *wire.Start) bool { return s.RaftId == m.peers.Self.RaftID })
+	if !onRoll || !a.needsAll() || !a.enoughPresent() || a.mostHaveLost() || a.ahead != "" || m.peers.Roster().GetIndex() > m.raft.Last().Index {
 		return nil
 	}
 	if len(a.missing) == 0 && (!a.sole || m.options.TrustOwnDisk) {
