@@ -37,6 +37,7 @@ const (
 	ArchiveUnavailable ArchiveProblem = "unavailable" // a request failed, or its answer was wrong
 	ArchiveWrongKey    ArchiveProblem = "wrong_key"   // it was begun with other recipients
 	ArchiveOtherLog    ArchiveProblem = "other_log"
+	ArchiveNotShared   ArchiveProblem = "not_shared" // too few validators find what one has uploaded
 	ArchiveEmptied     ArchiveProblem = "emptied"
 	ArchiveDamaged     ArchiveProblem = "damaged"  // an object is missing or has changed
 	ArchiveGap         ArchiveProblem = "gap"      // the log was trimmed past its end while it was not set

@@ -906,7 +906,7 @@ components:
         uploader: {type: string, description: The validator that last added to the archive.}
         lag_seconds: {type: number, description: How long this validator has known of a record that is not archived.}
         scrubbed_position: {type: integer, format: int64, description: How far the scrub has come in its present pass.}
-        problem: {type: string, enum: [unavailable, wrong_key, other_log, emptied, damaged, gap, diverged], description: Why retention is held.}
+        problem: {type: string, enum: [unavailable, wrong_key, other_log, not_shared, emptied, damaged, gap, diverged], description: Why retention is held.}
         message: {type: string}
     CommandResult:
       type: object

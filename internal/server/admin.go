@@ -74,7 +74,10 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 		return nil, api.Errorf(api.Rejected, "no backup can reach that far: the log ends at position %d", last)
 	case command.Trim != nil:
 		var err error
-		if trim, err = v.TrimMark(command.Trim.Position); err != nil {
+		if trim, err = v.TrimMark(command.Trim.Position); err == nil {
+			err = v.awaitChecked(ctx, trim.Position)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -24,6 +24,9 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		}
 	}()
 	duty, uploader := archive.Duty{Name: name}, archive.Uploader{Name: name, Sizes: archive.DefaultSizes}
+	uploader.OnMend = func(damage error) {
+		log.Warn("the archive's store has lost an object, which is uploaded again", "error", damage)
+	}
 	var logged string
 	for more := false; more || pause.For(ctx, lookAtArchiveEvery); {
 		view := v.archiveView(ctx)
@@ -31,13 +34,18 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 			more = false
 			continue
 		}
+		cluster := view.Snapshot.Checkpoint.Cluster
+		if duty.WitnessDue(time.Now(), cluster) {
+			v.reportArchive(ctx, archive.Witness(ctx, bucket.Open, cluster, name))
+			continue
+		}
 		source := archive.Source{
-			Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded, Start: view.Trim, Trim: view.Trim, Busy: view.Limiting,
+			Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded,
+			Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, Busy: view.Limiting,
 		}
 		if more = duty.Due(time.Now(), &source, view.Current, view.Leader, more); !more {
 			continue
 		}
-		cluster := view.Snapshot.Checkpoint.Cluster
 		b, err := bucket.Open(cluster.Archive.Location) // each time, so that changed credentials take effect
 		report := archive.Failure(cluster, err)
 		if more = false; err == nil {
@@ -71,7 +79,7 @@ func (v *validator) reportArchive(ctx context.Context, report *wire.ArchiveRepor
 
 func (v *validator) archiveStatus() *api.ArchiveStatus {
 	cluster := v.node.State.Cluster()
-	a, progress := cluster.GetArchive(), state.Archived(cluster)
+	a, progress := cluster.GetArchive(), state.Witnessed(cluster)
 	if a == nil {
 		return nil
 	}

@@ -31,3 +31,17 @@ func (v *validator) awaitArchived(ctx context.Context) error {
 	}
 	return errNotArchived
 }
+
+// awaitChecked has the archive read again for an operator's trim, unless that would be rejected anyway.
+func (v *validator) awaitChecked(ctx context.Context, position uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveWait)
+	defer cancel()
+	for ok := true; ok; ok = pause.For(ctx, lookAtArchiveEvery/10) {
+		if cluster := v.node.State.Cluster(); position <= state.Checked(cluster) || position > state.BackupLimit(cluster) {
+			return nil
+		}
+		ask(ctx, v.loop, func(answer func(bool)) { v.node.ExpectTrim(position); answer(true) })
+	}
+	return hint.Errorf(api.CatchingUp, hint.Election,
+		"the records are first read again from the archive, which has reached position %d; repeat the trim", state.Checked(v.node.State.Cluster()))
+}

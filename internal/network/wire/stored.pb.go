@@ -1031,7 +1031,7 @@ type Archive struct {
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // the entry that set it, or that last reported progress
 	Progress      *ArchiveProgress       `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	Problem       *ArchiveProblem        `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
-	SetAt         uint64                 `protobuf:"varint,6,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"` // the entry that set it
+	Witnesses     []string               `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"` // validators that have read one and the same manifest of this epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,11 +1101,11 @@ func (x *Archive) GetProblem() *ArchiveProblem {
 	return nil
 }
 
-func (x *Archive) GetSetAt() uint64 {
+func (x *Archive) GetWitnesses() []string {
 	if x != nil {
-		return x.SetAt
+		return x.Witnesses
 	}
-	return 0
+	return nil
 }
 
 // ArchiveProgress is the last manifest that an uploader has read back.
@@ -1120,6 +1120,7 @@ type ArchiveProgress struct {
 	// How far the scrub has come among the records, and among the other objects.
 	Scrubbed       *Mark  `protobuf:"bytes,6,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`
 	ScrubbedOthers uint64 `protobuf:"varint,7,opt,name=scrubbed_others,json=scrubbedOthers,proto3" json:"scrubbed_others,omitempty"`
+	Checked        uint64 `protobuf:"varint,8,opt,name=checked,proto3" json:"checked,omitempty"` // the last position that was read again because a trim was due
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1203,6 +1204,13 @@ func (x *ArchiveProgress) GetScrubbedOthers() uint64 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetChecked() uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
+}
+
 // ArchiveProblem holds retention.
 type ArchiveProblem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,6 +1271,7 @@ type ArchiveReport struct {
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Progress      *ArchiveProgress       `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	Problem       *ArchiveProblem        `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	Witness       string                 `protobuf:"bytes,5,opt,name=witness,proto3" json:"witness,omitempty"` // in place of a round: this validator has read the last manifest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1332,13 @@ func (x *ArchiveReport) GetProblem() *ArchiveProblem {
 		return x.Problem
 	}
 	return nil
+}
+
+func (x *ArchiveReport) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
 }
 
 // Backup is the one that retention follows. It is empty if the log has had a
@@ -2334,7 +2350,7 @@ const file_stored_proto_rawDesc = "" +
 	"ageSeconds\"9\n" +
 	"\aIDLimit\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\fR\x05limit\"\xe3\x01\n" +
+	"\x05limit\x18\x02 \x01(\fR\x05limit\"\xf0\x01\n" +
 	"\aArchive\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\tR\blocation\x12\x1e\n" +
 	"\n" +
@@ -2342,8 +2358,8 @@ const file_stored_proto_rawDesc = "" +
 	"recipients\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x126\n" +
 	"\bprogress\x18\x04 \x01(\v2\x1a.weir.wire.ArchiveProgressR\bprogress\x123\n" +
-	"\aproblem\x18\x05 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\x12\x15\n" +
-	"\x06set_at\x18\x06 \x01(\x04R\x05setAt\"\xe7\x01\n" +
+	"\aproblem\x18\x05 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\x12\x1c\n" +
+	"\twitnesses\x18\a \x03(\tR\twitnessesJ\x04\b\x06\x10\a\"\x81\x02\n" +
 	"\x0fArchiveProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x14\n" +
@@ -2351,15 +2367,17 @@ const file_stored_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1a\n" +
 	"\buploader\x18\x05 \x01(\tR\buploader\x12+\n" +
 	"\bscrubbed\x18\x06 \x01(\v2\x0f.weir.wire.MarkR\bscrubbed\x12'\n" +
-	"\x0fscrubbed_others\x18\a \x01(\x04R\x0escrubbedOthers\"B\n" +
+	"\x0fscrubbed_others\x18\a \x01(\x04R\x0escrubbedOthers\x12\x18\n" +
+	"\achecked\x18\b \x01(\x04R\achecked\"B\n" +
 	"\x0eArchiveProblem\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xac\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\x01\n" +
 	"\rArchiveReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1a.weir.wire.ArchiveProgressR\bprogress\x123\n" +
-	"\aproblem\x18\x04 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\"0\n" +
+	"\aproblem\x18\x04 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\x12\x18\n" +
+	"\awitness\x18\x05 \x01(\tR\awitness\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"\xcd\x01\n" +

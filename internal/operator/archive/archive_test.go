@@ -117,36 +117,51 @@ func TestAForgedManifestIsNeitherRestoredNorContinued(t *testing.T) {
 	w.checkHolds(w.openArchive(""), 0, w.last())
 }
 
-func TestTheScrubAndVerifyFindTheLossOfAnyObjectThatARestoreNeeds(t *testing.T) {
-	w, found := archived(t, 1), map[string]bool{}
-	w.trim()
-	w.wantProblem("")
-	newest := w.openArchive("")
-	for _, name := range w.bucket.below("") {
-		if name == newest.Name || name == newest.Claim {
+func TestTheScrubMendsOrReportsTheLossOfAnyObjectThatARestoreNeeds(t *testing.T) {
+	mended, reported := map[string]bool{}, map[string]bool{}
+	for i := 0; ; i++ {
+		w := newWorld(t, 1)
+		w.write(2)
+		w.trim()
+		from := w.trimmed()
+		w.must(w.command(api.Command{SetArchive: &api.SetArchive{Location: "s3://vault", NoEncryption: true}}))
+		for _, w.keeps = range []bool{false, true} {
+			w.write(12)
+			w.wantProblem("")
+			w.trim()
+		}
+		newest, names := w.openArchive(""), w.bucket.uploaded
+		if i == len(names) {
+			break
+		} else if names[i] == newest.Name || names[i] == newest.Claim {
 			continue
 		}
-		data := w.bucket.objects[name]
+		name, data := names[i], w.bucket.objects[names[i]]
 		w.bucket.objects[name] = append([]byte{1}, data...)
-		a, err := archive.Open(t.Context(), w.bucket, []age.Identity{key}, "")
-		needed := err != nil || w.verify().ProblemCount > 0
-		if !needed {
-			w.checkHolds(a, 0, w.last())
-			w.restore("", false)
+		_, err := archive.Open(t.Context(), w.bucket, nil, "")
+		if err != nil || w.verify().ProblemCount > 0 {
+			for range 12 {
+				w.upload()
+			}
+			if folder, _, _ := strings.Cut(name, "/"); w.cluster().Archive.Problem == nil {
+				mended[folder] = true
+			} else {
+				reported[folder] = true
+				w.wantProblem(api.ArchiveDamaged)
+				w.bucket.objects[name] = data
+			}
+			if w.wantProblem(""); w.verify().ProblemCount > 0 {
+				t.Fatalf("after damage to %s: %+v", name, w.verify())
+			}
 		}
-		for range 12 {
-			w.upload()
-		}
-		if needed {
-			folder, _, _ := strings.Cut(name, "/")
-			found[folder] = true
-			w.wantProblem(api.ArchiveDamaged)
-			w.bucket.objects[name] = data
-		}
-		w.wantProblem("")
+		w.checkHolds(w.openArchive(""), from, w.last())
+		w.restore("", false)
+		w.restore("", true)
 	}
-	if kinds := slices.Sorted(maps.Keys(found)); !slices.Equal(kinds, []string{"ids", "lists", "records", "state"}) {
-		t.Fatalf("damage was found only in %v", kinds)
+	for want, found := range map[string]map[string]bool{"ids lists records state": mended, "lists records": reported} {
+		if kinds := strings.Join(slices.Sorted(maps.Keys(found)), " "); kinds != want {
+			t.Errorf("want damage in %s, and found it in %s", want, kinds)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
@@ -22,6 +23,18 @@ type Duty struct {
 
 	version                       uint64
 	reportedAt, workSince, doneAt time.Time
+	witnessed                     string
+	witnessedAt                   time.Time
+}
+
+// WitnessDue reports whether the validator is to look for the last manifest now.
+func (d *Duty) WitnessDue(now time.Time, cluster *wire.Cluster) bool {
+	manifest := state.Archived(cluster).GetManifest()
+	if !state.LacksWitness(cluster, d.Name) || manifest == d.witnessed && now.Sub(d.witnessedAt) < RoundEvery {
+		return false
+	}
+	d.witnessed, d.witnessedAt = manifest, now
+	return true
 }
 
 // Due takes the validators that could upload, the most suitable first, and must be called often.
@@ -31,8 +44,8 @@ func (d *Duty) Due(now time.Time, source *Source, candidates []string, leader st
 	if cluster.Archive.Version != d.version {
 		d.version, d.reportedAt, d.workSince = cluster.Archive.Version, now, now
 	}
-	progress := state.Archived(cluster)
-	if !more && cluster.Archive.Problem == nil && progress.GetIndex() > 0 && !source.Exceeds(progress.Index, progress.Position) && now.Sub(d.reportedAt) < idleRoundEvery {
+	progress, trimWaits := state.Archived(cluster), source.TrimDue > state.Checked(cluster)
+	if !more && !trimWaits && cluster.Archive.Problem == nil && progress.GetIndex() > 0 && !source.Exceeds(progress.Index, progress.Position) && now.Sub(d.reportedAt) < idleRoundEvery {
 		d.workSince = now
 		return false
 	}
@@ -44,7 +57,7 @@ func (d *Duty) Due(now time.Time, source *Source, candidates []string, leader st
 		}
 	}
 	// A revocation waits for its upload.
-	urgent := more || leader != "" && cluster.Archive.Problem == nil && source.Commanded > progress.GetIndex()
+	urgent := more || leader != "" && cluster.Archive.Problem == nil && (trimWaits || source.Commanded > progress.GetIndex())
 	turn := slices.Index(candidates, d.Name)
 	if turn < 0 || now.Sub(d.workSince) < wait+time.Duration(turn)*joinEvery || !urgent && now.Sub(d.doneAt) < RoundEvery {
 		return false

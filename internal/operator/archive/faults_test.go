@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -106,10 +105,16 @@ func (l link) First(ctx context.Context, folder string, limit int) (names []stri
 	return names, err
 }
 
-// round ends with as large a trim as the log allows.
+// round is followed by another that checks for a trim, and each by as large a trim as the log allows.
 func (s *story) round(who int) {
+	if s.step(who); s.source().TrimDue > state.Checked(s.cluster()) {
+		s.step(who)
+	}
+}
+
+func (s *story) step(who int) {
 	if s.uploaders[who] == nil || s.dead[who] {
-		s.uploaders[who], s.dead[who] = &archive.Uploader{Name: fmt.Sprint("v", who), Sizes: tiny}, false
+		s.uploaders[who], s.dead[who] = &archive.Uploader{Name: "v1", Sizes: tiny}, false
 	}
 	if report, _ := s.uploaders[who].Step(s.t.Context(), link{s, who}, s.source()); !s.dead[who] {
 		s.report(report)
@@ -170,7 +175,10 @@ func (s *story) play() {
 	}
 	// One fault costs only time.
 	s.wantProblem("")
-	s.checkHolds(s.openArchive(s.newest()), s.archivedFrom, s.last())
+	s.checkHolds(s.openArchive(""), s.archivedFrom, s.last())
+	if s.trimmed() == s.archivedFrom {
+		s.t.Fatal("the story has trimmed nothing")
+	}
 }
 
 func TestNoFaultAtAnyRequestLosesARecord(t *testing.T) {

@@ -28,7 +28,11 @@ func (u *Uploader) Import(ctx context.Context, b bucket.Bucket, source Source, r
 	}
 	for {
 		r.more = false
-		switch err := r.run(ctx); {
+		err := r.open(ctx)
+		if err == nil {
+			err = r.extend(ctx)
+		}
+		switch {
 		case errors.Is(err, errBehind) && newest != nil: // it holds all of this already
 			return newest, nil
 		case err != nil:

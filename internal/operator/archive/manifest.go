@@ -6,6 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"math"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -50,6 +53,8 @@ type Manifest struct {
 	// FirstIDs are those of the records before Start. IDs reach a recent trim point, where a restore begins.
 	FirstIDs *SavedIDs `json:"first_ids,omitempty"`
 	IDs      *SavedIDs `json:"ids,omitempty"`
+	// Mend is a random text that changes whenever a damaged object is replaced.
+	Mend string `json:"mend,omitempty"`
 	// Earlier are the epochs that were archived here before this one, oldest first.
 	Earlier []EarlierEpoch `json:"earlier,omitempty"`
 
@@ -100,13 +105,23 @@ func (m *Manifest) folder() string {
 }
 
 // putManifest counts its names down, so that a listing begins with the newest.
-func (s store) putManifest(ctx context.Context, m *Manifest, indexKey []byte) error {
+func (s store) putManifest(ctx context.Context, m *Manifest, indexKey []byte, listedFirst string) error {
 	body, err := json.Marshal(m)
 	if err != nil {
 		return err
 	}
 	m.signed = signedManifest{body, mac(indexKey, body)}
-	o, err := s.putJSON(ctx, m.folder(), ^m.End.Index, m.signed)
+	data, err := json.Marshal(m.signed)
+	if err != nil {
+		return err
+	}
+	rank := uint64(math.MaxUint32)
+	if rest, sameEnd := strings.CutPrefix(listedFirst, m.folder()+"/"+spread(^m.End.Index)+"-"); sameEnd {
+		digits, _, _ := strings.Cut(rest, "-")
+		rank, _ = strconv.ParseUint(digits, 16, 32) // any rank will do beside a name that no validator made
+		rank = max(rank, 1) - 1
+	}
+	o, err := s.putRanked(ctx, m.folder(), ^m.End.Index, uint32(rank), data)
 	m.Name = o.Name
 	return err
 }

@@ -15,6 +15,8 @@ import (
 type memory struct {
 	mu      sync.Mutex
 	objects map[string][]byte
+	// uploaded are the names, in the order of their arrival.
+	uploaded []string
 }
 
 func newMemory() *memory { return &memory{objects: map[string][]byte{}} }
@@ -25,7 +27,7 @@ func (m *memory) Put(_ context.Context, name string, data []byte) error {
 	if _, held := m.objects[name]; held {
 		panic("an upload would replace " + name)
 	}
-	m.objects[name] = slices.Clone(data)
+	m.objects[name], m.uploaded = slices.Clone(data), append(m.uploaded, name)
 	return nil
 }
 

@@ -64,7 +64,11 @@ func spread(n uint64) string {
 // put returns once it has read the object back. The index is that of an entry, and only sorts the names.
 // Their random part keeps a second upload of the same bytes, which a store might tear, from replacing the first.
 func (s store) put(ctx context.Context, folder string, index uint64, data []byte) (Object, error) {
-	o := Object{fmt.Sprintf("%s/%s-%08x-%x", folder, spread(index), rand.Uint32(), sha256.Sum256(data)), len(data)}
+	return s.putRanked(ctx, folder, index, rand.Uint32(), data)
+}
+
+func (s store) putRanked(ctx context.Context, folder string, index uint64, rank uint32, data []byte) (Object, error) {
+	o := Object{fmt.Sprintf("%s/%s-%08x-%x", folder, spread(index), rank, sha256.Sum256(data)), len(data)}
 	if err := s.Put(ctx, o.Name, data); err != nil {
 		return o, fmt.Errorf("uploading to %s: %w", folder, err)
 	}

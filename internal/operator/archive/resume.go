@@ -33,7 +33,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 		return nil, errEmptied
 	} else if name != "" && (newest == nil || name != newest.Name) {
 		if known, err = r.ownManifest(ctx, name); ReasonOf(err) == api.ArchiveDamaged && newest != nil && r.shared(newest) >= r.Start.Position {
-			known = newest // the cluster still holds all that only the lost one listed
+			known, r.checked = newest, r.Trim.Position // the cluster still holds all that only the lost one listed
 		} else if err != nil {
 			return nil, err
 		}
@@ -49,8 +49,14 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if newest != nil && r.further(newest, known) {
+	switch {
+	case newest == nil || !r.further(newest, known):
+	case known.Epoch != r.cluster.Epoch || newest.Mend == known.Mend:
 		known = newest
+	default: // its uploader lost a race with a mend, and may list the damaged object
+		if err := r.checkJoin(newest.End); err != nil {
+			return nil, err
+		}
 	}
 	// Another branch may have left this one's line before the trim point, but it names that line's last manifest.
 	for _, e := range slices.Backward(earlier) {
@@ -74,6 +80,7 @@ func (r *round) newest(ctx context.Context) (*Manifest, error) {
 		return nil, fmt.Errorf("listing the archive: %w", err)
 	}
 	for i, name := range names {
+		r.listedFirst = names[0]
 		if m, err := r.ownManifest(ctx, name); ReasonOf(err) != api.ArchiveDamaged || i == tried-1 {
 			return m, err
 		}

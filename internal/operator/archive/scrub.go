@@ -1,64 +1,112 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"io"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-// scrubObjects bounds the requests of one round's scrub, and ObjectBytes what it reads.
-const scrubObjects = 8
+// These bound the requests with which one round scrubs, and checks for a trim. Sizes bound what they read.
+const scrubObjects, checkObjects = 8, 64
 
-// scrub reads a little more of the archive, and notes how far it came. It stops
-// before damage, so every round reports that until the object is back.
-func (r *round) scrub(ctx context.Context, progress *wire.ArchiveProgress) error {
-	progress.Scrubbed, progress.ScrubbedOthers = r.setting.Progress.GetScrubbed(), r.setting.Progress.GetScrubbedOthers()
-	if (r.Busy || r.more) && r.setting.Problem == nil {
+// checkDue reads again the records that are about to be trimmed. The bucket may have lost them since their upload.
+func (r *round) checkDue(ctx context.Context) error {
+	from, due := r.checked, min(r.TrimDue, r.manifest.End.Position)
+	if from >= due {
 		return nil
 	}
-	if progress.Scrubbed.GetIndex() >= r.setting.Progress.GetIndex() { // the rest has only just been read back
-		progress.Scrubbed = nil
-	}
 	count, size := 0, 0
-	for ref, err := range r.objects(ctx, r.manifest.Records, afterIndex(progress.Scrubbed.GetIndex())) {
-		if err == nil {
-			err = r.read(ctx, ref.Object, io.Discard)
+	for ref, err := range r.objects(ctx, r.manifest.Records, func(ref *Ref) bool {
+		// A trim may take the commands after its last record too.
+		return ref.Through.Index > r.Trim.Index && ref.Through.Position >= from && ref.After.Position <= due
+	}) {
+		if ref.After.Position > from {
+			r.checked = ref.After.Position - 1
 		}
-		if err != nil {
+		if r.checked > from && (count >= checkObjects || size >= r.Round*r.ObjectBytes) {
+			r.more = true
+			return nil
+		}
+		if err := r.readOrMend(ctx, ref, err); err != nil {
 			return err
 		}
-		progress.Scrubbed = &wire.Mark{Index: ref.Through.Index, Position: ref.Through.Position}
-		if count, size = count+1, size+ref.Bytes; count == scrubObjects || size >= r.ObjectBytes || ref.Through.Index >= r.setting.Progress.GetIndex() {
+		count, size = count+1, size+ref.Bytes
+	}
+	r.checked = due
+	return nil
+}
+
+// scrub reads a little more of the archive, and notes how far it came. It stops before
+// damage that it cannot mend, so every round reports that until the object is back.
+func (r *round) scrub(ctx context.Context) error {
+	m := r.manifest
+	if r.setting.Problem == nil && (r.Busy || r.more) {
+		return nil
+	}
+	for _, ref := range m.Records {
+		if ref.Height > 0 && r.setting.Problem != nil { // no upload gets past a list that it must add to
+			if err := r.readOrMend(ctx, ref, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return cmp.Or(r.scrubRecords(ctx), r.scrubOthers(ctx))
+}
+
+func (r *round) scrubRecords(ctx context.Context) error {
+	if r.scrubbed.GetIndex() >= r.manifest.End.Index {
+		r.scrubbed = nil
+	}
+	count, size := 0, 0
+	for ref, err := range r.objects(ctx, r.manifest.Records, afterIndex(r.scrubbed.GetIndex())) {
+		if err := r.readOrMend(ctx, ref, err); err != nil {
+			return err
+		}
+		r.scrubbed = &wire.Mark{Index: ref.Through.Index, Position: ref.Through.Position}
+		if count, size = count+1, size+ref.Bytes; count == scrubObjects || size >= r.ObjectBytes {
 			break
 		}
 	}
-	others, err := r.others(ctx)
-	if err == nil && len(others) > 0 {
-		progress.ScrubbedOthers %= uint64(len(others))
-		if err = r.read(ctx, others[progress.ScrubbedOthers], io.Discard); err == nil {
-			progress.ScrubbedOthers++
-		}
-	}
-	return err
+	return nil
 }
 
-// others lists the objects besides records that a restore needs.
-func (r *round) others(ctx context.Context) (objects []Object, err error) {
-	if r.manifest.State != nil {
-		objects = append(objects, r.manifest.State.Checkpoint)
-		for _, page := range r.manifest.State.Pages {
-			objects = append(objects, page.Object)
+// scrubOthers reads one object of the state, and one of each set of IDs. The cluster holds
+// all of those, so the manifest drops a set that is damaged, and it is uploaded as if it were new.
+func (r *round) scrubOthers(ctx context.Context) error {
+	m := r.manifest
+	var failure error
+	damaged := func(objects []Object, err error) bool {
+		if err == nil && len(objects) > 0 {
+			err = r.read(ctx, objects[r.scrubbedOthers%uint64(len(objects))], io.Discard)
 		}
+		if ReasonOf(err) != api.ArchiveDamaged {
+			failure = cmp.Or(failure, err)
+			return false
+		}
+		r.noteMend(err)
+		return true
 	}
-	for _, saved := range []*SavedIDs{r.manifest.FirstIDs, r.manifest.IDs} {
+	ofIDs := func(saved *SavedIDs) (objects []Object, err error) {
 		list, err := r.idObjects(ctx, saved)
-		if err != nil {
-			return nil, err
-		}
 		for _, o := range list {
 			objects = append(objects, o.Object)
 		}
+		return objects, err
 	}
-	return objects, nil
+	if m.State != nil && damaged(m.State.objects(), nil) {
+		m.State = nil
+	}
+	if damaged(ofIDs(m.FirstIDs)) {
+		m.FirstIDs, m.IDs, r.ids = nil, nil, nil
+	}
+	if damaged(ofIDs(m.IDs)) {
+		m.IDs, r.ids = m.FirstIDs, nil
+	}
+	if failure == nil {
+		r.scrubbedOthers++
+	}
+	return failure
 }

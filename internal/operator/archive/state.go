@@ -21,6 +21,14 @@ type SavedPage struct {
 	Version uint64 `json:"version"`
 }
 
+func (s *SavedState) objects() []Object {
+	objects := []Object{s.Checkpoint}
+	for _, page := range s.Pages {
+		objects = append(objects, page.Object)
+	}
+	return objects
+}
+
 // saveState uploads only the pages that have changed.
 func (r *round) saveState(ctx context.Context) (err error) {
 	put := func(m proto.Message) (Object, error) {

@@ -67,7 +67,7 @@ func TestAnHourOfSevenYearsIsFoundInTenRequests(t *testing.T) {
 			return Ref{Object: Object{Name: "absent"}, Height: height, After: markOf(from), Through: markOf(to), Times: times.Append(nil)}
 		}
 		written := &Manifest{Format: format, End: markOf(total), Records: []Ref{part(3, 0, width*width*width)}, State: &SavedState{}}
-		must(store{b}.putManifest(t.Context(), written, nil))
+		must(store{b}.putManifest(t.Context(), written, nil, ""))
 
 		b.requests = 0
 		names, err := Manifests(t.Context(), b, 1)

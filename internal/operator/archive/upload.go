@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -42,6 +43,8 @@ type Source struct {
 	Commanded uint64
 	// Every entry after Start must be archived. Trim is where a restore may begin.
 	Start, Trim record.Mark
+	// TrimDue is the position through which a trim waits for its records to be read again.
+	TrimDue uint64
 	// Busy puts off the scrub.
 	Busy bool
 }
@@ -50,6 +53,8 @@ type Source struct {
 type Uploader struct {
 	Name string
 	Sizes
+	// OnMend, unless nil, is told of damage that a new upload replaces.
+	OnMend func(damage error)
 
 	ids *idCopy
 }
@@ -59,23 +64,32 @@ type round struct {
 	*Uploader
 	Source
 	store
-	cluster    *wire.Cluster
-	setting    *wire.Archive
-	recipients []age.Recipient
-	manifest   *Manifest
-	more       bool
+	cluster      *wire.Cluster
+	setting      *wire.Archive
+	recipients   []age.Recipient
+	manifest     *Manifest
+	more, mended bool
+	// listedFirst is the manifest that a restore would have taken as the round began.
+	listedFirst string
+	// These are as in wire.ArchiveProgress.
+	checked, scrubbedOthers uint64
+	scrubbed                *wire.Mark
 }
 
 // Step does one round, and returns what the log is to be told. With more, the next should follow at once.
 func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (report *wire.ArchiveReport, more bool) {
 	cluster := source.State.Checkpoint.Cluster
 	r := &round{Uploader: u, Source: source, store: store{b}, cluster: cluster, setting: cluster.Archive}
-	if err := r.run(ctx); err != nil {
+	r.checked, r.scrubbed, r.scrubbedOthers = state.Checked(cluster), r.setting.Progress.GetScrubbed(), r.setting.Progress.GetScrubbedOthers()
+	if err := r.open(ctx); err != nil {
 		return Failure(cluster, err), false
 	}
-	progress := r.progress()
-	report = Failure(cluster, r.scrub(ctx, progress))
-	report.Progress = progress
+	damage := cmp.Or(r.checkDue(ctx), r.scrub(ctx)) // which keeps no new record out
+	if err := r.extend(ctx); err != nil {
+		return Failure(cluster, err), false
+	}
+	report = Failure(cluster, damage)
+	report.Progress = r.progress()
 	return report, r.more
 }
 
@@ -91,27 +105,28 @@ func Failure(cluster *wire.Cluster, err error) *wire.ArchiveReport {
 
 func (r *round) progress() *wire.ArchiveProgress {
 	m := r.manifest
-	progress := &wire.ArchiveProgress{Epoch: m.Epoch, Manifest: m.Name, Uploader: r.Name}
+	progress := &wire.ArchiveProgress{Epoch: m.Epoch, Manifest: m.Name, Uploader: r.Name, Checked: r.checked, Scrubbed: r.scrubbed, ScrubbedOthers: r.scrubbedOthers}
 	if m.restorable() {
 		progress.Index, progress.Position = m.End.Index, m.End.Position
 	}
 	return progress
 }
 
-func (r *round) run(ctx context.Context) (err error) {
-	if r.recipients, err = parseRecipients(r.setting.Recipients); err != nil {
-		return err
+func (r *round) open(ctx context.Context) (err error) {
+	if r.recipients, err = parseRecipients(r.setting.Recipients); err == nil {
+		r.manifest, err = r.resume(ctx)
 	}
-	if r.manifest, err = r.resume(ctx); err != nil {
-		return err
-	}
+	return err
+}
+
+func (r *round) extend(ctx context.Context) error {
 	m := r.manifest
 	newIDs, err := r.saveIDs(ctx)
 	if err != nil {
 		return err
 	}
 	// Each report is an entry too, and is no reason for another manifest.
-	if !newIDs && m.State != nil && strings.HasPrefix(m.Name, m.folder()) && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
+	if !newIDs && !r.mended && r.inPlace() && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
 		return r.confirm(ctx)
 	}
 	if err := r.saveEntries(ctx); err != nil {
@@ -123,10 +138,16 @@ func (r *round) run(ctx context.Context) (err error) {
 		return err
 	}
 	m.Trimmed, m.Time = r.Trim.Position, time.Now().UTC().Truncate(time.Second)
-	if err := r.putManifest(ctx, m, r.cluster.IndexKey); err != nil {
+	if err := r.putManifest(ctx, m, r.cluster.IndexKey, r.listedFirst); err != nil {
 		return err
 	}
 	return r.confirm(ctx)
+}
+
+// inPlace reports whether the manifest is stored where it will be looked for.
+func (r *round) inPlace() bool {
+	m := r.manifest
+	return m.State != nil && (m.Name == r.listedFirst || !m.restorable())
 }
 
 // Exceeds reports whether the source has a record or a command after some place in the log.
@@ -136,17 +157,27 @@ func (s *Source) Exceeds(index, position uint64) bool {
 
 func (r *round) saveEntries(ctx context.Context) error {
 	m := r.manifest
+	added, err := r.putEntries(ctx, m.End, r.Applied.Index, r.Round)
+	if err == nil && len(added) > 0 {
+		m.End = added[len(added)-1].Through
+		m.Records, err = r.fold(ctx, append(m.Records, added...), r.Sizes)
+	}
+	return err
+}
+
+// putEntries stops at an entry's index, or at a limit of objects.
+func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limit int) (refs []Ref, err error) {
 	uploads, uploading := errgroup.WithContext(ctx)
 	uploads.SetLimit(r.AtOnce)
-	added := make([]Ref, 0, r.Round)
-	for m.End.Index < r.Applied.Index && len(added) < r.Round && uploading.Err() == nil {
-		s, err := r.readAfter(m.End)
+	var added []*Ref
+	for after.Index < through && len(added) < limit && uploading.Err() == nil {
+		s, err := r.readAfter(after, through)
 		if err != nil {
 			_ = uploads.Wait() // the round has failed either way
-			return err
+			return nil, err
 		}
-		added, m.End = append(added, Ref{After: s.after, Through: s.through}), s.through
-		ref := &added[len(added)-1]
+		ref := &Ref{After: s.after, Through: s.through}
+		added, after = append(added, ref), s.through
 		uploads.Go(func() (err error) {
 			if ref.Times, err = timesOf(s.entries); err == nil {
 				ref.Object, err = r.putSecret(uploading, recordsFolder, s.after.Index+1, s.encode())
@@ -154,18 +185,18 @@ func (r *round) saveEntries(ctx context.Context) error {
 			return err
 		})
 	}
-	err := uploads.Wait()
-	if err == nil {
-		m.Records, err = r.fold(ctx, append(m.Records, added...), r.Sizes)
+	err = uploads.Wait()
+	for _, ref := range added {
+		refs = append(refs, *ref)
 	}
-	return err
+	return refs, err
 }
 
 // readAfter reads the entries for one object.
-func (r *round) readAfter(after Mark) (*stretch, error) {
+func (r *round) readAfter(after Mark, through uint64) (*stretch, error) {
 	s := &stretch{after: after, through: after}
-	for s.through.Index < r.Applied.Index && s.bytes < r.ObjectBytes {
-		entries, err := r.Log.Entries(s.through.Index+1, r.Applied.Index+1, min(readBytes, r.ObjectBytes-s.bytes))
+	for s.through.Index < through && s.bytes < r.ObjectBytes {
+		entries, err := r.Log.Entries(s.through.Index+1, through+1, min(readBytes, r.ObjectBytes-s.bytes))
 		if err != nil {
 			return nil, r.unreadable(err)
 		}

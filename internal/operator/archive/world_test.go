@@ -44,13 +44,19 @@ type world struct {
 	index  *ids.Index
 	// history is every record that the log has held, from position 1.
 	history []record.Record
+	// keeps is set while retention wants no trim.
+	keeps bool
 }
 
-func newWorld(t testing.TB, seed uint64) *world {
+func newWorld(t testing.TB, seed uint64, others ...string) *world {
+	var members []*wire.Member
+	for i, name := range append([]string{"v1"}, others...) {
+		members = append(members, &wire.Member{Name: name, Address: name + ":1", Voter: uint64(i + 1)})
+	}
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), bucket: newMemory()}
 	snapshot, err := state.Found(state.Founding{
 		Found: api.Found{Lab: true, Signatures: api.Synthetic}, LogID: api.LogID{1, byte(seed)}, IndexKey: [32]byte{2, byte(seed)},
-		Members: []*wire.Member{{Name: "v1", Address: "v1:1", Voter: 1}},
+		Members: members,
 	})
 	w.must(err)
 	w.open(memdisk.New(), snapshot)
@@ -138,7 +144,7 @@ func (w *world) writeUpTo(records, batches int) {
 
 // trim deletes all that the state lets go, from the disk too.
 func (w *world) trim() {
-	mark, err := w.reader.TrimMark(min(state.BackupLimit(w.cluster()), w.last()))
+	mark, err := w.reader.TrimMark(min(state.BackupLimit(w.cluster()), state.Checked(w.cluster()), w.last()))
 	w.must(err)
 	w.must(w.send(&wire.Command{Trim: mark}))
 	c := w.cluster()
@@ -152,7 +158,11 @@ func (w *world) trim() {
 
 func (w *world) source() archive.Source {
 	trim := w.cluster().Trim.Value()
-	return archive.Source{Log: w.log, Index: w.index, State: w.state.Snapshot(), Applied: w.log.Last(), Commanded: w.state.Commanded(), Start: trim, Trim: trim}
+	source := archive.Source{Log: w.log, Index: w.index, State: w.state.Snapshot(), Applied: w.log.Last(), Commanded: w.state.Commanded(), Start: trim, Trim: trim}
+	if !w.keeps {
+		source.TrimDue = state.Witnessed(w.cluster()).GetPosition()
+	}
+	return source
 }
 
 func (w *world) report(r *wire.ArchiveReport) { _ = w.send(&wire.Command{ArchiveReport: r}) }
@@ -164,7 +174,7 @@ func (w *world) upload() api.ArchiveProblem {
 
 func (w *world) uploadTo(b bucket.Bucket) api.ArchiveProblem {
 	u := archive.Uploader{Name: "v1", Sizes: tiny}
-	for more := true; more; {
+	for more := true; more || w.cluster().Archive.Problem == nil && w.source().TrimDue > state.Checked(w.cluster()); {
 		var report *wire.ArchiveReport
 		report, more = u.Step(w.t.Context(), b, w.source())
 		w.report(report)

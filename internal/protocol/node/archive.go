@@ -13,6 +13,7 @@ type ArchiveView struct {
 	Snapshot  state.Snapshot
 	Commanded uint64
 	Trim      record.Mark
+	TrimDue   uint64
 	Limiting  bool
 	// Current are the validators that are: replicas, then followers, then the Leader.
 	Current []string
@@ -30,6 +31,7 @@ func (n *Node) ArchiveView() *ArchiveView {
 	if view.Trim, _ = n.retention.TrimPoint(); view.Trim.Index > n.applied.Index {
 		return nil
 	}
+	view.TrimDue = n.retention.WaitingAnywhere()
 	inPhase, now := map[api.Phase][]string{}, n.options.Now()
 	for _, m := range n.listed() {
 		if status := n.peerStatus(now, m); status.Current || status.Reachable && n.lacksSpace(m.Name) { // only an upload can make room
@@ -39,6 +41,9 @@ func (n *Node) ArchiveView() *ArchiveView {
 	view.Current = append(append(inPhase[api.PhaseReplica], inPhase[api.PhaseFollower]...), inPhase[api.PhaseLeader]...)
 	return view
 }
+
+// ExpectTrim has the archive read again through a position.
+func (n *Node) ExpectTrim(position uint64) { n.retention.Waiting = max(n.retention.Waiting, position) }
 
 func (n *Node) lacksSpace(name string) bool {
 	if name == n.options.Name {

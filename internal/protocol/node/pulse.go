@@ -83,7 +83,7 @@ func (n *Node) pulse() *wire.Pulse {
 		Links:      uint32(n.progress.links),
 		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(trim), Horizon: horizon,
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
-		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.retention.Vote,
+		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.retention.Vote, TrimDue: n.retention.Waiting,
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
 		TakesWrites:    n.takesWrites(),
 	}

@@ -35,6 +35,8 @@ type Keeper struct {
 	Vote *wire.Expired
 	// Trimmed is the highest index that is known to be trimmed, from the log's note or from any word since.
 	Trimmed uint64
+	// Waiting is for the pulses too. A trim through that position waits for the archive to be read again.
+	Waiting uint64
 
 	ages    upkeep.Ages
 	votedAt time.Time
@@ -89,6 +91,10 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 			through = limits.TrimPoint(k.Log.Segments(), applied)
 		}
 	}
+	if checked := state.Checked(cluster); through.Position > checked {
+		k.Waiting, limits.Needed = max(k.Waiting, through.Position), checked
+		through = limits.TrimPoint(k.Log.Segments(), applied)
+	}
 	if through.Position <= cluster.Trim.GetPosition() {
 		return through, false
 	}
@@ -98,6 +104,17 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 	}
 	k.Logger.Info("retention asks for a trim", "why", why, "through", through.Position)
 	return through, true
+}
+
+// WaitingAnywhere is the highest Waiting of any validator, within the archive.
+func (k *Keeper) WaitingAnywhere() uint64 {
+	position := k.Waiting
+	for _, p := range k.Peers.Linked() {
+		if p.Trusted() {
+			position = max(position, p.Pulse.TrimDue)
+		}
+	}
+	return min(position, state.Witnessed(k.State.Cluster()).GetPosition())
 }
 
 // seekBackupEnd works off the loop, since it may read the disk. After a failure, Due trims only the earlier files, and asks again.

@@ -18,6 +18,33 @@ func Archived(c *wire.Cluster) *wire.ArchiveProgress {
 	return nil
 }
 
+// Witnessed is Archived, or nil until a majority of the validators have found it. It might otherwise lie on one host's disk.
+func Witnessed(c *wire.Cluster) *wire.ArchiveProgress {
+	count := 0
+	for _, name := range c.GetArchive().GetWitnesses() {
+		if m := c.Roster.Member(name); m != nil && !m.Replica {
+			count++
+		}
+	}
+	if count <= c.GetRoster().Validators()/2 {
+		return nil
+	}
+	return Archived(c)
+}
+
+// LacksWitness reports whether the log waits to hear that a validator finds the last manifest.
+func LacksWitness(c *wire.Cluster, name string) bool {
+	return Archived(c) != nil && Witnessed(c) == nil && !slices.Contains(c.Archive.Witnesses, name)
+}
+
+// Checked is the position through which the archive, if there is one, has been read again for a trim.
+func Checked(c *wire.Cluster) uint64 {
+	if c.GetArchive() == nil {
+		return math.MaxUint64
+	}
+	return max(Witnessed(c).GetChecked(), c.Trim.GetPosition())
+}
+
 // archiveLimit is the position that no trim may pass, for the archive's sake.
 func archiveLimit(c *wire.Cluster) uint64 {
 	switch {
@@ -26,17 +53,19 @@ func archiveLimit(c *wire.Cluster) uint64 {
 	case c.Archive.Problem != nil: // the cluster may hold the only copy of what was once read back
 		return c.Trim.GetPosition()
 	}
-	return max(Archived(c).GetPosition(), c.Trim.GetPosition())
+	return max(Witnessed(c).GetPosition(), c.Trim.GetPosition())
 }
 
 // checkArchived refuses a trim that would pass the archive.
 func checkArchived(c *wire.Cluster, through *wire.Mark) error {
-	switch progress := Archived(c); {
+	switch progress := Witnessed(c); {
 	case c.Archive == nil || through.Index <= c.Trim.GetIndex():
 	case c.Archive.Problem != nil:
 		return api.Errorf(api.Rejected, "nothing is trimmed while the archive has a problem: %s", c.Archive.Problem.Message)
 	case through.Index > progress.GetIndex():
 		return api.Errorf(api.Rejected, "the archive reaches only position %d, and no trim may pass it", progress.GetPosition())
+	case through.Position > Checked(c):
+		return api.Errorf(api.Rejected, "the archive has been read again only through position %d; repeat the trim", Checked(c))
 	}
 	return nil
 }
@@ -57,7 +86,7 @@ func (s *State) setArchive(draft *wire.Cluster, set *api.SetArchive) (api.Comman
 	case set.Location == "":
 		draft.Archive = nil
 	default:
-		draft.Archive = &wire.Archive{Location: set.Location, Recipients: set.Recipients, Version: s.index, SetAt: s.index}
+		draft.Archive = &wire.Archive{Location: set.Location, Recipients: set.Recipients, Version: s.index}
 	}
 	if draft.Archive == nil {
 		return done("the log is not archived")
@@ -71,6 +100,9 @@ func IsNews(c *wire.Cluster, r *wire.ArchiveReport) bool {
 	if c.Archive == nil || r.Version != c.Archive.Version || r.Epoch != c.Epoch {
 		return false
 	}
+	if r.Witness != "" || notShared(r.Problem) {
+		return LacksWitness(c, r.Witness) && (r.Problem == nil || c.Archive.Problem == nil)
+	}
 	// A passing fault hides no lasting problem, and validators that all fail add only one entry.
 	known, reason := c.Archive.Problem.GetReason(), r.Problem.GetReason()
 	return r.Progress != nil || known == "" || reason != known && reason != string(api.ArchiveUnavailable)
@@ -81,9 +113,23 @@ func (s *State) reportArchive(r *wire.ArchiveReport) Applied {
 		return Applied{Err: api.Errorf(api.Rejected, "the archive has changed since this report was begun")}
 	}
 	draft := s.draft()
-	if draft.Archive.Problem = r.Problem; r.Progress != nil {
-		draft.Archive.Progress, draft.Archive.Version = r.Progress, s.index
+	a := draft.Archive
+	if r.Witness != "" {
+		a.Witnesses = append(a.Witnesses, r.Witness)
+	} else if r.Problem != nil || !notShared(a.Problem) { // which no uploader can see
+		a.Problem = r.Problem
+	}
+	if r.Progress != nil {
+		if Witnessed(draft) == nil && r.Progress.Manifest != a.Progress.GetManifest() {
+			a.Witnesses = []string{r.Progress.Uploader}
+		}
+		a.Progress, a.Version = r.Progress, s.index
+	}
+	if notShared(a.Problem) && Witnessed(draft) != nil {
+		a.Problem = nil
 	}
 	s.cluster.Store(draft)
 	return Applied{}
 }
+
+func notShared(p *wire.ArchiveProblem) bool { return p.GetReason() == string(api.ArchiveNotShared) }
