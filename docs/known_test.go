@@ -7,15 +7,16 @@ import (
 )
 
 // A line whose script is gone shows as a broken link.
-func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
+func TestTheManualNamesEveryOpenBug(t *testing.T) {
 	scripts, err := filepath.Glob("../test/known/bugs/*.py")
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme := allPages(t)["../README.md"]
+	pages := allPages(t)
+	listed := pages["../README.md"] + pages["../docs/known-issues.md"]
 	for _, script := range scripts {
-		if !strings.Contains(readme, "]("+strings.TrimPrefix(script, "../")+")") {
-			t.Errorf("the README's known issues do not link to %s", script)
+		if !strings.Contains(listed, strings.TrimPrefix(script, "../")+")") {
+			t.Errorf("the known issues do not link to %s", script)
 		}
 	}
 }

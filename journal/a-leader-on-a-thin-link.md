@@ -13,7 +13,7 @@ There were two faults. Nothing removed a thin leader unless its heartbeats happe
 | **A majority of followers say that it lags, and then ignore it** | Chosen. It needs nothing from the leader, and the usual election follows. |
 
 The measure is the round trip on the bulk lane, as for [a thin follower](one-slow-validator.md#a-thin-link). Its limit is 1.5 timeouts, so that no pause which the timeout allows can reach it.
-A leader whose link only lowers the rate stays, because flow control keeps its queue short. That is [an open bug](slow-leader-keeps-the-lead.md).
+A leader whose link only lowers the rate stays, because flow control keeps its queue short. That is [an open bug](bugs/slow-leader-keeps-the-lead.md).
 
 If every link is thin, each leader lags, and the followers' idle links look well. So a voter shuns only as many leaders in a row as make a majority, and then one in 30 s.
 
@@ -55,4 +55,4 @@ Any change to an election moves the simulation's later draws, and two scripts th
 - `TestAVoterIsServedAfterItsWriteBecameTooOld` reached its case in only half of its seeds, for a cause that was not found. It relied on restarts to make the index forget, and for a while repeated the round until they did. It now keeps the voter cut off until a later write of the same gateway is called too old, which puts a limit in the log. That reached the case in 300 seeds of 300, and the test still fails if the probe keeps its ID. The majority still restarts before the cut heals, which passed 60 seeds of 60.
 - `TestTheScrubLeavesASlowDiskToTheWrites` made the disk ten times slower in the instant of its last large write, so the scrub's lead over that write could land on the slow disk. It now waits half a second first. It keeps its limit, and still fails without the scrub's ceiling.
 
-That pause hid a fault. [A later entry](scrub-holds-a-slow-disk.md) tells how it was mended, and the pause removed.
+That pause hid a fault. [A later entry](bugs/scrub-holds-a-slow-disk.md) tells how it was mended, and the pause removed.

@@ -35,7 +35,7 @@ The last of them, through `e967875`, were timed twice more with random payloads.
 | `3f5b9a9` | 44,538, 44,832, 44,861, 44,506, 44,804, 44,841 | 84, 83, 87, 84, 85, 84 | 2 of 6 |
 | `e967875` | 44,754, 44,837, 44,872, 44,747, 44,824, 44,756 | 90, 84, 83, 127, 84, 91 | 5 of 6 |
 
-The runs that were not valid met [a crowd of retries after the rush](retries-crowd-in-after-a-rush.md).
+The runs that were not valid met [a crowd of retries after the rush](bugs/retries-crowd-in-after-a-rush.md).
 
 ## Ordered gateways
 

@@ -76,4 +76,4 @@ The start-up benchmark uses small closed segments, since only their ends are rea
 
 ## Damage to the last append
 
-It was at first cut off as a torn tail. [A later entry](damaged-tail-is-cut-off.md) tells how the two came to be told apart.
+It was at first cut off as a torn tail. [A later entry](bugs/damaged-tail-is-cut-off.md) tells how the two came to be told apart.

@@ -49,7 +49,7 @@ That change made `TestBurstsLeaveTheDiskBusyInARush` fail. Over 16 seeds, its li
 The fair rate is frozen during a burst and rose freely in the lull after it, until a burst overflowed. It now rises at 0.4 of its speed for a second after a burst (`6f3d156`), and the worst of the 16 seeds has 0.976.
 At 0.5 the worst was 0.956. At 0.25 it was 0.988, but goodput fell by 2.4%.
 
-What is left is one pause of some seconds at the onset, in which the heaviest gateways cannot report. Taking reports from refused writes would let anybody spoil any row, and would not help during a pause. [Check-ins](status-undercounts-as-a-rush-begins.md) later closed that gap.
+What is left is one pause of some seconds at the onset, in which the heaviest gateways cannot report. Taking reports from refused writes would let anybody spoil any row, and would not help during a pause. [Check-ins](bugs/status-undercounts-as-a-rush-begins.md) later closed that gap.
 The bench now judges the count from a tenth of the peak, not a quarter. [The figures at full size](#at-full-size) are below.
 
 In a browser, the page said "growing" for six seconds after a rush, beside a count that was falling. A trend now starts from the count's last turn.

@@ -1,6 +1,6 @@
 # With every link at 0.5 Mbit/s, nine validators commit almost nothing
 
-**Found** while [a leader on a thin link](a-leader-on-a-thin-link.md) was mended, and shown by a black-box test by a model that had not written the code. It is open.
+**Found** while [a leader on a thin link](../a-leader-on-a-thin-link.md) was mended, and shown by a black-box test by a model that had not written the code. It is open.
 
 **How it shows.** The lead changes every few seconds, and 1.4 writes commit a second. The link has room for eight copies of 30.
 

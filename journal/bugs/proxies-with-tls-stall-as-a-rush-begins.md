@@ -1,6 +1,6 @@
 # The shipped proxies stalled on TLS handshakes as a rush began
 
-Found by [the check of a release](release-check.md#handshakes-at-the-proxies) on separate machines, and then shown on one.
+Found by [the check of a release](../release-check.md#handshakes-at-the-proxies) on separate machines, and then shown on one.
 
 ## How it showed
 

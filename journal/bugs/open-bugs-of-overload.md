@@ -4,7 +4,7 @@ Each has a script in `test/known/bugs`. None loses or doubles a write. The proje
 
 ## flood-of-the-cores-gives-timeouts
 
-The script offers 50,000 requests a second, mostly on new connections, to half a core. A connection with one refused write costs [about 46 µs](short-of-cores.md#queues-as-old-as-the-timeout), so refusing them all in time would take over two cores.
+The script offers 50,000 requests a second, mostly on new connections, to half a core. A connection with one refused write costs [about 46 µs](../short-of-cores.md#queues-as-old-as-the-timeout), so refusing them all in time would take over two cores.
 
 We tried refusing every request, unchecked, while the queue is stale. These are timeouts a second, in three alternating runs on a busy machine.
 
@@ -24,7 +24,7 @@ Refusing everything while the queue is stale left 0 genuine writes a second of 1
 
 ## resends-wait-after-a-power-cut
 
-In a rush the index of the newest records is held in memory, and after a power cut it must be read from the log again, on a disk that the rush still fills. We tried writing it at once, which [costs 6% of a JSON rush](a-horizon-for-ids.md). Then 387 attempts a second got `lookups_busy`, against 962, and 99 resends were answered, against 4, at a p99 of 13.5 s. Each lookup still reads cold pages behind the log's syncs. That mends too little for its price, and was undone. Reading faster cannot meet the script either: what was held covers about 80 MB of log, which is 20 s of the whole disk.
+In a rush the index of the newest records is held in memory, and after a power cut it must be read from the log again, on a disk that the rush still fills. We tried writing it at once, which [costs 6% of a JSON rush](../a-horizon-for-ids.md). Then 387 attempts a second got `lookups_busy`, against 962, and 99 resends were answered, against 4, at a p99 of 13.5 s. Each lookup still reads cold pages behind the log's syncs. That mends too little for its price, and was undone. Reading faster cannot meet the script either: what was held covers about 80 MB of log, which is 20 s of the whole disk.
 
 ## random-ids-are-refused-after-a-power-cut
 

@@ -1,6 +1,6 @@
 # A raw hash among dated IDs can be called too old
 
-**Found** by a black-box test by a model that had not written the code, as what is left of [an earlier bug](hash-ids-get-too-old.md). It was ended by [refusing raw hashes](voids-and-derived-ids-in-the-log.md).
+**Found** by a black-box test by a model that had not written the code, as what is left of [an earlier bug](hash-ids-get-too-old.md). It was ended by [refusing raw hashes](../voids-and-derived-ids-in-the-log.md).
 
 **How it shows.** A gateway has had real UUIDv7s forgotten, and then writes under raw hashes. One in 10,000 reads as a UUIDv7 dated under its limit, and gets `too_old`.
 

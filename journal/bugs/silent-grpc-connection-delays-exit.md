@@ -1,6 +1,6 @@
 # A silent connection to the gRPC port delayed an exit by 10 s
 
-Found by a reading of what Weir [assumes of its libraries](assumptions.md).
+Found by a reading of what Weir [assumes of its libraries](../assumptions.md).
 
 ## How it showed
 

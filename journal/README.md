@@ -1,0 +1,106 @@
+# Journal
+
+Each entry argues one decision as it stood then, with the options, their figures and what failed. Within a topic, a later entry can replace an earlier one. [The manual](../README.md#manual) describes today's product, and [`bugs/`](bugs) has a report of each bug.
+
+## Flow control
+
+- [Credit from commits](credit-from-commits.md)
+- [The flow controller](flow-controller.md)
+- [The flow laws of release 0.1.0](flow-laws.md)
+- [Refusal by rank](refusal-by-rank.md)
+- [How the Go client paces and batches](client-pacing.md)
+- [Short of cores](short-of-cores.md)
+- [Where a capped disk's other 30% went](capped-disks.md)
+- [Counting what waits at the gateways](waiting-at-gateways.md)
+- [Reports of what waits carry their own time](reports-carry-their-time.md)
+
+## The write path
+
+- [The hot path](hot-path.md)
+- [The front door](front-door.md)
+- [Single writes in rounds](single-writes-in-rounds.md)
+- [Eight signatures at a time](eight-signatures-at-a-time.md)
+- [Order for one gateway, at speed](ordered-requests.md)
+- [Packed batches](packed-batches.md)
+- [Splitting payloads by field](split-payloads.md)
+- [No gap between syncs](no-gap-between-syncs.md)
+- [Write-out](write-out.md)
+- [Wake-ups](wake-ups.md)
+- [Spreading the bytes](spreading-the-bytes.md)
+- [Majority placement](placement.md)
+- [Levers that were weighed and declined](declined-levers.md)
+
+## IDs
+
+- [The ID index](id-index.md)
+- [Late retries](late-retries.md)
+- [A horizon for IDs](a-horizon-for-ids.md)
+- [Sealing from memory](sealing-from-memory.md)
+- [Voids and derived IDs, as the log sees them](voids-and-derived-ids-in-the-log.md)
+- [Backlogs that fall between old IDs](backlogs-between-old-ids.md)
+- [Two lookups by key](lookups-by-key.md)
+
+## Consensus and disks
+
+- [A node as a state machine, and no Raft snapshots](a-node-as-a-state-machine.md)
+- [Layers, and a smaller node](layers.md)
+- [A validator's surroundings](a-validators-surroundings.md)
+- [Links between validators](peer-links.md)
+- [The log store](log-store.md)
+- [No disk is believed without proof](proved-disks.md)
+- [Backups and forced recovery](recovery.md)
+- [Coming back](coming-back.md)
+- [One slow validator](one-slow-validator.md)
+- [A leader on a thin link](a-leader-on-a-thin-link.md)
+- [Upkeep in spare time](upkeep-in-spare-time.md)
+
+## Reading and time
+
+- [Reads by time and by gateway](reads-by-time-and-gateway.md)
+- [When every clock is wrong](wrong-dates.md)
+- [A filter by time is a plain test](filters-are-plain-tests.md)
+- [Age by a majority's clocks](age-by-a-majority.md)
+- [An epoch is an identity, and a position needs one](epochs-as-identities.md)
+- [What a client may believe](strangers-and-recoveries.md)
+
+## Outboxes and clients
+
+- [The outbox](outbox.md)
+- [The outbox's store](outbox-store.md)
+- [A transfer's ID follows from its name](ids-from-names.md)
+- [Running `weir write` again](rerunning-a-write.md)
+- [`weir write` names its jobs](write-jobs.md)
+- [The TypeScript client, and keeping it equal to the Go one](typescript-client.md)
+- [Only a validator's word settles anything](only-a-validators-word.md)
+- [Thin lines](thin-lines.md)
+
+## Operations
+
+- [Backups that are relied on, and restores that are safe](backups-and-restores.md)
+- [The cluster archives itself](archive.md)
+- [A restore revives no rights](restores-revive-no-rights.md)
+- [A validator with stale tokens gives everybody a short status](stale-tokens-get-a-short-status.md)
+- [Secrets, certificates and alerts](secrets-and-alerts.md)
+- [Safeguards by default](safeguards-by-default.md)
+- [Late commands](late-commands.md)
+- [The upgrade from 0.1.0](upgrade.md)
+- [When level 4 begins](raising-level-four.md)
+
+## Tests and measurements
+
+- [What Weir relies on](assumptions.md)
+- [The baseline](baseline.md)
+- [Giving the peers a fair run](comparison.md)
+- [What the fixes of 0.4.0 cost at month-end](cost-of-the-fixes.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Figures of release 0.2.0](figures-of-0.2.0.md)
+- [The lab's load generator and checker](lab.md)
+- [The lab's proxy](lab-proxy.md)
+- [Tests that failed now and then](occasional-failures.md)
+- [The promises, checked against what clients saw](promises-checked-against-what-clients-saw.md)
+- [Reading the manual's caveats](reading-the-caveats.md)
+- [The release check](release-check.md)
+- [The simulation](simulation.md)
+- [Three tiers of test](test-tiers.md)
+- [CI held almost no promise about time](timed-promises-bind-again.md)
+- [What the restore seeds found](what-restore-seeds-found.md)
