@@ -157,10 +157,11 @@ func (s *shard) handOver(r *request, now time.Duration) bool {
 		s.shards[payload.Mix(uint64(s.turn))%uint64(len(s.shards))].carry(r)
 		return true
 	}
-	way, turn, up := &r.group.way, s.turn, false
+	way, turn := &r.group.way, s.turn
 	if r.ordered() && len(r.writes) < spreadFrom {
 		turn = r.writes[0].sender.order.turn
 	}
+	var up bool
 	r.endpoint, up = way.pick(r.region, turn)
 	switch region := way.Endpoints[r.endpoint].Region; {
 	case r.stale():
