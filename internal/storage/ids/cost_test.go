@@ -1,6 +1,8 @@
 package ids
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
@@ -108,14 +110,39 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 	n.checkEvery(37)
 }
 
+// A random ID is looked up in every run that holds any. Runs that hold none cost only a read at each start.
 func TestRunsStayFewAtSixtyBillionKeys(t *testing.T) {
 	const spans = 60_000_000_000 / DefaultSpan // here of one key each
-	n := newNode(t, newHistory(), Options{Span: 1})
-	for rng := seeded(1); n.history.last() < spans; n.settle(Idle) {
-		n.history.grow(rng, 8)
+	randomEvery := func(spans uint64) func(*rand.Rand, uint64) record.Key {
+		return func(rng *rand.Rand, position uint64) record.Key {
+			if position%spans == 0 {
+				return record.Key{Gateway: 2, ID: randomID(rng.Uint64(), rng.Uint64())}
+			}
+			return record.Key{Gateway: 1, ID: timedID(uint64(dateAt(position)), rng.Uint64(), rng.Uint64())}
+		}
 	}
-	if files := len(n.files(filePrefix)); files > spans/(mergeRatio-1) {
-		t.Fatalf("%d files", files)
+	for name, c := range map[string]struct {
+		key      func(*rand.Rand, uint64) record.Key
+		spans    uint64
+		mostRuns int
+	}{
+		"all kinds":               {mixedKey, spans, 256},
+		"random IDs now and then": {randomEvery(20), spans, 2 * 256},
+		"no random IDs":           {randomEvery(spans), spans / 8, spans / 8 / (mergeRatio - 1)}, // an eighth, to be quick
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNode(t, newHistory(), Options{Span: 1})
+			for rng := seeded(1); n.history.last() < c.spans; n.settle(Idle) {
+				for target := n.history.last() + 8; n.history.last() < target; {
+					n.history.commit(c.key(rng, n.history.last()+1))
+				}
+			}
+			withRandomIDs := slices.DeleteFunc(n.view.Load().tiling.runs(), func(r *run) bool { return !r.cover.holdsUntimed() })
+			if files := len(n.files(filePrefix)); files > c.mostRuns || len(withRandomIDs) > 256 {
+				t.Fatalf("%d files, and %d with random IDs", files, len(withRandomIDs))
+			}
+		})
 	}
 }
 

@@ -29,12 +29,16 @@ func (c tiling) nextMerge(span uint64) tiling {
 		for i, p := range c {
 			// Stretches cannot be split, so a coarse run that is partly sealed stays out.
 			partial := p.run.kind == coarse && p.extent != p.run.extent
-			if 2*p.count() >= min(size, p.run.largest(span)) || partial || p.run.kind == tombstone || p.run.kind == outline || p.run.damaged.Load() {
+			if 2*p.count() >= size || partial || p.run.kind == tombstone || p.run.kind == outline || p.run.damaged.Load() {
 				start = i + 1
 				continue
 			}
 			if p.run.kind != c[start].run.kind {
 				start = i
+			}
+			if i == start && size > p.run.largest(span) {
+				start++
+				continue
 			}
 			// The first run of a log is short by the stagger; allow for that.
 			if total := p.last - c[start].first + 1; total > size-size/mergeRatio || i+1-start == maxMergeRuns {
@@ -45,8 +49,9 @@ func (c tiling) nextMerge(span uint64) tiling {
 	return nil
 }
 
-// largest is the size class at which a run's merges end. Only random IDs gain by the
-// largest derived runs, and a backlog would need a filter of the whole of one.
+// largest is the last size class in which a run begins a merge. Only random IDs gain by the
+// largest derived runs, and a backlog would need a filter of the whole of one. A run without
+// them still joins such a merge, or it would keep apart those on either side of it.
 func (r *run) largest(span uint64) uint64 {
 	if r.kind == derived && !r.cover.holdsUntimed() {
 		return mergeRatio * span
