@@ -30,13 +30,22 @@ func randomID(a, b uint64) (id api.ID) {
 
 func payloadAt(position uint64) []byte { return binary.AppendUvarint(nil, position) }
 
+// recordAt is the write of a key, if it is at a position.
+func (h *history) recordAt(position uint64, key record.Key) *record.Record {
+	if position%10 < h.voidsInTen {
+		return &record.Record{Key: key, Void: true}
+	}
+	return &record.Record{Key: key, Payload: payloadAt(position)}
+}
+
 // history is every key committed, which all the nodes of a test share.
 type history struct {
 	mu        sync.RWMutex
 	keys      []record.Key
 	positions map[record.Key]uint64
 	// horizon is the position through which IDs may be forgotten.
-	horizon uint64
+	horizon    uint64
+	voidsInTen uint64
 }
 
 // dateAt is when a position committed.
@@ -101,14 +110,14 @@ func (n *node) Scan(from, through uint64, visit func(uint64, *record.Record)) er
 		return errNoRecords
 	}
 	for position := from; position <= through; position++ {
-		visit(position, &record.Record{Key: n.history.key(position), Payload: payloadAt(position)})
+		visit(position, n.history.recordAt(position, n.history.key(position)))
 	}
 	return nil
 }
 
 func (n *node) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
 	return n.Scan(from, through, func(position uint64, r *record.Record) {
-		visit(position, &record.Head{Key: r.Key, PayloadBytes: uint32(len(r.Payload))}, dateAt(position))
+		visit(position, &record.Head{Key: r.Key, PayloadBytes: uint32(len(r.Payload)), Void: r.Void}, dateAt(position))
 	})
 }
 
@@ -194,7 +203,9 @@ func (n *node) check(key record.Key, want uint64) error {
 	if want != 0 && n.IsNew(key) {
 		n.t.Fatalf("the key at %d is said to be new", want)
 	}
-	match, err := n.Find(key, payloadAt(want))
+	write := n.history.recordAt(want, key)
+	void := want != 0 && write.Void
+	match, err := n.FindSigned(write)
 	if match.Forgotten != 0 {
 		if match.Position != 0 || match.Forgotten < want || match.Forgotten > n.history.horizon || !UnderLimit(key, string(match.Limit[:])) ||
 			datedAfter(binary.BigEndian.Uint64(match.Limit[:]), dateAt(n.history.horizon)) {
@@ -202,11 +213,17 @@ func (n *node) check(key record.Key, want uint64) error {
 		}
 		return nil
 	}
-	if err == nil && match != (Match{Position: want, SamePayload: want != 0}) {
+	if err == nil && match != (Match{Position: want, SamePayload: want != 0, Void: void}) {
 		n.t.Fatalf("found %+v, want position %d", match, want)
 	}
-	if other, err := n.Find(key, []byte("another payload")); err == nil && other != (Match{Position: want}) {
+	if other, err := n.Find(key, []byte("another payload")); err == nil && other != (Match{Position: want, Void: void}) {
 		n.t.Fatalf("found %+v with another payload, want a conflict at %d", other, want)
+	}
+	if n.history.voidsInTen == 0 {
+		return err
+	}
+	if rival, err := n.FindSigned(&record.Record{Key: key, Void: !write.Void}); err == nil && rival != (Match{Position: want, Void: void}) {
+		n.t.Fatalf("found %+v for the rival of the write at %d, whose void is %v", rival, want, void)
 	}
 	return err
 }

@@ -39,6 +39,7 @@ type model struct {
 
 func newModel(t *testing.T, seed uint64) *model {
 	rng, h := seeded(seed), newHistory()
+	h.voidsInTen = []uint64{0, 1, 0, 5, 9}[seed%5]
 	spans := []int{1, 7, 64, 64, 300, 2048}
 	next := func() *node {
 		return newNode(t, h, Options{Key: [32]byte{byte(seed)}, Span: spans[rng.IntN(len(spans))], Stagger: rng.Float64(), maxTable: 40 * rng.Uint64N(3)})

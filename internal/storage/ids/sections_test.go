@@ -2,12 +2,14 @@ package ids
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // countedReads is a folder that counts the reads of its files.
@@ -112,6 +114,86 @@ func TestABacklogBetweenOldIDsNeedsFewReads(t *testing.T) {
 		t.Run(w.String(), func(t *testing.T) {
 			t.Parallel()
 			w.run(t, memdisk.New())
+		})
+	}
+}
+
+// The runs here are large enough to have several sections, which those of TestModel are not.
+func TestNoSectionHidesAKey(t *testing.T) {
+	for seed := range max(*modelSeeds/10, 1) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const span, writes = 512, 150_000
+			rng, h := seeded(seed), newHistory()
+			h.voidsInTen = seed % 3
+			keyNear := func(position uint64) record.Key {
+				return record.Key{Gateway: 1 + rng.Uint32N(1+uint32(seed%4)), ID: timedID(uint64(dateAt(position))-rng.Uint64N(50_000), rng.Uint64(), rng.Uint64())}
+			}
+			for h.last() < writes {
+				h.commit(keyNear(h.last() + 1))
+			}
+			n := newNode(t, h, Options{Span: span, Stagger: rng.Float64()})
+			// drain looks up backlogs from several places at once, and returns the most sections that a run then has.
+			drain := func() (most int) {
+				var lookups sync.WaitGroup
+				for range 6 {
+					var backlog []record.Key
+					for position := 1 + rng.Uint64N(writes/2); position < writes; position += rng.Uint64N(200) {
+						backlog = append(backlog, keyNear(position))
+					}
+					lookups.Go(func() {
+						for _, key := range backlog {
+							if match, _ := n.Find(key, nil); match.Position != 0 {
+								t.Errorf("a new key gave %+v", match)
+							}
+						}
+					})
+				}
+				lookups.Wait()
+				for _, r := range n.view.Load().tiling.runs() {
+					most = max(most, len(r.filtered()))
+				}
+				return most
+			}
+			check := func(when string, leastSections int) {
+				n.settle(Idle)
+				n.span = DefaultSpan // which gives the filters room
+				if most := drain(); most < leastSections {
+					t.Fatalf("%s, no run has over %d sections", when, most)
+				}
+				n.span = span
+				for position := uint64(1); position <= writes; position++ {
+					p, in := n.probeFor(h.key(position)), n.view.Load().tiling.overlapping(extent{position, position})
+					if n.IsNew(h.key(position)) || len(in) > 0 && n.sectionRulesOut(in[0].run, p) {
+						t.Fatalf("%s, the key at %d passes for new", when, position)
+					}
+				}
+				n.checkEvery(97)
+			}
+			check("in derived runs", 1)
+			n.sealAndTrim(writes / 3)
+			check("with a part sealed", 1)
+			n.sealAndTrim(writes)
+			check("in a merged sealed run", 2)
+
+			peer := newNode(t, h, Options{})
+			peer.sealAndTrim(writes)
+			n.open()
+			n.settle(Idle)
+			largest := n.view.Load().tiling[0].run
+			for range 20 {
+				must(t, n.disk.FlipByte(largest.name, rng.Int64N(int64(largest.pages)*pageBytes), 1))
+			}
+			drain()
+			for position := uint64(1); position <= writes; position += 31 {
+				_ = n.check(h.key(position), position) // it may fail, but not be wrong
+			}
+			n.fetchAll(peer, writes)
+			check("after a repair", 2)
+
+			h.horizon = writes * 9 / 10
+			n.learnHorizon(Plan{})
+			check("with most forgotten", 0)
 		})
 	}
 }
