@@ -8,25 +8,25 @@ import (
 	"github.com/weirlog/weir/client"
 )
 
-// released is a fake of a given release.
-type released struct {
+// atLevel is a validator of this release, in a log of a given level.
+type atLevel struct {
 	*fake
-	version string
+	level uint32
 }
 
-func (r released) Info(ctx context.Context) (api.Info, error) {
-	info, err := r.fake.Info(ctx)
-	info.Version = r.version
+func (v atLevel) Info(ctx context.Context) (api.Info, error) {
+	info, err := v.fake.Info(ctx)
+	info.Version, info.Level = "0.5.0", v.level
 	return info, err
 }
 
-func TestAVoidsSignatureIsBadOnlyIfTheValidatorKnowsVoids(t *testing.T) {
+func TestAVoidsSignatureIsBadOnlyIfEveryValidatorKnowsVoids(t *testing.T) {
 	bad := api.Result{Outcome: api.Invalid, Reason: api.BadSignature}
-	for version, want := range map[string]api.Reason{"0.4.0": api.UpgradeNeeded, "0.5.0": api.BadSignature} {
-		_, gateway := connect(t, client.Config{Transports: []client.Transport{released{script(bad, bad), version}}})
+	for level, want := range map[uint32]api.Reason{0: api.UpgradeNeeded, 3: api.UpgradeNeeded, 4: api.BadSignature} {
+		_, gateway := connect(t, client.Config{Transports: []client.Transport{atLevel{script(bad, bad), level}}})
 		void, paid := &client.Entry{ID: client.NewID(), Void: true}, entries(1)[0]
 		if err := gateway.TryWrite(t.Context(), void, paid); !client.HasReason(err, want) {
-			t.Errorf("at release %s the void ended with %v", version, err)
+			t.Errorf("at level %d the void ended with %v", level, err)
 		}
 		wantResult(t, paid, api.Invalid, api.BadSignature)
 	}
