@@ -110,11 +110,16 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 			return err
 		}
 		job.Gateway = gateway
-		_, err = cli.InPresentEpoch(c, func() (api.Info, error) { return job.Identify(cmd.Context(), c) })
+		info, err := cli.InPresentEpoch(c, func() (api.Info, error) { return job.Identify(cmd.Context(), c) })
 		if err != nil && job.MayHaveLeft() {
 			return cli.InDoubt(err)
 		} else if err != nil {
 			return err
+		}
+		if w.id == "" && job.Format != bulk.JSONLines {
+			if err := bulk.CheckOldNotes(info.LogID, key.Gateway); err != nil {
+				return err
+			}
 		}
 		return use()
 	})

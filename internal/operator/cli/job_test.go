@@ -118,10 +118,32 @@ func TestFlagsThatCouldDoubleOrEmptyAJobAreRefused(t *testing.T) {
 		{"--job", "payroll", "pay"}, {"--created", "2026-01-31", "pay"}, {"--job", "payroll", "--created", "now", "pay"},
 		{"--job", someID, "--created", "2026-01-31", "pay"}, {"--job", someID, "--id", someID, "pay"}, {"--job", someID, "--format", "jsonl"},
 		{"--format", "whole"}, {""}, {"--void"}, {"--void", "--id", someID, "pay"},
+		{"--job", "", "pay"}, {"--job", "", "--created", "", "pay"}, {"--id", "", "pay"}, {"--job", someID, "--file", ""},
 	} {
 		u.expect(cli.ExitUsage, "", append([]string{"write"}, args...)...)
 	}
 	u.wantLogToHold("")
+}
+
+func TestARunThatAnEarlierReleaseLeftUnfinishedIsNotWrittenAgain(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	u.expect(0, repeating(10), "write", "--id", someID)
+	notes := filepath.Join(".local", "state", "weir", u.cluster.LogID().String()+"-shop")
+	if err := os.MkdirAll(filepath.Join(u.dir, notes), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	note := filepath.Join(u.dir, u.save(filepath.Join(notes, someID+".run"), ""))
+	for _, command := range [][]string{{"write"}, payroll} {
+		_, stderr := u.expect(cli.ExitUsage, repeating(20), command...)
+		wantText(t, stderr, "--id "+someID)
+		wantText(t, stderr, note)
+	}
+	u.expect(0, repeating(20), "write", "--id", someID)
+	if err := os.Remove(note); err != nil {
+		t.Fatal(err)
+	}
+	u.ok("write", "next")
+	u.wantLogToHold(repeating(20) + "next\n")
 }
 
 func TestOnlyANewJobThatSentNothingIsToldToTryLater(t *testing.T) {
