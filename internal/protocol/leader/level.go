@@ -14,7 +14,11 @@ func (l *Leader) raiseLevel(v *View, level record.Level) {
 	if level <= v.Cluster.Level() || v.Applied < l.levelChange {
 		return
 	}
-	if index, ok := l.propose(&wire.Command{RaiseLevel: uint32(level)}); ok {
+	command := &wire.Command{RaiseLevel: uint32(level)}
+	if level >= record.Level4 { // release 0.4.0 cannot read the field
+		command.RaisedUnixMilli = v.TimeOfDay.UnixMilli()
+	}
+	if index, ok := l.propose(command); ok {
 		l.levelChange = index
 		l.options.Log.Info("the log moves to a newer format, which older releases cannot read", "level", level)
 	}
