@@ -551,7 +551,7 @@ components:
         id: {$ref: "#/components/schemas/UUID"}
         signature: {type: string, format: byte, description: "64 bytes, over the bytes that docs/api.md gives for a lookup."}
         key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
-        later_from: {type: integer, format: int64, minimum: 0, description: "Only for validators of release 0.4.0. Later ones answer upgrade_needed.", deprecated: true}
+        later_from: {type: integer, format: int64, minimum: 0, description: "Only for an outbox that is being upgraded from release 0.4.0. Any other use gets upgrade_needed.", deprecated: true}
     GatewayMatch:
       type: object
       additionalProperties: false

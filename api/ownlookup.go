@@ -11,8 +11,8 @@ type OwnLookup struct {
 	Signature []byte `json:"signature"`
 	// KeyVersion names the key that signed, which must not be retired. Zero means 1.
 	KeyVersion uint32 `json:"key_version,omitempty"`
-	// LaterFrom is only for validators of release 0.4.0, and later ones answer UpgradeNeeded. It asks
-	// for the gateway's first write from that position on whose ID is a UUIDv7 above this one.
+	// LaterFrom is only for an outbox that is being upgraded from release 0.4.0; any other use gets UpgradeNeeded.
+	// It asks for the gateway's first write from that position on whose ID is an earlier outbox's, and above this one.
 	LaterFrom uint64 `json:"later_from,omitempty"`
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// FindLater asks a validator of release 0.4.0 for the position and ID of the gateway's first write, from a
-// position on, whose ID is a UUIDv7 above id. An outbox needs that once, as it is upgraded. If the log
+// FindLater asks for the position and ID of the gateway's first write, from a
+// position on, whose ID is a UUIDv7 above id. An outbox needs that once, as it is upgraded from 0.4.0. If the log
 // holds none, the error is api.NotFound. If it has trimmed what would tell, the error is api.Trimmed.
 func (g *Gateway) FindLater(ctx context.Context, id api.ID, from uint64) (api.Record, error) {
 	var end api.CheckInResult // without which a long search might never catch up with another writer

@@ -68,6 +68,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [The outbox](outbox.md)
 - [The outbox's store](outbox-store.md)
 - [A transfer's ID follows from its name](ids-from-names.md)
+- [An independent test of the outbox](outboxes-tested-independently.md)
 - [Running `weir write` again](rerunning-a-write.md)
 - [`weir write` names its jobs](write-jobs.md)
 - [The TypeScript client, and keeping it equal to the Go one](typescript-client.md)

@@ -45,11 +45,7 @@ The log cannot recognize the repeat of a reference that was paid under an old ID
 
 So each folder decides for itself, once, the time at or before which an unknown name is `too_old`. `docs/format-outbox.md` has the rule. The simplest safe time is the folder's first start, but that strands the same transfers. A validator of 0.4.0 can still search for old outboxes' IDs, so an upgraded folder uses that to show that it knows them all. It skips its own runs of positions, and stops at 256 questions. In the test on real processes, an outbox was upgraded with 1,478 transfers waiting and twelve tills selling. All 9,028 transfers and 14 voids were in the log once.
 
-Three cases are beyond this guard, and the upgrade's steps rule each out:
-
-- An old outbox goes on accepting transfers after a new folder of its gateway has started, or after the log has reached level 4, and the caller repeats one elsewhere. Holding such rows back would strand the whole backlog of every outbox that is merely upgraded late.
-- A caller gives an old transfer a time that is later than the upgrade.
-- Release 0.4.0 starts on an old copy, takes repeats before it has reached the log, and is upgraded only after the validators.
+[An independent test](outboxes-tested-independently.md) then found ways past this guard. It says how they were closed, and which two cannot be.
 
 ## Wrong guesses
 

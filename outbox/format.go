@@ -128,6 +128,8 @@ type row struct {
 	wasTooOld bool
 	// promised means that an earlier release has called it cancelled, which it did only if it had never left.
 	promised bool
+	// unnamed means that it must not be sent under its old ID, and waits for its caller to give its time; see holdUnnamed.
+	unnamed bool
 }
 
 // place is where a payload lies.
@@ -167,7 +169,7 @@ const (
 	headBytes   = 62
 	referenceAt = headBytes + 17
 	// These are the flags. Only version 2 set withdrawnBit, and the two lowest bits.
-	renewedBit, withdrawnBit, firstLeftBit, wasTooOldBit, promisedBit = 0x80, 0x40, 0x20, 0x10, 0x08
+	renewedBit, withdrawnBit, firstLeftBit, wasTooOldBit, promisedBit, unnamedBit = 0x80, 0x40, 0x20, 0x10, 0x08, 0x04
 )
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld, 6: Cancelling, 7: Conflict}
@@ -199,6 +201,9 @@ func (r *row) appendHead(b []byte) []byte {
 	if r.promised {
 		flags |= promisedBit
 	}
+	if r.unnamed {
+		flags |= unnamedBit
+	}
 	b = append(append(b, r.key[:]...), byte(slices.Index(codedStates[:], r.State)), flags)
 	for _, n := range [...]uint32{uint32(r.payloadBytes), r.payloadAt.journal, r.payloadAt.offset} {
 		b = binary.BigEndian.AppendUint32(b, n)
@@ -224,6 +229,7 @@ func (r record) row() row {
 		firstLeft:    r.has(firstLeftBit),
 		wasTooOld:    r.has(wasTooOldBit),
 		promised:     r.has(promisedBit),
+		unnamed:      r.has(unnamedBit),
 	}
 	if r.position() != 0 {
 		decoded.CommittedAt, decoded.Position, decoded.Epoch = timeIn(r[38:]), r.position(), binary.BigEndian.Uint64(r[54:])

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/outbox/internal/mirror"
 )
@@ -20,6 +21,8 @@ type oldFacts struct {
 		// The log had not shown that the transfers after Unchecked are no repeats. Unused means that they were the folder's first.
 		Unchecked rowKey `json:"unchecked,omitzero"`
 		Unused    bool   `json:"unused,omitempty"`
+		// From is the first position at which the log may have a later ID of the folder.
+		From uint64 `json:"from,omitempty"`
 		// LacksRenewals means that a row may have committed under a renewed ID, and not say so.
 		LacksRenewals bool `json:"lacks_renewals,omitempty"`
 	} `json:"lineage,omitzero"`
@@ -29,6 +32,10 @@ type oldFacts struct {
 	} `json:"pruned,omitzero"`
 	// Outdated stands for the file of that name.
 	Outdated bool `json:"outdated,omitempty"`
+	// Inherits means that the folder had taken transfers.
+	Inherits bool `json:"inherits,omitempty"`
+	// Lag is what has been added to Upgrade.Since, because this machine's clock was behind the log's.
+	Lag time.Duration `json:"lag,omitempty"`
 }
 
 // migrate is for a store's first start in version 3. The rows keep their bytes, but for
@@ -73,12 +80,13 @@ func (t *tx) migrated(r record) State {
 }
 
 func (t *tx) endMigration() {
-	u := &t.Upgrade
-	if u.Since = t.now; t.LastKey.inherited() && t.LastKey.issued().After(t.now) {
-		u.Since = t.LastKey.issued()
+	t.Upgrade.Since, t.Inherits = t.now, t.LastKey.inherited()
+	// The clock may have been set back. But old IDs only ever rose, so one that is far ahead may be from a clock that was once fast.
+	if ahead := t.LastKey.issued().Sub(t.now); t.Inherits && ahead > 0 && ahead <= clocksDiffer {
+		t.Upgrade.Since = t.LastKey.issued()
 	}
-	if u.forget(t.Pruned.Through); t.Outdated || t.store.notice.stands() {
-		u.barThrough(u.Since)
+	if t.barForgotten(); t.Inherits && t.Lineage.From == 0 { // as in release 0.3.0
+		t.Lineage.From = t.newestCommit().Position + 1
 	}
 	t.Binding.Fixed = t.Binding.Fixed || t.Committed+t.TooOld > 0 || t.Pruned.Through != rowKey{} && !t.Pruned.OnlyCancelled
 }

@@ -65,7 +65,7 @@ func (t *tx) read(r row) (payload []byte, unreadable bool) {
 // stops at the first that cannot, and returns the key after which to go on.
 func (t *tx) retryUnread(after rowKey) (next rowKey, revived bool) {
 	rows := t.search(after, stepRows, func(b *chunk) bool { return b.Lost > 0 && len(b.Payloads) > 0 },
-		func(r record) bool { return r.state() == Lost && r.payloadBytes() > 0 })
+		func(r record) bool { return r.state() == Lost && r.payloadBytes() > 0 && !r.has(unnamedBit) })
 	for _, r := range rows {
 		next = r.key
 		if _, unreadable := t.read(r); unreadable || t.err != nil {

@@ -31,6 +31,9 @@ func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
 	}
 	given, aged := digestOf(payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge)
 	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
+		if old.digest == given || old.State != Lost {
+			old = t.name(old, name)
+		}
 		next := old.in(Waiting)
 		switch {
 		case old.State == "" && (aged || t.Upgrade.bars(name)):
@@ -52,7 +55,9 @@ func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
 		}
 		return next, nil
 	})
-	pause.Wake(o.sender.newTransfer)
+	if pause.Wake(o.sender.newTransfer); transfer.State == Cancelling {
+		pause.Wake(o.sender.newVoid)
+	}
 	if errors.Is(err, errAskLog) {
 		if transfer, err = o.askLog(name, given); client.HasReason(err, api.NotFound) || client.HasReason(err, Unconfirmed) || transfer.State == TooOld {
 			transfer.State, err = TooOld, o.tooOld(name, aged)
@@ -93,6 +98,7 @@ func (o *Outbox) Cancel(name Name) (Transfer, error) {
 		return Transfer{}, err
 	}
 	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
+		old = t.name(old, name)
 		next := old.in(Cancelling) // with its payload, in case the transfer has won and a restore undoes that
 		switch {
 		case old.State == Waiting || old.State == Lost:

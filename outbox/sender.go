@@ -23,6 +23,8 @@ type sender struct {
 	gateway *client.Gateway
 	health  health
 	logTime atomic.Pointer[reading]
+	// started is this machine's own time at the start.
+	started reading
 	// starting ends once a validator has told the time, or soon after the start.
 	starting context.Context
 	endStart context.CancelFunc
@@ -42,7 +44,7 @@ type sender struct {
 
 func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error) {
 	s := &sender{
-		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()},
+		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, started: reading{store.now(), time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
 		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1),
 	}

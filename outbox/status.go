@@ -78,7 +78,8 @@ func (o *Outbox) Status() Status {
 	status.Full = noRoom != nil
 	report(noRoom)
 	if held.Lost > 0 {
-		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged or unreadable, or had gone when a recovery undid them; put them again", held.Lost))
+		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged or unreadable, or had gone when a recovery undid them, "+
+			"or release 0.4.0 took them after the log's upgrade; put them again", held.Lost))
 	}
 	if held.Conflict > 0 {
 		report(fmt.Errorf("%d transfers were not paid, since the log holds other payloads under their names", held.Conflict))

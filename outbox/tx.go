@@ -32,7 +32,9 @@ func (t *tx) replace(old, next row) {
 		t.changes = next.appendRecord(append(t.changes, addedRecord))
 	case next.State == "":
 		next = row{key: old.key}
-		t.Upgrade.forget(old.key)
+		if !old.unnamed {
+			t.Upgrade.forget(old.key, t.now)
+		}
 		fallthrough
 	default:
 		t.changes = next.appendHead(append(t.changes, changedHead))

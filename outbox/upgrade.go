@@ -3,12 +3,12 @@ package outbox
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/oldids"
 )
 
 // Before release 0.5.0 an outbox gave each transfer an ID of its own, so the log cannot recognize
@@ -33,20 +33,55 @@ type upgrade struct {
 
 func (u *upgrade) bars(name Name) bool { return !name.Created.After(u.Barred) }
 
-func (u *upgrade) barThrough(moment time.Time) {
-	if moment.After(u.Since) {
-		moment = u.Since
-	}
-	if moment.After(u.Barred) {
+// barThrough bars nothing past the folder's first start.
+func (u *upgrade) barThrough(moment time.Time) { u.barEarliest(moment, u.Since) }
+
+func (u *upgrade) barEarliest(moments ...time.Time) {
+	if moment := slices.MinFunc(moments, time.Time.Compare); moment.After(u.Barred) {
 		u.Barred = moment.UTC()
 	}
 }
 
-// forget is for a row that the store gives up.
-func (u *upgrade) forget(key rowKey) {
+// forget is for a row that the store gives up. A caller whose clock was ahead may have dated it after Since.
+func (u *upgrade) forget(key rowKey, now time.Time) {
 	if key.inherited() {
-		u.barThrough(key.issued().Add(clocksDiffer))
+		u.barEarliest(key.issued().Add(clocksDiffer), u.Since.Add(clocksDiffer), slices.MaxFunc([]time.Time{now, u.Since}, time.Time.Compare))
 	}
+}
+
+// barForgotten is for the rows that an earlier release had given up.
+func (t *tx) barForgotten() {
+	u := &t.Upgrade
+	if u.forget(t.Pruned.Through, u.Since); t.Outdated || t.store.notice.stands() {
+		u.barThrough(u.Since)
+	}
+}
+
+// undoFastClock takes a validator's time. A first start that both clocks put in the future was dated
+// by a clock that has since been put right, and would bar every new transfer until that date.
+func (s *sender) undoFastClock(logTime time.Time) error {
+	now := slices.MaxFunc([]time.Time{logTime.UTC(), s.store.now()}, time.Time.Compare)
+	if s.store.summary().Upgrade.Since.Sub(now) <= clocksDiffer {
+		return nil
+	}
+	return s.store.do(func(t *tx) {
+		if t.Upgrade.Since = now; t.Upgrade.Barred.After(now) {
+			t.Upgrade.Barred = now
+		}
+	})
+}
+
+// slowBy is how far this machine's clock was behind the log's at this start, or zero if they nearly agreed.
+func (s *sender) slowBy(ctx context.Context) (time.Duration, error) {
+	if err := s.checkIn(ctx); err != nil {
+		return 0, err
+	}
+	if told := s.logTime.Load(); told != nil { // an empty log of release 0.4.0 tells no time
+		if lag := told.shown.Sub(s.started.shown) - told.at.Sub(s.started.at); lag > clocksDiffer {
+			return lag, nil
+		}
+	}
+	return 0, nil
 }
 
 // issued is when an inherited row was accepted.
@@ -61,15 +96,30 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 	if held.Upgrade.Checked {
 		return nil
 	}
+	var lag time.Duration
 	info, err := s.client.Info(ctx)
-	barred, repeatsAfter := held.Upgrade.Since, held.LastKey
+	if err == nil && (info.Level < voidLevel || !info.UpgradedAt.IsZero()) {
+		lag, err = s.slowBy(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if lag > 0 {
+		if err := s.store.do(func(t *tx) { t.Upgrade.Since, t.Lag = t.Upgrade.Since.Add(lag-t.Lag), lag; t.barForgotten() }); err != nil {
+			return err
+		}
+	}
+	held = s.store.summary()
+	barred := held.Upgrade.Since
 	switch {
-	case err != nil:
 	case info.Level >= voidLevel:
 		barred = info.UpgradedAt.Time
-	case info.Level == 0:
-		barred, repeatsAfter, err = s.searchOldLog(ctx, held)
+	case info.Level == 0 && held.Inherits: // any other may stand in for a folder whose transfers have yet to be sent
+		if barred, err = s.searchOldLog(ctx, held); err != nil {
+			return err
+		}
 	}
+	repeatsAfter, err := s.findRepeats(ctx, held, info.Level)
 	if err != nil {
 		return err
 	}
@@ -81,9 +131,14 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 			return err
 		}
 	}
+	if info.Level >= voidLevel {
+		if err := s.holdUnnamed(ctx, info.UpgradedAt.Add(-held.Lag)); err != nil {
+			return err
+		}
+	}
 	mayBeRepeat := func(r record) bool {
 		if r.key().inherited() {
-			return held.Outdated && r.state() == TooOld || later(r.key(), repeatsAfter) && !r.has(promisedBit)
+			return held.Outdated && r.state() == TooOld || later(r.key(), repeatsAfter) && !r.has(promisedBit|unnamedBit)
 		}
 		return !r.key().created().After(barred)
 	}
@@ -122,28 +177,35 @@ func (s *sender) chooseID(ctx context.Context, r row) (row, error) {
 // span is a run of positions that all hold this folder's transfers.
 type span struct{ first, last uint64 }
 
-// searchOldLog asks a validator of release 0.4.0, which can search for an earlier outbox's IDs. It returns the time after
-// which all of those have rows here, and the key after which inherited rows may be repeats, as in an old copy.
-func (s *sender) searchOldLog(ctx context.Context, held *summary) (known time.Time, repeatsAfter rowKey, err error) {
+// searchOldLog asks a validator of release 0.4.0 for the time after which all earlier outboxes' IDs have rows here.
+func (s *sender) searchOldLog(ctx context.Context, held *summary) (time.Time, error) {
 	var own []span
 	u := held.Upgrade
 	u.barThrough(u.Since.Add(-s.cfg.MaxAge))
 	if err := s.store.do(func(t *tx) { own = t.latestSpans(&u) }); err != nil {
-		return known, repeatsAfter, err
+		return time.Time{}, err
 	}
-	known, stranger, err := s.findStranger(ctx, u.Barred, 0, own)
-	if err != nil || !stranger {
-		return known, held.LastKey, err
+	known, stranger, err := s.findStranger(ctx, search{after: u.Barred, own: own})
+	if stranger {
+		known = u.Since
 	}
-	if l := held.Lineage; l.Unchecked != (rowKey{}) {
-		if l.Unused {
-			l.Tag = 0
-		}
-		if _, stranger, err = s.findStranger(ctx, l.Unchecked.issued(), l.Tag, own); stranger {
-			return u.Since, l.Unchecked, nil
-		}
+	return known, err
+}
+
+// findRepeats returns the key after which inherited rows may be repeats. They may if the earlier
+// release took them in an old copy of its folder, before the log could show that it was one.
+func (s *sender) findRepeats(ctx context.Context, held *summary, level uint32) (after rowKey, err error) {
+	l, stranger := held.Lineage, false
+	if l.Unused {
+		l.Tag = 0
 	}
-	return u.Since, held.LastKey, err
+	if held.Inherits && l.Unchecked != (rowKey{}) {
+		_, stranger, err = s.findStranger(ctx, search{after: l.Unchecked.issued(), tag: l.Tag, from: l.From, level: level})
+	}
+	if stranger {
+		return l.Unchecked, nil
+	}
+	return held.LastKey, err
 }
 
 // latestSpans returns those of the newest commits, and bars the time that they do not cover.
@@ -170,19 +232,25 @@ func (t *tx) latestSpans(u *upgrade) (own []span) {
 	return own
 }
 
-// findStranger looks for an earlier outbox's ID that is later than a time, and has no row here. Unless
-// tag is zero, only that folder's IDs count. If there is none, it returns the time after which that is sure.
-func (s *sender) findStranger(ctx context.Context, after time.Time, tag uint32, own []span) (known time.Time, found bool, err error) {
-	const mark = "\x0b\x0c" // which stood before the last three bytes of such an ID
-	for from := uint64(1); ; {
-		var question api.ID
-		binary.BigEndian.PutUint64(question[:], uint64(max(after.UnixMilli(), 0))<<16|0x7fff)
-		binary.BigEndian.PutUint32(question[12:], tag)
-		copy(question[8:], "\xff\xff\xff"+mark)
-		answer, err := s.gateway.FindLater(ctx, question, from)
-		if client.HasReason(err, api.NotFound) {
+// search asks for the earlier outboxes' IDs that are later than a time.
+type search struct {
+	after time.Time
+	tag   uint32 // of the only folder that counts, unless it is zero
+	from  uint64
+	own   []span // which need no asking
+	level uint32 // the log's
+}
+
+// findStranger looks for one that has no row here. If there can be none, it returns the time after which that is sure.
+func (s *sender) findStranger(ctx context.Context, q search) (known time.Time, found bool, err error) {
+	for after, from, own := q.after, q.from, q.own; ; {
+		answer, err := s.gateway.FindLater(ctx, oldids.Question(after, q.tag, q.level), from)
+		switch {
+		case client.HasReason(err, api.NotFound):
 			return after, false, nil
-		} else if err != nil {
+		case client.HasReason(err, api.Trimmed):
+			return after, true, nil
+		case err != nil:
 			return after, false, err
 		}
 		var stored record
@@ -190,7 +258,7 @@ func (s *sender) findStranger(ctx context.Context, after time.Time, tag uint32, 
 		if err := s.store.do(func(t *tx) { _, stored = t.locate(key) }); err != nil {
 			return after, false, err
 		}
-		if stored == nil && string(key[11:13]) == mark {
+		if stored == nil && oldids.Marked(answer.ID) {
 			return after, true, nil
 		}
 		if answer.Trimmed && key.issued().After(after) { // it may stand for any that were earlier, and hide later ones

@@ -171,19 +171,121 @@ func TestAReferenceFromBeforeTheUpgradeIsNeverPaidAgainOrCalledCancelled(t *test
 	}
 }
 
-func TestAnEmptyFolderOnAnOldLogTakesOlderTransfersIfNoOldOutboxHasWritten(t *testing.T) {
-	onAnOldLog(t, func(s *shop, _ *oldFolder) {
-		first, paid, unpaid := namedNow("first"), namedNow("paid"), namedNow("unpaid")
-		s.pay(first)
-		s.wantPaid("first")
-		s.log.Trim(false)
-		s.pay(paid)
-		s.wantPaid("first", "paid")
+func TestAnEmptyFolderDoesNotPayWhatWaitsInAnOldOne(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		waiting := old.take("waiting", outbox.Waiting)
 		other := s.another()
-		other.pay(paid)
-		other.pay(unpaid)
-		other.wantPaid("first", "paid", "unpaid")
+		_, _ = other.Put(waiting, []byte(waiting.Reference))
+		other.wantPaid()
+		old.upgrade("")
+		s.wantPaid("waiting")
 	})
+}
+
+func TestWhatAnOldOutboxTookAfterTheUpgradeIsPaidOnlyUnderItsName(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		old.take("in time", outbox.Waiting)
+		crossing := namedNow("crossing")
+		s.log.Upgrade()
+		time.Sleep(time.Second)
+		id, err := api.DeriveID("a reference with a time of its own", time.Now())
+		must(s.t, err)
+		dated := old.take(id.String(), outbox.Waiting)
+		repeated, left := old.take("repeated", outbox.Waiting), old.take("left", outbox.Waiting)
+		givenUp, cancelled := old.take("given up", outbox.Waiting), old.take("cancelled", outbox.Cancelled)
+		old.take(crossing.Reference, outbox.Waiting)
+		replica := s.another()
+		replica.pay(repeated)
+		replica.wantPaid("repeated")
+
+		old.upgrade("")
+		s.wantPaid("repeated", "in time", dated.Reference)
+		if s.restart(); s.Status().Lost != 4 || len(s.Status().Problems) == 0 {
+			s.t.Fatalf("the status is %+v", s.Status())
+		}
+		wantRefusal(s.t, api.Conflict)(s.Put(left, []byte("another")))
+		wantRefusal(s.t, api.TooOld)(s.Put(crossing, []byte(crossing.Reference)))
+		_, err = s.Cancel(givenUp)
+		must(s.t, err)
+		for _, at := range []*shop{s, replica} {
+			for _, name := range []outbox.Name{dated, repeated, left, givenUp, cancelled} {
+				_, _ = at.Put(name, []byte(name.Reference))
+			}
+			at.wantPaid("repeated", "in time", dated.Reference, "left")
+		}
+		if s.restart(); s.Status().Lost != 0 || s.Status().Cancelled != 2 || s.Status().Committed != 4 {
+			s.t.Fatalf("the status is %+v", s.Status())
+		}
+	})
+}
+
+func TestNoWrongClockPaysAReferenceFromBeforeTheUpgradeAgain(t *testing.T) {
+	for _, wrong := range []time.Duration{-year, -time.Hour, year} {
+		for _, upgraded := range []bool{false, true} {
+			t.Run(fmt.Sprint(wrong, " upgraded=", upgraded), func(t *testing.T) {
+				inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
+					s.log.Downgrade()
+					paid := (&oldFolder{shop: s, tag: 1}).take("paid", outbox.Committed)
+					if upgraded {
+						s.log.Upgrade()
+					}
+					s.log.SetDown(true)
+					setClock(offset, wrong)
+					empty := s.another()
+					empty.pay(paid)
+					setClock(offset, 0) // as when the network comes up
+					empty.wantPaid("paid")
+					empty.pay(namedNow("new"))
+					empty.wantPaid("paid", "new")
+				})
+			})
+		}
+	}
+}
+
+func TestAClockThatWasOnceFastBarsNoNewTransfer(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		for i := range 2 { // the IDs of release 0.4.0 only ever rose
+			old.take(fmt.Sprint(i), outbox.Waiting)
+			binary.BigEndian.PutUint64(old.last().ID[:], uint64(time.Now().Add(year).UnixMilli())<<16|0x7000)
+		}
+		pruned := old.rows[0].ID
+		old.rows = old.rows[1:]
+		old.upgrade(fmt.Sprintf(`"pruned": {"through": %q},`, pruned))
+		time.Sleep(time.Second)
+		s.pay(namedNow("new"))
+		s.wantPaid("1", "new")
+	})
+}
+
+func TestAPrunedReferenceOfACallerWhoseClockWasAheadIsNotPaidAgain(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		paid := old.take("paid", outbox.Committed)
+		paid.Created = paid.Created.Add(30 * time.Second)
+		old.upgrade("")
+		s.log.SetDown(false)
+		time.Sleep(2 * keep)
+		s.wantPruned(time.Now(), 1)
+		wantRefusal(s.t, api.TooOld)(s.Put(paid, []byte(paid.Reference)))
+	})
+}
+
+func TestAFolderThatWasNeverCheckedIsCheckedByUpgradedValidatorsToo(t *testing.T) {
+	for want, copied := range map[outbox.State]bool{outbox.Committed: false, outbox.TooOld: true} {
+		t.Run(string(want), func(t *testing.T) {
+			onAnOldLog(t, func(s *shop, old *oldFolder) {
+				if old.take("first", outbox.Committed); copied {
+					old.take("sale", outbox.Committed)
+					old.rows = old.rows[:1]
+				}
+				old.take("sale", outbox.Waiting)
+				s.log.Upgrade()
+				old.upgrade(fmt.Sprintf(`"lineage": {"tag": 1, "unchecked": %q, "from": 2},`, old.rows[0].ID))
+				s.wantPaid("first", "sale")
+				s.await("sale", want)
+			})
+		})
+	}
 }
 
 func TestTheSearchOfAnOldLogIsShortHoweverLongTheFoldersHistory(t *testing.T) {

@@ -47,11 +47,12 @@ func (s *sender) checkIn(ctx context.Context) error {
 	if err == nil && !end.Time.IsZero() {
 		s.logTime.Store(&reading{end.Time.Time, time.Now()})
 		s.endStart()
+		err = s.undoFastClock(end.Time.Time)
 	}
 	return err
 }
 
-// reading is a validator's time of day, and when it was heard by a clock that nobody can set.
+// reading is a time of day, and when it was heard by a clock that nobody can set.
 type reading struct{ shown, at time.Time }
 
 // surelyOlder reports that a moment lies so far back, both by this machine's clock and by a validator's.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/base/oldids"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/signature"
@@ -22,7 +23,7 @@ var errNoSearch = api.FieldErrorf(api.UpgradeNeeded, "later_from", "validators o
 // gateway's writes, whichever key signed them.
 func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
 	switch {
-	case request.LaterFrom != 0: // NotFound would tell an old copy of an outbox that it may send
+	case request.LaterFrom != 0 && !oldids.IsQuestion(request.ID): // NotFound would tell an outbox of release 0.4.0 that it may send
 		return api.Record{}, errNoSearch
 	case !api.ValidName(request.Gateway):
 		return api.Record{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
@@ -43,6 +44,9 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 		return api.Record{}, errLookupsBusy
 	}
 	defer func() { v.ownLookups.end(time.Now(), turn) }()
+	if request.LaterFrom != 0 {
+		return v.FindOldID(g, request.ID, request.LaterFrom)
+	}
 	found, err := v.lookupCurrent(ctx, request.Gateway, request.ID)
 	if limit := state.BackupLimit(v.node.State.Cluster()); err == nil && limit != math.MaxUint64 {
 		found.BackedUp = &limit

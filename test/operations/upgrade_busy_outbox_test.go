@@ -88,6 +88,16 @@ func (o *oldOutbox) repeatElsewhere(names []outbox.Name) {
 	s.must(callers.Wait())
 }
 
+func (s *oldSite) upgradeValidators(current string) {
+	s.install(current)
+	for _, i := range upTo(s.Size()) {
+		s.must(s.Stop(s.context(), i))
+		s.must(s.Restart(i))
+		s.awaitVoters(upTo(s.Size())...)
+	}
+	s.weir("upgrade", "finish")
+}
+
 func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testing.T) {
 	s, current := startOld(t), clustertest.Binary(t)
 	o, tills := s.newOldOutbox("till", true), make([]sales, 12)
@@ -116,13 +126,7 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 	}
 	o.repeatElsewhere(earliest)
 
-	s.install(current)
-	for _, i := range upTo(s.Size()) {
-		s.must(s.Stop(s.context(), i))
-		s.must(s.Restart(i))
-		s.awaitVoters(upTo(s.Size())...)
-	}
-	s.weir("upgrade", "finish")
+	s.upgradeValidators(current)
 	closeTills()
 	open.Wait()
 	end := o.await("an empty outbox", func(status outbox.Status) bool { return status.Waiting+status.Cancelling == 0 })

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/oldids"
 	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
@@ -21,7 +22,7 @@ func (in *Ingress) screenOldOutbox(s *scratch) {
 	if report.Source == 0 || report.TimeUS != 0 || in.sendsUnmarkedIDs[g.Number] == report.Source {
 		return
 	}
-	if slices.ContainsFunc(s.candidates, func(c candidate) bool { return string(c.record.ID[11:13]) != "\x0b\x0c" }) {
+	if slices.ContainsFunc(s.candidates, func(c candidate) bool { return !oldids.Marked(c.record.ID) }) {
 		in.sendsUnmarkedIDs[g.Number] = report.Source
 		return
 	}

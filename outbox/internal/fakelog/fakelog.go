@@ -237,9 +237,7 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 
 // search finds a later ID that bears the mark of an outbox of release 0.4.0, or any that has been trimmed.
 func (l *Log) search(request api.OwnLookup) (api.Record, error) {
-	if l.Searches.Add(1); l.info.Level > 0 {
-		return api.Record{}, api.Errorf(api.Malformed, "no such field")
-	}
+	l.Searches.Add(1)
 	for _, r := range l.Records() {
 		tag := string(request.ID[13:])
 		marked := string(r.ID[11:13]) == "\x0b\x0c" && (tag == "\x00\x00\x00" || tag == string(r.ID[13:]))

@@ -1,0 +1,30 @@
+# An independent test of the outbox
+
+The aim was to make an outbox pay twice, lose a transfer or misreport one, above all across the upgrade from release 0.4.0.
+
+## What it found
+
+| Input | What happened | Fix |
+| --- | --- | --- |
+| An old outbox holds a transfer from after the log's last write, and the validators are upgraded | The leader never dated the upgrade, so `upgraded_at` was the time of that write, and barred too little. | The leader dates it. |
+| An old outbox accepts a transfer at level 4, and the caller repeats it at a replica | Paid twice | Such a row waits for its time, and gets the derived ID. |
+| An old copy takes a repeat in an outage, and is upgraded after the validators | Paid twice | Validators answer that one question. |
+| A folder first starts under a clock that is an hour slow | Old references were paid again. | The log's time corrects the first start. |
+| The clock is a year fast at the first start, or ever was under 0.4.0 | Every new transfer was `too_old` for a year. | A first start cannot lie in the future. |
+| An empty folder gets a transfer that waits in an old one, on a log with no old IDs | It paid what the old one would pay too. | Only a migrated folder may rely on the search. |
+| A caller's clock is 30 s ahead, and its old transfer is pruned | It was accepted again. | Pruning bars a minute more, even past the first start. |
+
+## What an old outbox accepts at level 4
+
+It stored no time, so the derived ID cannot be worked out.
+
+| Option | Why not, or why |
+| --- | --- |
+| Send it under its old ID | Any other outbox pays it again. |
+| Each folder announces itself with a void, and the row is held only if there is another | Every gateway gets a record that nobody asked for, and a restore can undo it. |
+| **Call it `lost` until the caller gives its time** | Chosen. Callers already know that state, and the status shows it. It costs a late upgrader one more `PUT` for each. |
+
+## What no design can close
+
+- **A caller dates an old transfer after the upgrade,** and repeats it at a folder that lacks it. That request is byte for byte a new transfer's. A margin only moves the line, and turns down as many new transfers.
+- **A caller puts one transfer at an old outbox and a new one, below level 4.** The old one may commit it after the new one has, through validators of 0.4.0, so no new code sees it. The new one could only refuse to send until level 4, but outboxes must upgrade first.
