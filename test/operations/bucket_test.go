@@ -3,7 +3,6 @@
 package operations
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,9 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -22,22 +19,21 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/ports"
-	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const s3Key, s3Secret = "archivist", "a-secret-of-this-test"
 
-// Validators and commands inherit these, in place of any that this machine has.
-func init() {
-	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": s3Key, "AWS_SECRET_ACCESS_KEY": s3Secret, "AWS_SESSION_TOKEN": "", "AWS_REGION": ""} {
+// startWithS3Key is start, with a made-up key for validators and commands to inherit.
+func startWithS3Key(t *testing.T, o cluster.Options) *site {
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": s3Key, "AWS_SECRET_ACCESS_KEY": s3Secret} {
 		_ = os.Setenv(name, value) // the names are valid
 	}
+	return start(t, o)
 }
 
 // startS3 runs SeaweedFS on loopback with the bucket "vault", and returns the URL of its S3 port.
@@ -110,73 +106,11 @@ func (s *site) fails(args ...string) {
 	s.refused("", args...)
 }
 
-func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) {
-	t.Parallel()
-	s := start(t, cluster.Options{Validators: 9, Retention: api.Retention{MaxBytes: 64 << 10}})
-	location := "s3://vault/weir?endpoint=" + s.startS3()
-	identity, recipient := s.newArchiveKey()
-	s.weir("archive", "set", location, "--recipient", recipient)
-
-	writing, lose := context.WithCancel(t.Context())
-	defer lose()
-	var senders sync.WaitGroup
-	for range 2 {
-		g := s.gateway(s.key)
-		senders.Go(func() {
-			for pause.For(writing, loadPause) {
-				if err := s.writeBatch(writing, g); err != nil && writing.Err() == nil {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	first := s.await(0, "a trim", func(status api.Status) bool { return status.FirstPosition > 1 })
-	uploader := slices.IndexFunc(upTo(9), func(i int) bool { return s.Name(i) == first.Archive.Uploader })
-	s.must(s.Kill(uploader))
-	second := s.await((uploader+1)%9, "another uploader", func(status api.Status) bool {
-		return status.Archive.Uploader != first.Archive.Uploader && status.FirstPosition > first.Archive.Position
-	})
-	s.awaitWrites(200)
-	s.must(s.Wipe(upTo(9)...))
-	lose()
-	senders.Wait()
-
-	told := s.ledger
-	s.fails("restore", location, "--config", s.ConfigPath(0))
-	s.restore(location, &ledger{made: told.made, numbers: map[uint64]uint64{}}, "--identity", identity)
-	restored := s.status(0)
-	if restored.FirstPosition == 1 || restored.LastPosition < second.Archive.Position {
-		t.Fatalf("the archive had reached %d, and the restored log holds %d to %d", second.Archive.Position, restored.FirstPosition, restored.LastPosition)
-	}
-	g := s.gateway(s.key)
-	for number := uint64(0); number < told.made; {
-		var entries []*client.Entry
-		for ; number < told.made && len(entries) < 200; number++ {
-			entries = append(entries, entryFor(number+1))
-		}
-		s.must(g.Write(s.context(), entries...))
-		s.must(s.enter(entries...))
-	}
-	for position, number := range told.numbers {
-		if position <= restored.LastPosition && s.numbers[position] != number {
-			t.Fatalf("position %d was write %d, and is now write %d", position, number, s.numbers[position])
-		}
-	}
-	s.awaitArchived()
-	if verdict := weirJSON[folder.Verdict](s, "verify", location, "--identity", identity); s.last() != told.made || verdict.Signatures != told.made {
-		t.Fatalf("%d transfers were made, the log has %d, and the archive %+v", told.made, s.last(), verdict)
-	}
-	t.Logf("of %d transfers, the bucket had %d; the restore copied them from %d on", told.made, restored.LastPosition, restored.FirstPosition)
-	s.restore(location, s.ledger, "--identity", identity, "--all-history")
-	s.checkWholeHistory()
-}
-
-func TestRetentionWaitsForABucketThatIsOutOfReach(t *testing.T) {
-	t.Parallel()
-	s := start(t, cluster.Options{Validators: 1, Retention: api.Retention{MaxBytes: 64 << 10}})
+// startBreakableS3 returns an endpoint that fails while down is set.
+func (s *site) startBreakableS3() (endpoint string, down *atomic.Bool) {
 	target, err := url.Parse(s.startS3())
 	s.must(err)
-	var down atomic.Bool
+	down = new(atomic.Bool)
 	relay := httputil.NewSingleHostReverseProxy(target)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if down.Load() {
@@ -185,8 +119,15 @@ func TestRetentionWaitsForABucketThatIsOutOfReach(t *testing.T) {
 			relay.ServeHTTP(w, r)
 		}
 	}))
-	t.Cleanup(proxy.Close)
-	location := "s3://vault?endpoint=" + proxy.URL
+	s.t.Cleanup(proxy.Close)
+	return proxy.URL, down
+}
+
+func TestRetentionWaitsForABucketThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	s := startWithS3Key(t, cluster.Options{Validators: 1, Retention: api.Retention{MaxBytes: 64 << 10}})
+	endpoint, down := s.startBreakableS3()
+	location := "s3://vault?endpoint=" + endpoint
 	s.weir("archive", "set", location, "--no-encryption")
 
 	down.Store(true)

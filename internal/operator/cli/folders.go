@@ -160,6 +160,11 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 	if r.Cluster.KeysSuspended {
 		text.WriteString("No gateway can write until you run `weir gateway confirm` with the present list of keys.\n")
 	}
+	if a := r.Cluster.Archive; a != nil {
+		fmt.Fprintf(&text, "The validators will go on archiving in %s.\n", a.Location)
+	} else {
+		text.WriteString("This log has no archive. If one was set later, run `weir archive set` again.\n")
+	}
 	text.WriteString("Clients stop at the new epoch until they accept it. Backups need a new folder.\n")
 	_, err := io.WriteString(w, printableLines(text.String()))
 	return err
