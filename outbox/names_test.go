@@ -56,6 +56,30 @@ func TestAnotherPayloadAtAnotherOutboxIsAConflict(t *testing.T) {
 	})
 }
 
+func TestAnotherPayloadIsNeverCalledCommitted(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		aged := outbox.Name{Reference: "aged", Created: time.Now().Add(time.Second - outbox.DefaultMaxAge)}
+		s.pay(aged)
+		s.commit("put first", "cancelled first")
+		s.log.Trim(true)
+		other := s.another()
+		time.Sleep(2 * time.Second)
+		s.log.SetDown(true)
+		other.cancel("cancelled first")
+		for _, reference := range []string{"put first", "cancelled first"} {
+			_, err := other.Put(named(reference), []byte("another"))
+			must(s.t, err)
+		}
+		other.cancel("put first")
+		wantRefusal(s.t, outbox.Unconfirmed)(other.Put(aged, []byte("aged")))
+		s.log.SetDown(false)
+		other.await("put first", outbox.Conflict)
+		other.await("cancelled first", outbox.Conflict)
+		wantRefusal(s.t, api.Conflict)(other.Put(aged, []byte("another")))
+		other.pay(aged)
+	})
+}
+
 func TestAPutIsTurnedDownOnlyIfItIsKnownToBeTooOld(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 		put := func(s *shop, reference string, created time.Time) (outbox.Transfer, error) {

@@ -42,13 +42,18 @@ func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
 			next = t.newRow(name, Waiting)
 		case old.digest != given && old.digest != digest{} && old.State != Cancelled:
 			return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
+		case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
+			next = t.newRow(name, Cancelling)
 		case old.State != Lost:
 			return old, nil
 		}
 		if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), len(payload))); err != nil {
 			return old, err
 		}
-		next.digest = given
+		if next.digest = given; old.State != "" && old.key != next.key { // a row's digest cannot change
+			t.replace(old, row{})
+			old = row{}
+		}
 		t.keep(&next, payload)
 		if t.replace(old, next); old.State == Lost {
 			o.sender.revive()
@@ -59,7 +64,7 @@ func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
 		pause.Wake(o.sender.newVoid)
 	}
 	if errors.Is(err, errAskLog) {
-		if transfer, err = o.askLog(name, given); client.HasReason(err, api.NotFound) || client.HasReason(err, Unconfirmed) || transfer.State == TooOld {
+		if transfer, err = o.askLog(name, payload); client.HasReason(err, api.NotFound) || transfer.State == TooOld {
 			transfer.State, err = TooOld, o.tooOld(name, aged)
 		}
 	}
@@ -117,7 +122,7 @@ func (o *Outbox) Cancel(name Name) (Transfer, error) {
 		return next, nil
 	})
 	if pause.Wake(o.sender.newVoid); errors.Is(err, errAskLog) {
-		return o.askLog(name, digest{})
+		return o.askLog(name, nil)
 	}
 	return transfer, err
 }
@@ -135,7 +140,7 @@ func (o *Outbox) Get(name Name) (Transfer, error) {
 	}
 	transfer, err := o.ask(name, func(_ *tx, r row) (row, error) { return r, nil })
 	if err == nil && transfer.State == "" {
-		return o.askLog(name, digest{})
+		return o.askLog(name, nil)
 	}
 	return transfer, err
 }
@@ -184,13 +189,16 @@ func (o *Outbox) ask(name Name, run func(*tx, row) (row, error)) (Transfer, erro
 	return r.transfer(), refusal
 }
 
-// askLog answers for a name that has no row. It compares the payload too, if it is given a digest.
-func (o *Outbox) askLog(name Name, given digest) (Transfer, error) {
+// askLog answers for a name that has no row. It compares the payload too, if it is given one.
+func (o *Outbox) askLog(name Name, payload []byte) (Transfer, error) {
 	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
 	defer giveUp()
-	r, cause := row{Transfer: Transfer{Name: name}, digest: given}, error(nil)
+	r, cause := row{Transfer: Transfer{Name: name}}, error(nil)
+	if payload != nil {
+		r.digest = digestOf(payload)
+	}
 	for ; o.lookups.Acquire(ctx, 1) == nil; pause.For(ctx, askLogEvery) {
-		v, err := o.sender.lookUp(ctx, &r)
+		v, err := o.sender.lookUpWith(ctx, &r, func() ([]byte, error) { return payload, nil })
 		o.lookups.Release(1)
 		switch upgrade := o.store.summary().Upgrade; {
 		case endsEpoch(err):

@@ -59,8 +59,24 @@ func (c *claim) verdict() verdict {
 	return v
 }
 
-// lookUp asks the log about a row's ID. A payload that cannot be compared passes for the row's own.
+// lookUp asks the log about a stored row's ID.
 func (s *sender) lookUp(ctx context.Context, r *row) (verdict, error) {
+	return s.lookUpWith(ctx, r, func() ([]byte, error) {
+		var payload []byte
+		err := s.store.do(func(t *tx) {
+			if _, stored := t.locate(r.key); stored != nil && stored.payloadBytes() > 0 {
+				payload, _ = t.read(stored.row())
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		return payload, nil
+	})
+}
+
+// lookUpWith calls for the row's payload only if the log has trimmed its own.
+func (s *sender) lookUpWith(ctx context.Context, r *row, payload func() ([]byte, error)) (verdict, error) {
 	record, err := s.gateway.Lookup(ctx, r.logID())
 	v := verdict{key: r.key, state: Committed, position: record.Position, epoch: record.Epoch}
 	switch {
@@ -74,10 +90,29 @@ func (s *sender) lookUp(ctx context.Context, r *row) (verdict, error) {
 		return verdict{}, err
 	case record.Void:
 		v.state = Cancelled
-	case !record.Trimmed && r.digest != digest{} && digestOf(record.Payload) != r.digest:
+	case r.digest == digest{}:
+	case record.Trimmed:
+		return s.compare(ctx, r, v, payload)
+	case digestOf(record.Payload) != r.digest:
 		v.state = Conflict
 	}
 	return v, nil
+}
+
+// compare repeats a write whose ID the log holds, since only that tells whether a trimmed record had the
+// same payload. The record passes for the row's own if the row has lost its payload, or cannot send it.
+func (s *sender) compare(ctx context.Context, r *row, found verdict, payload func() ([]byte, error)) (_ verdict, err error) {
+	c := claim{row: *r, Entry: client.Entry{ID: r.logID(), SkipIfTooLarge: true}}
+	if c.Payload, err = payload(); c.Payload == nil {
+		return found, err
+	}
+	switch err = s.gateway.Write(ctx, &c.Entry); {
+	case c.verdict().state != "":
+		return c.verdict(), nil
+	case client.HasReason(err, client.ProxyLimit):
+		return found, nil
+	}
+	return verdict{}, err
 }
 
 // settle stores verdicts. It leaves out those of another epoch, because positions of two epochs cannot be compared.
