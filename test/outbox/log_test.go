@@ -75,6 +75,9 @@ func (s *site) trim() {
 // restore goes back to the backup that retention follows, and sometimes to the same one again.
 func (s *site) restore() {
 	args := s.cluster.KeepingRights("restore", s.backup(), "--config", s.cluster.ConfigPath(0))
+	if s.suspendsKeys {
+		args = append(args, "--confirm-keys=false")
+	}
 	var flip func() // a bit of the backup, if this is a salvage
 	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.coin() && len(files) > 0 {
 		data, err := os.ReadFile(files[len(files)-1])
@@ -100,7 +103,10 @@ func (s *site) restore() {
 			s.run(args...)
 		}
 		must(s.t, s.cluster.Restart(0, 1, 2))
-		s.readLog()
+		if s.readLog(); s.suspendsKeys {
+			s.linger()
+			s.run("gateway", "confirm", "--yes", "--profile", s.cluster.ProfilePath())
+		}
 		if again = s.random.IntN(3) == 0; again {
 			s.mayOutlivePayloads()
 			s.linger()

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
 var (
@@ -38,7 +40,7 @@ func TestMain(m *testing.M) {
 			os.Exit(again.ProcessState.ExitCode())
 		}
 	}
-	os.Exit(m.Run())
+	os.Exit(clustertest.Main(m))
 }
 
 // skewedClock joins package time. It follows the length of a file, which gives seconds past skewBase.

@@ -39,6 +39,7 @@ type site struct {
 	backups       int // how many folders have been begun
 	keepsPayloads bool
 	hasSalvaged   bool
+	suspendsKeys  bool // for a while after each restore
 
 	box        *child.Program
 	disk       string // holds the outbox's folder
@@ -60,7 +61,7 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 
 	var reserved ports.Set
 	t.Cleanup(reserved.Release)
-	port, err := reserved.ReserveRow(2)
+	port, err := reserved.Reserve(0)
 	must(t, err)
 	s.proxy = &proxy{t: t, address: ports.Address(port), validators: s.cluster.HTTPAddrs()}
 	if kind := []labproxy.Kind{"", labproxy.Nginx, labproxy.HAProxy}[seed%3]; kind != "" {
@@ -74,15 +75,32 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	t.Cleanup(s.proxy.close)
 	status, err := s.cluster.Status(t.Context(), 0)
 	must(t, err)
-	s.merchant = newMerchant("http://" + ports.Address(port+1))
 	must(t, errors.Join(client.SaveKey(s.dir+"/key", key), os.WriteFile(s.dir+"/token", []byte(token), 0o600), os.WriteFile(s.dir+"/skew", nil, 0o600),
 		os.WriteFile(s.dir+"/profile", fmt.Appendf(nil, "endpoints: [http://%s]\nlog_id: %s\n", s.proxy.address, status.LogID), 0o600)))
 	s.setClock(0)
+	s.startOutbox(flags)
+	return s
+}
+
+// replica is another outbox of the same gateway, behind the same proxy.
+func (s *site) replica(flags ...string) *site {
+	other := &site{t: s.t, weir: s.weir, dir: s.dir, disk: s.t.TempDir()}
+	other.startOutbox(flags)
+	return other
+}
+
+func (s *site) startOutbox(flags []string) {
+	var reserved ports.Set
+	t, weir, log := s.t, s.weir, s.t.TempDir()+"/outbox.log"
+	t.Cleanup(reserved.Release)
+	port, err := reserved.Reserve(0)
+	must(t, err)
+	s.merchant = newMerchant("http://" + ports.Address(port))
 	must(t, exec.Command(weir, "outbox", "init", "--dir", s.unused()).Run())
 	must(t, exec.Command(weir, "outbox", "init", "--dir", s.folder()).Run())
 	s.box = child.New(child.Spec{
-		Name: "the outbox", Path: weir, Log: s.dir + "/outbox.log", Env: []string{"GOMAXPROCS=2", "SKEW_FILE=" + s.dir + "/skew", "NO_READS=" + s.dir + "/no-reads"},
-		Args: append([]string{"outbox", "--dir", s.folder(), "--listen", ports.Address(port + 1), "--profile", s.dir + "/profile",
+		Name: "the outbox", Path: weir, Log: log, Env: []string{"GOMAXPROCS=2", "SKEW_FILE=" + s.dir + "/skew", "NO_READS=" + s.dir + "/no-reads"},
+		Args: append([]string{"outbox", "--dir", s.folder(), "--listen", ports.Address(port), "--profile", s.dir + "/profile",
 			"--key", s.dir + "/key", "--token-file", s.dir + "/token"}, flags...),
 		Crashed: func(err error) {
 			if s.exits.Add(1); !s.mayExit.Load() || !strings.Contains(err.Error(), "(status ") || strings.Contains(err.Error(), "goroutine ") {
@@ -104,12 +122,11 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	t.Cleanup(func() {
 		supervising.Wait()
 		child.Kill(s.box)
-		if text, _ := os.ReadFile(s.dir + "/outbox.log"); t.Failed() {
+		if text, _ := os.ReadFile(log); t.Failed() {
 			t.Logf("the outbox's log ends:\n%s", text[max(0, len(text)-12000):])
 		}
 	})
 	s.awaitUp()
-	return s
 }
 
 func (s *site) folder() string { return s.disk + "/outbox" }
