@@ -115,3 +115,19 @@ func TestNoTrimReliesOnAPlaceThatOnlyAMinorityFinds(t *testing.T) {
 		t.Fatal("a majority is not enough")
 	}
 }
+
+func TestOneWrongAnswerDropsNoIDs(t *testing.T) {
+	w := newWorld(t, 0)
+	w.write(3)
+	w.trim()
+	w.setArchive(key)
+	w.wantProblem("")
+	saved, s := *w.openArchive("").IDs, &story{world: w, fault: denies}
+	for s.atRequest <= s.count {
+		s.atRequest, s.count = s.atRequest+1, 0
+		if w.uploadTo(link{story: s}); *w.openArchive("").IDs != saved {
+			t.Fatalf("a denial of request %d has had the IDs copied anew", s.atRequest)
+		}
+		w.wantProblem("")
+	}
+}

@@ -78,9 +78,17 @@ func (r *round) scrubRecords(ctx context.Context) error {
 func (r *round) scrubOthers(ctx context.Context) error {
 	m := r.manifest
 	var failure error
-	damaged := func(objects []Object, err error) bool {
-		if err == nil && len(objects) > 0 {
-			err = r.read(ctx, objects[r.scrubbedOthers%uint64(len(objects))], io.Discard)
+	readOne := func(list func() ([]Object, error)) error {
+		objects, err := list()
+		if err != nil || len(objects) == 0 {
+			return err
+		}
+		return r.read(ctx, objects[r.scrubbedOthers%uint64(len(objects))], io.Discard)
+	}
+	damaged := func(list func() ([]Object, error)) bool {
+		err := readOne(list)
+		if ReasonOf(err) == api.ArchiveDamaged { // one wrong answer must not start a copy that takes hours
+			err = readOne(list)
 		}
 		if ReasonOf(err) != api.ArchiveDamaged {
 			failure = cmp.Or(failure, err)
@@ -89,14 +97,16 @@ func (r *round) scrubOthers(ctx context.Context) error {
 		r.noteMend(err)
 		return true
 	}
-	ofIDs := func(saved *SavedIDs) (objects []Object, err error) {
-		list, err := r.idObjects(ctx, saved)
-		for _, o := range list {
-			objects = append(objects, o.Object)
+	ofIDs := func(saved *SavedIDs) func() ([]Object, error) {
+		return func() (objects []Object, err error) {
+			list, err := r.idObjects(ctx, saved)
+			for _, o := range list {
+				objects = append(objects, o.Object)
+			}
+			return objects, err
 		}
-		return objects, err
 	}
-	if m.State != nil && damaged(m.State.objects(), nil) {
+	if m.State != nil && damaged(func() ([]Object, error) { return m.State.objects(), nil }) {
 		m.State = nil
 	}
 	if damaged(ofIDs(m.FirstIDs)) {
