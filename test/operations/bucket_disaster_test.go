@@ -127,10 +127,10 @@ func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) 
 	var made uint64
 	told := map[uint64]*client.Entry{}
 	for _, m := range merchants {
-		made += m.made
 		for _, e := range s.settle(m) {
 			told[e.Result.Position] = e
 		}
+		made += m.made
 	}
 	s.awaitArchived()
 	if verdict := weirJSON[folder.Verdict](s, "verify", location, "--identity", identity); uint64(len(told)) != made || verdict.Signatures != made {
