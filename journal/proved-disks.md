@@ -88,3 +88,4 @@ The model has no epochs, learners or damaged entries. The simulation has those.
 - **A rolled-back voter often cannot keep its Raft ID,** since the library never lowers what a follower has acknowledged. It then retires the ID, but only after it has been admitted.
 - **A leader with a damaged entry could not get it mended,** since its followers could not learn that their copies had committed. One seed in 4,000 hung on that. A peer now gives any entry for a repair, which checks the index and term.
 - **An outgoing Raft ID stood without being on its own roll,** when its folder came back during a swap, and panicked on winning. One seed in 10,000 found that.
+- **A voter with a hung disk granted pre-votes,** so near voters began term after term, and a far one with the best log never had its turn. One more seed found that. A disk that has stalled for 5 s now grants none to a candidate whose disk works.

@@ -121,3 +121,18 @@ func TestAnElectionsWaitEndsWithTheStallThatItAllowedFor(t *testing.T) {
 		}
 	})
 }
+
+// The near voters have shorter waits, so with the hung one's pre-vote they would begin every term, and win none.
+func TestAHungDiskHelpsNobodyToOutrunAFarVoterWithTheBestLog(t *testing.T) {
+	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
+		far, hung := followers[0], followers[1]
+		w.plan.distant[far.number] = true
+		w.pass(5 * time.Second)
+		w.cut([]*machine{leader}, followers[1:], never, wire.Bulk)
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(100 * ms)
+		hung.drive.hungUntil = never
+		leader.kill()
+		w.write(far, 1)
+	})
+}

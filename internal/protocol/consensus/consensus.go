@@ -364,6 +364,9 @@ func (r *Raft) deliver(m *raftpb.Message) {
 		}
 		m.Entries = readableAt(peer.Pulse.Reads(), m.Entries)
 		r.spread.Send(r.Writer.now(), peer.Name, m)
+	case m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() && r.Writer.Stalled() > maxSyncWait && peer.SyncDelay() <= maxSyncWait:
+		// No vote could follow it, and each term that it began would put off a candidate that can win.
+		// A candidate whose own disk is as stalled asks for no votes meanwhile, so it puts off nobody.
 	case m.GetType() == raftpb.MsgPreVote:
 		r.sendPreVote(r.Writer.now(), peer, m)
 	case m.GetType() == raftpb.MsgVote:
