@@ -55,6 +55,8 @@ With 24 million writes waiting, no process of the run was above 190 MiB.
 
 ## Checking in little memory
 
+[Staging the peak](staging-the-peak.md) has since replaced the four bits.
+
 | Option, not measured unless it says so | Memory for 230 million writes | Why or why not |
 | --- | --- | --- |
 | A map of every acknowledgement | over 7 GB | too large |
