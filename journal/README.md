@@ -79,6 +79,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 
 - [Backups that are relied on, and restores that are safe](backups-and-restores.md)
 - [The cluster archives itself](archive.md)
+- [An independent test of the archive](archive-independent-test.md)
 - [A restore revives no rights](restores-revive-no-rights.md)
 - [A validator with stale tokens gives everybody a short status](stale-tokens-get-a-short-status.md)
 - [Secrets, certificates and alerts](secrets-and-alerts.md)
