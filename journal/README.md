@@ -32,6 +32,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 
 ## IDs
 
+- [An independent test of IDs, voids and jobs](independent-test-of-ids-and-voids.md)
 - [The ID index](id-index.md)
 - [Late retries](late-retries.md)
 - [A horizon for IDs](a-horizon-for-ids.md)

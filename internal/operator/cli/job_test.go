@@ -6,6 +6,10 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -203,4 +207,52 @@ func TestAJobThatLaterWritesAndATrimOvertakeIsStillFinished(t *testing.T) {
 	u.eventually("trimmed", "read", "--from", "1")
 	u.expect(0, "first\n"+repeating(300), repeatOf(stderr)...)
 	u.wantLogToHold(repeating(300))
+}
+
+func TestAJobWhoseKeyWasRetiredIsFinishedUnderTheNext(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	u.expect(0, repeating(10), payroll...)
+	u.ok("gateway", "keygen", "shop", "--out", "next.key")
+	u.ok("gateway", "rotate", "shop", "--key", "next.key", "--yes")
+	_, stderr := u.expect(cli.ExitRejected, repeating(20), payroll...)
+	wantText(t, stderr, string(api.RetiredKey))
+	u.with("WEIR_KEY=next.key").expect(0, repeating(20), payroll...)
+	u.wantLogToHold(repeating(20))
+}
+
+func TestAJobBeyondTheHorizonStopsInDoubt(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	u.expect(0, "first\n", payroll...)
+	u.ok("retention", "--remember-ids", "0", "--yes")
+	first := u.records()[0].ID.String()
+	u.ok("trim", "--through", "1", "--yes")
+	u.eventually(string(api.TooOld), "read", "--gateway", "shop", "--id", first)
+	_, stderr := u.expect(cli.ExitUnknown, "first\nsecond\n", payroll...)
+	wantText(t, stderr, string(api.TooOld))
+	u.fails(cli.ExitUnknown, string(api.TooOld), "write", "--void", "--id", first)
+	u.wantLogToHold("")
+}
+
+func TestALineThatIsTooLargeForAProxyStopsItsJobInDoubt(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	validator, err := url.Parse(u.cluster.URL(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const limit = 4096
+	forward := httputil.NewSingleHostReverseProxy(validator)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > limit {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	text := repeating(50) + strings.Repeat("x", limit) + "\nlast\n"
+	_, stderr := u.expect(cli.ExitUnknown, text, append(payroll, "--endpoint", proxy.URL, "--wait", "1h")...)
+	wantText(t, stderr, string(client.ProxyLimit))
+	u.wantLogToHold(repeating(50))
+	u.expect(0, text, payroll...)
+	u.wantLogToHold(text)
 }

@@ -190,17 +190,32 @@ func (m *model) sample() {
 	}
 }
 
+// workPastDamage is settle, but lets each run be found damaged once.
+func (m *model) workPastDamage() {
+	found := map[*run]bool{}
+	for m.apply(); m.Urgency() > Idle; m.apply() {
+		_, err := m.Work(64<<10, true)
+		if damage, ok := errors.AsType[*damageError](err); ok && !found[damage.run] {
+			found[damage.run], err = true, nil
+		}
+		must(m.t, err)
+	}
+}
+
 func (m *model) recover() {
 	m.failing = false
 	m.learnHorizon(Plan{})
 	m.disk.SetCapacity(memdisk.Unlimited)
 	// The first round may lose a job whose unfinished file was damaged, and
-	// such a file is only found out by the next Verify.
-	for range 2 {
+	// such a file is only found out by a merge or the next Verify.
+	for round := range 2 {
 		if err := m.Verify(); err != nil && !m.hurt {
 			m.t.Fatal(err)
 		}
 		m.fetchAll(m.peer(), m.base)
+		if round == 0 && m.hurt {
+			m.workPastDamage()
+		}
 		m.settle(Idle)
 	}
 	m.sealAndTrim(m.history.last())

@@ -2,6 +2,7 @@ package ids
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -163,8 +164,15 @@ func TestNoSectionHidesAKey(t *testing.T) {
 				}
 				n.span = span
 				for position := uint64(1); position <= writes; position++ {
-					p, in := n.probeFor(h.key(position)), n.view.Load().tiling.overlapping(extent{position, position})
-					if n.IsNew(h.key(position)) || len(in) > 0 && n.sectionRulesOut(in[0].run, p) {
+					p, hidden := n.probeFor(h.key(position)), n.IsNew(h.key(position))
+					for _, in := range n.view.Load().tiling.overlapping(extent{position, position}) {
+						key := p.keyIn(in.run)
+						// A section that a neighbour overlaps will answer alone once that is dropped.
+						hidden = hidden || n.sectionRulesOut(in.run, p) || slices.ContainsFunc(in.run.filtered(), func(s *section) bool {
+							return s.low.compare(key) <= 0 && key.compare(s.high) <= 0 && !s.filter.mayHold(remix(p.hash))
+						})
+					}
+					if hidden {
 						t.Fatalf("%s, the key at %d passes for new", when, position)
 					}
 				}

@@ -66,3 +66,25 @@ func TestAVoidAheadOfABacklogMakesNoneOfItTooOld(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoidAboveItsGatewaysLimitOutlastsMergesOfTombstones(t *testing.T) {
+	h := newHistory()
+	h.voidsInTen = 1
+	for position := uint64(1); position <= 400; position++ {
+		key := record.Key{Gateway: 1, ID: timedID(position, 0, 0)}
+		if h.recordAt(position, key).Void {
+			key.ID = timedID(1000+position, 0, 0)
+		}
+		h.commit(key)
+	}
+	h.horizon = h.last()
+	n := newNode(t, h, Options{Span: 4})
+	n.learnHorizon(Plan{})
+	n.sealAndTrim(h.last())
+	n.settle(Idle)
+	if files := n.files(tombstonePrefix); len(files) == 0 || len(files) > 20 {
+		t.Fatalf("%d tombstones are left of a hundred", len(files))
+	}
+	n.open()
+	n.checkEvery(1)
+}
