@@ -2,6 +2,14 @@
 
 The aim was to make an outbox pay twice, lose a transfer or misreport one, above all across the upgrade from release 0.4.0.
 
+| Promise | Evidence, on real processes | Result |
+| --- | --- | --- |
+| No reference is in the log twice, and nothing accepted is stranded | `TestReplicas` in `test/outbox`: three outboxes through kills, wipes, rollbacks, trims, restores, salvages, suspended and rotated keys, and a vouch that loses writes. Callers use UUIDv7s and ULIDs too, and clocks up to a year out. | Held |
+| `cancelled` and `committed` are true of the epoch that they name | The same | Held for voids. Three seeds of four found `committed` for another payload; since the fix, none has. |
+| A reference from before the upgrade is never paid again | `upgrade_late_outbox_test.go` in `test/operations`, with release 0.4.0 and a restore to before the upgrade | Broken in the ways below |
+
+Wrong clocks across the upgrade were tried only against the fake log. Not tried: gRPC, a leader whose clock is wrong at the upgrade, and forgotten IDs with three outboxes. One wrong answer needs three faults at once, and remains: a row that has lost its payload, or cannot get it past a proxy, takes a trimmed record with its ID for its own.
+
 ## What it found
 
 | Input | What happened | Fix |
@@ -13,6 +21,10 @@ The aim was to make an outbox pay twice, lose a transfer or misreport one, above
 | The clock is a year fast at the first start, or ever was under 0.4.0 | Every new transfer was `too_old` for a year. | A first start cannot lie in the future. |
 | An empty folder gets a transfer that waits in an old one, on a log with no old IDs | It paid what the old one would pay too. | Only a migrated folder may rely on the search. |
 | A caller's clock is 30 s ahead, and its old transfer is pruned | It was accepted again. | Pruning bars a minute more, even past the first start. |
+| A `PUT` follows a `DELETE` whose void loses, or the winner is trimmed | 200 `committed`, though the log holds another payload | The payload is stored, and compared by repeating the write. |
+| An old name is put while the log is down | A final 410, even if the log holds it | 503 `unconfirmed` |
+
+The test of an upgrade under load had once ended with 1,019 transfers waiting. Its bound leaves a validator 40 writes, but the pace named 8,000 a second, so each burst met a refusal and a pause. It drained 115 a second, and release 0.4.0 drained 110 to 170, both on busy cores. Its 6,000 transfers thus needed 53 s of the 60 allowed, so it now waits for each thousand in turn. Sending nothing more behind a refusal gained no more than the noise, and was dropped.
 
 ## What an old outbox accepts at level 4
 

@@ -29,7 +29,7 @@ func (s *sender) holdUnnamed(ctx context.Context, upgradedAt time.Time) error {
 	err = s.store.repeat(func(t *tx) (more bool) {
 		rows := unsettled(func(r record) bool { return r.has(unnamedBit) })(t, after)
 		for _, r := range rows {
-			if name, err := r.Name.complete(); err == nil {
+			if name, err := r.complete(); err == nil {
 				t.name(r, name)
 			}
 			after = r.key

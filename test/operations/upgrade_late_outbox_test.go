@@ -88,6 +88,9 @@ func TestUpgradedValidatorsTellAnOldCopyFromAnOutboxThatWasOffline(t *testing.T)
 			s.restoreAll(backup)
 			s.weir("retention", "--remember-ids", remember, "--only-backed-up=false", "--yes")
 			s.weir("trim", "--through", fmt.Sprint(s.status(0).LastPosition), "--yes")
+			for i := range s.Size() {
+				s.await(i, "the trim", func(status api.Status) bool { return status.FirstPosition > 3000 })
+			}
 		}
 		for o, goBack := range folders {
 			goBack()
