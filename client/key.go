@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -9,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -124,12 +124,20 @@ func LoadKey(path string) (Key, error) {
 	return key, nil
 }
 
+var (
+	notASCII    = regexp.MustCompile(`^[^\x01-\x7f]+|\x00`)
+	indentation = regexp.MustCompile(`(?m)^[ \t]+`)
+	// People type these lines.
+	keyLabel = regexp.MustCompile(`(?im)^(?:(gateway)|(?:key[-_ ]?)?version)[ \t]*[:=](.*)$`)
+)
+
 // ParseKey is LoadKey for a key that is kept elsewhere than in a file.
 func ParseKey(text []byte) (Key, error) {
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	// A key file is ASCII, so this undoes UTF-16 and any byte order mark, and then any indentation.
+	text = indentation.ReplaceAll(notASCII.ReplaceAll(text, nil), nil)
 	block, _ := pem.Decode(text)
 	if block == nil {
-		return Key{}, errors.New("holds no PEM key; make one with `weir gateway keygen`")
+		return Key{}, errors.New("holds no PEM key; give the whole file that `weir gateway keygen` wrote, with its line breaks")
 	}
 	var key Key
 	switch {
@@ -149,18 +157,17 @@ func ParseKey(text []byte) (Key, error) {
 		return Key{}, fmt.Errorf("holds a PEM block of type %q, not an unencrypted Ed25519 %s", block.Type, pemEd25519)
 	}
 	preamble, _, _ := strings.Cut(string(text), "-----BEGIN")
-	for line := range strings.Lines(preamble) {
-		name, value, _ := strings.Cut(line, ":")
-		switch value = strings.TrimSpace(value); strings.ToLower(strings.TrimSpace(name)) { // people type these lines
-		case "gateway":
+	for _, line := range keyLabel.FindAllStringSubmatch(preamble, -1) {
+		value := strings.TrimSpace(line[2])
+		if line[1] != "" {
 			key.Gateway = value
-		case "key-version":
-			version, err := strconv.ParseUint(value, 10, 32)
-			if err != nil {
-				return Key{}, fmt.Errorf("its Key-Version, %q, is not a whole number", value)
-			}
-			key.Version = uint32(version)
+			continue
 		}
+		version, err := strconv.ParseUint(value, 10, 32)
+		if err != nil {
+			return Key{}, fmt.Errorf("its Key-Version, %q, is not a whole number", value)
+		}
+		key.Version = uint32(version)
 	}
 	return key, nil
 }

@@ -100,3 +100,13 @@ func TestAVersionTypedByHandIsRead(t *testing.T) {
 		t.Errorf("got %v and %v", key, err)
 	}
 }
+
+func TestAKeyFileSurvivesAnEditor(t *testing.T) {
+	typed := "key_version: 2\r\n  gateway = shop\r\n  -----BEGIN WEIR SYNTHETIC KEY-----\r\n  " + strings.Repeat("A", 43) + "=\r\n  -----END WEIR SYNTHETIC KEY-----\r\n"
+	wide := strings.Join(strings.Split(typed, ""), "\x00")
+	for _, text := range []string{typed, "\xff\xfe" + wide + "\x00", "\xfe\xff\x00" + wide} {
+		if key, err := client.ParseKey([]byte(text)); err != nil || key != (client.Key{Gateway: "shop", Version: 2, Scheme: api.Synthetic}) {
+			t.Errorf("%q gave %v, %v", text, key, err)
+		}
+	}
+}

@@ -55,7 +55,7 @@ unless PORT names another start. Run again, init writes only what is missing.`,
 	flags.DurationVar(&faults.Sync, "lab-sync", 0, "with --lab, how long the modelled disk takes for a sync")
 	flags.Float64Var(&faults.MiBPerSecond, "lab-mib-per-s", 0, "with --lab, how fast the modelled disk writes")
 	for _, founding := range []string{"data", "no-client-tls", "also-host", "lab", "lab-sync", "lab-mib-per-s"} {
-		cmd.MarkFlagsMutuallyExclusive("add", founding)
+		cli.Exclusive(cmd, "add", founding)
 	}
 	return cmd
 }

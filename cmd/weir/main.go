@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
   weir read
   weir status`,
 		Version:           version(),
-		PersistentPreRunE: cli.CheckFolderFlags,
+		PersistentPreRunE: cli.CheckFlags,
 	}
 	root.AddCommand(newVersionCommand(), newProxyCommand())
 	addGroup(root, "Write and read",

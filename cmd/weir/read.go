@@ -47,9 +47,9 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 		}
 		return nil
 	}
-	cmd.MarkFlagsMutuallyExclusive("cursor", "from", "last")
-	cmd.MarkFlagsMutuallyExclusive("cursor", "epoch", "last")
-	cmd.MarkFlagsMutuallyExclusive("json", "raw")
+	cli.Exclusive(cmd, "cursor", "from", "last")
+	cli.Exclusive(cmd, "cursor", "epoch", "last")
+	cli.Exclusive(cmd, "json", "raw")
 }
 
 // print runs read with a client and a printer.
@@ -132,12 +132,12 @@ With --backup it reads a backup folder, and needs no cluster.`,
 	flags.StringVar(&backup, "backup", "", "read this backup `folder`, and not the cluster")
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
 	for _, other := range append([]string{"cursor", "from", "last", "limit", "min-position", "epoch", "rewind"}, cli.RangeFlags...) {
-		cmd.MarkFlagsMutuallyExclusive("id", "reference", other)
+		cli.Exclusive(cmd, "id", "reference", other)
 	}
 	for _, other := range []string{"min-position", "rewind", "key", "key-version"} {
-		cmd.MarkFlagsMutuallyExclusive("backup", other)
+		cli.Exclusive(cmd, "backup", other)
 	}
-	cmd.MarkFlagsMutuallyExclusive("last", "min-position")
+	cli.Exclusive(cmd, "last", "min-position")
 	return cmd
 }
 

@@ -75,7 +75,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
 	for _, other := range []string{"config", "new-members", "new-addresses", "token-sha256", "confirm-keys", "gone"} {
-		cmd.MarkFlagsMutuallyExclusive("drill", other)
+		cli.Exclusive(cmd, "drill", other)
 	}
 	return cmd
 }

@@ -75,8 +75,8 @@ its own.`,
 	flags.BoolVar(&asJSON, "json", false, "print each write's result as a line of JSON")
 	flags.Bool("ordered", true, "has no effect, since lines always commit in order")
 	flags.Lookup("ordered").Hidden = true
-	cmd.MarkFlagsMutuallyExclusive("job", "id")
-	cmd.MarkFlagsMutuallyExclusive("void", "format")
+	cli.Exclusive(cmd, "job", "id")
+	cli.Exclusive(cmd, "void", "format")
 	return cmd
 }
 

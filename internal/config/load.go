@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -102,6 +103,9 @@ func (v *Validator) checkRequired(lines keyLines) error {
 	}
 	if err := CheckFolder(v.Data); err != nil {
 		return lines.errorf("data", "%v", err)
+	}
+	if err := CheckFolder(v.RuntimeDir); err != nil && v.RuntimeDir != "" {
+		return lines.errorf("runtime_dir", "%v", err)
 	}
 	if !api.ValidName(v.Name) {
 		return lines.errorf("name", "%q is not %s", v.Name, api.NameRule)
@@ -227,7 +231,21 @@ func splitAddress(address string) (host string, err error) {
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return "", fmt.Errorf("want a port from 1 to 65535, found %q", port)
 	}
+	if host != "" && !ValidHost(host) {
+		return "", fmt.Errorf("%q is not a host name or an IP address", host)
+	}
 	return host, nil
+}
+
+var (
+	hostName   = regexp.MustCompile(`^\w[\w-]*(\.[\w-]+)*\.?$`)
+	mistypedIP = regexp.MustCompile(`^\d+(\.\d*)+$`)
+)
+
+// ValidHost reports whether host has the form of a name or of an IP address.
+func ValidHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || hostName.MatchString(host) && !mistypedIP.MatchString(host)
 }
 
 func listensLocally(address string) bool {

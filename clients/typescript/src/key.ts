@@ -61,18 +61,20 @@ export class Key {
   }
 
   /** Key.load for a key that is kept elsewhere than in a file. */
-  static parse(text: string, name: Partial<KeyName> = {}): Key {
+  static parse(file: string, name: Partial<KeyName> = {}): Key {
+    // A key file is ASCII, so this undoes UTF-16 and any byte order mark.
+    const text = file.replaceAll("\0", "").replace(/^\P{ASCII}+/u, "");
     const block = /-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END \1-----/.exec(text);
-    if (!block) throw new TypeError("holds no PEM key; make one with `weir gateway keygen`");
+    if (!block) throw new TypeError("holds no PEM key; give the whole file that `weir gateway keygen` wrote");
     const [, type, base64 = ""] = block;
     const bytes = Buffer.from(base64, "base64");
 
     const preamble = text.slice(0, block.index);
     // People type these lines. If one is repeated, the last counts.
-    const line = (label: string) => [...preamble.matchAll(new RegExp(`^\\s*${label}[ \\t]*:(.*)$`, "gim"))].at(-1)?.[1]?.trim();
+    const line = (label: string) => [...preamble.matchAll(new RegExp(`^\\s*${label}[ \\t]*[:=](.*)$`, "gim"))].at(-1)?.[1]?.trim();
     const gateway = name.gateway ?? line("Gateway");
     if (gateway === undefined) throw new TypeError("names no gateway; pass one as { gateway }");
-    const named = { gateway, version: name.version ?? Number(line("Key-Version") ?? 1) };
+    const named = { gateway, version: name.version ?? Number(line("(?:Key[-_ ]?)?Version") ?? 1) };
 
     if (type === "WEIR SYNTHETIC KEY") return Key.fromSecret(bytes, named, "synthetic");
     if (type !== "PRIVATE KEY") {

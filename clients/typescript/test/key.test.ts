@@ -53,6 +53,10 @@ test("a plain PEM key takes its name from the caller", () => {
 test("an unusable key file says why", () => {
   const name = { gateway: "shop" };
   const p256 = generateKeyPairSync("ec", { namedCurve: "P-256" }).privateKey.export(PKCS8).toString();
+  const typed = `key_version: 2\n  -----BEGIN WEIR SYNTHETIC KEY-----\n  ${"A".repeat(43)}=\n  -----END WEIR SYNTHETIC KEY-----\n`;
+  for (const text of [typed, new TextDecoder().decode(Buffer.from(`\ufeff${typed}`, "utf16le"))]) {
+    assert.equal(Key.parse(text, { gateway: "shop" }).version, 2);
+  }
   assert.throws(() => Key.parse("hello", name), /holds no PEM key/);
   assert.throws(() => Key.parse(p256, name), /sign with Ed25519/);
   assert.throws(() => Key.parse(publicKey.export({ format: "pem", type: "spki" }).toString(), name), /"PUBLIC KEY"/);

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -152,7 +153,14 @@ func (c *Connection) Pin(log api.LogID) error {
 	if len(c.endpoints) > 0 {
 		return nil
 	}
-	return config.PinProfile(c.profilePath(), log)
+	folder, name := filepath.Split(c.profilePath())
+	if err := config.PinProfile(c.profilePath(), log); err != nil || name != layout.ProfileFile {
+		return err
+	}
+	if err := config.PinProfile(filepath.Join(folder, layout.MerchantProfileFile), log); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Use runs use with a client for the cluster.

@@ -17,8 +17,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
-// CheckFolderFlags checks the name in every flag that the help says takes a folder.
-func CheckFolderFlags(cmd *cobra.Command, _ []string) (err error) {
+// checkFolderFlags checks the name in every flag that the help says takes a folder.
+func checkFolderFlags(cmd *cobra.Command) (err error) {
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		if takes, _ := pflag.UnquoteUsage(flag); takes == "folder" && flag.Value.String() != flag.DefValue {
 			if bad := config.CheckFolder(flag.Value.String()); bad != nil {

@@ -28,7 +28,9 @@ import (
 // The names of the files.
 const (
 	ProfileFile = "profile.yaml"
-	ConfigFile  = "weir.yaml"
+	// MerchantProfileFile is the profile without its token.
+	MerchantProfileFile = "merchant-profile.yaml"
+	ConfigFile          = "weir.yaml"
 
 	// DevDir is the folder of `weir dev`, where the other commands look first.
 	// DevKeyFile is its gateway's key.
@@ -259,6 +261,12 @@ func (f *Folder) writeProfile(profile config.Profile, members []Member) error {
 	for _, m := range members {
 		profile.Endpoints = appendNew(profile.Endpoints, f.URL(m))
 		profile.GRPC = appendNew(profile.GRPC, m.GRPCAddress())
+	}
+	merchant := profile
+	merchant.Token = ""
+	const note = "For merchants, and holds no secret. It is made anew whenever profile.yaml is, so edit only a copy."
+	if err := writeFile(filepath.Join(f.dir, MerchantProfileFile), encode(note, merchant)); err != nil {
+		return err
 	}
 	return writeFile(f.ProfilePath(), encode("Read by the weir commands. The token can administer the cluster: keep it private.", profile))
 }

@@ -84,6 +84,10 @@ func TestValidatorsGetWorkingFoldersAndNoSharedSecret(t *testing.T) {
 	if profile.Token != f.Token() || profile.Endpoints[2] != "https://[2001:db8::1]:9000" || profile.GRPC[1] != "a.example:7412" {
 		t.Errorf("profile: %+v", profile)
 	}
+	merchant := must(config.LoadProfile(filepath.Join(f.dir, MerchantProfileFile)))
+	if merchant.Token != "" || merchant.CA != profile.CA || !slices.Equal(merchant.Endpoints, profile.Endpoints) {
+		t.Errorf("the merchants' profile: %+v", merchant)
+	}
 }
 
 func TestRunningAgainOnlyFillsGaps(t *testing.T) {

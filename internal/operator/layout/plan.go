@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -124,11 +123,9 @@ func parseMember(arg string, others []Member) (Member, error) {
 	return m, nil
 }
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_-]*(\.[A-Za-z0-9_-]+)*$`)
-
 func checkHost(host string) error {
-	ip, err := netip.ParseAddr(host)
-	if err == nil && !ip.IsUnspecified() && ip.Zone() == "" || err != nil && hostName.MatchString(host) {
+	// A certificate can hold neither a zone nor a final dot.
+	if ip, _ := netip.ParseAddr(host); config.ValidHost(host) && !ip.IsUnspecified() && ip.Zone() == "" && !strings.HasSuffix(host, ".") {
 		return nil
 	}
 	return fmt.Errorf("%q is not a host name or an IP address at which others can reach it", host)
@@ -159,7 +156,7 @@ func (m Member) check(earlier []Member) error {
 		return errors.New("a name is " + api.NameRule)
 	}
 	// Names become folders, and some file systems ignore case.
-	if strings.ContainsAny(m.Name[:1], ".-") || slices.Contains([]string{authorityDir, ProfileFile, bundleFile, browserCAFile}, strings.ToLower(m.Name)) {
+	if strings.ContainsAny(m.Name[:1], ".-") || slices.Contains([]string{authorityDir, ProfileFile, MerchantProfileFile, bundleFile, browserCAFile}, strings.ToLower(m.Name)) {
 		return errors.New("that name cannot be a folder here; choose another")
 	}
 	if err := checkHost(m.Host); err != nil {

@@ -1,0 +1,19 @@
+package config
+
+import "testing"
+
+func TestUnexpandedAndMistypedPlacesAreRefused(t *testing.T) {
+	for path, ok := range map[string]bool{"$HOME/weir": false, "/var/${NAME}": false, "%APPDATA%/weir": false, "./$HOME": true, "/var/lib/weir": true} {
+		if err := CheckFolder(path); (err == nil) != ok {
+			t.Errorf("the folder %s gave %v", path, err)
+		}
+	}
+	for address, ok := range map[string]bool{
+		"10.0.0,2:7403": false, "${PEER}:7403": false, "10.0.0.256:7403": false, "10.0.2:7403": false,
+		"10.0.0.2:7403": true, "[fe80::1%eth0]:7403": true, "weir-0.weir.svc.:7403": true, "4f3a9c21b7d0:7403": true,
+	} {
+		if err := CheckDialAddress(address); (err == nil) != ok {
+			t.Errorf("the address %s gave %v", address, err)
+		}
+	}
+}
