@@ -89,3 +89,5 @@ The model has no epochs, learners or damaged entries. The simulation has those.
 - **A leader with a damaged entry could not get it mended,** since its followers could not learn that their copies had committed. One seed in 4,000 hung on that. A peer now gives any entry for a repair, which checks the index and term.
 - **An outgoing Raft ID stood without being on its own roll,** when its folder came back during a swap, and panicked on winning. One seed in 10,000 found that.
 - **A voter with a hung disk granted pre-votes,** so near voters began term after term, and a far one with the best log never had its turn. One more seed found that. A disk that has stalled for 5 s now grants none to a candidate whose disk works.
+
+With these fixes, seeds 400,001 to 410,000 of `TestSeeds` passed. They held 8,104 rollbacks with no trace in the folder, 3,958 during a change of members, and 20,585 unanimous elections. One earlier seed, on the slowest disk, was still catching up after the 60 s that healing may take, and no fix is known to cure that.
