@@ -130,6 +130,8 @@ type row struct {
 	promised bool
 	// unnamed means that it must not be sent under its old ID, and waits for its caller to give its time; see holdUnnamed.
 	unnamed bool
+	// uncompared is its verdict's. The next Put has the log compare the payloads.
+	uncompared bool
 }
 
 // place is where a payload lies.
@@ -147,7 +149,7 @@ func (r row) in(state State) row { return r.with(verdict{state: state}, time.Tim
 
 // with returns the row as the log has judged it.
 func (r row) with(v verdict, now time.Time) row {
-	r.wasTooOld = r.wasTooOld || r.State == TooOld
+	r.wasTooOld, r.uncompared = r.wasTooOld || r.State == TooOld, v.uncompared
 	r.State, r.Position, r.Epoch, r.CommittedAt = v.state, 0, 0, time.Time{}
 	if v.position != 0 {
 		r.Position, r.Epoch, r.CommittedAt = v.position, v.epoch, now
@@ -168,8 +170,10 @@ type record []byte
 const (
 	headBytes   = 62
 	referenceAt = headBytes + 17
-	// These are the flags. Only version 2 set withdrawnBit, and the two lowest bits.
+	// These are the flags. Only version 2 set withdrawnBit. It had another use for the two lowest bits.
 	renewedBit, withdrawnBit, firstLeftBit, wasTooOldBit, promisedBit, unnamedBit = 0x80, 0x40, 0x20, 0x10, 0x08, 0x04
+	// uncomparedBit counts only in a row that is not inherited.
+	uncomparedBit = 0x01
 )
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld, 6: Cancelling, 7: Conflict}
@@ -204,6 +208,9 @@ func (r *row) appendHead(b []byte) []byte {
 	if r.unnamed {
 		flags |= unnamedBit
 	}
+	if r.uncompared {
+		flags |= uncomparedBit
+	}
 	b = append(append(b, r.key[:]...), byte(slices.Index(codedStates[:], r.State)), flags)
 	for _, n := range [...]uint32{uint32(r.payloadBytes), r.payloadAt.journal, r.payloadAt.offset} {
 		b = binary.BigEndian.AppendUint32(b, n)
@@ -230,6 +237,7 @@ func (r record) row() row {
 		wasTooOld:    r.has(wasTooOldBit),
 		promised:     r.has(promisedBit),
 		unnamed:      r.has(unnamedBit),
+		uncompared:   r.has(uncomparedBit) && !r.key().inherited(),
 	}
 	if r.position() != 0 {
 		decoded.CommittedAt, decoded.Position, decoded.Epoch = timeIn(r[38:]), r.position(), binary.BigEndian.Uint64(r[54:])

@@ -80,6 +80,26 @@ func TestAnotherPayloadIsNeverCalledCommitted(t *testing.T) {
 	})
 }
 
+func TestARowWithNoPayloadLetsTheLogCompareItsRepeat(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("a", "b")
+		s.wantKept(2*keep, 0)
+		must(s.t, s.Close())
+		s.log.Restore(0)
+		other := s.another()
+		_, err := other.Put(named("a"), []byte("another"))
+		must(s.t, err)
+		other.commit("b")
+		s.log.Trim(true)
+		s.open()
+		time.Sleep(time.Minute)
+		s.pay(named("a"))
+		s.pay(named("b"))
+		s.await("a", outbox.Conflict)
+		s.await("b", outbox.Committed)
+	})
+}
+
 func TestAPutIsTurnedDownOnlyIfItIsKnownToBeTooOld(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 		put := func(s *shop, reference string, created time.Time) (outbox.Transfer, error) {

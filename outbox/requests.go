@@ -44,7 +44,9 @@ func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
 			return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
 		case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
 			next = t.newRow(name, Cancelling)
-		case old.State != Lost:
+		case old.State == Cancelling && old.payloadBytes == 0 && !old.key.inherited():
+			next = old
+		case old.State != Lost && !old.uncompared:
 			return old, nil
 		}
 		if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), len(payload))); err != nil {
@@ -55,7 +57,7 @@ func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
 			old = row{}
 		}
 		t.keep(&next, payload)
-		if t.replace(old, next); old.State == Lost {
+		if t.replace(old, next); old.State != "" {
 			o.sender.revive()
 		}
 		return next, nil

@@ -26,6 +26,8 @@ type verdict struct {
 	key             rowKey
 	state           State
 	position, epoch uint64
+	// uncompared means that the record is trimmed, and the row had no payload to compare it with.
+	uncompared bool
 }
 
 // claim is a row that the sender has taken, to send its transfer or its void.
@@ -90,7 +92,7 @@ func (s *sender) lookUpWith(ctx context.Context, r *row, payload func() ([]byte,
 		return verdict{}, err
 	case record.Void:
 		v.state = Cancelled
-	case r.digest == digest{}:
+	case r.digest == digest{}, record.Trimmed && r.key.inherited(): // no other folder gave a payload that ID
 	case record.Trimmed:
 		return s.compare(ctx, r, v, payload)
 	case digestOf(record.Payload) != r.digest:
@@ -99,18 +101,15 @@ func (s *sender) lookUpWith(ctx context.Context, r *row, payload func() ([]byte,
 	return v, nil
 }
 
-// compare repeats a write whose ID the log holds, since only that tells whether a trimmed record had the
-// same payload. The record passes for the row's own if the row has lost its payload, or cannot send it.
+// compare repeats a write whose ID the log holds, since only that tells whether a trimmed record had the same payload.
 func (s *sender) compare(ctx context.Context, r *row, found verdict, payload func() ([]byte, error)) (_ verdict, err error) {
 	c := claim{row: *r, Entry: client.Entry{ID: r.logID(), SkipIfTooLarge: true}}
 	if c.Payload, err = payload(); c.Payload == nil {
+		found.uncompared = true
 		return found, err
 	}
-	switch err = s.gateway.Write(ctx, &c.Entry); {
-	case c.verdict().state != "":
+	if err = s.gateway.Write(ctx, &c.Entry); c.verdict().state != "" {
 		return c.verdict(), nil
-	case client.HasReason(err, client.ProxyLimit):
-		return found, nil
 	}
 	return verdict{}, err
 }

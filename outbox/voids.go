@@ -38,20 +38,24 @@ func (s *sender) sendVoids(ctx context.Context) error {
 		err = nil
 	}
 	var verdicts []verdict
+	var oversize error
 	for _, c := range claims {
 		v := c.verdict()
 		if v.state == Conflict { // a payload has won, which need not be this outbox's
 			if err != nil {
 				continue
 			}
-			v, err = s.lookUp(ctx, &c.row)
+			if v, err = s.lookUp(ctx, &c.row); client.HasReason(err, client.ProxyLimit) {
+				s.health.noteOversize(c.row)
+				oversize, err = err, nil
+			}
 		}
 		if v.state != "" {
 			verdicts = append(verdicts, v)
 		}
 	}
 	if len(verdicts) == 0 {
-		return err
+		return cmp.Or(err, oversize)
 	}
 	defer pause.Wake(s.voidsChanged)
 	return cmp.Or(s.settle(verdicts), err)
