@@ -11,6 +11,10 @@ import (
 // the request holds the level back, so call this only once its signature or token has been
 // checked. sender names its gateway, if it has one. Any goroutine may call it.
 func (s *State) Tolerates(what api.Outdated, sender string) bool {
+	// This release may restore a backup of an earlier level. No working client can predate the epoch that it then draws.
+	if what == api.OutdatedEpoch && s.Cluster().GetEpoch() >= leastDrawnEpoch {
+		return false
+	}
 	if s.Level() >= record.Level4 {
 		return false
 	}
