@@ -38,6 +38,9 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 		if info := archive.Info(); !info.Keeps(cursor) {
 			return cli.WithCode(cli.ExitRecovered, fmt.Errorf("the backup is of log %s in epoch %d, which does not continue that history", info.LogID, info.Epoch))
 		}
+		if last := archive.Log.Last().Position; cursor.Position > last && archive.Broken() == nil {
+			return fmt.Errorf("the backup ends at position %d, before the cursor; run `weir backup` first", last)
+		}
 		r.start = client.Query{From: cursor.Position + 1}
 	}
 	pages := func(_ context.Context, query client.Query) (api.Page, error) {
