@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,12 @@ import (
 func TestAValidatorThatNeverHeldTheTrimmedRecordsKnowsTheirTimes(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{})
-	s.write(400)
+	gateway := s.gateway(s.key)
+	for range 400 { // with IDs that hold times, and enough bytes to fill several files
+		payload := make([]byte, 1024)
+		_, _ = rand.Read(payload)
+		s.must(gateway.Write(s.context(), &client.Entry{ID: client.NewID(), Payload: payload}))
+	}
 	began := time.Now().Add(-time.Hour)
 	cutOff := time.Now().Add(2 * time.Millisecond).Truncate(time.Millisecond)
 	time.Sleep(time.Until(cutOff))

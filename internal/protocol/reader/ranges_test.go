@@ -187,8 +187,10 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 		}
 		for range 40 {
 			q, from := drawQuery(random, log), random.Uint64N(2)*random.Uint64N(uint64(len(log)))
-			want, _ := q.fullRead(log, from)
-			_, wantUndated := q.fullRead(log, max(from, s.First()))
+			want, wantUndated := q.fullRead(log, from)
+			if q.time != [2]int64{} { // which does not count trimmed records that have no time
+				_, wantUndated = q.fullRead(log, max(from, s.First()))
+			}
 			got, undated, err := s.search(from, 1+random.IntN(100), q.filter())
 			if meetsTrim := max(from, 1) < s.First(); meetsTrim && api.ReasonOf(err) == api.Trimmed {
 				refused++
@@ -222,6 +224,34 @@ func TestATrimmedSpellOfFastClocksLeavesThePresentReadable(t *testing.T) {
 				t.Errorf("%+v gave %v, want %q", q, err, want)
 			}
 		}
+	}
+}
+
+// overtakenLog calls before ahead of each walk.
+type overtakenLog struct {
+	timeindex.Log
+	before func()
+}
+
+func (l overtakenLog) Walk(from, through uint64, visit batches.Visitor) error {
+	l.before()
+	return l.Log.Walk(from, through, visit)
+}
+
+func TestADeletionDuringASeekLeavesLaterRangesReadable(t *testing.T) {
+	s := newScript(t)
+	s.commitStored(record.Level4, record.Date{UnixMilli: origin, Known: true}, []stored{{origin, origin, 1}})
+	through := s.log.Last()
+	s.must(s.log.Rotate())
+	s.command(&wire.Command{Trim: wire.MarkOf(through)})
+	noted := s.TrimmedTimes(through.Position)
+	s.restart(s.disk, testBlock)
+	s.times = timeindex.New(s.disk, overtakenLog{s.batches, func() {
+		s.state.SetTrimmedTimes(noted)
+		s.must(s.log.TrimThrough(through.Index))
+	}}, testBlock)
+	if _, err := s.Seek(0, query{created: [2]int64{origin + hour}}.filter()); err != nil {
+		t.Error(err)
 	}
 }
 

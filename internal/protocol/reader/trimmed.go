@@ -27,8 +27,11 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 		return max(from, 1), nil
 	}
 	if filter.HasRange() {
+		// An ID that holds no time may be of any month, and once it is trimmed no page can count it.
+		wider := filter
+		wider.IncludeUndated = filter.IncludeUndated || !filter.CreatedRange().IsZero()
 		// The summary reaches past the start of a backup, whose first time then says more.
-		if trimmed := r.timesThrough(first-1, seekBytes); !trimmed.MayMatch(&filter, only) || !new(r.unreadTimesThrough(first-1)).MayMatch(&filter, only) {
+		if trimmed := r.timesThrough(first-1, seekBytes); !trimmed.MayMatch(&wider, only) || !new(r.unreadTimesThrough(first-1)).MayMatch(&filter, only) {
 			return first, nil
 		}
 	}
@@ -54,7 +57,9 @@ func (r *Reader) timesThrough(through uint64, maxBytes int) timeindex.Summary {
 	if err == nil {
 		rest, err = r.times.Summarize(known.GetThrough()+1, through, maxBytes)
 	}
-	if err != nil {
+	if err != nil && r.state.TrimmedTimes() != known { // the records were noted, and deleted, meanwhile
+		return r.timesThrough(through, maxBytes)
+	} else if err != nil {
 		return r.unreadTimesThrough(through)
 	}
 	all.Merge(&rest)
