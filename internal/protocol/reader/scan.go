@@ -12,6 +12,9 @@ import (
 // whole log. It is a fraction of a millisecond's worth from the page cache.
 const siftBytes = 1 << 20
 
+// mostOvertakings is how many trims one Scan may step over.
+const mostOvertakings = 3
+
 // ErrUnknownGateway is only as current as the reader.
 var ErrUnknownGateway = &api.Error{Reason: api.UnknownGateway, Field: "gateway", Message: "no gateway of this name is registered"}
 
@@ -32,6 +35,22 @@ type scan struct {
 
 // Scan is service.Service's.
 func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+	page, err := r.scanFrom(from, limit, filter, visit)
+	// A trim can overtake a range at any moment after Seek, and may have taken nothing of it.
+	for range mostOvertakings {
+		if !filter.HasRange() || api.ReasonOf(err) != api.Trimmed {
+			break
+		}
+		if from, err = r.Seek(from, filter); err != nil {
+			break
+		}
+		page, err = r.scanFrom(from, limit, filter, visit)
+	}
+	return page, err
+}
+
+// scanFrom has visited nothing if it fails.
+func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
 	if err := r.checkStart(from); err != nil {
 		return api.Page{}, err
 	}
