@@ -133,6 +133,16 @@ func (c *chain) stranded(o *order, held bool) string {
 	return ""
 }
 
+// wasVoided is cause to drop a payload. If restores then undo both the void and the transfer that overtook it, the row is lost.
+func (c *chain) wasVoided(o *order) bool {
+	for _, log := range c.logs {
+		if slices.Contains(log, entry{"", o.id, true, true}) {
+			return true
+		}
+	}
+	return false
+}
+
 // misreported compares each answer with the log of the epoch that it names.
 func (c *chain) misreported(o *order, held bool) string {
 	deleted := slices.ContainsFunc(o.replies, func(r replyAt) bool { return r.method == http.MethodDelete })
@@ -148,7 +158,8 @@ func (c *chain) misreported(o *order, held bool) string {
 		}
 		switch put := r.method == http.MethodPut; {
 		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "conflict", "unconfirmed", "stopped"}, r.Reason),
-			said.State == outbox.Lost, said.State == outbox.TooOld, !contested && (r.Reason == api.Conflict || said.State == outbox.Conflict):
+			said.State == outbox.Lost && !c.wasVoided(o), said.State == outbox.TooOld,
+			!contested && (r.Reason == api.Conflict || said.State == outbox.Conflict):
 			return "unexpected answer"
 		case said.State == "" || said.State.Pending():
 		case e.id != o.id || said.ID != o.id || e.void != (said.State == outbox.Cancelled) || !e.void && e.reference != o.reference:
