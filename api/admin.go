@@ -14,7 +14,7 @@ type Command struct {
 	// RevokeGateway retires every key. A rotation lets the gateway back in.
 	RevokeGateway *Named     `json:"revoke_gateway,omitempty"`
 	SetWeight     *SetWeight `json:"set_weight,omitempty"`
-	// ConfirmKeys ends the suspension with which a restore or a forced recovery begins.
+	// ConfirmKeys ends the suspension with which an epoch begins.
 	ConfirmKeys bool `json:"confirm_keys,omitempty"`
 
 	AddToken    *AddToken `json:"add_token,omitempty"`

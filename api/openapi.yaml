@@ -679,7 +679,7 @@ components:
             clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}
             voters: {type: integer, description: "Votes in the cluster, counting those of validators that are down or rejoining."}
-            keys_suspended: {type: boolean, description: "Since a restore, every write is refused until the command confirm_keys."}
+            keys_suspended: {type: boolean, description: "Since the epoch began, every write is refused until the command confirm_keys."}
             unconfirmed: {type: boolean, description: "The gateways, bound, retention or tokens may show a command that no majority of all validators hold, since some have yet to rejoin after a recovery."}
             bound: {$ref: "#/components/schemas/Bound"}
             retention: {$ref: "#/components/schemas/Retention"}
@@ -885,7 +885,7 @@ components:
             folder: {type: string, minLength: 1, maxLength: 4096}
             position: {type: integer, format: int64, description: "It may be lower than the last time, and may not pass the log's end."}
             rely: {type: boolean, description: Makes this the backup that retention follows. The first of an epoch needs none.}
-        confirm_keys: {type: boolean, description: Ends the suspension of all keys with which a restore or a forced recovery begins.}
+        confirm_keys: {type: boolean, description: Ends the suspension of all keys with which an epoch begins.}
         set_archive:
           type: object
           description: Has the validators upload the log to a bucket. From then on no trim passes what they have read back.

@@ -32,7 +32,7 @@ type Status struct {
 	// are down or rejoining. A commit needs more than half.
 	Voters int `json:"voters"`
 
-	// KeysSuspended is true from a restore until the operator confirms the gateways' keys. Every write is refused meanwhile.
+	// KeysSuspended is true from a new epoch until the operator confirms the gateways' keys. Every write is refused meanwhile.
 	KeysSuspended bool `json:"keys_suspended,omitempty"`
 	// Unconfirmed is true while Gateways, Bound, Retention or Tokens may show a command that no majority
 	// of all validators hold. That happens only while some have yet to rejoin after a recovery.

@@ -25,7 +25,7 @@ func drill(cmd *cobra.Command, backup restorer, dir string, options folder.Resto
 		return cli.Usage(err)
 	}
 	o := offline{config: cli.ConfigFile{Path: site.ConfigPath(drillValidator)}, newMembers: true, drill: true, acceptTooOld: acceptTooOld}
-	o.rights.TokenSHA256, options.Unarchived = hashOfToken(site.Token()), true
+	o.rights.TokenSha256, options.Unarchived = hashOfToken(site.Token()), true
 	recovery, err := restore(cmd, backup, &o, options)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -25,17 +24,14 @@ type offline struct {
 	gone                     []string
 	newAddresses, newMembers bool
 	drill, acceptTooOld      bool
-	rights                   folder.Rights
-	// token is the one that was made for the new epoch, unless the operator gave a hash.
-	token string
+	newRights
 }
 
 // epochFlags declares the flags of a command that begins an epoch.
 func (o *offline) epochFlags(cmd *cobra.Command) {
 	o.config.Flags(cmd.Flags())
 	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
-	cmd.Flags().BytesHexVar(&o.rights.TokenSHA256, "token-sha256", nil, "print no token, and admit the new one that has this `hash`")
-	cmd.Flags().BoolVar(&o.rights.KeysConfirmed, "confirm-keys", false, "do not suspend the gateways' keys; give this only if none can have been revoked or replaced since")
+	o.rightsFlags(cmd)
 	cmd.Flags().StringSliceVar(&o.gone, "gone", nil, "the `names` of old validators that are stopped for good, if their hosts do not answer")
 	cmd.Flags().BoolVar(&o.acceptTooOld, "accept-too-old", false, "go on even if some writes that are undone would get too_old when they are sent again")
 }
@@ -50,10 +46,8 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 		return nil, folder.Founder{}, cli.Usagef("peer_tls: %w", err)
 	}
 	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Now: time.Now(), AcceptTooOld: o.acceptTooOld}
-	if o.rights.TokenSHA256 == nil {
-		o.token, o.rights.TokenSHA256 = newToken()
-	} else if len(o.rights.TokenSHA256) != sha256.Size {
-		return nil, folder.Founder{}, cli.Usagef("--token-sha256 must be 64 hexadecimal digits")
+	if err := o.chooseToken(); err != nil {
+		return nil, folder.Founder{}, err
 	}
 	if founder.Rights = &o.rights; !o.drill {
 		founder.Gone = o.gone

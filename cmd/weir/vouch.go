@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -15,6 +16,7 @@ func newVouchCommand() *cobra.Command {
 	var (
 		file    cli.ConfigFile
 		without []string
+		next    newRights
 		confirm cli.Confirmation
 	)
 	cmd := &cobra.Command{
@@ -24,6 +26,7 @@ func newVouchCommand() *cobra.Command {
 rebooted or are away, the cluster waits for every voter, and "weir status" names those that are
 missing. If you cannot start them, run this with --without on the host of any validator that runs.
 A sole voter needs it after each reboot, with no names. Either begins an epoch, since writes may be lost.
+Every token is dropped, and a new one is printed. The gateways' keys are suspended until "weir gateway confirm".
 
 On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
 its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.`,
@@ -44,15 +47,19 @@ its vote. That is needed only if a majority of the folders have moved. Its disk 
 					return err
 				}
 			}
-			const warning = "This begins an epoch. If a running validator is on an old snapshot, acknowledged writes may be lost."
+			if err := next.chooseToken(); err != nil {
+				return err
+			}
+			const warning = "This begins an epoch, and drops every token. If a running validator is on an old snapshot, acknowledged writes may be lost."
 			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
 				return err
 			}
-			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, without)
+			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, &wire.Vouch{Without: without, Rights: &next.rights}, next.token)
 		},
 	}
 	file.Flags(cmd.Flags())
 	cmd.Flags().StringSliceVar(&without, "without", nil, "the `names` of the missing validators, which must be a minority")
+	next.rightsFlags(cmd)
 	confirm.Flags(cmd.Flags())
 	return cmd
 }

@@ -28,7 +28,7 @@ type successor struct {
 	profile string
 }
 
-// beginWithNoFlags runs a restore or a recovery for a sole validator, and starts that.
+// beginWithNoFlags begins an epoch at the first validator, and starts that if it had to be stopped.
 func (s *site) beginWithNoFlags(args ...string) successor {
 	s.t.Helper()
 	output, err := exec.CommandContext(s.context(), clustertest.Binary(s.t), append(args, "--config", s.ConfigPath(0))...).CombinedOutput()
@@ -36,7 +36,9 @@ func (s *site) beginWithNoFlags(args ...string) successor {
 	if cfg.Token = string(regexp.MustCompile(`weir_\w{26}`).Find(output)); err != nil || cfg.Token == "" {
 		s.t.Fatalf("weir %v gave %v:\n%s", args, err, output)
 	}
-	s.must(s.Restart(0))
+	if args[0] != "vouch" {
+		s.must(s.Restart(0))
+	}
 	s.awaitPage(cfg)
 	info, err := s.connect(cfg).Info(s.context())
 	s.must(err)
@@ -178,4 +180,32 @@ func TestNoRestoreFromAnArchiveRevivesAKey(t *testing.T) {
 	s.must(os.RemoveAll(vault))
 	s.must(os.Rename(staleCopy, vault)) // it is rolled back in place
 	s.checkSuspended(restore(location), leaked)
+}
+
+func TestAVouchBringsBackNoKeyAndNoToken(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	leaked, leaver := s.register("leaked"), s.config(0)
+	leaver.Token = regexp.MustCompile(`weir_\w{26}`).FindString(s.weir("token", "add", "leaver"))
+	s.write(batchWrites)
+	s.checkLog(0, 1, 2)
+	s.must(s.Kill(2))
+	s.must(s.Stop(s.context(), 0))
+	rollBack := clustertest.Snapshot(t, s.DataDir(0))
+	s.must(s.Restart(0))
+	s.weir("gateway", "revoke", "leaked")
+	s.weir("token", "remove", "leaver")
+	s.must(s.Kill(0, 1))
+	rollBack()
+	s.must(s.Restart(0, 2))
+	s.expectUnproved(0, "v2")
+
+	next := s.beginWithNoFlags("vouch", "--without", "v2", "--yes")
+	s.checkSuspended(next, leaked, s.key)
+	if _, err := s.connect(leaver).Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
+		t.Errorf("the removed token got %v", err)
+	}
+	s.weir("gateway", "confirm", s.listOf(s.key), "--yes", "--profile", next.profile)
+	s.checkWrite(next, s.key, "")
+	s.checkWrite(next, leaked, api.RetiredKey)
 }

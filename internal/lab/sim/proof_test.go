@@ -281,7 +281,7 @@ func TestVouchingForOldCopiesProvesNothing(t *testing.T) {
 
 // vouch repeats an operator's word, as the command does.
 func (w *world) vouch(at *machine, without ...*machine) (answer *wire.VouchAnswer) {
-	request := &wire.Vouch{}
+	request := &wire.Vouch{Rights: &wire.Rights{TokenSha256: founderToken[:], KeysConfirmed: true}}
 	for _, m := range without {
 		request.Without = append(request.Without, m.name)
 	}

@@ -932,6 +932,7 @@ func (x *OutdatedRequest) GetGateway() string {
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Without       []string               `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	Rights        *Rights                `protobuf:"bytes,2,opt,name=rights,proto3" json:"rights,omitempty"` // with none, it only asks what the answer would be
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +974,13 @@ func (x *Vouch) GetWithout() []string {
 	return nil
 }
 
+func (x *Vouch) GetRights() *Rights {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
 // VouchAnswer says how far that has come.
 type VouchAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -980,6 +988,7 @@ type VouchAnswer struct {
 	Refusal       string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Waiting       string                 `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	KnowsToken    bool                   `protobuf:"varint,5,opt,name=knows_token,json=knowsToken,proto3" json:"knows_token,omitempty"` // the one in the vouch's rights
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1049,13 @@ func (x *VouchAnswer) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *VouchAnswer) GetKnowsToken() bool {
+	if x != nil {
+		return x.KnowsToken
+	}
+	return false
 }
 
 // Expired is a voter's word that the records through a position are at least so old.
@@ -2354,14 +2370,17 @@ const file_peer_proto_rawDesc = "" +
 	"\ftakes_writes\x18P \x01(\bR\vtakesWritesJ\x04\b\x06\x10\a\"?\n" +
 	"\x0fOutdatedRequest\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
-	"\agateway\x18\x02 \x01(\tR\agateway\"!\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\"L\n" +
 	"\x05Vouch\x12\x18\n" +
-	"\awithout\x18\x01 \x03(\tR\awithout\"k\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\x12)\n" +
+	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\"\x8c\x01\n" +
 	"\vVouchAnswer\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"?\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vknows_token\x18\x05 \x01(\bR\n" +
+	"knowsToken\"?\n" +
 	"\aExpired\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"4\n" +
@@ -2535,10 +2554,11 @@ var file_peer_proto_goTypes = []any{
 	(*Roster)(nil),          // 25: weir.wire.Roster
 	(*Mark)(nil),            // 26: weir.wire.Mark
 	(*Start)(nil),           // 27: weir.wire.Start
-	(*raftpb.Entry)(nil),    // 28: raftpb.Entry
-	(*Checkpoint)(nil),      // 29: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 30: weir.wire.GatewayPage
-	(*Command)(nil),         // 31: weir.wire.Command
+	(*Rights)(nil),          // 28: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 29: raftpb.Entry
+	(*Checkpoint)(nil),      // 30: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 31: weir.wire.GatewayPage
+	(*Command)(nil),         // 32: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
 	24, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
@@ -2567,27 +2587,28 @@ var file_peer_proto_depIdxs = []int32{
 	27, // 23: weir.wire.Pulse.admits:type_name -> weir.wire.Start
 	27, // 24: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
 	7,  // 25: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	14, // 26: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	13, // 27: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	16, // 28: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	14, // 29: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	14, // 30: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	14, // 31: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 32: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	24, // 33: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	28, // 34: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 35: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	29, // 36: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	26, // 37: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	26, // 38: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	30, // 39: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	28, // 40: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	31, // 41: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 26: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	14, // 27: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	13, // 28: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	16, // 29: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	14, // 30: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	14, // 31: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	14, // 32: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 33: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	24, // 34: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	29, // 35: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 36: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	30, // 37: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	26, // 38: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	26, // 39: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	31, // 40: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	29, // 41: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	32, // 42: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

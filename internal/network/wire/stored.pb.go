@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24, 0}
+	return file_stored_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Mark is a record.Mark.
@@ -582,7 +582,7 @@ type Cluster struct {
 	Recoveries        []*Recovery    `protobuf:"bytes,30,rep,name=recoveries,proto3" json:"recoveries,omitempty"`                                           // how this epoch and its ancestors began, oldest first
 	InLogFrom         uint64         `protobuf:"varint,55,opt,name=in_log_from,json=inLogFrom,proto3" json:"in_log_from,omitempty"`                         // see Cluster.BaseEpoch; zero unless this epoch began inside the log
 	Backup            *Backup        `protobuf:"bytes,31,opt,name=backup,proto3" json:"backup,omitempty"`
-	// Only a restore or a forced recovery sets this, at any level. No earlier release may join until it is cleared.
+	// Only a new epoch sets this, at any level. No earlier release may join until it is cleared.
 	KeysSuspended bool     `protobuf:"varint,75,opt,name=keys_suspended,json=keysSuspended,proto3" json:"keys_suspended,omitempty"`
 	Archive       *Archive `protobuf:"bytes,74,opt,name=archive,proto3" json:"archive,omitempty"` // from level 4 on
 	// The names of validators that have been removed and have not joined since, oldest
@@ -1780,6 +1780,7 @@ type Command struct {
 	BeginEpoch    *Recovery      `protobuf:"bytes,55,opt,name=begin_epoch,json=beginEpoch,proto3" json:"begin_epoch,omitempty"`          // from level 4 on; its parent is the epoch in which it is applied
 	ArchiveReport *ArchiveReport `protobuf:"bytes,70,opt,name=archive_report,json=archiveReport,proto3" json:"archive_report,omitempty"` // from level 4 on
 	Starts        []*Start       `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                    // that this entry admits; from level 4 on
+	Rights        *Rights        `protobuf:"bytes,54,opt,name=rights,proto3" json:"rights,omitempty"`                                    // with begin_epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1884,6 +1885,67 @@ func (x *Command) GetStarts() []*Start {
 	return nil
 }
 
+func (x *Command) GetRights() *Rights {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
+// Rights says who may use a new epoch. What it goes on from may lack a removal or a
+// revocation, so the old tokens and keys grant nothing.
+type Rights struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenSha256   []byte                 `protobuf:"bytes,1,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`        // of the only token
+	KeysConfirmed bool                   `protobuf:"varint,2,opt,name=keys_confirmed,json=keysConfirmed,proto3" json:"keys_confirmed,omitempty"` // the operator's word that no key has been taken away since
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rights) Reset() {
+	*x = Rights{}
+	mi := &file_stored_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rights) ProtoMessage() {}
+
+func (x *Rights) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rights.ProtoReflect.Descriptor instead.
+func (*Rights) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Rights) GetTokenSha256() []byte {
+	if x != nil {
+		return x.TokenSha256
+	}
+	return nil
+}
+
+func (x *Rights) GetKeysConfirmed() bool {
+	if x != nil {
+		return x.KeysConfirmed
+	}
+	return false
+}
+
 // Guard keeps an operator's command from running twice, late or for a removed token.
 type Guard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1898,7 +1960,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1972,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1985,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{21}
+	return file_stored_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -1973,7 +2035,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2047,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2060,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{22}
+	return file_stored_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -2037,7 +2099,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2111,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2124,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{23}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -2120,7 +2182,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2194,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2207,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24}
+	return file_stored_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -2189,7 +2251,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2263,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2478,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
-	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xb1\x03\n" +
+	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xdc\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -2429,7 +2491,11 @@ const file_stored_proto_rawDesc = "" +
 	"\vbegin_epoch\x187 \x01(\v2\x13.weir.wire.RecoveryR\n" +
 	"beginEpoch\x12?\n" +
 	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\x12(\n" +
-	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\"\xac\x01\n" +
+	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x12)\n" +
+	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\"R\n" +
+	"\x06Rights\x12!\n" +
+	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
+	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\"\xac\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -2475,7 +2541,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -2499,24 +2565,25 @@ var file_stored_proto_goTypes = []any{
 	(*TrimmedTimes)(nil),        // 19: weir.wire.TrimmedTimes
 	(*GatewayPage)(nil),         // 20: weir.wire.GatewayPage
 	(*Command)(nil),             // 21: weir.wire.Command
-	(*Guard)(nil),               // 22: weir.wire.Guard
-	(*Ticket)(nil),              // 23: weir.wire.Ticket
-	(*PastCommand)(nil),         // 24: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 25: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 26: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 27: raftpb.ConfState
+	(*Rights)(nil),              // 22: weir.wire.Rights
+	(*Guard)(nil),               // 23: weir.wire.Guard
+	(*Ticket)(nil),              // 24: weir.wire.Ticket
+	(*PastCommand)(nil),         // 25: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 26: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 27: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 28: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
 	1,  // 1: weir.wire.Start.entry:type_name -> weir.wire.Mark
 	4,  // 2: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 3: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	27, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	28, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 5: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 6: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
 	9,  // 7: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
 	9,  // 8: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	24, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	25, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
 	16, // 10: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
 	15, // 11: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
 	11, // 12: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
@@ -2530,21 +2597,22 @@ var file_stored_proto_depIdxs = []int32{
 	7,  // 20: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
 	18, // 21: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
 	19, // 22: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	26, // 23: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	27, // 23: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
 	1,  // 24: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	22, // 25: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	23, // 25: weir.wire.Command.guard:type_name -> weir.wire.Guard
 	10, // 26: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
 	16, // 27: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
 	14, // 28: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
 	3,  // 29: weir.wire.Command.starts:type_name -> weir.wire.Start
-	23, // 30: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	23, // 31: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 32: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 30: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	24, // 31: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	24, // 32: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 33: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -2558,7 +2626,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,6 +131,12 @@ func PrintEpoch(w io.Writer, r *folder.Recovery) error {
 	return err
 }
 
+const (
+	tokensDropped = "Every old token is gone. Put the new admin token in your profile now, since it cannot be shown again, and add others for readers.\n" +
+		"Repeat any later removal of a validator.\n"
+	keysSuspended = "No gateway can write until you run `weir gateway confirm` with the present list of keys.\n"
+)
+
 // PrintNextSteps tells the operator how to grow a cluster from the recovered folder. The token is empty if the operator has it.
 func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 	if err := PrintEpoch(w, r); err != nil {
@@ -149,8 +155,7 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 	if token != "" {
 		fmt.Fprintf(&text, "%-11s %s\n", "Token", token)
 	}
-	text.WriteString("\nEvery old token is gone. Put the new admin token in your profile now, since it cannot be shown again, and add others for readers.\n" +
-		"Repeat any later removal of a validator.\n")
+	text.WriteString("\n" + tokensDropped)
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {
 		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until %d validators vote, or those that are gone have been removed.\n",
@@ -158,7 +163,7 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 		fmt.Fprintf(&text, "If any of them stays away, first add `join_epoch: %d` to the configurations of the rest.\n", r.Cluster.Epoch)
 	}
 	if r.Cluster.KeysSuspended {
-		text.WriteString("No gateway can write until you run `weir gateway confirm` with the present list of keys.\n")
+		text.WriteString(keysSuspended)
 	}
 	if a := r.Cluster.Archive; a != nil {
 		fmt.Fprintf(&text, "The validators will go on archiving in %s.\n", a.Location)

@@ -122,7 +122,7 @@ func (o *Overview) Print(w io.Writer) error {
 		row("Log", o.log())
 	}
 	if o.KeysSuspended {
-		row("Keys", "SUSPENDED since a restore; no gateway can write until `weir gateway confirm`")
+		row("Keys", "SUSPENDED since the epoch began; no gateway can write until `weir gateway confirm`")
 	}
 	if o.Archive != nil {
 		row("Archive", DescribeArchive(o.Archive))

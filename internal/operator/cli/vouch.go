@@ -20,10 +20,12 @@ const (
 )
 
 // GoOnWithout has this host's running validator, and those in its reach, elect a leader without proof of their disks.
-func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, without []string) error {
+// It shows the token before an epoch can begin, since nobody could administer one that began as the command was interrupted.
+func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouch *wire.Vouch, token string) error {
 	var before uint64
-	for deadline := time.Now().Add(vouchWait); ; {
-		answer, err := transport.SendVouch(ctx, cfg, &wire.Vouch{Without: without})
+	request := &wire.Vouch{Without: vouch.Without}
+	for deadline := time.Now().Add(vouchWait); ; request = vouch {
+		answer, err := transport.SendVouch(ctx, cfg, request)
 		if err != nil {
 			return fmt.Errorf("%s must be running on this host, and does not answer at %s: %w", cfg.Name, cfg.Listen.Peer, err)
 		}
@@ -31,13 +33,27 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, with
 		case answer.Refusal != "":
 			return errors.New(answer.Refusal)
 		case answer.Done && answer.Epoch == before:
-			_, err := fmt.Fprintln(out, "The cluster has a leader and needs no vouch, so no epoch has begun.")
+			_, err := fmt.Fprintln(out, "The cluster has a leader and needs no vouch, so this began no epoch, and changed no token or key.")
 			return err
+		case answer.Done && !answer.KnowsToken:
+			return fmt.Errorf("another vouch has begun epoch %d, so only that one's token is valid", answer.Epoch)
 		case answer.Done:
-			_, err := fmt.Fprintf(out, "The cluster goes on in epoch %d. If any of its disks was an old snapshot, writes may have been lost.\n", answer.Epoch)
-			return err
+			return printVouched(out, answer.Epoch, vouch.Rights)
+		case request != vouch && token != "":
+			if _, err := fmt.Fprintf(out, "%-11s %s\nKeep it even if this command fails, since the epoch may still begin.\n\n", "Token", token); err != nil {
+				return err
+			}
 		case time.Now().After(deadline) || !pause.For(ctx, vouchEvery):
 			return fmt.Errorf("%s has no leader yet, and it is safe to repeat this: %s", cfg.Name, answer.Waiting)
 		}
 	}
+}
+
+func printVouched(out io.Writer, epoch uint64, rights *wire.Rights) error {
+	steps := tokensDropped
+	if !rights.KeysConfirmed {
+		steps += keysSuspended
+	}
+	_, err := fmt.Fprintf(out, "The cluster goes on in epoch %d. If any of its disks was an old snapshot, writes may have been lost.\n%s", epoch, steps)
+	return err
 }

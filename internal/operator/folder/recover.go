@@ -30,7 +30,7 @@ type Founder struct {
 	// SegmentBytes is zero for the default.
 	SegmentBytes int64
 	// Rights is nil only in a simulation, where all stay as they are.
-	Rights *Rights
+	Rights *wire.Rights
 	// Gone names old validators that the operator knows to be down, though their hosts do not answer.
 	Gone []string
 	// AcceptTooOld begins the epoch in spite of ErrBarsUndone.
@@ -254,7 +254,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	if err != nil || founder.Rights == nil {
 		return inPlainWords(err)
 	}
-	founder.Rights.grant(r.Cluster)
+	state.Grant(r.Cluster, founder.Rights)
 	return nil
 }
 

@@ -41,7 +41,7 @@ type Machine interface {
 	// SetStart changes this validator's start, and saves that with the next change on disk.
 	SetStart(*wire.Start)
 	// EntryNaming returns the data of an entry that admits some starts.
-	EntryNaming(starts []*wire.Start, beginsEpoch bool) []byte
+	EntryNaming(starts []*wire.Start, newEpoch *wire.Rights) []byte
 }
 
 // Options starts a Raft. The Writer must be idle.

@@ -99,7 +99,7 @@ func (r *Raft) campaignInTurn(now time.Time) {
 	case roll == nil && !r.Proved():
 		e.turnsFrom = now.Add(settleTime) // so that the turns begin when the last voter comes
 	case !now.Before(e.turnsFrom.Add(r.turn(now, roll != nil))):
-		if roll != nil && roll.BeginsEpoch {
+		if roll != nil && roll.NewEpoch != nil {
 			r.passUnknownTerms()
 		}
 		_ = r.node.Campaign() // it cannot fail

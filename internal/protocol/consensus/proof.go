@@ -77,7 +77,7 @@ func (r *Raft) nameStarts() {
 		if _, member := r.Matches()[start.RaftId]; !member {
 			continue
 		}
-		if index, ok := r.Propose(r.Machine.EntryNaming([]*wire.Start{start.At(nil)}, false)); ok {
+		if index, ok := r.Propose(r.Machine.EntryNaming([]*wire.Start{start.At(nil)}, nil)); ok {
 			r.proofs.admitting[start.RaftId] = start.At(&wire.Mark{Index: index, Term: r.term})
 		}
 	}

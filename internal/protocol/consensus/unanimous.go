@@ -17,8 +17,8 @@ type Roll struct {
 	// Starts has the present start of each, the candidate's included. They are named before any is asked,
 	// so that no vote counts beside one that was cast before that voter could have forgotten something.
 	Starts []*wire.Start
-	// BeginsEpoch is set if an operator has let the election do without a proof.
-	BeginsEpoch bool
+	// NewEpoch is set if an operator has let the election do without a proof. The winner begins an epoch with these rights.
+	NewEpoch *wire.Rights
 }
 
 // startOf is zero for an ID that is not on the roll, and for no roll.
@@ -109,10 +109,10 @@ func (r *Raft) answerRoll(request *raftpb.Message) {
 // admitRoll fills in the empty entry with which Raft begins a term, before any copy of it has left.
 // Were it the second entry, the first alone could override an absent voter's log, with no new epoch.
 func (r *Raft) admitRoll(roll *Roll, first *raftpb.Entry) {
-	first.Data = r.Machine.EntryNaming(roll.Starts, roll.BeginsEpoch)
+	first.Data = r.Machine.EntryNaming(roll.Starts, roll.NewEpoch)
 	for _, start := range roll.Starts {
 		r.proofs.admitting[start.RaftId] = start.At(&wire.Mark{Index: first.GetIndex(), Term: first.GetTerm()})
 	}
 	r.Machine.SetStart(r.proofs.admitting[r.id])
-	r.Log.Info("won a unanimous election", "voters", len(roll.Starts), "begins_epoch", roll.BeginsEpoch)
+	r.Log.Info("won a unanimous election", "voters", len(roll.Starts), "begins_epoch", roll.NewEpoch != nil)
 }

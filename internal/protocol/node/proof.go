@@ -76,15 +76,15 @@ func (m machine) SetStart(start *wire.Start) {
 }
 
 // EntryNaming gives an empty entry below level 4. That proves a disk as well, but voids no former host's marker.
-func (m machine) EntryNaming(starts []*wire.Start, beginsEpoch bool) []byte {
+func (m machine) EntryNaming(starts []*wire.Start, newEpoch *wire.Rights) []byte {
 	if m.State.Level() < record.Level4 {
 		return nil
 	}
 	command := &wire.Command{}
-	if beginsEpoch {
+	if newEpoch != nil {
 		command = state.BeginEpoch(m.options.Random.Uint64(), m.applied.Position, m.log.Last())
 	}
-	command.Starts = starts
+	command.Starts, command.Rights = starts, newEpoch
 	data, err := proto.Marshal(command)
 	m.Fail(err)
 	return record.CommandData(data)

@@ -123,8 +123,8 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 	if len(a.missing) == 0 && (!a.sole || m.options.TrustOwnDisk) {
 		return &consensus.Roll{Starts: a.present}
 	}
-	if m.State.Level() >= record.Level4 && m.vouchedWithout(now, a.missing) {
-		return &consensus.Roll{Starts: a.present, BeginsEpoch: true}
+	if v := m.vouchedWithout(now, a.missing); v != nil && m.State.Level() >= record.Level4 {
+		return &consensus.Roll{Starts: a.present, NewEpoch: v.Rights}
 	}
 	return nil
 }

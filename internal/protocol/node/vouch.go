@@ -1,13 +1,13 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -44,8 +44,11 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 	case !n.running():
 	case n.raft.Leader() != 0:
 		n.vouch, answer.Done = vouch{}, n.proved() && n.applied.Term == n.raft.Term()
+		answer.KnowsToken = slices.ContainsFunc(n.State.Cluster().Tokens, func(t *wire.Token) bool {
+			return bytes.Equal(t.Sha256, request.Rights.GetTokenSha256())
+		})
 	default:
-		if answer.Refusal = n.refuseVouch(now, request); answer.Refusal == "" {
+		if answer.Refusal = n.refuseVouch(now, request); answer.Refusal == "" && request.Rights != nil {
 			n.vouch = vouch{request, now.Add(vouchLasts)}
 		}
 	}
@@ -72,7 +75,13 @@ func covers(v *wire.Vouch, missing []string) bool {
 }
 
 // vouchedWithout takes the word that any member was given, since only the one with the best log can win.
-func (n *Node) vouchedWithout(now time.Time, missing []string) bool {
-	return covers(n.vouch.at(now), missing) ||
-		slices.ContainsFunc(n.peers.Members(now), func(p *peers.Peer) bool { return covers(p.Pulse.Vouch, missing) })
+func (n *Node) vouchedWithout(now time.Time, missing []string) *wire.Vouch {
+	given := []*wire.Vouch{n.vouch.at(now)}
+	for _, p := range n.peers.Members(now) {
+		given = append(given, p.Pulse.Vouch)
+	}
+	if i := slices.IndexFunc(given, func(v *wire.Vouch) bool { return covers(v, missing) && v.Rights != nil }); i >= 0 {
+		return given[i]
+	}
+	return nil
 }

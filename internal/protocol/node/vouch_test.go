@@ -16,7 +16,7 @@ func TestAnEpochShowsWhichPeersHoldWhatItUndid(t *testing.T) {
 		theirs := r.applied
 		r.marker.Clear()
 		r.restartBeforeACheckpoint()
-		r.await("it goes on", func() bool { return r.Vouch(&wire.Vouch{}).Done })
+		r.await("it goes on", func() bool { return r.Vouch(&wire.Vouch{Rights: &wire.Rights{}}).Done })
 
 		theirs.Position += beyond
 		r.OnLinkUp("b")

@@ -22,9 +22,10 @@ func BeginEpoch(random, committed uint64, last record.Mark) *wire.Command {
 	}}
 }
 
-func (s *State) beginEpoch(r *wire.Recovery) {
+func (s *State) beginEpoch(r *wire.Recovery, rights *wire.Rights) {
 	draft := s.draft()
 	descend(draft, r)
+	Grant(draft, rights)
 	s.cluster.Store(draft)
 }
 

@@ -80,7 +80,7 @@ func Vouch(t testing.TB, c *cluster.Cluster, at int, without ...int) {
 			t.Fatalf("%s awaits %v, and not %v: %s %v", c.Name(at), status.Awaited, names, status.Waiting, err)
 		}
 	}
-	vouch := exec.CommandContext(t.Context(), Binary(t), "vouch", "--config", c.ConfigPath(at), "--without", strings.Join(names, ","), "--yes")
+	vouch := exec.CommandContext(t.Context(), Binary(t), c.KeepingRights("vouch", "--config", c.ConfigPath(at), "--without", strings.Join(names, ","), "--yes")...)
 	if output, err := vouch.CombinedOutput(); err != nil {
 		t.Fatalf("weir vouch: %v\n%s", err, output)
 	}
