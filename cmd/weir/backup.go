@@ -37,6 +37,9 @@ Retention follows one backup: the log's first, or the last that was given --rely
 			if err != nil {
 				return err
 			}
+			if _, err := a.connection.LogID(); err != nil { // or a new folder would take any cluster's log
+				return err
+			}
 			if options.Path, err = filepath.Abs(args[0]); err != nil {
 				return err
 			}

@@ -165,6 +165,7 @@ func TestAReaderAndABackupGoOnThroughAnEpochThatKeptAll(t *testing.T) {
 	s.backUp(dir)
 	s.write(batchWrites)
 	before := s.readEach(s.client())
+	s.fails("read", "--backup", dir, "--cursor", before[len(before)-1].cursor.String())
 	s.must(s.Reboot(0))
 	snapshot, err := s.CopyDisk(0)
 	s.must(err)
