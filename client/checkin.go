@@ -47,10 +47,10 @@ func (g *Gateway) checkInOnce(ctx context.Context, report api.OutboxReport) {
 func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
 	c := g.client
 	result, epoch, err := read(ctx, c, c.Epoch(), func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
-		report := g.report()
+		report := g.reportOverdue(overdueAfter)
 		result, epoch, err := g.checkInAt(ctx, t, report)
 		if err == nil && result.LatestUS > report.TimeUS { // it did not count, but the next will
-			return g.checkInAt(ctx, t, g.report())
+			return g.checkInAt(ctx, t, g.reportOverdue(overdueAfter))
 		}
 		return result, epoch, err
 	})

@@ -62,6 +62,24 @@ func TestAGatewayThatARushPausesReportsItsGrowingOutbox(t *testing.T) {
 	}
 }
 
+func TestAWriteThatHangsOnItsWayIsReportedAsWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		validator := script()
+		validator.delay = 8 * time.Second
+		_, gateway := connect(t, client.Config{}, validator)
+		done := make(chan error)
+		go func() { done <- gateway.Write(t.Context(), entries(1)...) }()
+		time.Sleep(7 * time.Second)
+		if _, err := gateway.CheckIn(t.Context()); err != nil || <-done != nil {
+			t.Fatal("the check-in or the write failed:", err)
+		}
+		_, err := gateway.CheckIn(t.Context())
+		if got := validator.checkIns; err != nil || got[0].Waiting != 1 || got[len(got)-1].Waiting != 0 {
+			t.Errorf("it reported %+v, with %v", got, err)
+		}
+	})
+}
+
 func TestAGatewayThatHasDrainedSaysSoIfItsReportsAreInDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
 		delay     time.Duration

@@ -3,6 +3,7 @@ package client
 import (
 	"container/list"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -32,8 +33,14 @@ func (c *Client) ForgetOutbox(ctx context.Context, gateway string, source uint32
 	return control[api.GatewayOutbox](ctx, c, api.PathForgetOutbox, api.ForgetOutbox{Gateway: gateway, Source: source})
 }
 
+// overdueAfter is the age at which CheckIn counts a write that is still under way, since a validator answers sooner.
+const overdueAfter = 5 * time.Second
+
 // report is for a request that the throttle has let through.
-func (g *Gateway) report() api.OutboxReport {
+func (g *Gateway) report() api.OutboxReport { return g.reportOverdue(math.MaxInt64) }
+
+// reportOverdue never says that nothing waits while a write is older than overdue.
+func (g *Gateway) reportOverdue(overdue time.Duration) api.OutboxReport {
 	measure := g.calls.measure
 	if own := g.measure.Load(); own != nil && *own != nil {
 		measure = *own
@@ -41,6 +48,9 @@ func (g *Gateway) report() api.OutboxReport {
 	return g.reportClock.date(func() api.OutboxReport {
 		uncommitted, oldest := measure()
 		report := api.NewOutboxReport(uncommitted-int64(g.throttle.inFlight()), oldest)
+		if uncommitted > 0 && oldest > overdue {
+			report.Waiting = max(report.Waiting, 1)
+		}
 		report.Source = g.source.Load()
 		return report
 	})
