@@ -15,7 +15,7 @@ func TestATrimThatOvertakesARangeFailsItOnlyIfItMayHaveTakenAMatch(t *testing.T)
 		s, filter := newScript(t), api.Filter{Since: time.UnixMilli(since)}
 		s.addShops()
 		commitAt := func(at int64) {
-			s.commitStored(record.Level4, record.Date{UnixMilli: at, Known: true}, []stored{{at, at, 1}})
+			s.commitStored(record.Date{UnixMilli: at, Known: true}, []stored{{at, at, 1}})
 		}
 		commitAt(origin)
 		through := s.log.Last()

@@ -32,7 +32,7 @@ type stored struct {
 	gateway       uint32
 }
 
-func (s *script) commitStored(level record.Level, date record.Date, records []stored) {
+func (s *script) commitStored(date record.Date, records []stored) {
 	first := s.log.Last().Position + 1
 	var rows [][]byte
 	for i, model := range records {
@@ -43,7 +43,7 @@ func (s *script) commitStored(level record.Level, date record.Date, records []st
 		binary.BigEndian.PutUint64(r.ID[8:], 1<<63|first+uint64(i))
 		rows = append(rows, r.Append(nil))
 	}
-	draft, err := record.Pack(level, rows, record.Quick)
+	draft, err := record.Pack(record.Level4, rows, record.Quick)
 	s.must(err)
 	s.apply(draft.Place(first, date))
 	s.Publish(s.log.Last())
@@ -87,7 +87,7 @@ func (s *script) history(random *rand.Rand, trims, notesTrims bool) (log []store
 				records[i].created -= random.Int64N(hour)
 			}
 		}
-		s.commitStored(record.Level4, date, records)
+		s.commitStored(date, records)
 		if log = append(log, records...); trims && random.IntN(25) == 0 {
 			through := s.log.Last()
 			s.must(s.log.Rotate())
@@ -214,7 +214,7 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 func TestATrimmedSpellOfFastClocksLeavesThePresentReadable(t *testing.T) {
 	s := newScript(t)
 	for _, at := range []int64{origin, origin + 9000*hour, origin + hour} {
-		s.commitStored(record.Level4, record.Date{UnixMilli: at, Known: true}, []stored{{at, at, 1}})
+		s.commitStored(record.Date{UnixMilli: at, Known: true}, []stored{{at, at, 1}})
 	}
 	s.command(&wire.Command{Trim: wire.MarkOf(s.log.Last())})
 	for since, want := range map[int64]api.Reason{origin + hour: api.Trimmed, origin + hour + 1: "", origin + 8999*hour + 1: api.Trimmed} {
@@ -240,7 +240,7 @@ func (l overtakenLog) Walk(from, through uint64, visit batches.Visitor) error {
 
 func TestADeletionDuringASeekLeavesLaterRangesReadable(t *testing.T) {
 	s := newScript(t)
-	s.commitStored(record.Level4, record.Date{UnixMilli: origin, Known: true}, []stored{{origin, origin, 1}})
+	s.commitStored(record.Date{UnixMilli: origin, Known: true}, []stored{{origin, origin, 1}})
 	through := s.log.Last()
 	s.must(s.log.Rotate())
 	s.command(&wire.Command{Trim: wire.MarkOf(through)})
@@ -286,7 +286,7 @@ func TestANarrowRangeReadsLittleOfALogWithStragglers(t *testing.T) {
 		if i%2 == 0 { // five in each block
 			records[0].created -= random.Int64N(1 + i*second)
 		}
-		s.commitStored(record.Level4, record.Date{UnixMilli: at, Known: true}, records)
+		s.commitStored(record.Date{UnixMilli: at, Known: true}, records)
 		log = append(log, records...)
 	}
 	counted, bounds := countedDisk{s.disk, new(int)}, [2]int64{origin + 1000*second, origin + 1005*second}
