@@ -32,7 +32,6 @@ Each entry argues one decision as it stood then, with the options, their figures
 
 ## IDs
 
-- [An independent test of IDs, voids and jobs](independent-test-of-ids-and-voids.md)
 - [The ID index](id-index.md)
 - [Late retries](late-retries.md)
 - [A horizon for IDs](a-horizon-for-ids.md)
@@ -69,7 +68,6 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [The outbox](outbox.md)
 - [The outbox's store](outbox-store.md)
 - [A transfer's ID follows from its name](ids-from-names.md)
-- [An independent test of the outbox](outboxes-tested-independently.md)
 - [Running `weir write` again](rerunning-a-write.md)
 - [`weir write` names its jobs](write-jobs.md)
 - [The TypeScript client, and keeping it equal to the Go one](typescript-client.md)
@@ -80,7 +78,6 @@ Each entry argues one decision as it stood then, with the options, their figures
 
 - [Backups that are relied on, and restores that are safe](backups-and-restores.md)
 - [The cluster archives itself](archive.md)
-- [An independent test of the archive](archive-independent-test.md)
 - [A restore revives no rights](restores-revive-no-rights.md)
 - [A validator with stale tokens gives everybody a short status](stale-tokens-get-a-short-status.md)
 - [Secrets, certificates and alerts](secrets-and-alerts.md)
@@ -91,19 +88,26 @@ Each entry argues one decision as it stood then, with the options, their figures
 
 ## Tests and measurements
 
+- [An independent test of the archive](archive-independent-test.md)
 - [What Weir relies on](assumptions.md)
 - [The baseline](baseline.md)
 - [Giving the peers a fair run](comparison.md)
 - [What the fixes of 0.4.0 cost at month-end](cost-of-the-fixes.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Figures of release 0.2.0](figures-of-0.2.0.md)
+- [An independent test of IDs, voids and jobs](independent-test-of-ids-and-voids.md)
+- [An independent test of what readers are told](independent-test-of-reads.md)
 - [The lab's load generator and checker](lab.md)
 - [The lab's proxy](lab-proxy.md)
+- [What level 4 costs at month-end](month-end-after-level-4.md)
 - [Tests that failed now and then](occasional-failures.md)
+- [An independent test of the outbox](outboxes-tested-independently.md)
+- [The peak's baseline: release 0.4.0](peak-baseline.md)
 - [The promises, checked against what clients saw](promises-checked-against-what-clients-saw.md)
 - [Reading the manual's caveats](reading-the-caveats.md)
 - [The release check](release-check.md)
 - [The simulation](simulation.md)
+- [A bench for millions of writes a second](staging-the-peak.md)
 - [Three tiers of test](test-tiers.md)
 - [CI held almost no promise about time](timed-promises-bind-again.md)
 - [What the restore seeds found](what-restore-seeds-found.md)
