@@ -112,18 +112,21 @@ func checkLeaderlessReads(f *facts, v *verdict) {
 		if i == 0 || !f.prompt(call{span: span{own[i-1].Start, r.End}, Node: r.Node}) {
 			continue
 		}
-		if s := own[i-1].Status; !s.Ready && s.Last >= r.MinPosition && !f.mayBeUnproved(r.Node, own[:i]) {
-			v.expect(r.HTTP == http.StatusOK || r.Reason == "trimmed" || r.Reason == "repairing", func() string {
+		if s := own[i-1].Status; !s.Ready && s.Last >= r.MinPosition {
+			waits := r.Reason == "catching_up" && f.mustFirstBeCurrent(r.Node, own[:i])
+			v.expect(r.HTTP == http.StatusOK || r.Reason == "trimmed" || r.Reason == "repairing" || waits, func() string {
 				return fmt.Sprintf("%v, in phase %q with %d applied", r, s.Phase, s.Last)
 			})
 		}
 	}
 }
 
-// mayBeUnproved reports whether a validator was rebooted or given an old disk, and none of its samples has since shown it ready.
-func (f *facts) mayBeUnproved(node int, samples []sample) bool {
+// mustFirstBeCurrent reports whether a validator was rebooted or given another disk, and none of its samples
+// has since shown it ready. Until then it may be unable to prove its disk, or its list of tokens.
+func (f *facts) mustFirstBeCurrent(node int, samples []sample) bool {
 	return slices.ContainsFunc(f.Faults, func(harm fault) bool {
-		unproves := slices.Contains([]string{"reboot", "reboot all", "old copy in place"}, harm.Name) && slices.Contains(harm.Nodes, node)
+		unproves := slices.Contains([]string{"reboot", "reboot all", "wipe", "old copy in place", "old copy in an empty folder"}, harm.Name) &&
+			slices.Contains(harm.Nodes, node)
 		return unproves && harm.Start < samples[len(samples)-1].End &&
 			!slices.ContainsFunc(samples, func(s sample) bool { return s.Start > harm.Start && s.Status.Ready })
 	})
