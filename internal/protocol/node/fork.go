@@ -32,7 +32,7 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 		return false
 	}
 	theirs := p.Pulse.GetApplied().Value()
-	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs) || n.undone(theirs)
+	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs) || n.undone(theirs) || n.outranksWithout(p)
 	// While a committed entry waits to be applied, it may have given others a vote.
 	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.proved() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
 	n.forks.note(p, differs)
@@ -43,6 +43,14 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 		n.onForgot()
 	}
 	return true
+}
+
+// outranksWithout reports whether this log ends in a later term than a voter knows, yet lacks what that voter has applied.
+// Raft elects no such leader, so the cluster has forgotten that term and gone on. This log would win the next election.
+func (n *Node) outranksWithout(p *peers.Peer) bool {
+	theirs, last := p.Pulse.GetApplied().Value(), n.raft.Last()
+	return theirs.Term <= p.Pulse.Term && p.Pulse.Term < last.Term && n.peers.Votes(p.Name, p.Pulse.RaftId) &&
+		(theirs.Index > last.Index || n.raft.Contradicts(theirs))
 }
 
 // undone reports whether the cluster has gone on without an entry. Unlike its own log, that outlasts a trim.
