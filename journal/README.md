@@ -96,6 +96,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Fault tests on real processes](fault-tests.md)
 - [Figures of release 0.2.0](figures-of-0.2.0.md)
 - [An independent test of IDs, voids and jobs](independent-test-of-ids-and-voids.md)
+- [An independent test of proved disks](independent-test-of-proved-disks.md)
 - [An independent test of what readers are told](independent-test-of-reads.md)
 - [The lab's load generator and checker](lab.md)
 - [The lab's proxy](lab-proxy.md)

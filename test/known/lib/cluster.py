@@ -150,6 +150,32 @@ class Cluster(list):
         return wait(test, seconds, 0.1)
 
 
+class Load(threading.Thread):
+    """One gateway that writes without end, one write at a time, and notes when it was acknowledged."""
+
+    def __init__(self, cluster, among=None, size=16, pause=0.01):
+        super().__init__(daemon=True)
+        self.among, self.size, self.pause, self.going = among or cluster, size, pause, True
+        self.times, self.failures = [time.monotonic()], []
+        self.start()
+
+    def run(self):
+        while self.going:
+            answer = random.choice(self.among).write(os.urandom(self.size), timeout=2)
+            if answer["outcome"] == "committed":
+                self.times.append(time.monotonic())
+            else:
+                self.failures.append(answer["reason"])
+            time.sleep(self.pause)
+
+    def stop(self):
+        """The longest time without an acknowledgement."""
+        times = self.times + [time.monotonic()]
+        self.going = False
+        self.join()
+        return max(b - a for a, b in zip(times, times[1:]))
+
+
 def restore(cluster, backup, *flags):
     """Stops the cluster, and makes a new one from a backup, as docs/backup.md says. Later writes name its epoch."""
     for v in cluster:
@@ -166,6 +192,10 @@ def restore(cluster, backup, *flags):
 def records(cluster, *flags):
     found = [json.loads(line) for line in cluster.must("read", "--json", *flags).splitlines()]
     return [r | {"payload": base64.b64decode(r["payload"] or "")} for r in found]
+
+
+def times_in_log(cluster):
+    return collections.Counter(r["payload"].decode(errors="replace") for r in records(cluster))
 
 
 APART = ["unshare", "-n" if os.getuid() == 0 else "-rn", "sh", "-c", 'ip link set lo up; exec "$@"', "sh"]  # on a network of its own
