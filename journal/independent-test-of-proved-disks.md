@@ -13,3 +13,14 @@
 It now sees a fork if its log ends in a later term than a voter knows, and lacks what that voter has applied. No write failed in four runs in which it returned to a working cluster. When all three started together, one run of three still stalled. The likely cause is that the others had yet to report what they had applied. A full cure needs a request for a vote to name the candidate's last epoch.
 
 **Not tried:** a recorded history under random faults or overload, five or nine voters, changes of members, vouches on two sides of a cut, `trust_own_disk`, faults of the runtime folder, upgrades, and the times of restarts. The two new assumptions and the replaced tests were not reviewed.
+
+## A second test: a recorded history
+
+Sixteen clients used five validators of `9c5329e3` for three minutes. There were six each of kills, pauses, reboots and power cuts to all, and 18 rollbacks of a minority, 12 of them with the other holder down. All 357,543 acknowledged writes were in the five logs once, in epoch 1, and none of 18,400 reads or 9,722 lookups missed one. With `trust_own_disk` the same check found 6,555 lost. It had no partitions, changes of members or overload.
+
+| Assumption | Review |
+| --- | --- |
+| Memory never goes back | It holds. A hypervisor's generation ID could narrow it. |
+| Old disks are a minority of the former voters too | It holds only if they also reboot. Three of three that were rolled back beside their markers each warned of a snapshot, and then lost 20 writes in one epoch. A marker that contradicts its folder could count as lost data. |
+| A caller dates no old transfer after the upgrade | It holds. |
+| No old outbox runs beside a new one | It is a trade-off, since the new one could wait for level 4. So it is a known issue. |

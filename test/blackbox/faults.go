@@ -92,8 +92,10 @@ func (in injector) recipes() []recipe {
 func (in injector) inject(ctx context.Context, p plan, seed uint64) error {
 	// This one goes first, so that what it lets be acknowledged must survive all the others.
 	in.rng, in.madeRoom = rand.New(rand.NewPCG(seed, 1)), new(false)
-	if err := in.play(ctx, in.fillWithReserve(), 0); err != nil {
-		return err
+	for tries, reached := 0, false; !reached && tries <= mostRefills; tries++ {
+		if err := in.play(ctx, in.fillWithReserve(&reached), 0); err != nil {
+			return err
+		}
 	}
 	in.rng = rand.New(rand.NewPCG(seed, 0))
 	recipes := slices.DeleteFunc(in.recipes(), func(r recipe) bool {

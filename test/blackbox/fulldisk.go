@@ -17,11 +17,12 @@ const (
 	reserveBytes = 64 << 20
 )
 
-// mostRefills is how often disks are filled again, if a file that was about to be deleted made room each time.
+// mostRefills is how often disks are filled again, if no write reached them, or a file that was about to be deleted made room.
 const mostRefills = 6
 
 // fillWithReserve fills a majority's disks, which can still store what fits in their reserves.
-func (in injector) fillWithReserve() recipe {
+// It sets reached if a write got in before the validators noticed, since only such a one tests them.
+func (in injector) fillWithReserve(reached *bool) recipe {
 	var before fileSizes
 	return recipe{
 		name: "fill a majority of disks, with reserves", victims: in.majority(), lasts: stallTime,
@@ -31,6 +32,7 @@ func (in injector) fillWithReserve() recipe {
 		},
 		inspect: func(f *fault) error {
 			err := in.noteGains(f, before)
+			*reached = f.holds(instant(in.out.lightSentAt.Load()))
 			f.Full.Commands = in.giveCommands()
 			return err
 		},
@@ -116,7 +118,7 @@ func (in injector) noteGains(f *fault, before fileSizes) error {
 // giveCommands adds a gateway, and trims if the cluster has retention: without it, no record may go.
 func (in injector) giveCommands() []call {
 	leader, _ := in.api.leader()
-	s := newSigner(uuid{}, "added-while-full")
+	s := newSigner(uuid{}, fmt.Sprintf("added-while-full-%x", randomBytes(4)))
 	commands := []map[string]any{{"add_gateways": []map[string]any{{"name": s.name, "public_key": s.secret.Public()}}}}
 	if leader.Status.Retention.Bytes > 0 {
 		commands = append(commands, map[string]any{"trim": map[string]any{"position": 1000}}) // too little to free a file

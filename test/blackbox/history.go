@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -283,6 +285,9 @@ type process struct {
 
 // historyWriter appends to a history file from many goroutines.
 type historyWriter struct {
+	// lightSentAt is when the light gateways' latest commit was sent, which is nearly always a first attempt.
+	lightSentAt atomic.Int64
+
 	mu     sync.Mutex
 	file   *os.File
 	buffer *bufio.Writer
@@ -298,6 +303,11 @@ func createHistory(path string) (*historyWriter, error) {
 }
 
 func (w *historyWriter) add(part history) {
+	for _, r := range part.Requests {
+		if r.Class == classLight && slices.ContainsFunc(r.Attempts, func(a attempt) bool { return a.Outcome == committed && !a.Duplicate }) {
+			w.lightSentAt.Store(int64(r.Start))
+		}
+	}
 	line, err := json.Marshal(part)
 	w.mu.Lock()
 	defer w.mu.Unlock()
