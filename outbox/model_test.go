@@ -197,10 +197,13 @@ func (m *model) finish() {
 	time.Sleep(time.Minute)
 	for _, box := range m.boxes {
 		lost, err := box.List(outbox.Lost, "")
-		if must(m.t, err); len(lost) > 0 && !slices.ContainsFunc(m.boxes, func(b *replica) bool { return b.cfg.Keep < day }) {
-			m.t.Fatalf("no payload has expired, and yet it has lost %+v", lost)
-		}
+		must(m.t, err)
+		expires := slices.ContainsFunc(m.boxes, func(b *replica) bool { return b.cfg.Keep < day })
 		for _, transfer := range lost {
+			// A void drops the payload. That is missed only if restores undo both it and a payment in its place.
+			if !expires && (!m.wasVoided(transfer.ID) || !m.wasPaid(transfer.Name)) {
+				m.t.Fatalf("its payload has not been dropped, and yet it has lost %+v", transfer)
+			}
 			m.hear(box.Put(transfer.Name, []byte(transfer.Reference)))
 		}
 	}
@@ -222,6 +225,10 @@ func (m *model) finish() {
 
 func (m *model) wasPaid(name outbox.Name) bool {
 	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(m.past))...), func(r api.Record) bool { return string(r.Payload) == name.Reference })
+}
+
+func (m *model) wasVoided(id api.ID) bool {
+	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(m.past))...), func(r api.Record) bool { return r.Void && r.ID == id })
 }
 
 func tells(transfer outbox.Transfer, r api.Record) bool {
