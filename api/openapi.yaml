@@ -173,6 +173,7 @@ paths:
                       last: {type: integer, format: int64}
                       cursor: {$ref: "#/components/schemas/Cursor"}
                       undated: {$ref: "#/components/schemas/Count"}
+                      undated_unknown: {type: boolean}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
@@ -617,6 +618,7 @@ components:
         next: {type: integer, format: int64, description: "The position to read from next. With a filter, it says how far the validator has looked."}
         last: {type: integer, format: int64, description: The newest position that the validator had applied.}
         undated: {type: integer, format: int64, description: How many records this page passed over only because they lack the time that a range tests.}
+        undated_unknown: {type: boolean, description: The page also passed over deleted records of which nobody can tell how many had no time.}
     Error:
       type: object
       required: [reason, message]

@@ -48,6 +48,16 @@ At level 3 the state still notes steps, because a validator of 0.4.0 may fetch t
 
 ## What went wrong
 
+The count of undated records had three holes, and the model of ranges had been told to excuse two.
+
+| Hole | Fix | Cost |
+| --- | --- | --- |
+| Files with no index were bisected by time, which guessed that the records skipped were all dated. | Bisection is deleted. | A range of `time` reads such files whole, and not the 2.5 MB above, until they are indexed. |
+| Trimmed records with no time were passed over. | Their summary now meets the same rule as a block of the index: it gives the exact count, or the read fails. | A search by gateway and time may need `from`, once such records are trimmed. |
+| Over HTTP, a record's cursor could reach a tail's client before the count of what it had passed. | A scan that has counted stops before its next record. | More and shorter scans where the two kinds alternate. |
+
+Of records that 0.4.0 trimmed, no count exists. Failing there would have broken every range by time on an upgraded log or a pruned backup for good, so the page says `undated_unknown`.
+
 Old files were first indexed by upkeep's last job. The scrub and the ID index left it almost no turns, and an idle validator had saved nothing after six seconds. It now goes before them, and takes half of the spare time.
 
 Its steps were then 8 MiB on an idle validator, which is how the 2 s above was measured. In `TestARestoredValidatorNeedNotReadItsLogBack` the first one held a slow disk through the election. It now waits for a leader, and fits its steps to the time of a sync, as the scrub does.

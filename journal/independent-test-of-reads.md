@@ -14,4 +14,4 @@ It ran on three real validators on one machine, unless a row says otherwise.
 | The same | An outbox behind a proxy that holds its write | Its check-ins said that nothing waited. They now count a write that is 5 s old. Reports on writes do not, or every backlog would end as `Silent`. |
 | A command needs the log's ID | A profile with none | `weir backup` took any log. It now refuses. |
 
-Not tried: wrong clocks, paused validators, an old majority that still runs, and lineages near their limit. Bisection of files with no index still does not count the undated records that it skips.
+Not tried: wrong clocks, paused validators, an old majority that still runs, and lineages near their limit.

@@ -127,7 +127,7 @@ func (x *Record) API() (api.Record, error) {
 
 // API converts x. It fails if a record's ID is not 16 bytes.
 func (x *Page) API() (api.Page, error) {
-	page := api.Page{Records: make([]api.Record, len(x.GetRecords())), Next: x.GetNext(), Last: x.GetLast(), Undated: x.GetUndated()}
+	page := api.Page{Records: make([]api.Record, len(x.GetRecords())), Next: x.GetNext(), Last: x.GetLast(), Undated: x.GetUndated(), UndatedUnknown: x.GetUndatedUnknown()}
 	for i, record := range x.GetRecords() {
 		var err error
 		if page.Records[i], err = record.API(); err != nil {

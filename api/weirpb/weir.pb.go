@@ -1637,6 +1637,8 @@ type Page struct {
 	// How many records this page passed over only because they lack the time that the filter
 	// tests. It is present with every range, except from validators before release 0.5.0.
 	Undated *uint64 `protobuf:"varint,65,opt,name=undated,proto3,oneof" json:"undated,omitempty"`
+	// The page also passed over deleted records of which nobody can tell how many had no time.
+	UndatedUnknown bool `protobuf:"varint,105,opt,name=undated_unknown,json=undatedUnknown,proto3" json:"undated_unknown,omitempty"`
 	// Where to go on after this page. Store it, and not next, which names no history.
 	Cursor        string `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1706,6 +1708,13 @@ func (x *Page) GetUndated() uint64 {
 		return *x.Undated
 	}
 	return 0
+}
+
+func (x *Page) GetUndatedUnknown() bool {
+	if x != nil {
+		return x.UndatedUnknown
+	}
+	return false
 }
 
 func (x *Page) GetCursor() string {
@@ -1950,13 +1959,14 @@ const file_weir_proto_rawDesc = "" +
 	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01\x12\x12\n" +
 	"\x04void\x18( \x01(\bR\x04voidB\f\n" +
 	"\n" +
-	"_backed_up\"\xb8\x01\n" +
+	"_backed_up\"\xe1\x01\n" +
 	"\x04Page\x12)\n" +
 	"\arecords\x18\x01 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1d\n" +
-	"\aundated\x18A \x01(\x04H\x00R\aundated\x88\x01\x01\x12\x16\n" +
+	"\aundated\x18A \x01(\x04H\x00R\aundated\x88\x01\x01\x12'\n" +
+	"\x0fundated_unknown\x18i \x01(\bR\x0eundatedUnknown\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\tR\x06cursorB\n" +
 	"\n" +
 	"\b_undatedJ\x04\b\x05\x10\x06\"\xd7\x01\n" +

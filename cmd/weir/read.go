@@ -164,7 +164,7 @@ func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *c
 		if r.filter.IsZero() {
 			return cli.ReadRange(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print)
 		}
-		return cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print))
+		return cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, cmd.ErrOrStderr(), printer.Print))
 	})
 }
 

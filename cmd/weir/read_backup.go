@@ -54,7 +54,7 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(cmd.Context(), pages, query, limit, printer.Print)), printer.Flush())
+	return cmp.Or(cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(cmd.Context(), pages, query, limit, cmd.ErrOrStderr(), printer.Print)), printer.Flush())
 }
 
 func (r *readerFlags) lookUpInBackup(ctx context.Context, archive *folder.Archive, printer *cli.RecordPrinter, text string) error {

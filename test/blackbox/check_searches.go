@@ -80,7 +80,7 @@ func (f *facts) expectMatches(v *verdict, misdated bool) {
 				passed++
 			}
 		}
-		if passed > 0 && s.Filter.ByID && s.Kind == readPage {
+		if passed > 0 && s.Kind == readPage {
 			v.expect(s.Undated >= passed, func() string { return fmt.Sprintf("%v, though it passed over at least %d", s, passed) })
 		}
 	}

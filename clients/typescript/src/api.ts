@@ -108,6 +108,8 @@ export interface Page {
   last: number;
   /** How many records it passed over only because they lack the time that a range tests. */
   undated: number;
+  /** It also passed over deleted records of which nobody can tell how many had no time. */
+  undatedUnknown?: boolean;
   /** Where to go on after this page. Store it, and not next, which names no history. */
   cursor: string;
   /** The epoch in which it was read. */
@@ -126,7 +128,7 @@ export type InfoJson = Omit<Info, "logId" | "epochUnconfirmed" | "recoveries"> &
   recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];
 };
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
-export type PageJson = Pick<Page, "next" | "last"> & { records?: RecordJson[] | null; undated?: number; cursor?: string };
+export type PageJson = Pick<Page, "next" | "last"> & { records?: RecordJson[] | null; undated?: number; undated_unknown?: boolean; cursor?: string };
 
 export interface WriteJson {
   gateway: string;

@@ -25,7 +25,7 @@ export function startAfter(cursor: string): Start {
 export const startParameters = ({ cursor, from, epoch }: Start) => (cursor ? { cursor } : { from, epoch });
 
 /** Checks that a page is of the log, and goes on from the start. Only a filter may skip positions. */
-export function toPage({ records, next, last, undated = 0, cursor = "" }: PageJson, logId: string, start: Start, filter: FilterParameters): Page {
+export function toPage({ records, next, last, undated = 0, undated_unknown, cursor = "" }: PageJson, logId: string, start: Start, filter: FilterParameters): Page {
   if (!(next > 0)) throw new Error("the answer is not a page");
   const [, , stated, log] = CURSOR.exec(cursor) ?? [];
   if (!log) throw new Error("the answer has no cursor; reading needs validators of release 0.5.0 or later");
@@ -40,7 +40,7 @@ export function toPage({ records, next, last, undated = 0, cursor = "" }: PageJs
     due = record.position + 1;
     return Object.assign(record, { cursor: cursor.replace(/^\d+/, String(record.position)) });
   });
-  return { records: read, next, last, undated, epoch, cursor };
+  return { records: read, next, last, undated, ...(undated_unknown && { undatedUnknown: true }), epoch, cursor };
 }
 
 /** Converts a validator's "wrong_epoch", which it gave in an epoch, and passes any other error on. */

@@ -58,8 +58,9 @@ type Reader struct {
 	end api.Cursor
 	// step is how many records to ask for: about what fitted in the last piece.
 	step int
-	// undated counts for the client until TakeUndated.
-	undated uint64
+	// These are api.Page's, and gather until TakeUndated.
+	undated        uint64
+	undatedUnknown bool
 	// What is left of a page.
 	recordsLeft, bytesLeft int
 	deadline               time.Time
@@ -81,12 +82,12 @@ func Open(ctx context.Context, svc service.Service, budget *limits.Budget, reque
 		err = svc.Await(ctx, request.MinPosition)
 	}
 	if err == nil && !request.Filter.IsZero() {
-		err = r.seek(ctx)
+		err = r.seek()
 	}
 	if api.ReasonOf(err) == api.UnknownGateway && request.MinPosition != 0 {
 		// The gateway may be new, so only a current validator may call it unknown.
 		if err = svc.Await(ctx, 0); err == nil {
-			err = r.seek(ctx)
+			err = r.seek()
 		}
 	}
 	if err == nil {
@@ -101,14 +102,8 @@ func Open(ctx context.Context, svc service.Service, budget *limits.Budget, reque
 
 func (r *Reader) authorize() error { return r.svc.Authorize(r.request.Token, api.RoleRead) }
 
-func (r *Reader) seek(ctx context.Context) (err error) {
-	r.Last, _ = r.svc.Applied()
-	if r.budget.History.Run(ctx, r.Last, func() uint64 {
-		r.Next, err = r.svc.Seek(r.request.From, r.request.Filter)
-		return 0
-	}) != nil {
-		return ErrStopping
-	}
+func (r *Reader) seek() (err error) {
+	r.Next, err = r.svc.Seek(r.request.From, r.request.Filter)
 	return err
 }
 
@@ -126,11 +121,11 @@ func (r *Reader) CursorAfter(record *api.Record) api.Cursor {
 // Filtered reports whether the client needs Next to know how far the reader has looked.
 func (r *Reader) Filtered() bool { return !r.request.Filter.IsZero() }
 
-// TakeUndated returns how many records a range has passed over for lack of a time since
-// the last call. It reports false if the filter has no range.
-func (r *Reader) TakeUndated() (count uint64, ranged bool) {
-	count, r.undated = r.undated, 0
-	return count, r.request.Filter.HasRange()
+// TakeUndated returns api.Page's Undated and UndatedUnknown for what has been
+// read since the last call, and whether the filter has a range at all.
+func (r *Reader) TakeUndated() (count uint64, unknown, ranged bool) {
+	count, unknown, r.undated, r.undatedUnknown = r.undated, r.undatedUnknown, 0, false
+	return count, unknown, r.request.Filter.HasRange()
 }
 
 // Close frees the reader's place.
@@ -205,30 +200,22 @@ func (r *Reader) scan(dst *[]byte, end, limit int) (n int, err error) {
 			n++
 		}
 	})
+	if full {
+		page.Undated = 0 // they come after the records that did not fit
+	}
 	if err == nil && page.Undated > 0 {
-		if err = r.request.Filter.MayCount(); err == nil && full {
-			page.Undated, err = r.recount(from, n)
-		}
-		if err != nil {
+		if err = r.request.Filter.MayCount(); err != nil {
 			*dst, r.Next, n = (*dst)[:length], from, 0
 		}
 	}
 	if err != nil {
 		return n, err
 	}
-	r.Last, r.undated = page.Last, r.undated+page.Undated
+	r.Last, r.undated, r.undatedUnknown = page.Last, r.undated+page.Undated, r.undatedUnknown || page.UndatedUnknown
 	if full {
 		r.step = n
 	} else {
 		r.Next, r.step = page.Next, min(pieceRecords, r.step+r.step/8+1)
 	}
 	return n, nil
-}
-
-// recount counts the undated records from a position to the last of so many that are picked.
-func (r *Reader) recount(from uint64, picked int) (undated uint64, err error) {
-	for page := (api.Page{Next: from}); picked > 0 && page.Next < r.Next && err == nil; undated += page.Undated {
-		page, err = r.svc.Scan(page.Next, picked, r.request.Filter, func(*api.Record) { picked-- })
-	}
-	return undated, err
 }

@@ -65,7 +65,7 @@ func TestAnUndatedRecordIsCountedOnceWhereverAPieceEnds(t *testing.T) {
 	reader.request.Encode = func(piece []byte, r *api.Record) []byte { return append(piece, r.Payload...) }
 	for counted := uint64(0); reader.Next <= 60; {
 		_, err := reader.Piece(t.Context())
-		undated, _ := reader.TakeUndated()
+		undated, _, _ := reader.TakeUndated()
 		if counted += undated; err != nil || counted != (reader.Next-1)/2 {
 			t.Fatalf("%d were counted before position %d, with %v", counted, reader.Next, err)
 		}

@@ -181,7 +181,10 @@ func (c *call) open(ctx context.Context, request feedRequest) (*feed.Reader, err
 func (c *call) endPage(piece *[]byte, reader *feed.Reader) {
 	cursor := reader.Cursor()
 	*piece = appendBytes(appendPageEnd(*piece, reader.Next, reader.Last, cursor.Epoch), pageCursor, cursor.String())
-	if undated, ranged := reader.TakeUndated(); ranged {
+	if undated, unknown, ranged := reader.TakeUndated(); ranged {
 		*piece = protowire.AppendVarint(protowire.AppendTag(*piece, pageUndated, protowire.VarintType), undated)
+		if unknown {
+			*piece = protowire.AppendVarint(protowire.AppendTag(*piece, pageUndatedUnknown, protowire.VarintType), 1)
+		}
 	}
 }

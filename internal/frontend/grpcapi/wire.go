@@ -38,7 +38,7 @@ const (
 
 	pageRecords, pageNext, pageLast, pageEpoch = 1, 2, 3, 4
 	pageCursor                                 = 15
-	pageUndated                                = 65
+	pageUndated, pageUndatedUnknown            = 65, 105
 )
 
 var errNotProtobuf = api.Errorf(api.Malformed, "the message is not valid protobuf")

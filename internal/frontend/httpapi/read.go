@@ -115,7 +115,11 @@ func appendProgress(dst []byte, reader *feed.Reader) []byte {
 	dst = strconv.AppendUint(append(dst, `"next":`...), reader.Next, 10)
 	dst = strconv.AppendUint(append(dst, `,"last":`...), reader.Last, 10)
 	dst = appendCursor(dst, reader.Cursor())
-	if undated, _ := reader.TakeUndated(); undated > 0 {
+	undated, unknown, _ := reader.TakeUndated()
+	if unknown {
+		dst = append(dst, `,"undated_unknown":true`...)
+	}
+	if undated > 0 {
 		dst = strconv.AppendUint(append(dst, `,"undated":`...), undated, 10)
 	}
 	return append(dst, "}\n"...)

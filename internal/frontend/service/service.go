@@ -43,13 +43,13 @@ type Service interface {
 	// the validator has applied every write acknowledged before the call;
 	// otherwise when it has applied minPosition. It gives up after a few seconds.
 	Await(ctx context.Context, minPosition uint64) error
-	// Seek returns the position at which a filtered read starts: from, or later if the
-	// records between are too early. It fails if a trimmed record may match.
+	// Seek returns the position at which a filtered read starts: from, or 1 for zero, since
+	// it must answer for trimmed records too. It fails if the filter's gateway is unknown.
 	Seek(from uint64, filter api.Filter) (start uint64, err error)
 	// Scan visits the applied records that a filter picks, in order from a position, or
 	// from the oldest if that is zero: at most limit, and about api.MaxPageBytes. Its work
 	// is bounded, so it may find none. The Record and its bytes are valid only during the
-	// visit. The page that it returns has no Records.
+	// visit. The page that it returns has no Records, and counts no undated record before the last visited.
 	Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error)
 	// Lookup finds a write by its ID, and does its own waiting. With a minPosition
 	// it answers locally if it has the write; it reports api.NotFound only after

@@ -75,7 +75,7 @@ type Pages func(context.Context, client.Query) (api.Page, error)
 
 // Search visits up to limit of the records that a query picks, as far as the log
 // reached when it began. It fails, after the last record, if it has passed over undated ones.
-func Search(ctx context.Context, read Pages, query client.Query, limit uint64, visit func(*api.Record) error) error {
+func Search(ctx context.Context, read Pages, query client.Query, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
 	query.Limit = int(min(limit, api.MaxPageRecords))
 	page, err := read(ctx, query)
 	var undated uint64
@@ -84,6 +84,7 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, v
 	for end := page.Last; err == nil; {
 		limit -= min(limit, uint64(len(page.Records)))
 		undated += page.Undated
+		noteUnknown(notes, &page)
 		more := limit > 0 && page.Next <= end
 		// The next page needs no leader, since its positions are known to be committed.
 		query = client.Query{From: page.Next, Epoch: page.Epoch, Limit: int(min(limit, api.MaxPageRecords)), MinPosition: end, Filter: query.Filter}
@@ -115,10 +116,17 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, v
 	return err
 }
 
+func noteUnknown(notes io.Writer, page *api.Page) {
+	if page.UndatedUnknown {
+		fmt.Fprintln(notes, "no deleted record has a time in this range, but it is not known whether any had no time at all")
+	}
+}
+
 // notingUndated returns a function that warns of the first page of a tail to pass over undated records.
 func notingUndated(notes io.Writer) func(*api.Page) {
 	noted := false
 	return func(page *api.Page) {
+		noteUnknown(notes, page)
 		if !noted && page.Undated > 0 {
 			noted = true
 			fmt.Fprintf(notes, "records with no time to test are left out, the first before position %d; --undated include prints them\n", page.Next)

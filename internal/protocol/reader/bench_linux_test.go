@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
@@ -114,38 +113,6 @@ func benchLog(b *testing.B, name string, records uint64, payload func(*rand.ChaC
 			succeed(b, err)
 			succeed(b, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
 		}
-	}
-}
-
-// BenchmarkSeek finds random times in a log with no index of them, and reads the first record of each.
-func BenchmarkSeek(b *testing.B) {
-	open, evict := benchLog(b, "noise", *benchRecords, noisePayload)
-	for _, cold := range []bool{false, true} {
-		b.Run(fmt.Sprint("cold=", cold), func(b *testing.B) {
-			r, random := open(), rand.New(rand.NewPCG(1, 2))
-			var slowest time.Duration
-			for b.Loop() {
-				if cold {
-					b.StopTimer()
-					succeed(b, r.log.Close())
-					r = open()
-					evict()
-					b.StartTimer()
-				}
-				batch, began := random.Uint64N(r.log.Last().Index), time.Now()
-				filter := api.Filter{Since: time.UnixMilli(int64(batch+1) * benchStep)}
-				for page, found := (api.Page{}), false; !found; {
-					var err error
-					page, err = r.Scan(page.Next, 1, filter, func(*api.Record) { found = true })
-					if succeed(b, err); found != (page.Next > batch*benchBatch+1) {
-						b.Fatalf("the search for batch %d has reached %d", batch, page.Next)
-					}
-				}
-				slowest = max(slowest, time.Since(began))
-			}
-			b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
-			succeed(b, r.log.Close())
-		})
 	}
 }
 

@@ -163,7 +163,7 @@ func (s *script) timesFiles() []string {
 }
 
 func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
-	var refused, passedATrim, bisected int
+	var refused, passedATrim, countedTrimmed, unknown int
 	for seed := range uint64(120) {
 		random, s := rand.New(rand.NewPCG(seed, 0)), newScript(t)
 		log := s.history(random, seed%2 == 0, seed%8 != 0)
@@ -181,15 +181,14 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 			}
 		}
 		s.restart(s.disk, testBlock)
-		bisects := seed%3 == 0
-		if bisects {
-			s.leastBisected = 1
-		}
 		for range 40 {
 			q, from := drawQuery(random, log), random.Uint64N(2)*random.Uint64N(uint64(len(log)))
 			want, wantUndated := q.fullRead(log, from)
-			if q.time != [2]int64{} { // which does not count trimmed records that have no time
-				_, wantUndated = q.fullRead(log, max(from, s.First()))
+			_, held := q.fullRead(log, max(from, s.First()))
+			if page, _ := s.Scan(max(from, 1), 1, q.filter(), func(*api.Record) {}); page.UndatedUnknown {
+				if unknown, wantUndated = unknown+1, held; seed%8 != 0 {
+					t.Fatalf("seed %d: %+v has no count, though every trim was noted", seed, q)
+				}
 			}
 			got, undated, err := s.search(from, 1+random.IntN(100), q.filter())
 			if meetsTrim := max(from, 1) < s.First(); meetsTrim && api.ReasonOf(err) == api.Trimmed {
@@ -198,16 +197,27 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 			} else if meetsTrim {
 				passedATrim++
 			}
-			if bisects && undated < wantUndated { // it has passed over some that lie between times outside the range
-				bisected, undated = bisected+1, wantUndated
+			if undated > held {
+				countedTrimmed++
 			}
 			if err != nil || !slices.Equal(got, want) || undated != wantUndated {
 				t.Fatalf("seed %d: %+v from %d gave %v, %d undated and %v; want %v and %d", seed, q, from, got, undated, err, want, wantUndated)
 			}
 		}
 	}
-	if refused < 100 || passedATrim < 100 || bisected == 0 {
-		t.Errorf("%d searches met a trim, %d passed one, and %d are known to have bisected", refused, passedATrim, bisected)
+	if refused < 100 || passedATrim < 100 || countedTrimmed == 0 || unknown == 0 {
+		t.Errorf("%d searches met a trim, %d passed one, %d counted trimmed records, and %d could not", refused, passedATrim, countedTrimmed, unknown)
+	}
+}
+
+func TestNoRecordGetsAheadOfTheCountOfUndatedOnes(t *testing.T) {
+	s := newScript(t)
+	s.addShops()
+	s.commitStored(record.Date{UnixMilli: origin, Known: true}, []stored{{origin, origin, 1}, {origin, 0, 1}, {origin, origin, 1}})
+	visited := 0
+	page, err := s.Scan(1, 10, query{created: [2]int64{origin}}.filter(), func(*api.Record) { visited++ })
+	if err != nil || visited != 1 || page.Undated != 1 || page.Next != 3 {
+		t.Errorf("it visited %d records, and gave %+v and %v", visited, page, err)
 	}
 }
 
@@ -220,7 +230,7 @@ func TestATrimmedSpellOfFastClocksLeavesThePresentReadable(t *testing.T) {
 	for since, want := range map[int64]api.Reason{origin + hour: api.Trimmed, origin + hour + 1: "", origin + 8999*hour + 1: api.Trimmed} {
 		bounds := [2]int64{since, since + hour}
 		for _, q := range []query{{time: bounds}, {created: bounds}} {
-			if _, err := s.Seek(0, q.filter()); api.ReasonOf(err) != want {
+			if _, _, err := s.search(0, 1, q.filter()); api.ReasonOf(err) != want {
 				t.Errorf("%+v gave %v, want %q", q, err, want)
 			}
 		}
@@ -250,7 +260,7 @@ func TestADeletionDuringASeekLeavesLaterRangesReadable(t *testing.T) {
 		s.state.SetTrimmedTimes(noted)
 		s.must(s.log.TrimThrough(through.Index))
 	}}, testBlock)
-	if _, err := s.Seek(0, query{created: [2]int64{origin + hour}}.filter()); err != nil {
+	if _, _, err := s.search(0, 1, query{created: [2]int64{origin + hour}}.filter()); err != nil {
 		t.Error(err)
 	}
 }
@@ -303,7 +313,7 @@ func TestANarrowRangeReadsLittleOfALogWithStragglers(t *testing.T) {
 		}
 		t.Logf("%s: %d of %d bytes", what, *counted.bytes, s.log.Bytes())
 	}
-	cost("by time, with no index", query{time: bounds}, 0.1)
+	s.restart(counted, timeindex.DefaultBlock)
 	s.fillTimes(1)
 	cost("by time", query{time: bounds}, 0.03)
 	cost("by ID", query{created: bounds}, 0.15)

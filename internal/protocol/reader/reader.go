@@ -26,8 +26,6 @@ type Reader struct {
 	state   *state.State
 	index   atomic.Pointer[ids.Index]
 	times   *timeindex.Index
-	// leastBisected is the fewest positions that are worth a bisection. Reading them counts the undated ones too.
-	leastBisected uint64
 
 	applied atomic.Pointer[progress]
 	// archive is set for a backup, which still holds records that the cluster has trimmed.
@@ -60,7 +58,7 @@ func NewArchive(log *logstore.Log, s *state.State) *Reader {
 
 // IndexTimes enables reads by time, with an index in a folder. It must come before the first of them.
 func (r *Reader) IndexTimes(folder disk.FS, block int) {
-	r.times, r.leastBisected = timeindex.New(folder, r.batches, block), 16*timeindex.DefaultBlock
+	r.times = timeindex.New(folder, r.batches, block)
 }
 
 // TimeIndex is for whoever fills it.

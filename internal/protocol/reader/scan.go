@@ -35,15 +35,14 @@ type scan struct {
 
 // Scan is service.Service's.
 func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+	first := r.First()
 	page, err := r.scanFrom(from, limit, filter, visit)
-	// A trim can overtake a range at any moment after Seek, and may have taken nothing of it.
+	// A trim can overtake a range at any moment, and may have taken nothing of it.
 	for range mostOvertakings {
-		if !filter.HasRange() || api.ReasonOf(err) != api.Trimmed {
+		if !filter.HasRange() || api.ReasonOf(err) != api.Trimmed || first == r.First() {
 			break
 		}
-		if from, err = r.Seek(from, filter); err != nil {
-			break
-		}
+		first = r.First()
 		page, err = r.scanFrom(from, limit, filter, visit)
 	}
 	return page, err
@@ -58,9 +57,6 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 	if from == 0 {
 		from = first
 	}
-	if from < first {
-		return api.Page{}, r.explain(logstore.ErrTrimmed)
-	}
 	only, err := r.numberOf(filter.Gateway)
 	if err != nil {
 		return api.Page{}, err
@@ -69,11 +65,15 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 		gateways: &r.state.Gateways, filter: filter, only: only, through: last, visit: visit,
 		page: api.Page{Next: from, Last: last}, recordsLeft: limit,
 	}
-	if filter.HasRange() && from <= last && limit > 0 {
-		err = r.skip(&s)
+	if from < first && (!filter.HasRange() || !r.passTrimmed(&s, first)) {
+		return api.Page{}, r.explain(logstore.ErrTrimmed)
+	}
+	if from = s.page.Next; filter.HasRange() && from <= last && limit > 0 {
+		next := r.times.Next(from, last, &s.filter, only)
+		s.page.Next, s.page.Undated, s.through = next.From, s.page.Undated+next.Undated, next.Through
 	}
 	switch next := s.page.Next; {
-	case err != nil || next > s.through || limit <= 0:
+	case next > s.through || limit <= 0:
 	case only != 0:
 		err = r.batches.Sift(next, s.through, only, s.take)
 	case filter.HasRange():
@@ -86,16 +86,6 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 		return api.Page{}, r.explain(err)
 	}
 	return s.page, nil
-}
-
-// skip narrows a scan to the next positions that may be in its range.
-func (r *Reader) skip(s *scan) (err error) {
-	next := r.times.Next(s.page.Next, s.through, &s.filter, s.only)
-	if next.Missing && next.Through-next.From >= r.leastBisected && !s.filter.IncludeUndated {
-		next.From, err = r.bisect(next.From, next.Through, s.filter.TimeRange())
-	}
-	s.page.Next, s.page.Undated, s.through = next.From, next.Undated, next.Through
-	return err
 }
 
 func (r *Reader) numberOf(gateway string) (uint32, error) {
@@ -142,6 +132,10 @@ func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint6
 			}
 			if !picked {
 				continue
+			}
+			if s.page.Undated > 0 { // this record's cursor must not get ahead of the count
+				s.page.Next = position
+				return position - 1, nil
 			}
 		}
 		records, err := batch.Records() // so a batch is decompressed only for a match

@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/record"
 	"github.com/weirlog/weir/internal/storage/timeindex"
 )
@@ -15,29 +16,29 @@ const seekBytes, trimBytes = 16 << 20, 128 << 20
 
 // Seek is service.Service's.
 func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) {
-	only, err := r.numberOf(filter.Gateway)
-	if err == nil {
+	if _, err = r.numberOf(filter.Gateway); err == nil {
 		err = r.checkStart(from)
 	}
-	if err != nil {
-		return 0, err
+	return max(from, 1), err
+}
+
+// passTrimmed moves a scan on to the first position that may be read. Trimmed records are held to the
+// same rule as a block of the index: their summary must show what reading them would have given.
+func (r *Reader) passTrimmed(s *scan, first uint64) bool {
+	trimmed := r.timesThrough(first-1, seekBytes)
+	undated, ok := trimmed.Skippable(&s.filter, s.only)
+	if r.archive && r.state.TrimmedTimes().GetThrough() >= first && (!ok || undated > 0) {
+		// The summary reaches past the start of this backup, whose first time then says more.
+		trimmed = r.unreadTimesThrough(first - 1)
+		undated, ok = trimmed.Skippable(&s.filter, s.only)
 	}
-	first := r.First()
-	if max(from, 1) >= first {
-		return max(from, 1), nil
+	// A count is of no use for only some of the summary's records.
+	if !ok || undated > 0 && (s.page.Next > 1 || r.state.TrimmedTimes().GetThrough() >= first) {
+		return false
 	}
-	if filter.HasRange() {
-		// An ID that holds no time may be of any month, and once it is trimmed no page can count it.
-		wider := filter
-		wider.IncludeUndated = filter.IncludeUndated || !filter.CreatedRange().IsZero()
-		// The summary reaches past the start of a backup, whose first time then says more.
-		if trimmed := r.timesThrough(first-1, seekBytes); !trimmed.MayMatch(&wider, only) || !new(r.unreadTimesThrough(first-1)).MayMatch(&filter, only) {
-			return first, nil
-		}
-	}
-	failure := api.Errorf(api.Trimmed, "the log now starts at position %d, and the trimmed records may include some that were asked for", first)
-	failure.FirstPosition = first
-	return 0, failure
+	s.page.Next, s.page.Undated = first, undated
+	s.page.UndatedUnknown = trimmed.PartlyUnknown()
+	return true
 }
 
 // TrimmedTimes returns what the state should remember of the records through a position,
@@ -69,8 +70,11 @@ func (r *Reader) timesThrough(through uint64, maxBytes int) timeindex.Summary {
 // unreadTimesThrough covers records that cannot be read, such as those that an earlier release trimmed.
 func (r *Reader) unreadTimesThrough(through uint64) timeindex.Summary {
 	latest := cmp.Or(r.state.Date().UnixMilli, math.MaxInt64)
-	if next, err := r.describe(through + 1); err == nil && (next.Date.Known || next.Level == record.Level1) {
-		latest = next.Date.UnixMilli
-	}
+	_ = r.batches.Walk(through+1, through+1, func(next *record.Batch) (uint64, error) {
+		if next.Date.Known || next.Level == record.Level1 {
+			latest = next.Date.UnixMilli
+		}
+		return batches.GoOn, nil
+	})
 	return timeindex.Unknown(max(latest, r.state.Disorder().GetHighest()))
 }

@@ -82,6 +82,6 @@ func cutDates(c, from *wire.Checkpoint, keptThrough uint64) {
 		c.DateUnixMilli, c.Cluster.DateSteps = steps[i].From, steps[:i]
 	}
 	if c.TrimmedTimes.GetThrough() > keptThrough {
-		c.TrimmedTimes = &wire.TrimmedTimes{Through: keptThrough, Summary: c.TrimmedTimes.Summary}
+		c.TrimmedTimes = nil // it counts records that are not kept
 	}
 }

@@ -69,8 +69,6 @@ type Stretch struct {
 	From, Through uint64
 	// Undated counts the records before From that were passed over for lack of a time.
 	Undated uint64
-	// Missing says that the index knows nothing of these positions.
-	Missing bool
 }
 
 // Next passes over the positions that a filter cannot pick, up to the last. It reads at most one file.
@@ -95,8 +93,8 @@ func (x *Index) Next(from, last uint64, f *api.Filter, gateway uint32) Stretch {
 	blocks, end := x.load(x.partOf(s.From)).blocks, min(x.partEnd(s.From), last)
 	for s.From <= end {
 		if block := blocks[x.blockOf(s.From)]; block == nil || !skip(block, x.block, x.blockEnd(s.From)) {
-			s.Through, s.Missing = min(x.blockEnd(s.From), end), block == nil
-			for s.Missing && s.Through < end && blocks[x.blockOf(s.Through+1)] == nil {
+			s.Through = min(x.blockEnd(s.From), end)
+			for block == nil && s.Through < end && blocks[x.blockOf(s.Through+1)] == nil {
 				s.Through = min(s.Through+x.block, end)
 			}
 			return s

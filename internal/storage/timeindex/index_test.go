@@ -53,7 +53,7 @@ func TestALongLogIsIndexedOnceInBoundedMemoryAndALostFileIsMadeAgain(t *testing.
 	if err := folder.Remove(fileName(1)); err != nil {
 		t.Fatal(err)
 	}
-	if got := x.Next(1, last, &filter, 0); got != (Stretch{From: 17, Through: 32, Missing: true}) || !x.Lacking() {
+	if got := x.Next(1, last, &filter, 0); got != (Stretch{From: 17, Through: 32}) || !x.Lacking() {
 		t.Errorf("without its file, the next stretch is %+v", got)
 	}
 	fill(block*block + seals)

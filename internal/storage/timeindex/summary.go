@@ -25,11 +25,13 @@ type Summary struct{ time, created cover }
 
 // Unknown returns the Summary of records of which nothing is known, but that no time is after a given one.
 func Unknown(latestUnixMilli int64) Summary {
-	s := Summary{cover{nil, 1, ^uint64(0)}, cover{[]interval{allTime}, 1, ^uint64(0)}}
-	if latestUnixMilli > 0 {
-		s.time.intervals = []interval{{0, min(latestUnixMilli, allTime.last)}}
-	}
-	return s
+	return Summary{cover{intervals: []interval{{0, min(latestUnixMilli, allTime.last)}}}, cover{[]interval{allTime}, 1, ^uint64(0)}}
+}
+
+// PartlyUnknown reports whether some records are Unknown, and so are not in the count of those with no time.
+// Only they have an interval that starts at zero, which is no record's time.
+func (s *Summary) PartlyUnknown() bool {
+	return len(s.time.intervals) > 0 && s.time.intervals[0].first == 0
 }
 
 // Add takes some records of one batch.
@@ -58,7 +60,7 @@ func (s *Summary) Merge(other *Summary) {
 // MayMatch reports whether a filter may pick any of the records.
 func (s *Summary) MayMatch(f *api.Filter, gateway uint32) bool {
 	may := func(c *cover, r api.Range) bool { return c.mayPass(r) || f.IncludeUndated && c.mayLack(r, gateway) }
-	return may(&s.time, f.TimeRange()) && may(&s.created, f.CreatedRange())
+	return (may(&s.time, f.TimeRange()) || f.IncludeUndated && s.PartlyUnknown()) && may(&s.created, f.CreatedRange())
 }
 
 // Skippable reports whether a read with a filter can do without the records, and if so what

@@ -209,6 +209,8 @@ func (f *Fake) Scan(from uint64, limit int, filter api.Filter, visit func(*api.R
 		r := &records[page.Next-1]
 		switch picked, undated := filter.TestTimes(r.Time, r.ID); {
 		case filter.Gateway != "" && filter.Gateway != r.Gateway:
+		case picked && page.Undated > 0:
+			return page, nil
 		case picked:
 			visit(r)
 		case undated:
