@@ -6,6 +6,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -257,16 +258,38 @@ func (r *run) checkJoin(ctx context.Context, base, had record.Mark, end *wire.Ma
 	if had.Index == base.Index {
 		return nil
 	}
-	entries, err := r.cluster.Entries(ctx, had.Index)
+	// A voter whose old disk is trusted can win a term twice, and two logs can then even have one command
+	// at one index. Their last batches still differ, since a batch holds its time and position.
+	if had.Position > base.Position {
+		index, err := r.folder.Log.IndexOf(had.Position)
+		if err == nil && index != had.Index {
+			if err := r.compareEntry(ctx, index, had); err != nil {
+				return err
+			}
+		}
+	}
+	return r.compareEntry(ctx, had.Index, had)
+}
+
+// compareEntry fails if the cluster has another entry at an index than the backup, which ends at had.
+func (r *run) compareEntry(ctx context.Context, index uint64, had record.Mark) error {
+	differs := fmt.Errorf("the backup's entry %d is not the cluster's, %s", index, wentBack)
+	theirs, err := r.cluster.Entries(ctx, index)
 	switch {
-	case errors.Is(err, folder.ErrGone) && trimmedAtOtherTerm(err, had):
-		return fmt.Errorf("the backup's entry %d is of another term than the cluster's, %s", had.Index, wentBack)
+	case errors.Is(err, folder.ErrGone) && trimmedAtOtherEntry(err, had):
+		return differs
 	case errors.Is(err, folder.ErrGone):
 		return nil // copying tells whether that leaves a gap
-	case err == nil && entries[0].GetTerm() != had.Term:
-		return fmt.Errorf("the backup's entry %d is of term %d, but the cluster's of term %d, %s", had.Index, had.Term, entries[0].GetTerm(), wentBack)
+	case err != nil:
+		return err
+	case index == had.Index && theirs[0].GetTerm() != had.Term:
+		return differs
 	}
-	return err
+	// An entry that cannot be read is mended later in the run.
+	if own, err := r.folder.Log.Entries(index, index+1, 0); err == nil && !bytes.Equal(own[0].GetData(), theirs[0].GetData()) {
+		return differs
+	}
+	return nil
 }
 
 // fetchSnapshot also returns the place in the log that the snapshot is of.

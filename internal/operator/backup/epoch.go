@@ -22,8 +22,8 @@ func mayFollow(cluster *wire.Cluster, epoch uint64, end record.Mark) bool {
 	return false
 }
 
-// trimmedAtOtherTerm reports whether a log that starts just after a mark had another entry there.
-func trimmedAtOtherTerm(err error, end record.Mark) bool {
+// trimmedAtOtherEntry reports whether a log that starts just after a mark had another entry there.
+func trimmedAtOtherEntry(err error, end record.Mark) bool {
 	gap, ok := errors.AsType[*gapError](err)
-	return ok && gap.Oldest.Index == end.Index && gap.Oldest.Term != end.Term
+	return ok && gap.Oldest.Index == end.Index && gap.Oldest.Value() != end
 }
