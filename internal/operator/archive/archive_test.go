@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
 // archived has trimmed some of what it has uploaded.
@@ -224,6 +225,19 @@ func TestOneArchiveSpansATreeOfRestores(t *testing.T) {
 		back.checkHolds(w.openArchive(""), 0, back.last())
 		w.wantProblem(api.ArchiveDiverged)
 	}
+}
+
+func TestAForkedLogOfTheSameShapeCannotGoOn(t *testing.T) {
+	w := archived(t, 0)
+	w.writeUpTo(1, 1)
+	last := w.log.Last()
+	w.wantProblem("")
+	entries, err := w.log.Entries(last.Index, w.log.Last().Index+1, 1<<20)
+	w.must(err)
+	entries[0].Data[len(entries[0].Data)-1]++
+	w.must(w.log.Append(entries, logstore.State{Term: last.Term, Counter: w.log.Last().Index}))
+	w.write(1)
+	w.wantProblem(api.ArchiveDiverged)
 }
 
 func TestNeitherAManifestNorARestoreGrowsWithTheArchivesAge(t *testing.T) {

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,7 +56,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	case known.Epoch != r.cluster.Epoch || newest.Mend == known.Mend:
 		known = newest
 	default: // its uploader lost a race with a mend, and may list the damaged object
-		if err := r.checkJoin(newest.End); err != nil {
+		if err := r.checkJoin(newest); err != nil {
 			return nil, err
 		}
 	}
@@ -143,7 +145,7 @@ func (r *round) continuing(old *Manifest) (*Manifest, error) {
 	case shared < r.Start.Position || old.End.Index < r.Start.Index:
 		return nil, problemf(api.ArchiveGap, "the archive holds this log only through position %d, and the log has been trimmed past that; set another location", shared)
 	case old.Epoch == m.Epoch:
-		return old, r.checkJoin(old.End)
+		return old, r.checkJoin(old)
 	case shared > r.Start.Position:
 		index, err := r.Log.IndexOf(shared)
 		if err != nil {
@@ -168,7 +170,22 @@ func (r *round) continuing(old *Manifest) (*Manifest, error) {
 	return m, nil
 }
 
-func (r *round) checkJoin(end Mark) error {
+// lastBatch tells apart two logs of one shape, as a voter makes whose old disk is trusted. It is nil if the batch cannot be read.
+func (r *round) lastBatch(end Mark) []byte {
+	index, err := r.Log.IndexOf(end.Position)
+	if err != nil {
+		return nil
+	}
+	entries, err := r.Log.Entries(index, index+1, 0)
+	if err != nil {
+		return nil
+	}
+	hash := sha256.Sum256(entries[0].GetData())
+	return hash[:]
+}
+
+func (r *round) checkJoin(m *Manifest) error {
+	end := m.End
 	if end.Index > r.Applied.Index {
 		return errBehind
 	}
@@ -176,7 +193,7 @@ func (r *round) checkJoin(end Mark) error {
 	if err != nil {
 		return r.unreadable(err)
 	}
-	if Mark(own) != end {
+	if batch := r.lastBatch(end); Mark(own) != end || batch != nil && m.LastBatch != nil && !bytes.Equal(batch, m.LastBatch) {
 		return errOtherEntry(end)
 	}
 	return nil

@@ -160,6 +160,7 @@ func (r *round) saveEntries(ctx context.Context) error {
 	added, err := r.putEntries(ctx, m.End, r.Applied.Index, r.Round)
 	if err == nil && len(added) > 0 {
 		m.End = added[len(added)-1].Through
+		m.LastBatch = r.lastBatch(m.End)
 		m.Records, err = r.fold(ctx, append(m.Records, added...), r.Sizes)
 	}
 	return err
