@@ -1,14 +1,16 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-// The first vouch's winner has applied nothing of its term, which on some seeds is higher than the second's.
-func TestAForgottenVouchOverridesNoLaterOne(t *testing.T) {
+// vouchTwice leaves the first vouch's winner alone with its epoch, of which it has applied nothing. On some seeds
+// its term is higher than that of the second epoch, in which the other two have acknowledged writes.
+func vouchTwice(t *testing.T, then func(w *world, winner *machine, others []*machine)) {
 	scheduleSeeds(t, 12, (*world).found, 3, func(w *world, leader *machine, followers []*machine) {
 		winner, forgetful, third := leader, followers[0], followers[1]
 		winner.backUp()
@@ -29,12 +31,47 @@ func TestAForgottenVouchOverridesNoLaterOne(t *testing.T) {
 			w.failf("the second vouch got %v", answer)
 		}
 		w.write(third, 2)
-		term := third.process.node.Status().Term
-		w.mend(w.machines)
-		w.pass(5 * time.Second)
-		if w.write(third, 2); third.process.node.Status().Term != term {
-			w.failf("%s has unseated the leader:\n%s", winner, w.describe())
+		then(w, winner, []*machine{forgetful, third})
+		if w.pass(time.Second); !slices.Equal(third.process.node.ForkedFrom(), []string{winner.name}) || !winner.process.node.Stranded() {
+			w.failf("the fork is not shown:\n%s", w.describe())
 		}
 		winner.wipe() // as the runbook says for a fork
+	})
+}
+
+func TestAForgottenVouchUnseatsNoLaterOne(t *testing.T) {
+	vouchTwice(t, func(w *world, winner *machine, others []*machine) {
+		term := others[0].process.node.Status().Term
+		w.mend(w.machines)
+		w.pass(5 * time.Second)
+		if w.write(others[0], 2); others[0].process.node.Status().Term != term {
+			w.failf("%s has unseated the leader:\n%s", winner, w.describe())
+		}
+	})
+}
+
+// The others learn the winner's term while they read their logs back.
+func TestAForgottenVouchWinsNoElectionAfterARestart(t *testing.T) {
+	vouchTwice(t, func(w *world, _ *machine, others []*machine) {
+		w.stopForWork(others)
+		for _, m := range others {
+			clear(m.drive.cached[:])
+			m.drive.busyUntil = w.now + 500*ms
+		}
+		w.mend(w.machines)
+		w.pass(5 * time.Second)
+		w.write(others[0], 2)
+	})
+}
+
+func TestAForgottenVouchWinsNoUnanimousElection(t *testing.T) {
+	vouchTwice(t, func(w *world, winner *machine, others []*machine) {
+		w.blackOut(never)
+		for _, m := range others {
+			m.drive.busyUntil = w.now + 500*ms
+		}
+		w.mend(w.machines)
+		w.expectNoCommit(others[0])
+		w.expectAwaited(others[0], winner)
 	})
 }

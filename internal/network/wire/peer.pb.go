@@ -551,6 +551,7 @@ type Pulse struct {
 	Admits        *Start   `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
 	LaterStart    *Start   `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
 	Vouch         *Vouch   `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Epochs        []uint64 `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                     // the base epoch, and each that its log has begun since; none until it has read that
 	Forked        bool     `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                              // the receiver has applied an entry that differs from the sender's
 	TrimDue       uint64   `protobuf:"varint,71,opt,name=trim_due,json=trimDue,proto3" json:"trim_due,omitempty"`             // the position through which a trim waits for the archive to be read again
 	TakesWrites   bool     `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"` // it has a leader, in an epoch that awaits no rejoins
@@ -850,6 +851,13 @@ func (x *Pulse) GetLaterStart() *Start {
 func (x *Pulse) GetVouch() *Vouch {
 	if x != nil {
 		return x.Vouch
+	}
+	return nil
+}
+
+func (x *Pulse) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -2317,7 +2325,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
 	"echoMicros\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xd3\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xeb\n" +
 	"\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
@@ -2365,6 +2373,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vlater_start\x181 \x01(\v2\x10.weir.wire.StartR\n" +
 	"laterStart\x12&\n" +
 	"\x05vouch\x182 \x01(\v2\x10.weir.wire.VouchR\x05vouch\x12\x16\n" +
+	"\x06epochs\x18n \x03(\x06R\x06epochs\x12\x16\n" +
 	"\x06forked\x18F \x01(\bR\x06forked\x12\x19\n" +
 	"\btrim_due\x18G \x01(\x04R\atrimDue\x12!\n" +
 	"\ftakes_writes\x18P \x01(\bR\vtakesWritesJ\x04\b\x06\x10\a\"?\n" +

@@ -1405,6 +1405,7 @@ type Recovery struct {
 	LastTerm      uint64                 `protobuf:"varint,55,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastPosition  uint64                 `protobuf:"varint,56,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	InLog         bool                   `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
+	Entry         *Mark                  `protobuf:"bytes,110,opt,name=entry,proto3" json:"entry,omitempty"` // that began it, if in_log; the entry itself leaves this out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1487,13 @@ func (x *Recovery) GetInLog() bool {
 		return x.InLog
 	}
 	return false
+}
+
+func (x *Recovery) GetEntry() *Mark {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
 }
 
 // Checkpoint is the replicated state as of a log index.
@@ -2442,7 +2450,7 @@ const file_stored_proto_rawDesc = "" +
 	"\awitness\x18\x05 \x01(\tR\awitness\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06folder\x18\x02 \x01(\tR\x06folder\"\xcd\x01\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"\xf4\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2451,7 +2459,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x1b\n" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
-	"\x06in_log\x189 \x01(\bR\x05inLog\"\xbd\x02\n" +
+	"\x06in_log\x189 \x01(\bR\x05inLog\x12%\n" +
+	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xbd\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -2594,25 +2603,26 @@ var file_stored_proto_depIdxs = []int32{
 	1,  // 17: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
 	12, // 18: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
 	13, // 19: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	7,  // 20: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	18, // 21: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	19, // 22: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	27, // 23: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 24: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	23, // 25: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	10, // 26: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	16, // 27: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	14, // 28: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 29: weir.wire.Command.starts:type_name -> weir.wire.Start
-	22, // 30: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	24, // 31: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	24, // 32: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 33: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	1,  // 20: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
+	7,  // 21: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	18, // 22: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	19, // 23: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	27, // 24: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 25: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	23, // 26: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	10, // 27: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	16, // 28: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	14, // 29: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 30: weir.wire.Command.starts:type_name -> weir.wire.Start
+	22, // 31: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	24, // 32: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	24, // 33: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 34: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }

@@ -60,6 +60,8 @@ type Options struct {
 	Tail []*raftpb.Entry
 	// Starts is those that the applied entries have admitted.
 	Starts []*wire.Start
+	// Recoveries is how each epoch of the state began.
+	Recoveries []*wire.Recovery
 }
 
 // Raft is one life of a Raft node. It is driven by the validator's loop.
@@ -89,6 +91,7 @@ type Raft struct {
 	election election
 	campaign campaign
 	proofs   proofs
+	epochs   epochs
 	silences silences
 	thin     thinLinks
 	reads    reads
@@ -109,6 +112,7 @@ func Start(o Options) (*Raft, error) {
 	r.storage.add(o.Tail)
 	r.proofs = proofs{named: map[uint64]*wire.Start{}, admitting: map[uint64]*wire.Start{}}
 	r.noteStarts(o.Starts)
+	r.noteAppliedEpochs(o.Recoveries)
 	r.noteEntries(o.Tail)
 	r.Tail = nil
 	r.spread = spread.New(bulkLanes{o.Peers}, o.SpreadRate, r.stepAppend)

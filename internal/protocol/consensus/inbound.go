@@ -15,7 +15,7 @@ const readContextBytes = 8
 // step takes a Raft message from a trusted peer. Raft checks little of what it
 // is given, and panics at some of it.
 func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedStart uint64) {
-	if !r.takes(from, m) || !r.mayHear(from, m, namedStart) {
+	if !r.takes(from, m) || !r.mayHear(from, m, namedStart) || r.endangersEpoch(from, m) {
 		return
 	}
 	if r.proofs.forgot = r.proofs.forgot || r.provesLoss(m); r.proofs.forgot {
@@ -27,9 +27,10 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedSta
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		r.hearLeader(now, m)
-		if r.storage.unappliedBytes() > MaxUnappliedBytes && len(r.toApply) > 0 {
-			return
+		if r.storage.unappliedBytes() <= MaxUnappliedBytes || len(r.toApply) == 0 {
+			r.takeAppend(m)
 		}
+		return
 	case raftpb.MsgHeartbeat:
 		r.hearLeader(now, m)
 		defer r.announceBase(from, m)

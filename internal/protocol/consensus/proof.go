@@ -49,6 +49,9 @@ func (r *Raft) noteEntries(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		r.last = record.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
 		r.noteStarts(state.StartsIn(e))
+		if began := state.EpochIn(e); began != nil {
+			r.epochs.add(began)
+		}
 	}
 }
 

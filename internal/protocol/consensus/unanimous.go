@@ -77,7 +77,7 @@ func (r *Raft) askForVote(to *peers.Peer, lane wire.Lane, request *raftpb.Messag
 const EpochTerms = 1 << 24
 
 // passUnknownTerms gives a new epoch terms of its own. An absent voter may hold entries of terms that all those present
-// have forgotten, and its log must neither pass for theirs nor outrank it. The random part does the same for a forgotten epoch.
+// have forgotten, and an index and a term must still name one entry. The random part does the same for a forgotten epoch.
 func (r *Raft) passUnknownTerms() {
 	if first := r.last.Term + EpochTerms; r.term < first {
 		r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(first + r.Random.Uint64N(EpochTerms))})

@@ -25,32 +25,25 @@ func (n *Node) soleVoter() bool {
 	return len(conf.GetVotersOutgoing()) == 0 && slices.Equal(conf.GetVoters(), []uint64{n.peers.Self.RaftID})
 }
 
-// checkFork distrusts a peer that has committed what this log has not, and never will.
+// checkFork distrusts a peer that has committed what this log has not, and never will, or has gone on without its epoch.
 // It stops a sole voter, whose log must hold all that anyone has committed.
 func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 	if !n.running() || !p.Trusted() || len(p.Pulse.LogId) == 0 {
 		return false
 	}
 	theirs := p.Pulse.GetApplied().Value()
-	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs) || n.undone(theirs) || n.outranksWithout(p)
+	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs) || n.undone(theirs)
 	// While a committed entry waits to be applied, it may have given others a vote.
 	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.proved() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
-	n.forks.note(p, differs)
-	if !differs && !lacks && !p.Pulse.Forked {
+	parted := n.raft.PartedFrom(p)
+	n.forks.note(p, differs || parted)
+	if !differs && !parted && !lacks && !p.Pulse.Forked {
 		return false
 	}
 	if p.Distrust = "its log has forked from this one"; n.soleVoter() && (differs || lacks) {
 		n.onForgot()
 	}
 	return true
-}
-
-// outranksWithout reports whether this log ends in a later term than a voter knows, yet lacks what that voter has applied.
-// Raft elects no such leader, so the cluster has forgotten that term and gone on. This log would win the next election.
-func (n *Node) outranksWithout(p *peers.Peer) bool {
-	theirs, last := p.Pulse.GetApplied().Value(), n.raft.Last()
-	return theirs.Term <= p.Pulse.Term && p.Pulse.Term < last.Term && n.peers.Votes(p.Name, p.Pulse.RaftId) &&
-		(theirs.Index > last.Index || n.raft.Contradicts(theirs))
 }
 
 // undone reports whether the cluster has gone on without an entry. Unlike its own log, that outlasts a trim.
@@ -60,7 +53,7 @@ func (n *Node) undone(m record.Mark) bool {
 	})
 }
 
-// forks is the members whose applied entries have differed from this validator's. Only the one
+// forks is the members whose applied entries or epochs have differed from this validator's. Only the one
 // that has applied more can see that, so it tells the other.
 type forks struct {
 	// proven has an entry for each, which is true if its latest pulse was the proof.

@@ -60,6 +60,7 @@ func (n *Node) showProof() {
 func (n *Node) hearOfStart(from *peers.Peer) {
 	switch self := &n.peers.Self; {
 	case self.RaftID == 0:
+	case !n.running() && !n.replayNeedsPeers(): // it will soon know whether the peer's log has forked from its own
 	case from.Pulse.LaterStart.Voids(self.Start):
 		n.options.Log.Warn("this data folder has since run on another host, so this one's marker is void", "says", from.Name)
 		n.on(unsettled)

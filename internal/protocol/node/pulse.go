@@ -89,6 +89,7 @@ func (n *Node) pulse() *wire.Pulse {
 	}
 	if n.running() {
 		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
+		pulse.Epochs = n.raft.Epochs()
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
 	if n.holdsLevel() {

@@ -54,7 +54,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	}
 	if len(stored.Starts) > 0 || stored.BeginEpoch != nil {
 		if s.noteStarts(StartsIn(e)); stored.BeginEpoch != nil {
-			s.beginEpoch(stored.BeginEpoch, stored.Rights)
+			s.beginEpoch(EpochIn(e), stored.Rights)
 		}
 		return Applied{}, nil
 	}

@@ -10,16 +10,32 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+// commandIn is nil for an entry that holds none.
+func commandIn(e *raftpb.Entry) *wire.Command {
+	if data, isCommand := record.CommandOf(e); isCommand {
+		if stored := new(wire.Command); proto.Unmarshal(data, stored) == nil {
+			return stored
+		}
+	}
+	return nil
+}
+
+// EpochIn returns the epoch that an entry begins, whether or not it has committed, or nil.
+func EpochIn(e *raftpb.Entry) *wire.Recovery {
+	began := commandIn(e).GetBeginEpoch()
+	if began != nil {
+		began.Entry = &wire.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
+	}
+	return began
+}
+
 // StartsIn returns the starts that an entry admits, whether or not it has committed.
 func StartsIn(e *raftpb.Entry) []*wire.Start {
-	var stored wire.Command
-	if data, isCommand := record.CommandOf(e); !isCommand || proto.Unmarshal(data, &stored) != nil {
-		return nil
-	}
-	for _, start := range stored.Starts {
+	starts := commandIn(e).GetStarts()
+	for _, start := range starts {
 		start.Entry = &wire.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
 	}
-	return stored.Starts
+	return starts
 }
 
 // noteStarts keeps the latest start of each Raft ID that is in use.
