@@ -1520,6 +1520,7 @@ type Grant struct {
 	Backlog           *Amount `protobuf:"bytes,14,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Slack             bool    `protobuf:"varint,15,opt,name=slack,proto3" json:"slack,omitempty"`
 	Epoch             uint64  `protobuf:"varint,55,opt,name=epoch,proto3" json:"epoch,omitempty"` // in which the session's writes commit; release 0.4.0 gives none
+	Level             uint32  `protobuf:"varint,85,opt,name=level,proto3" json:"level,omitempty"` // the log's; likewise
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1725,6 +1726,13 @@ func (x *Grant) GetSlack() bool {
 func (x *Grant) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Grant) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -2422,7 +2430,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xba\x06\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xd0\x06\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -2453,7 +2461,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x13commit_delay_micros\x18\r \x01(\x03R\x11commitDelayMicros\x12+\n" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
 	"\x05slack\x18\x0f \x01(\bR\x05slack\x12\x14\n" +
-	"\x05epoch\x187 \x01(\x04R\x05epochJ\x04\b\x14\x10\x15\"\xca\x02\n" +
+	"\x05epoch\x187 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05level\x18U \x01(\rR\x05levelJ\x04\b\x14\x10\x15\"\xca\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +

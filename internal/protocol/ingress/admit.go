@@ -75,6 +75,8 @@ func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *s
 		in.refuse(c, api.Reason(session.grant.Stop), results)
 	case !in.inEpoch(c, s):
 		in.refuseForEpoch(c, s)
+	case in.State.Cluster().GetKeysSuspended(): // by an epoch that began after the key was found
+		results[c.at] = keysSuspended
 	default:
 		room := session.room(passed.all)
 		room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1

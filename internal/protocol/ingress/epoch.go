@@ -33,9 +33,18 @@ func (in *Ingress) inEpoch(c *candidate, s *scratch) bool {
 	case named != 0 || in.sessionEpoch() == 0:
 		return false
 	case s.screened == 0: // a forgery must not hold the level back
-		return in.State.Level() < record.Level4
+		return in.level() < record.Level4
 	}
-	return in.State.Tolerates(api.OutdatedEpoch, c.gateway.Name)
+	return in.tolerates(api.OutdatedEpoch, c.gateway.Name)
+}
+
+// level is the log's, which the leader may know before this validator has applied it.
+func (in *Ingress) level() record.Level {
+	return max(in.State.Level(), record.Level(in.lastGrant.GetLevel()))
+}
+
+func (in *Ingress) tolerates(what api.Outdated, gateway string) bool {
+	return in.level() < record.Level4 && in.State.Tolerates(what, gateway)
 }
 
 func (in *Ingress) refuseForEpoch(c *candidate, s *scratch) {

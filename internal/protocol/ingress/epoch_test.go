@@ -44,3 +44,21 @@ func TestAWriteIsAcceptedOnlyInTheEpochThatItMeans(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatAreSuspendedDuringARequestSignNothing(t *testing.T) {
+	r := newRig(t, 10)
+	r.Refresh = func() bool {
+		r.State.Cluster().Epoch, r.State.Cluster().KeysSuspended = 9, true
+		return true
+	}
+	known := api.Write{Gateway: "shop", ID: api.ID{1}, Epoch: 9}
+	signature := r.signer.Sign(known.AppendSigned(nil, api.LogID{}))
+	known.Signature = signature[:]
+	stranger := known
+	stranger.Gateway = "stranger"
+	results := make([]api.Result, 3)
+	r.Submit([]api.Write{known, stranger, known}, results, func() {})
+	for i := range results {
+		want(t, &results[i], api.Refused, api.CatchingUp)
+	}
+}

@@ -13,25 +13,27 @@ import (
 var retiredKey = invalid(api.RetiredKey, "key_version",
 	"this key has been retired or revoked; an earlier attempt may have committed, so send the same ID under the gateway's newest key")
 
+var keysSuspended = api.Result{
+	Outcome: api.Refused, Reason: state.ErrKeysSuspended.Reason, RetryAfterMS: state.ErrKeysSuspended.RetryAfterMS, Message: state.ErrKeysSuspended.Message,
+}
+
 // identify checks each write's form and finds its gateway and key.
 func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
-	refreshed, current, suspended := false, false, in.State.Cluster().GetKeysSuspended()
+	refreshed, current := false, false
 	for i := range writes {
 		w := &writes[i]
 		if !wellFormed(w, &results[i]) {
 			continue
 		}
-		if refusal := state.ErrKeysSuspended; suspended {
-			results[i] = api.Result{Outcome: api.Refused, Reason: refusal.Reason, RetryAfterMS: refusal.RetryAfterMS, Message: refusal.Message}
-			continue
-		}
 		version := max(w.KeyVersion, 1)
 		g := in.State.Gateways.ByName(w.Gateway)
-		if (g == nil || g.Key(version) == nil) && !refreshed {
+		if (g == nil || g.Key(version) == nil) && !refreshed && !in.State.Cluster().GetKeysSuspended() {
 			refreshed, current = true, in.Refresh()
 			g = in.State.Gateways.ByName(w.Gateway)
 		}
 		switch {
+		case in.State.Cluster().GetKeysSuspended():
+			results[i] = keysSuspended
 		case g != nil && version <= g.Retired:
 			results[i] = retiredKey
 		case w.Void && in.State.Level() < record.Level4:

@@ -337,6 +337,9 @@ func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
 	if want(t, send(old, 7, 0), "", ""); r.State.TakeTolerated() == nil {
 		t.Error("it does not hold the level back")
 	}
+	r.grant.Level = uint32(record.Level4) // which this validator has yet to apply
+	r.give()
+	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
 	r.State.Cluster().RaisedLevel = uint32(record.Level4)
 	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
 	want(t, send(old, 7, 1), "", "") // once it is upgraded

@@ -26,7 +26,7 @@ func (in *Ingress) screenOldOutbox(s *scratch) {
 		in.sendsUnmarkedIDs[g.Number] = report.Source
 		return
 	}
-	if in.State.Tolerates(api.OutdatedOutbox, g.Name) {
+	if in.tolerates(api.OutdatedOutbox, g.Name) {
 		return
 	}
 	for _, c := range s.candidates {

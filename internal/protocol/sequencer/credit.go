@@ -115,7 +115,8 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		session.mayHold = session.mayHold.Most(ceiling)
 	}
 	grant := &wire.Grant{
-		Session: session.id, Epoch: s.State.Cluster().GetEpoch(), Number: session.grants, Receipts: session.receipts,
+		Epoch: s.State.Cluster().GetEpoch(), Level: uint32(s.State.Level()),
+		Session: session.id, Number: session.grants, Receipts: session.receipts,
 		Ceiling: wire.AmountOf(session.ceiling), Carried: wire.AmountOf(session.carried()), Stop: c.stop,
 		LookupBytes: session.aside.Bytes, Backlog: wire.AmountOf(s.backlog()),
 	}
