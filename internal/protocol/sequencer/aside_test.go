@@ -113,3 +113,18 @@ func TestTheFirstWriteOfASequenceIsNeverOutOfOrder(t *testing.T) {
 		t.Fatalf("it was told %q", told)
 	}
 }
+
+func TestARequestDoesNotOvertakeOneThatWaitsForCredit(t *testing.T) {
+	c := newScript(t)
+	c.send("b", c.windowsOf(2, 1.5)...)
+	c.doubtful = true
+	c.forwardChain("a", 1, 0, charge)
+	c.work()
+	c.doubtful = false
+	c.forwardChain("a", 1, 1, refund)
+	c.work()
+	c.commitAll()
+	if all := slices.Concat(c.log...); all[len(all)-2].ID != charge.ID || all[len(all)-1].ID != refund.ID {
+		t.Fatal("the log does not end with the charge and then its refund")
+	}
+}
