@@ -22,6 +22,7 @@ type Gateway struct {
 	calls    calls
 	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 	source   atomic.Uint32                                 // see NameOutbox
+	asOld    atomic.Bool                                   // see SendAsOldOutbox
 
 	reportClock reportClock
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
@@ -131,6 +132,9 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil //nolint:nilerr // the results say it, and the caller reads its own context
 	}
 	report := g.report()
+	if g.asOld.Load() {
+		report.TimeUS = 0
+	}
 	writes[0].Outbox = report
 	began := time.Now()
 	results, epoch, err := g.client.submit(ctx, call, order, writes)
@@ -218,3 +222,7 @@ func (g *Gateway) checkLog(ctx context.Context, call uint64, waiting []outgoing)
 	}
 	return err
 }
+
+// SendAsOldOutbox leaves the time out of the reports that go with writes. Validators then treat the IDs of
+// an outbox of release 0.4.0 as if it sent them itself, and refuse them from level 4 on. Only package outbox needs it.
+func (g *Gateway) SendAsOldOutbox(on bool) { g.asOld.Store(on) }

@@ -41,4 +41,5 @@ It stored no time, so the derived ID cannot be worked out.
 ## What no design can close
 
 - **A caller dates an old transfer after the upgrade,** and repeats it at a folder that lacks it. That request is byte for byte a new transfer's. A margin only moves the line, and turns down as many new transfers.
-- **A caller puts one transfer at an old outbox and a new one, below level 4.** The old one may commit it after the new one has, through validators of 0.4.0, so no new code sees it. The new one could only refuse to send until level 4, but outboxes must upgrade first.
+
+One transfer at both an old outbox and a new one was first listed here too. That was wrong: [the new one now waits](old-and-new-outboxes.md).

@@ -55,7 +55,10 @@ func (r *recovery) run(ctx context.Context) error {
 	if held.RecoverFrom != 0 {
 		kept = min(kept, held.RecoverFrom-1)
 	}
-	if err := r.store.do(func(t *tx) { t.RecoverFrom, t.Lineage.From = kept+1, min(t.Lineage.From, kept+1) }); err != nil {
+	err = r.store.do(func(t *tx) {
+		t.RecoverFrom, t.Lineage.From, t.Upgrade.CheckedAt = kept+1, min(t.Lineage.From, kept+1), min(t.Upgrade.CheckedAt, kept+1)
+	})
+	if err != nil {
 		return err
 	}
 	// This log may be from another backup, which holds what was lost, or remembers more.

@@ -64,6 +64,10 @@ type Config struct {
 	// Unordered lets later transfers pass one that is too large for a proxy. Otherwise
 	// they wait, so that all commit in the order in which they were accepted.
 	Unordered bool
+	// OldOutboxesStopped is your word that all of the gateway's outboxes of release 0.4.0 stopped for good before its first later
+	// one started. New transfers then need not wait for the log to reach level 4. It is off because no program can check that, and
+	// an old outbox would pay a transfer a second time. Turn it on for the upgrade, once it is true. See journal/old-and-new-outboxes.md.
+	OldOutboxesStopped bool
 
 	// MaxBytes limits all that the outbox holds: payloads, and about 200 bytes for
 	// each reference. Past it, Put refuses.

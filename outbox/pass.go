@@ -110,6 +110,9 @@ func (p *pass) claim(t *tx, after rowKey, b *batch) rowKey {
 		return t.LastKey
 	}
 	for _, r := range rows {
+		if !r.key.inherited() && p.awaitsUpgrade.Load() { // and none after it is
+			return t.LastKey
+		}
 		if payload := t.payload(r); payload != nil {
 			c := &claim{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
 			c.OnCommit = func(*client.Entry) { p.note(c.verdict()) }

@@ -36,6 +36,8 @@ type sender struct {
 	revived atomic.Bool
 	// takesVoids is whether the log's level was high enough, when it was last heard.
 	takesVoids atomic.Bool
+	// awaitsUpgrade means that no derived ID may be sent yet; see takeOver.
+	awaitsUpgrade atomic.Bool
 
 	newTransfer, newVoid, voidsChanged, newEpoch chan struct{}
 	// reportDue calls for a report, which no write may be there to carry.
@@ -72,6 +74,9 @@ func (s *sender) run(ctx context.Context) {
 		err := s.followEpoch(ctx)
 		if err == nil {
 			err = s.checkUpgrade(ctx)
+		}
+		if err == nil {
+			err = s.takeOver(ctx)
 		}
 		switch {
 		case ctx.Err() != nil:

@@ -37,6 +37,8 @@ type Status struct {
 	Full bool `json:"full"`
 	// Forgot is whether damage has made it forget transfers, and the notice of that still stands.
 	Forgot bool `json:"forgot,omitempty"`
+	// AwaitsUpgrade is whether new transfers wait for the log to reach level 4; see Config.OldOutboxesStopped.
+	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
 	// Pace is the cluster's latest limit in writes a second, or zero for none.
 	Pace float64 `json:"pace"`
 
@@ -74,12 +76,15 @@ func (o *Outbox) Status() Status {
 	status.Forgot = forgot != nil
 	report(forgot)
 	report(o.sender.health.problem(held, attempts))
+	if status.AwaitsUpgrade = o.sender.awaitsUpgrade.Load(); status.AwaitsUpgrade {
+		report(errAwaitsUpgrade)
+	}
 	noRoom := o.checkRoom(held, min(api.MaxPayloadBytes, o.cfg.MaxBytes/16))
 	status.Full = noRoom != nil
 	report(noRoom)
 	if held.Lost > 0 {
 		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged or unreadable, or had gone when a recovery undid them, "+
-			"or release 0.4.0 took them after the log's upgrade; put them again", held.Lost))
+			"or release 0.4.0 took them and they were not sent before the log's upgrade; put them again", held.Lost))
 	}
 	if held.Conflict > 0 {
 		report(fmt.Errorf("%d transfers were not paid, since the log holds other payloads under their names", held.Conflict))

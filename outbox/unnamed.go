@@ -3,19 +3,16 @@ package outbox
 import (
 	"cmp"
 	"context"
-	"time"
 )
 
-// holdUnnamed is for the rows that an earlier release accepted after the log's upgrade. Any other outbox would pay
+// holdUnnamed is for rows of an earlier release that were not sent before the log's upgrade. Any other outbox would pay
 // their repeats under derived IDs, so their old IDs must stay unused. The derived ID needs the transfer's time,
 // which that release did not store. So each is Lost until its caller gives that, unless its reference has a time.
-func (s *sender) holdUnnamed(ctx context.Context, upgradedAt time.Time) error {
-	late := func(r record) bool {
-		return r.key().inherited() && r.state() != TooOld && !r.has(unnamedBit) && r.acceptedAt().After(upgradedAt)
-	}
+func (s *sender) holdUnnamed(ctx context.Context, late func(record) bool) error {
+	u := s.store.summary().Upgrade
 	err := s.revise(ctx, unsettled(late), func(ctx context.Context, r row) (row, error) {
 		v, err := s.lookUp(ctx, &r) // a fast clock may have dated one that was sent in time
-		if r.unnamed = v.position == 0; !r.unnamed {
+		if r.unnamed = v.state == "" || v.position == 0 && !u.withheld(r.key); !r.unnamed {
 			return r.with(v, s.store.now()), err
 		} else if r.State == Waiting {
 			r = r.in(Lost)
@@ -45,7 +42,7 @@ func (t *tx) name(old row, name Name) row {
 		return old
 	}
 	next := old.in(Cancelling)
-	switch barred := t.Upgrade.bars(name); {
+	switch barred := t.Upgrade.bars(name) && !t.Upgrade.withheld(old.key); {
 	case barred && old.State == Lost: // it may have been a repeat already when this folder took it
 		next = old.in(TooOld)
 		next.unnamed = false

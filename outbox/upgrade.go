@@ -23,13 +23,21 @@ const (
 
 // upgrade is what the store knows of the transfers that earlier releases have paid.
 type upgrade struct {
-	// Since is when this release first ran on the folder. The gateway's earlier outboxes had stopped by then.
+	// Since is when this release first ran on the folder. handover.go deals with earlier outboxes that ran past it.
 	Since time.Time `json:"since,omitzero"`
 	// A name that was created at or before Barred, and has no row, may be one of theirs.
 	Barred time.Time `json:"barred,omitzero"`
 	// Checked means that Barred allows for what the log holds. Until then nothing is sent.
 	Checked bool `json:"checked,omitempty"`
+	// CheckedAt is the log's next position at that check, if it was below voidLevel.
+	CheckedAt uint64 `json:"checked_at,omitempty"`
+	// TookOver is the log's api.Info.UpgradedAt, once the rows allow for what was paid until then.
+	TookOver time.Time `json:"took_over,omitzero"`
+	// The unnamed rows through Withheld were accepted before the log's upgrade.
+	Withheld rowKey `json:"withheld,omitzero"`
 }
+
+func (u *upgrade) withheld(key rowKey) bool { return !later(key, u.Withheld) }
 
 func (u *upgrade) bars(name Name) bool { return !name.Created.After(u.Barred) }
 
@@ -109,6 +117,14 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 			return err
 		}
 	}
+	var checkedAt uint64
+	if info.Level < voidLevel {
+		end, err := s.gateway.CheckIn(ctx)
+		if err != nil {
+			return err
+		}
+		checkedAt = end.Last + 1
+	}
 	held = s.store.summary()
 	barred := held.Upgrade.Since
 	switch {
@@ -132,7 +148,10 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 		}
 	}
 	if info.Level >= voidLevel {
-		if err := s.holdUnnamed(ctx, info.UpgradedAt.Add(-held.Lag)); err != nil {
+		late := func(r record) bool {
+			return r.key().inherited() && r.state() != TooOld && !r.has(unnamedBit) && r.acceptedAt().After(info.UpgradedAt.Add(-held.Lag))
+		}
+		if err := s.holdUnnamed(ctx, late); err != nil {
 			return err
 		}
 	}
@@ -142,15 +161,17 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 		}
 		return !r.key().created().After(barred)
 	}
-	err = s.revise(ctx, unsettled(mayBeRepeat), func(ctx context.Context, r row) (row, error) {
-		v, err := s.lookUp(ctx, &r)
-		v.state = cmp.Or(v.state, TooOld)
-		return r.with(v, s.store.now()), err
-	})
-	if err != nil {
+	if err := s.revise(ctx, unsettled(mayBeRepeat), s.findOrGiveUp); err != nil {
 		return err
 	}
-	return s.store.do(func(t *tx) { t.Upgrade.Checked, t.oldFacts = true, oldFacts{} })
+	return s.store.do(func(t *tx) { t.Upgrade.Checked, t.Upgrade.CheckedAt, t.oldFacts = true, checkedAt, oldFacts{} })
+}
+
+// findOrGiveUp makes a row TooOld, unless the log holds its ID.
+func (s *sender) findOrGiveUp(ctx context.Context, r row) (row, error) {
+	v, err := s.lookUp(ctx, &r)
+	v.state = cmp.Or(v.state, TooOld)
+	return r.with(v, s.store.now()), err
 }
 
 // unsettled is a source for revise, of some of the rows that the log is not known to hold.
@@ -239,6 +260,8 @@ type search struct {
 	from  uint64
 	own   []span // which need no asking
 	level uint32 // the log's
+	// excuse, if it is set, may let the search go on past an ID that it has found.
+	excuse func(api.ID) (bool, error)
 }
 
 // findStranger looks for one that has no row here. If there can be none, it returns the time after which that is sure.
@@ -259,7 +282,11 @@ func (s *sender) findStranger(ctx context.Context, q search) (known time.Time, f
 			return after, false, err
 		}
 		if stored == nil && oldids.Marked(answer.ID) {
-			return after, true, nil
+			if q.excuse == nil {
+				return after, true, nil
+			} else if excused, err := q.excuse(answer.ID); err != nil || !excused {
+				return after, true, err
+			}
 		}
 		if answer.Trimmed && key.issued().After(after) { // it may stand for any that were earlier, and hide later ones
 			after = key.issued()

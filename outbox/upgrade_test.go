@@ -22,8 +22,10 @@ type oldFolder struct {
 	rows []outbox.OldRow
 }
 
+// onAnOldLog is for upgrades in which the old outboxes stop first. Those in handover_test.go have no such word.
 func onAnOldLog(t *testing.T, run func(s *shop, old *oldFolder)) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cfg.OldOutboxesStopped = true
 		s.log.Downgrade()
 		run(s, &oldFolder{shop: s, tag: 1})
 	})
@@ -226,7 +228,7 @@ func TestNoWrongClockPaysAReferenceFromBeforeTheUpgradeAgain(t *testing.T) {
 				inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
 					s.log.Downgrade()
 					paid := (&oldFolder{shop: s, tag: 1}).take("paid", outbox.Committed)
-					if upgraded {
+					if s.cfg.OldOutboxesStopped = !upgraded; upgraded {
 						s.log.Upgrade()
 					}
 					s.log.SetDown(true)

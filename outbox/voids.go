@@ -14,11 +14,17 @@ const voidLevel = 4
 
 func (s *sender) noteLevel(info api.Info) {
 	s.takesVoids.Store(info.Level >= voidLevel)
-	pause.Wake(s.voidsChanged)
+	if pause.Wake(s.voidsChanged); info.Level >= voidLevel && s.awaitsUpgrade.Load() {
+		pause.Wake(s.newEpoch) // which has the sender begin again
+	}
 }
 
 // sendVoids sends those of the first rows that are Cancelling, or waits for one.
 func (s *sender) sendVoids(ctx context.Context) error {
+	if s.awaitsUpgrade.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	var claims []*claim
 	err := s.store.do(func(t *tx) {
 		for _, r := range t.inState(Cancelling, rowKey{}, min(s.claimLimit(), stepRows)) {

@@ -71,6 +71,8 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.Var(&o.keep, "keep", "how long to keep a committed payload, for a restore; longer if the log's backup lacks it")
 	flags.Var(&o.maxAge, "max-age", "refuse a new transfer that was created longer ago; at most as long as the log remembers IDs")
 	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")
+	flags.BoolVar(&o.config.OldOutboxesStopped, "old-outboxes-stopped", false,
+		"send without waiting for the log's upgrade; only if the gateway's outboxes of 0.4.0 all stopped before its first new one started")
 	cmd.AddCommand(newOutboxInitCommand())
 	return cmd
 }

@@ -229,6 +229,7 @@ components:
         max_bytes: {$ref: "#/components/schemas/Count"}
         full: {type: boolean}
         forgot: {type: boolean, description: "Damage has made the outbox forget transfers, and the notice of that still stands."}
+        awaits_upgrade: {type: boolean, description: New transfers wait for the log to reach level 4.}
         pace: {type: number, description: The cluster's limit in writes a second. Zero is no limit.}
         problems: {type: array, items: {type: string}, description: Empty if the outbox is healthy.}
     Error:

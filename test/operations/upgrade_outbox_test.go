@@ -43,7 +43,7 @@ type oldOutbox struct {
 func (s *oldSite) newOldOutbox(gateway string, ordered bool) *oldOutbox {
 	o := &oldOutbox{
 		site: s, keyFile: filepath.Join(s.t.TempDir(), "key"),
-		config: outbox.Config{Dir: s.t.TempDir(), Key: seededKey(gateway, 1), Unordered: !ordered},
+		config: outbox.Config{Dir: s.t.TempDir(), Key: seededKey(gateway, 1), Unordered: !ordered, OldOutboxesStopped: true},
 	}
 	s.must(client.SaveKey(o.keyFile, o.config.Key))
 	s.must(s.AddGateways(s.context(), []api.NewGateway{{Name: gateway, PublicKey: o.config.Key.PublicKey(), Weight: 0.05}}))
@@ -68,6 +68,9 @@ func (o *oldOutbox) start(flags ...string) { o.startAs(o.site.old, flags...) }
 
 func (o *oldOutbox) startAs(program string, flags ...string) {
 	s := o.site
+	if program != s.old && o.config.OldOutboxesStopped {
+		flags = append(flags, "--old-outboxes-stopped")
+	}
 	cmd := s.oldCommand(s.t.Context(), append([]string{
 		"outbox", "--dir", o.config.Dir, "--key", o.keyFile, "--listen", o.listen, fmt.Sprint("--ordered=", !o.config.Unordered),
 	}, flags...)...)
