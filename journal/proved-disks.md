@@ -84,6 +84,7 @@ The model has no epochs, learners or damaged entries. The simulation has those.
 - **The leap of terms could not go wholly.** When an operator goes on without a voter, that voter may hold entries of a term that the rest have forgotten, and their next election would use it again. Only such an election now skips terms. The epoch also records where it began, so that the voter's lost writes show after a trim.
 - **The epoch must be in the term's first entry.** As the second, the first could override the absent voter's log and the leader then die.
 - **A wiped voter must count as present,** or one lost disk and a power cut would need an operator. So must one that cannot read its folder back, which a random seed found. Our first timer for that fired before the first tick, so a healthy voter was excused and a term was won twice. A directed case caught it.
+- **A marker that contradicted its folder only made it unproved.** So a majority that went back beside their markers elected a leader, and lost writes in the same epoch. Such a folder now counts as lost data. A flag in the folder outlasts a reboot. A third word in the marker outlasts a second snapshot, and lets the original folder undo the rollback. We compare counters and not runs, or a volume that returns from another host would count as lost.
 - **A leader kept two lists of starts,** and did nothing for an elected one that came back after a later one. One seed in 2,500 hung on that. Now there is one list.
 - **A rolled-back voter often cannot keep its Raft ID,** since the library never lowers what a follower has acknowledged. It then retires the ID, but only after it has been admitted.
 - **A leader with a damaged entry could not get it mended,** since its followers could not learn that their copies had committed. One seed in 4,000 hung on that. A peer now gives any entry for a repair, which checks the index and term.

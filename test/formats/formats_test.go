@@ -61,6 +61,7 @@ func TestSamplesStillOpen(t *testing.T) {
 		t.Run(filepath.Base(set)+"/data", func(t *testing.T) {
 			c := start(t)
 			must(t, c.Wipe(0))
+			must(t, c.Reboot(0)) // the marker is another log's
 			must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
 			weir(t, "verify", c.DataDir(0))
 			weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
@@ -75,6 +76,7 @@ func TestSamplesStillOpen(t *testing.T) {
 func continueBackup(t *testing.T, set string) {
 	c, backup := start(t), copyOf(t, set, "backup")
 	must(t, c.Wipe(0))
+	must(t, c.Reboot(0)) // the marker is another log's
 	must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
 	admit(t, c.DataDir(0), c.Token())
 	weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")

@@ -79,6 +79,7 @@ func TestTombstonesStillOpen(t *testing.T) {
 	for _, set := range setsWith(t, "horizon") {
 		c := start(t)
 		must(t, c.Wipe(0))
+		must(t, c.Reboot(0)) // the marker is another log's
 		must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "horizon"))))
 		admit(t, c.DataDir(0), c.Token())
 		weir(t, "verify", c.DataDir(0))

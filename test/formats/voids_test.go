@@ -44,6 +44,7 @@ func TestSampleVoidsStillHoldTheirIDs(t *testing.T) {
 	for _, set := range setsWith(t, voidsSample) {
 		c := start(t)
 		must(t, c.Wipe(0))
+		must(t, c.Reboot(0)) // the marker is another log's
 		must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, voidsSample))))
 		admit(t, c.DataDir(0), c.Token())
 		weir(t, "verify", c.DataDir(0))

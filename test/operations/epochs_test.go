@@ -100,6 +100,7 @@ func (s *shop) putBack(folder string) {
 	s.t.Helper()
 	s.wiped()
 	s.must(os.CopyFS(s.DataDir(0), os.DirFS(folder)))
+	s.must(s.Reboot(0)) // or the marker would show that the folder has gone back
 }
 
 func (s *shop) resume() {

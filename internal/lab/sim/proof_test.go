@@ -7,7 +7,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	datafolder "github.com/weirlog/weir/internal/operator/folder"
 )
 
 // The first cases here are the counterexamples of test/model, one for each clause. The run's own checks show any loss.
@@ -269,10 +268,8 @@ func TestVouchingForOldCopiesProvesNothing(t *testing.T) {
 		w.stopForWork(w.machines)
 		for _, m := range moved {
 			m.restoreIntoEmpty()
-			if err := datafolder.Vouch(m.drive.disk, m.name, w.simulated()); err != nil {
-				w.failf("vouching for %s: %v", m, err)
-			}
-			m.spoil(true)
+			m.reboot() // or the marker would show that the copy is old
+			m.vouchForFolder()
 		}
 		w.isolate(moved...)
 		w.expectNoCommit(moved[0])

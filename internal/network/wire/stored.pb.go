@@ -155,7 +155,8 @@ type Local struct {
 	// The last process that used the folder, and the one whose marker that had found. See marker.Match.
 	Run           uint64 `protobuf:"varint,45,opt,name=run,proto3" json:"run,omitempty"`
 	PreviousRun   uint64 `protobuf:"varint,46,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
-	Start         *Start `protobuf:"bytes,47,opt,name=start,proto3" json:"start,omitempty"` // void unless the marker matches
+	Start         *Start `protobuf:"bytes,47,opt,name=start,proto3" json:"start,omitempty"`                         // void unless the marker matches
+	WentBack      bool   `protobuf:"varint,120,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a marker has shown that the folder is an old one, and no proof has made up for that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +266,13 @@ func (x *Local) GetStart() *Start {
 		return x.Start
 	}
 	return nil
+}
+
+func (x *Local) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
 }
 
 // Start is a stretch of a Raft ID's life in which it has forgotten nothing. It lasts through
@@ -2331,7 +2339,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc4\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xe1\x02\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -2343,7 +2351,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x13age_clock_unix_nano\x18\x16 \x01(\x03R\x10ageClockUnixNano\x12\x10\n" +
 	"\x03run\x18- \x01(\x04R\x03run\x12!\n" +
 	"\fprevious_run\x18. \x01(\x04R\vpreviousRun\x12&\n" +
-	"\x05start\x18/ \x01(\v2\x10.weir.wire.StartR\x05startJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"W\n" +
+	"\x05start\x18/ \x01(\v2\x10.weir.wire.StartR\x05start\x12\x1b\n" +
+	"\twent_back\x18x \x01(\bR\bwentBackJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"W\n" +
 	"\x05Start\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +

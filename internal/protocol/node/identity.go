@@ -30,6 +30,8 @@ type identity struct {
 	forked bool
 	// doubt is set from when a garbled tail is cut off the log until a leader has made up for it.
 	doubt bool
+	// wentBack is set from when the marker shows that the folder is an old one until it is proved.
+	wentBack bool
 }
 
 func (n *Node) loadIdentity(found logstore.Recovery) error {
@@ -68,7 +70,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 
 func (n *Node) local(id uint64) []byte {
 	local, err := (&wire.Local{
-		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked,
+		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, WentBack: n.identity.wentBack,
 		Run: n.peers.Self.Run, PreviousRun: n.previousRun, Start: n.peers.Self.Start,
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()),
 	}).Encode()
@@ -102,7 +104,7 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.on(unsettled)
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, doubt: n.identity.doubt}
+	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, doubt: n.identity.doubt, wentBack: n.identity.wentBack}
 
 	id := wire.RaftID(n.options.Random.Uint64())
 	n.peers.Self.Start = n.newStart(id).At(&wire.Mark{}) // it has promised nothing

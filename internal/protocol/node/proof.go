@@ -14,19 +14,24 @@ import (
 func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery) {
 	marker, self := n.options.Marker, &n.peers.Self
 	rebooted := marker.Blank()
+	// The folder may have been proved since it saved this, unless only under an ID that a vouch would take back.
+	n.identity.wentBack = local.WentBack && (local.MovedId != 0 || !local.Start.ProvedBy(n.log.Last()))
+	n.identity.wentBack = n.identity.wentBack || marker.Ahead(found.State.Counter)
 	n.previousRun = marker.Match(local.Run, local.PreviousRun, found.State.Counter)
 	matched := n.previousRun != 0
 	if self.Start = local.Start; !matched {
 		marker.Clear()
 		self.Start = n.newStart(local.RaftId)
 	}
-	if last := n.log.Last(); n.options.TrustOwnDisk && (matched || rebooted) && !found.Doubt && !self.Start.ProvedBy(last) {
+	if last := n.log.Last(); n.trustsDisk() && (matched || rebooted) && !found.Doubt && !self.Start.ProvedBy(last) {
 		self.Start = self.Start.At(wire.MarkOf(last))
 	}
-	if !matched && !rebooted && local.Run != 0 {
-		n.options.Log.Warn("the data folder is not as this host last left it, and may be a snapshot", "counter", found.State.Counter, "marker", marker.Counter())
+	if n.identity.wentBack && !matched && local.RaftId != 0 {
+		n.options.Log.Warn("the data folder is older than this host last left it, so it counts as having lost data")
 	}
 }
+
+func (n *Node) trustsDisk() bool { return n.options.TrustOwnDisk && !n.identity.wentBack }
 
 func (n *Node) newStart(raftID uint64) *wire.Start {
 	return &wire.Start{RaftId: raftID, Id: n.options.Random.Uint64() | 1}
@@ -43,9 +48,15 @@ func (n *Node) proved() bool {
 // Unproved reports whether the validator may be on an old disk, and so serves no records. Any goroutine may call it.
 func (n *Node) Unproved() bool { return n.unproved.Load() }
 
-// showProof keeps Unproved up to date.
+// showProof keeps Unproved up to date, and forgets a rollback that has been made up for.
 func (n *Node) showProof() {
-	switch unproved := !n.proved(); {
+	unproved := !n.proved()
+	// A new Raft ID is proved from the first, which makes up for nothing until the cluster lists it.
+	if !unproved && n.running() && n.peers.Roster().Member(n.options.Name).Has(n.peers.Self.RaftID) {
+		n.identity.wentBack = false
+		n.options.Marker.Settle()
+	}
+	switch {
 	case n.unproved.Load() == unproved:
 	case unproved:
 		n.unproved.Store(true)

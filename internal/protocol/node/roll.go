@@ -76,9 +76,10 @@ func (a *attendance) add(m *wire.Member, pulse *wire.Pulse) {
 	}
 }
 
-// lostData is true of a log with a damaged end, and of a folder that the peers have failed to mend, which only a leader can replace.
+// lostData is true of a log with a damaged end, and of a folder that the peers have failed to mend, which only a leader can
+// replace. It is true of a folder that has gone back too, once that can vote, so that the others wait for what it does hold.
 func (n *Node) lostData() bool {
-	return n.identity.doubt || !n.stuckSince.IsZero() && n.tickedAt.Sub(n.stuckSince) > repairPatience
+	return n.identity.doubt || n.identity.wentBack && n.running() || !n.stuckSince.IsZero() && n.tickedAt.Sub(n.stuckSince) > repairPatience
 }
 
 func (n *Node) noteStuck(now time.Time) {
@@ -120,7 +121,7 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 	if !onRoll || !a.needsAll() || !a.enoughPresent() || a.mostHaveLost() || a.ahead != "" || m.peers.Roster().GetIndex() > m.raft.Last().Index {
 		return nil
 	}
-	if len(a.missing) == 0 && (!a.sole || m.options.TrustOwnDisk) {
+	if len(a.missing) == 0 && (!a.sole || m.trustsDisk()) {
 		return &consensus.Roll{Starts: a.present}
 	}
 	if v := m.vouchedWithout(now, a.missing); v != nil && m.State.Level() >= record.Level4 {
@@ -141,19 +142,19 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		goOn = "`weir vouch --without " + strings.Join(a.missing, ",") + "`"
 	}
 	if goOn = "run " + goOn + " on this host, which begins an epoch, since writes may be lost"; n.State.Level() < record.Level4 {
-		goOn = "start once with `trust_own_disk: true`, if this disk is surely no snapshot"
+		goOn = "start once with `trust_own_disk: true`, if this disk is surely no snapshot, and otherwise see `weir recover`"
 	}
 	switch {
 	case !a.needsAll() || !a.enoughPresent():
 		return "", nil
 	case a.mostHaveLost():
-		return "a majority of the voters have lost data or the end of their logs, so a write may be lost, and they wait for `weir recover`", nil
+		return "a majority of the voters have lost data or gone back to old folders, so a write may be lost, and they wait for `weir recover`", nil
 	case len(a.missing) > 0:
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing
 	case slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return p.Pulse.Start == nil }):
 		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade the rest", nil
-	case a.sole && !n.options.TrustOwnDisk:
+	case a.sole && !n.trustsDisk():
 		return "it is the only voter, and nothing shows that its disk is not an old snapshot. To go on, " + goOn, []string{n.options.Name}
 	}
 	return "", nil

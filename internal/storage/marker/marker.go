@@ -2,7 +2,10 @@
 // folder has come. No snapshot of a disk holds it, so a folder that it matches is not an old copy.
 package marker
 
-import "sync/atomic"
+import (
+	"cmp"
+	"sync/atomic"
+)
 
 // Marker is mapped onto a file in tmpfs, so a change costs one store and no system call.
 // Its layout is that file's format. The zero value is what a reboot leaves.
@@ -11,6 +14,8 @@ type Marker struct {
 	run atomic.Uint64
 	// counter is that of the last sync which anyone may have been told of.
 	counter atomic.Uint64
+	// owed is the counter of the last proved folder, from when another is found in its place until that one is proved.
+	owed atomic.Uint64
 }
 
 // Blank reports whether it speaks for no folder.
@@ -28,8 +33,15 @@ func (m *Marker) Match(run, previousRun, counter uint64) uint64 {
 	return 0
 }
 
+// Ahead reports whether a folder with this counter lacks syncs that were made on this host.
+func (m *Marker) Ahead(counter uint64) bool { return counter < cmp.Or(m.owed.Load(), m.counter.Load()) }
+
+// Settle follows the proof of the folder that is in use.
+func (m *Marker) Settle() { m.owed.Store(0) }
+
 // Clear must come before any other change on behalf of a folder that did not match.
 func (m *Marker) Clear() {
+	m.owed.CompareAndSwap(0, m.counter.Load())
 	m.run.Store(0)
 	m.counter.Store(0)
 }
@@ -40,9 +52,10 @@ func (m *Marker) Claim(run uint64) { m.run.Store(run) }
 // Advance goes between each sync and any word of it.
 func (m *Marker) Advance(counter uint64) { m.counter.Store(counter) }
 
-// Set takes all three steps, for a folder that no process is using.
+// Set takes all four steps, for a folder that no process is using.
 func (m *Marker) Set(run, counter uint64) {
 	m.Clear()
 	m.Advance(counter)
 	m.Claim(run)
+	m.Settle()
 }
