@@ -23,11 +23,12 @@ func newRecoverCommand() *cobra.Command {
 lose acknowledged writes: only what this folder holds is kept. A new epoch begins, so that
 clients notice. The other validators then join with empty folders. Every token is dropped,
 and a new one is printed. The gateways' keys are suspended until "weir gateway confirm".
+Only the validators that --members names stay members.
 
 It refuses while any validator of the cluster runs. Stop them all first.
 Run it without --yes on each survivor to see what that holds,
 and choose the one with the highest last term, and then the highest last entry.`,
-		Example: `  weir recover --config v2/weir.yaml`,
+		Example: `  weir recover --config v2/weir.yaml --members v1,v2,v3`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withData(func(dir disk.FS, founder folder.Founder) error {

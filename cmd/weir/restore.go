@@ -22,17 +22,17 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore {BACKUP | ARCHIVE}",
 		Short: "Make the first validator of a cluster from a backup or an archive, or rehearse that",
-		Long: `Copy a backup into one validator's empty data folder, and begin a new epoch there, with the
-backup's members. The others then join with empty folders; do not run "weir found". Writes
-after the backup's end are lost. The backup is left as it is.
+		Long: `Copy a backup into one validator's empty data folder, and begin a new epoch there, with those
+of the backup's members that --members names. The others then join with empty folders; do not
+run "weir found". Writes after the backup's end are lost. The backup is left as it is.
 
 Every token is dropped, and a new one is printed. The gateways' keys are suspended until
 "weir gateway confirm".
 
 It refuses while any validator of the old cluster runs. To rehearse, give --drill: that makes
 a cluster of one on this machine, with its own certificates, which cannot touch any other.`,
-		Example: `  weir restore /mnt/backup/weir --config v1/weir.yaml
-  weir restore s3://vault/weir --identity archive.key --config v1/weir.yaml
+		Example: `  weir restore /mnt/backup/weir --config v1/weir.yaml --members v1,v2,v3
+  weir restore s3://vault/weir --identity archive.key --config v1/weir.yaml --members v1,v2,v3
   weir restore /mnt/backup/weir --drill /tmp/drill`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -74,9 +74,10 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup, restore all that is intact and name what is lost")
 	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
-	for _, other := range []string{"config", "new-members", "new-addresses", "token-sha256", "confirm-keys", "gone"} {
+	for _, other := range []string{"config", "new-members", "new-addresses", "token-sha256", "confirm-keys", "members", "confirm-members", "gone"} {
 		cli.Exclusive(cmd, "drill", other)
 	}
+	cli.Exclusive(cmd, "new-members", "members")
 	return cmd
 }
 

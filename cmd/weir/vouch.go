@@ -27,10 +27,11 @@ rebooted or are away, the cluster waits for every voter, and "weir status" names
 missing. If you cannot start them, run this with --without on the host of any validator that runs.
 A sole voter needs it after each reboot, with no names. Either begins an epoch, since writes may be lost.
 Every token is dropped, and a new one is printed. The gateways' keys are suspended until "weir gateway confirm".
+A removal may be lost too, so --members must name every present member, including those that are missing.
 
 On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
 its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.`,
-		Example: `  weir vouch --config v1/weir.yaml --without v3
+		Example: `  weir vouch --config v1/weir.yaml --without v3 --members v1,v2,v3
   weir vouch --config v1/weir.yaml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -47,14 +48,14 @@ its vote. That is needed only if a majority of the folders have moved. Its disk 
 					return err
 				}
 			}
-			if err := next.chooseToken(); err != nil {
+			if err := next.choose(); err != nil {
 				return err
 			}
 			const warning = "This begins an epoch, and drops every token. If a running validator is on an old snapshot, acknowledged writes may be lost."
 			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
 				return err
 			}
-			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, &wire.Vouch{Without: without, Rights: &next.rights}, next.token)
+			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, &wire.Vouch{Without: without, Rights: &next.rights}, next.present, next.token)
 		},
 	}
 	file.Flags(cmd.Flags())

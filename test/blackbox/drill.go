@@ -187,7 +187,7 @@ func (d *driller) forceRecovery(ctx context.Context) error {
 // beginEpoch gives the command to a stopped validator twice: beside the others, and after they have lost their data.
 func (d *driller) beginEpoch(ctx context.Context, node int, owed uint64, args ...string) error {
 	fmt.Fprintf(os.Stderr, "%s   %s: %s\n", clock(now()), args[0], name(node))
-	args = append(args, "--config", d.path(node, "weir.yaml"), "--confirm-keys", fmt.Sprintf("--token-sha256=%x", sha256.Sum256([]byte(d.api.token))))
+	args = append(args, "--config", d.path(node, "weir.yaml"), "--confirm-keys", "--confirm-members", fmt.Sprintf("--token-sha256=%x", sha256.Sum256([]byte(d.api.token))))
 	var leader sample
 	await(ctx, drainLimit, func() (ok bool) { leader, ok = d.api.leader(); return ok && leader.Status.Ready })
 	change := epochChange{How: args[0], From: leader.Status.Epoch, Owed: owed, RanBesideMajority: d.run(ctx, args...) == nil}

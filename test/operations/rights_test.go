@@ -200,7 +200,7 @@ func TestAVouchBringsBackNoKeyAndNoToken(t *testing.T) {
 	s.must(s.Restart(0, 2))
 	s.expectUnproved(0, "v2")
 
-	next := s.beginWithNoFlags("vouch", "--without", "v2", "--yes")
+	next := s.beginWithNoFlags("vouch", "--without", "v2", "--members", "v1,v2,v3", "--yes")
 	s.checkSuspended(next, leaked, s.key)
 	if _, err := s.connect(leaver).Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
 		t.Errorf("the removed token got %v", err)

@@ -991,12 +991,15 @@ func (x *Vouch) GetRights() *Rights {
 
 // VouchAnswer says how far that has come.
 type VouchAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Done          bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"` // the validator is proved, and has a leader
-	Refusal       string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Waiting       string                 `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	KnowsToken    bool                   `protobuf:"varint,5,opt,name=knows_token,json=knowsToken,proto3" json:"knows_token,omitempty"` // the one in the vouch's rights
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Done       bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"` // the validator is proved, and has a leader
+	Refusal    string                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Waiting    string                 `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	KnowsToken bool                   `protobuf:"varint,5,opt,name=knows_token,json=knowsToken,proto3" json:"knows_token,omitempty"` // the one in the vouch's rights
+	// Once it would take the vouch: the members that it lists, and those of the others that it can reach.
+	Members       []string `protobuf:"bytes,135,rep,name=members,proto3" json:"members,omitempty"`
+	InReach       []string `protobuf:"bytes,136,rep,name=in_reach,json=inReach,proto3" json:"in_reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1067,20 @@ func (x *VouchAnswer) GetKnowsToken() bool {
 		return x.KnowsToken
 	}
 	return false
+}
+
+func (x *VouchAnswer) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *VouchAnswer) GetInReach() []string {
+	if x != nil {
+		return x.InReach
+	}
+	return nil
 }
 
 // Expired is a voter's word that the records through a position are at least so old.
@@ -2390,14 +2407,16 @@ const file_peer_proto_rawDesc = "" +
 	"\agateway\x18\x02 \x01(\tR\agateway\"L\n" +
 	"\x05Vouch\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12)\n" +
-	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\"\x8c\x01\n" +
+	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\"\xc3\x01\n" +
 	"\vVouchAnswer\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\tR\awaiting\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vknows_token\x18\x05 \x01(\bR\n" +
-	"knowsToken\"?\n" +
+	"knowsToken\x12\x19\n" +
+	"\amembers\x18\x87\x01 \x03(\tR\amembers\x12\x1a\n" +
+	"\bin_reach\x18\x88\x01 \x03(\tR\ainReach\"?\n" +
 	"\aExpired\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"4\n" +

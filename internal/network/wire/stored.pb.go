@@ -1914,6 +1914,7 @@ type Rights struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TokenSha256   []byte                 `protobuf:"bytes,1,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`        // of the only token
 	KeysConfirmed bool                   `protobuf:"varint,2,opt,name=keys_confirmed,json=keysConfirmed,proto3" json:"keys_confirmed,omitempty"` // the operator's word that no key has been taken away since
+	Members       []string               `protobuf:"bytes,135,rep,name=members,proto3" json:"members,omitempty"`                                 // every other validator leaves; with no names, all stay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1960,6 +1961,13 @@ func (x *Rights) GetKeysConfirmed() bool {
 		return x.KeysConfirmed
 	}
 	return false
+}
+
+func (x *Rights) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 // Guard keeps an operator's command from running twice, late or for a removed token.
@@ -2510,10 +2518,11 @@ const file_stored_proto_rawDesc = "" +
 	"beginEpoch\x12?\n" +
 	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x12)\n" +
-	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\"R\n" +
+	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\"m\n" +
 	"\x06Rights\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
-	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\"\xac\x01\n" +
+	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\x12\x19\n" +
+	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\xac\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +

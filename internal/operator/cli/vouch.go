@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/folder"
 )
 
 const (
@@ -21,10 +23,10 @@ const (
 
 // GoOnWithout has this host's running validator, and those in its reach, elect a leader without proof of their disks.
 // It shows the token before an epoch can begin, since nobody could administer one that began as the command was interrupted.
-func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouch *wire.Vouch, token string) error {
+func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouch *wire.Vouch, present folder.Present, token string) error {
 	var before uint64
 	request := &wire.Vouch{Without: vouch.Without}
-	for deadline := time.Now().Add(vouchWait); ; request = vouch {
+	for deadline := time.Now().Add(vouchWait); ; {
 		answer, err := transport.SendVouch(ctx, cfg, request)
 		if err != nil {
 			return fmt.Errorf("%s must be running on this host, and does not answer at %s: %w", cfg.Name, cfg.Listen.Peer, err)
@@ -39,7 +41,13 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouc
 			return fmt.Errorf("another vouch has begun epoch %d, so only that one's token is valid", answer.Epoch)
 		case answer.Done:
 			return printVouched(out, answer.Epoch, vouch.Rights)
-		case request != vouch && token != "":
+		case request != vouch && len(answer.Members) > 0:
+			if vouch.Rights.Members, err = keptMembers(present, answer, cfg.Name); err != nil {
+				return err
+			}
+			if request = vouch; token == "" {
+				continue
+			}
 			if _, err := fmt.Fprintf(out, "%-11s %s\nKeep it even if this command fails, since the epoch may still begin.\n\n", "Token", token); err != nil {
 				return err
 			}
@@ -47,6 +55,20 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouc
 			return fmt.Errorf("%s has no leader yet, and it is safe to repeat this: %s", cfg.Name, answer.Waiting)
 		}
 	}
+}
+
+// keptMembers returns no names if all stay. One that is to leave must not run, or the others might go on only with its vote.
+func keptMembers(present folder.Present, answer *wire.VouchAnswer, self string) ([]string, error) {
+	kept, err := present.Among(answer.Members, self)
+	if err != nil || present.All {
+		return nil, err
+	}
+	for _, name := range answer.InReach {
+		if !slices.Contains(kept, name) {
+			return nil, fmt.Errorf("%s is running, but is not in --members; if it was removed, stop it, and name it with --without", name)
+		}
+	}
+	return kept, nil
 }
 
 func printVouched(out io.Writer, epoch uint64, rights *wire.Rights) error {

@@ -80,7 +80,8 @@ func (o Founder) checkAccountedFor(old *wire.Roster, silent func(address string)
 			unknown = append(unknown, m.Name)
 		}
 	}
-	if o.Membership == SameMembers || len(unknown) < old.Majority() {
+	dropsAny := len(o.Present.Names) > 0 && slices.ContainsFunc(old.Members, func(m *wire.Member) bool { return !m.Leaving && !slices.Contains(o.Present.Names, m.Name) })
+	if o.Membership == SameMembers && !dropsAny || len(unknown) < old.Majority() {
 		return nil
 	}
 	return fmt.Errorf("a majority of the old voters cannot be reached, and may still take writes, which the new epoch would never hold. "+

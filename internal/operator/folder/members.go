@@ -22,16 +22,22 @@ const (
 )
 
 // members keeps none of the old Raft IDs, and only the founder votes. Replicas stay replicas.
-func (o Founder) members(old *wire.Roster) (members []*wire.Member) {
+func (o Founder) members(old *wire.Roster) (members []*wire.Member, err error) {
 	addresses := o.addresses(old)
-	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+	names := slices.Sorted(maps.Keys(addresses))
+	if o.Membership != NewMembers && o.Rights != nil {
+		if names, err = o.Present.Among(names, o.Name); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range names {
 		m := &wire.Member{Name: name, Address: addresses[name], Replica: old.Member(name).GetReplica()}
 		if name == o.Name {
 			m.Voter, m.Replica = wire.RaftID(o.Simulated.Draw()), false
 		}
 		members = append(members, m)
 	}
-	return members
+	return members, nil
 }
 
 func (o Founder) addresses(old *wire.Roster) map[string]string {

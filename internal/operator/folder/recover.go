@@ -24,6 +24,7 @@ type Founder struct {
 	// Peers maps names to peer addresses, the founder's included.
 	Peers      map[string]string
 	Membership Membership
+	Present    Present
 	// Inquire is nil only for a drill, which shares nothing with the old cluster.
 	Inquire Inquirer
 	Lab     bool
@@ -240,6 +241,10 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	if err := founder.checkDown(ctx, old); err != nil {
 		return err
 	}
+	members, err := founder.members(old.Roster)
+	if err != nil {
+		return err
+	}
 	r.old = old
 	endTerm := r.End.Term
 	if r.label.Salvaged { // stand-ins hold the place of some records
@@ -248,7 +253,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	r.snapshot, err = current.Force(state.Forcing{
 		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough,
 		Epoch: state.NewEpoch(founder.Simulated.Draw()), EndTerm: endTerm,
-		Members: founder.members(old.Roster),
+		Members: members,
 	})
 	r.Cluster = r.snapshot.Checkpoint.GetCluster()
 	if err != nil || founder.Rights == nil {

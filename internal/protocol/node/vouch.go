@@ -33,7 +33,8 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 	now := n.options.Now()
 	answer := &wire.VouchAnswer{Epoch: n.State.Cluster().GetEpoch(), Waiting: n.obstacle(now)}
 	for _, name := range request.Without {
-		if name == n.options.Name || n.peers.Roster().Member(name) == nil && n.State.Cluster().GetRoster().Member(name) == nil {
+		listed := n.peers.Roster().Member(name) != nil || n.State.Cluster().GetRoster().Member(name) != nil
+		if name == n.options.Name || !listed && !n.wasRemoved(name) { // the vouch itself may have removed it
 			answer.Refusal = fmt.Sprintf("%q is not another validator of this cluster", name)
 			return answer
 		}
@@ -48,11 +49,24 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 			return bytes.Equal(t.Sha256, request.Rights.GetTokenSha256())
 		})
 	default:
+		answer.Members, answer.InReach = n.membersToVouchFor(now)
 		if answer.Refusal = n.refuseVouch(now, request); answer.Refusal == "" && request.Rights != nil {
 			n.vouch = vouch{request, now.Add(vouchLasts)}
 		}
 	}
 	return answer
+}
+
+func (n *Node) membersToVouchFor(now time.Time) (listed, inReach []string) {
+	for _, m := range n.State.Cluster().Roster.Members {
+		if m.Leaving && m.Name != n.options.Name {
+			continue
+		}
+		if listed = append(listed, m.Name); n.peers.Reachable(now, n.peers.Named(m.Name)) {
+			inReach = append(inReach, m.Name)
+		}
+	}
+	return listed, inReach
 }
 
 func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -26,6 +28,11 @@ func (s *State) beginEpoch(r *wire.Recovery, rights *wire.Rights) {
 	draft := s.draft()
 	descend(draft, r)
 	Grant(draft, rights)
+	for _, m := range draft.Roster.Members {
+		if kept := rights.GetMembers(); len(kept) > 0 && !slices.Contains(kept, m.Name) {
+			m.Leaving, draft.Roster.Index = true, s.index
+		}
+	}
 	s.cluster.Store(draft)
 }
 
