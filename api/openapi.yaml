@@ -703,6 +703,24 @@ components:
             largest: {type: array, description: The ten gateways with the most writes waiting., items: {$ref: "#/components/schemas/GatewayOutbox"}}
             silent_gateways: {type: integer, description: Those that had writes waiting and then stopped sending. The totals leave them out.}
             silent: {type: array, description: The ten of those that had the most., items: {$ref: "#/components/schemas/GatewayOutbox"}}
+            coverage:
+              type: object
+              description: Which outboxes the totals speak for, and as of when.
+              properties:
+                known_seconds: {$ref: "#/components/schemas/KnownSeconds"}
+                outboxes: {type: integer, description: "Those that name a source, empty or not."}
+                stalest:
+                  type: array
+                  description: The ten whose reports are oldest. Nothing is known of what they have taken since.
+                  items:
+                    type: object
+                    properties:
+                      gateway: {type: string}
+                      source: {type: integer, format: int64}
+                      report_age_seconds: {type: number}
+    KnownSeconds:
+      type: number
+      description: How far back the validators remember. An outbox that has not reported within that time may be missing.
     OutboxTotals:
       type: object
       properties:
@@ -715,7 +733,8 @@ components:
       type: object
       properties:
         name: {type: string}
-        reported: {type: boolean, description: False if no validator in reach has heard a report of the gateway since it started.}
+        reported: {type: boolean, description: False if no validator in reach remembers a report of the gateway.}
+        known_seconds: {$ref: "#/components/schemas/KnownSeconds"}
         waiting: {$ref: "#/components/schemas/Count"}
         oldest_seconds: {type: number}
         report_age_seconds: {type: number}

@@ -32,6 +32,7 @@ type OutboxReport struct {
 	// AtLeast is set by a validator for the word of a retired key, which may be in anybody's hands.
 	AtLeast bool
 	// Waiting leaves out the writes of requests that are under way, this one included.
+	// It should not be zero while another request hangs.
 	Waiting uint32
 	// OldestMS is the age of the oldest write that has not been acknowledged.
 	OldestMS uint32
@@ -112,6 +113,25 @@ type OutboxStatus struct {
 	// the totals leave out. Silent are those of them that had most, in falling order.
 	SilentGateways int             `json:"silent_gateways,omitempty"`
 	Silent         []GatewayOutbox `json:"silent,omitempty"`
+	Coverage       OutboxCoverage  `json:"coverage"`
+}
+
+// OutboxCoverage says which outboxes the totals speak for, and as of when.
+type OutboxCoverage struct {
+	// KnownSeconds is how far back the validators remember. An outbox that has not reported
+	// within that time may be missing. It is zero until this validator has caught up with the others.
+	KnownSeconds float64 `json:"known_seconds"`
+	// Outboxes counts those that name a source, empty or not.
+	Outboxes int `json:"outboxes"`
+	// Stalest are those whose reports are oldest, in falling order of age. Nothing is known of what they have taken since.
+	Stalest []StaleOutbox `json:"stalest,omitempty"`
+}
+
+// StaleOutbox is the age of an outbox's latest report. Another validator may have a later one.
+type StaleOutbox struct {
+	Gateway          string  `json:"gateway"`
+	Source           uint32  `json:"source"`
+	ReportAgeSeconds float64 `json:"report_age_seconds"`
 }
 
 // OutboxTotals adds up the reports of gateways that have writes waiting.
@@ -129,7 +149,7 @@ type OutboxTotals struct {
 // GatewayOutbox is the sum of the latest reports of a gateway's outboxes.
 type GatewayOutbox struct {
 	Name string `json:"name"`
-	// Reported is false if no validator in reach has heard a report since it started.
+	// Reported is false if no validator in reach remembers a report.
 	Reported      bool    `json:"reported"`
 	Waiting       int64   `json:"waiting"`
 	OldestSeconds float64 `json:"oldest_seconds"`
@@ -137,8 +157,9 @@ type GatewayOutbox struct {
 	ReportAgeSeconds float64 `json:"report_age_seconds"`
 	// Silent says that writes were waiting, and all of these outboxes have stopped sending.
 	Silent bool `json:"silent,omitempty"`
-	// Outboxes is in the answer about one gateway only.
-	Outboxes []SourceOutbox `json:"outboxes,omitempty"`
+	// These are in the answer about one gateway only. See OutboxCoverage for KnownSeconds.
+	Outboxes     []SourceOutbox `json:"outboxes,omitempty"`
+	KnownSeconds float64        `json:"known_seconds,omitempty"`
 }
 
 // SourceOutbox is one outbox's latest report. Source zero stands for all writers that name none.

@@ -16,15 +16,15 @@ const (
 
 // checkInIfDue keeps the cluster's count of the outbox current while a rush holds the gateway back.
 func (g *Gateway) checkInIfDue(ctx context.Context) {
-	if report := g.report(); g.throttle.checkInDue(report.Waiting) {
+	if report := g.report(0); g.throttle.checkInDue(report.Waiting) {
 		go g.checkInOnce(ctx, report)
 	}
 }
 
 // checkInIfDrained keeps the cluster from counting writes that have all committed.
 func (g *Gateway) checkInIfDrained(ctx context.Context) {
-	report := g.report()
-	if report.Waiting > 0 || !g.throttle.lastCheckInDue() {
+	report := g.report(0)
+	if report.Waiting > 0 || !g.throttle.lastCheckInDue(g.reportClock.latest().Waiting > 0) {
 		return
 	}
 	waiting, done := context.WithTimeout(ctx, lastCheckInWait)
@@ -47,10 +47,10 @@ func (g *Gateway) checkInOnce(ctx context.Context, report api.OutboxReport) {
 func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
 	c := g.client
 	result, epoch, err := read(ctx, c, c.Epoch(), func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
-		report := g.reportOverdue(overdueAfter)
+		report := g.report(0)
 		result, epoch, err := g.checkInAt(ctx, t, report)
 		if err == nil && result.LatestUS > report.TimeUS { // it did not count, but the next will
-			return g.checkInAt(ctx, t, g.reportOverdue(overdueAfter))
+			return g.checkInAt(ctx, t, g.report(0))
 		}
 		return result, epoch, err
 	})
@@ -68,6 +68,7 @@ func (g *Gateway) checkInAt(ctx context.Context, t Transport, report api.OutboxR
 	}
 	if err == nil {
 		g.reportClock.follow(result)
+		g.reportClock.counted(report)
 	}
 	return result, epoch, err
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -70,12 +71,17 @@ func TestAWriteThatHangsOnItsWayIsReportedAsWaiting(t *testing.T) {
 		done := make(chan error)
 		go func() { done <- gateway.Write(t.Context(), entries(1)...) }()
 		time.Sleep(7 * time.Second)
+		validator.mu.Lock()
+		hanging := slices.Clone(validator.checkIns)
+		validator.mu.Unlock()
+		if len(hanging) != 1 || hanging[0].Waiting != 1 {
+			t.Errorf("unasked, it reported %+v", hanging)
+		}
 		if _, err := gateway.CheckIn(t.Context()); err != nil || <-done != nil {
 			t.Fatal("the check-in or the write failed:", err)
 		}
-		_, err := gateway.CheckIn(t.Context())
-		if got := validator.checkIns; err != nil || got[0].Waiting != 1 || got[len(got)-1].Waiting != 0 {
-			t.Errorf("it reported %+v, with %v", got, err)
+		if got := validator.checkIns; len(got) != 3 || got[1].Waiting != 1 || got[2].Waiting != 0 {
+			t.Errorf("it reported %+v", got)
 		}
 	})
 }

@@ -43,6 +43,7 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
 	g := &Gateway{client: c, key: key, signer: key.signer()}
 	g.throttle = newThrottle(c.timeout, g.checkInIfDue)
+	g.calls.watch = func() { g.watch(0) }
 	return g, nil
 }
 
@@ -131,15 +132,18 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 		g.throttle.land(p, 0, false)
 		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil //nolint:nilerr // the results say it, and the caller reads its own context
 	}
-	report := g.report()
-	if g.asOld.Load() {
-		report.TimeUS = 0
-	}
+	report := g.report(len(writes))
 	writes[0].Outbox = report
+	if g.asOld.Load() {
+		writes[0].Outbox.TimeUS = 0
+	}
 	began := time.Now()
 	results, epoch, err := g.client.submit(ctx, call, order, writes)
 	if results[0].Outcome == api.Committed {
 		g.throttle.committed(time.Since(began), report.Waiting, results[0].Duplicate)
+		if !results[0].Duplicate {
+			g.reportClock.counted(report)
+		}
 	}
 	g.throttle.land(p, time.Since(began), answered(results))
 	return results, epoch, err

@@ -3,7 +3,6 @@ package client
 import (
 	"container/list"
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -33,22 +32,17 @@ func (c *Client) ForgetOutbox(ctx context.Context, gateway string, source uint32
 	return control[api.GatewayOutbox](ctx, c, api.PathForgetOutbox, api.ForgetOutbox{Gateway: gateway, Source: source})
 }
 
-// overdueAfter is the age at which CheckIn counts a write that is still under way, since a validator answers sooner.
-const overdueAfter = 5 * time.Second
-
-// report is for a request that the throttle has let through.
-func (g *Gateway) report() api.OutboxReport { return g.reportOverdue(math.MaxInt64) }
-
-// reportOverdue never says that nothing waits while a write is older than overdue.
-func (g *Gateway) reportOverdue(overdue time.Duration) api.OutboxReport {
+// report is for a request of so many writes, which the throttle has let through. It leaves
+// out what is under way, but never says that nothing waits while any other write may be overdue.
+func (g *Gateway) report(own int) api.OutboxReport {
 	measure := g.calls.measure
-	if own := g.measure.Load(); own != nil && *own != nil {
-		measure = *own
+	if given := g.measure.Load(); given != nil && *given != nil {
+		measure = *given
 	}
 	return g.reportClock.date(func() api.OutboxReport {
 		uncommitted, oldest := measure()
 		report := api.NewOutboxReport(uncommitted-int64(g.throttle.inFlight()), oldest)
-		if uncommitted > 0 && oldest > overdue {
+		if uncommitted > int64(own) && isOverdue(report) {
 			report.Waiting = max(report.Waiting, 1)
 		}
 		report.Source = g.source.Load()
@@ -61,6 +55,16 @@ type calls struct {
 	mu        sync.Mutex
 	open      list.List // of *call, oldest first
 	unsettled int64
+	// watch is called at a call's start, unless it has been and keepWatching has yet to return false.
+	watch   func()
+	watched bool
+}
+
+func (c *calls) keepWatching() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watched = c.open.Len() > 0
+	return c.watched
 }
 
 type call struct {
@@ -79,6 +83,10 @@ func (c *calls) begin(entries []outgoing) (end func()) {
 	defer c.mu.Unlock()
 	place := c.open.PushBack(one)
 	c.unsettled += one.unsettled
+	if !c.watched {
+		c.watched = true
+		c.watch()
+	}
 	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()

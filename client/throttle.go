@@ -166,10 +166,10 @@ func (t *throttle) committed(took time.Duration, waiting uint32, duplicate bool)
 }
 
 // lastCheckInDue is for a gateway that has nothing waiting.
-func (t *throttle) lastCheckInDue() bool {
+func (t *throttle) lastCheckInDue(stillCounted bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.pacer.InFlight() == 0 && t.checkIns.Drained()
+	return t.pacer.InFlight() == 0 && (t.checkIns.Drained() || stillCounted)
 }
 
 // land frees a request's part of the line.

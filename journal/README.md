@@ -13,6 +13,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Where a capped disk's other 30% went](capped-disks.md)
 - [Counting what waits at the gateways](waiting-at-gateways.md)
 - [Reports of what waits carry their own time](reports-carry-their-time.md)
+- [The status says which outboxes it speaks for](what-the-status-knows.md)
 
 ## The write path
 

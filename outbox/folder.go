@@ -122,6 +122,11 @@ func (f *folder) complete(s *store, dir string, stamped, used bool) error {
 	if err := removeFiles(f, firststore.Owns); err != nil {
 		return err
 	}
+	place, err := f.place()
+	if err != nil {
+		return err
+	}
+	s.place = s.sourceAt(place)
 	if err := s.migrate(); err != nil || used {
 		return err
 	}

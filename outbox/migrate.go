@@ -81,6 +81,9 @@ func (t *tx) migrated(r record) State {
 
 func (t *tx) endMigration() {
 	t.Upgrade.Since, t.Inherits = t.now, t.LastKey.inherited()
+	if t.Inherits {
+		t.Upgrade.Place = t.store.place
+	}
 	// The clock may have been set back. But old IDs only ever rose, so one that is far ahead may be from a clock that was once fast.
 	if ahead := t.LastKey.issued().Sub(t.now); t.Inherits && ahead > 0 && ahead <= clocksDiffer {
 		t.Upgrade.Since = t.LastKey.issued()

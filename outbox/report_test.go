@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,4 +49,25 @@ func TestTheClusterHearsOfALostTransferUntilItIsPutAgain(t *testing.T) {
 			s.t.Fatalf("at last it reported %+v", last.Load())
 		}
 	})
+}
+
+func TestACopyOfAFolderIsAnotherSourceAndARestartIsNot(t *testing.T) {
+	s := newShop(t, outbox.Config{})
+	var source atomic.Uint32
+	s.log.Judge(func(w api.Write) api.Result { source.Store(w.Outbox.Source); return api.Result{} })
+	s.commit("a")
+	first := source.Load()
+	s.restart()
+	if s.commit("b"); source.Load() != first || s.Status().Source != first {
+		t.Errorf("after a restart, outbox %d reports as %d and shows %d", first, source.Load(), s.Status().Source)
+	}
+	must(t, s.Close())
+	copied := t.TempDir()
+	must(t, os.CopyFS(copied, os.DirFS(s.cfg.Dir)))
+	s.cfg.Dir = copied
+	s.restart()
+	if s.commit("c"); source.Load() == first {
+		t.Errorf("a copy reports as outbox %d too", first)
+	}
+	must(t, s.Close())
 }

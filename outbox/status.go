@@ -14,6 +14,8 @@ const MaxListed = 1000
 // Status is the state of a whole outbox.
 type Status struct {
 	Gateway string `json:"gateway"`
+	// Source is the outbox's number in the cluster's status.
+	Source uint32 `json:"source,omitempty"`
 	// LogID and Epoch are zero until the outbox has first reached the cluster.
 	LogID api.LogID `json:"log_id,omitzero"`
 	Epoch uint64    `json:"epoch,omitempty"`
@@ -52,7 +54,7 @@ type Status struct {
 func (o *Outbox) Status() Status {
 	held, attempts := o.store.summary(), o.sender.gateway.Stats()
 	status := Status{
-		Gateway: held.Gateway, LogID: held.LogID, Epoch: held.Epoch,
+		Gateway: held.Gateway, Source: o.store.source(), LogID: held.LogID, Epoch: held.Epoch,
 		Waiting: held.Waiting, Committed: held.Committed, Cancelling: held.Cancelling, Cancelled: held.Cancelled,
 		Conflict: held.Conflict, Lost: held.Lost, TooOld: held.TooOld,
 		OldestWaitingMS: held.oldestAge().Milliseconds(),

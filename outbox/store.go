@@ -46,6 +46,8 @@ type store struct {
 	log    *slog.Logger
 	notice *notice
 	clock  func() time.Time
+	// place is the source that follows from where the folder is.
+	place uint32
 
 	// These are only for the loop.
 	applied       summary // of the last transaction in the journal
@@ -95,9 +97,6 @@ func (g *group) full() bool {
 func (s *store) summary() *summary { return s.durable.Load() }
 
 func (s *store) salt() uint32 { return uint32(hashOf(s.references.secret, nil)[0]) }
-
-// source tells the folder's reports from those of another outbox. It is not zero.
-func (s *store) source() uint32 { return uint32(hashOf(s.references.secret, nil)[1]) | 1 }
 
 func (s *store) noteMended(file string) {
 	s.log.Warn("a file of the outbox is damaged or missing, and is being made again with no loss", "file", file)

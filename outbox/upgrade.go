@@ -35,6 +35,8 @@ type upgrade struct {
 	TookOver time.Time `json:"took_over,omitzero"`
 	// The unnamed rows through Withheld were accepted before the log's upgrade.
 	Withheld rowKey `json:"withheld,omitzero"`
+	// Place is store.place at Since, if an earlier release had used the folder.
+	Place uint32 `json:"place,omitempty"`
 }
 
 func (u *upgrade) withheld(key rowKey) bool { return !later(key, u.Withheld) }

@@ -224,6 +224,7 @@ components:
         lost: {$ref: "#/components/schemas/Count"}
         too_old: {$ref: "#/components/schemas/Count"}
         oldest_waiting_at: {type: string, format: date-time, description: No transfer that was accepted before this is waiting.}
+        source: {type: integer, format: int64, description: The outbox's number in the cluster's status.}
         oldest_waiting_ms: {$ref: "#/components/schemas/Count"}
         bytes: {$ref: "#/components/schemas/Count"}
         max_bytes: {$ref: "#/components/schemas/Count"}

@@ -56,6 +56,40 @@ func TestEveryValidatorKnowsAHealthyOutboxAndOneThatWasDeletedHoldsNothingUp(t *
 	s.wantReport(0, 2)
 }
 
+func TestACutOffOutboxIsListedOrSaidToBeBeyondTheValidatorsMemory(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.awaitVoters(0, 1, 2)
+	gateway := s.gateway(s.key, 0)
+	gateway.NameOutbox(17)
+	_, err := gateway.CheckIn(s.context())
+	s.must(err)
+	heard := time.Now()
+	awaitListed := func(i int) {
+		s.await(i, "the outbox", func(status api.Status) bool {
+			c := status.Outboxes.Coverage
+			return c.Outboxes == 1 && c.Stalest[0].Source == 17 && c.KnownSeconds > c.Stalest[0].ReportAgeSeconds
+		})
+	}
+	awaitListed(1)
+	for i := range s.Size() {
+		s.must(s.Stop(s.context(), i))
+		s.must(s.Restart(i))
+		s.awaitVoters(0, 1, 2)
+		awaitListed(i)
+	}
+	s.wantReport(0, 1)
+
+	s.must(s.Kill(0, 1, 2))
+	s.must(s.Restart(0, 1, 2))
+	s.awaitVoters(0, 1, 2)
+	all := s.await(0, "the others' reports", func(status api.Status) bool { return status.Outboxes.Coverage.KnownSeconds > 0 })
+	one, err := s.client(0).Outbox(s.context(), s.key.Gateway)
+	if s.must(err); one.Reported || max(one.KnownSeconds, all.Outboxes.Coverage.KnownSeconds) >= time.Since(heard).Seconds() {
+		t.Errorf("%v after the report, the status says %+v and %+v", time.Since(heard), all.Outboxes, one)
+	}
+}
+
 func TestACheckInThatWasHeldUpHidesNoLaterBacklog(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{GRPC: true})

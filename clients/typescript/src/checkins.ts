@@ -4,7 +4,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Cluster } from "./cluster.js";
 import type { Key } from "./key.js";
-import type { OutboxReporter, Report } from "./outbox.js";
+import { type OutboxReporter, OVERDUE_AFTER_MS, type Report } from "./outbox.js";
 import type { Throttle } from "./throttle.js";
 
 /** The parts of a gateway that a check-in needs. */
@@ -24,6 +24,9 @@ const GROWTH_PARTS = 10;
 const PATIENCE_MS = 1000;
 /** How long a call waits for the check-in that follows it, since the program may then exit. */
 const LAST_WAIT_MS = 250;
+/** How often a gateway looks for an overdue write, and how often it says again that it has one. */
+const WATCH_EVERY_MS = 1000;
+const REMIND_EVERY_MS = 60_000;
 
 export class CheckIns {
   #at = 0;
@@ -31,11 +34,48 @@ export class CheckIns {
   /** Since the outbox last drained: whether any write was counted as waiting, and whether a report was late or did not count. */
   #raised = false;
   #doubted = false;
+  /** The latest report that the cluster is known to have taken. */
+  #held: Report = { waiting: 0, oldestMs: 0, timeUs: 0 };
+  #watching = false;
 
   /** A duplicate's report does not count, and one that a proxy has held up can overwrite later ones. */
-  committed(tookMs: number, waiting: number, duplicate: boolean): void {
+  committed(tookMs: number, report: Report, duplicate: boolean): void {
     this.#doubted ||= duplicate || tookMs >= STALE_AFTER_MS;
-    if (!duplicate) this.#counted(waiting);
+    if (duplicate) return;
+    this.#counted(report.waiting);
+    this.#taken(report);
+  }
+
+  /** Keeps the cluster from believing that nothing waits while a write hangs. It runs for as long as calls do. */
+  watch(sender: Reporter): void {
+    if (!this.#watching) void this.#watch(sender);
+  }
+
+  async #watch(sender: Reporter): Promise<void> {
+    this.#watching = true;
+    for (let failures = 0; ; ) {
+      const waitMs = Math.min(WATCH_EVERY_MS * 2 ** failures, REMIND_EVERY_MS);
+      await sleep(waitMs, undefined, { ref: false });
+      if (!sender.outbox.busy) break;
+      const report = sender.outbox.report(sender.throttle.inFlight);
+      if (!report || !this.#isNews(report, sender.outbox.emptyUs)) {
+        failures = 0;
+      } else if (await this.#send(sender, report, failures, Math.min(waitMs, sender.cluster.ring.timeoutMs))) {
+        failures = 0;
+        await this.sendIfDrained(sender); // the write may have ended meanwhile
+      } else {
+        failures++;
+      }
+    }
+    this.#watching = false;
+  }
+
+  #isNews({ waiting, oldestMs, timeUs }: Report, emptyUs: number): boolean {
+    return waiting > 0 && oldestMs > OVERDUE_AFTER_MS && this.#held.timeUs <= Math.max(emptyUs, timeUs - 1000 * REMIND_EVERY_MS);
+  }
+
+  #taken(report: Report): void {
+    if (report.timeUs > this.#held.timeUs) this.#held = report;
   }
 
   /** Is for a gateway that is held back. */
@@ -51,7 +91,7 @@ export class CheckIns {
   async sendIfDrained(sender: Reporter): Promise<void> {
     const report = sender.throttle.inFlight === 0 ? sender.outbox.report(0) : undefined;
     if (report?.waiting !== 0) return;
-    const due = this.#raised && this.#doubted;
+    const due = (this.#raised && this.#doubted) || this.#held.waiting > 0;
     this.#raised = this.#doubted = false;
     if (due) await Promise.race([this.#send(sender, report), sleep(LAST_WAIT_MS, undefined, { ref: false })]);
   }
@@ -62,8 +102,9 @@ export class CheckIns {
     this.#raised ||= waiting > 0;
   }
 
-  /** Ignores the answer, which is no reason to leave an endpoint or to tell of a recovery. */
-  async #send({ cluster, key }: Reporter, { waiting, oldestMs, timeUs }: Report): Promise<void> {
+  /** Returns whether the report was taken. The answer is no reason to leave an endpoint or to tell of a recovery. */
+  async #send({ cluster, key }: Reporter, report: Report, skipped = 0, timeoutMs = PATIENCE_MS): Promise<boolean> {
+    const { waiting, oldestMs, timeUs } = report;
     const { logId } = cluster;
     const numbers = Buffer.alloc(20); // the third is the source, which this client leaves zero
     numbers.writeUInt32BE(waiting, 0);
@@ -71,6 +112,13 @@ export class CheckIns {
     numbers.writeBigUInt64BE(BigInt(timeUs), 12);
     const signature = key.signCheckIn(logId, numbers).toString("base64");
     const body = JSON.stringify({ gateway: key.gateway, waiting, oldest_ms: oldestMs, time_us: timeUs, signature, key_version: key.version });
-    await cluster.ring.round()[0]!.endpoint.call({ path: "/v1/check-in", body, logId, timeoutMs: PATIENCE_MS }).catch(() => {});
+    const round = cluster.ring.round();
+    try {
+      await round[skipped % round.length]!.endpoint.call({ path: "/v1/check-in", body, logId, timeoutMs });
+    } catch {
+      return false;
+    }
+    this.#taken(report);
+    return true;
   }
 }

@@ -113,6 +113,7 @@ export class Gateway {
     const { cluster, outbox, checkIns } = this.#sender;
     const fresh = this.#prepare(all);
     for (const entry of all) entry.countCall(1);
+    checkIns.watch(this.#sender);
     let cause = await outbox.during(fresh, () => send(fresh, epoch)).catch((error: unknown) => error);
     for (const entry of all) entry.countCall(-1);
     await checkIns.sendIfDrained(this.#sender);

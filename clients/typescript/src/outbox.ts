@@ -21,6 +21,8 @@ interface Call {
   unsettled: number;
 }
 
+/** The age at which a write that is still under way counts as waiting, since a validator answers sooner. */
+export const OVERDUE_AFTER_MS = 5000;
 const MOST = 2 ** 32 - 1;
 const fit = (n: number) => Math.min(Math.max(Math.floor(n) || 0, 0), MOST);
 
@@ -30,6 +32,9 @@ export class OutboxReporter {
     const [first] = this.#calls;
     return { uncommitted: this.#unsettled, oldestMs: first ? performance.now() - first.began : 0 };
   };
+
+  /** The time of the last report that nothing waits, which the cluster may have taken without saying so. */
+  emptyUs = 0;
 
   readonly #calls = new Set<Call>(); // oldest first
   readonly #callOf = new WeakMap<Entry, Call>();
@@ -59,12 +64,22 @@ export class OutboxReporter {
     this.#unsettled--;
   }
 
-  /** A measure that throws costs the report, and not the writes. */
-  report(inFlight: number): Report | undefined {
+  get busy(): boolean {
+    return this.#calls.size > 0;
+  }
+
+  /**
+   * Leaves out what is in flight, but never says that nothing waits while a write other than the
+   * request's own may be overdue. A measure that throws costs the report, and not the writes.
+   */
+  report(inFlight: number, own = 0): Report | undefined {
     try {
       const { uncommitted, oldestMs } = this.measure();
       this.#timeUs = Math.max(this.#timeUs + 1, 1000 * Date.now());
-      return { waiting: fit(uncommitted - inFlight), oldestMs: fit(oldestMs), timeUs: this.#timeUs };
+      const least = uncommitted > own && oldestMs > OVERDUE_AFTER_MS ? 1 : 0;
+      const waiting = Math.max(fit(uncommitted - inFlight), least);
+      if (waiting === 0) this.emptyUs = this.#timeUs;
+      return { waiting, oldestMs: fit(oldestMs), timeUs: this.#timeUs };
     } catch {
       return undefined;
     }

@@ -66,3 +66,20 @@ for (const duplicate of [true, false]) {
     );
   });
 }
+
+test("a write that hangs is reported as waiting until it ends", { timeout: 30_000 }, async (t) => {
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  const { gateway, checkIns, seen } = await connect(t, async (request, response) => {
+    if (request.writes.length === 2) await released;
+    return commitAll(request, response);
+  }, { timeoutMs: 60_000 });
+  const hung = gateway.write(entries(2), { signal: t.signal });
+  while (checkIns.length === 0) await sleep(10, undefined, { signal: t.signal });
+  await gateway.write(entries(1));
+  release();
+  await hung;
+  while (checkIns.length === 1) await sleep(10, undefined, { signal: t.signal });
+  assert.deepEqual(seen.map(waiting), [0, 1]);
+  assert.deepEqual(checkIns.slice(0, 2).map((body) => JSON.parse(body).waiting), [1, 0]);
+});

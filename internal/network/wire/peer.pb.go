@@ -332,9 +332,11 @@ type Outboxes struct {
 	// The reports that other validators took. Release 0.4.0, which cannot order them, passes them over.
 	Relayed *Outboxes `protobuf:"bytes,67,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// A question asks for all reports about a gateway. Its answer repeats its number.
-	Question      uint64 `protobuf:"varint,68,opt,name=question,proto3" json:"question,omitempty"`
-	About         uint32 `protobuf:"varint,69,opt,name=about,proto3" json:"about,omitempty"`
-	Answers       uint64 `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
+	Question      uint64         `protobuf:"varint,68,opt,name=question,proto3" json:"question,omitempty"`
+	About         uint32         `protobuf:"varint,69,opt,name=about,proto3" json:"about,omitempty"`
+	Answers       uint64         `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
+	PageWanted    *Outboxes_Page `protobuf:"bytes,130,opt,name=page_wanted,json=pageWanted,proto3" json:"page_wanted,omitempty"`
+	Page          *Outboxes_Page `protobuf:"bytes,131,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,20 @@ func (x *Outboxes) GetAnswers() uint64 {
 		return x.Answers
 	}
 	return 0
+}
+
+func (x *Outboxes) GetPageWanted() *Outboxes_Page {
+	if x != nil {
+		return x.PageWanted
+	}
+	return nil
+}
+
+func (x *Outboxes) GetPage() *Outboxes_Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
 }
 
 // Beat measures the delay of the bulk lane. It holds the sender's clock, and the
@@ -2307,6 +2323,75 @@ func (x *CommandAnswer) GetTicket() string {
 	return ""
 }
 
+// Page is a part of a validator's whole table. The answer repeats from and rows.
+type Outboxes_Page struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                         // a gateway
+	Rows          uint32                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`                         // about so many
+	Next          uint32                 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`                         // zero after the last page
+	MemoryMs      int64                  `protobuf:"varint,4,opt,name=memory_ms,json=memoryMs,proto3" json:"memory_ms,omitempty"` // how far back the sender's table goes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outboxes_Page) Reset() {
+	*x = Outboxes_Page{}
+	mi := &file_peer_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outboxes_Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outboxes_Page) ProtoMessage() {}
+
+func (x *Outboxes_Page) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outboxes_Page.ProtoReflect.Descriptor instead.
+func (*Outboxes_Page) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Outboxes_Page) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Outboxes_Page) GetRows() uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Outboxes_Page) GetNext() uint32 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *Outboxes_Page) GetMemoryMs() int64 {
+	if x != nil {
+		return x.MemoryMs
+	}
+	return 0
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -2333,7 +2418,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
-	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\xb8\x02\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\x84\x04\n" +
 	"\bOutboxes\x12\x1a\n" +
 	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
@@ -2345,7 +2430,15 @@ const file_peer_proto_rawDesc = "" +
 	"\arelayed\x18C \x01(\v2\x13.weir.wire.OutboxesR\arelayed\x12\x1a\n" +
 	"\bquestion\x18D \x01(\x04R\bquestion\x12\x14\n" +
 	"\x05about\x18E \x01(\rR\x05about\x12\x18\n" +
-	"\aanswers\x18\x06 \x01(\x04R\aanswers\"o\n" +
+	"\aanswers\x18\x06 \x01(\x04R\aanswers\x12:\n" +
+	"\vpage_wanted\x18\x82\x01 \x01(\v2\x18.weir.wire.Outboxes.PageR\n" +
+	"pageWanted\x12-\n" +
+	"\x04page\x18\x83\x01 \x01(\v2\x18.weir.wire.Outboxes.PageR\x04page\x1a_\n" +
+	"\x04Page\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\rR\x04rows\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\rR\x04next\x12\x1b\n" +
+	"\tmemory_ms\x18\x04 \x01(\x03R\bmemoryMs\"o\n" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
@@ -2561,7 +2654,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -2587,18 +2680,19 @@ var file_peer_proto_goTypes = []any{
 	(*Fetched)(nil),         // 21: weir.wire.Fetched
 	(*CommandRequest)(nil),  // 22: weir.wire.CommandRequest
 	(*CommandAnswer)(nil),   // 23: weir.wire.CommandAnswer
-	(*raftpb.Message)(nil),  // 24: raftpb.Message
-	(*Roster)(nil),          // 25: weir.wire.Roster
-	(*Mark)(nil),            // 26: weir.wire.Mark
-	(*Start)(nil),           // 27: weir.wire.Start
-	(*Rights)(nil),          // 28: weir.wire.Rights
-	(*raftpb.Entry)(nil),    // 29: raftpb.Entry
-	(*Checkpoint)(nil),      // 30: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 31: weir.wire.GatewayPage
-	(*Command)(nil),         // 32: weir.wire.Command
+	(*Outboxes_Page)(nil),   // 24: weir.wire.Outboxes.Page
+	(*raftpb.Message)(nil),  // 25: raftpb.Message
+	(*Roster)(nil),          // 26: weir.wire.Roster
+	(*Mark)(nil),            // 27: weir.wire.Mark
+	(*Start)(nil),           // 28: weir.wire.Start
+	(*Rights)(nil),          // 29: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 30: raftpb.Entry
+	(*Checkpoint)(nil),      // 31: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 32: weir.wire.GatewayPage
+	(*Command)(nil),         // 33: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	24, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	25, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
@@ -2614,38 +2708,40 @@ var file_peer_proto_depIdxs = []int32{
 	4,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 14: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
 	3,  // 15: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
-	6,  // 16: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	25, // 17: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	26, // 18: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	26, // 19: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	26, // 20: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	9,  // 21: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	27, // 22: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	27, // 23: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	27, // 24: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
-	7,  // 25: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	28, // 26: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	14, // 27: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	13, // 28: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	16, // 29: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	14, // 30: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	14, // 31: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	14, // 32: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 33: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	24, // 34: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	29, // 35: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 36: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	30, // 37: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	26, // 38: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	26, // 39: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	31, // 40: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	29, // 41: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	32, // 42: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	24, // 16: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
+	24, // 17: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
+	6,  // 18: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
+	26, // 19: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	27, // 20: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	27, // 21: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	27, // 22: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	9,  // 23: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	28, // 24: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	28, // 25: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	28, // 26: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	7,  // 27: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
+	29, // 28: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	14, // 29: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	13, // 30: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	16, // 31: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	14, // 32: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	14, // 33: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	14, // 34: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 35: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	25, // 36: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	30, // 37: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 38: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	31, // 39: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	27, // 40: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	27, // 41: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	32, // 42: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	30, // 43: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	33, // 44: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2660,7 +2756,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	largestNamed = 5
+	largestNamed, stalestNamed = 5, 2
 	// A backlog that would not clear or double within steadyFor is steady.
 	steadyFor = 24 * time.Hour
 )
@@ -19,7 +19,7 @@ const (
 // printOutboxes gives the rows on the writes that wait at gateways.
 func printOutboxes(o *api.OutboxStatus, row func(label, text string)) {
 	if o.Waiting == 0 || len(o.Largest) == 0 {
-		row("Waiting", "no gateway reports any writes waiting")
+		row("Waiting", "none in the latest reports")
 	} else {
 		printWaiting(o, row)
 	}
@@ -30,6 +30,22 @@ func printOutboxes(o *api.OutboxStatus, row func(label, text string)) {
 	if len(silent) > 0 {
 		row("Silent", fmt.Sprintf("outboxes of %s stopped sending with writes waiting: %s", Count(o.SilentGateways, "gateway"), strings.Join(silent, ", ")))
 	}
+	var stalest []string
+	for _, s := range o.Coverage.Stalest[:min(len(o.Coverage.Stalest), stalestNamed)] {
+		stalest = append(stalest, fmt.Sprintf("%s (outbox %d, %v ago)", s.Gateway, s.Source, wholeSeconds(s.ReportAgeSeconds)))
+	}
+	if len(stalest) > 0 {
+		row("Reports", fmt.Sprintf("%s known; the oldest from %s", Number(o.Coverage.Outboxes), strings.Join(stalest, ", ")))
+	}
+	row("Unknown", describeUnknown(o.Coverage.KnownSeconds))
+}
+
+// describeUnknown says which outboxes the validators cannot know of.
+func describeUnknown(knownSeconds float64) string {
+	if knownSeconds < 1 {
+		return "any outbox may be missing, until this validator has the others' reports"
+	}
+	return fmt.Sprintf("any outbox that has not reported in the last %v may be missing", wholeSeconds(math.Floor(knownSeconds)))
 }
 
 func printWaiting(o *api.OutboxStatus, row func(label, text string)) {
@@ -61,23 +77,22 @@ func describeTotals(t api.OutboxTotals) string {
 
 // DescribeOutbox puts one gateway's reports into words.
 func DescribeOutbox(g api.GatewayOutbox) string {
+	unknown := "\nReports are not stored, so " + describeUnknown(g.KnownSeconds) + "."
 	if !g.Reported {
-		return fmt.Sprintf("No validator in reach has heard a report from %s since it started.", g.Name)
+		return fmt.Sprintf("No validator in reach has a report from %s.", g.Name) + unknown
 	}
-	text := describeReport(g.Name, api.SourceOutbox{Waiting: g.Waiting, OldestSeconds: g.OldestSeconds, ReportAgeSeconds: g.ReportAgeSeconds, Silent: g.Silent})
+	text := fmt.Sprintf("The latest reports of %s add up to %s waiting.", g.Name, Count(g.Waiting, "write"))
 	for _, o := range g.Outboxes {
-		if len(g.Outboxes) > 1 {
-			name := fmt.Sprint("Outbox ", o.Source)
-			if o.Source == 0 {
-				name = "A writer with no outbox"
-			}
-			text += "\n  " + describeReport(name, o)
+		name := fmt.Sprint("Outbox ", o.Source)
+		if o.Source == 0 {
+			name = "The last writer with no outbox"
 		}
+		text += "\n  " + describeReport(name, o)
 		if o.Silent {
 			text += fmt.Sprintf("\n  If it is gone for good, have its writes sent again, and then run: weir gateway forget-outbox %s %d", g.Name, o.Source)
 		}
 	}
-	return text
+	return text + unknown
 }
 
 func describeReport(name string, o api.SourceOutbox) string {

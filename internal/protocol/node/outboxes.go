@@ -17,11 +17,25 @@ func (n *Node) tendOutboxes(now time.Time) {
 		}
 	}
 	n.outboxes.Inquiries.Finish(now)
+	n.copyReports(now)
 	if n.outboxes.Due(now) {
 		_, flow := n.Ingress.Status()
 		situation := outboxes.Situation{Taking: n.Ingress.Ready() && flow.Stopped == "", OverCapacity: flow.OverCapacity}
 		n.outboxes.Summarize(now, situation, n.gatewayName)
 	}
+}
+
+func (n *Node) copyReports(now time.Time) {
+	var inReach []outboxes.Voter
+	for _, p := range n.peers.Voters(now) {
+		if p.Pulse.Reads() >= record.Level4 { // release 0.4.0 would not answer
+			inReach = append(inReach, outboxes.Voter{Name: p.Name, LinkedAt: p.LinkedAt})
+		}
+	}
+	roster := n.peers.Roster()
+	n.outboxes.Copy(now, inReach, roster.Voters(), roster.Member(n.options.Name).GetVoter() != 0, func(peer string, m *wire.Outboxes) {
+		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: m})
+	})
 }
 
 // gatewayName is empty while a recovery has yet to bring the registry back.
@@ -39,6 +53,10 @@ func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {
 		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: n.outboxes.Answer(now, m, n.State.Gateways.Count())})
 	case m.Answers != 0:
 		n.outboxes.Inquiries.OnAnswer(peer, m.Answers)
+	case m.PageWanted != nil:
+		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: n.outboxes.Page(now, m.PageWanted)})
+	case m.Page != nil:
+		n.outboxes.OnPage(now, peer, m, n.State.Gateways.Count())
 	}
 }
 

@@ -72,8 +72,9 @@ func (t *Table) Gateway(at time.Time, gateway uint32, name string) api.GatewayOu
 		}
 		each, anySending = append(each, one), anySending || !quiet
 	}
+	known := seconds(t.known(at).Milliseconds())
 	if len(each) == 0 {
-		return api.GatewayOutbox{Name: name}
+		return api.GatewayOutbox{Name: name, KnownSeconds: known}
 	}
 	all := total.describe(name, total.waiting > 0 && !anySending)
 	if total.waiting == 0 {
@@ -82,6 +83,6 @@ func (t *Table) Gateway(at time.Time, gateway uint32, name string) api.GatewayOu
 		}).ReportAgeSeconds
 	}
 	slices.SortFunc(each, func(a, b api.SourceOutbox) int { return cmp.Compare(a.Source, b.Source) })
-	all.Outboxes = each
+	all.Outboxes, all.KnownSeconds = each, known
 	return all
 }

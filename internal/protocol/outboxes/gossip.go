@@ -14,6 +14,12 @@ const (
 	// maxRepeated is how many gateways with writes waiting each message repeats, in turn. That
 	// makes good a lost message, and tells a new process of outboxes that have gone silent.
 	maxRepeated = 256
+
+	// An outbox with nothing waiting is passed on when it is first heard, and then once in each idlePeriod.
+	// Those reports have small messages of their own, so they hold up no others and a crash loses few.
+	idlePeriod    = 2 * time.Minute
+	sendIdleEvery = 25 * time.Millisecond
+	maxSentIdle   = 256
 )
 
 // gossip is what the peers have yet to be told.
@@ -21,6 +27,20 @@ type gossip struct {
 	unsent   []uint32
 	sentAt   time.Time
 	repeated int // a place in Table.counted
+
+	unsentIdle []uint32
+	sentIdleAt time.Time
+}
+
+// period numbers a gateway's idle periods, which begin at other times than its neighbours'.
+func period(gateway uint32, heard time.Duration) int64 {
+	return int64((heard + time.Duration(gateway)*7*time.Millisecond) / idlePeriod)
+}
+
+func (t *Table) queueIdle(gateway uint32) {
+	if r := t.first(gateway); !r.queuedIdle {
+		r.queuedIdle, t.unsentIdle = true, append(t.unsentIdle, gateway)
+	}
 }
 
 func (t *Table) queue(gateway uint32) {
@@ -32,7 +52,7 @@ func (t *Table) queue(gateway uint32) {
 // Outgoing returns what to send to every peer now, or nil.
 func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
 	if len(t.unsent)+len(t.counted) == 0 || now.Sub(t.sentAt) < sendEvery {
-		return nil
+		return t.outgoingIdle(now)
 	}
 	t.sentAt = now
 	for range min(len(t.counted), maxRepeated) {
@@ -40,12 +60,27 @@ func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
 		t.queue(t.counted[t.repeated])
 	}
 	m := &wire.Outboxes{Relayed: &wire.Outboxes{}}
-	for ; len(t.unsent) > 0 && len(m.Gateways)+len(m.Relayed.Gateways) < maxSent; t.unsent = t.unsent[1:] {
+	for ; len(t.unsent) > 0 && rowsIn(m) < maxSent; t.unsent = t.unsent[1:] {
 		t.first(t.unsent[0]).queued = false
 		t.appendRows(m, now, t.unsent[0])
 	}
 	return m
 }
+
+func (t *Table) outgoingIdle(now time.Time) *wire.Outboxes {
+	if len(t.unsentIdle) == 0 || now.Sub(t.sentIdleAt) < sendIdleEvery {
+		return nil
+	}
+	t.sentIdleAt = now
+	m := &wire.Outboxes{Relayed: &wire.Outboxes{}}
+	for ; len(t.unsentIdle) > 0 && rowsIn(m) < maxSentIdle; t.unsentIdle = t.unsentIdle[1:] {
+		t.first(t.unsentIdle[0]).queuedIdle = false
+		t.appendRows(m, now, t.unsentIdle[0])
+	}
+	return m
+}
+
+func rowsIn(m *wire.Outboxes) int { return len(m.Gateways) + len(m.Relayed.Gateways) }
 
 func (t *Table) appendRows(all *wire.Outboxes, now time.Time, gateway uint32) {
 	for r := range t.rows(gateway) {
@@ -80,7 +115,7 @@ func (t *Table) OnPeerReports(now time.Time, all *wire.Outboxes, registered int)
 }
 
 func (t *Table) merge(gateway uint32, next row) {
-	r := t.place(gateway, next.source)
+	r := t.place(gateway, &next)
 	if r == nil {
 		return
 	}

@@ -27,9 +27,9 @@ func wallClock(now time.Time) time.Time { return now }
 
 // rig is three validators' tables.
 type rig struct {
-	now      time.Time
-	tables   [3]*Table
-	messages int
+	now    time.Time
+	tables [3]*Table
+	rows   int // sent unasked
 }
 
 func newRig() *rig {
@@ -52,7 +52,7 @@ func (r *rig) run(d time.Duration, situation Situation) {
 			m := from.Outgoing(r.now)
 			for _, to := range r.tables {
 				if m != nil && to != from {
-					r.messages++
+					r.rows += rowsIn(m)
 					to.OnPeerReports(r.now, m, registered)
 				}
 			}
@@ -94,13 +94,17 @@ func TestEveryValidatorCountsEachGatewaysLatestReportOnce(t *testing.T) {
 	}
 }
 
-func TestEmptyOutboxesCostNoMessages(t *testing.T) {
+func TestAnEmptyOutboxIsPassedOnOnlyAtFirstAndOnceInEachPeriod(t *testing.T) {
+	const gateways = 1000
 	r := newRig()
-	for gateway := range uint32(1000) {
-		r.report(int(gateway%3), gateway+1, 0)
+	for range 1 + idlePeriod/time.Second {
+		for gateway := range uint32(gateways) {
+			r.tables[gateway%3].Take(r.now, gateway+1, api.OutboxReport{Given: true, Source: gateway % 2})
+		}
+		r.run(time.Second, calm)
 	}
-	if r.run(time.Second, calm); r.messages > 0 {
-		t.Errorf("%d messages", r.messages)
+	if want := 2 * (gateways + gateways/2); r.rows != want {
+		t.Errorf("two peers were sent %d rows, want %d", r.rows, want)
 	}
 }
 

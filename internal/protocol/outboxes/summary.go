@@ -102,7 +102,7 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 			t.counted[p.next], t.counted = t.counted[last], t.counted[:last]
 		}
 	}
-	status := api.OutboxStatus{OutboxTotals: p.rest, WithoutLargest: p.rest, SilentGateways: p.silentGateways}
+	status := api.OutboxStatus{OutboxTotals: p.rest, WithoutLargest: p.rest, SilentGateways: p.silentGateways, Coverage: t.cover(now, name)}
 	for _, e := range p.silent {
 		status.Silent = append(status.Silent, e.describe(name(e.gateway), true))
 	}

@@ -2,7 +2,8 @@
 //
 // A report carries the time at which its outbox made it, and every validator keeps each
 // outbox's latest. So the order in which reports arrive does not matter, and validators that
-// have seen the same ones agree. None of this is stored, and admission reads none of it.
+// have seen the same ones agree. Admission reads none of this. None of it is stored either, so
+// validators copy each other's tables, and every answer says how far back their memory goes.
 package outboxes
 
 import (
@@ -30,8 +31,8 @@ type row struct {
 	heard                     time.Duration
 	waiting, oldestMS, source uint32
 	flags                     flags
-	// These are in a gateway's first row: it is in Table.counted, or Table.unsent.
-	counted, queued bool
+	// These are in a gateway's first row: it is in Table.counted, Table.unsent or Table.unsentIdle.
+	counted, queued, queuedIdle bool
 }
 
 type flags uint8
@@ -60,15 +61,20 @@ type Table struct {
 	otherCount int
 	// counted holds the gateways that had writes waiting at the last summary, or since.
 	counted []uint32
+	// dropped is when the latest row that had to make room was heard, or zero.
+	dropped time.Duration
 
 	gossip
-	summary summary
+	copying
+	summary  summary
+	coverage coverage
 }
 
 // New returns an empty table. timeOfDay converts a reading of the validator's monotonic clock.
 func New(now time.Time, timeOfDay func(now time.Time) time.Time) *Table {
 	// A peer's report may be older than this process.
-	return &Table{origin: now.Add(-math.MaxUint32*time.Millisecond - 1), timeOfDay: timeOfDay, others: map[uint32][]row{}}
+	origin := now.Add(-math.MaxUint32*time.Millisecond - 1)
+	return &Table{origin: origin, timeOfDay: timeOfDay, others: map[uint32][]row{}, copying: copying{since: now}}
 }
 
 // first makes room for a gateway if there is none.
@@ -97,6 +103,18 @@ func (t *Table) rows(gateway uint32) iter.Seq[*row] {
 	}
 }
 
+// walk visits the gateways that have rows, from a number on, until visit returns false or a step
+// is over. It returns the number to go on from, or zero at the end.
+func (t *Table) walk(from uint32, visit func(gateway uint32) bool) (next uint32) {
+	for gateway := from; int(gateway/pageRows) < len(t.pages); gateway++ {
+		page := t.pages[gateway/pageRows]
+		if page != nil && page[gateway%pageRows].heard != 0 && !visit(gateway) || gateway-from == rowsPerStep {
+			return gateway + 1
+		}
+	}
+	return 0
+}
+
 // find returns an outbox's row, or nil.
 func (t *Table) find(gateway, source uint32) *row {
 	for r := range t.rows(gateway) {
@@ -108,8 +126,9 @@ func (t *Table) find(gateway, source uint32) *row {
 }
 
 // place returns an outbox's row, which it makes if need be. Short of room, it takes that of the
-// outbox which has been empty for longest. It returns nil if all have writes waiting.
-func (t *Table) place(gateway, source uint32) *row {
+// outbox which has been empty for longest. It returns nil if all matter more than the next report.
+func (t *Table) place(gateway uint32, next *row) *row {
+	source := next.source
 	if r := t.find(gateway, source); r != nil {
 		return r
 	}
@@ -123,16 +142,24 @@ func (t *Table) place(gateway, source uint32) *row {
 		r = slices.MinFunc(slices.Collect(t.rows(gateway)), func(a, b *row) int {
 			return cmp.Or(cmp.Compare(a.waiting, b.waiting), cmp.Compare(a.heard, b.heard))
 		})
-		if r.waiting > 0 {
+		if r.waiting > 0 || next.waiting == 0 && next.heard < r.heard {
+			t.drop(next)
 			return nil
 		}
+		t.drop(r)
 	}
 	t.set(gateway, r, row{source: source})
 	return r
 }
 
+func (t *Table) drop(r *row) {
+	if r.flags&forgotten == 0 {
+		t.dropped = max(t.dropped, r.heard)
+	}
+}
+
 func (t *Table) set(gateway uint32, r *row, next row) {
-	next.counted, next.queued = r.counted, r.queued
+	next.counted, next.queued, next.queuedIdle = r.counted, r.queued, r.queuedIdle
 	*r = next
 	if first := t.first(gateway); next.waiting > 0 && !first.counted {
 		first.counted, t.counted = true, append(t.counted, gateway)
@@ -141,13 +168,14 @@ func (t *Table) set(gateway uint32, r *row, next row) {
 
 // Take notes a report that entered here at a given time.
 func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
-	r := t.place(gateway, report.Source)
-	if r == nil { // it must still show that writes wait
-		r, report.Source, report.AtLeast = t.place(gateway, 0), 0, true
-	}
 	next := row{
 		madeUS: min(report.TimeUS, api.MaxReportTimeUS), heard: at.Sub(t.origin),
 		waiting: report.Waiting, oldestMS: report.OldestMS, source: report.Source, flags: own,
+	}
+	r := t.place(gateway, &next)
+	if r == nil { // it must still show that writes wait
+		next.source, report.AtLeast = 0, true
+		r = t.place(gateway, &next)
 	}
 	// Writers that name no source share a row, so one with a fast clock must not shut out the rest.
 	if next.madeUS <= 0 || report.Source == 0 || report.AtLeast {
@@ -161,9 +189,11 @@ func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
 	if next.compare(r) <= 0 {
 		return
 	}
-	// Most reports say that nothing waits, as the last one did. Peers get those only when they ask.
+	// Most reports say that nothing waits, as the last one did. Peers get few of those unless they ask.
 	if r.waiting > 0 || next.waiting > 0 {
 		t.queue(gateway)
+	} else if r.heard == 0 || r.flags&forgotten != 0 || next.source != 0 && period(gateway, r.heard) != period(gateway, next.heard) {
+		t.queueIdle(gateway)
 	}
 	t.set(gateway, r, next)
 }

@@ -29,14 +29,21 @@ export function describeDominant({ waiting, without_largest: others, largest }) 
   return `Most of that is the report of ${largest[0].name}. Without it, ${count(others.waiting)} at ${describeTotals(others)}`;
 }
 
+const describeUnknown = (known) => known >= 1
+  ? `Any outbox that has not reported in the last ${seconds(known)} may be missing.`
+  : "Any outbox may be missing, until this validator has the others' reports.";
+
 /** A short status has no outboxes. */
 export function showOutboxes(outboxes) {
   const largest = outboxes?.largest ?? [];
-  let note = outboxes ? "No gateway reports any writes waiting." : "This validator cannot tell which tokens are valid, so it does not show them.";
+  let note = outboxes ? "None in the latest reports." : "This validator cannot tell which tokens are valid, so it does not show them.";
   if (largest.length > 0) note = [`At ${describeTotals(outboxes)}`, describeDominant(outboxes)].filter(Boolean).join(". ") + ".";
   if (outboxes?.silent) {
     note += ` ${many(outboxes.silent_gateways, "gateway")} stopped sending with writes waiting: ${outboxes.silent.map(({ name }) => name).join(", ")}.`;
   }
+  const stalest = outboxes?.coverage?.stalest?.[0];
+  if (stalest) note += ` The oldest report is from ${stalest.gateway}, ${seconds(stalest.report_age_seconds)} ago.`;
+  if (outboxes) note += ` ${describeUnknown(outboxes.coverage?.known_seconds)}`;
   setText("waiting", outboxes ? count(outboxes.waiting) : "–");
   setText("waiting-note", note);
 
@@ -48,8 +55,12 @@ export function showOutboxes(outboxes) {
     element("td", "number", seconds(gateway.oldest_seconds)))));
 }
 
-export function describeGateway({ name, reported, waiting, oldest_seconds: oldest, report_age_seconds: ago, silent }) {
-  if (!reported) return `No validator in reach has heard a report from ${name} since it started.`;
+export function describeGateway({ name, outboxes = [], known_seconds: known }) {
+  const each = outboxes.map((o) => describeReport(o.source ? `Outbox ${o.source} of ${name}` : `The last writer of ${name} with no outbox`, o));
+  return `${each.join(" ") || `No validator in reach has a report from ${name}.`} ${describeUnknown(known)}`;
+}
+
+function describeReport(name, { waiting, oldest_seconds: oldest, report_age_seconds: ago, silent }) {
   const when = ago < 1 ? "just now" : `${seconds(ago)} ago`;
   if (waiting === 0) return `${name} had nothing waiting ${when}.`;
   return `${name} had ${many(waiting, "write")} waiting ${when}, the oldest for ${seconds(oldest)}.` +

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	// overdueAfter is the age at which a write that is still under way counts as waiting, since a validator answers sooner.
+	overdueAfter = 5 * time.Second
+	// watchEvery is how often a gateway looks for such a write, and remindEvery how often it says again that it has one.
+	watchEvery, remindEvery = time.Second, time.Minute
+)
+
+// watch keeps the cluster from believing that nothing waits while a write hangs. It runs for as long as calls do.
+func (g *Gateway) watch(failures uint64) {
+	wait := min(watchEvery<<min(failures, 8), remindEvery)
+	time.AfterFunc(wait, func() {
+		if !g.calls.keepWatching() {
+			return
+		}
+		report := g.report(0)
+		if report.Waiting > 0 && isOverdue(report) && !g.reportClock.surelyRaised(report.TimeUS-remindEvery.Microseconds()) {
+			data := g.client.data
+			ctx, cancel := context.WithTimeout(data.naming(context.Background()), min(wait, g.client.timeout))
+			defer cancel()
+			if _, _, err := g.checkInAt(ctx, data.at(data.turn.Load()+failures), report); err != nil {
+				g.watch(failures + 1)
+				return
+			}
+			g.checkInIfDrained(ctx) // the write may have ended meanwhile
+		}
+		g.watch(0)
+	})
+}
+
+func isOverdue(report api.OutboxReport) bool {
+	return int64(report.OldestMS) > overdueAfter.Milliseconds()
+}
