@@ -24,7 +24,7 @@ Wrong clocks across the upgrade were tried only against the fake log. Not tried:
 | A `PUT` follows a `DELETE` whose void loses, or the winner is trimmed | 200 `committed`, though the log holds another payload | The payload is stored, and compared by repeating the write. |
 | An old name is put while the log is down | A final 410, even if the log holds it | 503 `unconfirmed` |
 
-One seed of fourteen answered `lost`, which the test had ruled out. A restore had undone a void, another outbox's payment had overtaken it, and a second restore had undone that. The answer was true, and the transfer was paid once. Keeping cancelled payloads avoided it, but a cancellation then freed no room. So the test now allows `lost` after a void.
+One seed of fourteen answered `lost`, which the test had ruled out. A restore had undone a void, another outbox's payment had overtaken it, and a second restore had undone that. The answer was true, and the transfer was paid once. Keeping cancelled payloads avoided it, but a cancellation then freed no room. So both this test and the model allow `lost` after exactly that history. The model also allows it for a payment that was undone after its own folder had a short `Keep`. An outbox that dropped every payload at its commit then failed 16 seeds of 24.
 
 The test of an upgrade under load had once ended with 1,019 transfers waiting. Its bound leaves a validator 40 writes, but the pace named 8,000 a second, so each burst met a refusal and a pause. It drained 115 a second, and release 0.4.0 drained 110 to 170, both on busy cores. Its 6,000 transfers thus needed 53 s of the 60 allowed, so it now waits for each thousand in turn. Sending nothing more behind a refusal gained no more than the noise, and was dropped.
 

@@ -62,7 +62,12 @@ type model struct {
 	// past has the whole log of each epoch that has ended, and backups any that may be restored.
 	past    map[uint64][]api.Record
 	backups []fakelog.Backup
+	// restores are in their order.
+	restores []restore
 }
+
+// restore is the log just before one, and just after.
+type restore struct{ before, after []api.Record }
 
 type replica struct {
 	*outbox.Outbox
@@ -75,11 +80,25 @@ type replica struct {
 type folder struct {
 	disk *memdisk.Disk
 	owes map[outbox.Name]bool
+	// brieflyKept has the names that it has held under a short Keep.
+	brieflyKept map[outbox.Name]bool
 }
 
-func (f folder) clone() folder { return folder{f.disk.Clone(), maps.Clone(f.owes)} }
+func (f folder) clone() folder {
+	return folder{f.disk.Clone(), maps.Clone(f.owes), maps.Clone(f.brieflyKept)}
+}
 
-func emptyFolder() folder { return folder{memdisk.New(), map[outbox.Name]bool{}} }
+func emptyFolder() folder {
+	return folder{memdisk.New(), map[outbox.Name]bool{}, map[outbox.Name]bool{}}
+}
+
+func (r *replica) owe(names ...outbox.Name) {
+	for _, name := range names {
+		if r.owes[name] = true; r.cfg.Keep < day {
+			r.brieflyKept[name] = true
+		}
+	}
+}
 
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), log: fakelog.New(), forgets: seed%4 == 3, cancelled: map[string]bool{}}
@@ -104,6 +123,7 @@ func (m *model) start(box *replica, on folder) {
 		must(m.t, box.Close())
 	}
 	box.folder, box.cfg.Dir = on, m.t.TempDir()
+	box.owe(slices.Collect(maps.Keys(on.owes))...)
 	var err error
 	box.Outbox, err = outbox.Open(box.cfg.On(on.disk))
 	must(m.t, err)
@@ -136,8 +156,10 @@ func (m *model) strike() {
 		m.backups = append(m.backups, m.log.Copy())
 	case 8:
 		m.log.SetDown(true) // so that the epoch ends with these records
-		m.past[m.log.Epoch()] = m.log.Records()
+		before := m.log.Records()
+		m.past[m.log.Epoch()] = before
 		m.log.RestoreFrom(m.backups[m.random.IntN(len(m.backups))])
+		m.restores = append(m.restores, restore{before, m.log.Records()})
 		m.log.SetDown(false)
 	case 9:
 		_, err := box.Prune(m.t.Context(), outbox.Pruning{Before: time.Now().Add(-10 * time.Second)})
@@ -157,16 +179,17 @@ func (m *model) trade() {
 	name := m.names[len(m.names)-1-m.random.IntN(min(len(m.names), 1<<m.random.IntN(7)))] // recent ones most often
 	switch m.random.IntN(6) {
 	case 0:
-		m.cancelled[name.Reference], box.owes[name] = true, true
-		m.hear(box.Cancel(name))
+		m.cancelled[name.Reference] = true
+		box.owe(name)
+		m.checkLoss(box, m.hear(box.Cancel(name)))
 	case 1, 2:
 		_, logged := m.find(name)
 		if transfer, err := box.Get(name); !client.HasReason(err, outbox.Unconfirmed) && (logged || !client.HasReason(err, api.NotFound)) {
-			m.hear(transfer, err)
+			m.checkLoss(box, m.hear(transfer, err))
 		}
 	default:
-		box.owes[name] = true
-		m.hear(box.Put(name, []byte(name.Reference)))
+		box.owe(name)
+		m.checkLoss(box, m.hear(box.Put(name, []byte(name.Reference))))
 	}
 }
 
@@ -198,12 +221,8 @@ func (m *model) finish() {
 	for _, box := range m.boxes {
 		lost, err := box.List(outbox.Lost, "")
 		must(m.t, err)
-		expires := slices.ContainsFunc(m.boxes, func(b *replica) bool { return b.cfg.Keep < day })
 		for _, transfer := range lost {
-			// A void drops the payload. That is missed only if restores undo both it and a payment in its place.
-			if !expires && (!m.wasVoided(transfer.ID) || !m.wasPaid(transfer.Name)) {
-				m.t.Fatalf("its payload has not been dropped, and yet it has lost %+v", transfer)
-			}
+			m.checkLoss(box, transfer)
 			m.hear(box.Put(transfer.Name, []byte(transfer.Reference)))
 		}
 	}
@@ -227,8 +246,25 @@ func (m *model) wasPaid(name outbox.Name) bool {
 	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(m.past))...), func(r api.Record) bool { return string(r.Payload) == name.Reference })
 }
 
-func (m *model) wasVoided(id api.ID) bool {
-	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(m.past))...), func(r api.Record) bool { return r.Void && r.ID == id })
+// checkLoss allows Lost only once a restore has undone the transfer's payment, and only if its payload had cause
+// to go before that: a short Keep on this folder, or a void that an earlier restore has undone.
+func (m *model) checkLoss(box *replica, transfer outbox.Transfer) {
+	if transfer.State != outbox.Lost {
+		return
+	}
+	dropped := box.brieflyKept[transfer.Name]
+	for _, r := range m.restores {
+		if dropped && r.undid(transfer.ID, false) {
+			return
+		}
+		dropped = dropped || r.undid(transfer.ID, true)
+	}
+	m.t.Fatalf("nothing has given it cause to lose %+v", transfer)
+}
+
+func (r restore) undid(id api.ID, void bool) bool {
+	is := func(r api.Record) bool { return r.ID == id && r.Void == void }
+	return slices.ContainsFunc(r.before, is) && !slices.ContainsFunc(r.after, is)
 }
 
 func tells(transfer outbox.Transfer, r api.Record) bool {

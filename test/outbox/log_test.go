@@ -28,13 +28,15 @@ func (s *site) run(args ...string) {
 // readLog brings the record's copy of the log up to date.
 func (s *site) readLog() {
 	must(s.t, s.cluster.WaitReady(s.context()))
+	asked := time.Now()
 	status, err := s.cluster.Status(s.context(), 0)
 	must(s.t, err)
 	if s.epoch != status.Epoch && len(status.Recoveries) > 0 {
 		r := status.Recoveries[slices.IndexFunc(status.Recoveries, func(r api.Recovery) bool { return r.Epoch == status.Epoch })]
 		s.logs[r.Epoch] = slices.Clone(s.logs[r.FromEpoch][:r.KeptThrough])
+		s.restores = append(s.restores, restore{s.epoch, r.Epoch, r.KeptThrough, s.epochSeen})
 	}
-	s.epoch, s.salvaged[status.Epoch] = status.Epoch, s.hasSalvaged
+	s.epoch, s.epochSeen, s.salvaged[status.Epoch] = status.Epoch, asked, s.hasSalvaged
 	reader, err := client.New(client.Config{LogID: s.cluster.LogID(), Endpoints: s.cluster.URLs(), Token: s.cluster.Token(), Epoch: s.epoch, Timeout: patience})
 	must(s.t, err)
 	defer reader.Close()

@@ -133,12 +133,19 @@ func (c *chain) stranded(o *order, held bool) string {
 	return ""
 }
 
-// wasVoided is cause to drop a payload. If restores then undo both the void and the transfer that overtook it, the row is lost.
-func (c *chain) wasVoided(o *order) bool {
-	for _, log := range c.logs {
-		if slices.Contains(log, entry{"", o.id, true, true}) {
+// mayBeLost reports whether a restore can have undone the order's void by some moment, which drops its payload,
+// and a later restore the payment that took its place.
+func (c *chain) mayBeLost(o *order, by time.Time) bool {
+	dropped := false
+	for _, r := range c.restores {
+		undid := func(void bool) bool {
+			is := func(e entry) bool { return e.id == o.id && e.void == void }
+			return r.notBefore.Before(by) && slices.ContainsFunc(c.logs[r.ended], is) && !slices.ContainsFunc(c.logs[r.began][:r.kept], is)
+		}
+		if dropped && undid(false) {
 			return true
 		}
+		dropped = dropped || undid(true)
 	}
 	return false
 }
@@ -158,7 +165,7 @@ func (c *chain) misreported(o *order, held bool) string {
 		}
 		switch put := r.method == http.MethodPut; {
 		case !slices.Contains([]api.Reason{"", "not_found", "cancelled", "already_sent", "conflict", "unconfirmed", "stopped"}, r.Reason),
-			said.State == outbox.Lost && !c.wasVoided(o), said.State == outbox.TooOld,
+			said.State == outbox.Lost && !c.mayBeLost(o, r.ended), said.State == outbox.TooOld,
 			!contested && (r.Reason == api.Conflict || said.State == outbox.Conflict):
 			return "unexpected answer"
 		case said.State == "" || said.State.Pending():

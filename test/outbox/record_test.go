@@ -24,10 +24,18 @@ type record struct {
 	transfers []*transfer
 	logs      map[uint64][]entry // each epoch's whole log, trimmed records included
 	epoch     uint64             // the last
+	epochSeen time.Time          // when the log was last known to be in it
+	restores  []restore
 	hangs     []string
 
 	// When a fault first gave the outbox cause to answer lost, and when damage first took some of its changes.
 	mayLose, lostChanges time.Time
+}
+
+// restore is a change from one epoch to the next, of whose log so many records are from before.
+type restore struct {
+	ended, began, kept uint64
+	notBefore          time.Time
 }
 
 // secondWriter is the payload of those who share the gateway's name.
