@@ -8,7 +8,7 @@ const superseded = "a folder of an earlier epoch was emptied"
 // ledger knows nothing of that log any more, and clients would see its epoch.
 func (p *process) stale() bool {
 	cluster, truth := p.node.State.Cluster(), p.ledger.state.Cluster()
-	return cluster != nil && truth != nil && cluster.BaseEpoch() != truth.BaseEpoch()
+	return p.branching || cluster != nil && truth != nil && cluster.BaseEpoch() != truth.BaseEpoch()
 }
 
 // emptyIfSuperseded does what the status of a validator with an ended epoch asks of its operator.

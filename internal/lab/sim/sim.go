@@ -62,6 +62,8 @@ type world struct {
 	faultsEnd time.Duration
 	// healedAt is when a healed group last became a majority.
 	healedAt time.Duration
+	// branching is set if the log may have several branches at once, so that the ledger follows none.
+	branching bool
 	// wholeCuts makes a cut take all of its victim's paths.
 	wholeCuts bool
 	// misled is set once every clock has been wrong for long enough to be believed.

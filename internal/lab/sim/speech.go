@@ -13,6 +13,9 @@ import (
 // checkSpeech checks what a validator says against the truth.
 func (p *process) checkSpeech(to *machine, m *wire.Message) {
 	switch {
+	case p.branching:
+		p.said = cmp.Or(m.Pulse, p.said)
+		return
 	case p.stale():
 		return
 	case m.ThinAppend != nil:
