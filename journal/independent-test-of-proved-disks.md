@@ -4,13 +4,11 @@
 | --- | --- | --- |
 | An old disk erases no write. | Three scripts of 0.4.0, once each: a rollback, a vouch for old copies, and a sole voter's snapshot | Held |
 | A revocation stays in force. | `TestAVouchBringsBackNoKeyAndNoToken` | A vouch undid it. Fixed. |
-| A voter that was left out overrides nothing. | `TestAForgottenVouchOverridesNoLaterOne`, and `second-vouch-is-overridden` | Broken. Partly fixed. |
+| A voter that was left out overrides nothing. | `sim/vouch_test.go` | Broken. [Fixed](vouched-epochs.md). |
 
 **Rights** travel in the entry that begins the epoch, so the old ones never hold in it. The command prints its token first, since the epoch may begin after an interruption.
 
 **Two vouches.** A vouched election draws its term at random. If a rollback makes the cluster forget one, the next draws a lower term half of the time. The first winner had applied nothing that differed, so it was trusted, and its log won the next election. On real processes 445 of 447 writes then failed, and the simulation showed a committed entry replaced.
-
-It now sees a fork if its log ends in a later term than a voter knows, and lacks what that voter has applied. No write failed in four runs in which it returned to a working cluster. When all three started together, one run of three still stalled. The likely cause is that the others had yet to report what they had applied. A full cure needs a request for a vote to name the candidate's last epoch.
 
 **Not tried:** a recorded history under random faults or overload, five or nine voters, changes of members, vouches on two sides of a cut, `trust_own_disk`, faults of the runtime folder, upgrades, and the times of restarts. The two new assumptions and the replaced tests were not reviewed.
 

@@ -26,11 +26,15 @@ type branches struct {
 	rolledBack []*machine
 }
 
+func newBranches(w *world) *branches {
+	w.branching = true
+	return &branches{world: w, epochs: []uint64{api.FirstEpoch}, paid: map[api.Cursor]api.ID{}}
+}
+
 // An operator vouches at every chance, on any side of a cut, while voters go back to snapshots.
 func TestOnlyALaterVouchUndoesAWrite(t *testing.T) {
 	eachSeed(t, nil, func(w *world) {
-		b := &branches{world: w, epochs: []uint64{api.FirstEpoch}, paid: map[api.Cursor]api.ID{}}
-		w.branching = true
+		b := newBranches(w)
 		w.plan.faults = slices.Repeat([]fault{{"outage with a cut", b.blackOutAndCut}, {"rollback", b.rollBack}}, 3)
 		for _, name := range []string{"partition", "mute", "bulk lane cut", "stalled paths", "pause", "kill", "power loss", "hung disk"} {
 			w.plan.faults = append(w.plan.faults, faultNamed(name))
@@ -67,7 +71,8 @@ func (b *branches) rollBack(w *world, victims []*machine, until time.Duration) {
 func (b *branches) watch() {
 	b.after(ms, b.watch)
 	b.rolledBack = slices.DeleteFunc(b.rolledBack, func(m *machine) bool {
-		return m.proved && m.process != nil && m.process.said.GetCanLead() && !m.process.said.MembersUnsaved
+		p := m.process
+		return m.proved && p != nil && p.said.GetCanLead() && !p.said.MembersUnsaved && p.said.Applied.GetIndex() >= p.said.RosterIndex
 	})
 	for _, m := range b.machines {
 		if m.process == nil {
@@ -108,7 +113,6 @@ func (b *branches) pay(p *process, acknowledged func()) {
 	writes[0].Epoch = epoch
 	check := func() {
 		if results[0].Outcome != api.Committed {
-			b.tell("%s answers %s", p, results[0].Reason)
 			return
 		}
 		at, age := api.Cursor{Epoch: epoch, Position: results[0].Position}, slices.Index(b.epochs, epoch)
@@ -160,7 +164,12 @@ func (b *branches) heal() {
 // needsRecovery reports whether the log has forked, and each branch lacks a majority of its voters' Raft IDs.
 func (b *branches) needsRecovery() (forked bool) {
 	for _, m := range b.machines {
-		if s := m.process.node.Status(); len(s.ForkedFrom) > 0 {
+		own := m.process.said.Epochs
+		behind := slices.ContainsFunc(b.machines, func(other *machine) bool {
+			theirs := other.process.said.Epochs
+			return len(theirs) > len(own) && slices.Equal(theirs[:len(own)], own)
+		})
+		if s := m.process.node.Status(); len(s.ForkedFrom) > 0 && !behind {
 			intact := slices.DeleteFunc(s.Validators, func(v api.PeerStatus) bool { return !v.Reachable || !v.Voter })
 			if forked = true; len(intact) > s.Voters/2 {
 				return false

@@ -75,3 +75,35 @@ func TestAForgottenVouchWinsNoUnanimousElection(t *testing.T) {
 		w.expectAwaited(others[0], winner)
 	})
 }
+
+// The checkpoint reaches past the epoch's first entry, which its holder would skip.
+func TestACheckpointOfALostBranchIsAFork(t *testing.T) {
+	schedule(t, 5, func(w *world, absent *machine, followers []*machine) {
+		emptied, forgetful, present := followers[0], followers[1], followers[1:]
+		forgetful.backUp()
+		lost := newBranches(w)
+		w.separate(followers[2:], never)
+		for range 10 {
+			lost.pay(absent.process, func() {})
+			w.pass(50 * ms)
+		}
+		w.stopForWork(present)
+		forgetful.rollBack()
+		emptied.wipe()
+		w.isolate(absent, emptied)
+		w.passWhile("it has no checkpoint", func() bool { return emptied.process.node.State.Cluster() == nil })
+		w.stopForWork([]*machine{absent})
+
+		w.isolate(present...)
+		w.pass(time.Second)
+		w.vouch(forgetful, absent, emptied)
+		w.isolate(followers...)
+		if w.pass(2 * time.Second); !emptied.process.node.Stranded() {
+			w.failf("%s follows a log that differs from its state:\n%s", emptied, w.describe())
+		}
+		absent.wipe()
+		emptied.wipe()
+		w.stopForWork(w.machines)
+		w.branching = false
+	})
+}

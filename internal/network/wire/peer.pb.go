@@ -550,6 +550,7 @@ type Pulse struct {
 	LastIndex       uint64                 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm        uint64                 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied         *Mark                  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
+	Fetched         *Mark                  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"` // the last entry in its state, while a peer's checkpoint keeps that ahead of its log
 	Base            *Mark                  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`        // its log holds the entries after this
 	Trim            *Mark                  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`        // the newest committed trim that it knows
 	Horizon         uint64                 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise, the position through which IDs may be forgotten
@@ -755,6 +756,13 @@ func (x *Pulse) GetLastTerm() uint64 {
 func (x *Pulse) GetApplied() *Mark {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *Pulse) GetFetched() *Mark {
+	if x != nil {
+		return x.Fetched
 	}
 	return nil
 }
@@ -2443,8 +2451,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
 	"echoMicros\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xeb\n" +
-	"\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x96\v\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -2471,7 +2478,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12)\n" +
-	"\aapplied\x18\x12 \x01(\v2\x0f.weir.wire.MarkR\aapplied\x12#\n" +
+	"\aapplied\x18\x12 \x01(\v2\x0f.weir.wire.MarkR\aapplied\x12)\n" +
+	"\afetched\x18o \x01(\v2\x0f.weir.wire.MarkR\afetched\x12#\n" +
 	"\x04base\x18\x13 \x01(\v2\x0f.weir.wire.MarkR\x04base\x12#\n" +
 	"\x04trim\x18\x14 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12\x18\n" +
 	"\ahorizon\x18> \x01(\x04R\ahorizon\x12*\n" +
@@ -2713,35 +2721,36 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 18: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
 	26, // 19: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
 	27, // 20: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	27, // 21: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	27, // 22: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	9,  // 23: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	28, // 24: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	28, // 25: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	28, // 26: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
-	7,  // 27: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	29, // 28: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	14, // 29: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	13, // 30: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	16, // 31: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	14, // 32: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	14, // 33: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	14, // 34: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 35: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	25, // 36: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	30, // 37: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 38: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	31, // 39: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	27, // 40: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	27, // 41: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	32, // 42: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	30, // 43: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	33, // 44: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	27, // 21: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
+	27, // 22: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	27, // 23: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	9,  // 24: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	28, // 25: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	28, // 26: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	28, // 27: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	7,  // 28: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
+	29, // 29: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	14, // 30: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	13, // 31: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	16, // 32: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	14, // 33: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	14, // 34: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	14, // 35: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 36: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	25, // 37: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	30, // 38: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 39: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	31, // 40: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	27, // 41: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	27, // 42: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	32, // 43: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	30, // 44: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	33, // 45: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

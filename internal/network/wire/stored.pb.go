@@ -1509,6 +1509,7 @@ type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,110,opt,name=term,proto3" json:"term,omitempty"` // of that entry, from level 4 on
 	Cluster       *Cluster               `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	PageVersions  []uint64               `protobuf:"varint,4,rep,packed,name=page_versions,json=pageVersions,proto3" json:"page_versions,omitempty"`
 	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch
@@ -1558,6 +1559,13 @@ func (x *Checkpoint) GetFormat() uint32 {
 func (x *Checkpoint) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -2477,11 +2485,12 @@ const file_stored_proto_rawDesc = "" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
 	"\x06in_log\x189 \x01(\bR\x05inLog\x12%\n" +
-	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xbd\x02\n" +
+	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xd1\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12,\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18n \x01(\x04R\x04term\x12,\n" +
 	"\acluster\x18\x03 \x01(\v2\x12.weir.wire.ClusterR\acluster\x12#\n" +
 	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
 	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x12<\n" +

@@ -112,7 +112,7 @@ func Start(o Options) (*Raft, error) {
 	r.storage.add(o.Tail)
 	r.proofs = proofs{named: map[uint64]*wire.Start{}, admitting: map[uint64]*wire.Start{}}
 	r.noteStarts(o.Starts)
-	r.noteAppliedEpochs(o.Recoveries)
+	r.noteEpochs(o.Recoveries)
 	r.noteEntries(o.Tail)
 	r.Tail = nil
 	r.spread = spread.New(bulkLanes{o.Peers}, o.SpreadRate, r.stepAppend)

@@ -23,18 +23,20 @@ type epochs struct {
 }
 
 func (e *epochs) add(began *wire.Recovery) {
-	e.ids, e.lastBegan = append(e.ids, began.Epoch), began.Entry.GetTerm()
+	if !slices.Contains(e.ids, began.Epoch) {
+		e.ids, e.lastBegan = append(e.ids, began.Epoch), began.Entry.GetTerm()
+	}
 }
 
-// noteAppliedEpochs leaves out those that only a peer's checkpoint has brought.
-func (r *Raft) noteAppliedEpochs(recoveries []*wire.Recovery) {
+// noteEpochs includes those that only a peer's checkpoint has brought, since the log must come to them too.
+func (r *Raft) noteEpochs(recoveries []*wire.Recovery) {
 	base := epochs{ids: []uint64{r.Peers.Self.Epoch}}
 	r.epochs = base
 	for _, began := range recoveries {
-		if entry := began.Entry.Value(); !began.InLog {
-			r.epochs = base
-		} else if entry.Index <= r.Applied.Index && !r.Contradicts(entry) {
+		if began.InLog {
 			r.epochs.add(began)
+		} else {
+			r.epochs = base
 		}
 	}
 }

@@ -73,14 +73,14 @@ func (r *Raft) askForVote(to *peers.Peer, lane wire.Lane, request *raftpb.Messag
 	}
 }
 
-// EpochTerms is more terms than any epoch's elections use.
-const EpochTerms = 1 << 24
+// epochTerms is more terms than any epoch's elections use.
+const epochTerms = 1 << 24
 
 // passUnknownTerms gives a new epoch terms of its own. An absent voter may hold entries of terms that all those present
 // have forgotten, and an index and a term must still name one entry. The random part does the same for a forgotten epoch.
 func (r *Raft) passUnknownTerms() {
-	if first := r.last.Term + EpochTerms; r.term < first {
-		r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(first + r.Random.Uint64N(EpochTerms))})
+	if first := r.last.Term + epochTerms; r.term < first {
+		r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(first + r.Random.Uint64N(epochTerms))})
 	}
 }
 

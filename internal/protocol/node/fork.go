@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -32,7 +31,7 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 		return false
 	}
 	theirs := p.Pulse.GetApplied().Value()
-	differs := theirs.Index <= n.applied.Index && n.raft.Contradicts(theirs) || n.undone(theirs)
+	differs := n.rulesOut(theirs) || p.Pulse.Fetched != nil && n.rulesOut(p.Pulse.Fetched.Value())
 	// While a committed entry waits to be applied, it may have given others a vote.
 	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.proved() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
 	parted := n.raft.PartedFrom(p)
@@ -46,10 +45,10 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 	return true
 }
 
-// undone reports whether the cluster has gone on without an entry. Unlike its own log, that outlasts a trim.
-func (n *Node) undone(m record.Mark) bool {
-	return slices.ContainsFunc(n.State.Cluster().Recoveries, func(r *wire.Recovery) bool {
-		return r.InLog && m.Term < r.LastTerm+consensus.EpochTerms && (m.Term > r.LastTerm || m.Position > r.LastPosition)
+// rulesOut reports whether the log has gone on without an entry. What its epochs say of that outlasts a trim.
+func (n *Node) rulesOut(m record.Mark) bool {
+	return m.Index <= n.applied.Index && n.raft.Contradicts(m) || slices.ContainsFunc(n.State.Cluster().Recoveries, func(r *wire.Recovery) bool {
+		return m.Term < r.Entry.GetTerm() && (m.Term > r.LastTerm || m.Index >= r.Entry.Index)
 	})
 }
 
@@ -80,6 +79,14 @@ func (n *Node) tendForks(now time.Time) {
 		return member == nil || n.Current() && n.peerStatus(now, member).Current
 	})
 	n.forks.stranded.Store(len(n.forks.proven) > 0 && !n.Current())
+}
+
+// outvoted reports whether another branch of the log takes writes, and this one does not.
+func (n *Node) outvoted() bool {
+	return n.Stranded() && slices.ContainsFunc(n.peers.Linked(), func(p *peers.Peer) bool {
+		_, forked := n.forks.proven[p.Name]
+		return forked && !p.Trusted() && p.Pulse.GetTakesWrites()
+	})
 }
 
 // ForkedFrom names those members.

@@ -85,7 +85,7 @@ func (n *Node) pulse() *wire.Pulse {
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
 		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.retention.Vote, TrimDue: n.retention.Waiting,
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
-		TakesWrites:    n.takesWrites(),
+		TakesWrites:    n.takesWrites(), Fetched: n.fetched(),
 	}
 	if n.running() {
 		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
@@ -96,4 +96,12 @@ func (n *Node) pulse() *wire.Pulse {
 		pulse.HoldsLevel, pulse.Outdated = true, n.levelHold.cause
 	}
 	return pulse
+}
+
+// fetched is the last entry in the state, if a checkpoint has put that ahead of the log.
+func (n *Node) fetched() *wire.Mark {
+	if n.State.Index() <= n.applied.Index || n.State.Term() == 0 {
+		return nil
+	}
+	return &wire.Mark{Index: n.State.Index(), Term: n.State.Term()}
 }

@@ -25,7 +25,7 @@ type attendance struct {
 	proved, lost []uint64
 	// missing names the validators that are out of reach, or have yet to read their logs.
 	missing []string
-	// ahead names a peer that has applied an entry which this validator lacks.
+	// ahead names a validator whose state holds an entry which this one's log lacks.
 	ahead string
 	// sole is set if no other validator could contradict this one's disk.
 	sole bool
@@ -38,13 +38,13 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	a := attendance{conf: [2][]uint64{cluster.Conf.GetVoters(), cluster.Conf.GetVotersOutgoing()}, sole: counted == 1}
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
 	for _, m := range cluster.Roster.Members {
-		pulse := &wire.Pulse{Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(), LostData: n.lostData()}
+		pulse := &wire.Pulse{Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(), LostData: n.lostData(), Fetched: n.fetched()}
 		if p := n.peers.Named(m.Name); n.peers.Reachable(now, p) && n.raft.Voided(p) == nil {
 			pulse = p.Pulse
 		} else if m.Name != n.options.Name {
 			pulse = nil
 		}
-		if wire.CompareEnds(pulse.GetApplied().Value(), n.raft.Last()) > 0 {
+		if wire.CompareEnds(pulse.GetApplied().Value(), n.raft.Last()) > 0 || wire.CompareEnds(pulse.GetFetched().Value(), n.raft.Last()) > 0 {
 			a.ahead = m.Name
 		}
 		// One that has yet to rejoin after a recovery may have done so, in a time that this disk has forgotten.
@@ -149,6 +149,11 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		return "", nil
 	case a.mostHaveLost():
 		return "a majority of the voters have lost data or gone back to old folders, so a write may be lost, and they wait for `weir recover`", nil
+	case a.ahead != "" && !slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return wire.CompareEnds(p.Pulse.Last(), n.raft.Last()) > 0 }):
+		return a.ahead + " knows of committed entries that no voter in reach holds; start the rest, or see `weir recover`", a.missing
+	case slices.ContainsFunc(n.ForkedFrom(), func(name string) bool { return slices.Contains(a.missing, name) }):
+		return fmt.Sprintf("too few voters have proved their disks, and the log has forked from that of %s, whose writes may be the newer. To keep this branch and give up that one, %s",
+			strings.Join(n.ForkedFrom(), ", "), goOn), a.missing
 	case len(a.missing) > 0:
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing

@@ -7,7 +7,7 @@ import (
 
 // serveFetch works in any phase, so that validators that all start damaged can mend one another.
 func (n *Node) serveFetch(peer string, request *wire.Fetch) {
-	if n.peers.Roster().Member(peer) == nil {
+	if n.peers.Roster().Member(peer) == nil || n.outvoted() { // an emptied validator would copy the wrong branch
 		return
 	}
 	holdings := n.holdings()

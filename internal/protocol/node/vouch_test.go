@@ -18,7 +18,7 @@ func TestAnEpochShowsWhichPeersHoldWhatItUndid(t *testing.T) {
 		r.restartBeforeACheckpoint()
 		r.await("it goes on", func() bool { return r.Vouch(&wire.Vouch{Rights: &wire.Rights{}}).Done })
 
-		theirs.Position += beyond
+		theirs.Index, theirs.Position = theirs.Index+beyond, theirs.Position+beyond
 		r.OnLinkUp("b")
 		r.OnMessage("b", wire.Bulk, &wire.Message{})
 		r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: r.State.Cluster().LogId, Epoch: 1, Applied: wire.MarkOf(theirs)}})

@@ -38,7 +38,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if e.GetIndex() <= s.index {
 		return Applied{}, nil
 	}
-	s.index = e.GetIndex()
+	s.index, s.term = e.GetIndex(), e.GetTerm()
 	if d, err := record.Describe(e); err != nil || d.Kind == record.KindBatch || d.Kind == record.KindEmpty {
 		s.takeDate(&d)
 		return Applied{}, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // State is changed by the validator's loop alone. Any goroutine may call
@@ -22,6 +23,7 @@ type State struct {
 	Gateways Gateways
 
 	index        uint64
+	term         uint64
 	changed      uint64
 	commanded    uint64
 	date         atomic.Int64
@@ -34,6 +36,9 @@ type State struct {
 
 // Index is the last entry that the state includes.
 func (s *State) Index() uint64 { return s.index }
+
+// Term is that entry's. It is zero if the state comes from a checkpoint that did not say.
+func (s *State) Term() uint64 { return s.term }
 
 // Changed is the last entry applied here that was more than records.
 func (s *State) Changed() uint64 { return s.changed }
@@ -74,6 +79,9 @@ func (s *State) Snapshot() Snapshot {
 	pages := s.Gateways.snapshot()
 	checkpoint := checkpointOf(s.index, s.Cluster())
 	checkpoint.DateUnixMilli, checkpoint.DateDisorder, checkpoint.TrimmedTimes = s.date.Load(), s.Disorder(), s.TrimmedTimes()
+	if s.Level() >= record.Level4 {
+		checkpoint.Term = s.term
+	}
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
 	}
@@ -82,7 +90,7 @@ func (s *State) Snapshot() Snapshot {
 
 // Restore replaces the state.
 func (s *State) Restore(snapshot Snapshot) {
-	s.index = snapshot.Checkpoint.Index
+	s.index, s.term = snapshot.Checkpoint.Index, snapshot.Checkpoint.Term
 	s.commanded = s.index // a checkpoint does not say
 	s.Gateways.restore(snapshot.Pages)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)

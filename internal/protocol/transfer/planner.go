@@ -64,12 +64,12 @@ func (p *Planner) Advance(now time.Time, s Situation) {
 	switch {
 	case s.Index == nil || p.State.Index() < p.Log.Base().Index:
 		p.askForState(now, s)
+	case mustReset && p.State.Index() < base.Index: // before the IDs, since only the state says which branch of a fork it is from
+		p.askForState(now, s)
 	case s.Index.Sealed() < base.Position && mustReset:
 		p.askForIDs(s.Index, base.Position)
 	case s.Index.Sealed() < sealedByPeers && !mustReset && !p.repairsTurn():
 		p.askForIDs(s.Index, sealedByPeers)
-	case mustReset && p.State.Index() < base.Index:
-		p.askForState(now, s)
 	case mustReset:
 		p.Resets++
 		p.ReplaceLog(base)
