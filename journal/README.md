@@ -49,6 +49,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Links between validators](peer-links.md)
 - [The log store](log-store.md)
 - [No disk is believed without proof](proved-disks.md)
+- [A log never gives up an epoch](vouched-epochs.md)
 - [Backups and forced recovery](recovery.md)
 - [Coming back](coming-back.md)
 - [One slow validator](one-slow-validator.md)
