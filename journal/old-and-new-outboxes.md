@@ -21,6 +21,8 @@ Validators of 0.4.0 cannot stop either, and an old outbox that is cut off leaves
 
 An upgraded outbox may not have heard that the level has risen. So until it has, its writes look like an old outbox's, and the validators refuse them at level 4. They also hold the level back while they drain, so few miss their turn. A waiting outbox sends nothing, and so holds nothing back.
 
+I first had the outbox wait 15 s for old writes that were admitted just before the level rose. A stalled disk could outlast that. Now the leader lets none of them follow the entry that raises the level, so the outbox asks at once.
+
 ## The price
 
 Every merchant's new transfers would wait for the slowest merchant's upgrade. `--old-outboxes-stopped` is the operator's word for the one fact that the program lacks, and it ends the wait. It is off by default, because a wait shows in the status and can be ended at any time, while a second payment cannot be undone.

@@ -1,25 +1,19 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // An outbox of release 0.4.0 may hold the same transfer as this one, under another ID. So unless Config.OldOutboxesStopped
 // rules that out, the two kinds of ID take turns: only old ones are sent below voidLevel, and only derived ones from then on.
 
-const (
-	// oldWritesSettle is how long after the log's upgrade an old ID that was admitted before it may yet commit.
-	oldWritesSettle = 15 * time.Second
-	// maxOldPayments bounds the search for what other outboxes have paid, at two questions each.
-	maxOldPayments = 1 << 14
-)
+// maxOldPayments bounds the search for what other outboxes have paid, at two questions each.
+const maxOldPayments = 1 << 14
 
 var errAwaitsUpgrade = errors.New("new transfers wait until the log reaches level 4, since an outbox of release 0.4.0 could pay them too; " +
 	"if all of this gateway's old outboxes stopped before its first new one started, restart with --old-outboxes-stopped")
@@ -49,21 +43,11 @@ func (s *sender) takeOver(ctx context.Context) error {
 	return nil
 }
 
-// takeOverAt stores TookOver last, so that a crash on the way only means doing this again.
+// takeOverAt sees every old ID that will ever commit, since none follows the entry that raised the level, and lookups are linearizable.
+// It stores TookOver last, so that a crash on the way only means doing this again.
 func (s *sender) takeOverAt(ctx context.Context, info api.Info) error {
 	held, upgradedAt := s.store.summary(), info.UpgradedAt.Time
-	ranBefore := held.Upgrade.Since.Before(upgradedAt) || held.Upgrade.CheckedAt > 0
-	var unsent []row
-	if err := s.store.do(func(t *tx) { unsent = unsettled(sendsOldID)(t, rowKey{}) }); err != nil {
-		return err
-	}
-	if ranBefore || len(unsent) > 0 {
-		s.awaitsUpgrade.Store(true)
-		if err := s.awaitLogTime(ctx, upgradedAt.Add(oldWritesSettle)); err != nil {
-			return err
-		}
-	}
-	if ranBefore {
+	if held.Upgrade.Since.Before(upgradedAt) || held.Upgrade.CheckedAt > 0 {
 		if err := s.dropOldPayments(ctx, info); err != nil {
 			return err
 		}
@@ -72,15 +56,6 @@ func (s *sender) takeOverAt(ctx context.Context, info api.Info) error {
 		return err
 	}
 	return s.store.do(func(t *tx) { t.Upgrade.TookOver = upgradedAt.UTC() })
-}
-
-// awaitLogTime waits for oldWritesSettle at most, whatever the validators' clocks show.
-func (s *sender) awaitLogTime(ctx context.Context, moment time.Time) error {
-	end, err := s.gateway.CheckIn(ctx)
-	if err == nil {
-		pause.For(ctx, min(moment.Sub(end.Time.Time), oldWritesSettle))
-	}
-	return cmp.Or(err, ctx.Err())
 }
 
 // dropOldPayments makes TooOld whatever another outbox may have paid under an old ID since this folder's first start.
