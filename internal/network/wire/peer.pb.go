@@ -1276,6 +1276,7 @@ type Forward struct {
 	RefusedRequests uint32                 `protobuf:"varint,12,opt,name=refused_requests,json=refusedRequests,proto3" json:"refused_requests,omitempty"` // those of which nothing was accepted, for any reason, since the last report
 	WantedBelow     []uint32               `protobuf:"varint,13,rep,packed,name=wanted_below,json=wantedBelow,proto3" json:"wanted_below,omitempty"`      // the part of the first of wanted_by_rank that is at rank -1, -2 and so on
 	Chains          []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                                           // in the order of the records; only at level 2
+	Level           uint32                 `protobuf:"varint,85,opt,name=level,proto3" json:"level,omitempty"`                                            // the lowest at which any of the records was accepted; release 0.4.0 gives none
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1406,6 +1407,13 @@ func (x *Forward) GetChains() []*Chain {
 		return x.Chains
 	}
 	return nil
+}
+
+func (x *Forward) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Chain marks records of a Forward as consecutive writes of an ordered request.
@@ -2525,7 +2533,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xee\x03\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\x84\x04\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -2542,7 +2550,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x10core_wait_micros\x18\v \x01(\x03R\x0ecoreWaitMicros\x12)\n" +
 	"\x10refused_requests\x18\f \x01(\rR\x0frefusedRequests\x12!\n" +
 	"\fwanted_below\x18\r \x03(\rR\vwantedBelow\x12(\n" +
-	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\"a\n" +
+	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\x12\x14\n" +
+	"\x05level\x18U \x01(\rR\x05level\"a\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1a\n" +

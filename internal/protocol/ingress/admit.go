@@ -107,7 +107,7 @@ func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result)
 }
 
 // accept takes credit for the candidates that still fit, and reports whether any did.
-func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, done func()) bool {
+func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, done func(), level record.Level) bool {
 	now := in.Now()
 	var r *request
 	for i := range s.candidates {
@@ -129,7 +129,7 @@ func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, 
 		r.holdOutboxReport(c, writes[c.at].Outbox)
 		in.session.demand.Accept(c.offer, c.size)
 		in.gate.Hold(c.gateway.Number, c.charge)
-		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge, offer: c.offer}) {
+		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge, offer: c.offer}, level) {
 			in.Wake()
 		}
 		if s.order != nil {

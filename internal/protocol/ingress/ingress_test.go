@@ -340,6 +340,9 @@ func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
 	r.grant.Level = uint32(record.Level4) // which this validator has yet to apply
 	r.give()
 	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
+	if r.advance(0); r.sent[len(r.sent)-1].Forward.Level != uint32(record.Level3) {
+		t.Error("the leader is not told that the first was accepted at level 3")
+	}
 	r.State.Cluster().RaisedLevel = uint32(record.Level4)
 	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
 	want(t, send(old, 7, 1), "", "") // once it is upgraded

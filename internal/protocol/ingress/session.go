@@ -68,6 +68,7 @@ type unsentForward struct {
 	records []byte
 	count   int
 	chains  []*wire.Chain
+	level   record.Level
 }
 
 // backlog is what counts against the validator's ceiling.
@@ -103,9 +104,9 @@ func (s *session) fullness(ahead record.Amount) float64 {
 }
 
 // take accepts a write, and reports whether the loop has something new to do.
-func (s *session) take(r *record.Record, accepted slot) (wake bool) {
+func (s *session) take(r *record.Record, accepted slot, level record.Level) (wake bool) {
 	if n := len(s.unsent); n == 0 || len(s.unsent[n-1].records) >= fullForward {
-		s.unsent = append(s.unsent, unsentForward{records: make([]byte, 0, s.lastForward+s.lastForward/4)})
+		s.unsent = append(s.unsent, unsentForward{records: make([]byte, 0, s.lastForward+s.lastForward/4), level: level})
 		wake = n > 0 || s.forwarded == 0 || !s.expecting
 	}
 	if s.needsMostOfCeiling(int(accepted.size)) {
@@ -145,7 +146,7 @@ func (s *session) forward(now time.Time) (message *wire.Forward, writes int) {
 		s.unsent = s.unsent[1:]
 	}
 	message = &wire.Forward{
-		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records, Chains: next.chains,
+		Session: s.id, First: s.first + uint64(s.forwarded), Records: next.records, Chains: next.chains, Level: uint32(next.level),
 		GrantSeen: s.grant.Number,
 		Held:      wire.AmountOf(s.held),
 		Fullness:  float32(s.fullness(record.Amount{})),

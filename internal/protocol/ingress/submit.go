@@ -86,9 +86,10 @@ func (in *Ingress) afterCheck(s *scratch, fullness float64) {
 	genuine := in.checks.genuinePart()
 	if s.screened > 0 {
 		genuine = in.onVerified(s, s.Results, s.screened, fullness)
+		level := in.level() // it may rise after the next step has gone by it
 		in.screenOldOutbox(s)
 		s.keepPrefix(s.Results)
-		s.waiting = in.accept(s, s.Writes, s.Results, s.Done)
+		s.waiting = in.accept(s, s.Writes, s.Results, s.Done, level)
 	}
 	in.reportRefused(s, genuine)
 	in.tally.countFailures(s.Results)

@@ -20,6 +20,7 @@ func (l *Leader) raiseLevel(v *View, level record.Level) {
 	}
 	if index, ok := l.propose(command); ok {
 		l.levelChange = index
+		l.sequencer.ExpectLevel(level)
 		l.options.Log.Info("the log moves to a newer format, which older releases cannot read", "level", level)
 	}
 }

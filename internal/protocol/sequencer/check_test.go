@@ -107,3 +107,21 @@ func TestARawHashIsRefusedAtLevel4UnlessTheLogHoldsIt(t *testing.T) {
 	c.expectLog("early", "versioned", "counter")
 	c.expectDrained()
 }
+
+func TestNoOldOutboxsWriteFollowsTheEntryOfLevel4(t *testing.T) {
+	marked := func(id uint64, payload string) record.Record {
+		w := writeOf(1, id, payload)
+		copy(w.ID[11:], "\x0b\x0c")
+		return w
+	}
+	c := newScriptAt(t, record.Level3)
+	c.send("a", marked(1, "before"))
+	c.forward("a", marked(2, "gathered"))
+	c.s.ExpectLevel(record.Level4)
+	c.send("a", marked(3, "late"), writeOf(1, 4, "unmarked"), marked(1, "before"))
+	c.ingresses["b"].level = record.Level4
+	c.send("b", marked(3, "from an upgraded outbox"))
+	c.commitAll()
+	c.expectLog("before", "unmarked", "from an upgraded outbox")
+	c.expectAll("#0 committed at 1", "#1 not_checked", "#2 not_checked", "#3 committed at 2", "#4 duplicate at 1")
+}

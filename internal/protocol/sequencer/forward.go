@@ -46,7 +46,7 @@ func (s *Sequencer) parseWrites(session *session, f *wire.Forward) ([]*write, er
 			return nil, err
 		}
 		writes = append(writes, write{
-			session: session, number: f.First + uint64(len(writes)),
+			session: session, number: f.First + uint64(len(writes)), acceptedAt: record.Level(f.Level),
 			key: r.Key, hash: s.pending.hash(r.Key), keyVersion: r.KeyVersion, void: r.Void,
 			encoded: data[:len(data)-len(rest)], payloadBytes: uint32(len(r.Payload)),
 		})

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/oldids"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -125,6 +127,8 @@ func (s *Sequencer) judge(w *write) wire.Receipt_Verdict {
 		return wire.Receipt_NOT_PROPOSED
 	case gateway == nil || gateway.Key(w.keyVersion) == nil || s.keyChanges[gateway.Name] != 0:
 		return wire.Receipt_NOT_CHECKED
+	case w.acceptedAt < record.Level4 && s.level >= record.Level4 && oldids.Marked(w.key.ID):
+		return wire.Receipt_NOT_CHECKED // it may be from an outbox of release 0.4.0, of which nothing may follow that level's entry
 	case w.keyVersion <= gateway.Retired:
 		return wire.Receipt_RETIRED_KEY
 	}

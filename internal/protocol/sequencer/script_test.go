@@ -59,6 +59,7 @@ type stored struct {
 type ingress struct {
 	session, next uint64
 	silent        bool
+	level         record.Level
 	grant         *wire.Grant
 	told          []string
 }
@@ -179,7 +180,7 @@ func writeOf(gateway uint32, id uint64, payload string) record.Record {
 // forward sends writes without giving the leader a turn. A session numbers them from #0.
 func (c *script) forward(name string, writes ...record.Record) {
 	in := c.ingresses[name]
-	f := &wire.Forward{Session: in.session, First: in.next}
+	f := &wire.Forward{Session: in.session, First: in.next, Level: uint32(in.level)}
 	for _, w := range writes {
 		f.Records = w.Append(f.Records)
 	}

@@ -77,6 +77,8 @@ type Sequencer struct {
 	// keyChanges holds the gateways whose keys a proposed command may change,
 	// with that command's index.
 	keyChanges map[string]uint64
+	// level is the highest that has been proposed.
+	level record.Level
 
 	uncommitted []*entry
 	unapplied   []*entry
@@ -89,7 +91,7 @@ type Sequencer struct {
 // New returns a Sequencer with no sessions.
 func New(now time.Time, o Options) *Sequencer {
 	return &Sequencer{
-		Options: o, now: now, date: o.State.Date(),
+		Options: o, now: now, date: o.State.Date(), level: o.State.Level(),
 		pending: newPendingSet(), retries: map[record.Key][]*write{}, keyChanges: map[string]uint64{},
 		chains:    chains{byKey: map[sequenceKey]*sequence{}},
 		lookups:   lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime},
@@ -151,3 +153,6 @@ func (s *Sequencer) Stalled(now time.Time) time.Duration {
 // ExpectKeyChange refuses a gateway's new writes until the command at index has been
 // applied, so that a change of keys takes effect in log order.
 func (s *Sequencer) ExpectKeyChange(gateway string, index uint64) { s.keyChanges[gateway] = index }
+
+// ExpectLevel takes a level that has just been proposed, so that its rules take effect in log order.
+func (s *Sequencer) ExpectLevel(level record.Level) { s.level = max(s.level, level) }

@@ -18,6 +18,9 @@ type write struct {
 	payloadBytes uint32
 	weight       float32 // its gateway's, once it has been judged
 
+	// acceptedAt is the level by which its ingress judged it.
+	acceptedAt record.Level
+
 	void  bool
 	stage stage
 	// aside is set while it holds no credit. See aside.go.
