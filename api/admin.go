@@ -23,6 +23,8 @@ type Command struct {
 	// AddValidator lists a validator, or gives a listed one a new address.
 	AddValidator    *AddValidator `json:"add_validator,omitempty"`
 	RemoveValidator *Named        `json:"remove_validator,omitempty"`
+	SetValidator    *SetValidator `json:"set_validator,omitempty"`
+	PreferLeader    *PreferLeader `json:"prefer_leader,omitempty"`
 	// MoveLeader hands over to the named voter, or to any if the name is empty.
 	MoveLeader *Named `json:"move_leader,omitempty"`
 
@@ -109,6 +111,8 @@ type AddValidator struct {
 	Address string `json:"address"` // of its peer port
 	// Replica is true for one that never votes. If nil, a listed one stays as it is, and a new one votes.
 	Replica *bool `json:"replica,omitempty"`
+	// Region, if empty, stays as it is.
+	Region string `json:"region,omitempty"`
 }
 
 // Bound is the most accepted and uncommitted work in the whole cluster.

@@ -642,6 +642,7 @@ components:
         signatures: {type: string, enum: [ed25519, synthetic, ""], description: Empty until there is a log.}
         validator: {type: string}
         version: {type: string}
+        region: {type: string, description: "The validator's, if it has one."}
         level: {type: integer, description: "Which formats the log may hold. Voids need 4."}
         upgraded_at: {type: string, nullable: true, format: date-time, description: "When the log reached level 4, unless it was founded there. An earlier transfer may have been paid under an ID that was not derived."}
         recoveries:
@@ -691,6 +692,16 @@ components:
             ingress: {$ref: "#/components/schemas/IngressStatus"}
             storage: {$ref: "#/components/schemas/StorageStatus"}
             validators: {type: array, nullable: true, items: {$ref: "#/components/schemas/PeerStatus"}}
+            regions:
+              type: array
+              items:
+                type: object
+                properties:
+                  name: {type: string}
+                  voters: {type: integer}
+                  current: {type: integer, description: How many of its voters are current.}
+                  spare: {type: boolean, description: "Commits would go on, were the whole region lost just now."}
+            preferred_regions: {type: array, items: {type: string}, description: "Where the leader should be, best first."}
             outboxes: {$ref: "#/components/schemas/OutboxStatus"}
             format: {$ref: "#/components/schemas/FormatStatus"}
     OutboxStatus:
@@ -843,6 +854,7 @@ components:
       properties:
         name: {type: string}
         address: {type: string}
+        region: {type: string}
         voter: {type: boolean}
         replica: {type: boolean}
         reachable: {type: boolean}
@@ -889,8 +901,15 @@ components:
         add_validator:
           type: object
           required: [name, address]
-          properties: {name: *name, address: {type: string}, replica: {type: boolean, description: "If left out, a listed validator stays as it is."}}
+          properties: {name: *name, address: {type: string}, region: *name, replica: {type: boolean, description: "If left out, a listed validator stays as it is."}}
         remove_validator: {$ref: "#/components/schemas/Named"}
+        set_validator:
+          type: object
+          required: [name, region]
+          properties: {name: *name, region: {type: string, description: Empty means none.}}
+        prefer_leader:
+          type: object
+          properties: {regions: {type: array, nullable: true, items: *name, description: "Best first. With none, round trips decide."}}
         move_leader: {$ref: "#/components/schemas/Named"}
         raise_level: {type: integer, description: "Takes the log to this level, although clients hold it back. It needs no ticket."}
         set_bound: {$ref: "#/components/schemas/Bound"}

@@ -46,6 +46,9 @@ type Status struct {
 	Ingress    IngressStatus   `json:"ingress"`
 	Storage    StorageStatus   `json:"storage"`
 	Validators []PeerStatus    `json:"validators"`
+	Regions    []RegionStatus  `json:"regions,omitempty"`
+	// PreferredRegions is where the leader should be, best first.
+	PreferredRegions []string `json:"preferred_regions,omitempty"`
 	// A Short status has neither of these.
 	Outboxes *OutboxStatus `json:"outboxes,omitempty"`
 	Format   *FormatStatus `json:"format,omitempty"`
@@ -136,6 +139,7 @@ type StorageStatus struct {
 type PeerStatus struct {
 	Name      string `json:"name"`
 	Address   string `json:"address"`
+	Region    string `json:"region,omitempty"`
 	Voter     bool   `json:"voter"` // under the Raft ID that it now runs with
 	Replica   bool   `json:"replica,omitempty"`
 	Reachable bool   `json:"reachable"`

@@ -10,6 +10,7 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/layout"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const defaultClusterDir = "weir-cluster"
@@ -20,9 +21,10 @@ func newInitCommand() *cobra.Command {
 		add, lab bool
 		plan     layout.Plan
 		faults   config.Lab
+		confirm  cli.Confirmation
 	)
 	cmd := &cobra.Command{
-		Use:   "init NAME=HOST[:PORT]...",
+		Use:   "init [REGION/]NAME=HOST[:PORT]...",
 		Short: "Write the configuration and certificates for a cluster of real hosts",
 		Long: `Write one folder for each validator, with its configuration and certificates,
 and a profile for the other commands. Then print what to do next.
@@ -30,6 +32,7 @@ and a profile for the other commands. Then print what to do next.
 A validator uses three ports in a row, for HTTP, gRPC and its peers: 7401 to 7403
 unless PORT names another start. Run again, init writes only what is missing.`,
 		Example: `  weir init v1=10.0.0.1 v2=10.0.0.2 v3=10.0.0.3
+  weir init fra/v1=10.0.0.1 ams/v2=10.1.0.1 lon/v3=10.2.0.1
   weir init --add v4=10.0.0.4`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
@@ -42,10 +45,11 @@ unless PORT names another start. Run again, init writes only what is missing.`,
 			case faults.Sync != 0 || faults.MiBPerSecond != 0:
 				return cli.Usagef("a modelled disk needs --lab")
 			}
-			return layOutCluster(cmd.OutOrStdout(), dir, plan, args)
+			return layOutCluster(cmd, &confirm, dir, plan, args)
 		},
 	}
 	flags := cmd.Flags()
+	confirm.Flags(flags)
 	flags.StringVar(&dir, "dir", defaultClusterDir, "`folder` to write to")
 	flags.BoolVar(&add, "add", false, "lay out more validators for the cluster in that folder")
 	flags.StringVar(&plan.Data, "data", "", "`folder` on each host that gets a data folder for its validator (default: beside weir.yaml)")
@@ -60,15 +64,24 @@ unless PORT names another start. Run again, init writes only what is missing.`,
 	return cmd
 }
 
-func layOutCluster(out io.Writer, dir string, plan layout.Plan, args []string) (err error) {
+func layOutCluster(cmd *cobra.Command, confirm *cli.Confirmation, dir string, plan layout.Plan, args []string) (err error) {
 	if plan.Members, err = layout.ParseMembers(args, nil); err != nil {
 		return cli.Usage(err)
+	}
+	var regions []string
+	for _, m := range plan.Members {
+		regions = append(regions, m.Region)
+	}
+	if warning := state.Lopsided(regions); warning != "" {
+		if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
+			return err
+		}
 	}
 	folder, err := layout.Create(dir, plan)
 	if err != nil {
 		return cli.Usage(err)
 	}
-	folder.PrintFoundingSteps(out)
+	folder.PrintFoundingSteps(cmd.OutOrStdout())
 	return nil
 }
 

@@ -45,7 +45,7 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 	if _, err := pki.PeerConfig(cfg.Name, cfg.PeerTLS); err != nil {
 		return nil, folder.Founder{}, cli.Usagef("peer_tls: %w", err)
 	}
-	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Present: o.present, Now: time.Now(), AcceptTooOld: o.acceptTooOld}
+	founder := folder.Founder{Name: cfg.Name, Peers: cfg.Peers, Regions: cfg.Regions, Present: o.present, Now: time.Now(), AcceptTooOld: o.acceptTooOld}
 	if err := o.choose(); err != nil {
 		return nil, folder.Founder{}, err
 	}

@@ -6,17 +6,19 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newValidatorCommand() *cobra.Command {
-	return newParent("validator", "Add, list and remove validators",
-		newValidatorAddCommand(), newValidatorListCommand(), newValidatorRemoveCommand())
+	return newParent("validator", "Add, list, place and remove validators",
+		newValidatorAddCommand(), newValidatorListCommand(), newValidatorSetCommand(), newValidatorRemoveCommand())
 }
 
 func newValidatorAddCommand() *cobra.Command {
 	var (
 		a       admin
 		replica bool
+		region  string
 	)
 	cmd := a.with(&cobra.Command{
 		Use:   "add NAME HOST:PEER_PORT",
@@ -31,13 +33,14 @@ that lost its disk needs no command: start it again.`,
 			if err := config.CheckDialAddress(args[1]); err != nil {
 				return cli.Usagef("the peer address: %w", err)
 			}
-			listing := &api.AddValidator{Name: args[0], Address: args[1]}
+			listing := &api.AddValidator{Name: args[0], Address: args[1], Region: region}
 			if cmd.Flags().Changed("replica") {
 				listing.Replica = &replica
 			}
 			return a.do(cmd, api.Command{AddValidator: listing})
 		},
 	})
+	cmd.Flags().StringVar(&region, "region", "", "the `name` of its region")
 	cmd.Flags().BoolVar(&replica, "replica", false, "keep a copy for readers, and never vote; --replica=false makes a listed replica a voter")
 	return cmd
 }
@@ -62,11 +65,50 @@ func newValidatorListCommand() *cobra.Command {
 	})
 }
 
+func newValidatorSetCommand() *cobra.Command {
+	var region string
+	cmd := naming(&cobra.Command{
+		Use:     "set NAME --region REGION",
+		Short:   "Say which region a validator is in",
+		Example: `  weir validator set v1 --region fra`,
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("region") {
+				return cli.Usagef("give --region")
+			}
+			return nil
+		},
+	}, func(v *api.Named) api.Command {
+		return api.Command{SetValidator: &api.SetValidator{Name: v.Name, Region: region}}
+	})
+	cmd.Flags().StringVar(&region, "region", "", "the `name` of its region, or \"\" for none")
+	return cmd
+}
+
 func newValidatorRemoveCommand() *cobra.Command {
-	return naming(&cobra.Command{
-		Use:     "remove NAME",
-		Short:   "Take a validator out of the cluster",
-		Long:    `Take a validator out of the cluster. Stop it once "weir validator list" no longer shows it.`,
+	var (
+		a       admin
+		confirm cli.Confirmation
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "remove NAME",
+		Short: "Take a validator out of the cluster",
+		Long: `Take a validator out of the cluster. Stop it once "weir validator list" no longer shows it.
+It asks first if the rest could no longer survive the loss of a region.`,
 		Example: `  weir validator remove v4`,
-	}, func(name *api.Named) api.Command { return api.Command{RemoveValidator: name} })
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			overview, err := a.overview(cmd)
+			if err != nil {
+				return err
+			}
+			if warning := state.Lopsided(overview.VotersRegions(args[0])); warning != "" && state.Lopsided(overview.VotersRegions("")) == "" {
+				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
+					return err
+				}
+			}
+			return a.do(cmd, api.Command{RemoveValidator: &api.Named{Name: args[0]}})
+		},
+	})
+	confirm.Flags(cmd.Flags())
+	return cmd
 }

@@ -25,6 +25,8 @@ type Validator struct {
 	// Peers maps names to peer addresses, this validator's included. It is the
 	// founding list, and later only a way to find the cluster.
 	Peers map[string]string `yaml:"peers"`
+	// Regions maps some of those names to their regions. It is read only to found a log, or to restore one at new addresses.
+	Regions map[string]string `yaml:"regions,omitempty"`
 	// JoinEpoch, as `weir restore` or `weir recover` printed it, is the only epoch that an empty folder may take up.
 	// It is needed only while that epoch takes no writes yet, and some of the Peers are away or in another.
 	JoinEpoch uint64 `yaml:"join_epoch,omitempty"`

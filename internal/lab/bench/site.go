@@ -66,7 +66,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	options.Bound.MaxBacklog, options.Retention.MaxBytes = spec.MaxBacklog, int64(spec.RetainMiB*mebibyte)
 	options.Disk, options.GRPC = spec.Disk, r.scenario.Interface == scenario.GRPC
 	options.Retention.RememberIDSeconds = (*int64)(spec.RememberIDs)
-	options.Regions = cluster.Regions{Of: spec.Regions.Of, RoundTrips: spec.RoundTrips(), MbitPerSecond: spec.RegionMbitPerSecond}
+	options.Regions = cluster.Regions{Names: spec.Regions.Names(), Of: spec.Regions.Of, RoundTrips: spec.RoundTrips(), MbitPerSecond: spec.RegionMbitPerSecond}
 	r.say("Starting %d validators in %s.", spec.Validators, s.dir)
 	c, err := cluster.Start(ctx, options)
 	if err != nil {

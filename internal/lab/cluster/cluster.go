@@ -170,7 +170,7 @@ func nameOf(i int) string { return fmt.Sprint("v", i+1) }
 
 // place reserves validator i's ports, apart from a peer port that it has kept.
 func (c *Cluster) place(i, keptPeerPort int) (m layout.Member, err error) {
-	m = layout.Member{Name: nameOf(i), Host: ports.Host, PeerPort: keptPeerPort}
+	m = layout.Member{Name: nameOf(i), Region: c.options.Regions.nameOf(i), Host: ports.Host, PeerPort: keptPeerPort}
 	if m.HTTPPort, err = c.ports.Reserve(c.options.port(i, 0)); err != nil {
 		return m, err
 	}
@@ -236,7 +236,7 @@ func (c *Cluster) AddValidator(ctx context.Context, replica bool) (int, error) {
 	if err := c.tellAll(ctx); err != nil { // an isolation covers it too
 		return 0, err
 	}
-	if _, err := c.Admin(ctx, api.Command{AddValidator: &api.AddValidator{Name: m.Name, Address: m.PeerAddress(), Replica: &replica}}); err != nil {
+	if _, err := c.Admin(ctx, api.Command{AddValidator: &api.AddValidator{Name: m.Name, Address: m.PeerAddress(), Region: m.Region, Replica: &replica}}); err != nil {
 		return 0, err
 	}
 	return i, c.Restart(i)

@@ -8,6 +8,8 @@ import (
 
 // Regions spreads the validators over places that are far apart. The zero value is one place.
 type Regions struct {
+	// Names, if set, is told to the cluster.
+	Names []string
 	// Of returns a validator's region.
 	Of func(validator int) int
 	// RoundTrips is added between validators, by their regions.
@@ -21,6 +23,13 @@ func (r *Regions) of(validator int) int {
 		return 0
 	}
 	return r.Of(validator)
+}
+
+func (r *Regions) nameOf(validator int) string {
+	if len(r.Names) == 0 {
+		return ""
+	}
+	return r.Names[r.of(validator)]
 }
 
 func (r *Regions) roundTrip(a, b *node) time.Duration {

@@ -353,6 +353,7 @@ type Member struct {
 	// The epoch in which it was listed, or stopped being a replica, if that command had
 	// marks_newcomer. Release 0.3.0 sets none, so zero says nothing.
 	NewInEpoch    uint64 `protobuf:"varint,8,opt,name=new_in_epoch,json=newInEpoch,proto3" json:"new_in_epoch,omitempty"`
+	Region        string `protobuf:"bytes,110,opt,name=region,proto3" json:"region,omitempty"` // from level 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,11 +444,19 @@ func (x *Member) GetNewInEpoch() uint64 {
 	return 0
 }
 
+func (x *Member) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 // Roster is the members, sorted by name, as of a log index.
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Preferred     []string               `protobuf:"bytes,110,rep,name=preferred,proto3" json:"preferred,omitempty"` // the regions that should lead, best first; from level 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +501,13 @@ func (x *Roster) GetIndex() uint64 {
 func (x *Roster) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Roster) GetPreferred() []string {
+	if x != nil {
+		return x.Preferred
 	}
 	return nil
 }
@@ -2372,7 +2388,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Start\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xda\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xf2\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -2382,10 +2398,12 @@ const file_stored_proto_rawDesc = "" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x1c\n" +
 	"\trecovered\x18\a \x01(\bR\trecovered\x12 \n" +
 	"\fnew_in_epoch\x18\b \x01(\x04R\n" +
-	"newInEpoch\"K\n" +
+	"newInEpoch\x12\x16\n" +
+	"\x06region\x18n \x01(\tR\x06region\"i\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
-	"\amembers\x18\x02 \x03(\v2\x11.weir.wire.MemberR\amembers\"G\n" +
+	"\amembers\x18\x02 \x03(\v2\x11.weir.wire.MemberR\amembers\x12\x1c\n" +
+	"\tpreferred\x18n \x03(\tR\tpreferred\"G\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +

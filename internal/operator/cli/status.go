@@ -121,6 +121,7 @@ func (o *Overview) Print(w io.Writer) error {
 		row("Disk", fmt.Sprintf("%s of log, %s free; %s", Bytes(o.Storage.LogBytes), Bytes(o.Storage.FreeBytes), o.retention()))
 		row("Log", o.log())
 	}
+	o.printRegions(row)
 	if o.KeysSuspended {
 		row("Keys", "SUSPENDED since the epoch began; no gateway can write until `weir gateway confirm`")
 	}
@@ -258,7 +259,7 @@ func (o *Overview) PrintValidators(w io.Writer) error {
 			health = cmp.Or(v.Why, o.Waits[v.Name], "not current") + describeCatchUp(&v.PeerStatus)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-			Printable(v.Name), Printable(cmp.Or(v.Address, "-")), Printable(role), behind, sync, trip, Printable(cmp.Or(v.Version, "-")), Printable(health))
+			Printable(strings.TrimPrefix(v.Region+"/"+v.Name, "/")), Printable(cmp.Or(v.Address, "-")), Printable(role), behind, sync, trip, Printable(cmp.Or(v.Version, "-")), Printable(health))
 	}
 	return table.Flush()
 }

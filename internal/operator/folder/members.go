@@ -31,7 +31,10 @@ func (o Founder) members(old *wire.Roster) (members []*wire.Member, err error) {
 		}
 	}
 	for _, name := range names {
-		m := &wire.Member{Name: name, Address: addresses[name], Replica: old.Member(name).GetReplica()}
+		m := &wire.Member{Name: name, Address: addresses[name], Region: o.Regions[name], Replica: old.Member(name).GetReplica()}
+		if was := old.Member(name); was.GetAddress() == m.Address {
+			m.Region = was.GetRegion()
+		}
 		if name == o.Name {
 			m.Voter, m.Replica = wire.RaftID(o.Simulated.Draw()), false
 		}

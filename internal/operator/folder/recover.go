@@ -21,6 +21,8 @@ import (
 // Founder is the validator from which a cluster grows again, and its configuration.
 type Founder struct {
 	Name string
+	// Regions replaces the members' regions, unless they stay at their addresses.
+	Regions map[string]string
 	// Peers maps names to peer addresses, the founder's included.
 	Peers      map[string]string
 	Membership Membership

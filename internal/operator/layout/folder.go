@@ -209,6 +209,12 @@ func (f *Folder) Config(m Member) config.Validator {
 	}
 	for _, peer := range peers {
 		v.Peers[peer.Name] = peer.PeerAddress()
+		if peer.Region != "" {
+			if v.Regions == nil {
+				v.Regions = map[string]string{}
+			}
+			v.Regions[peer.Name] = peer.Region
+		}
 	}
 	return v
 }

@@ -38,6 +38,7 @@ type Plan struct {
 // Member is one validator's place. A zero GRPCPort turns gRPC off.
 type Member struct {
 	Name     string `yaml:"name"`
+	Region   string `yaml:"region,omitempty"`
 	Host     string `yaml:"host"`
 	HTTPPort int    `yaml:"http_port"`
 	GRPCPort int    `yaml:"grpc_port,omitempty"`
@@ -85,7 +86,7 @@ func (m Member) withPorts(first int) Member {
 	return m
 }
 
-// ParseMembers reads NAME=HOST or NAME=HOST:PORT arguments. With no port, a
+// ParseMembers reads [REGION/]NAME=HOST[:PORT] arguments. With no port, a
 // member gets the first ports on its host that neither existing nor an earlier
 // argument has.
 func ParseMembers(args []string, existing []Member) ([]Member, error) {
@@ -94,6 +95,9 @@ func ParseMembers(args []string, existing []Member) ([]Member, error) {
 		m, err := parseMember(arg, slices.Concat(existing, members))
 		if err != nil {
 			return nil, fmt.Errorf("%q: %w", arg, err)
+		}
+		if region, name, hasRegion := strings.Cut(m.Name, "/"); hasRegion && strings.Trim(region, ".") != "" {
+			m.Region, m.Name = region, name
 		}
 		members = append(members, m)
 	}
@@ -154,6 +158,9 @@ func (p *Plan) check(members []Member) error {
 func (m Member) check(earlier []Member) error {
 	if !api.ValidName(m.Name) {
 		return errors.New("a name is " + api.NameRule)
+	}
+	if m.Region != "" && !api.ValidName(m.Region) {
+		return errors.New("a region is " + api.NameRule)
 	}
 	// Names become folders, and some file systems ignore case.
 	if strings.ContainsAny(m.Name[:1], ".-") || slices.Contains([]string{authorityDir, ProfileFile, MerchantProfileFile, bundleFile, browserCAFile}, strings.ToLower(m.Name)) {

@@ -46,7 +46,11 @@ func (f *Folder) PrintJoiningSteps(w io.Writer, members []Member) {
 	f.printStart(w, members)
 	fmt.Fprintf(w, "\n2. List each one from here:\n\n    export WEIR_PROFILE=%s\n", f.quotedProfile())
 	for _, m := range members {
-		fmt.Fprintf(w, "    weir validator add %s %s\n", m.Name, Quote(m.PeerAddress()))
+		fmt.Fprintf(w, "    weir validator add %s %s", m.Name, Quote(m.PeerAddress()))
+		if m.Region != "" {
+			fmt.Fprint(w, " --region ", m.Region)
+		}
+		fmt.Fprintln(w)
 	}
 }
 

@@ -48,6 +48,8 @@ const (
 // Options is a validator's surroundings and settings.
 type Options struct {
 	Name string
+	// Regions is the founders', by name.
+	Regions map[string]string
 	// Seeds maps names to peer addresses, this validator's included.
 	Seeds               map[string]string
 	FoundingTokenSHA256 []byte

@@ -18,6 +18,7 @@ import (
 func (n *Node) Info() api.Info {
 	info := n.State.Info()
 	info.Validator, info.Version = n.options.Name, n.options.Version
+	info.Region = n.State.Cluster().GetRoster().Member(n.options.Name).GetRegion()
 	info.EpochUnconfirmed = !n.confirmed.Load()
 	return info
 }
@@ -46,6 +47,7 @@ func (n *Node) Status() api.Status {
 	for _, m := range n.listed() {
 		status.Validators = append(status.Validators, n.peerStatus(now, m))
 	}
+	status.Regions, status.PreferredRegions = describeRegions(&status), n.peers.Roster().GetPreferred()
 	return status
 }
 
@@ -82,7 +84,7 @@ func (n *Node) storageStatus() api.StorageStatus {
 }
 
 func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
-	status := api.PeerStatus{Name: m.Name, Address: m.Address, Replica: m.Replica, Voter: m.Voter != 0}
+	status := api.PeerStatus{Name: m.Name, Address: m.Address, Region: m.Region, Replica: m.Replica, Voter: m.Voter != 0}
 	p := n.peers.Named(m.Name)
 	switch {
 	case m.Name == n.options.Name:

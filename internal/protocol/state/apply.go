@@ -176,6 +176,12 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 	case c.RemoveValidator != nil:
 		draft.Roster.Index = s.index
 		return markLeaving(draft, c.RemoveValidator.Name)
+	case c.SetValidator != nil:
+		draft.Roster.Index = s.index
+		return setValidator(draft, c.SetValidator)
+	case c.PreferLeader != nil:
+		draft.Roster.Index = s.index
+		return preferLeader(draft, c.PreferLeader.Regions)
 	case c.SetBound != nil:
 		draft.MaxBacklog = cmp.Or(c.SetBound.MaxBacklog, draft.MaxBacklog)
 		draft.MaxBacklogBytes = cmp.Or(c.SetBound.MaxBacklogBytes, draft.MaxBacklogBytes)

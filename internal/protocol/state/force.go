@@ -31,7 +31,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	}
 	descend(cluster, child)
 	cluster.PastCommands = nil // the members and tokens that their answers speak of are replaced
-	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName)}
+	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName), Preferred: cluster.Roster.Preferred}
 	noteRemoved(cluster, s.Checkpoint.Cluster.Roster.Members)
 	cluster.Conf = &raftpb.ConfState{}
 	for _, m := range f.Members {

@@ -80,13 +80,13 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 		if m.Voter != 0 && replica {
 			return reject("%s votes; remove it before adding it as a replica", r.Name)
 		}
-		m.Address, m.Replica, m.Leaving = r.Address, replica, false
+		m.Address, m.Region, m.Replica, m.Leaving = r.Address, cmp.Or(r.Region, m.Region), replica, false
 		return done("%s is listed at %s", r.Name, r.Address)
 	}
 	if len(roster.Members) == maxMembers {
 		return reject("there are %d validators and replicas, which is the limit", maxMembers)
 	}
-	roster.Members = append(roster.Members, &wire.Member{Name: r.Name, Address: r.Address, Replica: replica})
+	roster.Members = append(roster.Members, &wire.Member{Name: r.Name, Address: r.Address, Region: r.Region, Replica: replica})
 	slices.SortFunc(roster.Members, byName)
 	if err := checkBound(draft); err != nil {
 		return api.CommandResult{}, err

@@ -128,6 +128,10 @@ func subject(c *api.Command) string {
 		return validatorSubject(c.AddValidator.Name)
 	case c.RemoveValidator != nil:
 		return validatorSubject(c.RemoveValidator.Name)
+	case c.SetValidator != nil:
+		return validatorSubject(c.SetValidator.Name)
+	case c.PreferLeader != nil:
+		return "the preferred regions"
 	case c.MoveLeader != nil:
 		return "the leader"
 	case c.SetBound != nil:

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net"
@@ -34,7 +35,11 @@ func Validate(c *api.Command) error {
 		if _, _, err := net.SplitHostPort(c.AddValidator.Address); err != nil || len(c.AddValidator.Address) > 255 {
 			return malformed("add_validator.address", "must be host:port")
 		}
-		return validateName("add_validator.name", c.AddValidator.Name)
+		return cmp.Or(validateName("add_validator.name", c.AddValidator.Name), validateRegion("add_validator.region", c.AddValidator.Region))
+	case c.SetValidator != nil:
+		return validateRegion("set_validator.region", c.SetValidator.Region)
+	case c.PreferLeader != nil:
+		return validatePreference(c.PreferLeader.Regions)
 	case isNegative(c.SetRetention):
 		return malformed("set_retention", "must not be negative")
 	case isNegative(c.PreviewRetention):
