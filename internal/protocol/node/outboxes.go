@@ -40,10 +40,7 @@ func (n *Node) copyReports(now time.Time) {
 
 // gatewayName is empty while a recovery has yet to bring the registry back.
 func (n *Node) gatewayName(number uint32) string {
-	if g := n.State.Gateways.OnLoop(number); g != nil {
-		return g.Name
-	}
-	return ""
+	return n.State.Gateways.View().Name(number)
 }
 
 func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {

@@ -30,7 +30,6 @@ type scan struct {
 	recordsLeft            int
 	pageBytes, siftedBytes int
 	out                    api.Record
-	gateway                *state.Gateway // of out
 }
 
 // Scan is service.Service's.
@@ -117,8 +116,9 @@ func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint6
 	var committed api.Time
 	committed.Time, _ = batch.Date.Time()
 	ranged := s.filter.HasRange()
+	gateways := s.gateways.View()
 	if s.only == 0 && s.page.Next <= through {
-		s.gateways.Prefetch(batch.Heads[s.page.Next-batch.First : through+1-batch.First])
+		gateways.PrefetchNames(batch.Heads[s.page.Next-batch.First : through+1-batch.First])
 	}
 	for position := s.page.Next; position <= through; position++ {
 		head := &batch.Heads[position-batch.First]
@@ -143,11 +143,8 @@ func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint6
 			return 0, err
 		}
 		stored := records.At(position)
-		if s.gateway == nil || s.gateway.Number != stored.Gateway {
-			s.gateway = s.gateways.ByNumber(stored.Gateway)
-		}
 		s.out = api.Record{
-			Position: position, Time: committed, Gateway: s.gateway.Name, ID: stored.ID,
+			Position: position, Time: committed, Gateway: gateways.Name(stored.Gateway), ID: stored.ID,
 			KeyVersion: stored.KeyVersion, Void: stored.Void, Payload: stored.Payload, Signature: stored.Signature,
 		}
 		s.visit(&s.out)

@@ -24,7 +24,7 @@ func (s *Sequencer) check(w *write) {
 	}
 	switch first := s.pending.add(w); {
 	case first == nil:
-		if s.Index.IsNew(w.key) && (g == nil || !ids.UnderLimit(w.key, g.IDLimit)) {
+		if s.Index.IsNew(w.key) && !s.underLimit(w.key) {
 			s.gather(w)
 		} else {
 			s.lookUp(w)

@@ -31,8 +31,8 @@ type doubted struct {
 }
 
 func (s *Sequencer) underLimit(key record.Key) bool {
-	g := s.State.Gateways.OnLoop(key.Gateway)
-	return g != nil && ids.UnderLimit(key, g.IDLimit)
+	limit := s.State.Gateways.View().IDLimit(key.Gateway)
+	return limit != api.ID{} && ids.UnderLimit(key, string(limit[:]))
 }
 
 // doubt takes a write that was not found, and may be one that was forgotten. It keeps

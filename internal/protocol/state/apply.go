@@ -69,7 +69,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 		return Applied{}, nil
 	}
 	if len(stored.IdLimits) > 0 {
-		s.raiseIDLimits(stored.IdLimits)
+		s.Gateways.raiseIDLimits(s.index, stored.IdLimits)
 		return Applied{}, nil
 	}
 	return s.applyCommand(e.GetTerm(), &stored)

@@ -19,7 +19,7 @@ func crowded(t *testing.T) *State {
 	for i := range gateways {
 		gateways[i] = Gateway{Name: fmt.Sprint("g", i), Number: uint32(i + 1), Weight: 1, keys: bytes.Repeat(key(byte(i)), maxKeyVersions)}
 	}
-	s.Gateways.restore([]*Page{{Version: s.Index(), gateways: gateways}})
+	s.Gateways.restore([]*Page{newPage(0, s.Index(), len(gateways), func(at int) Gateway { return gateways[at] })})
 	return s
 }
 

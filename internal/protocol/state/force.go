@@ -49,7 +49,8 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
 	cutDates(forced.Checkpoint, s.Checkpoint, f.End)
 	for _, page := range s.Pages {
-		page = &Page{Version: min(page.Version, f.Index), gateways: page.gateways}
+		page = new(*page)
+		page.Version, page.limitsOnlySince = min(page.Version, f.Index), 0
 		forced.Pages = append(forced.Pages, page)
 		forced.Checkpoint.PageVersions = append(forced.Checkpoint.PageVersions, page.Version)
 	}

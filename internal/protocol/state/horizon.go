@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -81,21 +80,5 @@ func (s *State) ageIDs(seconds int64) {
 func MoveTrimBack(draft *wire.Cluster, trim *wire.Mark, kept uint64) {
 	if draft.Trim, draft.Remembered = trim, nil; draft.Horizon.GetPosition() > kept {
 		draft.Horizon.Position = kept
-	}
-}
-
-// raiseIDLimits takes the limits that a leader is about to answer too_old by. A page that was
-// fetched may have higher ones already, and must get a new version all the same.
-func (s *State) raiseIDLimits(limits []*wire.IDLimit) {
-	for _, raised := range limits {
-		g := s.Gateways.OnLoop(raised.Gateway)
-		if g == nil {
-			continue
-		}
-		changed, number := *g, uint64((g.Number-1)/pageGateways)
-		changed.IDLimit = max(g.IDLimit, string(raised.Limit))
-		before := s.Gateways.Page(number)
-		s.Gateways.put(s.index, changed)
-		s.Gateways.Page(number).limitsOnlySince = cmp.Or(before.limitsOnlySince, before.Version)
 	}
 }

@@ -28,8 +28,10 @@ func (t *Gateways) Match(match *api.GatewayMatch) ([]api.Gateway, error) {
 			found[g.Number] = g.Public()
 		}
 	}
-	for page := 0; len(wanted.left) > 0 && t.matchPage(page, wanted, found); {
-		page++
+	if len(wanted.left) > 0 {
+		for _, page := range t.View().pages {
+			page.match(wanted, found)
+		}
 	}
 	gateways := make([]api.Gateway, 0, len(found))
 	for _, number := range slices.Sorted(maps.Keys(found)) {
@@ -38,22 +40,15 @@ func (t *Gateways) Match(match *api.GatewayMatch) ([]api.Gateway, error) {
 	return gateways, nil
 }
 
-// matchPage reports whether there is such a page. The loop waits for one at most.
-func (t *Gateways) matchPage(number int, wanted *wantedKeys, found map[uint32]api.Gateway) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if number >= len(t.pages) {
-		return false
-	}
-	for i := range t.pages[number].gateways {
-		g := &t.pages[number].gateways[i]
-		for keys := g.keys; len(keys) > 0; keys = keys[api.KeyBytes:] {
+func (p *Page) match(wanted *wantedKeys, found map[uint32]api.Gateway) {
+	for at := range p.count() {
+		for keys := p.keysOf(at); len(keys) > 0; keys = keys[api.KeyBytes:] {
 			if wanted.take((*[api.KeyBytes]byte)(keys)) {
+				g := p.gateway(at)
 				found[g.Number] = g.Public()
 			}
 		}
 	}
-	return true
 }
 
 // wantedKeys counts how many more holders of each key to show. Its first two bytes

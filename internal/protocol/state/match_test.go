@@ -16,10 +16,12 @@ func nthKey(n int) []byte {
 
 // registryOf gives gateway gN the Nth key, and some gateways a second.
 func registryOf(count int, second map[int][]byte) *Gateways {
-	t := &Gateways{numbers: map[string]uint32{}}
+	var gateways []Gateway
 	for n := 1; n <= count; n++ {
-		t.put(1, Gateway{Name: fmt.Sprint("g", n), Number: uint32(n), keys: append(nthKey(n), second[n]...)})
+		gateways = append(gateways, Gateway{Name: fmt.Sprint("g", n), Number: uint32(n), keys: append(nthKey(n), second[n]...)})
 	}
+	t := &Gateways{}
+	t.put(1, gateways...)
 	return t
 }
 
