@@ -2,13 +2,9 @@ package flow
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"time"
 )
-
-// useStep is how often a gateway's use fades.
-const useStep = 125 * time.Millisecond
 
 // Gate applies the fair rate, the cut and credit at one ingress. Each gateway has a leaky
 // bucket, filled by its commits anywhere in the cluster and by its writes in flight
@@ -18,15 +14,17 @@ type Gate struct {
 	random  *rand.Rand
 	figures Figures
 	credit  Credit
-	since   time.Time // when limiting began
-	// sinceClock is the same on the virtual clock.
-	sinceClock float64
+	// These follow from the figures. horizon is in seconds.
+	limiting bool
+	horizon  float64
+	// Limiting began limitedFor seconds ago, at sinceClock on the virtual clock.
+	limitedFor, sinceClock float64
 
 	clock   float64
 	clockAt time.Time
 	step    uint32 // of useStep
-	// buckets go by gateway number.
-	buckets []bucket
+	// pages hold the buckets, by gateway number.
+	pages []*[pageBuckets]bucket
 
 	// coreWait is in horizons. It was last short at coresClearAt.
 	coreWait     float64
@@ -39,37 +37,25 @@ type Gate struct {
 	outageBegan           time.Time // zero while there is none
 }
 
-type bucket struct {
-	emptyAt   float64 // on the virtual clock
-	chargedAt float64
-	paidAt    float64 // when it would be empty if it leaked at the light rate
-	inFlight  float32
-	last      float32 // the latest charge and the excess of large ones before it, which may exceed the depth
-
-	weight  float32
-	use     float32 // faded over useMemory
-	fadedAt uint32
-}
-
 // NewGate returns a gate that limits nobody.
 func NewGate(random *rand.Rand) *Gate {
-	return &Gate{random: random, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}}
+	return &Gate{random: random, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}, horizon: DefaultTarget.Seconds()}
 }
 
 // Set takes the leader's latest figures and credit.
 func (g *Gate) Set(now time.Time, figures Figures, credit Credit) {
 	g.Advance(now)
 	if !g.Limiting() {
-		g.since, g.sinceClock = now, g.clock
+		g.limitedFor, g.sinceClock = 0, g.clock
 	}
-	g.figures, g.credit = figures, credit
+	g.figures, g.credit, g.limiting, g.horizon = figures, credit, figures.OverCapacity(), figures.Horizon.Seconds()
 }
 
 // Advance leaks the buckets up to now.
 func (g *Gate) Advance(now time.Time) {
 	if elapsed := now.Sub(g.clockAt); elapsed > 0 {
 		g.clock += g.figures.FairRate * elapsed.Seconds()
-		g.clockAt = now
+		g.clockAt, g.limitedFor = now, g.limitedFor+elapsed.Seconds()
 		g.step = uint32(now.UnixNano() / int64(useStep))
 	}
 }
@@ -107,7 +93,7 @@ func (g *Gate) SetFullness(now time.Time, fullness float64) {
 func (g *Gate) Strained() bool { return g.clockAt.Sub(g.strainedAt).Seconds() < useMemory }
 
 // Limiting reports whether any gateway is being held to a share.
-func (g *Gate) Limiting() bool { return g.figures.OverCapacity() }
+func (g *Gate) Limiting() bool { return g.limiting }
 
 // Verdict is what a Gate makes of a write.
 type Verdict uint8
@@ -134,9 +120,10 @@ type Room struct {
 // Judge decides on a gateway's write. ahead is what the gateway is about to be
 // charged for earlier writes of the same request.
 func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
-	b, fullness := g.faded(gateway), r.Fullness
-	if !r.Checked {
-		fullness = max(fullness, g.coreWait)
+	b, fullness := g.bucket(gateway), r.Fullness
+	g.fade(b)
+	if !r.Checked && g.coreWait > fullness {
+		fullness = g.coreWait
 	}
 	fill, open := g.fill(b)+ahead, g.credit.Open
 	use := float64(b.use+b.inFlight) + ahead
@@ -144,7 +131,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		// It is light, however its writes are bunched.
 		fill, use = 0, min(use, lightRate*g.figures.FairRate*useMemory)
 	}
-	rank := int8(math.Floor(min(rankOf(use+amount), ranks-1)))
+	rank := wholeRank(use + amount)
 	if g.Limiting() && fill > g.depth(b) {
 		// The debt must keep room for a write at each other ingress, or a flooder that tries them all is forgiven those.
 		if fill < mostDebt*g.depth(b)-bucketWrites*g.usualWrite(b) && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
@@ -170,99 +157,4 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		o.Verdict = NoCredit
 	}
 	return o
-}
-
-// SetWeight takes a gateway's weight, which is 1 until then. A raised weight also lightens
-// the earlier writes, or the gateway would be refused until it had paid for them at the old one.
-func (g *Gate) SetWeight(gateway uint32, weight float32) {
-	b := g.bucket(gateway)
-	if b.weight > 0 && weight > b.weight {
-		part := b.weight / weight
-		lighten := func(at float64) float64 { return min(at, g.clock+float64(part)*(at-g.clock)) }
-		g.capDebt(b)
-		b.emptyAt, b.paidAt, b.chargedAt = lighten(b.emptyAt), lighten(b.paidAt), g.clock
-		b.last, b.use = part*b.last, part*b.use
-	}
-	b.weight = weight
-}
-
-// usualWrite is the amount that a gateway is charged for a write of the mean size.
-func (g *Gate) usualWrite(b *bucket) float64 {
-	return g.figures.WriteBytes / float64(cmp.Or(b.weight, 1))
-}
-
-// depth allows for two commits: one that is charged all at once, and the next, which is in flight.
-func (g *Gate) depth(b *bucket) float64 {
-	return bucketWrites*g.usualWrite(b) + 2*g.figures.FairRate*g.figures.Horizon.Seconds()
-}
-
-// savings is how much less than the light rate a gateway has written, since limiting began. It may be negative.
-func (g *Gate) savings(b *bucket) float64 {
-	return min(lightRate*(g.clock-max(b.paidAt, g.sinceClock)), savedWrites*g.usualWrite(b))
-}
-
-func (g *Gate) bucket(gateway uint32) *bucket {
-	if missing := int(gateway) + 1 - len(g.buckets); missing > 0 {
-		g.buckets = append(g.buckets, make([]bucket, missing)...)
-	}
-	return &g.buckets[gateway]
-}
-
-func (g *Gate) fill(b *bucket) float64 {
-	g.capDebt(b)
-	return max(b.emptyAt-g.clock, 0) + float64(b.inFlight)
-}
-
-// capDebt keeps a debt run up at a high fair rate from taking hours to repay at a low one.
-func (g *Gate) capDebt(b *bucket) {
-	b.emptyAt = min(b.emptyAt, b.chargedAt+mostDebt*g.depth(b)+float64(b.last))
-}
-
-// faded returns a gateway's bucket with its use brought up to date.
-func (g *Gate) faded(gateway uint32) *bucket {
-	b := g.bucket(gateway)
-	if age := g.step - b.fadedAt; age > 0 {
-		b.use *= float32(kept(float64(age)*useStep.Seconds(), useMemory))
-		b.fadedAt = g.step
-		if g.Limiting() { // what it wrote before it was told the fair rate is not held against it
-			b.use = min(b.use, float32(mostDebt*g.figures.FairRate*useMemory+g.depth(b))+b.last)
-		}
-	}
-	return b
-}
-
-// Hold counts a write as in flight here, until Release.
-func (g *Gate) Hold(gateway uint32, amount float32) { g.bucket(gateway).inFlight += amount }
-
-// Release undoes Hold.
-func (g *Gate) Release(gateway uint32, amount float32) {
-	b := g.bucket(gateway)
-	if b.inFlight -= amount; b.inFlight < amount/64 { // rounding must not build up
-		b.inFlight = 0
-	}
-}
-
-// Charge fills a gateway's bucket.
-func (g *Gate) Charge(gateway uint32, amount float32) {
-	b := g.faded(gateway)
-	b.use += amount
-	if g.figures.FairRate > 0 {
-		g.capDebt(b) // or a debt that the gateway has waited out at another ingress would be owed afresh here
-		b.emptyAt = max(b.emptyAt, g.clock) + float64(amount)
-		b.paidAt = g.clock - max(g.savings(b)-float64(amount), -savingsDebt*savedWrites*g.usualWrite(b))/lightRate
-		b.chargedAt, b.last = g.clock, g.unforgiven(b, amount)
-	}
-}
-
-// unforgiven is how far a charge lets a debt go beyond its cap. The cap has room for a
-// usual write at each ingress, so what large ones take beyond that must add up.
-func (g *Gate) unforgiven(b *bucket, amount float32) float32 {
-	if !g.Limiting() || float64(b.last) < largeWrite*g.usualWrite(b) {
-		return amount
-	}
-	left := max(b.last-float32(g.clock-b.chargedAt), 0)
-	if float64(amount) < largeWrite*g.usualWrite(b) {
-		return max(amount, left)
-	}
-	return max(amount, left, min(left+amount-float32(g.usualWrite(b)), mostAtOnce*amount))
 }

@@ -59,13 +59,13 @@ func (g *Gate) Pace(amount float32) float64 {
 // hintForShare lasts until a gateway's bucket is half empty, and until its use has faded to near
 // the cut. It adds about one step of the pace, so that gateways do not return together.
 func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
-	wait, spread := 0.0, g.figures.Horizon.Seconds()
+	wait, spread := 0.0, g.horizon
 	if rate, b := g.figures.FairRate, g.bucket(gateway); g.Limiting() {
 		// After a burst or a stall, a low rate is gone again in a moment.
-		trusted := foresight * g.clockAt.Sub(g.since).Seconds()
+		trusted := foresight * g.limitedFor
 		drain := clamp((g.fill(b)-g.depth(b)/2)/rate, 0, trusted)
 		// The cut is low only while a queue is mended. A longer pause would idle the disks, or pass for a lull.
-		fade := min(useMemory*math.Log(float64(b.use)/(2*useAt(g.credit.Cut))), g.figures.Horizon.Seconds(), lullAfter)
+		fade := min(useMemory*math.Ln2*((rankOf(float64(b.use))-g.credit.Cut)/ranksToDouble-1), g.horizon, lullAfter)
 		wait, spread = max(drain, fade), spread/4+min((float64(amount)+g.usualWrite(b))/rate, trusted)
 	}
 	return duration(min(wait+g.random.Float64()*spread, longestHint))
@@ -74,7 +74,7 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 // hintForCredit gives each gateway its own time to return, since after a burst or a stall there are
 // many. New writes keep coming too, so returns are spaced to take only a part of the ingress's rate.
 func (g *Gate) hintForCredit(gateway uint32, amount float32) time.Duration {
-	spacing := min(float64(amount)/max(returnRate*g.credit.Rate, 1), g.figures.Horizon.Seconds())
+	spacing := min(float64(amount)/max(returnRate*g.credit.Rate, 1), g.horizon)
 	turn := g.forCredit.join(g.clockAt, gateway, duration(spacing))
 	if turn == longestQueue { // those that a full queue turns away must not return together
 		return time.Duration(g.random.Int64N(int64(turn)))
@@ -101,16 +101,20 @@ func (g *Gate) jitter(wait time.Duration) time.Duration {
 	return time.Duration(float64(wait) * (0.5 + g.random.Float64()))
 }
 
-// returns is a queue of gateways that were told to come back, kept only as the time of its end.
+// returns is a queue of gateways that were told to come back, kept only as its length.
 type returns struct {
-	end, joinedAt time.Time
-	lastGateway   uint32
+	joinedAt    time.Time
+	length      time.Duration // at that time
+	lastGateway uint32
 }
 
 // join returns the wait for a gateway's turn. The writes of one request share a turn.
 func (r *returns) join(now time.Time, gateway uint32, spacing time.Duration) time.Duration {
-	if gateway != r.lastGateway || !now.Equal(r.joinedAt) {
-		*r = returns{end: now.Add(min(max(r.end.Sub(now), 0)+spacing, longestQueue)), joinedAt: now, lastGateway: gateway}
+	if !now.Equal(r.joinedAt) {
+		r.joinedAt, r.length = now, max(r.length-now.Sub(r.joinedAt), 0)
+	} else if gateway == r.lastGateway {
+		return r.length
 	}
-	return r.end.Sub(now)
+	r.length, r.lastGateway = min(r.length+spacing, longestQueue), gateway
+	return r.length
 }

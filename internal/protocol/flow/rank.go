@@ -17,6 +17,10 @@ func rankOf(use float64) float64 {
 	return clamp(float64(math.Float32bits(float32(use)))/(1<<rankBits)-lowestFloat, -lowRanks, ranks)
 }
 
+func wholeRank(use float64) int8 {
+	return int8(max(-lowRanks, min(int(math.Float32bits(float32(use))>>rankBits)-lowestFloat, ranks-1)))
+}
+
 func useAt(rank float64) float64 {
 	return float64(math.Float32frombits(uint32((rank + lowestFloat) * (1 << rankBits))))
 }
