@@ -88,7 +88,7 @@ func TestAChangeOfMembersOutlivesItsLeader(t *testing.T) {
 		w.passUntil("changing members: " + step)
 		w.inject(faultNamed("hung disk"), w.machines, w.now+50*ms)
 		w.pass(5 * ms)
-		w.cut([]*machine{leader}, aware, never, wire.Bulk)
+		w.withhold(aware, w.now+280*ms)
 		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
 		w.pass(30 * ms)
 		w.cut([]*machine{leader}, []*machine{unaware}, never, wire.Control, wire.Bulk)

@@ -127,7 +127,7 @@ func (m *machine) start() {
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh, Marker: m.marker, TrustOwnDisk: m.plan.trustOwnDisk,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
-		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes, SpreadRate: m.plan.spreadRate,
+		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes,
 		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed, WatchClients: time.Second,
 		BatchCacheBytes: int(2 * m.plan.segmentBytes), // so small in most runs that reads reach the disk
 	})

@@ -20,6 +20,8 @@ type path struct {
 	// A cut loses what is sent on a lane. A stall delivers it afterwards, as TCP does.
 	cutUntil   [2]time.Duration
 	stallUntil time.Duration
+	// Until bypassUntil, runs of entries go straight to those for whom the receiver would relay them.
+	bypassUntil time.Duration
 
 	// While a path is thin, its bulk lane queues. Its control lane does not, so no silence gives it away.
 	thinUntil      time.Duration
@@ -129,6 +131,14 @@ func (p *process) Send(peer string, lane wire.Lane, m *wire.Message) {
 	if p.checkSpeech(to, m); s == nil || s.closed || p.now < path.cutUntil[lane] {
 		return
 	}
+	if m.Run != nil && p.now < path.bypassUntil {
+		for _, route := range m.Run.PassTo {
+			passed := proto.CloneOf(m)
+			passed.Run.PassTo = route.PassTo
+			p.Send(route.Name, lane, passed)
+		}
+		return
+	}
 	arrival := max(p.now, path.stallUntil) + p.between(p.plan.latency, p.plan.latency*5/4)
 	if p.plan.distant[p.number] != p.plan.distant[to.number] {
 		arrival += detour + p.plan.farther
@@ -177,6 +187,11 @@ func (w *world) cut(senders, receivers []*machine, until time.Duration, lanes ..
 			p.cutUntil[lane] = until
 		}
 	})
+}
+
+// withhold keeps new entries from a group for a time, whoever would bring them.
+func (w *world) withhold(group []*machine, until time.Duration) {
+	w.onPaths(w.machines, group, func(p *path) { p.bypassUntil = until })
 }
 
 // separate cuts every path between a group and the rest.

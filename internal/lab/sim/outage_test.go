@@ -199,6 +199,7 @@ func TestAFullDiskRemembersATrimThatItCouldNotApply(t *testing.T) {
 		disk.SetCapacity(disk.Used() + spareBytes/4)
 		w.pass(time.Second)
 		w.cut([]*machine{leader}, []*machine{full}, never, wire.Bulk)
+		w.withhold([]*machine{full}, never)
 		leader.process.trimThrough(80)
 		w.pass(3 * time.Second)
 		if full.process.said.GetBase().GetPosition() == 0 || full.process.node.State.Cluster().GetTrim().GetPosition() != 0 {

@@ -17,8 +17,6 @@ type plan struct {
 	retention    api.Retention
 	segmentBytes int64
 	indexSpan    int
-	// spreadRate is so low in most runs that followers relay the entries.
-	spreadRate float64
 	// trustOwnDisk is never drawn, since it is not safe beside rollbacks.
 	trustOwnDisk bool
 
@@ -64,7 +62,6 @@ func drawPlan(random *rand.Rand) plan {
 	}
 	p.ambushes = pick(random, 0, 0.3, 1) / float64(p.validators)
 	p.storm = pick[time.Duration](random, 20, 36, 36, 100) * time.Second / time.Duration(p.validators)
-	p.spreadRate = pick[float64](random, 0, 1, 1, 20_000)
 	p.requestGap = pick(random, 2*ms, 5*ms) * time.Duration(p.validators)
 	p.bytesPerSecond = pick(random, 100, 400, 100_000) * (p.payloadBytes + 200)
 	p.bound = drawBound(random, p.validators)

@@ -104,7 +104,7 @@ func TestANameThatIsBackVotesOnlyOnceEveryVoterHasStoredThat(t *testing.T) {
 				back.losePower(never)
 				w.pass(time.Second)
 				w.try(leader.process, w.newCommand(&api.Command{AddValidator: &api.AddValidator{Name: back.name, Address: back.address()}}), nil)
-				w.cut([]*machine{leader}, []*machine{away}, w.now+time.Second, wire.Bulk)
+				w.withhold([]*machine{away}, w.now+time.Second)
 				w.pass(100*ms + c.diesAfter)
 				away.losePower(never)
 				w.mend([]*machine{back})

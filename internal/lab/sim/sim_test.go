@@ -31,7 +31,7 @@ var mustReach = []string{
 	"committed", "duplicate", "conflict", "void won", "void lost", "retired_key", "unknown_key", "bad_signature",
 	"over_capacity", "over_share", "no_leader", "no_space", "leader_lost", "backlog over half the bound",
 	"ordered request that followed another", "out_of_order",
-	"linearizable read", "lookup below the trim point", "append with relayed entries", "relay failed", "append during a sync",
+	"linearizable read", "lookup below the trim point", "a follower relayed entries", "a follower gave missing entries", "append during a sync",
 	"too_old", "too_old for a write that had not committed", "lookup behind the horizon", "horizon behind the trim point",
 	"lookup of an ID that was only in memory",
 	"late command answered as before", "late command refused", "twin kept out", "twin let in", "new twin of an old release",

@@ -18,11 +18,12 @@ func (p *process) checkSpeech(to *machine, m *wire.Message) {
 		return
 	case p.stale():
 		return
-	case m.ThinAppend != nil:
-		p.reach("append with relayed entries")
-		m = &wire.Message{Raft: m.ThinAppend.Append}
-	case m.Missing != nil:
-		p.reach("relay failed")
+	case m.Run != nil && p.ledger.leaders[m.Run.Term] == p.said.GetRun():
+		m = &wire.Message{Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: &m.Run.Term, Index: &m.Run.AfterIndex, Entries: m.Run.Entries}}
+	case m.Run != nil && !m.Run.Answer:
+		p.reach("a follower relayed entries")
+	case len(m.Run.GetEntries()) > 0:
+		p.reach("a follower gave missing entries")
 	case m.Pulse != nil && !p.dismisses(to): // a pulse to a removed validator says nothing of its sender
 		p.checkPulse(m.Pulse)
 	}
@@ -97,6 +98,8 @@ func (p *process) hear(from *machine, m *wire.Message) {
 		p.heard[from.number] = m.Pulse
 	case kind == raftpb.MsgApp:
 		p.checkReadable(m.Raft.GetEntries())
+	case m.Run != nil:
+		p.checkReadable(m.Run.Entries)
 	case m.Grant != nil:
 		s := cmp.Or(p.sessions[m.Grant.Session], &session{})
 		p.sessions[m.Grant.Session] = s

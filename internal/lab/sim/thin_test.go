@@ -26,7 +26,7 @@ func TestAMinorityOnThinLinksNeitherKeepsNorWinsTheLead(t *testing.T) {
 			w.failf("%s leads after %d elections", now, len(w.ledger.leaders)-1)
 		}
 		w.expectNoElection(until - w.now)
-	}, heavyLoad)
+	}, heavyLoad, func(p *plan) { p.payloadBytes *= 8 }) // each of the leader's links carries an eighth of the log
 }
 
 // Any successor would have to send two copies over its slow link.

@@ -150,7 +150,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18, 0}
+	return file_peer_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -170,6 +170,7 @@ type Message struct {
 	ThinAppend     *ThinAppend            `protobuf:"bytes,12,opt,name=thin_append,json=thinAppend,proto3" json:"thin_append,omitempty"`
 	Relayed        *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Missing        *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
+	Run            *Run                   `protobuf:"bytes,15,opt,name=run,proto3" json:"run,omitempty"`
 	Beat           *Beat                  `protobuf:"bytes,30,opt,name=beat,proto3" json:"beat,omitempty"`
 	Outboxes       *Outboxes              `protobuf:"bytes,31,opt,name=outboxes,proto3" json:"outboxes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -300,6 +301,13 @@ func (x *Message) GetRelayed() *Relayed {
 func (x *Message) GetMissing() *Missing {
 	if x != nil {
 		return x.Missing
+	}
+	return nil
+}
+
+func (x *Message) GetRun() *Run {
+	if x != nil {
+		return x.Run
 	}
 	return nil
 }
@@ -1855,7 +1863,161 @@ func (x *Receipt) GetPosition() uint64 {
 	return 0
 }
 
-// ThinAppend is one of Raft's appends, in which some entries are only named.
+// Run is entries that follow one in the log of a term's leader. With none, it says where that log ends.
+type Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	AfterTerm     uint64                 `protobuf:"varint,3,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	Commit        uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	PassTo        []*Route               `protobuf:"bytes,5,rep,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
+	Skipped       uint64                 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"` // the last entry that the leader has not sent to the receiver
+	Answer        bool                   `protobuf:"varint,7,opt,name=answer,proto3" json:"answer,omitempty"`   // to a Missing; with no entries, a refusal
+	Entries       []*raftpb.Entry        `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Run) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Run) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *Run) GetAfterTerm() uint64 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
+func (x *Run) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Run) GetPassTo() []*Route {
+	if x != nil {
+		return x.PassTo
+	}
+	return nil
+}
+
+func (x *Run) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Run) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *Run) GetEntries() []*raftpb.Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Route is a follower, and those to which it is to pass a run.
+type Route struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PassTo        []*Route               `protobuf:"bytes,2,rep,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Route) Reset() {
+	*x = Route{}
+	mi := &file_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Route) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Route) ProtoMessage() {}
+
+func (x *Route) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Route.ProtoReflect.Descriptor instead.
+func (*Route) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Route) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Route) GetPassTo() []*Route {
+	if x != nil {
+		return x.PassTo
+	}
+	return nil
+}
+
+// ThinAppend is from a leader of release 0.4.0. It is one of Raft's appends, in which some entries are only named.
 type ThinAppend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Append        *raftpb.Message        `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
@@ -1866,7 +2028,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2040,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2053,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -1919,7 +2081,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2093,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2106,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -1961,18 +2123,19 @@ func (x *Relayed) GetPassTo() []string {
 	return nil
 }
 
-// Missing tells the leader that a relayed entry has not come.
+// Missing asks for entries of the log of a term's leader.
 type Missing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Through       uint64                 `protobuf:"varint,120,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2147,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2160,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -2010,6 +2173,13 @@ func (x *Missing) GetTerm() uint64 {
 func (x *Missing) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Missing) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
 	}
 	return 0
 }
@@ -2029,7 +2199,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2211,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2224,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -2109,7 +2279,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2291,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2304,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -2204,7 +2374,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2386,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2399,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -2262,7 +2432,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2444,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2457,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -2352,7 +2522,7 @@ type Outboxes_Page struct {
 
 func (x *Outboxes_Page) Reset() {
 	*x = Outboxes_Page{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2534,7 @@ func (x *Outboxes_Page) String() string {
 func (*Outboxes_Page) ProtoMessage() {}
 
 func (x *Outboxes_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2584,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\xe5\x05\n" +
+	"raft.proto\x1a\fstored.proto\"\x87\x06\n" +
 	"\aMessage\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12\x1f\n" +
 	"\vnamed_start\x18- \x01(\x04R\n" +
@@ -2432,7 +2602,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vthin_append\x18\f \x01(\v2\x15.weir.wire.ThinAppendR\n" +
 	"thinAppend\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
-	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12#\n" +
+	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12 \n" +
+	"\x03run\x18\x0f \x01(\v2\x0e.weir.wire.RunR\x03run\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
 	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\x84\x04\n" +
 	"\bOutboxes\x12\x1a\n" +
@@ -2611,17 +2782,32 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x06VOIDED\x10\n" +
 	"\x12\v\n" +
-	"\aNO_UUID\x10\v\"M\n" +
+	"\aNO_UUID\x10\v\"\xf7\x01\n" +
+	"\x03Run\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x03 \x01(\x04R\tafterTerm\x12\x16\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12)\n" +
+	"\apass_to\x18\x05 \x03(\v2\x10.weir.wire.RouteR\x06passTo\x12\x18\n" +
+	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x16\n" +
+	"\x06answer\x18\a \x01(\bR\x06answer\x12'\n" +
+	"\aentries\x18\b \x03(\v2\r.raftpb.EntryR\aentries\"F\n" +
+	"\x05Route\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\apass_to\x18\x02 \x03(\v2\x10.weir.wire.RouteR\x06passTo\"M\n" +
 	"\n" +
 	"ThinAppend\x12'\n" +
 	"\x06append\x18\x01 \x01(\v2\x0f.raftpb.MessageR\x06append\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relays\"G\n" +
 	"\aRelayed\x12#\n" +
 	"\x05entry\x18\x01 \x01(\v2\r.raftpb.EntryR\x05entry\x12\x17\n" +
-	"\apass_to\x18\x02 \x03(\tR\x06passTo\"3\n" +
+	"\apass_to\x18\x02 \x03(\tR\x06passTo\"M\n" +
 	"\aMissing\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcf\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
+	"\athrough\x18x \x01(\x04R\athrough\"\xcf\x01\n" +
 	"\x05Fetch\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
 	"\x05piece\x18\x02 \x01(\x0e2\x16.weir.wire.Fetch.PieceR\x05piece\x12\x0e\n" +
@@ -2671,7 +2857,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -2690,76 +2876,82 @@ var file_peer_proto_goTypes = []any{
 	(*Amount)(nil),          // 14: weir.wire.Amount
 	(*Grant)(nil),           // 15: weir.wire.Grant
 	(*Receipt)(nil),         // 16: weir.wire.Receipt
-	(*ThinAppend)(nil),      // 17: weir.wire.ThinAppend
-	(*Relayed)(nil),         // 18: weir.wire.Relayed
-	(*Missing)(nil),         // 19: weir.wire.Missing
-	(*Fetch)(nil),           // 20: weir.wire.Fetch
-	(*Fetched)(nil),         // 21: weir.wire.Fetched
-	(*CommandRequest)(nil),  // 22: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),   // 23: weir.wire.CommandAnswer
-	(*Outboxes_Page)(nil),   // 24: weir.wire.Outboxes.Page
-	(*raftpb.Message)(nil),  // 25: raftpb.Message
-	(*Roster)(nil),          // 26: weir.wire.Roster
-	(*Mark)(nil),            // 27: weir.wire.Mark
-	(*Start)(nil),           // 28: weir.wire.Start
-	(*Rights)(nil),          // 29: weir.wire.Rights
-	(*raftpb.Entry)(nil),    // 30: raftpb.Entry
-	(*Checkpoint)(nil),      // 31: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 32: weir.wire.GatewayPage
-	(*Command)(nil),         // 33: weir.wire.Command
+	(*Run)(nil),             // 17: weir.wire.Run
+	(*Route)(nil),           // 18: weir.wire.Route
+	(*ThinAppend)(nil),      // 19: weir.wire.ThinAppend
+	(*Relayed)(nil),         // 20: weir.wire.Relayed
+	(*Missing)(nil),         // 21: weir.wire.Missing
+	(*Fetch)(nil),           // 22: weir.wire.Fetch
+	(*Fetched)(nil),         // 23: weir.wire.Fetched
+	(*CommandRequest)(nil),  // 24: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),   // 25: weir.wire.CommandAnswer
+	(*Outboxes_Page)(nil),   // 26: weir.wire.Outboxes.Page
+	(*raftpb.Message)(nil),  // 27: raftpb.Message
+	(*Roster)(nil),          // 28: weir.wire.Roster
+	(*Mark)(nil),            // 29: weir.wire.Mark
+	(*Start)(nil),           // 30: weir.wire.Start
+	(*Rights)(nil),          // 31: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 32: raftpb.Entry
+	(*Checkpoint)(nil),      // 33: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 34: weir.wire.GatewayPage
+	(*Command)(nil),         // 35: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	25, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	27, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
 	15, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
 	11, // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	20, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	21, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	22, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	23, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	17, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	18, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	19, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
-	4,  // 13: weir.wire.Message.beat:type_name -> weir.wire.Beat
-	3,  // 14: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
-	3,  // 15: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
-	24, // 16: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
-	24, // 17: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
-	6,  // 18: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	26, // 19: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	27, // 20: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	27, // 21: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	27, // 22: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	27, // 23: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	9,  // 24: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	28, // 25: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	28, // 26: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	28, // 27: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
-	7,  // 28: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	29, // 29: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	14, // 30: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	13, // 31: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	16, // 32: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	14, // 33: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	14, // 34: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	14, // 35: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 36: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	25, // 37: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	30, // 38: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 39: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	31, // 40: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	27, // 41: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	27, // 42: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	32, // 43: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	30, // 44: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	33, // 45: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	22, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	23, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	24, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	25, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	19, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	20, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	21, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	17, // 13: weir.wire.Message.run:type_name -> weir.wire.Run
+	4,  // 14: weir.wire.Message.beat:type_name -> weir.wire.Beat
+	3,  // 15: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
+	3,  // 16: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
+	26, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
+	26, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
+	6,  // 19: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
+	28, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	29, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	29, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
+	29, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	29, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	9,  // 25: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	30, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	30, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	30, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	7,  // 29: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
+	31, // 30: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	14, // 31: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	13, // 32: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	16, // 33: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	14, // 34: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	14, // 35: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	14, // 36: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 37: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	18, // 38: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	32, // 39: weir.wire.Run.entries:type_name -> raftpb.Entry
+	18, // 40: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	27, // 41: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	32, // 42: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 43: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	33, // 44: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	29, // 45: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	29, // 46: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	34, // 47: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	32, // 48: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	35, // 49: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2774,7 +2966,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,8 +51,6 @@ type Options struct {
 	Machine Machine
 	Random  *rand.Rand
 	Log     *slog.Logger
-	// SpreadRate is the rate of spread.New.
-	SpreadRate float64
 
 	Conf    *raftpb.ConfState
 	Applied record.Mark
@@ -83,8 +81,8 @@ type Raft struct {
 
 	candidacy Candidacy
 
-	// toldCommit is the commit index in Raft's last append to each follower.
-	toldCommit map[uint64]uint64
+	// acknowledged is the most that a follower has told a leader that it holds, or will once that is stored, and in which term.
+	acknowledged record.Mark
 	// sentAfter is the term of the last append with entries to each follower, and the index before them.
 	sentAfter map[uint64]record.Mark
 
@@ -102,9 +100,9 @@ func Start(o Options) (*Raft, error) {
 	w, now := o.Writer, o.Writer.now()
 	hard := w.State()
 	r := &Raft{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
-	r.toldCommit, r.sentAfter = map[uint64]uint64{}, map[uint64]record.Mark{}
+	r.sentAfter = map[uint64]record.Mark{}
 	r.storage = &storage{
-		log: w.log, host: w.host, now: w.now, conf: o.Conf,
+		log: w.log, host: w.host, now: w.now, conf: o.Conf, readsOld: r.sendsEntries,
 		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
 		base: w.log.Base(), last: o.Applied.Index,
 		terms: slices.DeleteFunc(w.log.Terms(), func(m record.Mark) bool { return m.Index > o.Applied.Index }),
@@ -115,7 +113,8 @@ func Start(o Options) (*Raft, error) {
 	r.noteEpochs(o.Recoveries)
 	r.noteEntries(o.Tail)
 	r.Tail = nil
-	r.spread = spread.New(bulkLanes{o.Peers}, o.SpreadRate, r.stepAppend)
+	r.spread = spread.New(o.Peers, spreadLog{r})
+	r.spread.OnLeaderChange(r.term)
 
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -206,22 +205,31 @@ func (r *Raft) UncommittedWrites() (writes int64) {
 	return writes
 }
 
-// Propose appends an entry and returns its index, unless Raft drops it.
+// Propose appends an entry and returns its index, unless Raft drops it. The data must never change.
 func (r *Raft) Propose(data []byte) (index uint64, ok bool) {
-	return r.proposed(func() error { return r.node.Propose(data) })
+	if r.sendsEntries() {
+		return r.proposed(func() error { return r.node.Propose(data) }, nil)
+	}
+	// Raft would copy the data, and needs its size only to pace its own appends.
+	return r.proposed(func() error { return r.node.Propose(nil) }, data)
 }
 
 // ProposeConfChange is Propose for a change of members. While another is
 // pending, Raft appends an empty entry in its place.
 func (r *Raft) ProposeConfChange(change *raftpb.ConfChangeV2) (index uint64, ok bool) {
-	return r.proposed(func() error { return r.node.ProposeConfChange(change) })
+	return r.proposed(func() error { return r.node.ProposeConfChange(change) }, nil)
 }
 
-func (r *Raft) proposed(propose func() error) (index uint64, ok bool) {
+// proposed fills in the new entry's data, unless that is nil.
+func (r *Raft) proposed(propose func() error, data []byte) (index uint64, ok bool) {
 	if !r.Leading() || propose() != nil {
 		return 0, false
 	}
-	r.handle(r.node.Ready())
+	ready := r.node.Ready()
+	if data != nil {
+		ready.Entries[len(ready.Entries)-1].Data = data
+	}
+	r.handle(ready)
 	return r.last.Index, true
 }
 
@@ -232,12 +240,12 @@ func (r *Raft) TransferTo(id uint64) { r.node.TransferLeader(id) }
 func (r *Raft) Advance(now time.Time, candidacy Candidacy) {
 	r.candidacy = candidacy
 	r.drainReady()
+	r.spread.Advance(now)
 	r.keepTime(now)
 	r.nameStarts()
 	r.reads.advance(now, r)
 	r.drainReady()
 	r.storage.expireChunks(now)
-	r.spread.Advance(now)
 }
 
 func (r *Raft) drainReady() {
@@ -278,6 +286,7 @@ func (r *Raft) handle(ready raft.Ready) {
 	if write == nil {
 		return // a campaign always changes the term, so no request is waiting
 	}
+	r.spreadEntries(ready.Entries, write.GetResponses())
 	for _, m := range write.GetResponses() {
 		if m.GetType() == raftpb.MsgPreVoteResp {
 			r.deliver(m) // it promises nothing, so need not queue behind the data
@@ -312,6 +321,7 @@ func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries [
 		}
 	}
 	if r.term != oldTerm || r.leader != oldLeader {
+		r.spread.OnLeaderChange(r.term)
 		r.onLeaderChange(r.Writer.now(), r.term != oldTerm)
 	}
 }
@@ -326,6 +336,9 @@ func (r *Raft) onDurable(entries []*raftpb.Entry, responses []*raftpb.Message) {
 func (r *Raft) apply(m *raftpb.Message) {
 	for _, e := range m.GetEntries() {
 		if change := r.Machine.Apply(e); change != nil {
+			if r.Leading() {
+				r.spread.Advance(r.Writer.now()) // so that one which is removed hears of that
+			}
 			r.noteVoters(r.node.ApplyConfChange(change))
 		}
 		r.Applied.Index = e.GetIndex()
@@ -360,14 +373,7 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	switch peer := r.Peers.WithID(m.GetTo()); {
 	case peer == nil:
 	case m.GetType() == raftpb.MsgApp:
-		if r.onlyNewsOfCommit(m) {
-			return
-		}
-		if r.repeatsProbe(m) {
-			m.Entries = nil
-		}
-		m.Entries = readableAt(peer.Pulse.Reads(), m.Entries)
-		r.spread.Send(r.Writer.now(), peer.Name, m)
+		r.sendAppend(peer, m)
 	case m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() && r.Writer.Stalled() > maxSyncWait && peer.SyncDelay() <= maxSyncWait:
 		// No vote could follow it, and each term that it began would put off a candidate that can win.
 		// A candidate whose own disk is as stalled asks for no votes meanwhile, so it puts off nobody.
@@ -380,32 +386,6 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	}
 }
 
-// onlyNewsOfCommit reports whether an append can be left out. Raft sends every follower
-// an empty one at each commit, and gets an answer. While more is to commit, the next entry
-// or commit brings the same news. An empty append with no news is a probe, and must go.
-func (r *Raft) onlyNewsOfCommit(m *raftpb.Message) bool {
-	news := m.GetCommit() > r.toldCommit[m.GetTo()]
-	r.toldCommit[m.GetTo()] = m.GetCommit()
-	return news && len(m.GetEntries()) == 0 && m.GetIndex() == r.last.Index && m.GetCommit() < r.last.Index
-}
-
-// repeatsProbe reports whether an append's entries can be left out. Raft sends a probe again
-// at each heartbeat until it is answered, so on a thin link the copies would queue for minutes.
-// If the first was lost, the answer to an empty one makes Raft send the entries.
-func (r *Raft) repeatsProbe(m *raftpb.Message) (repeats bool) {
-	if len(m.GetEntries()) == 0 {
-		return false
-	}
-	after := record.Mark{Index: m.GetIndex(), Term: m.GetTerm()}
-	if r.sentAfter[m.GetTo()] == after {
-		r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			repeats = repeats || id == m.GetTo() && p.State == tracker.StateProbe
-		})
-	}
-	r.sentAfter[m.GetTo()] = after
-	return repeats
-}
-
 // UnappliedBytes is the size of the entries held in memory until they are
 // written and applied.
-func (r *Raft) UnappliedBytes() int { return r.storage.unappliedBytes() + r.Writer.queuedBytes() }
+func (r *Raft) UnappliedBytes() int { return r.storage.unappliedBytes() + r.Writer.queuedBytes }

@@ -15,19 +15,13 @@ const readContextBytes = 8
 // step takes a Raft message from a trusted peer. Raft checks little of what it
 // is given, and panics at some of it.
 func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedStart uint64) {
-	if !r.takes(from, m) || !r.mayHear(from, m, namedStart) || r.endangersEpoch(from, m) {
-		return
-	}
-	if r.proofs.forgot = r.proofs.forgot || r.provesLoss(m); r.proofs.forgot {
-		return
-	}
-	if kind := m.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && r.shuns(now, m.GetTerm()) {
+	if !r.passesGuards(now, from, m, namedStart) {
 		return
 	}
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		r.hearLeader(now, m)
-		if r.storage.unappliedBytes() <= MaxUnappliedBytes || len(r.toApply) == 0 {
+		if !r.applyingLags() {
 			r.takeAppend(m)
 		}
 		return
@@ -49,10 +43,6 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedSta
 		}
 	case raftpb.MsgVoteResp:
 		r.hearVote(m)
-	case raftpb.MsgAppResp:
-		if r.Leading() && !m.GetReject() {
-			r.spread.Acknowledged(from.Name, m.GetIndex())
-		}
 	case raftpb.MsgTimeoutNow:
 		if r.candidacy.Abstaining || r.node.BasicStatus().RaftState != raft.StateFollower {
 			return
@@ -65,6 +55,23 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedSta
 	default:
 	}
 	r.give(m)
+}
+
+func (r *Raft) passesGuards(now time.Time, from *peers.Peer, m *raftpb.Message, namedStart uint64) bool {
+	if !r.takes(from, m) || !r.mayHear(from, m, namedStart) || r.endangersEpoch(from, m) {
+		return false
+	}
+	if r.proofs.forgot = r.proofs.forgot || r.provesLoss(m); r.proofs.forgot {
+		return false
+	}
+	if kind := m.GetType(); (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && r.shuns(now, m.GetTerm()) {
+		return false
+	}
+	return true
+}
+
+func (r *Raft) applyingLags() bool {
+	return r.storage.unappliedBytes() > MaxUnappliedBytes && len(r.toApply) > 0
 }
 
 func (r *Raft) takes(from *peers.Peer, m *raftpb.Message) bool {

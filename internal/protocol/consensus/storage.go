@@ -42,10 +42,12 @@ type storage struct {
 	appliedBytes int // of the applied ones in recent
 	recentBytes  int
 
-	chunks []*chunk
+	// readsOld reports whether Raft may need entries that are only on disk.
+	readsOld func() bool
+	chunks   []*chunk
 }
 
-// chunk is older entries, read for a follower that is catching up.
+// chunk is older entries, read for a follower of an older release that is catching up.
 type chunk struct {
 	first   uint64
 	entries []*raftpb.Entry // nil while they are being read
@@ -85,7 +87,7 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= s.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	firstRecent := s.last + 1 - uint64(len(s.recent))
+	firstRecent := s.firstRecent()
 	if lo >= firstRecent {
 		return limit(s.recent[lo-firstRecent:hi-firstRecent], maxSize), nil
 	}
@@ -97,6 +99,8 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	s.chunkAt(end, firstRecent)
 	return limit(c.entries[lo-c.first:min(hi, end)-c.first], maxSize), nil
 }
+
+func (s *storage) firstRecent() uint64 { return s.last + 1 - uint64(len(s.recent)) }
 
 func limit(entries []*raftpb.Entry, maxSize uint64) []*raftpb.Entry {
 	var bytes uint64
@@ -110,7 +114,7 @@ func limit(entries []*raftpb.Entry, maxSize uint64) []*raftpb.Entry {
 
 // chunkAt returns the chunk that holds an index, and starts to read one if there is none.
 func (s *storage) chunkAt(index, firstRecent uint64) *chunk {
-	if index >= firstRecent {
+	if index >= firstRecent || !s.readsOld() {
 		return nil
 	}
 	for _, c := range s.chunks {

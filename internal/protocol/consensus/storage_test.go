@@ -38,7 +38,7 @@ func coldStorage(t *testing.T, h host.Host, last uint64, voters ...uint64) *stor
 		must(t, log.Append([]*raftpb.Entry{{Index: new(index + 1), Term: new(uint64(1))}}, logstore.State{Term: 1}))
 	}
 	return &storage{
-		log: log, host: h, now: time.Now, last: last, terms: []record.Mark{{Index: 1, Term: 1}},
+		log: log, host: h, now: time.Now, readsOld: func() bool { return true }, last: last, terms: []record.Mark{{Index: 1, Term: 1}},
 		conf: &raftpb.ConfState{Voters: voters}, hard: &raftpb.HardState{Term: new(uint64(1)), Commit: new(last)},
 	}
 }

@@ -29,13 +29,13 @@ type Writer struct {
 	host   host.Host
 	now    func() time.Time
 
-	// queue is bounded by the leader's limit on what is in flight to a follower,
-	// and on the leader by credit.
-	queue   []*change
-	handed  int // how many changes at the front have gone to the workers
-	jobs    int // of the LogWriter, that have not been heard from
-	retryAt time.Time
-	handoff handoff
+	// queue is bounded on a follower by maxQueuedBytes, and on the leader by credit.
+	queue       []*change
+	queuedBytes int
+	handed      int // how many changes at the front have gone to the workers
+	jobs        int // of the LogWriter, that have not been heard from
+	retryAt     time.Time
+	handoff     handoff
 
 	wanted  logstore.State // once the whole queue is written
 	durable logstore.State
@@ -175,7 +175,7 @@ func (w *Writer) enqueue(c *change) {
 	if c.alone == nil {
 		c.state.Local, w.local = w.local, nil
 	}
-	w.queue = append(w.queue, c)
+	w.queue, w.queuedBytes = append(w.queue, c), w.queuedBytes+size(c.entries)
 }
 
 // Advance gives the workers what they may take, and returns when it must next be called,
@@ -251,6 +251,7 @@ func (w *Writer) finish(count int, startedAt time.Time) {
 	var responses []*raftpb.Message
 	for _, c := range done {
 		entries, responses = extend(entries, c.entries), supersede(responses, c.responses)
+		w.queuedBytes -= size(c.entries)
 	}
 	if w.onDurable != nil {
 		w.onDurable(entries, responses)
@@ -283,9 +284,12 @@ func size(entries []*raftpb.Entry) (bytes int) {
 // entryOverhead is about what an entry costs in memory beyond its data.
 const entryOverhead = 128
 
-func (w *Writer) queuedBytes() (bytes int) {
-	for _, c := range w.queue {
-		bytes += size(c.entries)
+// queued returns the newest entry at an index that waits for the disk, or nil.
+func (w *Writer) queued(index uint64) *raftpb.Entry {
+	for _, c := range slices.Backward(w.queue) {
+		if i := slices.IndexFunc(c.entries, func(e *raftpb.Entry) bool { return e.GetIndex() == index }); i >= 0 {
+			return c.entries[i]
+		}
 	}
-	return bytes
+	return nil
 }

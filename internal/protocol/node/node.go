@@ -26,7 +26,6 @@ import (
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/retention"
-	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/transfer"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
@@ -91,8 +90,6 @@ type Options struct {
 	ReplayBytes int
 	// BatchCacheBytes is the memory for the batches most lately applied or read.
 	BatchCacheBytes int
-	// SpreadRate is how many bytes a second relaying must spare the leader.
-	SpreadRate float64
 	// AheadBytes is the least that is appended to the log during a sync.
 	AheadBytes int
 	// Reads is the level that the validator says it reads. Tests lower it to play an older release.
@@ -166,7 +163,6 @@ func Open(o Options) (*Node, error) {
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
 	o.ReplayBytes = cmp.Or(o.ReplayBytes, defaultReplayBytes)
 	o.AheadBytes = cmp.Or(o.AheadBytes, consensus.DefaultAheadBytes)
-	o.SpreadRate = cmp.Or(o.SpreadRate, spread.DefaultRate)
 	o.WatchClients = cmp.Or(o.WatchClients, defaultWatchClients)
 	o.Reads = cmp.Or(o.Reads, record.NewestLevel)
 	o.Marker = cmp.Or(o.Marker, new(marker.Marker))

@@ -63,7 +63,7 @@ func (n *Node) on(e event) {
 		n.raft, err = consensus.Start(consensus.Options{
 			Writer: n.writer, Peers: n.peers, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
 			Conf: n.State.Cluster().Conf, Starts: n.State.Cluster().Starts, Recoveries: n.State.Cluster().Recoveries,
-			Applied: n.applied, Tail: n.replay.tail, SpreadRate: n.options.SpreadRate,
+			Applied: n.applied, Tail: n.replay.tail,
 		})
 		if n.replay = (replay{}); err != nil {
 			n.Fail(err)

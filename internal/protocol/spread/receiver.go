@@ -2,131 +2,138 @@ package spread
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
-	// A relay may be this late, beyond the round trip to it. Every follower waits
-	// for it, so that is short. But when all are late the network is full, and
-	// resends would fill it further, so patience doubles until things are calm.
+	// A run may come this much later than the one after it. Commits may be waiting, so that is short. But when
+	// requests go on, the network is full and they fill it further, so patience grows until things are calm.
 	leastPatience = 40 * time.Millisecond
 	calmAfter     = 500 * time.Millisecond
-	// maxWaiting is twice the appends that Raft keeps in flight, which also
-	// bounds their bytes.
-	maxWaiting = 8192
+	// heldBytes has room for all that the leader sends to one that is behind, and for all that it asks for.
+	heldBytes = keptBytes + 2*maxWindow*requestBytes
+	// appendBytes is about the most that Raft is given at once.
+	appendBytes = 1 << 20
 )
 
-// receiver is a follower's half.
+// receiver is a follower's part, for one term. It puts the runs in order, and finds what is missing.
 type receiver struct {
-	network Network
-	step    func(now time.Time, from string, m *raftpb.Message)
+	links links
+	log   Log
 
-	term  uint64 // the newest heard of
-	cache cache
-	// waiting starts with an append that lacks an entry. Raft would reject any
-	// that overtook it.
-	waiting []*pending
+	// held is the runs that Raft cannot have yet, in the order of their starts.
+	held  []*wire.Run
+	bytes int
 
-	patience time.Duration
-	askedAt  time.Time
+	ends
+	// rises is when sent rose beyond due.
+	rises                 []rise
+	lateSince, lastLateAt time.Time
+	requests              requests
+
+	// named is the last entry that a leader of release 0.4.0 has left to a relay.
+	named   uint64
+	namedAt time.Time
 }
 
-// pending is an append that Raft has not seen yet.
-type pending struct {
-	from    string
-	message *raftpb.Message
-	relays  []string // by entry; empty once it is whole
-	at      time.Time
-	asked   uint64 // the index last reported missing
+// ends is what is known of the leader's log. It has sent the entries through sent. Those through
+// skipped were not for this follower, and those through due are no longer waited for.
+type ends struct{ commit, sent, skipped, due uint64 }
+
+type rise struct {
+	sent uint64
+	at   time.Time
 }
 
-// current reports whether a term is the newest, and forgets any before it.
-func (r *receiver) current(term uint64) bool {
-	if term > r.term {
-		r.term, r.cache, r.waiting = term, cache{}, nil
+func newReceiver(l links, log Log) receiver {
+	return receiver{links: l, log: log, requests: newRequests(l)}
+}
+
+func (r *receiver) onRun(now time.Time, from string, run *wire.Run) {
+	r.commit, r.skipped = max(r.commit, run.Commit), max(r.skipped, run.Skipped)
+	if run.Answer {
+		r.requests.onAnswer(now, from, run)
+	} else if run.AfterIndex > r.sent {
+		r.sent, r.rises = run.AfterIndex, append(r.rises, rise{run.AfterIndex, now})
 	}
-	return term == r.term
-}
-
-func (r *receiver) onRelayed(now time.Time, relayed *wire.Relayed) {
-	if relayed.Entry == nil || !r.current(relayed.Entry.GetTerm()) {
-		return
-	}
-	for _, name := range relayed.PassTo {
-		r.network.Send(name, &wire.Message{Relayed: &wire.Relayed{Entry: relayed.Entry}})
-	}
-	r.cache.add(&relayedEntry{entry: relayed.Entry, at: now})
-	r.release(now)
-}
-
-func (r *receiver) onAppend(now time.Time, from string, m *raftpb.Message, relays []string) {
-	current := r.current(m.GetTerm())
-	switch {
-	case relays == nil && (!current || len(r.waiting) == 0):
-		r.step(now, from, m)
-		return
-	case !current || len(r.waiting) == maxWaiting || relays != nil && len(relays) != len(m.GetEntries()):
-		return
-	case relays != nil:
-		m, relays = withEntries(m, slices.Clone(m.Entries)), slices.Clone(relays)
-	}
-	r.waiting = append(r.waiting, &pending{from: from, message: m, relays: relays, at: now})
-	r.release(now)
-}
-
-// release gives Raft the appends that are whole, in order.
-func (r *receiver) release(now time.Time) {
-	for len(r.waiting) > 0 && r.fill(r.waiting[0]) < 0 {
-		next := r.waiting[0]
-		r.waiting[0] = nil
-		r.waiting = r.waiting[1:]
-		end := next.message.GetIndex() + uint64(len(next.message.GetEntries()))
-		r.cache.dropWhile(func(p *relayedEntry) bool { return p.entry.GetIndex() <= end })
-		r.step(now, next.from, next.message)
+	if len(run.Entries) > 0 {
+		r.hold(run)
+	} else if s := r.log.Standing(); s.Leader != nil && !run.Answer {
+		r.log.Append(now, s.Matched, nil, r.commit) // its answer also makes up for a lost one
 	}
 }
 
-// fill puts back the entries that have come, and returns the place of the first
-// that has not, or -1.
-func (r *receiver) fill(w *pending) (gap int) {
-	for i, relay := range w.relays {
-		if relay == "" {
-			continue
+func (r *receiver) hold(run *wire.Run) {
+	at := sort.Search(len(r.held), func(i int) bool { return r.held[i].AfterIndex > run.AfterIndex })
+	r.held, r.bytes = slices.Insert(r.held, at, run), r.bytes+size(run.Entries)
+	for r.bytes > heldBytes {
+		last := len(r.held) - 1
+		r.bytes -= size(r.held[last].Entries)
+		r.held[last], r.held = nil, r.held[:last]
+	}
+}
+
+// take removes the runs that follow an entry with no gap, and returns their entries after it. It makes
+// Raft's check of each, since a peer whose log has forked could bring one that does not follow.
+func (r *receiver) take(after record.Mark) (entries []*raftpb.Entry) {
+	for taken := 0; len(r.held) > 0 && r.held[0].AfterIndex <= after.Index && taken < appendBytes; {
+		run := r.held[0]
+		bytes := size(run.Entries)
+		r.held[0], r.held, r.bytes = nil, r.held[1:], r.bytes-bytes
+		if endOf(run) > after.Index && termAt(run, after.Index) == after.Term {
+			entries = append(entries, run.Entries[after.Index-run.AfterIndex:]...)
+			after, taken = record.Mark{Index: endOf(run), Term: termAt(run, endOf(run))}, taken+bytes
 		}
-		named := w.message.Entries[i]
-		p := r.cache.find(named.GetTerm(), named.GetIndex())
-		if p == nil {
-			return i
-		}
-		w.message.Entries[i], w.relays[i] = p.entry, ""
 	}
-	return -1
+	return entries
 }
 
-// advance turns to the leader for an entry that is late. If that fails too it
-// drops all that waits, and Raft finds the gap and sends it again.
+func termAt(run *wire.Run, index uint64) uint64 {
+	if index == run.AfterIndex {
+		return run.AfterTerm
+	}
+	return run.Entries[index-run.AfterIndex-1].GetTerm()
+}
+
 func (r *receiver) advance(now time.Time) {
-	r.cache.trim(now, receiverCacheBytes)
-	if len(r.waiting) == 0 {
+	s := r.log.Standing()
+	for ; s.Leader != nil && !s.Full; s = r.log.Standing() {
+		entries := r.take(s.Matched)
+		if entries == nil {
+			break
+		}
+		r.log.Append(now, s.Matched, entries, r.commit)
+	}
+	r.noteDue(now, s)
+	if s.Leader == nil || s.Full {
 		return
 	}
-	w := r.waiting[0]
-	gap := r.fill(w)
-	index, waited := w.message.Entries[gap].GetIndex(), now.Sub(w.at)
-	roundTrip, reachable := r.network.Reach(now, w.relays[gap])
-	if now.Sub(r.askedAt) > calmAfter {
-		r.patience = leastPatience
+	if asked := r.requests.advance(now, s, r.held, r.ends); asked > r.skipped {
+		if now.Sub(r.lastLateAt) > calmAfter {
+			r.lateSince = now
+		}
+		r.lastLateAt = now
 	}
-	toLeader, _ := r.network.Reach(now, w.from)
-	switch {
-	case waited > r.network.Timeout()+toLeader:
-		r.waiting = nil
-	case w.asked != index && (!reachable || waited > roundTrip+r.patience):
-		w.asked, r.askedAt, r.patience = index, now, min(2*r.patience, r.network.Timeout()/2)
-		r.network.Send(w.from, &wire.Message{Missing: &wire.Missing{Term: r.term, Index: index}})
+}
+
+func (r *receiver) noteDue(now time.Time, s Standing) {
+	patience := leastPatience
+	if now.Sub(r.lastLateAt) <= calmAfter {
+		patience = max(patience, min(r.lastLateAt.Sub(r.lateSince), r.links.Timeout()/2))
 	}
+	if s.Leader != nil {
+		patience += s.Leader.LeastTrip() / 2
+	}
+	r.due = max(r.due, r.skipped, s.Matched.Index)
+	passed := 0
+	for ; passed < len(r.rises) && (r.rises[passed].sent <= r.due || now.Sub(r.rises[passed].at) > patience); passed++ {
+		r.due = max(r.due, r.rises[passed].sent)
+	}
+	r.rises = slices.Delete(r.rises, 0, passed)
 }

@@ -2,171 +2,159 @@ package spread
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
 const (
-	meterPeriod = 100 * time.Millisecond
-	// shunFor is how long a relay that was late is passed over.
-	shunFor = time.Second
+	// Entries that are more than aheadBytes past the commit wait at the leader.
+	aheadBytes = 32 << 20
+	// The leader keeps what it has lately sent. A follower that lacks older entries is sent no new
+	// ones, since it could not hold them all until it needed them.
+	keptBytes = aheadBytes + 16<<20
+	keptFor   = 2 * time.Second
+	// tellEvery is how often a follower that lacks anything is told where the log ends.
+	tellEvery = 40 * time.Millisecond
 )
 
-// sender is the leader's half.
+// sender is the leader's part, for one term.
 type sender struct {
-	network Network
-	meter   meter
+	links links
+	log   Log
 
-	term      uint64
-	newest    uint64      // the last index that Raft has sent to anyone
-	followers []*follower // in the order that Raft first sent to them
-	turn      int
-	cache     cache
+	term, sent, commit uint64
+	// batches begins with those that have committed, and ends with those that wait to be sent.
+	batches []*batch
+	// The bytes of the term's entries so far, and of those that were sent.
+	totalBytes, sentBytes int
+
+	followers []*follower
+	tree      tree
+}
+
+// batch is the entries that were appended together.
+type batch struct {
+	run *wire.Run
+	// offset is the bytes of the term's entries before it.
+	offset int
+	sentAt time.Time
+	routes []*wire.Route
 }
 
 type follower struct {
-	name string
-	// sent is the end of Raft's latest append to it, and furthest of any.
-	sent, furthest uint64
-	acknowledged   uint64
-	failed         map[string]time.Time // when it last failed each other follower, as a relay
+	relay
+	// peer is nil while there is no link, or it is no member. link is the last that it was.
+	peer, link *peers.Peer
+	match      uint64
+	matching   bool
+	// skipped is the last entry that was not sent to it.
+	skipped    uint64
+	toldCommit uint64
+	toldAt     time.Time
 }
 
 func (s *sender) follower(name string) *follower {
-	for _, f := range s.followers {
-		if f.name == name {
-			return f
-		}
+	if i := slices.IndexFunc(s.followers, func(f *follower) bool { return f.name == name }); i >= 0 {
+		return s.followers[i]
 	}
-	f := &follower{name: name, failed: map[string]time.Time{}}
+	f := &follower{relay: relay{name: name}, skipped: s.sent}
 	s.followers = append(s.followers, f)
 	return f
 }
 
-func (s *sender) send(now time.Time, to string, m *raftpb.Message) {
-	if m.GetTerm() != s.term {
-		*s = sender{network: s.network, meter: s.meter, term: m.GetTerm()}
-	}
-	f := s.follower(to)
-	var thin *wire.ThinAppend
-	for i, e := range m.Entries {
-		if e.GetIndex() > s.newest && e.GetTerm() == s.term {
-			s.newest = e.GetIndex()
-			s.onNewEntry(now, e, m.GetCommit())
-		}
-		// What Raft sends a second time goes whole.
-		p := s.cache.find(e.GetTerm(), e.GetIndex())
-		if p == nil || e.GetIndex() <= f.furthest || !slices.Contains(p.audience, to) {
-			continue
-		}
-		if thin == nil {
-			thin = &wire.ThinAppend{Append: withEntries(m, slices.Clone(m.Entries)), Relays: make([]string, len(m.Entries))}
-		}
-		thin.Append.Entries[i], thin.Relays[i] = &raftpb.Entry{Term: e.Term, Index: e.Index}, p.relay
-	}
-	f.sent = m.GetIndex() + uint64(len(m.Entries))
-	f.furthest = max(f.furthest, f.sent)
-	if thin == nil {
-		s.network.Send(to, &wire.Message{Raft: m})
-	} else {
-		s.network.Send(to, &wire.Message{ThinAppend: thin})
-	}
+// after returns the batches that end after an index.
+func (s *sender) after(index uint64) []*batch {
+	return s.batches[sort.Search(len(s.batches), func(i int) bool { return endOf(s.batches[i].run) > index }):]
 }
 
-// onNewEntry gives an entry to a relay, if the leader is busy and has one.
-func (s *sender) onNewEntry(now time.Time, e *raftpb.Entry, commit uint64) {
-	if !s.meter.busy(now, len(e.Data)*(len(s.followers)-1)) || len(e.Data) == 0 {
-		return
-	}
-	near := s.near(now, e.GetIndex())
-	if len(near) < 2 {
-		return
-	}
-	relay := s.nextRelay(now, near, commit)
-	var others []string
-	for _, f := range near {
-		if f != relay {
-			others = append(others, f.name)
-		}
-	}
-	s.cache.add(&relayedEntry{entry: e, at: now, relay: relay.name, audience: append(others, relay.name)})
-	s.network.Send(relay.name, &wire.Message{Relayed: &wire.Relayed{Entry: e, PassTo: others}})
+func (s *sender) add(now time.Time, entries []*raftpb.Entry) {
+	run := &wire.Run{Term: s.term, AfterIndex: entries[0].GetIndex() - 1, AfterTerm: s.term, Entries: slices.Clone(entries)}
+	s.batches = append(s.batches, &batch{run: run, offset: s.totalBytes})
+	s.totalBytes += size(entries)
+	s.sendMore(now)
 }
 
-// nextRelay takes turns among the followers. It passes over those that were too
-// slow to take part in the last commit, or have failed others, but only over
-// half: the rest must share the work, since the leader's link would do worse.
-func (s *sender) nextRelay(now time.Time, near []*follower, commit uint64) *follower {
-	for skipped := 0; ; skipped++ {
-		s.turn++
-		f := near[s.turn%len(near)]
-		if skipped == len(near)/2 || f.acknowledged >= commit && !f.shunned(now, len(near)-1) {
-			return f
+func (s *sender) advance(now time.Time) {
+	s.commit = s.log.Standing().Commit
+	for _, f := range s.followers {
+		f.peer = nil
+	}
+	s.log.Followers(func(p *peers.Peer, match uint64, matching bool) {
+		if Serves(p) {
+			f := s.follower(p.Name)
+			if f.link != p { // it may have lost all that it was sent
+				f.link, f.skipped = p, s.sent
+			}
+			f.peer, f.match, f.matching = p, match, matching
+			f.noteProgress(now, match, s.commit)
 		}
-	}
-}
-
-// shunned reports whether half of those that it relays to have lately missed
-// something. One that misses everything is itself at fault.
-func (f *follower) shunned(now time.Time, audience int) bool {
-	complaints := 0
-	for _, at := range f.failed {
-		if now.Sub(at) < shunFor {
-			complaints++
-		}
-	}
-	return 2*complaints >= audience
-}
-
-// near returns the followers that are likely to need an entry while it is in the cache.
-func (s *sender) near(now time.Time, index uint64) []*follower {
-	if len(s.cache.entries) > 0 {
-		index = s.cache.entries[0].entry.GetIndex()
-	}
-	return slices.DeleteFunc(slices.Clone(s.followers), func(f *follower) bool {
-		_, reachable := s.network.Reach(now, f.name)
-		return f.sent+1 < index || !reachable
 	})
+	s.sendMore(now)
+	for _, f := range s.followers {
+		s.tell(now, f)
+	}
+	for len(s.batches) > 0 && endOf(s.batches[0].run) <= min(s.commit, s.sent) &&
+		(s.sentBytes-s.batches[0].offset > keptBytes || now.Sub(s.batches[0].sentAt) > keptFor) {
+		s.batches[0], s.batches = nil, s.batches[1:]
+	}
 }
 
-// onMissing sends a follower the entry that it lacks, and the later ones that
-// were left to the same relay.
-func (s *sender) onMissing(now time.Time, from string, missing *wire.Missing) {
-	lost := s.cache.find(missing.Term, missing.Index)
-	if lost == nil {
-		return
-	}
-	s.follower(lost.relay).failed[from] = now
-	at, _ := s.cache.search(missing.Index)
-	for _, p := range s.cache.entries[at:] {
-		if i := slices.Index(p.audience, from); i >= 0 && p.relay == lost.relay {
-			p.audience = slices.Concat(p.audience[:i], p.audience[i+1:])
-			if p.entry.GetIndex() <= s.follower(from).furthest {
-				s.network.Send(from, &wire.Message{Relayed: &wire.Relayed{Entry: p.entry}})
+func (s *sender) sendMore(now time.Time) {
+	for _, b := range s.after(s.sent) {
+		if open := s.after(s.commit); len(open) > 0 && b.offset-open[0].offset > aheadBytes {
+			return
+		}
+		bytes := size(b.run.Entries)
+		s.sent, s.sentBytes = endOf(b.run), s.sentBytes+bytes
+		audience := make([]*follower, 0, len(s.followers))
+		for _, f := range s.followers {
+			if s.links.Reachable(now, f.peer) && max(f.match, f.peer.Pulse.LastIndex) >= s.batches[0].run.AfterIndex {
+				audience, f.toldCommit = append(audience, f), s.commit
+			} else {
+				f.skipped = s.sent
 			}
 		}
+		b.run.Commit, b.sentAt, b.routes = s.commit, now, s.tree.route(now, s.links, audience, bytes)
+		s.links.pass(now, b.run, b.routes)
 	}
 }
 
-// meter measures the bytes a second that relaying would spare the leader.
-type meter struct {
-	threshold float64
-	since     time.Time
-	bytes     int
-	above     bool
+// tell sends an empty run, by which a follower finds what it lacks. It brings news of a
+// commit too, at once if no more is to commit, and so no later run is sure to.
+func (s *sender) tell(now time.Time, f *follower) {
+	news := f.toldCommit < s.commit
+	if !news && f.match >= s.sent {
+		f.toldAt = now
+	}
+	if f.peer != nil && f.matching && (news && s.commit >= s.sent || now.Sub(f.toldAt) >= tellEvery) {
+		f.toldCommit, f.toldAt = s.commit, now
+		s.links.send(f.name, &wire.Message{Run: &wire.Run{Term: s.term, AfterIndex: s.sent, AfterTerm: s.term, Commit: s.commit, Skipped: f.skipped}})
+	}
 }
 
-// busy counts bytes, and reports whether the last period was above the
-// threshold. Once above, it takes a fall to half of it to stop.
-func (m *meter) busy(now time.Time, bytes int) bool {
-	if period := now.Sub(m.since); period >= meterPeriod {
-		rate := float64(m.bytes) / period.Seconds()
-		m.above = rate > m.threshold || m.above && rate > m.threshold/2
-		m.since, m.bytes = now, 0
+// onMissing answers a request for entries that are still kept, and notes which relays should have brought them.
+func (s *sender) onMissing(now time.Time, from string, missing *wire.Missing) (answered bool) {
+	batches := s.after(missing.Index - 1)
+	if missing.Term != s.term || len(batches) == 0 || batches[0].run.AfterIndex >= missing.Index {
+		return false
 	}
-	m.bytes += bytes
-	return m.above
+	relays, _ := relaysTo(from, batches[0].routes)
+	for _, name := range relays {
+		s.follower(name).noteFailure(now, from)
+	}
+	answer := &wire.Run{Term: s.term, AfterIndex: missing.Index - 1, AfterTerm: s.term, Commit: s.commit, Answer: true}
+	for _, b := range batches {
+		if b.run.AfterIndex >= missing.Through || b.offset-batches[0].offset >= answerBytes {
+			break
+		}
+		answer.Entries = append(answer.Entries, b.run.Entries[endOf(answer)-b.run.AfterIndex:]...)
+	}
+	s.tree.leader.load += float64(size(answer.Entries))
+	s.links.send(from, &wire.Message{Run: answer})
+	return true
 }

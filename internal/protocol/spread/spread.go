@@ -1,12 +1,12 @@
-// Package spread gets a busy leader's entries to its followers without sending
-// each of them a copy. The leader gives an entry to one follower, a different
-// one each time, which relays it to the rest. In place of Raft's append, each
-// follower gets a thin append that only names the entry.
+// Package spread gets the leader's entries to its followers, in place of Raft's appends.
 //
-// A follower makes the append whole before Raft sees it, so it acknowledges
-// only what is on its own disk. A term and an index name one entry for good, so
-// it does not matter who brought it. All that can go wrong here looks to Raft
-// like a late or lost message.
+// The leader sends each new run of entries once, down a tree of relays that enters each region
+// at one follower. A follower puts the runs in order, and asks a peer for any that it lacks,
+// whether a relay was late or it has been away for an hour.
+//
+// A run says what an append would: that these entries follow that one in the log of a term's
+// leader. That is true whoever brings it, so the follower gives it to Raft as the leader's append,
+// and acknowledges only what is on its own disk. Raft still finds where two logs part.
 package spread
 
 import (
@@ -15,73 +15,134 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// DefaultRate is about what a gigabit link carries. Below it, relaying would
-// add a hop and gain nothing.
-const DefaultRate = 128 << 20
-
-// Network is a validator's links to the others.
-type Network interface {
-	// Send keeps the messages to one peer in order.
-	Send(peer string, m *wire.Message)
-	// Reach reports the round trip to a peer, and whether it has been heard lately.
-	Reach(now time.Time, peer string) (roundTrip time.Duration, reachable bool)
-	// Timeout is the election timeout.
-	Timeout() time.Duration
+// Log is the validator's Raft node.
+type Log interface {
+	Standing() Standing
+	// Append gives Raft the leader's entries after a mark, and its commit index.
+	Append(now time.Time, after record.Mark, entries []*raftpb.Entry, commit uint64)
+	// Read gives done, now or later, the entries from first on that are known to be in the leader's
+	// log, if there are any, and the term of the one before.
+	Read(first, through uint64, maxBytes int, done func(afterTerm uint64, entries []*raftpb.Entry))
+	// Followers visits each linked one of a leader's. Until it is matching, Raft is probing it.
+	Followers(visit func(p *peers.Peer, match uint64, matching bool))
 }
 
-// Layer lies between one Raft node and the network. It is driven by the
-// validator's loop.
+// Standing is a Log at one moment.
+type Standing struct {
+	Term, Commit uint64
+	// Leader is nil unless it follows one.
+	Leader *peers.Peer
+	// Matched is the last entry that is known to be the leader's too.
+	Matched record.Mark
+	// Full is set while it should be given no more, and Idle while its disk has nothing to do.
+	Full, Idle bool
+}
+
+// Layer lies between one Raft node and the network. It is driven by the validator's loop.
 type Layer struct {
-	sender   sender
+	links links
+	log   Log
+
+	term     uint64
+	sender   *sender // nil unless it leads
 	receiver receiver
+	server   server
 }
 
-// New returns a Layer that relays while that spares the leader more than rate
-// bytes a second. It gives each whole append to step.
-func New(network Network, rate float64, step func(now time.Time, from string, m *raftpb.Message)) *Layer {
-	return &Layer{
-		sender:   sender{network: network, meter: meter{threshold: rate}},
-		receiver: receiver{network: network, step: step},
+// New returns a Layer that has heard of no term.
+func New(table *peers.Table, log Log) *Layer {
+	l := &Layer{links: links{table}, log: log}
+	l.receiver = newReceiver(l.links, log)
+	l.server = server{links: l.links, log: log, askers: map[string]*asker{}}
+	return l
+}
+
+// Serves reports whether a peer takes runs. Raft must send an older release each entry itself.
+func Serves(p *peers.Peer) bool { return p.Pulse.Reads() >= record.NewestLevel }
+
+// OnLeaderChange takes each change of Raft's term or leader.
+func (l *Layer) OnLeaderChange(term uint64) {
+	if l.sender = nil; term != l.term {
+		l.term, l.receiver = term, newReceiver(l.links, l.log)
 	}
 }
 
-// Send takes one of Raft's appends on its way to a follower.
-func (l *Layer) Send(now time.Time, to string, m *raftpb.Message) { l.sender.send(now, to, m) }
-
-// Acknowledged notes how far a follower's log has come.
-func (l *Layer) Acknowledged(from string, index uint64) { l.sender.follower(from).acknowledged = index }
+// Send takes the entries that a leader has appended. Raft's probes bring the first of its term.
+func (l *Layer) Send(now time.Time, entries []*raftpb.Entry) {
+	if l.sender == nil {
+		last := entries[len(entries)-1].GetIndex()
+		l.sender = &sender{links: l.links, log: l.log, term: l.term, sent: last}
+		l.sender.advance(now)
+		return
+	}
+	l.sender.add(now, entries)
+}
 
 // Carries reports whether a message is for Receive.
 func Carries(m *wire.Message) bool {
-	return m.Raft.GetType() == raftpb.MsgApp || m.ThinAppend != nil || m.Relayed != nil || m.Missing != nil
+	return m.Run != nil || m.Missing != nil || m.ThinAppend != nil || m.Relayed != nil
 }
 
-// Receive takes a message from a trusted peer.
-func (l *Layer) Receive(now time.Time, from string, m *wire.Message) {
-	switch {
-	case m.Missing != nil:
-		l.sender.onMissing(now, from, m.Missing)
-	case m.Relayed != nil:
-		l.receiver.onRelayed(now, m.Relayed)
-	case m.ThinAppend != nil:
-		l.receiver.onAppend(now, from, m.ThinAppend.Append, m.ThinAppend.Relays)
-	default:
-		l.receiver.onAppend(now, from, m.Raft, nil)
+// Receive takes a message from a trusted peer. It reports whether that shows the leader to be alive.
+func (l *Layer) Receive(now time.Time, from *peers.Peer, m *wire.Message) (heardLeader bool) {
+	switch run := m.Run; {
+	case run != nil:
+		l.links.pass(now, run, run.PassTo)
+		if run.Term == l.term {
+			l.receiver.onRun(now, from.Name, run)
+			return !run.Answer
+		}
+	case m.Missing == nil:
+		l.receiveOld(now, from, m)
+	case l.sender == nil || !l.sender.onMissing(now, from.Name, m.Missing):
+		l.server.onMissing(from.Name, m.Missing)
 	}
+	return false
 }
 
 // Advance does what is due. It must be called every few milliseconds.
 func (l *Layer) Advance(now time.Time) {
-	l.sender.cache.trim(now, senderCacheBytes)
-	l.receiver.advance(now)
+	if l.sender != nil {
+		l.sender.advance(now)
+	} else {
+		l.receiver.advance(now)
+	}
 }
 
-// withEntries copies an append, since a message that has been sent must not change.
-func withEntries(m *raftpb.Message, entries []*raftpb.Entry) *raftpb.Message {
-	return &raftpb.Message{
-		Type: m.Type, From: m.From, To: m.To, Term: m.Term,
-		LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit, Entries: entries,
+// links is the bulk lanes to the peers.
+type links struct{ *peers.Table }
+
+func (l links) send(peer string, m *wire.Message) {
+	if p := l.Named(peer); p != nil && p.Trusted() && (m.Run == nil || Serves(p)) {
+		l.Send(peer, wire.Bulk, m)
 	}
+}
+
+// pass sends a run down some routes, and stands in for any relay that it cannot reach.
+func (l links) pass(now time.Time, run *wire.Run, routes []*wire.Route) {
+	for _, route := range routes {
+		if !l.Reachable(now, l.Named(route.Name)) {
+			l.pass(now, run, route.PassTo)
+			continue
+		}
+		l.send(route.Name, &wire.Message{Run: &wire.Run{
+			Term: run.Term, AfterIndex: run.AfterIndex, AfterTerm: run.AfterTerm, Entries: run.Entries, Commit: run.Commit, PassTo: route.PassTo,
+		}})
+	}
+}
+
+func endOf(run *wire.Run) uint64 { return run.AfterIndex + uint64(len(run.Entries)) }
+
+// entryOverhead is about what an entry costs in memory beyond its data.
+const entryOverhead = 256
+
+func size(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Data) + entryOverhead
+	}
+	return bytes
 }

@@ -1,241 +1,200 @@
 package spread
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
-const (
-	leader     = "leader"
-	entryBytes = 64 << 10
-	timeout    = 400 * time.Millisecond
-)
-
-// cluster is a leader and eight followers, on a network that takes a millisecond.
-type cluster struct {
-	*testing.T
-	now       time.Time
-	followers []string
-	layers    map[string]*Layer
-	inFlight  map[time.Time][]func() // by arrival
-	// lost says which paths lose messages in silence, and down who is known to be gone.
-	lost func(from, to string, m *wire.Message) bool
-	down string
-	// relayDelay is how much longer a message between followers takes.
-	relayDelay time.Duration
-
-	term, last uint64
-	commit     uint64
-	sentBytes  map[string]int
-	stepped    map[string][]uint64 // the entries that each follower's Raft has seen
-}
-
-type port struct {
-	*cluster
-	name string
-}
-
-func (port) Timeout() time.Duration { return timeout }
-
-func (p port) Reach(_ time.Time, peer string) (time.Duration, bool) {
-	return 2 * time.Millisecond, peer != p.down && peer != p.name
-}
-
-func (p port) Send(peer string, m *wire.Message) {
-	if peer == p.down {
-		return
-	}
-	p.sentBytes[p.name] += proto.Size(m)
-	if !p.lost(p.name, peer, m) {
-		at := p.now.Add(time.Millisecond)
-		if p.name != leader && peer != leader {
-			at = at.Add(p.relayDelay)
-		}
-		p.inFlight[at] = append(p.inFlight[at], func() { p.layers[peer].Receive(p.now, p.name, m) })
-	}
-}
-
-func newCluster(t *testing.T) *cluster {
-	c := &cluster{
-		T: t, now: time.Unix(0, 0), term: 1, lost: func(string, string, *wire.Message) bool { return false },
-		inFlight: map[time.Time][]func(){},
-		layers:   map[string]*Layer{}, sentBytes: map[string]int{}, stepped: map[string][]uint64{},
-	}
-	for i := range 8 {
-		c.followers = append(c.followers, fmt.Sprint("f", i))
-	}
-	for _, name := range append(c.followers[:8:8], leader) {
-		c.layers[name] = New(port{c, name}, DefaultRate, func(_ time.Time, _ string, m *raftpb.Message) {
-			for _, e := range m.Entries {
-				if !bytes.Equal(e.Data, dataOf(e.GetTerm(), e.GetIndex())) {
-					t.Fatalf("%s was given entry %d of term %d with other data", name, e.GetIndex(), e.GetTerm())
-				}
-				c.stepped[name] = append(c.stepped[name], e.GetIndex())
+func TestEachEntryEntersEachRegionOnce(t *testing.T) {
+	for _, want := range []struct {
+		regions               string
+		labelled              bool
+		crossed, copies, wait float64
+	}{
+		{"aaa", false, 0, 2, 5},
+		{"aaaaaaaaa", false, 0, 1, 7},
+		{"aaabbbccc", true, 2, 1.5, 16},
+		{"aaabbbccc", false, 6, 2.2, 16},
+		{"aabbc", true, 2, 2, 15},
+		{"abc", true, 2, 2, 14},
+		{"abcde", true, 4, 2.1, 34},
+	} {
+		t.Run(fmt.Sprint(want.regions, " ", want.labelled), func(t *testing.T) {
+			c := newCluster(t, want.regions, want.labelled)
+			if c.run(2*time.Second, rushRate); c.behind(c.validators...) {
+				t.Error("some are behind")
 			}
+			c.atMost("copies between regions", c.copies(c.crossedBytes), want.crossed+0.05)
+			c.atMost("copies from the busiest", c.mostCopies(), want.copies+0.05)
+			c.atMost("longest commit", c.wait(1), want.wait)
 		})
 	}
-	return c
 }
 
-// newBusyCluster has begun to relay, and counts from there.
-func newBusyCluster(t *testing.T) *cluster {
-	c := newCluster(t)
-	c.write(200, 1)
-	c.wait(5)
-	clear(c.sentBytes)
-	return c
-}
-
-func dataOf(term, index uint64) []byte {
-	return bytes.Repeat([]byte{byte(term), byte(index)}, entryBytes/2)
-}
-
-// write appends entries, some milliseconds apart.
-func (c *cluster) write(entries, apart int) {
-	for range entries {
-		c.last++
-		e := &raftpb.Entry{Term: new(c.term), Index: new(c.last), Data: dataOf(c.term, c.last)}
-		for _, name := range c.followers {
-			c.layers[leader].Send(c.now, name, &raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), Term: new(c.term), Index: new(c.last - 1), Commit: new(c.commit), Entries: []*raftpb.Entry{e},
+func TestAFaultyRelayIsSoonPassedOver(t *testing.T) {
+	faults := map[string]func(*cluster, *validator){
+		"silent": func(c *cluster, v *validator) { c.cutOff(v) },
+		"heard only by the leader": func(c *cluster, v *validator) {
+			c.lost = func(from, to *validator, _ *wire.Message) bool { return from == v && to != c.leader() }
+		},
+		"on a thin link":   func(_ *cluster, v *validator) { v.linkRate = diskRate / 20 },
+		"with a hung disk": func(_ *cluster, v *validator) { v.diskRate = 0 },
+	}
+	for name, fault := range faults {
+		for _, place := range []struct {
+			regions string
+			relay   int
+		}{{"aaaaaaaaa", 3}, {"aaabbbccc", 1}, {"aaabbbccc", 4}} {
+			t.Run(fmt.Sprint(name, place), func(t *testing.T) {
+				c := newCluster(t, place.regions, true)
+				fault(c, c.validators[place.relay])
+				c.run(12*time.Second, rushRate)
+				c.atMost("longest commit", c.wait(1), 110)
+				c.reset()
+				c.run(3*time.Second, rushRate)
+				c.atMost("longest commit later", c.wait(1), 20)
+				c.atMost("copies from the busiest", c.mostCopies(), 2.5)
 			})
 		}
-		c.wait(apart)
 	}
 }
 
-func (c *cluster) wait(milliseconds int) {
-	for range milliseconds {
-		c.now = c.now.Add(time.Millisecond)
-		for _, arrive := range c.inFlight[c.now] {
-			arrive()
-		}
-		delete(c.inFlight, c.now)
-		for _, name := range append(c.followers[:8:8], leader) {
-			c.layers[name].Advance(c.now)
-		}
-	}
+func TestAFarRegionDelaysNoCommit(t *testing.T) {
+	c := newCluster(t, "aaabbbccc", true)
+	c.cutOff(c.validators[6:]...)
+	c.run(2*time.Second, rushRate)
+	c.heal()
+	c.run(5*time.Second, rushRate)
+	c.atMost("longest commit", c.wait(1), 25)
 }
 
-func (c *cluster) wantAllEntries(except string) {
-	c.Helper()
-	for _, name := range c.followers {
-		if got := c.stepped[name]; name != except && (uint64(len(got)) != c.last || !slices.IsSorted(got)) {
-			c.Errorf("%s has seen %d entries of %d, or not in order", name, len(got), c.last)
-		}
-	}
-}
-
-func (c *cluster) wantCopies(name string, entries int, least, most float64) {
-	c.Helper()
-	if copies := float64(c.sentBytes[name]) / float64(entries*entryBytes); copies < least || copies > most {
-		c.Errorf("%s sent %.2f copies of each entry, want %v to %v", name, copies, least, most)
-	}
-}
-
-func TestAQuietLeaderSendsEveryCopyItself(t *testing.T) {
-	c := newCluster(t)
-	c.write(100, 5) // 12.5 MiB a second
-	c.wantAllEntries("")
-	c.wantCopies(leader, 100, 8, 8.1)
-	c.wantCopies("f0", 100, 0, 0)
-}
-
-func TestNobodyInABusyClusterSendsMuchOverOneCopy(t *testing.T) {
-	c := newBusyCluster(t)
-	c.write(400, 1)
-	c.wait(2)
-	c.wantAllEntries("")
-	for name := range c.layers {
-		c.wantCopies(name, 400, 0.8, 1.1)
-	}
-}
-
-func TestAFollowerThatMissedTheLastCommitDoesNotRelay(t *testing.T) {
-	c := newBusyCluster(t)
-	c.commit = c.last
-	for _, name := range c.followers[1:] {
-		c.layers[leader].Acknowledged(name, c.commit)
-	}
-	c.write(70, 1)
-	c.wait(2)
-	c.wantAllEntries("")
-	c.wantCopies("f0", 70, 0, 0)
-	c.wantCopies("f1", 70, 1, 1.1)
-}
-
-func TestTheLeaderMakesUpForARelay(t *testing.T) {
-	for name, fault := range map[string]func(*cluster){
-		"that is down":   func(c *cluster) { c.down = "f3" },
-		"that is silent": func(c *cluster) { c.lost = func(from, _ string, _ *wire.Message) bool { return from == "f3" } },
-		"that reaches some": func(c *cluster) {
-			c.lost = func(from, to string, _ *wire.Message) bool { return from == "f3" && to < from }
-		},
-	} {
+func TestAReturningRegionCatchesUpAtItsDisksRateOnOneCopy(t *testing.T) {
+	const absence = 3 * time.Second
+	for name, first := range map[string]int{"near": 3, "far": 6} {
 		t.Run(name, func(t *testing.T) {
-			c := newBusyCluster(t)
-			c.write(20, 0)
-			fault(c)
-			c.write(400, 1)
-			c.wait(int(timeout.Milliseconds()))
-			c.wantAllEntries(c.down)
-			c.wantCopies(leader, 420, 1, 1.5)
+			c := newCluster(t, "aaabbbccc", true)
+			region := c.validators[first:][:3]
+			c.cutOff(region...)
+			c.run(absence, rushRate)
+			c.heal()
+			back := c.now
+			for c.behind(region...) && c.now.Sub(back) < time.Minute {
+				c.run(100*ms, rushRate)
+			}
+			const floor = rushRate / float64(diskRate-rushRate)
+			c.atMost("absences until it is current", float64(c.now.Sub(back))/float64(absence), 1.2*floor)
+			c.atMost("copies between regions", c.copies(c.crossedBytes), 2.2)
+			c.atMost("copies from the busiest", c.mostCopies(), 2)
 		})
 	}
 }
 
-func TestTheLeaderDoesNotTakeOverWhenEveryRelayIsSlow(t *testing.T) {
-	c := newBusyCluster(t)
-	c.relayDelay = 100 * time.Millisecond
-	c.write(1000, 1)
-	c.wait(int(timeout.Milliseconds()))
-	c.wantAllEntries("")
-	c.wantCopies(leader, 1000, 1, 2)
+func TestOneThatIsBehindAloneCatchesUpInsideItsRegion(t *testing.T) {
+	c := newCluster(t, "aaabbbccc", true)
+	c.cutOff(c.validators[7])
+	c.run(2*time.Second, rushRate)
+	c.heal()
+	if c.run(10*time.Second, rushRate); c.behind(c.validators...) {
+		t.Error("it is still behind")
+	}
+	c.atMost("copies between regions", c.copies(c.crossedBytes), 2.05)
 }
 
-func TestAFollowerGivesUpOnAnEntryThatNobodyBrings(t *testing.T) {
-	c := newBusyCluster(t)
-	c.lost = func(_, to string, m *wire.Message) bool { return to == "f3" && m.Relayed.GetEntry().GetIndex() == 201 }
-	c.write(10, 1)
-	c.wait(int(timeout.Milliseconds()))
-	if seen := len(c.stepped["f3"]); seen != 200 {
-		t.Fatalf("its Raft has seen %d entries, and entry 201 never came", seen)
-	}
-	c.write(1, 5)
-	if !slices.Contains(c.stepped["f3"], c.last) {
-		t.Error("later appends still wait, so Raft cannot find the gap")
+func TestASlowNeighbourHoldsNobodyBack(t *testing.T) {
+	for _, rate := range []int{0, diskRate / 2} {
+		c := newCluster(t, "aaabbbccc", true)
+		c.cutOff(c.validators[6:]...)
+		c.run(2*time.Second, rushRate)
+		c.heal()
+		c.validators[6].diskRate = rate
+		if c.run(20*time.Second, rushRate); c.behind(c.validators[7:]...) {
+			t.Errorf("beside a disk of %d bytes a millisecond, the others are still behind", rate)
+		}
 	}
 }
 
-func TestAnEntryOfAnOldTermFillsNoThinAppendOfANewOne(t *testing.T) {
-	c := newBusyCluster(t)
-	c.lost = func(_, _ string, m *wire.Message) bool { return m.ThinAppend != nil }
-	c.write(20, 1)
-	c.term, c.last = 2, c.last-20
-	c.lost = func(string, string, *wire.Message) bool { return false }
-	c.write(20, 1)
-	c.wait(int(timeout.Milliseconds()))
-	c.wantAllEntries("")
+func TestFullLinksDoNotMakeTheLeaderSendEveryCopy(t *testing.T) {
+	c := newCluster(t, "aaaaaaaaa", false)
+	for _, v := range c.validators {
+		v.linkRate = rushRate * 11 / 10
+	}
+	c.run(time.Second, diskRate)
+	c.run(10*time.Second, rushRate*9/10)
+	if c.atMost("copies from the busiest", c.mostCopies(), 1.2); c.behind(c.validators...) {
+		t.Error("the links have not recovered from the overload")
+	}
 }
 
-func TestCachesAreBoundedAndEmptyWhenIdle(t *testing.T) {
-	c := newBusyCluster(t)
-	c.lost = func(_, _ string, m *wire.Message) bool { return m.ThinAppend != nil }
-	c.write(1500, 1)
-	sending, receiving := &c.layers[leader].sender.cache, &c.layers["f0"].receiver.cache
-	if sending.bytes > senderCacheBytes || receiving.bytes > receiverCacheBytes || receiving.bytes < senderCacheBytes {
-		t.Errorf("the leader holds %d bytes, and a follower %d", sending.bytes, receiving.bytes)
+func TestLostMessagesAreMadeUpFor(t *testing.T) {
+	c, random := newCluster(t, "aaabbbccc", true), rand.New(rand.NewPCG(1, 2))
+	c.lost = func(_, _ *validator, _ *wire.Message) bool { return random.IntN(10) == 0 }
+	c.run(2*time.Second, rushRate)
+	c.run(time.Minute, 0)
+	for _, v := range c.validators {
+		if r := &v.layer.receiver; v.durable != uint64(len(c.entries)) || r.bytes+len(r.rises)+len(r.requests.open) > 0 {
+			t.Errorf("%s has stored %d of %d entries, and holds %d bytes", v.name, v.durable, len(c.entries), r.bytes)
+		}
 	}
-	c.wait(int(cacheLife.Milliseconds()) + 5)
-	if sending.bytes+receiving.bytes > 0 {
-		t.Errorf("when idle the leader holds %d bytes, and a follower %d", sending.bytes, receiving.bytes)
+	if kept := len(c.leader().layer.sender.batches); kept > 0 {
+		t.Errorf("an idle leader keeps %d batches", kept)
+	}
+}
+
+func TestStalledDisksBoundWhatIsSentAndHeld(t *testing.T) {
+	c := newCluster(t, "aaaaa", false)
+	for _, v := range c.validators {
+		v.diskRate = 0
+	}
+	c.run(2*time.Second, rushRate)
+	c.atMost("MiB sent", float64(c.leader().sentBytes>>20), aheadBytes>>20)
+	for _, v := range c.validators {
+		v.diskRate = diskRate
+	}
+	if c.run(3*time.Second, 0); c.behind(c.validators...) {
+		t.Error("some are behind")
+	}
+	c.atMost("copies from the busiest", c.mostCopies(), 1.1)
+}
+
+func TestARunThatDoesNotFollowTheLogIsNotTaken(t *testing.T) {
+	c := newCluster(t, "aaa", false)
+	c.run(time.Second, 0)
+	v := c.validators[1]
+	alien := []*raftpb.Entry{{Index: new(v.last + 1), Term: new(uint64(term))}}
+	for _, run := range []*wire.Run{{Term: term + 1, AfterTerm: term}, {Term: term, AfterTerm: term + 1}} {
+		run.AfterIndex, run.Entries = v.last, alien
+		v.layer.Receive(c.now, v.table.Named("v2"), &wire.Message{Run: run})
+	}
+	c.run(time.Second, rushRate) // Append checks each entry
+}
+
+func TestTheRelaysOfTheLastReleaseAreUnderstood(t *testing.T) {
+	c := newCluster(t, "aaa", false)
+	c.run(time.Second, 0)
+	leader, before := c.leader(), c.leader().last
+	for i := range uint64(3) {
+		c.entries = append(c.entries, &raftpb.Entry{Index: new(before + i + 1), Term: new(uint64(term)), Data: entryData[:9]})
+		c.proposedAt = append(c.proposedAt, c.now)
+	}
+	relayed := c.entries[before]
+	appendOf := func(entries ...*raftpb.Entry) *raftpb.Message {
+		return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: relayed.Term, LogTerm: relayed.Term, Index: new(entries[0].GetIndex() - 1), Entries: entries}
+	}
+	for _, v := range c.validators[1:] {
+		thin := &wire.ThinAppend{Append: appendOf(&raftpb.Entry{Index: relayed.Index, Term: relayed.Term}, c.entries[before+1]), Relays: []string{"v1", ""}}
+		v.layer.Receive(c.now, v.table.Named(leader.name), &wire.Message{ThinAppend: thin})
+		if !v.layer.Holds(c.now, v.table.Named(leader.name), appendOf(c.entries[before+2])) {
+			t.Error("a whole append may overtake a relayed entry")
+		}
+	}
+	leader.Send("v1", wire.Bulk, &wire.Message{Relayed: &wire.Relayed{Entry: relayed, PassTo: []string{"v2"}}})
+	if c.run(10*ms, 0); leader.commit != before+3 {
+		t.Errorf("%d of 3 entries have committed", leader.commit-before)
 	}
 }

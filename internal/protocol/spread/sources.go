@@ -1,0 +1,102 @@
+package spread
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/peers"
+)
+
+const (
+	// A source is passed over for so long after it has had nothing to give, or has been too slow.
+	refusalPause    = 100 * time.Millisecond
+	slowSourcePause = 30 * time.Second
+
+	// A follower stops waiting for its neighbours, for alonePeriod, once it has not gained
+	// in a trialPeriod for a part of which its disk had nothing to do.
+	trialPeriod = time.Second
+	idlePart    = 0.4
+	alonePeriod = 10 * time.Second
+)
+
+// sources chooses whom a follower asks: a neighbour if one has the entries, and the leader only if no other does.
+type sources struct {
+	links    links
+	notUntil map[string]time.Time
+	turn     int
+
+	trial      trial
+	aloneUntil time.Time
+}
+
+// trial measures a follower that waits for a neighbour.
+type trial struct {
+	since, lastAt time.Time
+	backlog       uint64
+	idle          time.Duration
+}
+
+// avoid reports false if it was avoiding that source already.
+func (c *sources) avoid(now time.Time, name string, period time.Duration) bool {
+	if now.Before(c.notUntil[name]) {
+		return false
+	}
+	c.notUntil[name] = now.Add(period + c.links.RoundTripTo(name)*time.Duration(len(c.links.Linked()))) // so that each has its turn
+	return true
+}
+
+// choose returns a peer that has an entry, if any should be asked now, and the last that it has.
+// backlog is zero if the entry is wanted at once, and otherwise how many the follower lacks.
+func (c *sources) choose(now time.Time, s Standing, index, backlog uint64) (source *peers.Peer, holds uint64) {
+	l := c.links
+	others := slices.DeleteFunc(l.Members(now), func(p *peers.Peer) bool {
+		return p == s.Leader || !Serves(p) || p.Pulse.Term != s.Term || p.Pulse.Unproved || p.In(api.PhaseRecovering) ||
+			p.Pulse.Base.GetIndex() >= index || now.Before(c.notUntil[p.Name]) || l.Lagging(now, p)
+	})
+	holders := slices.DeleteFunc(slices.Clone(others), func(p *peers.Peer) bool { return p.Pulse.Applied.GetIndex() < index })
+	switch {
+	case slices.ContainsFunc(holders, l.near) || l.near(s.Leader):
+		holders = slices.DeleteFunc(holders, func(p *peers.Peer) bool { return !l.near(p) })
+	case backlog > 0 && slices.ContainsFunc(others, c.fetchesFirst) && c.waitingPays(now, s, backlog):
+		return nil, 0
+	default:
+		all := append(slices.Clone(holders), s.Leader)
+		holders = slices.DeleteFunc(holders, func(p *peers.Peer) bool {
+			return slices.ContainsFunc(all, func(other *peers.Peer) bool { return farther(p, other) })
+		})
+	}
+	if len(holders) == 0 {
+		return c.leader(now, s)
+	}
+	c.turn++
+	source = holders[c.turn%len(holders)]
+	return source, source.Pulse.Applied.GetIndex()
+}
+
+func (c *sources) leader(now time.Time, s Standing) (source *peers.Peer, holds uint64) {
+	if now.Before(c.notUntil[s.Leader.Name]) {
+		return nil, 0
+	}
+	return s.Leader, math.MaxUint64
+}
+
+// fetchesFirst picks, when a whole region is behind, the one of it that brings the entries in.
+func (c *sources) fetchesFirst(p *peers.Peer) bool {
+	return p.Name < c.links.Self.Name && c.links.near(p) && !p.Pulse.ShortOfSpace
+}
+
+func (c *sources) waitingPays(now time.Time, s Standing, backlog uint64) bool {
+	t := &c.trial
+	if s.Idle && !t.lastAt.IsZero() {
+		t.idle += min(now.Sub(t.lastAt), tellEvery/4) // a longer gap was spent on something else
+	}
+	if t.lastAt = now; now.Sub(t.since) >= trialPeriod {
+		if backlog >= t.backlog && t.idle.Seconds() > idlePart*now.Sub(t.since).Seconds() {
+			c.aloneUntil = now.Add(alonePeriod)
+		}
+		*t = trial{since: now, backlog: backlog}
+	}
+	return now.After(c.aloneUntil)
+}

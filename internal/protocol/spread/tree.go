@@ -1,0 +1,202 @@
+package spread
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+const (
+	// A validator that sends fairCopies of the log leaves the next copy to another, if there is one.
+	// At mostCopies it gives up its turns as a relay, even to one that has been late.
+	fairCopies, mostCopies = 2, 3
+	// loadMemory is how many batches those are counted over.
+	loadMemory = 32
+
+	// A follower is silent if another has been heard silentAfter more lately, and is
+	// behind if it takes behindAfter to store what a majority has.
+	silentAfter = 20 * time.Millisecond
+	behindAfter = 100 * time.Millisecond
+	// A relay is blamed for leastBlame when a follower has had to ask for its entry, and longer if it fails again at once.
+	leastBlame, mostBlame = time.Second, time.Minute
+)
+
+// relay is what the leader knows of a validator as a sender of entries.
+type relay struct {
+	name string
+	// load is the bytes that it has lately been given to send.
+	load float64
+	// failed is the followers that it has failed since failedAt.
+	failed     []string
+	failedAt   time.Time
+	blameLasts time.Duration
+	// awaited has been committed since awaitedAt, and it has not yet stored that.
+	awaited   uint64
+	awaitedAt time.Time
+}
+
+func (r *relay) noteProgress(now time.Time, match, commit uint64) {
+	if match >= r.awaited {
+		r.awaited, r.awaitedAt = commit, now
+	}
+	if now.Sub(r.failedAt) > r.blameLasts {
+		r.failed = nil
+	}
+}
+
+func (r *relay) noteFailure(now time.Time, follower string) {
+	if len(r.failed) == 0 {
+		relapse := now.Sub(r.failedAt) < r.blameLasts+leastBlame
+		if r.failedAt, r.blameLasts = now, min(8*r.blameLasts, mostBlame); !relapse {
+			r.blameLasts = leastBlame
+		}
+	}
+	if !slices.Contains(r.failed, follower) {
+		r.failed = append(r.failed, follower)
+	}
+}
+
+// tree chooses the routes of each batch anew, so that the followers take turns. Each region has a head, which
+// passes the batch to the rest of it. The head of the leader's region also passes it to the other heads.
+type tree struct {
+	leader relay
+	// load is that of one copy of the log.
+	load float64
+}
+
+// branch is a validator's place in one batch's tree.
+type branch struct {
+	*relay
+	route *wire.Route
+}
+
+func (b branch) feed(f *follower) branch {
+	route := &wire.Route{Name: f.name}
+	b.route.PassTo = append(b.route.PassTo, route)
+	return branch{&f.relay, route}
+}
+
+func (t *tree) route(now time.Time, l links, audience []*follower, bytes int) []*wire.Route {
+	var heardAt time.Time
+	for _, f := range audience {
+		if at := f.peer.HeardAt(); at.After(heardAt) {
+			heardAt = at
+		}
+	}
+	unfit := func(f *follower) bool {
+		return heardAt.Sub(f.peer.HeardAt()) > silentAfter || now.Sub(f.awaitedAt) > behindAfter+f.peer.LeastTrip() || l.Lagging(now, f.peer)
+	}
+	home, others := regionsOf(l, audience)
+	root := branch{&t.leader, &wire.Route{}}
+	feeders, reached := []branch{root}, 1+votersIn(l, home)
+	if len(home) > 0 && len(home)+len(others) > fairCopies {
+		if head := t.headOf(home, unfit); !unfit(head) || len(home) > fairCopies {
+			feeders = []branch{root.feed(head), root}
+		}
+	}
+	for _, f := range home {
+		if &f.relay != feeders[0].relay {
+			t.feederOf(f, feeders).feed(f)
+		}
+	}
+	atHome := len(feeders)
+	for _, region := range others {
+		// A second hop between regions is only for those that no commit waits for.
+		candidates := feeders
+		if reached < l.Roster().Majority() {
+			candidates = feeders[:atHome]
+		}
+		first := t.headOf(region, unfit)
+		head := t.feederOf(first, candidates).feed(first)
+		for _, f := range region {
+			if f != first {
+				head.feed(f)
+			}
+		}
+		feeders, reached = append(feeders, head), reached+votersIn(l, region)
+	}
+	t.charge(audience, feeders, float64(bytes))
+	return root.route.PassTo
+}
+
+func (t *tree) charge(audience []*follower, feeders []branch, bytes float64) {
+	const kept = 1 - 1.0/loadMemory
+	t.load, t.leader.load = kept*t.load+bytes, kept*t.leader.load
+	for _, f := range audience {
+		f.load *= kept
+	}
+	for _, b := range feeders {
+		b.load += bytes * float64(len(b.route.PassTo))
+	}
+}
+
+func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *follower) {
+	const overloaded, unusable = 1 << 8, 1 << 9 // each outweighs any count of failures
+	least := 0
+	for _, f := range region {
+		faults := len(f.failed)
+		if f.load > mostCopies*t.load {
+			faults += overloaded
+		}
+		if unfit(f) {
+			faults += unusable
+		}
+		if head == nil || cmp.Or(cmp.Compare(faults, least), cmp.Compare(f.load, head.load)) < 0 {
+			head, least = f, faults
+		}
+	}
+	return head
+}
+
+// feederOf returns the first candidate that has room and has not failed a follower, or else the least loaded.
+func (t *tree) feederOf(f *follower, candidates []branch) branch {
+	for _, b := range candidates {
+		if b.load <= fairCopies*t.load && !slices.Contains(b.failed, f.name) {
+			return b
+		}
+	}
+	return slices.MinFunc(candidates, func(a, b branch) int { return cmp.Compare(a.load, b.load) })
+}
+
+// regionsOf returns the leader's region, and the others with the nearest first.
+// A far follower that has been given no region is one by itself.
+func regionsOf(l links, audience []*follower) (home []*follower, others [][]*follower) {
+	slices.SortStableFunc(audience, func(a, b *follower) int { return cmp.Compare(a.peer.LeastTrip(), b.peer.LeastTrip()) })
+	for _, f := range audience {
+		name := l.regionOf(f.name)
+		i := slices.IndexFunc(others, func(region []*follower) bool { return name != "" && l.regionOf(region[0].name) == name })
+		switch {
+		case l.near(f.peer):
+			home = append(home, f)
+		case i >= 0:
+			others[i] = append(others[i], f)
+		default:
+			others = append(others, []*follower{f})
+		}
+	}
+	return home, others
+}
+
+func votersIn(l links, region []*follower) (voters int) {
+	for _, f := range region {
+		if l.Votes(f.name, f.peer.Pulse.RaftId) {
+			voters++
+		}
+	}
+	return voters
+}
+
+// relaysTo names those through which some routes reach a follower.
+func relaysTo(name string, routes []*wire.Route) (relays []string, reached bool) {
+	for _, route := range routes {
+		if route.Name == name {
+			return nil, true
+		}
+		if relays, reached := relaysTo(name, route.PassTo); reached {
+			return append(relays, route.Name), true
+		}
+	}
+	return nil, false
+}
