@@ -2193,6 +2193,7 @@ type Fetch struct {
 	Ids     []byte                 `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
 	// It asks for a part of the page, from this gateway on, counting from 1.
 	PartFrom      uint32 `protobuf:"varint,5,opt,name=part_from,json=partFrom,proto3" json:"part_from,omitempty"`
+	PageVersion   uint64 `protobuf:"varint,120,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // that the checkpoint names; a server that no longer has it gives its newest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2259,13 @@ func (x *Fetch) GetIds() []byte {
 func (x *Fetch) GetPartFrom() uint32 {
 	if x != nil {
 		return x.PartFrom
+	}
+	return 0
+}
+
+func (x *Fetch) GetPageVersion() uint64 {
+	if x != nil {
+		return x.PageVersion
 	}
 	return 0
 }
@@ -2807,13 +2815,14 @@ const file_peer_proto_rawDesc = "" +
 	"\aMissing\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
-	"\athrough\x18x \x01(\x04R\athrough\"\xcf\x01\n" +
+	"\athrough\x18x \x01(\x04R\athrough\"\xf2\x01\n" +
 	"\x05Fetch\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12,\n" +
 	"\x05piece\x18\x02 \x01(\x0e2\x16.weir.wire.Fetch.PieceR\x05piece\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x04R\x02at\x12\x10\n" +
 	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x1b\n" +
-	"\tpart_from\x18\x05 \x01(\rR\bpartFrom\"?\n" +
+	"\tpart_from\x18\x05 \x01(\rR\bpartFrom\x12!\n" +
+	"\fpage_version\x18x \x01(\x04R\vpageVersion\"?\n" +
 	"\x05Piece\x12\x0e\n" +
 	"\n" +
 	"CHECKPOINT\x10\x00\x12\x10\n" +

@@ -94,11 +94,9 @@ func (l *Leader) proposeCommands(now time.Time) {
 	if l.promoting && now.Before(l.commandsPauseEnds) {
 		return
 	}
-	for i := range l.commands {
-		c := &l.commands[i]
-		if c.index != 0 {
-			continue
-		}
+	waiting := l.inTurn(now)
+	for i := range waiting {
+		c := &waiting[i]
 		var ok bool
 		if c.index, ok = l.propose(c.stored); !ok {
 			return // a handover is under way
@@ -125,7 +123,9 @@ func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 	}
 	switch c := l.commands[0]; {
 	case errors.Is(applied.Err, state.ErrTicketExpired):
-		l.refuse(c, l.issueTicket())
+		if l.refuse(c, l.issueTicket()); l.serialOf(c) != 0 && len(l.turns) < maxCommands {
+			l.turns = append(l.turns, turn{l.tickets, l.decidedAt.Add(turnLasts)})
+		}
 	case c.changesMembers(), c.stored.Trim != nil && (applied.Err != nil || c.stored.Guard == nil):
 		l.answer(c, applied.Result, applied.Err)
 	case c.stored.Trim != nil:

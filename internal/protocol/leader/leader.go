@@ -84,6 +84,7 @@ type Leader struct {
 
 	handover     handover
 	commands     []command
+	turns        []turn
 	withheld     []withheld
 	questions    []*question
 	tickets      uint64 // how many it has issued

@@ -33,6 +33,7 @@ func (n *Node) newPlanner() *transfer.Planner {
 }
 
 func (n *Node) fetch(now time.Time) {
+	n.server.Expire(now)
 	trim, _ := n.retention.TrimPoint()
 	n.transfers.Advance(now, transfer.Situation{
 		Trimmed: trim.Index, Votes: n.votes() && n.reachesBase(), Spared: func() bool { return n.spared(now) },

@@ -22,7 +22,7 @@ func (a *Assembly) Next() *wire.Fetch {
 	}
 	for number, version := range a.checkpoint.PageVersions {
 		if page := a.pages[number]; page == nil || page.Version != version {
-			return &wire.Fetch{Piece: wire.Fetch_GATEWAY_PAGE, At: uint64(number), PartFrom: uint32(len(a.begun)) + 1}
+			return &wire.Fetch{Piece: wire.Fetch_GATEWAY_PAGE, At: uint64(number), PageVersion: version, PartFrom: uint32(len(a.begun)) + 1}
 		}
 	}
 	return nil

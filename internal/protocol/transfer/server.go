@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"errors"
+	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/host"
@@ -32,7 +33,9 @@ type Holdings struct {
 type Server struct {
 	Go func(worker host.Worker, work, done func())
 
-	serving int
+	serving  int
+	promises []*promise
+	now      time.Time
 }
 
 // Serve calls done once, at once or when the piece has been read.
@@ -64,11 +67,11 @@ func (s *Server) piece(h Holdings, request *wire.Fetch, answer *wire.Fetched) (w
 	case s.serving >= maxServing:
 		return nil, errors.New("it is busy")
 	case request.Piece == wire.Fetch_CHECKPOINT:
-		answer.Checkpoint = h.State.Snapshot().Checkpoint
+		answer.Checkpoint = s.promise(h.State.Snapshot())
 		answer.Base, answer.Applied = wire.MarkOf(h.Log.Base()), wire.MarkOf(h.Applied)
 		return nil, nil
 	case request.Piece == wire.Fetch_GATEWAY_PAGE:
-		page := h.State.Gateways.Page(request.At)
+		page := s.page(h, request)
 		if page == nil {
 			return nil, errors.New("it has no such page of gateways")
 		}
