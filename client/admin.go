@@ -20,8 +20,8 @@ func (c *Client) Admin(ctx context.Context, command api.Command) (result api.Com
 		return result, ErrNoLogID
 	}
 	ticket := api.NewTicket
-	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) (err error) {
-		result, err = t.Command(ctx, command, &ticket)
+	err = c.control.ask(ctx, func(ctx context.Context, t Transport) (err error) {
+		result, err = t.(*httpTransport).Command(ctx, command, &ticket)
 		return err
 	})
 	return result, err
@@ -70,9 +70,9 @@ func control[T any](ctx context.Context, c *Client, target string, request any) 
 	if !c.namesLog() && target != api.PathStatus {
 		return answer, ErrNoLogID
 	}
-	err = c.control.ask(ctx, func(ctx context.Context, t *httpTransport) error {
+	err = c.control.ask(ctx, func(ctx context.Context, t Transport) error {
 		var fresh T
-		_, err := t.Call(ctx, target, request, &fresh)
+		_, err := t.(*httpTransport).Call(ctx, target, request, &fresh)
 		if err == nil {
 			answer = fresh
 		}

@@ -37,10 +37,9 @@ func (g *Gateway) checkInIfDrained(ctx context.Context) {
 
 // checkInOnce ignores the answer, which is no reason to leave an endpoint or to tell of a recovery.
 func (g *Gateway) checkInOnce(ctx context.Context, report api.OutboxReport) {
-	data := g.client.data
-	ctx, cancel := context.WithTimeout(data.naming(context.WithoutCancel(ctx)), checkInPatience)
+	ctx, cancel := context.WithTimeout(g.client.naming(context.WithoutCancel(ctx)), checkInPatience)
 	defer cancel()
-	_, _, _ = g.checkInAt(ctx, data.at(data.turn.Load()), report)
+	_, _, _ = g.checkInAt(ctx, g.client.data.aside(0), report)
 }
 
 // CheckIn reports the outbox with no write. It fails like any lookup after a recovery.

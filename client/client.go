@@ -1,6 +1,6 @@
 // Package client writes to a Weir cluster, reads from it and administers it.
 //
-// A [Client] knows the cluster. It stays with one validator until that fails,
+// A [Client] knows the cluster. It stays with a near validator until that fails or falls silent,
 // and then moves to another. A [Gateway] signs writes with one key and paces
 // all of them by the cluster's hints:
 //
@@ -20,7 +20,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -50,7 +49,8 @@ type Config struct {
 	Epoch uint64
 
 	// Timeout is how long one validator gets to answer or to send more of its answer, how long a read goes on
-	// retrying, and how long a Tail stays with a validator that has no records.
+	// retrying, and how long a Tail stays with a validator that has no records. One that answers nothing at
+	// all is left within two seconds, if another endpoint answers.
 	Timeout time.Duration
 	// MaxConnections, if set, is shared evenly among the Endpoints, each of which gets at least
 	// one. A request that finds no connection within the Timeout has not left.
@@ -62,15 +62,11 @@ type Config struct {
 
 // Client is a connection to one cluster. It is safe for concurrent use.
 type Client struct {
-	data    *ring[Transport]
-	control *ring[*httpTransport]
-	timeout time.Duration
-	log     api.LogID
-
-	// Full requests take turns among the validators, since one alone checks
-	// signatures more slowly than the cluster commits.
-	bulk     []*ring[Transport]
-	bulkTurn atomic.Uint64
+	// control is over HTTP, and is data too unless the Config has Transports.
+	data, control *endpoints
+	timeout       time.Duration
+	log           api.LogID
+	onFailure     func(error)
 
 	requestLimit requestLimit
 
@@ -90,24 +86,19 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := cfg.Transports
-	if len(data) == 0 {
-		for _, transport := range control {
-			data = append(data, transport)
-		}
-	}
 	epoch := cmp.Or(cfg.Epoch, api.FirstEpoch)
 	c := &Client{
-		timeout: cmp.Or(cfg.Timeout, DefaultTimeout), log: cfg.LogID,
+		timeout: cmp.Or(cfg.Timeout, DefaultTimeout), log: cfg.LogID, onFailure: cfg.OnFailure,
 		accepted: epoch, newest: epoch,
 	}
-	rules := ringRules{timeout: c.timeout, onFailure: cfg.OnFailure, naming: c.naming}
-	c.data, c.control = newRing(data, rules), newRing(control, rules)
-	c.bulk = c.data.fanOut()
+	c.control = c.newEndpoints(control)
+	if c.data = c.control; len(cfg.Transports) > 0 {
+		c.data = c.newEndpoints(cfg.Transports)
+	}
 	return c, nil
 }
 
 // Close releases the client's connections.
 func (c *Client) Close() error {
-	return errors.Join(c.data.close(), c.control.close())
+	return errors.Join(c.data.Close(), c.control.Close())
 }

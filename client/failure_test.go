@@ -166,12 +166,14 @@ func TestAFirstCallWithLittleTimeGetsPastAPausedValidatorAndADeadOne(t *testing.
 // pausedOrDownUntil answers nothing if it is the first to be asked, and otherwise cannot be reached before a time.
 type pausedOrDownUntil struct {
 	client.Transport
-	asked *atomic.Bool
-	back  time.Time
+	asked  *atomic.Bool
+	back   time.Time
+	paused atomic.Bool
 }
 
-func (p pausedOrDownUntil) Info(ctx context.Context) (api.Info, error) {
-	if !p.asked.Swap(true) {
+func (p *pausedOrDownUntil) Info(ctx context.Context) (api.Info, error) {
+	if !p.asked.Swap(true) || p.paused.Load() {
+		p.paused.Store(true)
 		<-ctx.Done()
 		return api.Info{}, ctx.Err()
 	} else if time.Now().Before(p.back) {
@@ -182,8 +184,11 @@ func (p pausedOrDownUntil) Info(ctx context.Context) (api.Info, error) {
 
 func TestAFirstCallThatWaitsForAPausedValidatorAsksTheOthersAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		each := pausedOrDownUntil{newFake(), new(atomic.Bool), time.Now().Add(6 * time.Second)}
-		c, _ := connect(t, client.Config{LogID: testLog, Transports: []client.Transport{each, each, each}})
+		log, asked := newFake(), new(atomic.Bool)
+		each := func() client.Transport {
+			return &pausedOrDownUntil{Transport: log, asked: asked, back: time.Now().Add(6 * time.Second)}
+		}
+		c, _ := connect(t, client.Config{LogID: testLog, Transports: []client.Transport{each(), each(), each()}})
 		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 		defer cancel()
 		if _, err := c.Identity(ctx); err != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/netip"
 	"net/url"
 	"strings"
 
@@ -20,16 +21,23 @@ const maxRecordBytes = 2 * api.MaxPayloadBytes
 // httpTransport is the Transport for the HTTP API.
 type httpTransport struct{ endpoint.Endpoint }
 
-func newHTTPTransports(cfg Config) ([]*httpTransport, error) {
+func newHTTPTransports(cfg Config) ([]Transport, error) {
 	endpoints, err := endpoint.New(cfg.Endpoints, endpoint.Options{
 		Token: cfg.Token, TLS: cfg.TLS,
 		HandshakeTimeout: cmp.Or(cfg.Timeout, DefaultTimeout), IdleConnections: maxRequestsInFlight, MaxConnections: cfg.MaxConnections,
 	})
-	transports := make([]*httpTransport, len(endpoints))
+	transports := make([]Transport, len(endpoints))
 	for i := range endpoints {
 		transports[i] = &httpTransport{endpoints[i]}
 	}
 	return transports, err
+}
+
+func (t *httpTransport) String() string { return t.URL }
+func (t *httpTransport) Host() string   { return endpoint.DirectHost(t.URL) }
+
+func (t *httpTransport) At(address netip.Addr, among int) (Transport, error) {
+	return &httpTransport{t.Endpoint.At(address, among)}, nil
 }
 
 func (t *httpTransport) Info(ctx context.Context) (info api.Info, err error) {

@@ -43,10 +43,11 @@ func (c *Client) Identity(ctx context.Context) (api.Info, error) { return c.iden
 
 // identity is Identity for a call in an epoch.
 func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
+	c.awaitProbes(ctx)
 	if info := c.learned(); info.Epoch == c.newestEpoch() {
 		return info, c.checkEpoch(epoch, 0)
 	}
-	err := c.data.askInTime(ctx, func(ctx context.Context, t Transport) error {
+	err := c.data.ask(ctx, func(ctx context.Context, t Transport) error {
 		info, err := c.meet(ctx, t)
 		if err != nil {
 			return err
@@ -54,6 +55,13 @@ func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
 		return c.checkEpoch(epoch, info.Epoch)
 	})
 	return c.learned(), err
+}
+
+// awaitProbes lets the first probes tell who the cluster is.
+func (c *Client) awaitProbes(ctx context.Context) {
+	if c.namesLog() {
+		c.data.Await(ctx)
+	}
 }
 
 // meet checks that a validator holds the client's log.

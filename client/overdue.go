@@ -15,7 +15,7 @@ const (
 )
 
 // watch keeps the cluster from believing that nothing waits while a write hangs. It runs for as long as calls do.
-func (g *Gateway) watch(failures uint64) {
+func (g *Gateway) watch(failures int) {
 	wait := min(watchEvery<<min(failures, 8), remindEvery)
 	time.AfterFunc(wait, func() {
 		if !g.calls.keepWatching() {
@@ -23,10 +23,9 @@ func (g *Gateway) watch(failures uint64) {
 		}
 		report := g.report(0)
 		if report.Waiting > 0 && isOverdue(report) && !g.reportClock.surelyRaised(report.TimeUS-remindEvery.Microseconds()) {
-			data := g.client.data
-			ctx, cancel := context.WithTimeout(data.naming(context.Background()), min(wait, g.client.timeout))
+			ctx, cancel := context.WithTimeout(g.client.naming(context.Background()), min(wait, g.client.timeout))
 			defer cancel()
-			if _, _, err := g.checkInAt(ctx, data.at(data.turn.Load()+failures), report); err != nil {
+			if _, _, err := g.checkInAt(ctx, g.client.data.aside(failures), report); err != nil {
 				g.watch(failures + 1)
 				return
 			}

@@ -90,8 +90,8 @@ func (c *Client) lookUp(ctx context.Context, call uint64, request func(context.C
 func read[T any](ctx context.Context, c *Client, call uint64, request func(context.Context, Transport) (answer T, epoch uint64, err error)) (believed T, in uint64, err error) {
 	if call != 0 {
 		_, err = c.identity(ctx, call)
-	} else if c.lastMet() == 0 {
-		err = c.data.askInTime(ctx, func(ctx context.Context, t Transport) error {
+	} else if c.awaitProbes(ctx); c.lastMet() == 0 {
+		err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
 			_, err := c.meet(ctx, t)
 			return err
 		})

@@ -15,13 +15,9 @@ import (
 // order is nil. They may commit only in the call's epoch. It always returns one result for each,
 // and the epoch of the answer; the error is an *EpochError.
 func (c *Client) submit(ctx context.Context, call uint64, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
-	route := c.data
-	if len(writes) == maxRequestWrites {
-		route = c.bulk[c.bulkTurn.Add(1)%uint64(len(c.bulk))]
-	}
-	first := route.turn.Load()
-	for i := range uint64(len(route.endpoints)) {
-		err = route.attempt(ctx, first+i, func(ctx context.Context, t Transport) (err error) {
+	// Full requests take turns among the near validators, so that no one of them checks all their signatures.
+	for turn := range c.data.Round(ctx, len(writes) == maxRequestWrites) {
+		err = c.data.attempt(ctx, turn, func(ctx context.Context, t Transport) (err error) {
 			if len(writes) == 1 && len(writes[0].Payload) >= endpoint.LargeWrite {
 				go c.allowForUpload(ctx, t, wireSize(writes[0].Payload))
 			}
@@ -44,7 +40,7 @@ func (c *Client) submit(ctx context.Context, call uint64, order *api.Order, writ
 			return results, epoch, risen
 		}
 		if why := validatorFault(results, err); why != nil && ctx.Err() == nil {
-			route.leave(first+i, why)
+			turn.Leave(why)
 		}
 		if results[0].Reason != Unreachable {
 			break

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/endpoint/nearest"
 )
 
 var (
@@ -58,47 +60,56 @@ func (c *Client) Follow(ctx context.Context, query Query) iter.Seq2[api.Page, er
 }
 
 func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) bool) error {
-	endpoints := len(c.data.endpoints)
-	failures, gaps, strangers := 0, 0, 0
-	for turn := c.data.turn.Load(); ; turn++ {
-		before, began := query.next(), time.Now()
-		err := asStranger(c.follow(ctx, c.data.at(turn), &query, yield))
-		if query.next() != before {
-			failures, gaps = 0, 0
-			c.data.heard(turn)
-		} else if ctx.Err() != nil && c.data.silentTooLong(turn, began) {
-			c.data.leave(turn, nil) // the log may only be idle
-		}
-		if errors.Is(err, ErrGap) {
-			gaps++
-		}
-		if strangers++; !isStranger(err) {
-			strangers = 0
-		}
-		switch {
-		case strangers == strangerRounds*endpoints:
-			return fmt.Errorf("%w: %w", ErrWrongLog, err)
-		case errors.Is(err, errStopped), permanent(err), gaps == endpoints:
-			return err
-		case ctx.Err() != nil:
-			return context.Cause(ctx)
-		case errors.Is(err, errQuiet):
-			continue
-		}
-		if c.data.onFailure != nil {
-			c.data.onFailure(err)
-		}
-		if failures++; failures%endpoints == 0 {
-			if err := pauseAfterRound(ctx); err != nil {
-				return err
+	// These have the endpoints that have skipped a position, and count rounds with only strangers, since the last record.
+	gaps, onlyStrangers := map[string]bool{}, 0
+	for {
+		var err error
+		served, ours, strangers := false, false, map[string]bool{}
+		for turn := range c.data.Round(ctx, false) {
+			before := query.next()
+			err = asStranger(c.follow(ctx, turn, &query, yield))
+			if query.next() != before {
+				served = true
+				clear(gaps)
 			}
+			if errors.Is(err, ErrGap) {
+				gaps[turn.Key] = true
+			} else if isStranger(err) {
+				strangers[turn.Key] = true
+			}
+			switch ours = ours || !errors.Is(err, ErrUnreachable); {
+			case errors.Is(err, errStopped), permanent(err), len(gaps) == c.data.count:
+				return err
+			case ctx.Err() != nil:
+				return context.Cause(ctx)
+			case errors.Is(err, errQuiet), errors.Is(err, nearest.ErrSilent):
+				served = true
+			case c.onFailure != nil:
+				c.onFailure(err)
+			}
+			if errors.Is(err, errQuiet) && !turn.Best && rand.IntN(2) == 0 { // most likely the log is idle, which must not drive a tail far away
+				break
+			}
+		}
+		if onlyStrangers++; ours || len(strangers) < c.data.count {
+			onlyStrangers = 0
+		} else if onlyStrangers == strangerRounds {
+			return fmt.Errorf("%w: %w", ErrWrongLog, err)
+		}
+		if !served && pauseAfterRound(ctx) != nil {
+			return context.Cause(ctx)
 		}
 	}
 }
 
 // follow yields one validator's records for as long as it has any.
-func (c *Client) follow(ctx context.Context, t Transport, query *Query, yield func(api.Page) bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (c *Client) follow(caller context.Context, turn turn, query *Query, yield func(api.Page) bool) error {
+	t, from := turn.Endpoint, query.next()
+	watched, end := turn.Begin(caller)
+	defer func() {
+		end(!errors.Is(context.Cause(watched), nearest.ErrSilent) && (caller.Err() == nil || query.next() != from))
+	}()
+	ctx, cancel := context.WithCancelCause(watched)
 	defer cancel(nil)
 	quiet := time.AfterFunc(c.timeout, func() { cancel(errQuiet) })
 	defer quiet.Stop()
@@ -108,7 +119,10 @@ func (c *Client) follow(ctx context.Context, t Transport, query *Query, yield fu
 	if err != nil {
 		return err
 	}
-	arriving := endpoint.WithProgress(c.naming(ctx), func() { quiet.Reset(c.timeout) }) // one record may take longer
+	arriving := endpoint.WithProgress(c.naming(ctx), func() { // one record may take longer
+		quiet.Reset(c.timeout)
+		turn.Heard()
+	})
 	err = t.Tail(arriving, query.plain(c.log), func(page api.Page, stated uint64) (err error) {
 		if page.Next, err = positionAfter(&page, query.next(), query.Filter); err != nil || page.Next == query.next() && page.Undated == 0 {
 			return err // a keep-alive does not show that the validator is current
@@ -116,6 +130,7 @@ func (c *Client) follow(ctx context.Context, t Transport, query *Query, yield fu
 		if err := c.stamp(&page, *query, cmp.Or(stated, info.Epoch)); err != nil {
 			return err
 		}
+		turn.Heard()
 		quiet.Stop() // a slow reader is not a quiet validator
 		*query = Query{Cursor: page.Cursor, Filter: query.Filter}
 		if !yield(page) {
@@ -124,8 +139,8 @@ func (c *Client) follow(ctx context.Context, t Transport, query *Query, yield fu
 		quiet.Reset(c.timeout)
 		return ctx.Err()
 	})
-	if !errors.Is(err, errStopped) && errors.Is(context.Cause(ctx), errQuiet) {
-		return errQuiet
+	if !errors.Is(err, errStopped) && ctx.Err() != nil && caller.Err() == nil {
+		return context.Cause(ctx)
 	}
 	return asEpochError(err, *query, info.Epoch)
 }

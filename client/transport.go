@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/netip"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/endpoint"
@@ -23,6 +24,18 @@ type Transport interface {
 	// error. Without a filter, a page need only have its Records and its Cursor.
 	Tail(ctx context.Context, query Query, deliver func(page api.Page, epoch uint64) error) error
 	Close() error
+}
+
+// NamedTransport is a Transport whose endpoint may be a name. The client then looks
+// that up itself, and takes each of its addresses for an endpoint.
+type NamedTransport interface {
+	Transport
+	// String is the endpoint as it was given.
+	String() string
+	// Host is the name, or "" if there is none to look up.
+	Host() string
+	// At returns a Transport to one of the name's so many addresses.
+	At(address netip.Addr, among int) (Transport, error)
 }
 
 // LogOf returns what a Transport sends as api.HeaderLog, or "" for nothing.

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
@@ -73,12 +72,9 @@ func (t *transport) fetch(ctx context.Context, method string, request, answer an
 	return t.arrivals.during(ctx, func() error { return stream.RecvMsg(answer) })
 }
 
-// uploading has Info use the spare connection until done is called, if the writes are a lone large one.
-// The client then asks whether the validator is there, which must not wait behind the upload.
-func (t *transport) uploading(writes []api.Write) (done func()) {
-	if len(writes) != 1 || len(writes[0].Payload) < endpoint.LargeWrite {
-		return func() {}
-	}
+// uploading has Info use the spare connection until done is called.
+// The client may ask whether the validator is there, which must not wait behind the upload.
+func (t *transport) uploading() (done func()) {
 	t.uploads.Add(1)
 	return func() { t.uploads.Add(-1) }
 }

@@ -65,10 +65,11 @@ func dial(addresses []string, security credentials.TransportCredentials, token s
 }
 
 type transport struct {
-	conn   *grpc.ClientConn
-	weir   weirpb.WeirClient
-	token  string
-	writes streamHolder
+	conn     *grpc.ClientConn
+	weir     weirpb.WeirClient
+	token    string
+	security credentials.TransportCredentials
+	writes   streamHolder
 
 	// These are for thin lines. The last two connect only if they are used.
 	arrivals arrivals
@@ -77,8 +78,8 @@ type transport struct {
 	tails    *grpc.ClientConn // so that no answer waits behind the records that a tail has yet to receive
 }
 
-func newTransport(address string, security credentials.TransportCredentials, token string) (t *transport, err error) {
-	t = &transport{token: token}
+func newTransport(address string, security credentials.TransportCredentials, token string, more ...grpc.DialOption) (t *transport, err error) {
+	t = &transport{token: token, security: security}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(watchful{security, &t.arrivals}),
 		grpc.WithConnectParams(reconnect),
@@ -86,6 +87,7 @@ func newTransport(address string, security credentials.TransportCredentials, tok
 		grpc.WithDisableServiceConfig(), // which could turn on retries
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)),
 	}
+	options = append(options, more...)
 	if t.conn, err = grpc.NewClient(address, options...); err != nil {
 		return nil, err
 	}
@@ -162,7 +164,7 @@ func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result
 	if err := t.connect(ctx); err != nil {
 		return nil, 0, err
 	}
-	defer t.uploading(writes)()
+	defer t.uploading()()
 	answer, err := t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, writes)
 	if err != nil {
 		return nil, 0, err
@@ -174,7 +176,7 @@ func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []
 	if err := t.connect(ctx); err != nil {
 		return nil, 0, err
 	}
-	defer t.uploading(writes)()
+	defer t.uploading()()
 	answer, err := t.weir.WriteOrdered(naming(ctx, client.LogOf(ctx)), &weirpb.OrderedWriteRequest{
 		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
 	})

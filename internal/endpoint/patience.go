@@ -20,7 +20,11 @@ type patienceKey struct{}
 func WithPatience(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return WithProgress(ctx, func() { timer.Reset(timeout) }), func() {
+	renew := func() {
+		timer.Reset(timeout)
+		Renew(ctx)
+	}
+	return WithProgress(ctx, renew), func() {
 		timer.Stop()
 		cancel(nil)
 	}
