@@ -118,7 +118,7 @@ func TestAQuestionAndATailGetThroughAFullQueue(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer line.Close()
-	defer line.uploading([]api.Write{{Payload: make([]byte, api.MaxPayloadBytes)}})()
+	defer line.uploading()()
 	if _, err := line.Info(t.Context()); err != nil {
 		t.Error(err)
 	}

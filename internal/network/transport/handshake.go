@@ -72,12 +72,20 @@ func (p *peer[M]) nextStamp() stamp {
 }
 
 // dial tries once to make a link. It returns nil if there is one now.
-func (p *peer[M]) dial(address string) error {
+func (p *peer[M]) dial(listed string) error {
+	address, err := p.destination.next(p.transport.ctx, listed)
+	if err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.onDialled(0)
+		return err
+	}
 	ctx, cancel := context.WithTimeout(p.transport.ctx, handshakeTimeout)
 	defer cancel() // closes the connections, unless they became a link
 
 	attempt := randomID()
 	conns, run, err := p.reach(ctx, address, attempt)
+	p.destination.failed = err != nil
 
 	p.mu.Lock()
 	p.onDialled(run)

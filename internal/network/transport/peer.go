@@ -44,6 +44,8 @@ type peer[M proto.Message] struct {
 	dialLog rate.Sometimes
 	twinLog rate.Sometimes
 
+	destination destination
+
 	mu      sync.Mutex
 	address string   // empty if it is not ours to dial
 	newest  *link[M] // may be closed, or waiting for its forerunner's Down
