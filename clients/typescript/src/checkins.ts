@@ -60,7 +60,7 @@ export class CheckIns {
       const report = sender.outbox.report(sender.throttle.inFlight);
       if (!report || !this.#isNews(report, sender.outbox.emptyUs)) {
         failures = 0;
-      } else if (await this.#send(sender, report, failures, Math.min(waitMs, sender.cluster.ring.timeoutMs))) {
+      } else if (await this.#send(sender, report, failures, Math.min(waitMs, sender.cluster.endpoints.timeoutMs))) {
         failures = 0;
         await this.sendIfDrained(sender); // the write may have ended meanwhile
       } else {
@@ -112,7 +112,7 @@ export class CheckIns {
     numbers.writeBigUInt64BE(BigInt(timeUs), 12);
     const signature = key.signCheckIn(logId, numbers).toString("base64");
     const body = JSON.stringify({ gateway: key.gateway, waiting, oldest_ms: oldestMs, time_us: timeUs, signature, key_version: key.version });
-    const round = cluster.ring.round();
+    const round = [...cluster.endpoints.round()];
     try {
       await round[skipped % round.length]!.endpoint.call({ path: "/v1/check-in", body, logId, timeoutMs });
     } catch {

@@ -7,7 +7,6 @@ import { type Filter, toParameters } from "./filter.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
 import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
-import { Ring, shuffled } from "./ring.js";
 import { recordsOf, tail } from "./tail.js";
 import type { CallOptions } from "./wait.js";
 
@@ -31,7 +30,8 @@ export interface Config {
   epoch?: number;
   /**
    * How long one validator gets to answer, how long a read goes on retrying, and
-   * how long a tail stays with a validator that has no records. The default is 10 s.
+   * how long a tail stays with a validator that has no records. The default is 10 s. One that
+   * answers nothing at all is left within two seconds, if another endpoint answers.
    */
   timeoutMs?: number;
   /** Hears why the client left a validator. It must not throw. */
@@ -77,13 +77,13 @@ export class Client {
     // A token that was read from a file ends in a newline.
     this.#token = token?.trim();
     if (/[^!-~]/.test(this.#token ?? "")) throw new TypeError("the token is not one word of ASCII");
-    const ring = new Ring(shuffled(endpoints.map((url) => new Endpoint(url, tls))), timeoutMs, onFailure);
-    this.#cluster = new Cluster(ring, parseUuid(logId.trim()), epoch || FIRST_EPOCH);
+    const each = endpoints.map((url) => new Endpoint(url, tls));
+    this.#cluster = new Cluster(each, { timeoutMs, onFailure }, parseUuid(logId.trim()), epoch || FIRST_EPOCH);
   }
 
   /** Closes the client's connections. Abort any calls first, or they open new ones. */
   close(): void {
-    for (const endpoint of this.#cluster.ring.endpoints) endpoint.close();
+    this.#cluster.endpoints.close();
   }
 
   /** The epoch in which a write would begin now. Another task may change it, so store an entry's own with its position. */
@@ -108,7 +108,7 @@ export class Client {
 
   /** Asks a validator who it is. Its logId is all zeros until the log is founded. */
   info({ signal }: CallOptions = {}): Promise<Info> {
-    return this.#cluster.ring.ask(signal, (endpoint) => this.#cluster.info(endpoint, signal));
+    return this.#cluster.endpoints.ask(signal, (endpoint, signal) => this.#cluster.info(endpoint, signal));
   }
 
   /** Returns a writer for the gateway that the key names. */

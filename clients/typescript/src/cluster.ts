@@ -2,8 +2,9 @@
 
 import { type Info, type InfoJson, keptSince, NO_LOG, toInfo } from "./api.js";
 import type { Endpoint, Request } from "./endpoint.js";
+import { Endpoints } from "./endpoints.js";
 import { ApiError, EpochError, permanent, StrangerError } from "./errors.js";
-import type { Ring } from "./ring.js";
+import { Fitness, type Rules } from "./nearest.js";
 import { RequestLimit } from "./sizes.js";
 
 /** A request that is safe to repeat, and what to make of its answer. */
@@ -16,25 +17,29 @@ export interface Question<Json, Answer> extends Pick<Request, "path" | "query" |
 
 export class Cluster {
   readonly requestLimit = new RequestLimit();
-  readonly #bulk: Ring<Endpoint>[];
-  #bulkTurn = 0;
+  readonly endpoints: Endpoints;
   #accepted: number; // the epoch that writes name
   #newest: number; // #accepted, or one that a working cluster has since shown
   #info: Info | undefined; // counts only if it is of the newest epoch
   #met = 0; // the epoch of the validator that last said who it is
 
   constructor(
-    readonly ring: Ring<Endpoint>,
+    each: Endpoint[],
+    rules: Omit<Rules<Endpoint>, "probe">,
     readonly logId: string,
     epoch: number,
   ) {
-    this.#bulk = ring.fanOut();
+    this.endpoints = new Endpoints(each, { ...rules, probe: (endpoint) => this.#probe(endpoint) });
     this.#accepted = this.#newest = epoch;
   }
 
-  /** Full requests take turns among the validators, so that no one of them checks all their signatures. */
-  nextBulkRing(): Ring<Endpoint> {
-    return this.#bulk[this.#bulkTurn++ % this.#bulk.length]!;
+  /** Also spares the client's first call its own question. */
+  async #probe(endpoint: Endpoint): Promise<Fitness> {
+    const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.endpoints.timeoutMs, background: true }));
+    if (info.logId !== this.logId && info.logId !== NO_LOG) return Fitness.NoAnswer;
+    if (info.logId === NO_LOG || info.epochUnconfirmed) return Fitness.Unfit;
+    if (!this.#met) this.#learn(info);
+    return Fitness.Fit;
   }
 
   get epoch(): number {
@@ -65,11 +70,12 @@ export class Cluster {
 
   /** Asks until an endpoint settles the question. */
   async ask<Json, Answer>({ onlyIn, convert, convertError, ...request }: Question<Json, Answer>): Promise<Answer> {
-    const { ring, logId } = this;
+    const { endpoints, logId } = this;
     const { signal } = request;
+    await endpoints.ready(signal);
     if (onlyIn) await this.identity(onlyIn, signal);
-    else if (!this.#met) await ring.ask(signal, (endpoint) => this.meet(endpoint, signal));
-    return ring.ask(signal, async (endpoint) => {
+    else if (!this.#met) await endpoints.ask(signal, (endpoint, signal) => this.meet(endpoint, signal));
+    return endpoints.ask(signal, async (endpoint, signal) => {
       let epoch = onlyIn ?? this.#met;
       const onEpoch = async (stated: number, failure: ApiError | undefined) => {
         if (!stated && failure && !permanent(failure)) return; // it speaks of no epoch of ours
@@ -77,7 +83,7 @@ export class Cluster {
         if (onlyIn) this.checkEpoch(onlyIn, epoch);
       };
       try {
-        const json = await endpoint.call<Json>({ ...request, logId, timeoutMs: ring.timeoutMs, onEpoch });
+        const json = await endpoint.call<Json>({ ...request, logId, signal, timeoutMs: endpoints.timeoutMs, onEpoch });
         return convert(json, epoch);
       } catch (error) {
         throw convertError ? convertError(error, epoch) : error;
@@ -99,7 +105,7 @@ export class Cluster {
 
   /** See Client.keptThrough. */
   keptThrough(epoch: number, signal: AbortSignal | undefined): Promise<number> {
-    return this.ring.ask(signal, async (endpoint) => {
+    return this.endpoints.ask(signal, async (endpoint, signal) => {
       const info = await this.meet(endpoint, signal);
       if (info.epoch !== this.#newest) throw otherEpoch(info.epoch);
       return keptSince(info, epoch) ?? 0;
@@ -108,11 +114,12 @@ export class Cluster {
 
   /** Returns what a writer's call must know of the log. It asks only once in each epoch. */
   async identity(call: number, signal: AbortSignal | undefined): Promise<Info> {
+    await this.endpoints.ready(signal);
     if (this.#info?.epoch === this.#newest) {
       this.checkEpoch(call, 0);
       return this.#info;
     }
-    return this.ring.ask(signal, async (endpoint) => {
+    return this.endpoints.ask(signal, async (endpoint, signal) => {
       const info = await this.meet(endpoint, signal);
       this.checkEpoch(call, info.epoch);
       return info;
@@ -129,16 +136,20 @@ export class Cluster {
 
   /** As meet, but a validator with no log passes. */
   async info(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
-    const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.ring.timeoutMs, signal }));
+    const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.endpoints.timeoutMs, signal }));
     if (info.logId === NO_LOG) return info;
     if (info.logId !== this.logId) throw new StrangerError(`validator ${info.validator} holds log ${info.logId}, not ${this.logId}`);
+    this.#learn(info);
+    return info;
+  }
+
+  #learn(info: Info): void {
     this.#met = info.epoch;
     // An old folder, or one that was restored by mistake, answers too. Its epoch must move no writer.
     if (info.epoch === this.#newest || !(info.epochUnconfirmed || this.#hasEnded(info.epoch))) {
       this.#info = info;
       this.#newest = info.epoch;
     }
-    return info;
   }
 }
 

@@ -5,6 +5,7 @@
 
 import http from "node:http";
 import https from "node:https";
+import { isIP, type LookupFunction } from "node:net";
 import type { ConnectionOptions } from "node:tls";
 import { type ErrorJson, MAX_PAYLOAD_BYTES } from "./api.js";
 import { ApiError, ProxyLimitError, StrangerError, UnreachableError } from "./errors.js";
@@ -50,6 +51,8 @@ export interface Request {
   /** Asked when the timeout is over, which starts again if so. */
   deservesMore?: () => boolean;
   signal?: AbortSignal;
+  /** Such a request keeps no program from ending. */
+  background?: boolean;
   /** Hears the epoch of a validator's answer, or zero if that states none, before the body of a 200 is read. It may throw. */
   onEpoch?: (epoch: number, failure: ApiError | undefined) => void | Promise<void>;
 }
@@ -57,20 +60,31 @@ export interface Request {
 export class Endpoint {
   readonly #base: string;
   readonly #secure: boolean;
+  readonly #tls: ConnectionOptions;
   readonly #agent: http.Agent;
   /** Set once an http:// URL has answered as Weir does. */
   #servesPlain = false;
   /** Whether its latest 200 had the header Weir-Epoch. */
   #statesEpoch = false;
 
-  constructor(url: string, tls: ConnectionOptions = {}) {
+  constructor(
+    readonly url: string,
+    tls: ConnectionOptions = {},
+    address?: string,
+  ) {
     if (!/^https?:\/\//i.test(url) || !URL.canParse(url)) {
       throw new TypeError(`endpoint ${JSON.stringify(url)} is not a URL such as https://host:port`);
     }
     this.#base = url.replace(/\/+$/, "");
     this.#secure = new URL(url).protocol === "https:";
-    const pool = { keepAlive: true, timeout: IDLE_TIMEOUT_MS };
+    this.#tls = tls;
+    const pool = { keepAlive: true, timeout: IDLE_TIMEOUT_MS, ...(address && { lookup: always(address) }) };
     this.#agent = this.#secure ? new https.Agent({ ...tls, ...pool }) : new http.Agent(pool);
+  }
+
+  /** Returns the endpoint at one of its name's addresses. */
+  at(address: string): Endpoint {
+    return new Endpoint(this.url, this.#tls, address);
   }
 
   close(): void {
@@ -127,7 +141,7 @@ export class Endpoint {
     }
   }
 
-  #send({ path, query = {}, body, token, logId, epoch, outbox, timeoutMs, deservesMore, signal }: Request): Promise<http.IncomingMessage> {
+  #send({ path, query = {}, body, token, logId, epoch, outbox, timeoutMs, deservesMore, signal, background }: Request): Promise<http.IncomingMessage> {
     const url = new URL(this.#base + path);
     for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
     if (epoch) url.searchParams.set("epoch", String(epoch)); // beside the header, since a proxy may drop either
@@ -144,7 +158,7 @@ export class Endpoint {
       const request = (this.#secure ? https : http).request(url, options, resolve);
       const giveUpAfter = (ms: number, unless?: () => boolean) => {
         const timer: NodeJS.Timeout = setTimeout(() => (unless?.() ? timer.refresh() : request.destroy(new Error(`no answer in ${ms} ms`))), ms);
-        return timer;
+        return background ? timer.unref() : timer;
       };
       const dialing = giveUpAfter(DIAL_TIMEOUT_MS);
       const deadline = timeoutMs === undefined ? undefined : giveUpAfter(timeoutMs, deservesMore);
@@ -156,6 +170,7 @@ export class Endpoint {
         clearTimeout(dialing);
       };
       request.on("socket", (socket) => {
+        if (background) socket.unref();
         if (socket.connecting) socket.once(this.#secure ? "secureConnect" : "connect", connected);
         else connected();
       });
@@ -207,6 +222,11 @@ export class Endpoint {
   #passesForValidator(reason: string, status: number): boolean {
     return status === 503 || (!this.#statesEpoch && (FINAL_REASONS[status]?.includes(reason) ?? false));
   }
+}
+
+function always(address: string): LookupFunction {
+  const family = isIP(address);
+  return (_name, { all }, done) => setImmediate(() => (all ? done(null, [{ address, family }]) : done(null, address, family)));
 }
 
 async function readText(response: http.IncomingMessage, maxBytes: number): Promise<string> {

@@ -47,11 +47,10 @@ export async function send(
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, cluster.logId, outgoing.entry)));
-  const ring = writes.length === MAX_REQUEST_WRITES ? cluster.nextBulkRing() : cluster.ring;
   const began = performance.now();
   const report = outbox.report(throttle.inFlight, writes.length);
   const header = report && `waiting=${report.waiting}, oldest_ms=${report.oldestMs}, time_us=${report.timeUs}`;
-  const attempt = await submit(cluster, ring, { writes, bytes: permit.bytes, epoch, order, outbox: header }, signal);
+  const attempt = await submit(cluster, { writes, bytes: permit.bytes, epoch, order, outbox: header }, signal);
   const [first] = attempt.results;
   if (report && first?.outcome === "committed") checkIns.committed(performance.now() - began, report, Boolean(first.duplicate));
   throttle.land(permit, performance.now() - began, attempt.error === undefined || attempt.error instanceof ApiError);

@@ -21,7 +21,7 @@ export class Gateway {
   constructor(cluster: Cluster, key: Key) {
     if (isDrill(cluster.logId)) throw new Error(`log ${cluster.logId} is a restore drill, which takes no writes`);
     const checkIns = new CheckIns();
-    const throttle = new Throttle(cluster.ring.timeoutMs, () => checkIns.sendIfDue(this.#sender));
+    const throttle = new Throttle(cluster.endpoints.timeoutMs, () => checkIns.sendIfDue(this.#sender));
     this.#sender = { cluster, key, throttle, outbox: new OutboxReporter(), checkIns };
   }
 

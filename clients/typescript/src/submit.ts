@@ -4,7 +4,7 @@ import { type OrderJson, type Result, type ResultJson, toResult } from "./api.js
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { EpochError, messageOf, outcomeOf, permanent, ProxyLimitError, UnreachableError } from "./errors.js";
-import type { Ring } from "./ring.js";
+import { MAX_REQUEST_WRITES } from "./sizes.js";
 import { allowForUpload, LARGE_WRITE_BYTES } from "./upload.js";
 
 const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy", "out_of_order"]);
@@ -30,21 +30,16 @@ export interface Attempt {
 }
 
 /** Gives a batch to the first validator that can be reached. */
-export async function submit(
-  cluster: Cluster,
-  ring: Ring<Endpoint>,
-  batch: Batch,
-  signal: AbortSignal | undefined,
-): Promise<Attempt> {
+export async function submit(cluster: Cluster, batch: Batch, signal: AbortSignal | undefined): Promise<Attempt> {
   let attempt: Attempt = { results: [] };
-  for (const { endpoint, turn } of ring.round()) {
-    const began = performance.now();
-    attempt = await submitTo(cluster, endpoint, batch, signal);
-    if (attempt.error && signal?.aborted) ring.gaveUp(turn, began, attempt.error);
-    else ring.heard(turn);
+  // Full requests take turns among the near validators, so that no one of them checks all their signatures.
+  for (const turn of cluster.endpoints.round(batch.writes.length === MAX_REQUEST_WRITES)) {
+    const request = turn.begin(signal);
+    attempt = await submitTo(cluster, turn.endpoint, batch, request.signal);
+    request.end(!(attempt.error && request.signal.aborted));
     if (attempt.error instanceof EpochError || signal?.aborted) break;
     const fault = validatorFault(attempt);
-    if (fault) ring.leave(turn, attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
+    if (fault) turn.leave(attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
     if (!(attempt.error instanceof UnreachableError)) break;
   }
   return attempt;
@@ -69,7 +64,7 @@ async function submitTo(
   const before = cluster.newestEpoch;
   let epoch = 0;
   let attempt: Attempt;
-  const upload = writes.length === 1 && bytes >= LARGE_WRITE_BYTES ? allowForUpload(endpoint, bytes, cluster.ring.timeoutMs) : undefined;
+  const upload = writes.length === 1 && bytes >= LARGE_WRITE_BYTES ? allowForUpload(endpoint, bytes, cluster.endpoints.timeoutMs) : undefined;
   try {
     const { results } = await endpoint.call<{ results: ResultJson[] }>({
       path: "/v1/writes",
@@ -77,7 +72,7 @@ async function submitTo(
       logId: cluster.logId,
       epoch: order ? 0 : call,
       outbox,
-      timeoutMs: cluster.ring.timeoutMs,
+      timeoutMs: cluster.endpoints.timeoutMs,
       deservesMore: upload?.deservesMore,
       signal,
       onEpoch: (stated) => void (epoch = stated),

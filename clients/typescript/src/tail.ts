@@ -1,10 +1,10 @@
 import type { Page, PageJson, ReadRecord, RecordJson } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
-import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
+import { GapError, permanent, StrangerError, UnreachableError, WrongLogError } from "./errors.js";
 import type { FilterParameters } from "./filter.js";
 import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
-import { STRANGER_ROUNDS } from "./ring.js";
+import { STRANGER_ROUNDS } from "./endpoints.js";
 import { onAbort, pauseAfterRound } from "./wait.js";
 
 export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<ReadRecord, void> {
@@ -25,32 +25,38 @@ export async function* tail(
   token: string | undefined,
   signal: AbortSignal | undefined,
 ): AsyncGenerator<Page, void> {
-  const round = cluster.ring.round();
-  let failures = 0;
-  let gaps = 0;
-  let strangers = 0;
-  for (;;) {
-    for (const { endpoint, turn } of round) {
-      const began = performance.now();
-      const before = start.from;
+  const { endpoints } = cluster;
+  const gaps = new Set<string>(); // the endpoints that have skipped a position since the last record
+  await endpoints.ready(signal);
+  for (let onlyStrangers = 0; ; ) {
+    const strangers = new Map<string, StrangerError>();
+    let served = false;
+    let ours = false;
+    for (const { endpoint, best, begin, heard } of endpoints.round()) {
+      const request = begin(signal);
       try {
-        for await (const page of follow(cluster, endpoint, start, filter, token, signal)) {
+        for await (const page of follow(cluster, endpoint, start, filter, token, request.signal, heard)) {
           start = startAfter(page.cursor);
-          failures = gaps = strangers = 0;
-          cluster.ring.heard(turn);
+          served = true;
+          gaps.clear();
+          heard();
           yield page;
         }
-        strangers = 0;
+        served = true;
+        if (!best && Math.random() < 0.5) break; // most likely the log is idle, which must not drive a tail far away
       } catch (error) {
-        if (signal?.aborted && start.from === before) cluster.ring.gaveUp(turn, began, undefined); // the log may only be idle
         signal?.throwIfAborted();
-        if (permanent(error) || (error instanceof GapError && ++gaps === round.length)) throw error;
-        if (!(error instanceof StrangerError)) strangers = 0;
-        else if (++strangers === STRANGER_ROUNDS * round.length) throw new WrongLogError(error);
-        cluster.ring.onFailure(error);
-        if (++failures % round.length === 0) await pauseAfterRound(signal);
+        if (permanent(error) || (error instanceof GapError && gaps.add(endpoint.url).size === endpoints.count)) throw error;
+        if (error instanceof StrangerError) strangers.set(endpoint.url, error);
+        ours ||= !(error instanceof UnreachableError);
+        if (!request.signal.aborted) endpoints.rules.onFailure(error);
+      } finally {
+        request.end(!request.signal.aborted);
       }
     }
+    onlyStrangers = served || ours || strangers.size < endpoints.count ? 0 : onlyStrangers + 1;
+    if (onlyStrangers === STRANGER_ROUNDS) throw new WrongLogError([...strangers.values()][0]!);
+    if (!served) await pauseAfterRound(signal);
   }
 }
 
@@ -62,6 +68,7 @@ async function* follow(
   filter: FilterParameters,
   token: string | undefined,
   caller: AbortSignal | undefined,
+  onProgress: () => void,
 ): AsyncGenerator<Page, void> {
   // Positions mean nothing in another log, such as one founded at the same address.
   const info = await cluster.meet(endpoint, caller);
@@ -70,10 +77,10 @@ async function* follow(
   const stream = new AbortController();
   const stop = () => stream.abort();
   const forget = onAbort(caller, stop);
-  let quiet = setTimeout(stop, cluster.ring.timeoutMs);
+  let quiet = setTimeout(stop, cluster.endpoints.timeoutMs);
   try {
     const request = { path: "/v1/tail", query: { ...startParameters(start), ...filter }, token, logId: info.logId, signal: stream.signal };
-    for await (const line of endpoint.lines(request, () => quiet.refresh())) {
+    for await (const line of endpoint.lines(request, () => (quiet.refresh(), onProgress()))) {
       caller?.throwIfAborted();
       const page = toPage(parseLine(line), info.logId, start, filter);
       const news = page.records.length + page.undated > 0 || (filter && page.next > start.from);
@@ -81,7 +88,7 @@ async function* follow(
       start = startAfter(page.cursor);
       clearTimeout(quiet); // a slow reader is not a quiet validator
       yield page;
-      quiet = setTimeout(stop, cluster.ring.timeoutMs);
+      quiet = setTimeout(stop, cluster.endpoints.timeoutMs);
     }
   } catch (error) {
     if (!stream.signal.aborted || caller?.aborted) throw asEpochError(error, start, info.epoch);
