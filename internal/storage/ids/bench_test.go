@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/internal/storage/disk/memdisk"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 var benchWrites = flag.Uint64("writes", 10_000_000, "how many writes BenchmarkHistory makes")
@@ -133,89 +131,4 @@ func timeFinds(b *testing.B, x *Index, log *traffic, e extent) time.Duration {
 		}
 	}
 	return time.Since(start) / finds
-}
-
-// BenchmarkLoop is the loop's share of a write: IsNew and Add.
-func BenchmarkLoop(b *testing.B) {
-	b.Run("in-order", func(b *testing.B) { benchmarkLoop(b, inOrder) })
-	b.Run("seconds-late", func(b *testing.B) { benchmarkLoop(b, upToSecondsLate) })
-}
-
-func benchmarkLoop(b *testing.B, ids idPattern) {
-	folder, err := disk.OpenDir(b.TempDir())
-	must(b, err)
-	defer folder.Close()
-	log := newTraffic(35_000, ids)
-	x, err := Open(folder, log, Options{})
-	must(b, err)
-	// Keys are added a while after they are checked, as they are at commit.
-	const inFlight = 4096
-	const batch = 256
-	heads := make([]record.Head, inFlight+DefaultSpan)
-	var position, doubts uint64
-	for b.Loop() {
-		i := position % DefaultSpan
-		if i == 0 {
-			b.StopTimer()
-			workload{}.work(b, x)
-			for n := range heads {
-				heads[n].Key = log.key(position + 1 + uint64(n))
-			}
-			b.StartTimer()
-		}
-		if !x.IsNew(heads[i+inFlight].Key) {
-			doubts++
-		}
-		if position++; position%batch == 0 {
-			x.Add(position-batch+1, heads[i+1-batch:][:batch])
-		}
-	}
-	b.ReportMetric(float64(doubts)/float64(position), "finds/op")
-	must(b, x.Close())
-}
-
-// replayed is a log whose keys are made ahead, so that a benchmark times the index alone.
-type replayed struct {
-	*traffic
-	heads []record.Head // of the last two spans
-}
-
-func (r replayed) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
-	for position := from; position <= through; position++ {
-		visit(position, &r.heads[(position-1)%uint64(len(r.heads))], int64(epochMillis+position/writesPerMilli))
-	}
-	return nil
-}
-
-// BenchmarkFollower is all that a follower's index does for a record, in a rush with 1 GiB of retention.
-func BenchmarkFollower(b *testing.B) {
-	const batch, retained, recordBytes = 256, 4 * DefaultSpan, 250
-	log := replayed{newTraffic(35_000, outboxes), make([]record.Head, 2*DefaultSpan)}
-	x, err := Open(memdisk.New(), log, Options{})
-	must(b, err)
-	var position uint64
-	for b.Loop() {
-		if position%DefaultSpan == 0 {
-			b.StopTimer()
-			for p := position + 1; p <= position+DefaultSpan; p++ {
-				log.heads[(p-1)%(2*DefaultSpan)] = record.Head{Key: log.key(p), PayloadBytes: 160}
-			}
-			b.StartTimer()
-		}
-		position++
-		if position%batch == 0 {
-			x.Add(position-batch+1, log.heads[(position-batch)%(2*DefaultSpan):][:batch])
-			x.BoundReplay(batch*recordBytes, 16<<20)
-		}
-		if position%(32*batch) == 0 {
-			horizon := max(position, retained) - retained
-			x.SetPlan(Plan{Horizon: horizon, HorizonMilli: int64(epochMillis + position/writesPerMilli), RunBytes: 128 << 20, Tombstones: true, Patient: true, Hold: true})
-			for x.Seal(horizon); x.Urgency() >= Due; {
-				_, err := x.Work(192<<10, false)
-				must(b, err)
-			}
-		}
-	}
-	b.ReportMetric(float64(x.Stats().BytesWritten)/float64(position), "written/op")
-	b.ReportMetric(float64(x.view.Load().memory)/(1<<20), "held-MiB")
 }

@@ -27,7 +27,9 @@ func (c derivedCollector) collect(x *Index, e extent) (read int, err error) {
 }
 
 func (c derivedCollector) finish(j *job) {
-	j.entries, j.summary = entriesOf(extent{c.table.first, c.table.last}, c.table), c.table.summary
+	e := extent{c.table.first, c.table.last}
+	j.entries = entriesOf(e, c.table)
+	j.noteAll(c.table.marksOf(e))
 }
 
 type sealedCollector struct {

@@ -99,11 +99,11 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 		n.settle(Idle)
 		var bare, filtered uint64
 		for _, g := range n.view.Load().groups {
-			if filtered += filterBytes(g.capacity); g.filter == nil {
+			if filtered += uint64(len(g.filter)) * filterBlockBytes; g.filter == nil {
 				bare++
 			}
 		}
-		if bare > maxBareGroups || filtered > filterBudget*span {
+		if bare > maxBareGroups || filtered > 2*filteredHistory*(span*sharpBits/8+filterBlockBytes/4) {
 			t.Fatalf("%d bare groups and %d bytes of filters at %d", bare, filtered, n.Covered())
 		}
 	}

@@ -1,7 +1,10 @@
 package ids
 
-// filterBitsPerKey gives about one false hit in a hundred.
-const filterBitsPerKey = 10
+import "sync/atomic"
+
+// A filter has so many bits for each key. A lean one gives one false hit in a hundred, and a sharp one
+// one in 70,000, or in 22,000 with the collisions among the hashes of a full group.
+const leanBits, sharpBits = 10, 32
 
 // filter is a split-block Bloom filter of hashes. A key sets one bit in each
 // word of one block, so a test touches one cache line.
@@ -11,9 +14,7 @@ type filterBlock [8]uint64
 
 const filterBlockBytes = 64
 
-func filterBytes(keys uint64) uint64 { return keys * filterBitsPerKey / 8 }
-
-func newFilter(keys uint64) filter { return make(filter, filterBytes(keys)/filterBlockBytes+1) }
+func newFilter(keys, bits uint64) filter { return make(filter, keys*bits/8/filterBlockBytes+1) }
 
 // locate keeps blocks in the order of hashes, so that adding a run is sequential.
 func (f filter) locate(hash uint64) (block *filterBlock, bits uint64) {
@@ -30,11 +31,26 @@ func (f filter) add(hash uint64) {
 	}
 }
 
+// addShared is add for a filter that other goroutines are reading.
+func (f filter) addShared(hash uint64) {
+	block, bits := f.locate(hash)
+	for i := range block {
+		atomic.OrUint64(&block[i], 1<<(bits&63))
+		bits >>= 6
+	}
+}
+
+func (f filter) touch(hash uint64) {
+	if f != nil {
+		atomic.LoadUint64(&f[hash*uint64(len(f))>>hashBits][0])
+	}
+}
+
 func (f filter) mayHold(hash uint64) bool {
 	block, bits := f.locate(hash)
 	all := uint64(1)
 	for i := range block {
-		all &= block[i] >> (bits & 63)
+		all &= atomic.LoadUint64(&block[i]) >> (bits & 63)
 		bits >>= 6
 	}
 	return all != 0

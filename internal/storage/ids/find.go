@@ -81,6 +81,7 @@ type lookup struct {
 	failures  []error
 	doubt     Match // the answer if the key is not found
 	lacking   *run  // the oldest outline that may hold the key
+	filtered  bool  // a sharp filter says that the key is in the group being searched
 }
 
 func (l *lookup) search() Match {
@@ -100,9 +101,10 @@ func (l *lookup) search() Match {
 	}
 	var previous piece // a piece may span several groups
 	for _, g := range slices.Backward(l.view.groups) {
-		if !l.mayHold(g, l.probe) {
+		if !g.summaryMayHold(&l.probe) || !g.filterMayHold(&l.probe) || l.saved.rulesOut(g, &l.probe) {
 			continue
 		}
+		l.filtered = g.sharp && g.filter != nil
 		for _, p := range slices.Backward(l.view.tiling.overlapping(g.extent)) {
 			if p == previous || !p.run.cover.holds(l.probe.cell) {
 				continue
@@ -156,7 +158,7 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	if !p.run.held() {
 		l.vainReads.Add(1)
 	}
-	if c.err == nil && l.probe.cell < untimed {
+	if c.err == nil && l.probe.cell < untimed && !l.filtered {
 		l.noteVainRead(p.run, key, c.sought)
 	}
 	return Match{}

@@ -10,6 +10,10 @@ func TestOnlyGatewaysThatWriteSpaceTheFlushes(t *testing.T) {
 	n := newNode(t, newHistory(), Options{Span: 1024})
 	n.history.commit(record.Key{Gateway: 1_000_000, ID: timedID(epochMillis, 1, 1)})
 	n.apply()
+	n.BoundReplay(1, 1)
+	n.settle(Idle) // each flush goes by the gateways of the last
+	n.history.commit(record.Key{Gateway: 1_000_000, ID: timedID(epochMillis, 2, 1)})
+	n.apply()
 	if n.BoundReplay(watermarkCost-1, 1); n.Urgency() != Idle {
 		t.Fatal("a flush is due before the log has paid for its watermark")
 	}

@@ -15,8 +15,10 @@ const (
 	// maxBareGroups bounds the memory of groups that have lost their filters.
 	// Keeping several lets a watermark that a wrong clock raised age out of use.
 	maxBareGroups = 3
-	// filterBudget, times the span, is the bytes of all groups with filters.
-	filterBudget = 64
+	// filteredHistory is how many spans of the newest keys have lean filters. Sharp ones reach twice as far.
+	filteredHistory = 48
+	// A table's keys get a sharp filter if one in exposedPart needed a filter to be shown new.
+	exposedPart = 16
 )
 
 // A group summarises the keys at a range of positions, whichever runs hold
@@ -29,16 +31,23 @@ type group struct {
 	// capacity is how many keys the filter has room for; 0 in a bare group.
 	capacity uint64
 	filter   filter
+	sharp    bool
 	// unfiltered is the watermarks of the keys that were not at hand when the filter was made.
 	unfiltered watermarks
 }
 
-func (g *group) mayHold(p probe) bool {
-	return g.cover.holds(p.cell) &&
-		(!g.loaded || g.watermarks.mayHold(p.gateway, p.cell) && g.filterMayHold(p))
+func (g *group) newFilter() filter {
+	if g.sharp {
+		return newFilter(g.capacity, sharpBits)
+	}
+	return newFilter(g.capacity, leanBits)
 }
 
-func (g *group) filterMayHold(p probe) bool {
+func (g *group) summaryMayHold(p *probe) bool {
+	return g.cover.holds(p.cell) && (!g.loaded || g.watermarks.mayHold(p.gateway, p.cell))
+}
+
+func (g *group) filterMayHold(p *probe) bool {
 	return g.filter == nil || g.filter.mayHold(p.hash) || watermarked(p.gateway, p.cell) && g.unfiltered.mayHold(p.gateway, p.cell)
 }
 
@@ -53,7 +62,7 @@ func (g *group) joined(next *group) *group {
 }
 
 // groups covers the positions from 1 on, in order. Like the groups in it, it is
-// replaced and not changed.
+// replaced and not changed. Only the last group's filter and watermarks gain keys in place.
 type groups []*group
 
 func (gs groups) end() uint64 {
@@ -70,20 +79,50 @@ func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 		return gs
 	}
 	gs = slices.Clone(gs)
-	g := &group{extent: extent{end + 1, t.last}, summary: t.summary, loaded: true}
-	if n := len(gs) - 1; n >= 0 && gs[n].filter != nil && t.last-gs[n].first < gs[n].capacity {
-		g = gs[n].joined(g)
-		g.capacity, g.filter, g.unfiltered = gs[n].capacity, slices.Clone(gs[n].filter), gs[n].unfiltered
-		gs = gs[:n]
+	marks := t.marksOf(extent{t.first, t.last})
+	g := &group{extent: extent{end + 1, t.last}, loaded: true, sharp: gs.exposed(marks)}
+	var own cover
+	for i, m := range marks {
+		if i == 0 || m.cell() != marks[i-1].cell() {
+			own = own.with(m.cell())
+		}
+	}
+	if n := len(gs) - 1; n >= 0 && gs[n].filter != nil && t.last-gs[n].first < gs[n].capacity && (gs[n].sharp || !g.sharp) {
+		*g, gs = *gs[n], gs[:n]
 	} else {
 		g.capacity = min(end/span+1, filteredSpans) * span // small while the log is
-		if forgotten > 0 && !t.cover.holdsUntimed() {      // so that little of it outlasts its keys
+		if forgotten > 0 && !own.holdsUntimed() {          // so that little of it outlasts its keys
 			g.capacity = min((end-min(forgotten, end))/span/4+1, filteredSpans) * span
 		}
-		g.filter = newFilter(g.capacity)
+		g.filter = g.newFilter()
+	}
+	g.last, g.cover = t.last, g.cover.union(own, groupIntervals)
+	for some := range slices.Chunk(marks, batchKeys) {
+		g.watermarks.touch(some)
+		for _, m := range some {
+			g.watermarks = g.watermarks.withShared(m.gateway(), m.cell())
+		}
 	}
 	t.addTo(g.filter)
 	return append(gs, g).fit(span)
+}
+
+// exposed reports, from a sample, that neither the tops nor the watermarks showed enough of some keys to be new.
+func (gs groups) exposed(marks []mark) bool {
+	var latest watermarks
+	part := exposedPart
+	if len(gs) > 0 {
+		if latest = gs[len(gs)-1].watermarks; gs[len(gs)-1].sharp {
+			part *= exposedPart // each change back ends a group early
+		}
+	}
+	count, step := 0, len(marks)/4096+1
+	for i := 0; i < len(marks); i += step {
+		if m := marks[i]; m&markInOrder == 0 && (latest == nil || latest.mayHold(m.gateway(), m.cell())) {
+			count += step
+		}
+	}
+	return count*part > len(marks)
 }
 
 // reach adds groups, yet to be loaded, for the part of a tiling past the end.
@@ -99,7 +138,7 @@ func (gs groups) reachJoining(firstJoinable int, c tiling, span uint64) groups {
 		if n := len(gs) - 1; n >= firstJoinable && !gs[n].loaded && g.last-gs[n].first < filteredSpans*span {
 			g, gs = gs[n].joined(g), gs[:n]
 		}
-		g.capacity = g.count()
+		g.capacity, g.sharp = g.count(), g.cover.holdsUntimed()
 		gs = append(gs, g)
 	}
 	return gs.fit(span)
@@ -124,8 +163,11 @@ func (gs groups) forget(c tiling, span uint64) groups {
 func (gs groups) fit(span uint64) groups {
 	bare := len(gs)
 	for used := uint64(0); bare > 0 && gs[bare-1].capacity > 0; bare-- {
-		g := gs[bare-1]
-		if used += filterBytes(g.capacity) + 4*uint64(len(g.watermarks)); used > filterBudget*span {
+		cost := 2 * gs[bare-1].capacity
+		if gs[bare-1].sharp {
+			cost /= 2
+		}
+		if used += cost; used > 2*filteredHistory*span {
 			break
 		}
 	}

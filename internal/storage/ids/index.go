@@ -26,7 +26,7 @@ import (
 const (
 	// DefaultSpan is the number of writes in a span unless Options says otherwise.
 	DefaultSpan = 1 << 20
-	// maxTable is the most writes in a table. One is filling and one is spare, at 12 bytes a write.
+	// maxTable is the most writes in a table. One is filling and one is spare, at 20 bytes a write.
 	maxTable = 1 << 18
 	// maxSpan keeps the positions of the largest merged run within 32 bits.
 	maxSpan = 1 << 22
@@ -74,8 +74,8 @@ type Stats struct {
 	Runs      int
 }
 
-// Index maps keys to positions. Add, BoundReplay and IsNew belong to one
-// goroutine, the loop. The other methods are safe on any goroutine.
+// Index maps keys to positions. One goroutine at a time may call Add.
+// The other methods are safe on any, and beside it.
 type Index struct {
 	store
 	log         Source
@@ -85,9 +85,9 @@ type Index struct {
 	shift       uint64    // a span ends where position+shift is a multiple of span, and a table likewise
 	tableWrites uint64
 
-	active      *table                // the loop's own; nil until the next Add
-	tops        tops                  // the loop's own
-	cells       recentCells           // likewise
+	active      *table // Add's own; nil until the next call
+	tops        tops
+	cuts        cuts
 	spare       atomic.Pointer[table] // empty, for the next span
 	added       atomic.Uint64         // the last position put in a table
 	target      atomic.Uint64         // the highest position that Seal asked for
@@ -128,6 +128,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the ID index: %w", err)
 	}
+	v.toppedFrom = maxPosition
 	x.view.Store(v)
 	x.update(func(v *view) {
 		// No group may lie across the end of what the saved tops cover.
@@ -141,7 +142,6 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 // Add notes the keys at the positions from first on, and ignores those through Covered.
 // A gap would make its keys new again, so Add panics at one.
 func (x *Index) Add(first uint64, heads []record.Head) {
-	x.cells.follow(x.view.Load())
 	var probes [batchKeys]probe
 	for end := first + uint64(len(heads)); first < end; {
 		position := x.Covered() + 1
@@ -156,13 +156,17 @@ func (x *Index) Add(first uint64, heads []record.Head) {
 		}
 		if x.active == nil {
 			x.active = x.nextTable(position)
-			x.update(func(v *view) { v.tables = append(slices.Clip(v.tables), x.active) })
+			x.update(func(v *view) {
+				if v.tables = append(slices.Clip(v.tables), x.active); position == 1 || position != x.added.Load()+1 {
+					v.toppedFrom = position
+				}
+			})
 		}
 		batch := probes[:min(batchKeys, end-position, x.active.limit+1-position)]
 		for i := range batch {
-			batch[i] = x.probeFor(heads[position-first+uint64(i)].Key)
+			x.setProbe(&batch[i], &heads[position-first+uint64(i)].Key)
 		}
-		x.tops.add(position, batch)
+		x.tops.add(batch)
 		x.active.add(batch)
 		x.added.Store(x.active.last)
 		if x.active.last == x.active.limit {
@@ -172,7 +176,7 @@ func (x *Index) Add(first uint64, heads []record.Head) {
 }
 
 func (x *Index) freeze() {
-	x.active.tops = tops{slices.Clone(x.tops.highest), x.tops.unbroken}
+	x.cuts.uncutBytes.Store(0)
 	x.active = nil
 	x.update(func(v *view) { v.frozen, v.cut = v.frozen+1, nil })
 }
@@ -182,26 +186,6 @@ func (x *Index) boundary(position uint64) uint64 { return x.endOf(x.span, positi
 
 func (x *Index) endOf(writes, position uint64) uint64 {
 	return position + (writes-(position+x.shift)%writes)%writes
-}
-
-// IsNew reports that key was certainly never added. False means "ask Find".
-func (x *Index) IsNew(key record.Key) bool {
-	v := x.view.Load()
-	if x.tops.ruleOut(sortKeyOf(key), v.groups) {
-		return true
-	}
-	p := x.probeFor(key)
-	for _, g := range v.groups {
-		if x.mayHold(g, p) && !x.runsRuleOut(v, g, p) {
-			return false
-		}
-	}
-	for _, t := range v.tables {
-		if t.mayHold(p) {
-			return false
-		}
-	}
-	return true
 }
 
 // Span is that of the Options.

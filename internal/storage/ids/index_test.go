@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -144,7 +145,7 @@ func TestHarmfulRunsAreMergedInARush(t *testing.T) {
 	})
 	t.Run("read in vain", func(t *testing.T) {
 		n, rng := newNode(t, newHistory(), Options{Span: 64}), seeded(1)
-		for range 64 * 100 {
+		for range 64 * (filteredHistory + 100) {
 			key := record.Key{Gateway: 1, ID: randomID(rng.Uint64(), rng.Uint64())}
 			must(t, n.check(key, 0))
 			n.history.commit(key)
@@ -259,6 +260,14 @@ func TestFindWhileEverythingMoves(t *testing.T) {
 			for rng := seeded(seed); !stop.Load(); {
 				covered := n.Covered()
 				p := covered - rng.Uint64N(covered)>>rng.IntN(8)
+				heads, isNew := make([]record.Head, 2*batchKeys), make([]bool, 2*batchKeys)
+				for i := range heads { // some of these are yet to be added
+					heads[i].Key = n.history.key(min(p+uint64(i), n.history.last()))
+				}
+				if n.AreNew(heads, isNew); slices.Contains(isNew[:min(covered+1-p, 2*batchKeys)], true) {
+					t.Errorf("from position %d, with %d added, these are new: %v", p, covered, isNew)
+					return
+				}
 				if match, err := n.Find(n.history.key(p), payloadAt(p)); err != nil || match != (Match{Position: p, SamePayload: true}) {
 					t.Errorf("the key at %d gave %v, %v", p, match, err)
 					return

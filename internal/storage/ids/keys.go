@@ -97,12 +97,35 @@ type probe struct {
 	sortKey
 	hash uint64
 	cell cell
+	// inOrder is set once the key has been added, if it raised its gateway's top.
+	inOrder bool
 }
 
-func (s *secret) probeFor(key record.Key) probe {
-	k := sortKeyOf(key)
-	return probe{k, s.hash(k), cellOf(k)}
+func (s *secret) probeFor(key record.Key) (p probe) {
+	s.setProbe(&p, &key)
+	return p
 }
+
+func (s *secret) setProbe(p *probe, key *record.Key) {
+	p.high, p.low, p.gateway = binary.BigEndian.Uint64(key.ID[:]), binary.BigEndian.Uint64(key.ID[8:]), key.Gateway
+	p.hash, p.cell = s.hash(p.sortKey), cellOf(p.sortKey)
+}
+
+// A mark is what summaries need of a key: its cell, its gateway if that has watermarks, and whether it was in order.
+type mark uint64
+
+const markGatewayShift, markInOrder = 41, 1 << 63
+
+func (p *probe) mark() mark {
+	m := mark(p.cell) | mark(min(p.gateway, watermarkedGateways))<<markGatewayShift
+	if p.inOrder {
+		m |= markInOrder
+	}
+	return m
+}
+
+func (m mark) cell() cell      { return cell(m) & (2*untimed - 1) }
+func (m mark) gateway() uint32 { return uint32(m &^ markInOrder >> markGatewayShift) }
 
 // keyIn is what a run would sort the key by.
 func (p probe) keyIn(r *run) sortKey {

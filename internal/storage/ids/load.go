@@ -24,9 +24,9 @@ func (x *Index) loadDue(v *view) bool {
 func (x *Index) load(v *view, entries int) error {
 	l := x.worker.loading
 	if want := v.toLoad; l == nil || l.group.extent != want.extent || l.group.capacity != want.capacity {
-		l = &loader{group: &group{extent: want.extent, capacity: want.capacity, loaded: true}, next: want.first}
+		l = &loader{group: &group{extent: want.extent, capacity: want.capacity, sharp: want.sharp, loaded: true}, next: want.first}
 		if want.capacity > 0 {
-			l.group.filter = newFilter(want.capacity)
+			l.group.filter = want.newFilter()
 		}
 	}
 	x.worker.loading = nil

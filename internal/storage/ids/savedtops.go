@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"slices"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 )
@@ -26,22 +25,23 @@ type savedTops struct {
 
 func (s *savedTops) covers(g *group) bool { return g.last <= s.through }
 
-// mayHold is g.mayHold, with what the saved tops add.
-func (x *Index) mayHold(g *group, p probe) bool {
-	above := x.saved.covers(g) && watermarked(p.gateway, p.cell) && p.high > *topOf(x.saved.highest, p.gateway)
-	return !above && g.mayHold(p)
+func (s *savedTops) rulesOut(g *group, p *probe) bool {
+	return s.covers(g) && watermarked(p.gateway, p.cell) && p.high > *topOf(s.highest, p.gateway)
 }
 
-// saveTops takes the tops of a table's end. They have every key that went through
+// saveTops saves the tops as those of a table's end. They have every key that went through
 // a table since Open. The others are bounded by the last saved tops, or by the
 // watermarks of their groups; if some are not loaded, nothing is saved.
-func (x *Index) saveTops(t *tops, gs groups) {
-	highest := slices.Clone(t.highest)
+func (x *Index) saveTops(through uint64, untopped groups) {
+	highest := make([]uint64, len(x.tops))
+	for place := range highest {
+		highest[place] = x.tops[place].Load()
+	}
 	for place, top := range x.saved.highest {
 		highest[place] = max(highest[place], top)
 	}
-	for _, g := range gs {
-		if x.saved.covers(g) || t.covers(g) {
+	for _, g := range untopped {
+		if x.saved.covers(g) {
 			continue
 		}
 		if !g.loaded {
@@ -52,7 +52,7 @@ func (x *Index) saveTops(t *tops, gs groups) {
 			*top = max(*top, uint64(above)<<cellShift)
 		}
 	}
-	data := binary.AppendUvarint(binary.LittleEndian.AppendUint64(nil, x.owner), t.unbroken.last)
+	data := binary.AppendUvarint(binary.LittleEndian.AppendUint64(nil, x.owner), through)
 	var previous uint64
 	for _, top := range highest {
 		if top == 0 {
@@ -76,7 +76,7 @@ func (x *Index) readTops() (savedTops, error) {
 		return savedTops{}, err
 	}
 	d := decoder{data: data}
-	owner, s := d.uint64(), savedTops{through: d.uvarint(), highest: make([]uint64, len(x.tops.highest))}
+	owner, s := d.uint64(), savedTops{through: d.uvarint(), highest: make([]uint64, len(x.tops))}
 	var previous uint64
 	for place := range s.highest {
 		if step := d.varint(); step != 0 {

@@ -136,7 +136,7 @@ func (x *Index) readSection(r *run, key sortKey, of keyRange) *section {
 	if !ok {
 		of.high = allKeys.high
 	}
-	s := &section{keyRange: of, keys: uint64(len(hashes)), filter: newFilter(uint64(len(hashes)))}
+	s := &section{keyRange: of, keys: uint64(len(hashes)), filter: newFilter(uint64(len(hashes)), leanBits)}
 	for _, hash := range hashes {
 		s.filter.add(remix(hash))
 	}
@@ -161,37 +161,30 @@ func (x *Index) dropIdleSections() (bytes uint64) {
 	return bytes
 }
 
-// recentCells spares the loop a walk through thousands of runs for each ID of a backlog.
-type recentCells struct {
-	view  *view
-	slots [64]struct {
-		known  bool
-		cell   cell
-		pieces tiling // those whose runs cover the cell
-	}
+// recentCells spares AreNew a walk through thousands of runs for each ID of a backlog.
+type recentCells [64]atomic.Pointer[cellPieces]
+
+// cellPieces is the pieces whose runs cover a cell.
+type cellPieces struct {
+	cell   cell
+	pieces tiling
 }
 
-// follow lets go of an old view, which may hold much memory.
-func (c *recentCells) follow(v *view) {
-	if c.view != v {
-		*c = recentCells{view: v}
-	}
-}
-
-// runsRuleOut reports, without a read, that the runs of a group lack a key. It belongs to the loop.
+// runsRuleOut reports, without a read, that the runs of a group lack a key.
 func (x *Index) runsRuleOut(v *view, g *group, p probe) bool {
 	if p.cell >= untimed {
 		return false
 	}
-	x.cells.follow(v)
-	slot := &x.cells.slots[int(p.cell%cell(len(x.cells.slots)))]
-	if !slot.known || slot.cell != p.cell {
-		slot.known, slot.cell, slot.pieces = true, p.cell, slot.pieces[:0]
+	place := &v.cells[p.cell%cell(len(v.cells))]
+	slot := place.Load()
+	if slot == nil || slot.cell != p.cell {
+		slot = &cellPieces{cell: p.cell}
 		for _, piece := range v.tiling {
 			if piece.run.cover.holds(p.cell) {
 				slot.pieces = append(slot.pieces, piece)
 			}
 		}
+		place.Store(slot)
 	}
 	for _, piece := range slot.pieces.overlapping(g.extent) {
 		if !x.sectionRulesOut(piece.run, p) {

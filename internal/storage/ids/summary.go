@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
+	"sync/atomic"
 )
 
 // A cell is the first 38 bits of an ID, which for a UUIDv7 count steps of
@@ -116,7 +118,7 @@ const watermarkedGateways = 1 << 21
 func watermarked(gateway uint32, at cell) bool { return at < untimed && gateway < watermarkedGateways }
 
 func (f watermarks) mayHold(gateway uint32, at cell) bool {
-	return !watermarked(gateway, at) || int(gateway) < len(f) && uint32(at) < f[gateway]
+	return !watermarked(gateway, at) || int(gateway) < len(f) && uint32(at) < atomic.LoadUint32(&f[gateway])
 }
 
 // with raises a watermark, in place.
@@ -130,7 +132,37 @@ func (f watermarks) with(gateway uint32, at cell) watermarks {
 }
 
 func (f watermarks) reaching(length int) watermarks {
-	return append(f, make(watermarks, max(0, length-len(f)))...)
+	if length <= len(f) {
+		return f
+	}
+	return extended(f, length)
+}
+
+// extended adds zeros up to a length. It doubles the capacity, where append would copy a large slice five times over.
+func extended[T any](s []T, length int) []T {
+	if length > cap(s) {
+		s = append(make([]T, 0, 1<<bits.Len(uint(length-1))), s...)
+	}
+	clear(s[len(s):length])
+	return s[:length]
+}
+
+// withShared is with for watermarks that other goroutines are reading.
+func (f watermarks) withShared(gateway uint32, at cell) watermarks {
+	if !f.mayHold(gateway, at) {
+		f = f.reaching(int(gateway) + 1)
+		atomic.StoreUint32(&f[gateway], uint32(at)+1)
+	}
+	return f
+}
+
+// touch starts the fetch of some watermarks, so that their cache misses overlap.
+func (f watermarks) touch(marks []mark) {
+	for _, m := range marks {
+		if int(m.gateway()) < len(f) {
+			atomic.LoadUint32(&f[m.gateway()])
+		}
+	}
 }
 
 // raisedTo raises every watermark to other's, in place.
@@ -176,14 +208,31 @@ func decodeWatermarks(data []byte) (f watermarks, ok bool) {
 type summary struct {
 	cover      cover
 	watermarks watermarks
-	// unbounded is set if some key is under no watermark. It is not stored.
+	// These are not stored. unbounded is set if some key is under no watermark, and gateways counts those that noteAll has set.
 	unbounded bool
+	gateways  int
 }
 
 func (s *summary) note(gateway uint32, at cell) {
 	s.unbounded = s.unbounded || !watermarked(gateway, at)
 	s.cover = s.cover.with(at)
 	s.watermarks = s.watermarks.with(gateway, at)
+}
+
+func (s *summary) noteAll(marks []mark) {
+	previous := ^mark(0)
+	for some := range slices.Chunk(marks, batchKeys) {
+		s.watermarks.touch(some)
+		for _, m := range some {
+			if m |= markInOrder; m == previous {
+				continue
+			}
+			if previous = m; m.cell() < untimed && !s.watermarks.mayHold(m.gateway(), 0) {
+				s.gateways++
+			}
+			s.note(m.gateway(), m.cell())
+		}
+	}
 }
 
 // noteAllThrough notes every timed cell up to one.

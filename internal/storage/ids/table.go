@@ -12,27 +12,24 @@ const (
 	offsetMask = 1<<offsetBits - 1
 )
 
-// batchKeys is how many keys go into a table at once. Each is a cache miss,
+// batchKeys is how many keys are added or checked at once. Each is a cache miss,
 // and the processor can wait for them all together.
-const batchKeys = 32
+const batchKeys = 64
 
 // table holds the hashes and positions of consecutive writes, by linear
-// probing. Any goroutine may look for candidates while one adds. The other
-// fields are that one's until the table is frozen.
+// probing. Any goroutine may look for candidates while one adds.
 type table struct {
 	first, limit uint64
 	slots        []atomic.Uint64
-
-	last       uint64
-	uncutBytes int // of log, since the last cut
-	gateways   int // that have a watermark
-	// tops is the index's at the time when the table was frozen.
-	tops tops
-	summary
+	// marks are in the order of the log. Work makes the summaries from them, so that Add need not.
+	marks []mark
+	// last belongs to whoever adds, until the table is frozen.
+	last uint64
 }
 
 func newTable(first, limit uint64) *table {
-	return &table{first: first, limit: limit, last: first - 1, slots: make([]atomic.Uint64, (limit-first+1)*3/2+1)}
+	count := limit - first + 1
+	return &table{first: first, limit: limit, last: first - 1, slots: make([]atomic.Uint64, count*3/2+1), marks: make([]mark, count)}
 }
 
 // nextTable starts a table at a position, and takes the spare one if there is one.
@@ -51,7 +48,7 @@ func (x *Index) wantsSpare(v *view) bool {
 }
 
 // prepareTable makes the spare table and touches its memory. In a virtual
-// machine that can take 50 ms, for which the loop would otherwise stand still.
+// machine that can take 50 ms, for which Add would otherwise stand still.
 func (x *Index) prepareTable() {
 	const slotsPerPage = 4096 / 8
 	if !x.wantsSpare(x.view.Load()) {
@@ -60,12 +57,15 @@ func (x *Index) prepareTable() {
 	t := newTable(1, x.tableWrites)
 	for i := 0; i < len(t.slots); i += slotsPerPage {
 		t.slots[i].Store(0)
+		t.marks[i%len(t.marks)] = 0
 	}
 	x.spare.Store(t)
 }
 
-func (t *table) mayHold(p probe) bool {
-	for range t.candidates(p.hash) {
+func (t *table) touch(hash uint64) { t.slots[t.home(hash)].Load() }
+
+func (t *table) mayHold(hash uint64) bool {
+	for range t.candidates(hash) {
 		return true
 	}
 	return false
@@ -84,14 +84,7 @@ func (t *table) after(i int) int {
 // add takes the keys that follow the last.
 func (t *table) add(probes []probe) {
 	for i := range probes {
-		t.slots[t.home(probes[i].hash)].Load() // only to start the fetch
-	}
-	for i := range probes {
-		p := &probes[i]
-		if !t.watermarks.mayHold(p.gateway, 0) && p.cell < untimed {
-			t.gateways++
-		}
-		t.note(p.gateway, p.cell)
+		t.touch(probes[i].hash)
 	}
 	for i := range probes {
 		at := t.home(probes[i].hash)
@@ -99,6 +92,7 @@ func (t *table) add(probes []probe) {
 			at = t.after(at)
 		}
 		t.last++
+		t.marks[t.last-t.first] = probes[i].mark()
 		t.slots[at].Store(probes[i].hash<<offsetBits | (t.last - t.first + 1))
 	}
 }
@@ -120,9 +114,14 @@ func (t *table) candidates(hash uint64) iter.Seq[uint64] {
 func (t *table) addTo(f filter) {
 	for i := range t.slots {
 		if slot := t.slots[i].Load(); slot != 0 {
-			f.add(slot >> offsetBits)
+			f.addShared(slot >> offsetBits)
 		}
 	}
+}
+
+// marksOf returns those of some positions that have been added. Any goroutine may call it.
+func (t *table) marksOf(e extent) []mark {
+	return t.marks[max(e.first, t.first)-t.first : max(e.last+1, e.first, t.first)-t.first]
 }
 
 // entriesOf returns the derived entries of some positions, in order. Their
@@ -131,16 +130,41 @@ func entriesOf(e extent, tables ...*table) stream {
 	keys := make([]uint64, 0, e.count())
 	for _, t := range tables {
 		// One test leaves out both the empty slots and the other positions, and is seldom mispredicted.
-		first := max(e.first, t.first)
+		first, start := max(e.first, t.first), len(keys)
 		least, count, shift := first-t.first+1, max(e.last+1, first)-first, t.first-1-e.first
 		for i := range t.slots {
 			if slot := t.slots[i].Load(); slot&offsetMask-least < count {
 				keys = append(keys, slot+shift)
 			}
 		}
+		sortNearlySorted(keys[start:])
+		mergeSorted(keys, start)
 	}
-	slices.Sort(keys)
 	return streamOf(keys, func(key uint64) entry {
 		return entry{sortKey: sortKey{high: key >> offsetBits}, place: derived.place(e.first + key&offsetMask)}
 	})
+}
+
+// sortNearlySorted takes a few moves for each key of a table, since none is far from its home.
+func sortNearlySorted(keys []uint64) {
+	for i, key := range keys {
+		for ; i > 0 && keys[i-1] > key; i-- {
+			keys[i] = keys[i-1]
+		}
+		keys[i] = key
+	}
+}
+
+// mergeSorted merges keys[:middle] and the rest.
+func mergeSorted(keys []uint64, middle int) {
+	if middle == 0 {
+		return
+	}
+	for rest := slices.Clone(keys[middle:]); len(rest) > 0; {
+		if last := len(rest) - 1; middle > 0 && keys[middle-1] > rest[last] {
+			keys[middle+last], middle = keys[middle-1], middle-1
+		} else {
+			keys[middle+last], rest = rest[last], rest[:last]
+		}
+	}
 }

@@ -1,46 +1,41 @@
 package ids
 
-import "math/bits"
+import (
+	"math/bits"
+	"sync/atomic"
+)
 
+// maxTops keeps them in the processor's own cache. See journal/the-index-at-a-million.md.
 const maxTops = 1 << 16
 
 // tops holds the highest first half of a timed ID, by gateway, some of which
 // share a place. It covers all that was added since Open, so an ID that comes
 // in order is known to be new without a hash or a cache miss.
-type tops struct {
-	highest []uint64
-	// unbroken is the latest positions, back to any that came from a peer instead.
-	unbroken extent
-}
+type tops []atomic.Uint64
 
-func newTops(span uint64) tops {
-	return tops{highest: make([]uint64, min(1<<bits.Len64(span), maxTops))}
-}
+func newTops(span uint64) tops { return make(tops, min(1<<bits.Len64(span), maxTops)) }
 
-func topOf(highest []uint64, gateway uint32) *uint64 { return &highest[int(gateway)&(len(highest)-1)] }
+func topOf[T any](tops []T, gateway uint32) *T { return &tops[int(gateway)&(len(tops)-1)] }
 
-func (t *tops) covers(g *group) bool { return t.unbroken.first <= g.first && g.last <= t.unbroken.last }
-
-func (t *tops) add(first uint64, probes []probe) {
-	if first != t.unbroken.last+1 {
-		t.unbroken.first = first
-	}
-	t.unbroken.last = first + uint64(len(probes)) - 1
+// add also notes which keys were in order.
+func (t tops) add(probes []probe) {
 	for i := range probes {
-		if top := topOf(t.highest, probes[i].gateway); probes[i].cell < untimed {
-			*top = max(*top, probes[i].high)
+		p := &probes[i]
+		top := topOf(t, p.gateway)
+		if p.inOrder = p.cell < untimed && p.high > top.Load(); p.inOrder {
+			top.Store(p.high)
 		}
 	}
 }
 
-// ruleOut reports that neither the tables nor the groups hold a key.
-func (t *tops) ruleOut(k sortKey, gs groups) bool {
+// ruleOut reports that a key is new, given the groups whose keys did not all pass through the tops.
+func (t tops) ruleOut(k sortKey, untopped groups) bool {
 	at := cellOf(k)
-	if at >= untimed || k.high <= *topOf(t.highest, k.gateway) {
+	if at >= untimed || k.high <= topOf(t, k.gateway).Load() {
 		return false
 	}
-	for _, g := range gs {
-		if !t.covers(g) && g.cover.holds(at) {
+	for _, g := range untopped {
+		if g.cover.holds(at) {
 			return false
 		}
 	}

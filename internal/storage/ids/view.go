@@ -109,6 +109,8 @@ type view struct {
 	trimmed uint64
 	// cramped holds off merges from a lack of space until the next new run.
 	cramped bool
+	// toppedFrom is the position from which every key has passed through the tops, and none came from a peer.
+	toppedFrom uint64
 
 	// The rest follows from the above.
 	sealed       uint64 // the end of the primary pieces
@@ -120,7 +122,9 @@ type view struct {
 	toMerge      tiling
 	toWrite      tiling // held runs
 	toRebuild    piece  // the newest that lacks its entries, if run is set
-	memory       int64  // of the held runs and the filters
+	memory       int64  // of the held runs, and of the filters if all were lean
+	untopped     groups // those that the tops do not speak for
+	cells        *recentCells
 }
 
 // update publishes a changed copy of the view.
@@ -132,6 +136,7 @@ func (x *Index) update(change func(*view)) {
 	v.sealed, v.intact, v.oldestSealed, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, piece{}, nil, nil
 	v.toWrite, v.toRebuild, v.memory, v.damaged = nil, piece{}, 0, v.tiling.damaged()
 	var wanted piece
+	var filtered uint64
 	for _, p := range v.tiling {
 		if v.memory += int64(len(p.run.memory)); p.run.lacksEntries() {
 			v.toRebuild = p
@@ -154,12 +159,19 @@ func (x *Index) update(change func(*view)) {
 		}
 	}
 	v.broken = cmp.Or(v.broken, wanted)
+	v.untopped, v.cells = nil, new(recentCells)
 	for _, g := range v.groups {
-		v.memory += int64(len(g.filter)) * filterBlockBytes
+		if g.first < v.toppedFrom || g.last > x.added.Load() {
+			v.untopped = append(v.untopped, g)
+		}
+		if g.filter != nil {
+			filtered += g.capacity
+		}
 		if !g.loaded && !v.tiling.overlapping(g.extent).damaged() {
 			v.toLoad = g // the newest is the most useful
 		}
 	}
+	v.memory += int64(min(filtered, filteredHistory*x.span) * leanBits / 8)
 	if !v.cramped {
 		v.toMerge, v.toWrite = v.tiling.nextMerge(x.span), v.tiling.firstHeld(x.span)
 	}
@@ -200,7 +212,7 @@ func (x *Index) retire(before *view) {
 	replaced := before.frozen > 1 && before.tables[1].last <= before.tiling.end() // at once, by the next one's
 	if !replaced && x.boundary(x.worker.topsAt+1) <= t.last {
 		x.worker.topsAt = t.last
-		x.saveTops(&t.tops, before.groups)
+		x.saveTops(t.last, before.untopped)
 	}
 	x.dropIdleSections()
 	groups := before.groups.absorb(t, before.tiling.forgotten(), x.span)

@@ -34,6 +34,8 @@ type worker struct {
 	ahead                       ahead
 	loading                     *loader
 	incoming                    *incoming
+	// flushWatermarks is the memory of the last flush's, for the next.
+	flushWatermarks watermarks
 	// interrupted is a transfer whose file Open found.
 	interrupted *shape
 }
@@ -133,7 +135,7 @@ func (x *Index) step(b Budget) (Spent, error) {
 	scanDue := x.planScan(v, b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.
 	if last, due := v.toFlush(); due && w.flushing == nil && (w.scanning == nil || !scanDue || w.scanning.last < last || w.scanFailed) {
-		if w.flushing = v.newFlushJob(); x.mayHoldRun(v, w.flushing.summary) {
+		if w.flushing = x.newFlushJob(v); x.mayHoldRun(v, w.flushing.summary) {
 			w.flushing.kind = outline
 		}
 	}

@@ -1,0 +1,69 @@
+package ids
+
+import "github.com/weirlog/weir/internal/storage/record"
+
+// IsNew is AreNew for one key.
+func (x *Index) IsNew(key record.Key) bool {
+	var isNew [1]bool
+	x.AreNew([]record.Head{{Key: key}}, isNew[:])
+	return isNew[0]
+}
+
+// AreNew sets isNew[i] if the key of heads[i] was certainly never added. False means "ask Find".
+// It knows every Add that returned before the call, and neither reads a file nor takes a lock.
+func (x *Index) AreNew(heads []record.Head, isNew []bool) {
+	v := x.view.Load()
+	for len(heads) > 0 {
+		count, all := min(len(heads), batchKeys), true
+		for i := range count {
+			isNew[i] = x.tops.ruleOut(sortKeyOf(heads[i].Key), v.untopped)
+			all = all && isNew[i]
+		}
+		if !all {
+			x.checkByHash(v, heads[:count], isNew)
+		}
+		heads, isNew = heads[count:], isNew[count:]
+	}
+}
+
+// checkByHash judges up to batchKeys keys that the tops have left in doubt. It goes through one table
+// or filter at a time, and first touches every key's place there, so that the cache misses overlap.
+func (x *Index) checkByHash(v *view, heads []record.Head, isNew []bool) {
+	var probes [batchKeys]probe
+	doubted := make([]uint8, 0, batchKeys)
+	for i := range heads {
+		if !isNew[i] {
+			x.setProbe(&probes[i], &heads[i].Key)
+			isNew[i], doubted = true, append(doubted, uint8(i))
+		}
+	}
+	for _, t := range v.tables {
+		for _, i := range doubted {
+			t.touch(probes[i].hash)
+		}
+		for _, i := range doubted {
+			isNew[i] = isNew[i] && !t.mayHold(probes[i].hash)
+		}
+	}
+	for _, g := range v.groups {
+		// A sender's neighbouring keys are mostly of one cell, and then get one answer from a summary.
+		exposed, previous, mayHold := make([]uint8, 0, batchKeys), ^mark(0), false
+		for _, i := range doubted {
+			p := &probes[i]
+			if m := p.mark(); m != previous {
+				previous, mayHold = m, g.summaryMayHold(p)
+			}
+			if mayHold {
+				exposed = append(exposed, i)
+			}
+		}
+		for _, i := range exposed {
+			g.filter.touch(probes[i].hash)
+		}
+		for _, i := range exposed {
+			if p := &probes[i]; g.filterMayHold(p) && !x.saved.rulesOut(g, p) && !x.runsRuleOut(v, g, *p) {
+				isNew[i] = false
+			}
+		}
+	}
+}
