@@ -18,6 +18,8 @@ Each entry argues one decision as it stood then, with the options, their figures
 ## The write path
 
 - [The hot path](hot-path.md)
+- [Dense gateways](dense-gateways.md)
+- [The peak on separate machines](peak-on-separate-machines.md)
 - [The front door](front-door.md)
 - [Single writes in rounds](single-writes-in-rounds.md)
 - [Eight signatures at a time](eight-signatures-at-a-time.md)

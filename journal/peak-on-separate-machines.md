@@ -5,3 +5,15 @@
 **Question.** With JSON at a million a second, a leader that takes unpacked forwards receives 336 MB/s, and sends 121 MB/s for each copy of the log. Can an 8-core machine do that across three regions, at what delay, and with how many cores? Loopback cannot say, and the answer decides whether the ingress packs.
 
 Six machines, two in each region, are the fewest that give one of them peers both near and far.
+
+Each step sent frames of 128 KiB over plain TCP for 6 s, once. The machines are virtual, and their traffic passes through tunnels that use their cores.
+
+| Traffic | MB/s | p99 of a frame's round trip, ms | Cores in the kernel and tunnels |
+| --- | --- | --- | --- |
+| Five send to one, unpaced | 526 in | 58 to 296 | 2.0 |
+| One sends to one in each region, unpaced | 363 out: 153 at home, 132 at 10 ms, 78 at 30 ms | 35 to 106 | 1.1 |
+| Five send 336 to one | 333 in | 44 to 112 | 1.7 |
+| All to all, 200 each way | 200 | On 25 of 30 links, the round trip and at most 13 more | 1.5 to 1.7 |
+| All to all, 330 each way | 264 to 321 | 47 to 385 | 2.0 to 2.2 |
+
+The hosts withheld another 0.1 to 2.1 cores of the busy machines. So the ingress must pack, the leader cannot send a copy to each region, and no one connection to a far region can carry the log. A tail that is not packed, at about 310 MB/s, fits no connection.
