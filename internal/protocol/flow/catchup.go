@@ -25,7 +25,9 @@ type catchUp struct {
 	Laggard
 	// The span from older to latest is measured. newer is the next older.
 	older, newer, latest step
-	straggler            bool
+	// first is when it was first seen to be behind.
+	first             step
+	needed, straggler bool
 }
 
 // step is a moment at which a validator was seen to have advanced. The time is

@@ -8,7 +8,7 @@ import (
 
 const sampleEvery = 100 * time.Millisecond
 
-// race plays a rush of 1,000 writes a second, of which slack gives up a fifth, and
+// race plays a rush of 1,000 writes a second, less any slack, and
 // a validator that starts 50,000 behind and syncs once in a period.
 type race struct {
 	Slack
@@ -22,10 +22,7 @@ func runRace(span, period time.Duration, intake func(elapsed time.Duration) floa
 	r := &race{now: time.Unix(1e9, 0), front: 50_000}
 	var synced float64
 	for elapsed := sampleEvery; elapsed <= span && r.position < r.front; elapsed += sampleEvery {
-		slackened, rate := r.Wanted(), 1000.0
-		if slackened {
-			rate = 800
-		}
+		slackened, rate := r.Wanted(), 1000*(1-r.Part())
 		r.now, r.front = r.now.Add(sampleEvery), r.front+rate*sampleEvery.Seconds()
 		if r.position += intake(elapsed) * sampleEvery.Seconds(); elapsed%period == 0 {
 			synced = min(r.position, r.front)
@@ -40,7 +37,7 @@ func runRace(span, period time.Duration, intake func(elapsed time.Duration) floa
 
 // wantedAfterRestart reports whether there would be slack now, with a voter to spare.
 func (r *race) wantedAfterRestart(age time.Duration) bool {
-	r.RestartedAt = r.now.Add(-age)
+	r.RestartedAt, r.catchUps[0].needed = r.now.Add(-age), false
 	r.Observe(r.now, []Laggard{r.laggard}, true)
 	return r.Wanted()
 }
@@ -52,9 +49,27 @@ func steady(rate float64) func(time.Duration) float64 {
 func TestSlackHoldsHoweverRarelyTheValidatorSyncs(t *testing.T) {
 	for _, period := range []time.Duration{sampleEvery, 3 * time.Second, 13 * time.Second, 40 * time.Second} {
 		r := runRace(200*time.Second, period, steady(1000))
-		if intake, gain := r.Rates(r.now, "v2"); r.changes != 1 || math.Abs(intake-1000) > 10 || math.Abs(gain-200) > 10 {
+		if intake, gain := r.Rates(r.now, "v2"); r.changes != 1 || math.Abs(intake-1000) > 10 || math.Abs(gain-1000*mostSlack) > 10 {
 			t.Errorf("with a sync each %v, slack changed %d times, and it takes in %.0f a second and gains %.0f", period, r.changes, intake, gain)
 		}
+	}
+}
+
+func TestSlackIsTheLeastThatBringsAValidatorBackInTime(t *testing.T) {
+	const absence = 50 * time.Second
+	for intake, mostGivenUp := range map[float64]float64{1000: 0.22, 1100: 0.15, 1200: 0.05, 1500: 0.01} {
+		r := runRace(5*absence, sampleEvery, steady(intake))
+		took := r.now.Sub(time.Unix(1e9, 0))
+		if givenUp := 1 - (r.front-50_000)/1000/took.Seconds(); r.position < r.front || givenUp > mostGivenUp {
+			t.Errorf("at %v a second it is %.0f behind after %v, and the cluster has given up %.2f", intake, r.front-r.position, took, givenUp)
+		}
+	}
+}
+
+func TestTheLastOfARegionKeepsItsSlack(t *testing.T) {
+	r := runRace(10*time.Second, sampleEvery, steady(1000))
+	if r.Observe(r.now, []Laggard{r.laggard}, true); !r.Wanted() {
+		t.Error("slack ended once the others were back")
 	}
 }
 

@@ -5,7 +5,14 @@ import (
 	"time"
 )
 
-// Slack follows the validators that are behind, and decides whether the cluster should hold back
+const (
+	// A validator is to be current in catchUpAbsences times its absence, which leaves a margin to the promised five.
+	catchUpAbsences = 4.6
+	// mostSlack keeps goodput at three quarters. leastSlack keeps slack from ending and beginning again by turns.
+	leastSlack, mostSlack = 0.01, 0.22
+)
+
+// Slack follows the validators that are behind, and decides how much the cluster should hold back
 // for one. Once begun, it lasts until that one is current, or has shown that it does not gain.
 type Slack struct {
 	// RestartedAt is when this validator started, if its log had records by then.
@@ -16,10 +23,15 @@ type Slack struct {
 	helped             *catchUp // nil while there is no slack
 	leastLag           uint64
 	gainedAt, notUntil time.Time
+	// usual is the most writes a second that the cluster has been seen to commit, since just before the slack.
+	usual, part float64
 }
 
 // Wanted reports whether the cluster should hold back.
 func (s *Slack) Wanted() bool { return s.helped != nil }
+
+// Part is how much of its usual rate the cluster should give up. It is zero unless slack is Wanted.
+func (s *Slack) Part() float64 { return s.part }
 
 // Rates is how many writes a second a validator that is behind takes in, and by how many its lag falls.
 func (s *Slack) Rates(now time.Time, name string) (intake, gain float64) {
@@ -33,21 +45,39 @@ func (s *Slack) catchUpOf(name string) *catchUp {
 	return &catchUp{}
 }
 
-// Observe takes all the validators that are behind, and whether a current voter is to spare.
+// Observe takes all the validators that are behind, and whether the cluster would survive a further fault without them.
 func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 	var all, needed []*catchUp
 	for _, l := range behind {
 		c := s.catchUpOf(l.Name)
 		if c.Name != l.Name || c.Run != l.Run {
-			c = &catchUp{latest: step{position: l.Position}}
+			c = &catchUp{first: step{at: now, lag: l.Lag}, latest: step{position: l.Position}}
 		}
 		c.observe(now, l)
-		if all = append(all, c); l.Helpable && (!spare || s.straggles(now, c)) {
+		c.needed = c.needed || !spare // so the last of a region is not left behind
+		if all = append(all, c); l.Helpable && (c.needed || s.straggles(now, c)) {
 			needed = append(needed, c)
 		}
 	}
 	s.catchUps = all
 	s.decide(now, needed)
+	s.measureOut(now)
+}
+
+// measureOut finds the least slack by which the helped validator is current in time. An error in
+// the rates shows in its lag, and is made up for in the time that is left.
+func (s *Slack) measureOut(now time.Time) {
+	c := s.helped
+	if c == nil {
+		s.usual, s.part = 0, 0
+		return
+	}
+	intake, gain := c.rates(now)
+	s.usual = max(s.usual, intake-gain, 1)
+	left := catchUpAbsences*float64(c.first.lag)/s.usual - now.Sub(c.first.at).Seconds()
+	if s.part = mostSlack; left > 0 && !c.Stored {
+		s.part = clamp(1-(intake-float64(c.latest.lag)/left)/s.usual, leastSlack, mostSlack)
+	}
 }
 
 // straggles reports whether a validator is worth slack though the cluster can spare it.

@@ -95,13 +95,13 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	p := &n.progress
 	var (
 		behind  []flow.Laggard
-		current int
+		current []string
 		matches map[uint64]uint64
 	)
 	if p.behind(n.applied.Index) {
 		behind = append(behind, flow.Laggard{Name: n.options.Name, Run: n.peers.Self.Run, Position: n.applied.Position, Lag: p.lag(n.applied)})
 	} else if n.votes() {
-		current++
+		current = append(current, n.options.Name)
 	}
 	if n.running() {
 		matches = n.raft.Matches()
@@ -114,10 +114,29 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 				Stored: !p.behind(matches[peer.Pulse.RaftId]), Helpable: !n.peers.Roster().Member(peer.Name).Replica,
 			})
 		case n.peers.Votes(peer.Name, peer.Pulse.RaftId):
-			current++
+			current = append(current, peer.Name)
 		}
 	}
-	p.slack.Observe(now, behind, current > state.Copies(n.State.Cluster(), n.peers.Roster(), nil))
+	p.slack.Observe(now, behind, len(current)-n.mostLostTogether(current) >= state.Copies(n.State.Cluster(), n.peers.Roster(), nil))
+}
+
+// mostLostTogether is how many of some voters one fault can take, of those faults that a whole cluster would survive.
+func (n *Node) mostLostTogether(voters []string) int {
+	roster, most := n.peers.Roster(), 1
+	all, among := map[string]int{}, map[string]int{}
+	for _, m := range roster.GetMembers() {
+		if m.Voter != 0 && m.Region != "" {
+			if all[m.Region]++; slices.Contains(voters, m.Name) {
+				among[m.Region]++
+			}
+		}
+	}
+	for region, count := range among {
+		if roster.Voters()-all[region] >= roster.Majority() {
+			most = max(most, count)
+		}
+	}
+	return most
 }
 
 // describeCatchUp fills in how a validator that is behind is doing.
