@@ -171,6 +171,7 @@ type Message struct {
 	Relayed        *Relayed               `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Missing        *Missing               `protobuf:"bytes,14,opt,name=missing,proto3" json:"missing,omitempty"`
 	Run            *Run                   `protobuf:"bytes,15,opt,name=run,proto3" json:"run,omitempty"`
+	Passed         uint64                 `protobuf:"varint,120,opt,name=passed,proto3" json:"passed,omitempty"` // the end of the receiver's last run that the sender has passed on
 	Beat           *Beat                  `protobuf:"bytes,30,opt,name=beat,proto3" json:"beat,omitempty"`
 	Outboxes       *Outboxes              `protobuf:"bytes,31,opt,name=outboxes,proto3" json:"outboxes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -310,6 +311,13 @@ func (x *Message) GetRun() *Run {
 		return x.Run
 	}
 	return nil
+}
+
+func (x *Message) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
 }
 
 func (x *Message) GetBeat() *Beat {
@@ -2592,7 +2600,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\tweir.wire\x1a\n" +
-	"raft.proto\x1a\fstored.proto\"\x87\x06\n" +
+	"raft.proto\x1a\fstored.proto\"\x9f\x06\n" +
 	"\aMessage\x12#\n" +
 	"\x04raft\x18\x02 \x01(\v2\x0f.raftpb.MessageR\x04raft\x12\x1f\n" +
 	"\vnamed_start\x18- \x01(\x04R\n" +
@@ -2611,7 +2619,8 @@ const file_peer_proto_rawDesc = "" +
 	"thinAppend\x12,\n" +
 	"\arelayed\x18\r \x01(\v2\x12.weir.wire.RelayedR\arelayed\x12,\n" +
 	"\amissing\x18\x0e \x01(\v2\x12.weir.wire.MissingR\amissing\x12 \n" +
-	"\x03run\x18\x0f \x01(\v2\x0e.weir.wire.RunR\x03run\x12#\n" +
+	"\x03run\x18\x0f \x01(\v2\x0e.weir.wire.RunR\x03run\x12\x16\n" +
+	"\x06passed\x18x \x01(\x04R\x06passed\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
 	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\x84\x04\n" +
 	"\bOutboxes\x12\x1a\n" +

@@ -53,7 +53,7 @@ type validator struct {
 	match                     uint64
 	diskRate, queued, written int
 	linkRate, sentBytes       int
-	linkFreeAt                time.Time
+	stalledUntil, linkFreeAt  time.Time
 }
 
 // newCluster takes a letter for each validator's region. From a, b is 10 ms away and any other 30.
@@ -119,7 +119,9 @@ func (c *cluster) run(length time.Duration, rate int) {
 		}
 		delete(c.events, c.now)
 		for _, v := range c.validators {
-			v.step()
+			if c.now.After(v.stalledUntil) {
+				v.step()
+			}
 		}
 		if leader, index := c.leader(), uint64(len(c.entries)+1); rate > 0 {
 			e := []*raftpb.Entry{{Index: &index, Term: new(uint64(term)), Data: entryData[:rate*[]int{1, 1, 7, 2, 4}[index%5]/3]}}
@@ -188,7 +190,7 @@ func (v *validator) Send(peer string, lane wire.Lane, m *wire.Message) {
 	if v.lost(v, to, m) {
 		return
 	}
-	v.after(delay, func() {
+	v.after(max(delay, to.stalledUntil.Sub(v.now)), func() {
 		from := to.table.OnMessage(v.now, v.name, lane, m)
 		if m.Raft != nil {
 			v.onAcknowledged(v, m.Raft.GetIndex())

@@ -24,8 +24,9 @@ const (
 
 // sender is the leader's part, for one term.
 type sender struct {
-	links links
-	log   Log
+	links  links
+	passer *passer
+	log    Log
 
 	term, sent, commit uint64
 	// batches begins with those that have committed, and ends with those that wait to be sent.
@@ -119,8 +120,8 @@ func (s *sender) sendMore(now time.Time) {
 				f.skipped = s.sent
 			}
 		}
-		b.run.Commit, b.sentAt, b.routes = s.commit, now, s.tree.route(now, s.links, audience, bytes)
-		s.links.pass(now, b.run, b.routes)
+		b.run.Commit, b.sentAt, b.routes = s.commit, now, s.tree.route(now, s.passer, audience, bytes)
+		s.passer.pass(now, b.run, b.routes)
 	}
 }
 

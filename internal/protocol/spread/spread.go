@@ -49,6 +49,7 @@ type Layer struct {
 
 	term     uint64
 	sender   *sender // nil unless it leads
+	passer   passer
 	receiver receiver
 	server   server
 }
@@ -57,6 +58,7 @@ type Layer struct {
 func New(table *peers.Table, log Log) *Layer {
 	l := &Layer{links: links{table}, log: log}
 	l.receiver = newReceiver(l.links, log)
+	l.passer = passer{links: l.links, spareBytes: mostResentBytes}
 	l.server = server{links: l.links, log: log, askers: map[string]*asker{}}
 	return l
 }
@@ -75,7 +77,7 @@ func (l *Layer) OnLeaderChange(term uint64) {
 func (l *Layer) Send(now time.Time, entries []*raftpb.Entry) {
 	if l.sender == nil {
 		last := entries[len(entries)-1].GetIndex()
-		l.sender = &sender{links: l.links, log: l.log, term: l.term, sent: last}
+		l.sender = &sender{links: l.links, passer: &l.passer, log: l.log, term: l.term, sent: last}
 		l.sender.advance(now)
 		return
 	}
@@ -84,18 +86,20 @@ func (l *Layer) Send(now time.Time, entries []*raftpb.Entry) {
 
 // Carries reports whether a message is for Receive.
 func Carries(m *wire.Message) bool {
-	return m.Run != nil || m.Missing != nil || m.ThinAppend != nil || m.Relayed != nil
+	return m.Run != nil || m.Passed != 0 || m.Missing != nil || m.ThinAppend != nil || m.Relayed != nil
 }
 
 // Receive takes a message from a trusted peer. It reports whether that shows the leader to be alive.
 func (l *Layer) Receive(now time.Time, from *peers.Peer, m *wire.Message) (heardLeader bool) {
 	switch run := m.Run; {
 	case run != nil:
-		l.links.pass(now, run, run.PassTo)
+		l.passer.relay(now, from.Name, run)
 		if run.Term == l.term {
 			l.receiver.onRun(now, from.Name, run)
 			return !run.Answer
 		}
+	case m.Passed != 0:
+		l.passer.onReceipt(now, from.Name, m.Passed)
 	case m.Missing == nil:
 		l.receiveOld(now, from, m)
 	case l.sender == nil || !l.sender.onMissing(now, from.Name, m.Missing):
@@ -106,7 +110,7 @@ func (l *Layer) Receive(now time.Time, from *peers.Peer, m *wire.Message) (heard
 
 // Advance does what is due. It must be called every few milliseconds.
 func (l *Layer) Advance(now time.Time) {
-	if l.sender != nil {
+	if l.passer.advance(now); l.sender != nil {
 		l.sender.advance(now)
 	} else {
 		l.receiver.advance(now)
@@ -119,19 +123,6 @@ type links struct{ *peers.Table }
 func (l links) send(peer string, m *wire.Message) {
 	if p := l.Named(peer); p != nil && p.Trusted() && (m.Run == nil || Serves(p)) {
 		l.Send(peer, wire.Bulk, m)
-	}
-}
-
-// pass sends a run down some routes, and stands in for any relay that it cannot reach.
-func (l links) pass(now time.Time, run *wire.Run, routes []*wire.Route) {
-	for _, route := range routes {
-		if !l.Reachable(now, l.Named(route.Name)) {
-			l.pass(now, run, route.PassTo)
-			continue
-		}
-		l.send(route.Name, &wire.Message{Run: &wire.Run{
-			Term: run.Term, AfterIndex: run.AfterIndex, AfterTerm: run.AfterTerm, Entries: run.Entries, Commit: run.Commit, PassTo: route.PassTo,
-		}})
 	}
 }
 

@@ -65,6 +65,21 @@ func TestAFaultyRelayIsSoonPassedOver(t *testing.T) {
 	}
 }
 
+// Each follower stalls in its turn, as virtual machines do.
+func TestAStalledRelayCostsNextToNothing(t *testing.T) {
+	for regions, usual := range map[string]float64{"aaaaaaaaa": 5, "aaabbbccc": 14, "aaaccc": 34 + 30} { // a far receipt takes a round trip
+		t.Run(regions, func(t *testing.T) {
+			c := newCluster(t, regions, true)
+			for _, v := range c.validators[1:] {
+				v.stalledUntil = c.now.Add(150 * ms)
+				c.run(time.Second, rushRate)
+			}
+			c.atMost("longest commit", c.wait(1), usual+20)
+			c.atMost("copies between regions", c.copies(c.crossedBytes), 2.05)
+		})
+	}
+}
+
 func TestAFarRegionDelaysNoCommit(t *testing.T) {
 	c := newCluster(t, "aaabbbccc", true)
 	c.cutOff(c.validators[6:]...)

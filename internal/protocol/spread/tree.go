@@ -15,9 +15,7 @@ const (
 	// loadMemory is how many batches those are counted over.
 	loadMemory = 32
 
-	// A follower is silent if another has been heard silentAfter more lately, and is
-	// behind if it takes behindAfter to store what a majority has.
-	silentAfter = 20 * time.Millisecond
+	// A follower makes a poor relay if it takes behindAfter to store what a majority has.
 	behindAfter = 100 * time.Millisecond
 	// A relay is blamed for leastBlame when a follower has had to ask for its entry, and longer if it fails again at once.
 	leastBlame, mostBlame = time.Second, time.Minute
@@ -78,15 +76,10 @@ func (b branch) feed(f *follower) branch {
 	return branch{&f.relay, route}
 }
 
-func (t *tree) route(now time.Time, l links, audience []*follower, bytes int) []*wire.Route {
-	var heardAt time.Time
-	for _, f := range audience {
-		if at := f.peer.HeardAt(); at.After(heardAt) {
-			heardAt = at
-		}
-	}
+func (t *tree) route(now time.Time, p *passer, audience []*follower, bytes int) []*wire.Route {
+	l := p.links
 	unfit := func(f *follower) bool {
-		return heardAt.Sub(f.peer.HeardAt()) > silentAfter || now.Sub(f.awaitedAt) > behindAfter+f.peer.LeastTrip() || l.Lagging(now, f.peer)
+		return !p.usable(now, f.name) || now.Sub(f.awaitedAt) > behindAfter+f.peer.LeastTrip() || l.Lagging(now, f.peer)
 	}
 	home, others := regionsOf(l, audience)
 	root := branch{&t.leader, &wire.Route{}}
