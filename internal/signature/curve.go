@@ -38,7 +38,7 @@ func (p *points) setNegated(keys *[lanes]*[32]byte) (onCurve [lanes]bool) {
 	}
 	// x is a root of u/v. Up to a factor of the root of -1, that is u * (uv)^((p-5)/8).
 	u, v, other, check := &p.e, &p.f, &p.g, &p.h
-	multiply(u, &p.y, &p.y)
+	square(u, &p.y)
 	multiply(v, u, &curveD)
 	subtract(u, u, &one)
 	add(v, v, &one)
@@ -69,10 +69,10 @@ func (p *points) setNegated(keys *[lanes]*[32]byte) (onCurve [lanes]bool) {
 // double leaves t unset.
 func (p *points) double() {
 	add(&p.e, &p.x, &p.y)
-	multiply(&p.x, &p.x, &p.x)
-	multiply(&p.y, &p.y, &p.y)
-	multiply(&p.z, &p.z, &p.z)
-	multiply(&p.e, &p.e, &p.e)
+	square(&p.x, &p.x)
+	square(&p.y, &p.y)
+	square(&p.z, &p.z)
+	square(&p.e, &p.e)
 	add(&p.h, &p.x, &p.y)
 	subtract(&p.g, &p.x, &p.y)
 	add(&p.z, &p.z, &p.z)

@@ -56,7 +56,7 @@ func limbsOf(b []byte) limbs {
 // shiftIn sets out to a^(2^squarings) * b. Only a may be out.
 func shiftIn(out, a *elements, squarings int, b *elements) {
 	for range squarings {
-		multiply(out, a, a)
+		square(out, a)
 		a = out
 	}
 	multiply(out, out, b)

@@ -6,7 +6,7 @@ import "golang.org/x/sys/cpu"
 
 var hasVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
 
-// In all three, out may be a or b.
+// In each, out may be a or b.
 
 //go:noescape
 func add(out, a, b *elements)
@@ -16,3 +16,6 @@ func subtract(out, a, b *elements)
 
 //go:noescape
 func multiply(out, a, b *elements)
+
+//go:noescape
+func square(out, a *elements)

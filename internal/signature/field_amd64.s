@@ -100,6 +100,20 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	VPMULLQ Z31, high, high; \
 	VPADDQ  high, low, low
 
+#define COLUMNS(op) \
+	EACH(op, Z16, Z17, Z18, Z19, Z20); \
+	EACH(op, Z21, Z22, Z23, Z24, Z25)
+
+// REDUCE stores the ten columns. One is under 2^56, so with 19 times another it is under 2^61.
+#define REDUCE \
+	SPLAT(19, Z31); \
+	FOLD(Z21, Z16); \
+	FOLD(Z22, Z17); \
+	FOLD(Z23, Z18); \
+	FOLD(Z24, Z19); \
+	FOLD(Z25, Z20); \
+	CARRY
+
 // func multiply(out, a, b *elements)
 TEXT ·multiply(SB), NOSPLIT, $0-24
 	ARGUMENTS
@@ -107,27 +121,57 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 
 	// Z16 to Z25 are the product's ten columns. A limb's product splits at bit 52,
 	// and a column has 51 bits, so the high half counts twice in the next column.
-	EACH(VPXORQ, Z16, Z17, Z18, Z19, Z20)
-	EACH(VPXORQ, Z21, Z22, Z23, Z24, Z25)
+	COLUMNS(VPXORQ)
 	ROW(VPMADD52HUQ, 0, Z17, Z18, Z19, Z20, Z21)
 	ROW(VPMADD52HUQ, 64, Z18, Z19, Z20, Z21, Z22)
 	ROW(VPMADD52HUQ, 128, Z19, Z20, Z21, Z22, Z23)
 	ROW(VPMADD52HUQ, 192, Z20, Z21, Z22, Z23, Z24)
 	ROW(VPMADD52HUQ, 256, Z21, Z22, Z23, Z24, Z25)
-	EACH(VPADDQ, Z16, Z17, Z18, Z19, Z20)
-	EACH(VPADDQ, Z21, Z22, Z23, Z24, Z25)
+	COLUMNS(VPADDQ)
 	ROW(VPMADD52LUQ, 0, Z16, Z17, Z18, Z19, Z20)
 	ROW(VPMADD52LUQ, 64, Z17, Z18, Z19, Z20, Z21)
 	ROW(VPMADD52LUQ, 128, Z18, Z19, Z20, Z21, Z22)
 	ROW(VPMADD52LUQ, 192, Z19, Z20, Z21, Z22, Z23)
 	ROW(VPMADD52LUQ, 256, Z20, Z21, Z22, Z23, Z24)
+	REDUCE
+	RET
 
-	// A column is under 2^56, so one with 19 times another is under 2^61.
-	SPLAT(19, Z31)
-	FOLD(Z21, Z16)
-	FOLD(Z22, Z17)
-	FOLD(Z23, Z18)
-	FOLD(Z24, Z19)
-	FOLD(Z25, Z20)
-	CARRY
+// PAIRS adds one half of the products of two different limbs of a to seven columns.
+#define PAIRS(half, c1, c2, c3, c4, c5, c6, c7) \
+	half Z26, Z27, c1; \
+	half Z26, Z28, c2; \
+	half Z26, Z29, c3; \
+	half Z26, Z30, c4; \
+	half Z27, Z30, c5; \
+	half Z28, Z30, c6; \
+	half Z29, Z30, c7; \
+	half Z27, Z28, c3; \
+	half Z27, Z29, c4; \
+	half Z28, Z29, c5
+
+// SQUARES does so for the product of each limb and itself, and every second column.
+#define SQUARES(half, c0, c2, c4, c6, c8) \
+	half Z26, Z26, c0; \
+	half Z27, Z27, c2; \
+	half Z28, Z28, c4; \
+	half Z29, Z29, c6; \
+	half Z30, Z30, c8
+
+// func square(out, a *elements)
+TEXT ·square(SB), NOSPLIT, $0-16
+	MOVQ out+0(FP), DI
+	MOVQ a+8(FP), SI
+	LOAD(SI, Z26, Z27, Z28, Z29, Z30)
+
+	// Each pair counts twice, and so does each high half.
+	COLUMNS(VPXORQ)
+	PAIRS(VPMADD52HUQ, Z18, Z19, Z20, Z21, Z22, Z23, Z24)
+	EACH(VPADDQ, Z18, Z19, Z20, Z21, Z22)
+	VPADDQ Z23, Z23, Z23
+	VPADDQ Z24, Z24, Z24
+	PAIRS(VPMADD52LUQ, Z17, Z18, Z19, Z20, Z21, Z22, Z23)
+	SQUARES(VPMADD52HUQ, Z17, Z19, Z21, Z23, Z25)
+	COLUMNS(VPADDQ)
+	SQUARES(VPMADD52LUQ, Z16, Z18, Z20, Z22, Z24)
+	REDUCE
 	RET

@@ -8,3 +8,4 @@ const hasVectors = false
 func add(_, _, _ *elements)      { panic("no vectors") }
 func subtract(_, _, _ *elements) { panic("no vectors") }
 func multiply(_, _, _ *elements) { panic("no vectors") }
+func square(_, _ *elements)      { panic("no vectors") }

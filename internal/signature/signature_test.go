@@ -183,6 +183,7 @@ func TestArithmeticHoldsAtTheLimbsBounds(t *testing.T) {
 			big  func(z, x, y *big.Int) *big.Int
 		}{
 			{"+", add, (*big.Int).Add}, {"-", subtract, (*big.Int).Sub}, {"*", multiply, (*big.Int).Mul},
+			{"squared, not", func(out, a, _ *elements) { square(out, a) }, func(z, x, _ *big.Int) *big.Int { return z.Mul(x, x) }},
 			{"alone, not", func(out, a, _ *elements) { *out = *a }, func(z, x, _ *big.Int) *big.Int { return z.Set(x) }},
 		} {
 			op.ours(&out, &a, &b)
