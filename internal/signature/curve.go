@@ -1,11 +1,6 @@
 package signature
 
-import (
-	"sync"
-
-	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
-)
+import "filippo.io/edwards25519/field"
 
 // The curve's constant d = -121665/121666, twice that, and a square root of -1.
 var curveD, twiceD, rootOfMinusOne = func() (d, twice, root elements) {
@@ -28,6 +23,13 @@ type points struct {
 type addends struct{ sum, difference, twiceZ, twiceDT elements }
 
 func (p *points) setIdentity() { p.x, p.y, p.z, p.t = zero, one, one, zero }
+
+func (p *points) copyLane(lane int, from *points) {
+	p.x.copyLane(lane, &from.x)
+	p.y.copyLane(lane, &from.y)
+	p.z.copyLane(lane, &from.z)
+	p.t.copyLane(lane, &from.t)
+}
 
 // setNegated sets each lane to the negative of the point that its key encodes, and
 // reports whether there is one. Like crypto/ed25519, it takes a y above the prime, and
@@ -81,12 +83,25 @@ func (p *points) double() {
 	p.finish()
 }
 
+// doubleTimes sets t too.
+func (p *points) doubleTimes(times int) {
+	for range times {
+		p.double()
+	}
+	p.setT()
+}
+
 // add needs t, and leaves it unset.
 func (p *points) add(q *addends) {
+	multiply(&p.z, &p.z, &q.twiceZ)
+	p.addScaled(q)
+}
+
+// addScaled takes twiceZ to be 1.
+func (p *points) addScaled(q *addends) {
 	subtract(&p.e, &p.y, &p.x)
 	add(&p.h, &p.y, &p.x)
 	multiply(&p.t, &p.t, &q.twiceDT)
-	multiply(&p.z, &p.z, &q.twiceZ)
 	multiply(&p.x, &p.e, &q.difference)
 	multiply(&p.y, &p.h, &q.sum)
 	subtract(&p.f, &p.z, &p.t)
@@ -128,16 +143,3 @@ func setMultiples(table []addends, p *points) {
 		table[n+i].setWithNegative(&table[n-i], p)
 	}
 }
-
-// baseMultiples is -128 to 128 times the base point, as the four numbers of an addend.
-var baseMultiples = sync.OnceValue(func() (table *[257][4]limbs) {
-	x, y, z, t := edwards25519.NewGeneratorPoint().ExtendedCoordinates()
-	wide := make([]addends, len(table))
-	setMultiples(wide, &points{x: splat(limbsOf(x.Bytes())), y: splat(limbsOf(y.Bytes())), z: splat(limbsOf(z.Bytes())), t: splat(limbsOf(t.Bytes()))})
-	table = new([257][4]limbs)
-	for i := range wide {
-		a := &wide[i]
-		table[i] = [4]limbs{a.sum.reduced(0), a.difference.reduced(0), a.twiceZ.reduced(0), a.twiceDT.reduced(0)}
-	}
-	return table
-})

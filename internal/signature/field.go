@@ -86,3 +86,20 @@ func invert(out, x *elements) {
 	shiftIn(out, out, 2, x)
 	shiftIn(out, out, 1, x)
 }
+
+// invertAll inverts numbers in place, for one inversion and three multiplications each.
+// A zero among them would spoil its lane in all. It uses up as many spare ones.
+func invertAll(numbers, spare []elements) {
+	product := one
+	for i := range numbers {
+		spare[i] = product
+		multiply(&product, &product, &numbers[i])
+	}
+	var inverse elements // of the product of those not yet done
+	invert(&inverse, &product)
+	for i := len(numbers) - 1; i >= 0; i-- {
+		multiply(&spare[i], &spare[i], &inverse)
+		multiply(&inverse, &inverse, &numbers[i])
+		numbers[i] = spare[i]
+	}
+}

@@ -5,6 +5,11 @@
 // Each register holds one limb of eight field elements. Only Z16 to Z31 are used,
 // which spares the VZEROUPPER that the lower registers would need.
 
+#define VECTORS_OR(other) \
+	CMPB ·hasVectors(SB), $0; \
+	JNE  2(PC);               \
+	JMP  other(SB)
+
 #define ARGUMENTS \
 	MOVQ out+0(FP), DI; \
 	MOVQ a+8(FP), SI;   \
@@ -55,6 +60,7 @@
 
 // func add(out, a, b *elements)
 TEXT ·add(SB), NOSPLIT, $0-24
+	VECTORS_OR(·addEach)
 	ARGUMENTS
 	LOAD(SI, Z16, Z17, Z18, Z19, Z20)
 	WITH_B(VPADDQ)
@@ -64,6 +70,7 @@ TEXT ·add(SB), NOSPLIT, $0-24
 
 // func subtract(out, a, b *elements)
 TEXT ·subtract(SB), NOSPLIT, $0-24
+	VECTORS_OR(·subtractEach)
 	ARGUMENTS
 
 	// Twice the prime is added, so that no limb goes below zero.
@@ -116,6 +123,7 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 
 // func multiply(out, a, b *elements)
 TEXT ·multiply(SB), NOSPLIT, $0-24
+	VECTORS_OR(·multiplyEach)
 	ARGUMENTS
 	LOAD(SI, Z26, Z27, Z28, Z29, Z30)
 
@@ -159,6 +167,7 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 
 // func square(out, a *elements)
 TEXT ·square(SB), NOSPLIT, $0-16
+	VECTORS_OR(·squareEach)
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), SI
 	LOAD(SI, Z26, Z27, Z28, Z29, Z30)
@@ -174,4 +183,47 @@ TEXT ·square(SB), NOSPLIT, $0-16
 	COLUMNS(VPADDQ)
 	SQUARES(VPMADD52LUQ, Z16, Z18, Z20, Z22, Z24)
 	REDUCE
+	RET
+
+// TWO_LANES loads two numbers, and leaves their even limbs side by side in one register, and their odd ones in another.
+#define TWO_LANES(at, even, odd) \
+	MOVQ        at(SI), AX;     \
+	MOVQ        (at+8)(SI), DX; \
+	VMOVDQU64.Z (AX), K1, Z30;  \
+	VMOVDQU64.Z (DX), K1, Z31;  \
+	VPUNPCKLQDQ Z31, Z30, even; \
+	VPUNPCKHQDQ Z31, Z30, odd
+
+// Of a register's four pairs of limbs, these take the first and third, or the others, of a and then of b.
+#define EVEN_PAIRS(a, b, to) VSHUFI64X2 $0x88, b, a, to
+#define ODD_PAIRS(a, b, to) VSHUFI64X2 $0xdd, b, a, to
+
+#define LIMB(pick, a, b, at) \
+	pick(a, b, Z30); \
+	VMOVDQU64 Z30, at(DI)
+
+// func gather(out *elements, from *[lanes]*limbs)
+TEXT ·gather(SB), NOSPLIT, $0-16
+	VECTORS_OR(·gatherEach)
+	MOVQ  out+0(FP), DI
+	MOVQ  from+8(FP), SI
+	MOVQ  $0x1f, AX
+	KMOVB AX, K1
+	TWO_LANES(0, Z16, Z20)
+	TWO_LANES(16, Z17, Z21)
+	TWO_LANES(32, Z18, Z22)
+	TWO_LANES(48, Z19, Z23)
+	EVEN_PAIRS(Z16, Z17, Z24) // limbs 0 and 4
+	EVEN_PAIRS(Z18, Z19, Z25)
+	ODD_PAIRS(Z16, Z17, Z26)  // limb 2
+	ODD_PAIRS(Z18, Z19, Z27)
+	EVEN_PAIRS(Z20, Z21, Z16) // limb 1
+	EVEN_PAIRS(Z22, Z23, Z17)
+	ODD_PAIRS(Z20, Z21, Z18)  // limb 3
+	ODD_PAIRS(Z22, Z23, Z19)
+	LIMB(EVEN_PAIRS, Z24, Z25, 0)
+	LIMB(EVEN_PAIRS, Z16, Z17, 64)
+	LIMB(EVEN_PAIRS, Z26, Z27, 128)
+	LIMB(EVEN_PAIRS, Z18, Z19, 192)
+	LIMB(ODD_PAIRS, Z24, Z25, 256)
 	RET

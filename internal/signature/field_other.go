@@ -2,10 +2,10 @@
 
 package signature
 
-// With no vectors, package crypto/ed25519 does every check, and the rest is never called.
-const hasVectors = false
+var hasVectors = false
 
-func add(_, _, _ *elements)      { panic("no vectors") }
-func subtract(_, _, _ *elements) { panic("no vectors") }
-func multiply(_, _, _ *elements) { panic("no vectors") }
-func square(_, _ *elements)      { panic("no vectors") }
+func add(out, a, b *elements)                   { addEach(out, a, b) }
+func subtract(out, a, b *elements)              { subtractEach(out, a, b) }
+func multiply(out, a, b *elements)              { multiplyEach(out, a, b) }
+func square(out, a *elements)                   { squareEach(out, a) }
+func gather(out *elements, from *[lanes]*limbs) { gatherEach(out, from) }

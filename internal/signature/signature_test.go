@@ -79,8 +79,10 @@ func (f *forger) point() (*edwards25519.Scalar, []byte) {
 	return edwards25519.NewScalar(), encoding
 }
 
-func (f *forger) claim() *Claim {
-	a, key := f.point()
+func (f *forger) claim() *Claim { return f.claimBy(f.point()) }
+
+func (f *forger) claimBy(a *edwards25519.Scalar, key []byte) *Claim {
+	key = slices.Clone(key)
 	r, commitment := f.point()
 	message := f.bytes(f.IntN(300))
 	digest := sha512.Sum512(slices.Concat(commitment, key, message))
@@ -120,18 +122,77 @@ func compare(t *testing.T, claims []*Claim) (genuine int) {
 	return genuine
 }
 
-func TestEveryVerdictIsTheStandardLibrarys(t *testing.T) {
+// eachWay runs a test on the vectors, if this processor has them, and without.
+func eachWay(t *testing.T, test func(*testing.T)) {
+	t.Run("as built", test)
+	if hasVectors {
+		hasVectors = false
+		defer func() { hasVectors = true }()
+		t.Run("without vectors", test)
+	}
+}
+
+func TestEveryVerdictIsTheStandardLibrarys(t *testing.T) { eachWay(t, testVerdicts) }
+
+func testVerdicts(t *testing.T) {
 	f := newForger(1)
-	var all, genuine int
-	for range *rounds {
-		claims := make([]*Claim, 1+f.IntN(20))
+	var secrets [4]*edwards25519.Scalar
+	var keys [len(secrets)][]byte
+	var all, genuine, tabled int
+	for round := range *rounds {
+		if at := round / 8 % len(keys); round%8 == 0 {
+			secrets[at], keys[at] = f.point()
+			if _, err := new(edwards25519.Point).SetBytes(keys[at]); err == nil {
+				busy.add((*[32]byte)(keys[at]))
+			}
+		}
+		claims, busyPart := make([]*Claim, 1+f.IntN(1+f.IntN(100))), f.Float64()*1.5-0.25
 		for i := range claims {
-			claims[i] = f.claim()
+			if at := f.IntN(len(keys)); keys[at] != nil && f.Float64() < busyPart {
+				claims[i] = f.claimBy(secrets[at], keys[at])
+			} else {
+				claims[i] = f.claim()
+			}
+			if busy.current()[*claims[i].Key] != nil {
+				tabled++
+			}
 		}
 		all, genuine = all+len(claims), genuine+compare(t, claims)
 	}
-	if t.Logf("%d of %d are genuine, checked %d at a time", genuine, all, Together()); genuine < all/5 || genuine > all*4/5 {
-		t.Error("one verdict is too rare for the test to show much")
+	if t.Logf("of %d, %d are genuine and %d have tables", all, genuine, tabled); min(genuine, tabled) < all/5 || max(genuine, tabled) > all*4/5 {
+		t.Error("one kind is too rare for the test to show much")
+	}
+}
+
+func TestOnlyGenuineSignaturesEarnATable(t *testing.T) {
+	c := honest(1)[0]
+	forged := &Claim{Key: c.Key, Signature: c.Signature}
+	busy = busyKeys{}
+	if Check(slices.Repeat([]*Claim{forged}, checksForATable)); len(busy.current()) != 0 {
+		t.Fatal("forgeries earned a table")
+	}
+	if Check(slices.Repeat([]*Claim{c}, checksForATable)); busy.current()[*c.Key] == nil {
+		t.Fatal("a busy key has no table")
+	}
+	for _, other := range honest(mostTables + 1) {
+		busy.add(other.Key)
+	}
+	if tables := busy.current(); len(tables) != mostTables || tables[*c.Key] != nil {
+		t.Fatalf("the oldest table did not make room, and there are %d", len(tables))
+	}
+}
+
+// A key that is not on the curve could leave a z of zero, and passes share an inversion.
+func TestAFailedClaimCannotSpoilAnotherPass(t *testing.T) {
+	w, claims := workspaces.New().(*workspace), honest(2*lanes)
+	w.sumByDoubling(1, claims[lanes:])
+	w.sum.z = zero
+	w.keepSum(0, claims[:lanes])
+	w.compareSums(claims)
+	for i, c := range claims {
+		if c.Genuine != (i >= lanes) {
+			t.Errorf("claim %d is called %t", i, c.Genuine)
+		}
 	}
 }
 
@@ -149,10 +210,9 @@ func FuzzCheck(f *testing.F) {
 }
 
 // Signatures almost never bring a limb to its bounds, where a lost carry would show.
-func TestArithmeticHoldsAtTheLimbsBounds(t *testing.T) {
-	if !hasVectors {
-		t.Skip("this processor does not run the vector code")
-	}
+func TestArithmeticHoldsAtTheLimbsBounds(t *testing.T) { eachWay(t, testBounds) }
+
+func testBounds(t *testing.T) {
 	const most = 1<<limbBits + 1<<15 - 1
 	random := rand.New(rand.NewPCG(3, 0))
 	edges := []uint64{0, 1, 18, 19, limbMask - 19, limbMask - 18, limbMask - 1, limbMask, limbMask, limbMask, limbMask + 1, most, most}
@@ -197,27 +257,37 @@ func TestArithmeticHoldsAtTheLimbsBounds(t *testing.T) {
 	}
 }
 
-func honest(count int) (claims []*Claim) {
+func honest(count int) []*Claim { return signedBy(count, count) }
+
+func signedBy(keys, count int) (claims []*Claim) {
 	for i := range count {
-		key, message := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, 32)), bytes.Repeat([]byte{byte(i)}, 220)
+		key, message := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", i%keys)), fmt.Appendf(nil, "%220d", i)
 		claims = append(claims, &Claim{Key: (*[32]byte)(key[32:]), Body: message, Signature: ed25519.Sign(key, message)})
 	}
 	return claims
 }
 
-// BenchmarkCheck's group of one is crypto/ed25519.
+// BenchmarkCheck's group of one is crypto/ed25519, unless the key is busy.
 func BenchmarkCheck(b *testing.B) {
-	for _, together := range []int{1, 2, 4, lanes} {
-		b.Run(fmt.Sprint(together), func(b *testing.B) {
-			claims, at := honest(256), 0
-			for b.Loop() {
-				Check(claims[at : at+together])
-				if !claims[at].Genuine {
-					b.Fatal("an honest claim failed")
+	for _, keys := range []int{4096, 2} {
+		claims := signedBy(keys, 4096)
+		for _, together := range []int{1, 2, 4, lanes, mostPasses * lanes} {
+			b.Run(fmt.Sprintf("%d keys/%d", keys, together), func(b *testing.B) {
+				for at := 0; b.Loop(); at = (at + together) % len(claims) {
+					Check(claims[at : at+together])
+					if !claims[at].Genuine {
+						b.Fatal("an honest claim failed")
+					}
 				}
-				at = (at + together) % len(claims)
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*together), "ns/signature")
-		})
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*together), "ns/signature")
+			})
+		}
+	}
+}
+
+func BenchmarkNewTable(b *testing.B) {
+	key := honest(1)[0].Key
+	for b.Loop() {
+		newNegatedTable(key, keyBits)
 	}
 }
