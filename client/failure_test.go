@@ -208,3 +208,23 @@ func TestAFirstCallWithLittleTimeGetsPastAPausedValidator(t *testing.T) {
 		}
 	})
 }
+
+// neverReads answers who it is, and nothing else.
+type neverReads struct{ client.Transport }
+
+func (neverReads) Read(ctx context.Context, _ client.Query) (api.Page, uint64, error) {
+	<-ctx.Done()
+	return api.Page{}, 0, ctx.Err()
+}
+
+// The command line learns in this way that a command may have taken effect.
+func TestOnFailureHearsOfEachAttemptThatTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heard atomic.Int64
+		mute := neverReads{newFake()}
+		c, _ := connect(t, client.Config{Transports: []client.Transport{mute, mute}, OnFailure: func(error) { heard.Add(1) }})
+		if _, err := c.Read(t.Context(), client.Query{}); !errors.Is(err, context.DeadlineExceeded) || heard.Load() != 2 {
+			t.Errorf("it heard of %d failures before %v", heard.Load(), err)
+		}
+	})
+}

@@ -90,16 +90,16 @@ func (s *Set[T]) pick(spread bool, tried []*member[T]) (Turn[T], bool) {
 
 // Begin returns the context for one request, which ends with ErrSilent if the endpoint falls silent.
 // The caller owes one call of end, with whether the request ended before any context did.
-func (t Turn[T]) Begin(ctx context.Context) (_ context.Context, end func(answered bool)) {
+func (t Turn[T]) Begin(caller context.Context) (_ context.Context, end func(answered bool)) {
 	s, m, began := t.set, t.member, time.Now()
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(caller)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m.open[&cancel], m.owedSince = struct{}{}, cmp.Or(m.owedSince, began)
 	s.startWatch()
 	return ctx, func(answered bool) {
 		cancel(nil)
-		if t.end(&cancel, began, answered) {
+		if t.end(&cancel, began, answered) && caller.Err() != nil {
 			t.Leave(nil) // they may have been tails of an idle log
 		}
 	}

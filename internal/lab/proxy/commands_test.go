@@ -4,6 +4,8 @@ package proxy
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -172,5 +174,39 @@ func TestTailsLeaveRoomForOtherRequests(t *testing.T) {
 				ask(t, p, path, "")
 			}
 		})
+	}
+}
+
+func TestHAProxyRefusesWithAHintOnceItsPoolIsFull(t *testing.T) {
+	const pool = 512
+	for _, kind := range installed(t, HAProxy) {
+		release := make(chan struct{})
+		upstream := newFake(t, func(w http.ResponseWriter, r *http.Request) {
+			<-release
+			echo(w, r)
+		})
+		p := start(t, Options{Kind: kind, Upstreams: []string{upstream.address}, Threads: 1})
+		var held sync.WaitGroup
+		for range pool {
+			held.Go(func() { expectEcho(t, p.Addr(), "held") })
+		}
+		servicetest.Eventually(t, "the pool is full", func() bool { return upstream.requests.Load() == pool })
+		for mark, want := range map[string]api.Outcome{"": api.Refused, "resent": api.Unknown} {
+			request, _ := http.NewRequest(http.MethodPost, "http://"+p.Addr()+api.PathWrites, strings.NewReader("one more"))
+			request.Header.Set(api.HeaderProxy, mark)
+			var got api.Result
+			response, err := http.DefaultClient.Do(request)
+			if err == nil {
+				err = errors.Join(json.NewDecoder(response.Body).Decode(&got), response.Body.Close())
+			}
+			if err != nil || got.Outcome != want || got.RetryAfterMS == 0 || response.StatusCode != got.Reason.HTTPStatus() {
+				t.Errorf("with the mark %q, a write got %+v, %v", mark, got, err)
+			}
+		}
+		close(release)
+		held.Wait()
+		if expectEcho(t, p.Addr(), "later"); upstream.requests.Load() != pool+1 {
+			t.Errorf("the upstream got %d writes", upstream.requests.Load())
+		}
 	}
 }
