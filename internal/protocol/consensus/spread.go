@@ -91,7 +91,7 @@ func (l spreadLog) matched() uint64 {
 
 func (l spreadLog) Standing() spread.Standing {
 	s := spread.Standing{
-		Term: l.term, Commit: l.commit, Matched: record.Mark{Index: l.matched(), Term: l.last.Term},
+		Term: l.term, Commit: l.commit, Base: l.storage.base.Index, Matched: record.Mark{Index: l.matched(), Term: l.last.Term},
 		Full: l.Writer.queuedBytes >= maxQueuedBytes || l.applyingLags(), Idle: l.Writer.Idle(),
 	}
 	if s.Matched.Index != l.last.Index {

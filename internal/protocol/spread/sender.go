@@ -81,7 +81,8 @@ func (s *sender) add(now time.Time, entries []*raftpb.Entry) {
 }
 
 func (s *sender) advance(now time.Time) {
-	s.commit = s.log.Standing().Commit
+	standing := s.log.Standing()
+	s.commit = standing.Commit
 	for _, f := range s.followers {
 		f.peer = nil
 	}
@@ -100,7 +101,7 @@ func (s *sender) advance(now time.Time) {
 		s.tell(now, f)
 	}
 	for len(s.batches) > 0 && endOf(s.batches[0].run) <= min(s.commit, s.sent) &&
-		(s.sentBytes-s.batches[0].offset > keptBytes || now.Sub(s.batches[0].sentAt) > keptFor) {
+		(s.sentBytes-s.batches[0].offset > keptBytes || now.Sub(s.batches[0].sentAt) > keptFor || s.batches[0].run.AfterIndex < standing.Base) {
 		s.batches[0], s.batches = nil, s.batches[1:]
 	}
 }

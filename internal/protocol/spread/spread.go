@@ -33,7 +33,8 @@ type Log interface {
 
 // Standing is a Log at one moment.
 type Standing struct {
-	Term, Commit uint64
+	// The log holds the entries after Base.
+	Term, Commit, Base uint64
 	// Leader is nil unless it follows one.
 	Leader *peers.Peer
 	// Matched is the last entry that is known to be the leader's too.
