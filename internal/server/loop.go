@@ -28,8 +28,9 @@ type linkEvent = transport.Event[*wire.Message]
 
 // loop is the goroutine that owns the node, and the node's host.Host.
 type loop struct {
-	node  *node.Node
-	links *transport.Transport[*wire.Message]
+	node    *node.Node
+	links   *transport.Transport[*wire.Message]
+	ingress ingressRunner
 
 	events  chan linkEvent
 	calls   chan func()
@@ -54,6 +55,7 @@ func newLoop() *loop {
 		events: make(chan linkEvent, queuedEvents), calls: make(chan func(), queuedEvents),
 		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
+	l.ingress.wakeUp = make(chan struct{}, 1)
 	l.started, l.recalled = time.Now(), make(chan struct{})
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
 	for worker, count := range []int{
@@ -121,7 +123,7 @@ func ask[T any](ctx context.Context, l *loop, start func(answer func(T))) (value
 // run drives the node until it fails, or has drained after ctx ends.
 func (l *loop) run(ctx context.Context) error {
 	defer l.stop()
-	defer l.node.Ingress.Close()
+	defer l.ingress.start(l.node)()
 	timer := time.NewTimer(0)
 	var due time.Time
 	recalled := sync.OnceFunc(func() { close(l.recalled) })

@@ -35,6 +35,7 @@ func (v *validator) Status() api.Status {
 	if !ok {
 		return api.Status{Info: v.Info(), Waiting: "it is stopping"}
 	}
+	status.Ingress = v.node.Ingress.Status()
 	status.Archive, status.KeysSuspended = v.archiveStatus(), v.node.State.Cluster().GetKeysSuspended()
 	return status
 }

@@ -86,7 +86,7 @@ func foundedAlone(t *testing.T) *validator {
 	var err error
 	v.node, err = node.Open(node.Options{
 		Name: "v1", Seeds: map[string]string{"v1": "127.0.0.1:1"}, FoundingTokenSHA256: make([]byte, sha256.Size),
-		Disk: memdisk.New(), SpareBytes: 1 << 20, Host: soleHost{v.loop}, Wake: v.wake,
+		Disk: memdisk.New(), SpareBytes: 1 << 20, Host: soleHost{v.loop}, Wake: v.wake, WakeIngress: v.ingress.wake,
 		Now: time.Now, Random: secureRandom(), Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {

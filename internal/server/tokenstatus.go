@@ -12,9 +12,10 @@ func (v *validator) ShortStatus() (short api.Status, only bool) {
 	if v.mayRead() == nil {
 		return api.Status{}, false
 	}
+	ingress := v.node.Ingress.Status()
 	short, ok := ask(context.Background(), v.loop, func(answer func(api.Status)) {
 		status := v.node.Status()
-		status.Waiting = v.node.WithoutErrors(status.Waiting)
+		status.Ingress, status.Waiting = ingress, v.node.WithoutErrors(status.Waiting)
 		answer(shorten(&status))
 	})
 	if !ok {

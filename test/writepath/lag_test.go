@@ -57,8 +57,7 @@ func (w *world) settle() {
 		}
 		settled := w.sequencer.Drained() && w.applied == uint64(len(w.entries))
 		for _, in := range w.ingresses {
-			status, _ := in.Status()
-			settled = settled && in.Ready() && status.Backlog == 0
+			settled = settled && in.Ready() && in.Status().Backlog == 0
 		}
 		if settled && !slices.ContainsFunc(w.requests, func(r *request) bool { return !r.answered }) {
 			return

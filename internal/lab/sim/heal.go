@@ -162,6 +162,7 @@ func (w *world) awaitService(group func() []*machine) {
 
 func (p *process) undrained() string {
 	s := p.node.Status()
+	s.Ingress = p.node.Ingress.Status()
 	ceiling := state.Ceiling(p.ledger.state.Cluster()).Writes
 	switch {
 	case !s.Ready:

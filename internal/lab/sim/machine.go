@@ -78,6 +78,9 @@ type process struct {
 	origin    time.Time // of its clock
 	dead      bool
 
+	ingressWoken bool
+	ingressDue   time.Time
+
 	turnAt      time.Duration
 	pausedUntil time.Duration
 	backlog     []func() // what came during a pause
@@ -125,7 +128,7 @@ func (m *machine) start() {
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
-		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, Refresh: p.refresh, Marker: m.marker, TrustOwnDisk: m.plan.trustOwnDisk,
+		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, TrustOwnDisk: m.plan.trustOwnDisk,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
 		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes,
 		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed, WatchClients: time.Second,
@@ -251,11 +254,11 @@ func (p *process) turn() {
 		p.failf("%s stopped: %v", p, err)
 	case err != nil:
 		p.reach("exit on a disk failure")
-		p.node.Ingress.Close()
+		p.node.CloseIngress()
 		p.exit(err)
 	case p.node.Drained():
 		p.reach("graceful stop")
-		p.node.Ingress.Close()
+		p.node.CloseIngress()
 		if len(p.workers.tasks) == 0 {
 			err = p.node.Close()
 		}

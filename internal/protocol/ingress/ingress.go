@@ -21,23 +21,23 @@ type Options struct {
 	State  *state.State
 	Random *rand.Rand // the ingress's own
 	Now    func() time.Time
-	// Send is called on the loop.
+	// Send must not block.
 	Send func(peer string, lane wire.Lane, m *wire.Message)
-	// Wake asks the loop to call Advance soon. It must not block.
+	// Wake asks for a call of Advance soon. It must not block.
 	Wake func()
 	// Refresh waits briefly until the state is known to be current, and reports
 	// whether it is. Submit calls it before it says that a gateway or key is unknown.
 	Refresh func() bool
 	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
 	RunChecks func(claims []*signature.Claim, hasTurn bool) (fullness float64)
-	// OnOutboxReport is called on the loop, with the time at which the report came.
+	// OnOutboxReport must not block. It is given the time at which the report came.
 	OnOutboxReport func(at time.Time, gateway uint32, report api.OutboxReport)
 	// CoreWait is how long requests are waiting for a core before Submit. Nil means never.
 	CoreWait func() time.Duration
 }
 
-// Ingress is shared between the goroutines that call Submit and the
-// validator's loop, which calls the rest.
+// Ingress is shared between the goroutines that call Submit or Committed,
+// and one of its own, which calls the rest. They all take its lock, so the validator's loop calls none.
 type Ingress struct {
 	Options
 
@@ -115,17 +115,3 @@ func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 }
 
 func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(bytes) / g.Weight) }
-
-// Ready reports whether there is a session, in a cluster that awaits no rejoins after a recovery.
-func (in *Ingress) Ready() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.session != nil && !in.refusing && in.session.grant.Stop != string(api.CatchingUp)
-}
-
-// Limiting reports whether the cluster is holding gateways to their shares.
-func (in *Ingress) Limiting() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.session != nil && in.gate.Limiting()
-}

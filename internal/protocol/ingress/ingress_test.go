@@ -168,7 +168,7 @@ func TestADeadSessionLeavesOnlyForwardedWritesInDoubt(t *testing.T) {
 	r.give()
 	want(t, forwarded, api.Unknown, api.LeaderLost)
 	want(t, unsent, api.Refused, api.NoLeader)
-	if status, _ := r.Status(); status.Backlog != 0 || status.Unresolved != 1 {
+	if status := r.Status(); status.Backlog != 0 || status.Unresolved != 1 {
 		t.Fatalf("got %+v", status)
 	}
 }
@@ -231,7 +231,7 @@ func FuzzGrant(f *testing.F) {
 				unanswered++
 			}
 		}
-		if status, _ := r.Status(); status.Backlog != unanswered {
+		if status := r.Status(); status.Backlog != unanswered {
 			t.Fatalf("%d writes are unanswered, and the backlog is %d", unanswered, status.Backlog)
 		}
 	})

@@ -12,8 +12,6 @@ import (
 const (
 	// maxSettledSlots bounds the slots kept behind one write that the leader never settles.
 	maxSettledSlots = 1 << 20
-	// grantMemory is how long a grant still says something of the cluster's load.
-	grantMemory = 10 * time.Second
 )
 
 // Leader is the validator that leads a term. The zero value is none.
@@ -132,17 +130,6 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	in.lastGrant, in.lastGrantAt = grant, now
 }
 
-// RecentGrant returns the last grant of any session, or nil if it is old. A new
-// leader starts its flow control from it, so a rush does not begin anew.
-func (in *Ingress) RecentGrant(now time.Time) *wire.Grant {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if now.Sub(in.lastGrantAt) > grantMemory {
-		return nil
-	}
-	return in.lastGrant
-}
-
 // OnClose ends the session at the leader's word.
 func (in *Ingress) OnClose(id uint64) {
 	in.mu.Lock()
@@ -190,13 +177,6 @@ func (in *Ingress) end() {
 		result.Scope = in.refusalScope
 		in.answer(w, result)
 	}
-}
-
-// Idle reports whether no write is waiting for its answer.
-func (in *Ingress) Idle() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.session == nil || in.session.held.Writes == 0
 }
 
 // Close answers what is waiting, when the validator stops.

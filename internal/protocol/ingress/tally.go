@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // tally counts outcomes, since none is ever logged.
@@ -74,8 +75,8 @@ func (m *mostRefused) age(now time.Time) {
 	*m = mostRefused{since: now, last: top[:min(len(top), refusedShown)]}
 }
 
-// Status reports on this ingress, and on the cluster as the leader last told it.
-func (in *Ingress) Status() (api.IngressStatus, api.FlowStatus) {
+// Status reports on this ingress.
+func (in *Ingress) Status() api.IngressStatus {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	t := &in.tally
@@ -91,17 +92,22 @@ func (in *Ingress) Status() (api.IngressStatus, api.FlowStatus) {
 	}
 	s := in.session
 	if s == nil {
-		return status, api.FlowStatus{}
+		return status
 	}
 	grant, backlog := s.grant, s.backlog()
 	status.Backlog, status.BacklogBytes = backlog.Writes, backlog.Bytes
 	status.Ceiling, status.CeilingBytes = grant.Ceiling.GetWrites(), grant.Ceiling.GetBytes()
 	status.CreditBytes = max(grant.CreditBytes-s.held.Bytes, 0)
+	return status
+}
+
+// flowStatus is the cluster as the leader has described it.
+func flowStatus(grant *wire.Grant) api.FlowStatus {
 	fairRate := grant.FairRate
 	if grant.Lull {
 		fairRate = 0
 	}
-	return status, api.FlowStatus{
+	return api.FlowStatus{
 		Stopped: api.Reason(grant.Stop), OverCapacity: fairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: fairRate,
 		CommitsPerSecond: float64(grant.CommitRate), CommitDelayMS: float64(grant.CommitDelayMicros) / 1000,
 		Backlog: grant.Backlog.GetWrites(), BacklogBytes: grant.Backlog.GetBytes(), Slack: grant.Slack,

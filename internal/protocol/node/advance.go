@@ -22,6 +22,7 @@ func (n *Node) Advance() (next time.Time) {
 		n.tick(now)
 	}
 	n.startUp(now)
+	n.hearIngress()
 	for again := true; again; again = len(n.loopback) > 0 {
 		messages := n.loopback
 		n.loopback = nil
@@ -33,8 +34,8 @@ func (n *Node) Advance() (next time.Time) {
 		}
 		n.showProof()
 		next = earliest(n.tickedAt.Add(tick), n.lead(now))
-		next = earliest(next, n.Ingress.Advance(now, n.situation()))
 	}
+	n.tellSituation()
 	next = earliest(next, n.writer.Advance(n.holdEntries))
 	n.publish()
 	n.sendPulses(now)
@@ -49,6 +50,7 @@ func (n *Node) tick(now time.Time) {
 		}
 	}
 	n.tickedAt = now
+	n.options.WakeIngress()
 	n.peers.Tend(now)
 	n.clock.tend(now, n.running() && n.raft.CaughtUp(), n.knownLeader().Name != "")
 	n.retention.Tend(now, n.applied, n.writer.Durable().Commit, !n.running())

@@ -26,7 +26,7 @@ func (n *Node) ArchiveView() *ArchiveView {
 		return nil
 	}
 	view := &ArchiveView{
-		Holdings: n.holdings(), Snapshot: n.State.Snapshot(), Commanded: n.State.Commanded(), Limiting: n.Ingress.Limiting(), Leader: n.knownLeader().Name,
+		Holdings: n.holdings(), Snapshot: n.State.Snapshot(), Commanded: n.State.Commanded(), Limiting: n.ingressView().Limiting, Leader: n.knownLeader().Name,
 	}
 	if view.Trim, _ = n.retention.TrimPoint(); view.Trim.Index > n.applied.Index {
 		return nil

@@ -55,7 +55,7 @@ func (n *Node) watchLink(now time.Time) {
 	behind := n.progress.behind(n.applied.Index)
 	// If the leader has stopped, every follower's lag grows.
 	leaderLives := n.peers.Reachable(now, peer) || behind
-	commitDelay := time.Duration(n.Ingress.RecentGrant(now).GetCommitDelayMicros()) * time.Microsecond
+	commitDelay := time.Duration(n.ingressView().RecentGrant(now).GetCommitDelayMicros()) * time.Microsecond
 	if peer != nil {
 		lag -= n.peers.Distance(peer) // a far validator is not congested
 	}

@@ -47,7 +47,7 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 			span, agreed := n.clock.Read(now)
 			return span.Earliest, agreed
 		},
-		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.Ingress.RecentGrant(now),
+		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.ingressView().RecentGrant(now),
 		FirstDelay: firstDelay, Distances: n.peers, SyncGap: n.writer.Gap,
 	})
 }

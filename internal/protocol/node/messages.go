@@ -20,7 +20,7 @@ func (n *Node) OnLinkDown(peer string) {
 		n.raft.OnLinkDown(p.Pulse.GetRaftId())
 	}
 	n.peers.OnLinkDown(peer)
-	n.Ingress.OnLinkDown(peer)
+	n.tellIngress(func() { n.Ingress.OnLinkDown(peer) })
 	if n.leading != nil {
 		n.leading.OnLinkDown(peer)
 	}
@@ -65,9 +65,9 @@ func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 	case (len(m.Grant.GetReceipts()) > 0 || m.CommandAnswer != nil) && !n.mayAcknowledge():
 		return
 	case m.Grant != nil:
-		n.Ingress.OnGrant(now, from, m.Grant)
+		n.tellIngress(func() { n.Ingress.OnGrant(n.options.Now(), from, m.Grant) })
 	case m.Close != nil:
-		n.Ingress.OnClose(m.Close.Session)
+		n.tellIngress(func() { n.Ingress.OnClose(m.Close.Session) })
 	case m.CommandRequest != nil && n.leading == nil:
 		n.send(from, wire.Control, leader.NotLeading(m.CommandRequest))
 	case m.CommandAnswer != nil:

@@ -71,8 +71,10 @@ type Options struct {
 	// Random makes identities and keys too, so a server's must be unpredictable.
 	Random *rand.Rand
 	Log    *slog.Logger
-	// Wake, Refresh, RunChecks and CoreWait are the ingress's.
-	Wake      func()
+	// Wake asks for a call of Advance soon, and WakeIngress for one of AdvanceIngress.
+	// Any goroutine may call them, and they must not block.
+	Wake, WakeIngress func()
+	// Refresh, RunChecks and CoreWait are the ingress's.
 	Refresh   func() bool
 	RunChecks func(claims []*signature.Claim, hasTurn bool) (fullness float64)
 	CoreWait  func() time.Duration
@@ -98,8 +100,8 @@ type Options struct {
 	WatchClients time.Duration
 }
 
-// Node is driven by one goroutine, its loop. Ingress.Submit, the Reader and
-// what the State allows may be used from any.
+// Node is driven by one goroutine, its loop, and its ingress by another.
+// Ingress.Submit, the Reader and what the State allows may be used from any.
 type Node struct {
 	Ingress *ingress.Ingress
 	Reader  *reader.Reader
@@ -118,6 +120,7 @@ type Node struct {
 	// remains is set if the folder had no usable checkpoint, but held what is left of a log.
 	remains bool
 
+	exchange   exchange
 	identity   identity
 	lineage    lineage
 	forks      forks
@@ -198,10 +201,12 @@ func Open(o Options) (*Node, error) {
 	n.retention.Trimmed = min(found.Trimmed, log.Base().Index)
 	n.transfers.KnowTrim(n.retention.Trimmed)
 	n.Ingress = ingress.New(ingress.Options{
-		State: n.State, Now: o.Now, Send: n.send, Wake: o.Wake, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
-		OnOutboxReport: n.outboxes.Take,
+		State: n.State, Now: o.Now, Send: n.sendForIngress, Wake: o.WakeIngress, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
+		OnOutboxReport: n.takeOutboxReport,
 		Random:         rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})
+	n.exchange.view.Store(&ingress.View{})
+	n.exchange.heard = ingress.Situation{Reason: api.CatchingUp, Scope: api.ScopeValidator}
 
 	err = n.loadIdentity(found)
 	if err == nil {

@@ -100,7 +100,7 @@ func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 func (r *rig) start(o Options) {
 	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
 	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
-	o.Marker = &r.marker
+	o.Marker, o.WakeIngress = &r.marker, func() {}
 	o.FoundingTokenSHA256 = make([]byte, sha256.Size)
 	o.RunChecks = func(claims []*signature.Claim, _ bool) (fullness float64) {
 		signature.Check(claims)
@@ -132,7 +132,9 @@ func (r *rig) must(err error) {
 // turn advances the node by a tick, and runs the jobs that it asks for.
 func (r *rig) turn() {
 	r.now = r.now.Add(tick)
+	r.AdvanceIngress()
 	r.Advance()
+	r.AdvanceIngress()
 	for len(r.jobs) > 0 {
 		job := r.jobs[0]
 		if r.jobs = r.jobs[1:]; job != nil {

@@ -19,8 +19,8 @@ func (n *Node) tendOutboxes(now time.Time) {
 	n.outboxes.Inquiries.Finish(now)
 	n.copyReports(now)
 	if n.outboxes.Due(now) {
-		_, flow := n.Ingress.Status()
-		situation := outboxes.Situation{Taking: n.Ingress.Ready() && flow.Stopped == "", OverCapacity: flow.OverCapacity}
+		view := n.ingressView()
+		situation := outboxes.Situation{Taking: view.Ready && view.Flow.Stopped == "", OverCapacity: view.Flow.OverCapacity}
 		n.outboxes.Summarize(now, situation, n.gatewayName)
 	}
 }
@@ -44,6 +44,7 @@ func (n *Node) gatewayName(number uint32) string {
 }
 
 func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {
+	n.hearIngress()
 	n.outboxes.OnPeerReports(now, m, n.State.Gateways.Count())
 	switch {
 	case m.Question != 0:
@@ -61,6 +62,7 @@ func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {
 // gateway. If too many callers wait already, it calls done at once with no table.
 func (n *Node) GatherReports(gateway uint32, done func(now time.Time, table *outboxes.Table)) {
 	now := n.options.Now()
+	n.hearIngress()
 	var asked []string
 	for _, p := range n.peers.Members(now) {
 		if p.Pulse.Reads() >= record.Level4 { // release 0.4.0 would not answer
@@ -80,6 +82,7 @@ func (n *Node) GatherReports(gateway uint32, done func(now time.Time, table *out
 // CheckIn takes a report that came with no write.
 func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) api.CheckInResult {
 	now := n.options.Now()
+	n.hearIngress()
 	n.outboxes.Take(now, gateway, report)
 	last, _ := n.Reader.Applied()
 	return api.CheckInResult{Time: api.TimeOf(n.clock.best(now).UnixMilli()), Last: last, LatestUS: n.outboxes.LatestUS(gateway, report.Source)}

@@ -54,7 +54,7 @@ func TestNoRetryIsAcknowledgedOnceAFileIsGone(t *testing.T) {
 	for range 100 {
 		r.turn()
 	}
-	if r.Ingress.Close(); results[0].Outcome != api.Unknown || !errors.Is(r.Err(), disk.ErrVanished) {
+	if r.CloseIngress(); results[0].Outcome != api.Unknown || !errors.Is(r.Err(), disk.ErrVanished) {
 		t.Errorf("the retry got %+v, and the validator's error is %v", results[0], r.Err())
 	}
 }

@@ -30,7 +30,7 @@ func (n *Node) Drained() bool {
 	now := n.options.Now()
 	alone := len(n.peers.Voters(now)) == 0
 	succeeded := n.leading == nil && n.leader.Name != n.options.Name // the successor may need this vote
-	return n.Ingress.Idle() && (succeeded || alone) || now.Sub(n.stopping) > n.longestDrain(now)
+	return n.ingressView().Drained && (succeeded || alone) || now.Sub(n.stopping) > n.longestDrain(now)
 }
 
 // longestDrain allows for a handover to any voter, which takes several round trips and syncs in a row.

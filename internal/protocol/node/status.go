@@ -23,11 +23,11 @@ func (n *Node) Info() api.Info {
 	return info
 }
 
-// Status describes the validator and its view of the cluster.
+// Status describes the validator and its view of the cluster. The caller adds Ingress.Status, off the loop.
 func (n *Node) Status() api.Status {
 	now, cluster := n.options.Now(), n.State.Cluster()
 	status := api.Status{
-		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.reportedPhase(), Waiting: n.obstacle(now), Ready: n.Ingress.Ready(),
+		Info: n.Info(), Lab: cluster.GetLab(), Phase: n.reportedPhase(), Waiting: n.obstacle(now), Ready: n.ingressView().Ready,
 		RaftID: fmt.Sprintf("%016x", n.peers.Self.RaftID), Term: n.writer.State().Term, Leader: n.knownLeader().Name,
 		FirstPosition: n.Reader.First(), LastPosition: n.applied.Position,
 		BackedUp: cluster.GetBackedUp(), Gateways: n.State.Gateways.Count(), Voters: state.Counted(cluster, n.peers.Roster(), nil),
@@ -38,7 +38,7 @@ func (n *Node) Status() api.Status {
 	_, status.Awaited = n.awaitedForProof(now)
 	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
-	status.Ingress, status.Flow = n.Ingress.Status()
+	status.Flow = n.ingressView().Flow
 	status.ForkedFrom, status.Unconfirmed = n.ForkedFrom(), n.HeldIndex() < n.State.Commanded()
 	status.Flow.StalledSeconds = n.progress.stalled().Round(time.Second).Seconds()
 	for _, token := range cluster.GetTokens() {

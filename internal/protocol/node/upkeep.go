@@ -32,7 +32,7 @@ func (n *Node) keepUp(now time.Time) {
 	n.holdEntries = n.upkeep.Lacks(n.options.SpareBytes/2) && n.commitsWithoutThisDisk(now) ||
 		n.upkeep.IndexNeedsTheDisk(now) && !n.shortOfSpace()
 	s := upkeep.Situation{
-		Rush: n.Ingress.Limiting(), Replaying: n.replay.reading, Replacing: n.changingFolder(), Running: n.running(),
+		Rush: n.ingressView().Limiting, Replaying: n.replay.reading, Replacing: n.changingFolder(), Running: n.running(),
 		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(),
 		Applied: n.applied, NeededByPeers: n.applied.Index, HasLeader: n.knownLeader().Name != "",

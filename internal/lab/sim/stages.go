@@ -1,0 +1,28 @@
+package sim
+
+import "time"
+
+// lag is how long a goroutine beside the loop takes to get round to its work.
+// In a storm it is now and then far behind.
+func (p *process) lag() time.Duration {
+	if p.now < p.faultsEnd && p.chance(0.02) {
+		return p.around(40 * ms)
+	}
+	return p.between(time.Microsecond, p.plan.grain/2)
+}
+
+func (p *process) wakeIngress() {
+	if p.ingressWoken {
+		return
+	}
+	p.ingressWoken = true
+	p.after(p.lag(), func() { p.do(p.turnIngress) })
+}
+
+func (p *process) turnIngress() {
+	p.ingressWoken = false
+	if next := p.node.AdvanceIngress(); !next.IsZero() && !next.Equal(p.ingressDue) {
+		p.ingressDue = next
+		p.at(next.Sub(p.origin), p.wakeIngress)
+	}
+}

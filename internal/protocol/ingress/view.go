@@ -1,0 +1,49 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+)
+
+// grantMemory is how long a grant still says something of the cluster's load.
+const grantMemory = 10 * time.Second
+
+// View is what the rest of a validator needs to know of its ingress.
+type View struct {
+	// Ready is set if there is a session, in a cluster that awaits no rejoins after a recovery.
+	Ready bool
+	// Limiting is set while the cluster holds gateways to their shares.
+	Limiting bool
+	// Drained is set once it is Refusing, and no write waits for its answer.
+	Drained bool
+	Flow    api.FlowStatus
+
+	grant     *wire.Grant
+	grantedAt time.Time
+}
+
+// View describes the ingress as it is now.
+func (in *Ingress) View() View {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	v := View{Drained: in.refusing, grant: in.lastGrant, grantedAt: in.lastGrantAt}
+	if s := in.session; s != nil {
+		v.Ready, v.Limiting = !in.refusing && s.grant.Stop != string(api.CatchingUp), in.gate.Limiting()
+		v.Drained, v.Flow = in.refusing && s.held.Writes == 0, flowStatus(s.grant)
+	}
+	return v
+}
+
+// Ready is that of the View.
+func (in *Ingress) Ready() bool { return in.View().Ready }
+
+// RecentGrant returns the last grant of any session, or nil if it is old. A new
+// leader starts its flow control from it, so a rush does not begin anew.
+func (v *View) RecentGrant(now time.Time) *wire.Grant {
+	if now.Sub(v.grantedAt) > grantMemory {
+		return nil
+	}
+	return v.grant
+}
