@@ -59,7 +59,8 @@ func newLoop() *loop {
 	l.started, l.recalled = time.Now(), make(chan struct{})
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
 	for worker, count := range []int{
-		host.LogWriter: 1, host.LogAhead: 1, host.Upkeep: 1, host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers,
+		host.LogWriter: 1, host.LogAhead: 1, host.Upkeep: 1, host.Applier: 1,
+		host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers,
 	} {
 		l.jobs[worker] = make(chan func(), queuedJobs)
 		for range count {

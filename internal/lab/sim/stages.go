@@ -26,3 +26,12 @@ func (p *process) turnIngress() {
 		p.at(next.Sub(p.origin), p.wakeIngress)
 	}
 }
+
+// applyLater keeps the applier's jobs in order.
+func (p *process) applyLater(work, done func()) {
+	ws := &p.workers
+	workAt := max(p.now, ws.appliedAt) + p.lag()
+	ws.appliedAt = workAt + p.lag()
+	p.at(workAt, func() { p.do(work) })
+	p.at(ws.appliedAt, func() { p.onLoop(done) })
+}

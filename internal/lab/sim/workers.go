@@ -43,6 +43,8 @@ type workers struct {
 	queued  [host.Readers][]job
 	busy    [host.Readers]bool
 	reading int
+	// appliedAt is when the last job of the applier will be done.
+	appliedAt time.Duration
 	// external, if not nil, takes the next job, which the checks have asked for.
 	external *job
 }
@@ -88,6 +90,8 @@ func (p *process) Go(worker host.Worker, work, done func()) {
 	switch {
 	case ws.external != nil:
 		*ws.external = job{work, done}
+	case worker == host.Applier:
+		p.applyLater(work, done)
 	case worker == host.Packers && p.now >= p.faultsEnd:
 		// Packing reads no disk, so only in a storm is it held up like a cold read.
 		ws.reading++

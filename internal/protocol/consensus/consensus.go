@@ -5,6 +5,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -32,8 +33,10 @@ const (
 
 // Machine is what committed entries are applied to.
 type Machine interface {
-	// CanApply is false while the machine needs a rest.
-	CanApply() bool
+	// CanApply reports whether the machine is ready for the entries through an index.
+	// Until it is, Prepare shows it all that have committed, again and again.
+	CanApply(index uint64) bool
+	Prepare(committed iter.Seq[*raftpb.Entry])
 	// Apply returns the change that an entry makes to Raft's configuration, if any.
 	Apply(e *raftpb.Entry) *raftpb.ConfChangeV2
 	// Roll is nil unless a unanimous election is both needed and possible.
@@ -253,11 +256,25 @@ func (r *Raft) drainReady() {
 		for r.node.HasReady() {
 			r.handle(r.node.Ready())
 		}
-		if len(r.toApply) == 0 || !r.Machine.CanApply() {
+		if len(r.toApply) == 0 {
+			return
+		}
+		if next := r.toApply[0].GetEntries(); !r.Machine.CanApply(next[len(next)-1].GetIndex()) {
+			r.Machine.Prepare(r.unapplied)
 			return
 		}
 		r.apply(r.toApply[0])
 		r.toApply = slices.Delete(r.toApply, 0, 1)
+	}
+}
+
+func (r *Raft) unapplied(yield func(*raftpb.Entry) bool) {
+	for _, m := range r.toApply {
+		for _, e := range m.GetEntries() {
+			if !yield(e) {
+				return
+			}
+		}
 	}
 }
 

@@ -8,12 +8,14 @@ import "github.com/weirlog/weir/internal/network/wire"
 // Worker is a place to do work that would hold up the loop.
 type Worker uint8
 
-// The workers. The first three run their jobs one at a time, in order.
+// The workers. The first four run their jobs one at a time, in order.
 const (
 	LogWriter Worker = iota
 	// LogAhead does what the log's next sync would otherwise wait for.
 	LogAhead
 	Upkeep
+	// Applier does what committed entries need for each record.
+	Applier
 	Readers
 	// Lookups find IDs. Writes wait for them, so no catch-up read may be in their way.
 	Lookups

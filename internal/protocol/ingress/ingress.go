@@ -95,23 +95,23 @@ func (in *Ingress) unlock() {
 	}
 }
 
-// Committed takes each batch as it is applied, and charges its gateways, whichever
-// validator their writes entered by. It answers nothing: OnGrant does that.
+// Committed takes each committed batch, from one goroutine, and charges its gateways,
+// whichever validator their writes entered by. It answers nothing: OnGrant does that.
 func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.behind {
-		return
-	}
-	in.gate.Advance(now)
+	gateways := in.State.Gateways.View()
 	in.charges = in.charges[:0]
 	for i := range batch.Heads {
 		head := &batch.Heads[i]
-		if g := in.State.Gateways.OnLoop(head.Gateway); g != nil {
-			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: weighted(head.Size(), g), Weight: float32(g.Weight)})
+		if weight := gateways.Brief(head.Gateway).Weight; weight > 0 {
+			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: float32(head.Size()) / weight, Weight: weight})
 		}
 	}
-	in.gate.ChargeAll(in.charges)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.behind {
+		in.gate.Advance(now)
+		in.gate.ChargeAll(in.charges)
+	}
 }
 
 func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(bytes) / g.Weight) }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"iter"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/storage/record"
@@ -9,25 +11,27 @@ import (
 // machine is the node as Raft sees it.
 type machine struct{ *Node }
 
-func (m machine) CanApply() bool                             { return m.canApply() }
+func (m machine) CanApply(index uint64) bool                 { return m.canApply(index) }
+func (m machine) Prepare(committed iter.Seq[*raftpb.Entry])  { m.prepare(committed) }
 func (m machine) Apply(e *raftpb.Entry) *raftpb.ConfChangeV2 { return m.apply(e) }
 
-func (n *Node) canApply() bool { return n.err == nil && !n.index.Full() }
-
-// apply takes the next committed entry.
+// apply takes the next committed entry, for which canApply must hold.
 func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
+	if e.GetIndex() > n.applier.prepared.Index {
+		n.Fail(n.applier.err)
+	}
 	if n.err != nil {
 		return nil
 	}
 	before := n.State.Cluster()
 	applied, err := n.State.Apply(e)
-	if err == nil {
-		err = n.applyRecords(e)
-	}
 	if err != nil {
 		n.Fail(err)
 		return nil
 	}
+	described, _ := record.Describe(e) // the applier has opened it
+	n.applied = record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: n.applied.Position + uint64(described.Count)}
+	n.upkeep.OnApplied(&described)
 	if cluster := n.State.Cluster(); cluster != before {
 		n.peers.Learn(cluster.Roster)
 	}
@@ -40,24 +44,4 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 	// A reader that this entry releases must find it there.
 	n.publish()
 	return applied.ConfChange
-}
-
-// applyRecords takes an entry of any kind. It needs no payload.
-func (n *Node) applyRecords(e *raftpb.Entry) error {
-	batch, err := n.Reader.OpenNext(e)
-	if err != nil {
-		return err
-	}
-	position, err := batch.After(n.applied.Position)
-	if err != nil {
-		return err
-	}
-	if batch.Count > 0 {
-		n.index.Add(batch.First, batch.Heads)
-		n.index.BoundReplay(batch.StoredBytes, n.options.ReplayBytes)
-		n.Ingress.Committed(n.tickedAt, batch)
-	}
-	n.applied = record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: position}
-	n.upkeep.OnApplied(&batch.Description)
-	return nil
 }

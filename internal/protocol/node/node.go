@@ -120,6 +120,7 @@ type Node struct {
 	// remains is set if the folder had no usable checkpoint, but held what is left of a log.
 	remains bool
 
+	applier    applier
 	exchange   exchange
 	identity   identity
 	lineage    lineage

@@ -232,7 +232,7 @@ func TestAFullDiskOrQuotaIsWaitedOut(t *testing.T) {
 
 type resting struct{ consensus.Machine }
 
-func (resting) CanApply() bool { return false }
+func (resting) CanApply(uint64) bool { return false }
 
 func TestNoReadPassesAnEntryThatCannotBeApplied(t *testing.T) {
 	r := newRig(t)

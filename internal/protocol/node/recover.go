@@ -96,8 +96,13 @@ func (n *Node) replaceLog(base record.Mark) {
 		n.retireKeeping("its log is damaged below the others' trim point", n.applied.Index)
 	}
 	n.on(newLog)
+	n.options.Host.Go(host.Applier, func() {}, func() { n.resetLog(base) }) // it must be done with the old log first
+}
+
+func (n *Node) resetLog(base record.Mark) {
 	n.writer.Alone(func() error { return n.log.Reset(base) }, func() {
-		n.replay, n.applied = replay{reading: n.replay.reading}, base
+		n.replay, n.applied, n.applier = replay{reading: n.replay.reading}, base, applier{}
+		n.Reader.Rewind(base.Index)
 		n.on(finished)
 		n.options.Log.Info("the log now starts from a peer's trim point", "position", base.Position+1)
 	})

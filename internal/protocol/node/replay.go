@@ -68,7 +68,11 @@ func (n *Node) place() {
 func (n *Node) replayMore(now time.Time) (done bool) {
 	r := &n.replay
 	commit := max(n.savedCommit(), provenByConfChanges(r.tail))
-	for len(r.tail) > 0 && r.tail[0].GetIndex() <= commit && n.canApply() {
+	for len(r.tail) > 0 && r.tail[0].GetIndex() <= commit {
+		if !n.canApply(r.tail[0].GetIndex()) {
+			n.prepare(slices.Values(r.tail[:min(uint64(len(r.tail)), commit-n.applied.Index)]))
+			return false
+		}
 		n.apply(r.tail[0])
 		r.tail[0] = nil
 		r.tail = r.tail[1:]
@@ -77,7 +81,7 @@ func (n *Node) replayMore(now time.Time) (done bool) {
 	if r.cutAt != 0 {
 		end = r.cutAt - 1
 	}
-	if !n.canApply() && n.applied.Index < commit || now.Before(r.retryAt) {
+	if n.err != nil || now.Before(r.retryAt) {
 		return false
 	}
 	if next <= end {

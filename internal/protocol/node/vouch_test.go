@@ -13,6 +13,7 @@ func TestAnEpochShowsWhichPeersHoldWhatItUndid(t *testing.T) {
 		r := newRig(t)
 		r.addGateway()
 		r.write(api.ID{1}, []byte("kept"))
+		r.await("it is applied", func() bool { return r.applied.Position == 1 })
 		theirs := r.applied
 		r.marker.Clear()
 		r.restartBeforeACheckpoint()

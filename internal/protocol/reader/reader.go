@@ -70,6 +70,9 @@ func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
 // OpenNext opens an entry that is about to be applied. The ID index may read it at once.
 func (r *Reader) OpenNext(e *raftpb.Entry) (*record.Batch, error) { return r.batches.OpenNext(e) }
 
+// Rewind follows a reset of the log to a base.
+func (r *Reader) Rewind(base uint64) { r.batches.Rewind(base) }
+
 // Publish makes the log readable through a mark, and wakes those who wait.
 func (r *Reader) Publish(applied record.Mark) { r.PublishPart(applied, applied.Position) }
 

@@ -55,7 +55,7 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		retained = bytes
 	}
 	switch {
-	case bytes == 0 && age == 0 || !s.Running || s.ShortOfSpace || s.Applied.Position < u.index.Covered():
+	case bytes == 0 && age == 0 || !s.Running || s.ShortOfSpace || s.IndexPastLog:
 	case plan.Tombstones:
 		plan.RunBytes = 1 + int(min(retained/runsInARetention, largestTombstoneRun))
 	case !rush:

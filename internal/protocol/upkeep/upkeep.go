@@ -70,6 +70,8 @@ type Situation struct {
 	HasLeader bool
 	// Behind is true while the validator needs its disk to catch up with the others.
 	Behind bool
+	// IndexPastLog is true while the ID index covers records that cannot be read yet.
+	IndexPastLog bool
 	// SyncDelay is how long the log's last sync took.
 	SyncDelay time.Duration
 

@@ -33,8 +33,15 @@ type Store struct {
 // New returns a Store in which nothing is readable yet.
 func New(log Log, cacheBytes int) *Store { return &Store{log: log, cache: newCache(cacheBytes)} }
 
-// SetReadable says through which index the log is committed and stored.
-func (s *Store) SetReadable(index uint64) { s.readable.Store(index) }
+// SetReadable says that the log is committed and stored at least through an index.
+func (s *Store) SetReadable(index uint64) {
+	for old := s.readable.Load(); old < index && !s.readable.CompareAndSwap(old, index); {
+		old = s.readable.Load()
+	}
+}
+
+// Rewind says that the log has been emptied, and now ends at an index.
+func (s *Store) Rewind(index uint64) { s.readable.Store(index) }
 
 // OpenNext opens the next committed entry, keeps it, and makes it readable.
 func (s *Store) OpenNext(e *raftpb.Entry) (*record.Batch, error) {
