@@ -22,6 +22,7 @@ const (
 	queuedJobs    = 256
 	readerWorkers = 6
 	packWorkers   = 4
+	openWorkers   = 3
 )
 
 type linkEvent = transport.Event[*wire.Message]
@@ -60,7 +61,7 @@ func newLoop() *loop {
 	l.stop = sync.OnceFunc(func() { close(l.stopped) })
 	for worker, count := range []int{
 		host.LogWriter: 1, host.LogAhead: 1, host.Upkeep: 1, host.Applier: 1,
-		host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers,
+		host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers, host.Openers: openWorkers,
 	} {
 		l.jobs[worker] = make(chan func(), queuedJobs)
 		for range count {

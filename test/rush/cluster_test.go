@@ -50,7 +50,12 @@ type cluster struct {
 // newIndex stands for an ID index that is only ever asked about new IDs.
 type newIndex struct{}
 
-func (newIndex) IsNew(record.Key) bool                        { return true }
+func (newIndex) AreNew(_ []record.Head, isNew []bool) {
+	for i := range isNew {
+		isNew[i] = true
+	}
+}
+
 func (newIndex) FindSigned(*record.Record) (ids.Match, error) { return ids.Match{}, nil }
 
 func name(validator int) string { return string(rune('a' + validator)) }

@@ -92,7 +92,7 @@ func newWorld(t *testing.T, seed uint64, reached map[string]int) *world {
 		State: &w.state, Index: w, Propose: w.propose, Target: flow.DefaultTarget, FirstDelay: time.Millisecond, Distances: w,
 		SyncGap:   func() (gap, sync time.Duration) { return 0, 0 },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
-		Go:        w.start,
+		Go:        w.start, WorkerBytes: pick(w.random, 1, 1, 0),
 		Send: func(peer string, _ wire.Lane, m *wire.Message) {
 			w.fromLeader[peer[0]-'a'] = append(w.fromLeader[peer[0]-'a'], m)
 		},
@@ -154,8 +154,10 @@ func (w *world) indexedAt(key record.Key) (position uint64) {
 	return position
 }
 
-func (w *world) IsNew(key record.Key) bool {
-	return w.indexedAt(key) == 0 && w.random.Float64() >= w.doubts
+func (w *world) AreNew(heads []record.Head, isNew []bool) {
+	for i, h := range heads {
+		isNew[i] = w.indexedAt(h.Key) == 0 && w.random.Float64() >= w.doubts
+	}
 }
 
 func (w *world) FindSigned(r *record.Record) (ids.Match, error) {

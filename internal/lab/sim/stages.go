@@ -35,3 +35,12 @@ func (p *process) applyLater(work, done func()) {
 	p.at(workAt, func() { p.do(work) })
 	p.at(ws.appliedAt, func() { p.onLoop(done) })
 }
+
+func (p *process) openLater(work, done func()) {
+	p.after(p.lag(), func() {
+		p.do(func() {
+			work()
+			p.after(p.lag(), func() { p.onLoop(done) })
+		})
+	})
+}

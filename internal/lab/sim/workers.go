@@ -92,6 +92,8 @@ func (p *process) Go(worker host.Worker, work, done func()) {
 		*ws.external = job{work, done}
 	case worker == host.Applier:
 		p.applyLater(work, done)
+	case worker == host.Openers:
+		p.openLater(work, done)
 	case worker == host.Packers && p.now >= p.faultsEnd:
 		// Packing reads no disk, so only in a storm is it held up like a cold read.
 		ws.reading++

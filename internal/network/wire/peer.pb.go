@@ -98,7 +98,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14, 0}
+	return file_peer_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Fetch_Piece int32
@@ -150,7 +150,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20, 0}
+	return file_peer_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -1293,8 +1293,11 @@ type Forward struct {
 	WantedBelow     []uint32               `protobuf:"varint,13,rep,packed,name=wanted_below,json=wantedBelow,proto3" json:"wanted_below,omitempty"`      // the part of the first of wanted_by_rank that is at rank -1, -2 and so on
 	Chains          []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                                           // in the order of the records; only at level 2
 	Level           uint32                 `protobuf:"varint,85,opt,name=level,proto3" json:"level,omitempty"`                                            // the lowest at which any of the records was accepted; release 0.4.0 gives none
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From level 4 on.
+	Packed        []byte   `protobuf:"bytes,86,opt,name=packed,proto3" json:"packed,omitempty"` // in place of records: their entry, in which the leader fills in the position and the date
+	Breaks        []*Break `protobuf:"bytes,87,rep,name=breaks,proto3" json:"breaks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Forward) Reset() {
@@ -1432,6 +1435,81 @@ func (x *Forward) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Forward) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+func (x *Forward) GetBreaks() []*Break {
+	if x != nil {
+		return x.Breaks
+	}
+	return nil
+}
+
+// Break says that the ingress has refused a write of a sequence.
+type Break struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Sequence      []byte                 `protobuf:"bytes,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Break) Reset() {
+	*x = Break{}
+	mi := &file_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Break) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Break) ProtoMessage() {}
+
+func (x *Break) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Break.ProtoReflect.Descriptor instead.
+func (*Break) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Break) GetGateway() uint32 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *Break) GetSequence() []byte {
+	if x != nil {
+		return x.Sequence
+	}
+	return nil
+}
+
+func (x *Break) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // Chain marks records of a Forward as consecutive writes of an ordered request.
 type Chain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1445,7 +1523,7 @@ type Chain struct {
 
 func (x *Chain) Reset() {
 	*x = Chain{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1535,7 @@ func (x *Chain) String() string {
 func (*Chain) ProtoMessage() {}
 
 func (x *Chain) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1548,7 @@ func (x *Chain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chain.ProtoReflect.Descriptor instead.
 func (*Chain) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chain) GetAt() uint32 {
@@ -1512,7 +1590,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1602,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1615,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Amount) GetWrites() int64 {
@@ -1586,13 +1664,14 @@ type Grant struct {
 	Slack             bool    `protobuf:"varint,15,opt,name=slack,proto3" json:"slack,omitempty"`
 	Epoch             uint64  `protobuf:"varint,55,opt,name=epoch,proto3" json:"epoch,omitempty"` // in which the session's writes commit; release 0.4.0 gives none
 	Level             uint32  `protobuf:"varint,85,opt,name=level,proto3" json:"level,omitempty"` // the log's; likewise
+	Pack              bool    `protobuf:"varint,86,opt,name=pack,proto3" json:"pack,omitempty"`   // large Forwards should come packed
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1683,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1696,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetSession() uint64 {
@@ -1802,6 +1881,13 @@ func (x *Grant) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Grant) GetPack() bool {
+	if x != nil {
+		return x.Pack
+	}
+	return false
+}
+
 // Receipt settles a run of writes, whose positions follow on from the one given.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1815,7 +1901,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1913,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1926,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -1888,7 +1974,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1986,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1999,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetTerm() uint64 {
@@ -1983,7 +2069,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2081,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2094,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetName() string {
@@ -2036,7 +2122,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2134,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2147,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -2089,7 +2175,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2187,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2200,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -2143,7 +2229,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2241,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2254,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -2208,7 +2294,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2306,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2319,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -2295,7 +2381,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2393,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2406,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -2390,7 +2476,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2488,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2501,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -2448,7 +2534,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2546,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2559,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -2538,7 +2624,7 @@ type Outboxes_Page struct {
 
 func (x *Outboxes_Page) Reset() {
 	*x = Outboxes_Page{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2636,7 @@ func (x *Outboxes_Page) String() string {
 func (*Outboxes_Page) ProtoMessage() {}
 
 func (x *Outboxes_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2807,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\x84\x04\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\xc6\x04\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -2739,7 +2825,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x10refused_requests\x18\f \x01(\rR\x0frefusedRequests\x12!\n" +
 	"\fwanted_below\x18\r \x03(\rR\vwantedBelow\x12(\n" +
 	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\x12\x14\n" +
-	"\x05level\x18U \x01(\rR\x05level\"a\n" +
+	"\x05level\x18U \x01(\rR\x05level\x12\x16\n" +
+	"\x06packed\x18V \x01(\fR\x06packed\x12(\n" +
+	"\x06breaks\x18W \x03(\v2\x10.weir.wire.BreakR\x06breaks\"U\n" +
+	"\x05Break\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\rR\agateway\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\fR\bsequence\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"a\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1a\n" +
@@ -2747,7 +2839,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xd0\x06\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xe4\x06\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -2779,7 +2871,8 @@ const file_peer_proto_rawDesc = "" +
 	"\abacklog\x18\x0e \x01(\v2\x11.weir.wire.AmountR\abacklog\x12\x14\n" +
 	"\x05slack\x18\x0f \x01(\bR\x05slack\x12\x14\n" +
 	"\x05epoch\x187 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05level\x18U \x01(\rR\x05levelJ\x04\b\x14\x10\x15\"\xca\x02\n" +
+	"\x05level\x18U \x01(\rR\x05level\x12\x12\n" +
+	"\x04pack\x18V \x01(\bR\x04packJ\x04\b\x14\x10\x15\"\xca\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
@@ -2875,7 +2968,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -2890,86 +2983,88 @@ var file_peer_proto_goTypes = []any{
 	(*Open)(nil),            // 10: weir.wire.Open
 	(*Close)(nil),           // 11: weir.wire.Close
 	(*Forward)(nil),         // 12: weir.wire.Forward
-	(*Chain)(nil),           // 13: weir.wire.Chain
-	(*Amount)(nil),          // 14: weir.wire.Amount
-	(*Grant)(nil),           // 15: weir.wire.Grant
-	(*Receipt)(nil),         // 16: weir.wire.Receipt
-	(*Run)(nil),             // 17: weir.wire.Run
-	(*Route)(nil),           // 18: weir.wire.Route
-	(*ThinAppend)(nil),      // 19: weir.wire.ThinAppend
-	(*Relayed)(nil),         // 20: weir.wire.Relayed
-	(*Missing)(nil),         // 21: weir.wire.Missing
-	(*Fetch)(nil),           // 22: weir.wire.Fetch
-	(*Fetched)(nil),         // 23: weir.wire.Fetched
-	(*CommandRequest)(nil),  // 24: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),   // 25: weir.wire.CommandAnswer
-	(*Outboxes_Page)(nil),   // 26: weir.wire.Outboxes.Page
-	(*raftpb.Message)(nil),  // 27: raftpb.Message
-	(*Roster)(nil),          // 28: weir.wire.Roster
-	(*Mark)(nil),            // 29: weir.wire.Mark
-	(*Start)(nil),           // 30: weir.wire.Start
-	(*Rights)(nil),          // 31: weir.wire.Rights
-	(*raftpb.Entry)(nil),    // 32: raftpb.Entry
-	(*Checkpoint)(nil),      // 33: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 34: weir.wire.GatewayPage
-	(*Command)(nil),         // 35: weir.wire.Command
+	(*Break)(nil),           // 13: weir.wire.Break
+	(*Chain)(nil),           // 14: weir.wire.Chain
+	(*Amount)(nil),          // 15: weir.wire.Amount
+	(*Grant)(nil),           // 16: weir.wire.Grant
+	(*Receipt)(nil),         // 17: weir.wire.Receipt
+	(*Run)(nil),             // 18: weir.wire.Run
+	(*Route)(nil),           // 19: weir.wire.Route
+	(*ThinAppend)(nil),      // 20: weir.wire.ThinAppend
+	(*Relayed)(nil),         // 21: weir.wire.Relayed
+	(*Missing)(nil),         // 22: weir.wire.Missing
+	(*Fetch)(nil),           // 23: weir.wire.Fetch
+	(*Fetched)(nil),         // 24: weir.wire.Fetched
+	(*CommandRequest)(nil),  // 25: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),   // 26: weir.wire.CommandAnswer
+	(*Outboxes_Page)(nil),   // 27: weir.wire.Outboxes.Page
+	(*raftpb.Message)(nil),  // 28: raftpb.Message
+	(*Roster)(nil),          // 29: weir.wire.Roster
+	(*Mark)(nil),            // 30: weir.wire.Mark
+	(*Start)(nil),           // 31: weir.wire.Start
+	(*Rights)(nil),          // 32: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 33: raftpb.Entry
+	(*Checkpoint)(nil),      // 34: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 35: weir.wire.GatewayPage
+	(*Command)(nil),         // 36: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	27, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	28, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
-	15, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
+	16, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
 	11, // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	22, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	23, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	24, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	25, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	19, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	20, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	21, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
-	17, // 13: weir.wire.Message.run:type_name -> weir.wire.Run
+	23, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	24, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	25, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	26, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	20, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	21, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	22, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	18, // 13: weir.wire.Message.run:type_name -> weir.wire.Run
 	4,  // 14: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 15: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
 	3,  // 16: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
-	26, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
-	26, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
+	27, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
+	27, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
 	6,  // 19: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	28, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	29, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	29, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	29, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	29, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	29, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	30, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	30, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
+	30, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	30, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
 	9,  // 25: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	30, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	30, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	30, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	31, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	31, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	31, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
 	7,  // 29: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	31, // 30: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	14, // 31: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	13, // 32: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	16, // 33: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	14, // 34: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	14, // 35: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	14, // 36: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 37: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	18, // 38: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	32, // 39: weir.wire.Run.entries:type_name -> raftpb.Entry
-	18, // 40: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	27, // 41: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	32, // 42: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 43: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	33, // 44: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	29, // 45: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	29, // 46: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	34, // 47: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	32, // 48: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	35, // 49: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	32, // 30: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	15, // 31: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	14, // 32: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 33: weir.wire.Forward.breaks:type_name -> weir.wire.Break
+	17, // 34: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	15, // 35: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	15, // 36: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	15, // 37: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 38: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	19, // 39: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	33, // 40: weir.wire.Run.entries:type_name -> raftpb.Entry
+	19, // 41: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	28, // 42: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	33, // 43: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 44: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	34, // 45: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	30, // 46: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	30, // 47: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	35, // 48: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	33, // 49: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	36, // 50: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2984,7 +3079,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

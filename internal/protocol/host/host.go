@@ -23,6 +23,8 @@ const (
 	Gauge
 	// Packers pack batches, which takes a core and no disk.
 	Packers
+	// Openers read Forwards at the leader, which must not wait behind any packing.
+	Openers
 
 	// Workers is how many there are.
 	Workers

@@ -18,59 +18,73 @@ type returning struct {
 	sweptAt time.Time
 }
 
-// fitsPart reports whether a write, with those before it, stays within one nth of
-// its validator's ceiling. The first always does.
-func fitsPart(before record.Amount, w *write, n int64) bool {
-	after, ceiling := before.Plus(w.size()), w.session.ceiling
-	return before.Writes == 0 || n*after.Writes <= ceiling.Writes && n*after.Bytes <= ceiling.Bytes
+// fitsPart reports whether a run, with those before it, stays within one nth of
+// its validator's ceiling. A write by itself always does.
+func fitsPart(before record.Amount, r *run, n int64) bool {
+	after, ceiling := before.Plus(r.size()), r.session.ceiling
+	return after.Writes == 1 || n*after.Writes <= ceiling.Writes && n*after.Bytes <= ceiling.Bytes
 }
 
 // setAside fails unless it leaves half of the validator's ceiling to new writes.
-func (w *write) setAside() bool { return w.setAsideWithin(2) }
+func (r *run) setAside() bool { return r.setAsideWithin(2) }
 
 // setAsideForOrder also leaves room for lookups, which the write may be waiting for.
-func (w *write) setAsideForOrder() bool { return w.setAsideWithin(4) }
+func (r *run) setAsideForOrder() bool { return r.setAsideWithin(4) }
 
-func (w *write) setAsideWithin(part int64) bool {
-	if !w.aside && fitsPart(w.session.aside, w, part) {
-		w.aside, w.session.aside = true, w.session.aside.Plus(w.size())
+func (r *run) setAsideWithin(part int64) bool {
+	if !r.aside && fitsPart(r.session.aside, r, part) {
+		r.aside, r.session.aside = true, r.session.aside.Plus(r.size())
 	}
-	return w.aside
+	return r.aside
 }
 
-func (w *write) takeBack() {
-	if w.aside {
-		w.aside, w.session.aside = false, w.session.aside.Minus(w.size())
+func (r *run) takeBack() {
+	if r.aside {
+		r.aside, r.session.aside = false, r.session.aside.Minus(r.size())
 	}
 }
 
-// pass takes a write whose ID is new and whose turn has come.
-func (s *Sequencer) pass(w *write) {
-	_, own := s.returning.ahead(w.key.Gateway)
-	switch {
-	case !w.aside && (w.chain == nil || own.Writes == 0):
-		s.enqueue(w)
-	case float64(own.Bytes) < s.credit.Figures().Window && w.setAside():
-		w.stage = forCredit
-		s.returning.push(w, s.now)
+// pass takes writes whose IDs are new and whose turn has come.
+func (s *Sequencer) pass(r *run) {
+	if !r.aside && (r.chain == nil || r.chain.sequence.returning == 0) {
+		s.enqueue(r)
+		return
+	}
+	switch _, own := s.returning.ahead(r.key().Gateway); {
+	case r.count() > 1 && r.sizes.bytes > s.overshoot():
+		for _, w := range r.split() {
+			s.pass(w)
+		}
+	case float64(own.Bytes) < s.credit.Figures().Window && r.setAside():
+		r.stage = forCredit
+		r.countReturning(1)
+		s.returning.push(r, s.now)
 	default:
-		s.turnAway(w)
+		s.turnAway(r)
 	}
 }
 
-func (s *Sequencer) enqueue(w *write) {
-	w.takeBack()
-	w.stage = forProposal
-	s.gathered, s.gatheredBytes = append(s.gathered, w), s.gatheredBytes+len(w.encoded)
+func (r *run) countReturning(change int) {
+	if r.chain != nil {
+		r.chain.sequence.returning += change
+	}
+}
+
+func (s *Sequencer) enqueue(r *run) {
+	r.takeBack()
+	r.stage = forProposal
+	s.gathered, s.gatheredBytes = append(s.gathered, r), s.gatheredBytes+r.sizes.bytes
+	s.gatheredDrafts = s.gatheredDrafts || r.draft != nil
 }
 
 // turnAway refuses a write that cannot have its credit back.
-func (s *Sequencer) turnAway(w *write) {
+func (s *Sequencer) turnAway(w *run) {
 	verdict := wire.Receipt_LOOKUPS_BUSY
 	if w.chain != nil && w.offset() > 0 {
 		verdict = wire.Receipt_OUT_OF_ORDER
 	}
-	s.drop(w, w.keepOrder(verdict))
+	w.breakOrder()
+	s.drop(w, verdict)
 }
 
 // advanceReturning gives credit back. A gateway's writes get it if all of them fit in the
@@ -93,12 +107,14 @@ func (s *Sequencer) advanceReturning(now time.Time) {
 			continue
 		}
 		w := r.pop()
+		w.countReturning(-1)
 		s.enqueue(w)
-		queued += int64(len(w.encoded))
+		queued += int64(w.sizes.bytes)
 	}
 	if now.Sub(r.sweptAt) >= sweepEvery {
 		r.sweptAt = now
-		for _, w := range r.remove(func(w *write, since time.Time) bool { return !w.session.open() || now.Sub(since) > longestWait }) {
+		for _, w := range r.remove(func(w *run, since time.Time) bool { return !w.session.open() || now.Sub(since) > longestWait }) {
+			w.countReturning(-1)
 			s.turnAway(w)
 		}
 	}

@@ -28,8 +28,9 @@ const (
 // ones only when those before it have passed or proved to be duplicates. So what
 // is proposed is a prefix, and Raft commits a prefix of that.
 type chain struct {
+	key      sequenceKey
 	sequence *sequence
-	writes   []*write // those yet to pass
+	runs     []*run // those yet to pass
 	// Its first write has this offset in the sequence, and this number in the session.
 	offset, number uint64
 	arrived        time.Time
@@ -42,8 +43,8 @@ type sequence struct {
 	key     sequenceKey
 	passed  uint64
 	movedAt time.Time
-	// last is the newest write to be checked, until a sweep finds it settled.
-	last      *write
+	// last is the newest run to be checked, until a sweep finds it settled.
+	last      *run
 	settledAt time.Time
 	// early holds the chains that wait for passed to reach them. They hold no IDs, so
 	// the gateway's next attempt is not kept waiting by its last.
@@ -51,6 +52,10 @@ type sequence struct {
 	// brokenAt is the offset of the first write that was dropped after it had passed.
 	// All that are gathered behind it must be dropped too.
 	brokenAt uint64
+	// refusedAt is the offset of a write that an ingress has refused. No chain waits for it.
+	refusedAt uint64
+	// returning counts its runs that wait for credit, which later ones must not overtake.
+	returning int
 }
 
 type sequenceKey struct {
@@ -69,67 +74,75 @@ type chains struct {
 
 var errBadChain = errors.New("a chain does not fit its Forward")
 
-// linkChains marks the writes of a Forward that belong to chains.
-func linkChains(now time.Time, writes []*write, described []*wire.Chain) error {
-	next := uint64(0)
-	for _, d := range described {
-		from, to := uint64(d.At), uint64(d.At)+uint64(d.Count)
-		name, err := uuid.FromBytes(d.Sequence)
-		if err != nil || from < next || from == to || to > uint64(len(writes)) {
-			return errBadChain
-		}
-		c := &chain{
-			sequence: &sequence{key: sequenceKey{writes[from].key.Gateway, name}, movedAt: now, brokenAt: math.MaxUint64},
-			writes:   writes[from:to], offset: d.Offset, number: writes[from].number, arrived: now,
-		}
-		for _, w := range c.writes {
-			w.chain = c
-		}
-		next = to
+// find returns a sequence. If there are too many, it is one that is not remembered.
+func (all *chains) find(now time.Time, key sequenceKey) (q *sequence, remembered bool) {
+	if q = all.byKey[key]; q != nil {
+		return q, true
 	}
-	return nil
+	q = &sequence{key: key, movedAt: now, settledAt: now, brokenAt: math.MaxUint64, refusedAt: math.MaxUint64}
+	if remembered = len(all.sequences) < maxSequences; remembered {
+		all.byKey[key], all.sequences = q, append(all.sequences, q)
+	}
+	return q, remembered
 }
 
 // onChain starts a chain, or has it wait for its turn.
-func (s *Sequencer) onChain(c *chain) {
-	all := &s.chains
-	if known := all.byKey[c.sequence.key]; known != nil {
-		c.sequence = known
-	} else if len(all.sequences) < maxSequences {
-		all.byKey[c.sequence.key], all.sequences = c.sequence, append(all.sequences, c.sequence)
-	} else if c.offset > 0 {
+func (s *Sequencer) onChain(now time.Time, c *chain) {
+	q, remembered := s.chains.find(now, c.key)
+	switch c.sequence, c.arrived = q, now; {
+	case c.offset <= q.passed:
+		s.startChain(now, c)
+	case !remembered, q.passed <= q.refusedAt && q.refusedAt < c.offset,
+		slices.ContainsFunc(c.runs, func(r *run) bool { return !r.setAsideForOrder() }):
 		c.refuse()
-		return
+	default:
+		q.early = append(q.early, c)
 	}
-	if c.offset <= c.sequence.passed {
-		s.startChain(c)
-		return
-	}
-	for _, w := range c.writes {
-		if !w.setAsideForOrder() {
-			c.refuse()
-			return
-		}
-	}
-	c.sequence.early = append(c.sequence.early, c)
 }
 
-func (s *Sequencer) startChain(c *chain) {
-	s.chains.checking, c.sequence.last = append(s.chains.checking, c), c.writes[len(c.writes)-1]
-	for w := range s.pending.prefetched(c.writes) {
-		s.check(w)
+// onBreak spares the later requests of a sequence, which other ingresses may have accepted, their wait in vain.
+func (s *Sequencer) onBreak(now time.Time, b *wire.Break) {
+	if name, err := uuid.FromBytes(b.Sequence); err == nil {
+		if q, _ := s.chains.find(now, sequenceKey{b.Gateway, name}); q.passed <= b.Offset {
+			q.refusedAt = b.Offset
+			q.refuseEarly(func(c *chain) bool { return c.offset > b.Offset })
+		}
+	}
+}
+
+func (q *sequence) refuseEarly(hopeless func(*chain) bool) {
+	q.early = slices.DeleteFunc(q.early, func(c *chain) bool {
+		refused := hopeless(c)
+		if refused {
+			c.refuse()
+		}
+		return refused
+	})
+}
+
+func (s *Sequencer) startChain(now time.Time, c *chain) {
+	for i := 0; i < len(c.runs); i++ {
+		r := c.runs[i]
+		if s.check(r); r.singles != nil {
+			c.runs = slices.Concat(c.runs[:i], r.singles, c.runs[i+1:])
+			i += r.count() - 1
+		}
+	}
+	c.sequence.last = c.runs[len(c.runs)-1]
+	if s.advanceChain(now, c); len(c.runs) > 0 {
+		s.chains.checking = append(s.chains.checking, c)
 	}
 }
 
 // refuse turns away a chain that has not started.
 func (c *chain) refuse() {
-	for _, w := range c.writes {
+	for _, w := range c.runs {
 		w.refuse(wire.Receipt_OUT_OF_ORDER)
 	}
 }
 
 // holdForOrder takes a chain's write whose ID has proved to be new.
-func (s *Sequencer) holdForOrder(w *write) {
+func (s *Sequencer) holdForOrder(w *run) {
 	if w.chain.stopped {
 		s.drop(w, wire.Receipt_OUT_OF_ORDER)
 		return
@@ -145,7 +158,7 @@ func (s *Sequencer) advanceChains(now time.Time) {
 	for i := 0; i < len(all.checking); i++ { //nolint:intrange // a chain that ends may start others
 		s.advanceChain(now, all.checking[i])
 	}
-	all.checking = slices.DeleteFunc(all.checking, func(c *chain) bool { return len(c.writes) == 0 })
+	all.checking = slices.DeleteFunc(all.checking, func(c *chain) bool { return len(c.runs) == 0 })
 	if len(all.sequences) > 0 && now.Sub(all.sweptAt) >= sweepEvery {
 		all.sweep(now)
 	}
@@ -153,66 +166,65 @@ func (s *Sequencer) advanceChains(now time.Time) {
 
 func (s *Sequencer) advanceChain(now time.Time, c *chain) {
 	q := c.sequence
-	for ; len(c.writes) > 0; c.writes = c.writes[1:] {
-		w := c.writes[0]
+	for ; len(c.runs) > 0; c.runs = c.runs[1:] {
+		r := c.runs[0]
 		switch {
-		case w.stage == forOrder:
-			s.pass(w)
-		case !w.keptOutOfLog(): // it is still being checked
+		case r.stage == forOrder:
+			s.pass(r)
+		case !r.keptOutOfLog(): // it is still being checked
 			return
-		case w.verdict != wire.Receipt_DUPLICATE:
+		case r.verdict != wire.Receipt_DUPLICATE:
 			s.stopChain(c)
 			return
 		}
-		q.passed, q.movedAt = max(q.passed, w.offset()+1), now
+		q.passed, q.movedAt = max(q.passed, r.endOffset()), now
 	}
-	q.early = slices.DeleteFunc(q.early, func(next *chain) bool {
-		if next.offset > q.passed {
-			return false
-		}
-		s.startChain(next)
-		return true
-	})
+	due := func(next *chain) bool { return next.offset <= q.passed }
+	for i := slices.IndexFunc(q.early, due); i >= 0; i = slices.IndexFunc(q.early, due) {
+		next := q.early[i]
+		q.early = slices.Delete(q.early, i, i+1)
+		s.startChain(now, next)
+	}
 }
 
 // stopChain refuses the new writes behind a failure. Those still being checked
 // come to holdForOrder.
 func (s *Sequencer) stopChain(c *chain) {
-	behind := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool { return w.stage != forOrder })
-	c.writes, c.stopped = nil, true
+	behind := slices.DeleteFunc(slices.Clone(c.runs), func(w *run) bool { return w.stage != forOrder })
+	c.runs, c.stopped = nil, true
 	for _, w := range behind {
 		s.holdForOrder(w)
 	}
 }
 
-// offset is the place of a chain's write in its sequence.
-func (w *write) offset() uint64 { return w.chain.offset + w.number - w.chain.number }
+// offset is the place of a chain's run in its sequence, and endOffset that of what follows.
+func (r *run) offset() uint64    { return r.chain.offset + r.number() - r.chain.number }
+func (r *run) endOffset() uint64 { return r.offset() + uint64(r.count()) }
 
-// keepOrder has the last word on a gathered write, given the verdict that it has earned by itself.
-func (w *write) keepOrder(verdict wire.Receipt_Verdict) wire.Receipt_Verdict {
-	switch {
-	case w.chain == nil:
-	case verdict != wire.Receipt_COMMITTED:
-		w.chain.sequence.brokenAt = min(w.chain.sequence.brokenAt, w.offset())
-	case w.offset() > w.chain.sequence.brokenAt:
-		return wire.Receipt_OUT_OF_ORDER
+// breakOrder is for writes that are dropped after they have passed.
+func (r *run) breakOrder() {
+	if r.chain != nil {
+		r.chain.sequence.brokenAt = min(r.chain.sequence.brokenAt, r.offset())
 	}
-	return verdict
+}
+
+// mustFollow reports whether any of some runs continues a sequence of earlier ones.
+func mustFollow(runs, earlier []*run) bool {
+	return slices.ContainsFunc(runs, func(r *run) bool {
+		return r.chain != nil && r.offset() > 0 &&
+			slices.ContainsFunc(earlier, func(e *run) bool { return e.chain != nil && e.chain.sequence == r.chain.sequence })
+	})
 }
 
 func (all *chains) sweep(now time.Time) {
 	all.sweptAt = now
 	all.sequences = slices.DeleteFunc(all.sequences, func(q *sequence) bool {
 		idle := now.Sub(q.movedAt)
-		q.early = slices.DeleteFunc(q.early, func(c *chain) bool {
+		q.refuseEarly(func(c *chain) bool {
 			waited := now.Sub(c.arrived)
-			overdue := waited > longestEarly || min(waited, idle) > stalledSequence
-			if overdue {
-				c.refuse()
-			}
-			return overdue
+			return waited > longestEarly || min(waited, idle) > stalledSequence
 		})
-		if w := q.last; w != nil && w.stage == settled {
+		if r := q.last; r != nil && r.holding(r.to-1).stage == settled {
 			q.last, q.settledAt = nil, now
 		}
 		forgotten := len(q.early) == 0 && q.last == nil && now.Sub(q.settledAt) > sequenceMemory

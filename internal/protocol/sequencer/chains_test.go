@@ -16,9 +16,7 @@ import (
 func (c *script) forwardChain(name string, sequence byte, offset uint64, writes ...record.Record) {
 	in, id := c.ingresses[name], uuid.UUID{sequence}
 	f := &wire.Forward{Session: in.session, First: in.next, Chains: []*wire.Chain{{Count: uint32(len(writes)), Sequence: id[:], Offset: offset}}}
-	for _, w := range writes {
-		f.Records = w.Append(f.Records)
-	}
+	f.Records = rowsOf(writes)
 	in.next += uint64(len(writes))
 	c.s.OnForward(c.now, name, f)
 }

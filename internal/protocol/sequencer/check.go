@@ -2,10 +2,12 @@ package sequencer
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -14,75 +16,119 @@ import (
 // out of the log, they take its place one by one, so their number is what bounds their wait.
 const maxTwins = 4
 
-// check routes a write by its ID. The pending set comes first, and is entered
-// before any lookup, so two attempts at one ID can never both be new.
-func (s *Sequencer) check(w *write) {
-	g := s.State.Gateways.OnLoop(w.key.Gateway)
-	if g != nil && w.keyVersion <= g.Retired { // which its ingress has yet to learn
+// check routes writes by their IDs, and splits their run unless they all go the same way. The pending
+// set comes first, and is entered before any lookup, so two attempts at one ID can never both be new.
+func (s *Sequencer) check(r *run) {
+	gateways, outdated := s.State.Gateways.View(), r.applied < s.released
+	if outdated { // it has waited, and an ID may have passed from the pending set to the index since that was asked
+		s.Index.AreNew(r.heads(), r.isNew[r.from:r.to])
+	}
+	if r.count() == 1 {
+		s.checkSingle(r, gateways)
+		return
+	}
+	if !outdated && gateways == r.gateways || r.countPlain(r.from, r.to, gateways) == r.count() {
+		if holder, _ := s.pending.add(r); holder == nil {
+			s.gather(r)
+			return
+		}
+	}
+	for _, w := range r.split() {
+		s.checkSingle(w, gateways)
+	}
+}
+
+func (s *Sequencer) checkSingle(w *run, gateways *state.Registry) {
+	if keyVerdict(&w.heads()[0], gateways) == wire.Receipt_RETIRED_KEY { // which its ingress has yet to learn
 		w.refuse(wire.Receipt_RETIRED_KEY)
 		return
 	}
-	switch first := s.pending.add(w); {
+	key := w.key()
+	switch first, at := s.pending.add(w); {
 	case first == nil:
-		if s.Index.IsNew(w.key) && !s.underLimit(w.key) {
+		if w.isNew[w.from] && !underLimit(key, gateways) {
 			s.gather(w)
 		} else {
 			s.lookUp(w)
 		}
-	case first.index == 0 && len(s.retries[w.key]) >= maxTwins, first.aside && !w.setAside():
+	case first.index == 0 && len(s.retries[key]) >= maxTwins, first.aside && !w.setAside():
 		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	case first.index == 0:
 		w.delay(forTwin)
-		s.retries[w.key] = append(s.retries[w.key], w)
+		first.awaited, s.retries[key] = true, append(s.retries[key], w)
 	default:
-		w.repeats(ids.Match{Position: first.position, SamePayload: w.void == first.void && bytes.Equal(w.payload(), first.payload()), Void: first.void})
-		if first.index <= s.commit {
-			w.settle()
-			return
-		}
-		last := s.uncommitted[len(s.uncommitted)-1]
-		w.stage, last.deferred = forCommit, append(last.deferred, w)
+		s.onRepeat(w, first, at)
 	}
 }
 
-// gather takes a write whose ID has proved to be new.
-func (s *Sequencer) gather(w *write) {
-	switch {
-	case w.void && s.State.Level() < record.Level4: // its ingress has applied more than the leader
-		s.drop(w, wire.Receipt_NOT_CHECKED)
-	case api.IsRawHash(w.key.ID) && s.State.Level() >= record.Level4:
-		s.drop(w, wire.Receipt_NO_UUID)
-	case w.chain != nil:
-		s.holdForOrder(w)
+// onRepeat takes a write whose ID is that of one in a proposed entry.
+func (s *Sequencer) onRepeat(w, first *run, at int) {
+	same, err := w.sameContent(first.forward, at)
+	if err != nil {
+		w.refuse(wire.Receipt_NOT_CHECKED)
+		return
+	}
+	w.repeats(ids.Match{Position: first.position + uint64(at-first.from), SamePayload: same, Void: first.batch.Heads[at].Void})
+	if first.index <= s.commit {
+		w.settle()
+		return
+	}
+	last := s.uncommitted[len(s.uncommitted)-1]
+	w.stage, last.deferred = forCommit, append(last.deferred, w)
+}
+
+// sameSignature shows, without any payload, that a single write is a copy of another with its ID.
+func (r *run) sameSignature(other *forward, at int) bool {
+	return bytes.Equal(r.batch.Signature(r.from), other.batch.Signature(at))
+}
+
+func (r *run) sameContent(other *forward, at int) (bool, error) {
+	if r.sameSignature(other, at) {
+		return true, nil
+	}
+	ours, ourErr := r.record(r.from)
+	theirs, theirErr := other.record(at)
+	return ours.Void == theirs.Void && bytes.Equal(ours.Payload, theirs.Payload), errors.Join(ourErr, theirErr)
+}
+
+// gather takes writes whose IDs have proved to be new. A void or a raw hash is always a run by itself.
+func (s *Sequencer) gather(r *run) {
+	switch h := &r.heads()[0]; {
+	case h.Void && s.State.Level() < record.Level4: // its ingress has applied more than the leader
+		s.drop(r, wire.Receipt_NOT_CHECKED)
+	case api.IsRawHash(h.ID) && s.State.Level() >= record.Level4:
+		s.drop(r, wire.Receipt_NO_UUID)
+	case r.chain != nil:
+		s.holdForOrder(r)
 	default:
-		s.pass(w)
+		s.pass(r)
 	}
 }
 
 // delay notes that a write's check has to wait, and so does the rest of its chain.
-func (w *write) delay(until stage) {
-	if w.stage = until; w.chain != nil {
-		w.chain.delayed = true
+func (r *run) delay(until stage) {
+	if r.stage = until; r.chain != nil {
+		r.chain.delayed = true
 	}
 }
 
-// drop refuses a write that holds its ID in the pending set.
-func (s *Sequencer) drop(w *write, verdict wire.Receipt_Verdict) {
-	w.refuse(verdict)
-	s.release(w)
+// drop refuses writes that hold their IDs in the pending set.
+func (s *Sequencer) drop(r *run, verdict wire.Receipt_Verdict) {
+	r.refuse(verdict)
+	s.release(r)
 }
 
-// release takes a write that will not be proposed out of the pending set.
-func (s *Sequencer) release(w *write) {
-	s.pending.remove(w)
-	s.recheck(w.key)
+// release takes writes that will not be proposed out of the pending set.
+func (s *Sequencer) release(r *run) {
+	s.pending.remove(r)
+	s.recheck(r)
 }
 
-// settleCopies gives a write's verdict to the retries behind it that have the very same bytes.
-func (s *Sequencer) settleCopies(first *write) {
-	if retries, waiting := s.retries[first.key]; waiting {
-		s.retries[first.key] = slices.DeleteFunc(retries, func(w *write) bool {
-			same := bytes.Equal(w.encoded, first.encoded)
+// settleCopies gives a write's verdict to the retries behind it that are the very same.
+func (s *Sequencer) settleCopies(first *run) {
+	if retries, waiting := s.retries[first.key()]; waiting {
+		s.retries[first.key()] = slices.DeleteFunc(retries, func(w *run) bool {
+			same := w.sameSignature(first.forward, first.from)
 			if same {
 				w.position = first.position
 				w.refuse(first.verdict)
@@ -92,14 +138,16 @@ func (s *Sequencer) settleCopies(first *write) {
 	}
 }
 
-// recheck gives the retries that waited for an ID their turn.
-func (s *Sequencer) recheck(key record.Key) {
-	if len(s.retries) == 0 {
+// recheck gives the retries that waited for a run's IDs their turn.
+func (s *Sequencer) recheck(r *run) {
+	if !r.awaited {
 		return
 	}
-	retries := s.retries[key]
-	delete(s.retries, key)
-	for _, w := range retries {
-		s.check(w)
+	for _, h := range r.heads() {
+		retries := s.retries[h.Key]
+		delete(s.retries, h.Key)
+		for _, w := range retries {
+			s.check(w)
+		}
 	}
 }

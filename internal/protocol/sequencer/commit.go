@@ -14,8 +14,8 @@ func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 		last := s.uncommitted[0]
 		s.uncommitted[0] = nil
 		s.uncommitted, s.unapplied = s.uncommitted[1:], append(s.unapplied, last)
-		for _, w := range last.writes {
-			w.settle()
+		for _, r := range last.runs {
+			r.settle()
 		}
 		for _, w := range last.deferred {
 			w.settle()
@@ -28,11 +28,12 @@ func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 
 // onApplied hands IDs over from the pending set to the index.
 func (s *Sequencer) onApplied(applied uint64) {
-	for len(s.unapplied) > 0 && s.unapplied[0].index <= applied {
-		for w := range s.pending.prefetched(s.unapplied[0].writes) {
-			s.pending.remove(w)
+	s.applied = applied
+	for through := s.arrivals.seenByAll(applied); len(s.unapplied) > 0 && s.unapplied[0].index <= through; {
+		for _, r := range s.unapplied[0].runs {
+			s.pending.remove(r)
 		}
-		s.unapplied[0] = nil
+		s.released, s.unapplied[0] = s.unapplied[0].index, nil
 		s.unapplied = s.unapplied[1:]
 	}
 	if len(s.keyChanges) > 0 {

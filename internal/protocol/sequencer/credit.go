@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"math"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -22,33 +21,17 @@ type credit struct {
 	claims  []*flow.Claim
 	commits []flow.Commit
 	stop    string
-	// weights is the sum of the gateways' weights, as it was at weighedAt.
-	weights   float64
-	weighedAt time.Time
-}
-
-// weigh adds up the gateways' weights now and then, while the fair rate needs them.
-func (c *credit) weigh(now time.Time, gateways *state.Gateways) float64 {
-	if c.Figures().FairRate > 0 && now.Sub(c.weighedAt) > weighEvery {
-		c.weights, c.weighedAt = 0, now
-		for number := range uint32(gateways.Count()) {
-			c.weights += gateways.OnLoop(number + 1).Weight
-		}
-	}
-	return c.weights
 }
 
 func (c *credit) onCommit(now time.Time, entries []*entry) {
 	c.commits = c.commits[:0]
 	for _, e := range entries {
-		commit := flow.Commit{Writes: len(e.writes), Bytes: e.recordBytes, Stored: e.storedBytes, ProposedAt: e.proposedAt}
-		for _, w := range e.writes {
-			size := float64(len(w.encoded))
-			commit.SquaredBytes += size * size
-			commit.Charges += size / float64(w.weight)
-			if w.weight != 1 {
-				commit.WeightLogs += size * math.Log(float64(w.weight))
-			}
+		commit := flow.Commit{Bytes: e.recordBytes, Stored: e.storedBytes, ProposedAt: e.proposedAt}
+		for _, r := range e.runs {
+			commit.Writes += r.count()
+			commit.SquaredBytes += r.sizes.squared
+			commit.Charges += r.sizes.charges
+			commit.WeightLogs += r.sizes.weightLogs
 		}
 		c.commits = append(c.commits, commit)
 	}
@@ -78,7 +61,7 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 	stepped := c.Advance(now, flow.Situation{
 		Claims: c.claims, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
 		SyncGap: syncGap, SpacedSync: sync,
-		Weight: c.weigh(now, &s.State.Gateways),
+		Weight: s.State.Gateways.View().TotalWeight(),
 	})
 	stopChanged := c.stop != string(situation.Stop)
 	c.stop = string(situation.Stop)
@@ -115,7 +98,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		session.mayHold = session.mayHold.Most(ceiling)
 	}
 	grant := &wire.Grant{
-		Epoch: s.State.Cluster().GetEpoch(), Level: uint32(s.State.Level()),
+		Epoch: s.State.Cluster().GetEpoch(), Level: uint32(s.State.Level()), Pack: s.State.Level() >= record.Level4 && !now.Before(session.packsAgainAt),
 		Session: session.id, Number: session.grants, Receipts: session.receipts,
 		Ceiling: wire.AmountOf(session.ceiling), Carried: wire.AmountOf(session.carried()), Stop: c.stop,
 		LookupBytes: session.aside.Bytes, Backlog: wire.AmountOf(s.backlog()),

@@ -1,60 +1,174 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+// maxOpening is how many Forwards workers may have at once.
+const maxOpening = 32
+
+// forward is the writes of one Forward. A worker does all for them that needs nothing of
+// the sequencer's. The loop then takes the Forwards in the order in which they came.
+type forward struct {
+	session *session
+	message *wire.Forward
+	// The worker goes by these gateways, and by an index that has at least the entries through this one.
+	gateways *state.Registry
+	applied  uint64
+	opened   bool
+
+	err   error
+	batch *record.Batch
+	// draft is the entry that the ingress has made of the writes, for as long as that may be proposed as it is.
+	draft  *record.Draft
+	hashes []uint32 // of the keys, for the pending set
+	isNew  []bool   // by the index
+	runs   []*run
+}
+
+// arrivals is the Forwards that the loop has yet to take. Their ingresses' ceilings bound them.
+type arrivals struct {
+	forwards []*forward
+	begun    int // how many have gone to workers
+}
+
 // OnForward takes an ingress's writes and its report of demand. A Forward of any other
 // session is ignored: its writes have been answered as unknown, or soon will be.
-func (s *Sequencer) OnForward(now time.Time, from string, f *wire.Forward) {
-	session := s.sessionOf(from)
-	if session == nil || session.id != f.Session || f.First < session.next {
-		return
-	}
-	writes, err := s.parseWrites(session, f)
-	if err == nil {
-		err = linkChains(now, writes, f.Chains)
-	}
-	if err != nil || f.First > session.next {
-		s.close(session.account) // a Forward is missing, and would never get its receipt
-		return
-	}
-	taken := record.Amount{Writes: int64(len(writes)), Bytes: int64(len(f.Records))}
-	session.next += uint64(len(writes))
-	session.held, session.account.held = session.held.Plus(taken), session.account.held.Plus(taken)
-	session.heard = now
-	s.onReport(session, f)
-	for w := range s.pending.prefetched(writes) {
-		if w.chain == nil {
-			s.check(w)
-		} else if w == w.chain.writes[0] {
-			s.onChain(w.chain)
-		}
+func (s *Sequencer) OnForward(now time.Time, from string, m *wire.Forward) {
+	if session := s.sessionOf(from); session != nil && session.id == m.Session {
+		session.heard = now
+		s.arrivals.forwards = append(s.arrivals.forwards, &forward{session: session, message: m})
+		s.advanceArrivals(now)
 	}
 }
 
-func (s *Sequencer) parseWrites(session *session, f *wire.Forward) ([]*write, error) {
-	var r record.Record
-	writes := make([]write, 0, min(len(f.Records)/200+1, 2048))
-	record.Prefetch(f.Records)
-	for data := f.Records; len(data) > 0; {
-		rest, err := r.Cut(data)
-		if err != nil {
-			return nil, err
+func (s *Sequencer) advanceArrivals(now time.Time) {
+	for a := &s.arrivals; len(a.forwards) > 0; {
+		for ; a.begun < min(len(a.forwards), maxOpening); a.begun++ {
+			f := a.forwards[a.begun]
+			f.gateways, f.applied = s.State.Gateways.View(), s.applied
+			s.work(host.Openers, len(f.message.Records)+len(f.message.Packed), func() { f.err = f.open(s.Index) }, &f.opened)
 		}
-		writes = append(writes, write{
-			session: session, number: f.First + uint64(len(writes)), acceptedAt: record.Level(f.Level),
-			key: r.Key, hash: s.pending.hash(r.Key), keyVersion: r.KeyVersion, void: r.Void,
-			encoded: data[:len(data)-len(rest)], payloadBytes: uint32(len(r.Payload)),
-		})
-		data = rest
+		f := a.forwards[0]
+		if !f.opened {
+			return
+		}
+		a.forwards, a.begun = slices.Delete(a.forwards, 0, 1), a.begun-1
+		s.take(now, f)
 	}
-	pointers := make([]*write, len(writes))
-	for i := range writes {
-		pointers[i] = &writes[i]
+}
+
+// work has a worker do a job on so many bytes, unless that would take longer than to do it here.
+func (s *Sequencer) work(worker host.Worker, bytes int, job func(), done *bool) {
+	if *done = bytes < s.WorkerBytes; *done {
+		job()
+	} else {
+		s.Go(worker, job, func() { *done = true })
 	}
-	return pointers, nil
+}
+
+// seenByAll is the last entry whose IDs every worker's answer takes account of. The pending set must keep the rest.
+func (a *arrivals) seenByAll(applied uint64) uint64 {
+	if a.begun > 0 {
+		return a.forwards[0].applied
+	}
+	return applied
+}
+
+func (s *Sequencer) take(now time.Time, f *forward) {
+	session := f.session
+	if !session.open() || f.message.First < session.next {
+		return
+	}
+	if f.err != nil || f.message.First > session.next || f.batch.Level > s.State.Level() {
+		s.close(session.account) // some writes would never get their receipt
+		return
+	}
+	for _, r := range f.runs {
+		session.held, session.account.held = session.held.Plus(r.size()), session.account.held.Plus(r.size())
+	}
+	session.next += uint64(f.batch.Count)
+	s.onReport(session, f.message)
+	for _, r := range f.runs {
+		if r.chain == nil {
+			s.check(r)
+		} else if r.number() == r.chain.number {
+			s.onChain(now, r.chain)
+		}
+	}
+	for _, b := range f.message.Breaks {
+		s.onBreak(now, b)
+	}
+}
+
+// open is the worker's part.
+func (f *forward) open(index IDIndex) (err error) {
+	if len(f.message.Packed) > 0 {
+		f.batch, f.draft, err = record.OpenDraft(f.message.Packed)
+	} else {
+		f.batch, err = record.OpenRows(f.message.Records)
+	}
+	if err != nil {
+		return err
+	}
+	heads := f.batch.Heads
+	f.hashes, f.isNew = make([]uint32, len(heads)), make([]bool, len(heads))
+	for i := range heads {
+		f.hashes[i] = hashOf(heads[i].Key)
+	}
+	index.AreNew(heads, f.isNew)
+
+	next := 0
+	for _, described := range f.message.Chains {
+		from, to := int(described.At), int(described.At)+int(described.Count)
+		name, err := uuid.FromBytes(described.Sequence)
+		if err != nil || from < next || from >= to || to > len(heads) {
+			return errBadChain
+		}
+		f.addRuns(next, from, nil)
+		c := &chain{key: sequenceKey{heads[from].Gateway, name}, offset: described.Offset, number: f.message.First + uint64(from)}
+		c.runs, next = f.addRuns(from, to, c), to
+	}
+	f.addRuns(next, len(heads), nil)
+	return nil
+}
+
+// addRuns makes the longest runs that it can of some writes, and returns them.
+func (f *forward) addRuns(from, end int, c *chain) []*run {
+	before := len(f.runs)
+	for from < end {
+		to := from + max(1, f.countPlain(from, end, f.gateways))
+		f.runs = append(f.runs, &run{forward: f, from: from, to: to, chain: c, sizes: sizesOf(f.batch.Heads[from:to], f.gateways)})
+		from = to
+	}
+	return slices.Clip(f.runs[before:])
+}
+
+// countPlain counts the writes, from one on, that nothing but another attempt in flight could keep out of the log.
+func (f *forward) countPlain(from, end int, gateways *state.Registry) int {
+	for i := from; i < end; i++ {
+		h := &f.batch.Heads[i]
+		if !f.isNew[i] || h.Void || api.IsRawHash(h.ID) || keyVerdict(h, gateways) != wire.Receipt_COMMITTED || underLimit(h.Key, gateways) {
+			return i - from
+		}
+	}
+	return end - from
+}
+
+// record may have to decompress the payloads. Any goroutine may call it.
+func (f *forward) record(i int) (record.Record, error) {
+	records, err := f.batch.Records()
+	if err != nil {
+		return record.Record{}, err
+	}
+	return records.At(f.batch.First + uint64(i)), nil
 }

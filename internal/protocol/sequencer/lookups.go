@@ -44,7 +44,7 @@ type lookups struct {
 
 type lookupJob struct {
 	// writes is nil once they have been refused, though the job still runs.
-	writes  []*write
+	writes  []*run
 	began   time.Time
 	results []lookupResult
 	done    bool
@@ -65,9 +65,9 @@ func (s *Sequencer) LookupsFailing(now time.Time) time.Duration {
 
 // lookUp queues a write that holds its ID in the pending set, or refuses it.
 // Gateways take turns, so one that floods is refused long before the others.
-func (s *Sequencer) lookUp(w *write) {
+func (s *Sequencer) lookUp(w *run) {
 	l := &s.lookups
-	ahead, own := l.queue.ahead(w.key.Gateway)
+	ahead, own := l.queue.ahead(w.key().Gateway)
 	wait := time.Duration(ahead/host.LookupWorkers) * l.lookupTime
 	if wait > expectedWait || !fitsPart(own, w, 4) || !w.setAside() {
 		s.refuseLookup(w)
@@ -78,13 +78,13 @@ func (s *Sequencer) lookUp(w *write) {
 }
 
 // refuseLookup refuses the write that holds an ID, and the retries behind it.
-func (s *Sequencer) refuseLookup(first *write) {
+func (s *Sequencer) refuseLookup(first *run) {
 	s.pending.remove(first)
 	first.refuse(wire.Receipt_LOOKUPS_BUSY)
-	for _, w := range s.retries[first.key] {
+	for _, w := range s.retries[first.key()] {
 		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	}
-	delete(s.retries, first.key)
+	delete(s.retries, first.key())
 }
 
 func (s *Sequencer) advanceLookups(now time.Time) {
@@ -106,7 +106,7 @@ func (s *Sequencer) advanceLookups(now time.Time) {
 
 // dropOverdue also drops the queued writes that nobody waits for any more.
 func (s *Sequencer) dropOverdue(now time.Time) {
-	dropped := s.lookups.queue.remove(func(w *write, queuedAt time.Time) bool {
+	dropped := s.lookups.queue.remove(func(w *run, queuedAt time.Time) bool {
 		return !w.session.open() || now.Sub(queuedAt) > longestWait
 	})
 	for _, job := range s.lookups.running {
@@ -125,7 +125,7 @@ func (s *Sequencer) dropOverdue(now time.Time) {
 
 func (s *Sequencer) startJob(now time.Time) {
 	l := &s.lookups
-	writes := make([]*write, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
+	writes := make([]*run, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
 	for i := range writes {
 		writes[i] = l.queue.pop()
 	}
@@ -135,7 +135,7 @@ func (s *Sequencer) startJob(now time.Time) {
 		for i, w := range writes {
 			var r record.Record
 			result := &job.results[i]
-			if _, result.err = r.Cut(w.encoded); result.err == nil {
+			if r, result.err = w.record(w.from); result.err == nil {
 				result.match, result.err = s.Index.FindSigned(&r)
 			}
 		}
@@ -162,7 +162,7 @@ func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 	}
 }
 
-func (s *Sequencer) onLookup(w *write, result lookupResult) {
+func (s *Sequencer) onLookup(w *run, result lookupResult) {
 	switch {
 	case errors.Is(result.err, ids.ErrRebuilding):
 		s.drop(w, wire.Receipt_LOOKUPS_BUSY)
@@ -173,7 +173,7 @@ func (s *Sequencer) onLookup(w *write, result lookupResult) {
 		w.settle()
 		s.settleCopies(w)
 		s.release(w)
-	case result.match.Forgotten != 0 || s.underLimit(w.key):
+	case result.match.Forgotten != 0 || underLimit(w.key(), s.State.Gateways.View()):
 		s.doubt(w, result.match)
 	default:
 		s.gather(w)

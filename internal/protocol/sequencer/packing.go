@@ -1,23 +1,23 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// Packing a batch can take longer than all else that the leader does for its
-// writes, so it runs off the loop, several batches at a time. The writes have no
-// positions meanwhile, and are judged only afterwards, when they are proposed.
+// Packing a batch takes longer than all else that the leader does for its writes. So a large Forward comes
+// packed, and becomes an entry as it is. The leader packs the rest off the loop, several batches at a time.
+// The writes have no positions meanwhile, and are judged only afterwards, when they are proposed.
 const (
 	maxPacking = 16
-	// To pack fewer bytes than this takes no longer than to hand them to a worker.
-	leastBytesOffLoop = 4 << 10
-	// thoroughPerByte is about how long record.Thorough takes, and it may take one part
-	// in thoroughPart of the commit delay.
-	thoroughPerByte = 12 * time.Nanosecond
-	thoroughPart    = 12
+	// An ingress is told to stop packing for packingPause once so many of its entries in a row had to be taken apart.
+	spoiledInARow = 4
+	packingPause  = time.Second
+	// A run may overshoot what flow control allows by one part in so many of the window. A longer one is split.
+	overshootPart = 16
 )
 
 // packing is an entry that has been cut from the gathered writes, and not proposed.
@@ -26,47 +26,85 @@ type packing struct {
 	// level is fixed at the cut, so that no batch in rows follows a packed one.
 	level record.Level
 	// dropped left the entry after it was cut. They hold their IDs until it is proposed.
-	dropped []*write
+	dropped []*run
 
 	ready bool
 	draft record.Draft
 	err   error
 }
 
-// cut takes one entry from the front of the gathered writes, and begins to pack it.
-func (s *Sequencer) cut(now time.Time) {
+func (s *Sequencer) overshoot() int { return int(s.credit.Figures().Window / overshootPart) }
+
+// cut takes one entry from the first so many gathered runs, and begins to pack it.
+func (s *Sequencer) cut(now time.Time, among int) {
+	most := min(fullEntry-record.RowsHeaderBytes, s.room())
 	count, bytes := 0, 0
-	for most := min(fullEntry-record.RowsHeaderBytes, s.room()); count < len(s.gathered) && bytes < most; count++ {
-		bytes += len(s.gathered[count].encoded)
+	for ; count < among && bytes < most; count++ {
+		if r := s.gathered[count]; r.count() > 1 && bytes+r.sizes.bytes > most+min(s.overshoot(), fullEntry) {
+			s.gathered, among = slices.Replace(s.gathered, count, count+1, r.split()...), among+r.count()-1
+		}
+		bytes += s.gathered[count].sizes.bytes
 	}
-	p := &packing{entry: &entry{writes: s.gathered[:count:count], recordBytes: bytes}, level: s.State.Level()}
-	s.gathered, s.gatheredBytes, s.cutAt = s.gathered[count:], s.gatheredBytes-bytes, now
-	s.pack(p)
+	s.cutAt = now
+	s.pack(s.cutRuns(0, count, bytes))
+}
+
+func (s *Sequencer) cutRuns(from, to, bytes int) *packing {
+	p := &packing{entry: &entry{runs: slices.Clone(s.gathered[from:to]), recordBytes: bytes}, level: s.State.Level()}
+	s.gathered, s.gatheredBytes = slices.Delete(s.gathered, from, to), s.gatheredBytes-bytes
 	s.packing = append(s.packing, p)
+	return p
+}
+
+// firstPacked finds the first gathered runs that are the whole of a packed Forward. If there are none, both results are the end.
+func (s *Sequencer) firstPacked() (from, to int) {
+	for from := 0; s.gatheredDrafts && from < len(s.gathered); from++ {
+		f := s.gathered[from].forward
+		if f.draft == nil {
+			continue
+		}
+		next, to := 0, from
+		for ; to < len(s.gathered) && s.gathered[to].forward == f && s.gathered[to].from == next; to++ {
+			next = s.gathered[to].to
+		}
+		if next == len(f.batch.Heads) && f.batch.RecordBytes-s.overshoot() <= s.room() {
+			return from, to
+		}
+		f.draft = nil
+		if f.session.spoiled++; f.session.spoiled >= spoiledInARow {
+			f.session.packsAgainAt = s.now.Add(packingPause)
+		}
+	}
+	s.gatheredDrafts = false
+	return len(s.gathered), len(s.gathered)
+}
+
+// cutPacked takes the runs that firstPacked has found.
+func (s *Sequencer) cutPacked(from, to int) {
+	f := s.gathered[from].forward
+	p := s.cutRuns(from, to, f.batch.RecordBytes)
+	p.draft, p.ready, f.session.spoiled = *f.draft, true, 0
 }
 
 func (s *Sequencer) pack(p *packing) {
-	writes, effort := p.writes, s.effortFor(p.recordBytes)
-	work := func() {
-		records := make([][]byte, len(writes))
-		for i, w := range writes {
-			records[i] = w.encoded // which, unlike the rest of a write, never changes
-		}
-		p.draft, p.err = record.Pack(p.level, records, effort)
+	runs, effort := p.runs, record.Quick
+	if len(s.packing) == 1 {
+		effort = record.EffortFor(p.recordBytes, s.credit.Delay())
 	}
-	if p.ready = p.recordBytes < leastBytesOffLoop; p.ready {
-		work()
-	} else {
-		s.Go(host.Packers, work, func() { p.ready = true })
-	}
+	s.work(host.Packers, p.recordBytes, func() { p.draft, p.err = packRuns(p.level, runs, effort) }, &p.ready)
 }
 
-// effortFor is thorough when the workers are idle and commits are slow. Then the
-// time is hardly felt, and the disks or the links are what holds the log back.
-func (s *Sequencer) effortFor(recordBytes int) record.Effort {
-	if len(s.packing) == 0 && recordBytes >= leastBytesOffLoop &&
-		time.Duration(recordBytes)*thoroughPerByte <= s.credit.Delay()/thoroughPart {
-		return record.Thorough
+// packRuns reads only what never changes in a run.
+func packRuns(level record.Level, runs []*run, effort record.Effort) (record.Draft, error) {
+	packer := record.NewPacker(level)
+	for _, r := range runs {
+		for i := r.from; i < r.to; i++ {
+			next, err := r.record(i)
+			if err != nil {
+				return record.Draft{}, err
+			}
+			packer.Add(&next)
+		}
 	}
-	return record.Quick
+	return packer.Finish(effort)
 }

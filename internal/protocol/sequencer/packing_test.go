@@ -14,7 +14,7 @@ import (
 )
 
 // large is a payload that is packed off the loop.
-func large(text string) string { return text + strings.Repeat(" ", leastBytesOffLoop) }
+func large(text string) string { return text + strings.Repeat(" ", defaultWorkerBytes) }
 
 // endPacking finishes the running jobs, the latest first.
 func (c *script) endPacking() {

@@ -2,85 +2,92 @@ package sequencer
 
 import (
 	"hash/maphash"
-	"iter"
 	"runtime"
-	"slices"
 
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const minPendingSlots = 1 << 10
 
-// pendingSet holds writes by key, by linear probing. It stands in for a map
-// because it can fetch the slots of many writes at once: at a million writes a
-// second, a map's cache misses took a third of the leader's loop.
+// pendingSet holds writes by key, by linear probing. It stands in for a map because it
+// fetches the slots of a whole run at once, and so waits for memory only once.
 type pendingSet struct {
-	seed  maphash.Seed
-	slots []pendingSlot // a power of two, at most half full
+	slots []pendingSlot // a power of two, at most a third full
 	count int
 }
 
 type pendingSlot struct {
-	hash  uint32
-	write *write
+	hash uint32
+	at   int32 // among its forward's writes
+	run  *run  // which may since have been split
 }
 
-func newPendingSet() pendingSet {
-	return pendingSet{seed: maphash.MakeSeed(), slots: make([]pendingSlot, minPendingSlots)}
-}
+// hashSeed keeps a gateway from choosing IDs that collide. No outcome depends on it.
+var hashSeed = maphash.MakeSeed()
 
-func (p *pendingSet) hash(key record.Key) uint32 { return uint32(maphash.Comparable(p.seed, key)) }
+func hashOf(key record.Key) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
 
 func (p *pendingSet) wrap(i uint32) uint32 { return i & uint32(len(p.slots)-1) }
 
-// prefetched yields the writes, once their slots are in the processor's cache.
-func (p *pendingSet) prefetched(writes []*write) iter.Seq[*write] {
+func (p *pendingSet) prefetch(r *run) {
 	var sum uint32
-	for _, w := range writes {
-		sum += p.slots[p.wrap(w.hash)].hash
+	for _, hash := range r.hashes[r.from:r.to] {
+		sum += p.slots[p.wrap(hash)].hash
 	}
 	runtime.KeepAlive(sum)
-	return slices.Values(writes)
 }
 
-// add enters a write and returns nil, or returns the one that holds its key.
-func (p *pendingSet) add(w *write) (holder *write) {
-	if 2*p.count >= len(p.slots) {
+// add enters all of a run's writes and returns nil. If a key is held already, it enters
+// none, and returns the holder: its run, and its place among its forward's writes.
+func (p *pendingSet) add(r *run) (holder *run, at int) {
+	for 3*(p.count+r.count()) > len(p.slots) {
 		p.grow()
 	}
-	i := p.wrap(w.hash)
-	for ; p.slots[i].write != nil; i = p.wrap(i + 1) {
-		if slot := p.slots[i]; slot.hash == w.hash && slot.write.key == w.key {
-			return slot.write
+	p.prefetch(r)
+	for at := r.from; at < r.to; at++ {
+		hash := r.hashes[at]
+		i := p.wrap(hash)
+		for ; p.slots[i].run != nil; i = p.wrap(i + 1) {
+			if slot := p.slots[i]; slot.hash == hash && slot.run.batch.Heads[slot.at].Key == r.batch.Heads[at].Key {
+				p.remove(&run{forward: r.forward, from: r.from, to: at})
+				return slot.run.holding(int(slot.at)), int(slot.at)
+			}
 		}
+		p.slots[i] = pendingSlot{hash, int32(at), r}
+		p.count++
 	}
-	p.slots[i] = pendingSlot{w.hash, w}
-	p.count++
-	return nil
+	return nil, 0
 }
 
 func (p *pendingSet) grow() {
 	old := p.slots
-	p.slots, p.count = make([]pendingSlot, 2*len(old)), 0
+	p.slots = make([]pendingSlot, max(2*len(old), minPendingSlots))
 	for _, slot := range old {
-		if slot.write != nil {
-			p.add(slot.write)
+		if slot.run != nil {
+			i := p.wrap(slot.hash)
+			for p.slots[i].run != nil {
+				i = p.wrap(i + 1)
+			}
+			p.slots[i] = slot
 		}
 	}
 }
 
-// remove takes out a write that add has entered.
-func (p *pendingSet) remove(w *write) {
-	hole := p.wrap(w.hash)
-	for p.slots[hole].write != w {
-		hole = p.wrap(hole + 1)
-	}
-	// Move back each later slot whose probe would otherwise stop at the hole.
-	for i := p.wrap(hole + 1); p.slots[i].write != nil; i = p.wrap(i + 1) {
-		if p.wrap(i-p.slots[i].hash) >= p.wrap(i-hole) {
-			p.slots[hole], hole = p.slots[i], i
+// remove takes out writes that add has entered.
+func (p *pendingSet) remove(r *run) {
+	p.prefetch(r)
+	for at := r.from; at < r.to; at++ {
+		hole := p.wrap(r.hashes[at])
+		for p.slots[hole].at != int32(at) || p.slots[hole].run.forward != r.forward {
+			hole = p.wrap(hole + 1)
 		}
+		// Move back each later slot whose probe would otherwise stop at the hole.
+		for i := p.wrap(hole + 1); p.slots[i].run != nil; i = p.wrap(i + 1) {
+			if p.wrap(i-p.slots[i].hash) >= p.wrap(i-hole) {
+				p.slots[hole], hole = p.slots[i], i
+			}
+		}
+		p.slots[hole] = pendingSlot{}
 	}
-	p.slots[hole] = pendingSlot{}
-	p.count--
+	p.count -= r.count()
 }

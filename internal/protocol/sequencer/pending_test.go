@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 
@@ -9,20 +10,29 @@ import (
 
 func TestThePendingSetAgreesWithAMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	set, model := newPendingSet(), map[record.Key]*write{}
-	for range 200_000 {
-		key := record.Key{Gateway: random.Uint32N(4 * minPendingSlots)}
-		// Few hashes, around the end of the slots, make long runs that wrap.
-		w := &write{key: key, hash: key.Gateway%97*29 - 1000}
-		want := model[key]
-		if holder := set.add(w); holder != want {
-			t.Fatalf("add found %p holding %v, and the map has %p", holder, key, want)
+	set, model := pendingSet{}, map[record.Key]*run{}
+	for range 100_000 {
+		r := &run{forward: &forward{batch: &record.Batch{}}, to: 1 + random.IntN(3)}
+		var want *run
+		first := random.Uint32N(4 * minPendingSlots)
+		for i := range uint32(r.to) {
+			key := record.Key{Gateway: first + i}
+			// Few hashes, around the end of the slots, make long probes that wrap.
+			r.batch.Heads, r.hashes = append(r.batch.Heads, record.Head{Key: key}), append(r.hashes, key.Gateway%97*29-1000)
+			want = cmp.Or(want, model[key])
+		}
+		if holder, _ := set.add(r); holder != want {
+			t.Fatalf("add found %p holding one of %v, and the map has %p", holder, r.heads(), want)
 		}
 		if want == nil {
-			model[key] = w
-		} else {
-			set.remove(want)
-			delete(model, key)
+			for _, h := range r.heads() {
+				model[h.Key] = r
+			}
+			continue
+		}
+		set.remove(want)
+		for _, h := range want.heads() {
+			delete(model, h.Key)
 		}
 	}
 	if set.count != len(model) {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto/sha512"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func newScriptAt(t *testing.T, level record.Level) *script {
 	c.s = New(c.now, Options{
 		State: cluster, Index: c, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
 		Distances: oneHost{}, SyncGap: func() (gap, sync time.Duration) { return 0, 0 },
-		Go:        func(_ host.Worker, work, done func()) { c.jobs = append(c.jobs, func() { work(); done() }) },
+		Go:        c.start,
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now.Add(c.clockOffset), !c.clocksDisagree },
 	})
 	for i := range gatewayCount {
@@ -116,7 +117,31 @@ func (c *script) must(err error) {
 	}
 }
 
-func (c *script) IsNew(key record.Key) bool { return !c.doubtful && c.indexed[key].position == 0 }
+func (c *script) AreNew(heads []record.Head, isNew []bool) {
+	for i, h := range heads {
+		isNew[i] = !c.doubtful && c.indexed[h.Key].position == 0
+	}
+}
+
+// start opens Forwards at once. test/writepath lets that lag too.
+func (c *script) start(worker host.Worker, work, done func()) {
+	job := func() { work(); done() }
+	if worker == host.Openers {
+		job()
+	} else {
+		c.jobs = append(c.jobs, job)
+	}
+}
+
+// rowsOf encodes writes, with signatures that differ whenever their contents or keys do.
+func rowsOf(writes []record.Record) (rows []byte) {
+	for _, w := range writes {
+		signature := sha512.Sum512(w.Append(nil))
+		w.Signature = signature[:]
+		rows = w.Append(rows)
+	}
+	return rows
+}
 
 func (c *script) FindSigned(r *record.Record) (ids.Match, error) {
 	found := c.indexed[r.Key]
@@ -181,9 +206,7 @@ func writeOf(gateway uint32, id uint64, payload string) record.Record {
 func (c *script) forward(name string, writes ...record.Record) {
 	in := c.ingresses[name]
 	f := &wire.Forward{Session: in.session, First: in.next, Level: uint32(in.level)}
-	for _, w := range writes {
-		f.Records = w.Append(f.Records)
-	}
+	f.Records = rowsOf(writes)
 	in.next += uint64(len(writes))
 	c.s.OnForward(c.now, name, f)
 }

@@ -4,6 +4,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -15,9 +16,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// IDIndex is the IDs of all applied writes.
+// defaultWorkerBytes is about where opening or packing records takes as long as to hand them to a worker.
+const defaultWorkerBytes = 4 << 10
+
+// IDIndex is the IDs of all applied writes, and perhaps of later committed ones. Workers call it.
 type IDIndex interface {
-	IsNew(key record.Key) bool
+	AreNew(heads []record.Head, isNew []bool)
 	FindSigned(r *record.Record) (ids.Match, error)
 }
 
@@ -40,6 +44,9 @@ type Options struct {
 	// TimeOfDay is the time that a majority's clocks have reached, if they agree.
 	TimeOfDay func(now time.Time) (t time.Time, agreed bool)
 
+	// WorkerBytes is the least that is opened or packed off the loop. Zero means the default.
+	WorkerBytes int
+
 	LastPosition uint64
 	// Target is flow control's target delay; FirstDelay is how long the leader's
 	// first entry took to commit.
@@ -60,20 +67,23 @@ type Sequencer struct {
 	now time.Time // of the last Advance
 
 	accounts []*account // in the order that they first opened a session
+	arrivals arrivals
 
 	// pending holds an ID from before its lookup until the index has it, or its
 	// write is dropped. retries holds the further attempts at those not yet proposed.
 	pending   pendingSet
-	retries   map[record.Key][]*write
+	retries   map[record.Key][]*run
 	lookups   lookups
 	tooOld    tooOld
 	chains    chains
 	returning returning
-	gathered  []*write // for the next entry
+	gathered  []*run // for the next entry
 	// gatheredBytes is the size of the records in gathered.
 	gatheredBytes int
-	cutAt         time.Time
-	packing       []*packing // in the order that they will be proposed
+	// gatheredDrafts is set if any of them may be of a packed Forward.
+	gatheredDrafts bool
+	cutAt          time.Time
+	packing        []*packing // in the order that they will be proposed
 	// keyChanges holds the gateways whose keys a proposed command may change,
 	// with that command's index.
 	keyChanges map[string]uint64
@@ -82,17 +92,19 @@ type Sequencer struct {
 
 	uncommitted []*entry
 	unapplied   []*entry
-	commit      uint64
-	date        record.Date // of the last batch proposed
+	// These are log indexes. The IDs of entries after released are still in pending.
+	commit, applied, released uint64
+	date                      record.Date // of the last batch proposed
 
 	credit credit
 }
 
 // New returns a Sequencer with no sessions.
 func New(now time.Time, o Options) *Sequencer {
+	o.WorkerBytes = cmp.Or(o.WorkerBytes, defaultWorkerBytes)
 	return &Sequencer{
 		Options: o, now: now, date: o.State.Date(), level: o.State.Level(),
-		pending: newPendingSet(), retries: map[record.Key][]*write{}, keyChanges: map[string]uint64{},
+		retries: map[record.Key][]*run{}, keyChanges: map[string]uint64{},
 		chains:    chains{byKey: map[sequenceKey]*sequence{}},
 		lookups:   lookups{queue: turns{lines: map[uint32]*line{}}, lookupTime: firstLookupTime},
 		returning: returning{turns: turns{lines: map[uint32]*line{}}},
@@ -119,6 +131,7 @@ type Situation struct {
 func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time) {
 	s.now = now
 	s.onCommit(now, situation.Commit)
+	s.advanceArrivals(now)
 	s.onApplied(situation.Applied)
 	s.closeSilent(now, situation.Timeout)
 	s.advanceLookups(now)
@@ -139,7 +152,7 @@ func (s *Sequencer) Drained() bool {
 			return false
 		}
 	}
-	return true
+	return len(s.arrivals.forwards) == 0
 }
 
 // Stalled is how long the oldest uncommitted entry has waited.

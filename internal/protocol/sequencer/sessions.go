@@ -33,6 +33,10 @@ type session struct {
 	ceiling, mayHold record.Amount
 	ceilingSince     uint64
 
+	// spoiled counts the latest of its packed Forwards that had to be taken apart.
+	spoiled      int
+	packsAgainAt time.Time
+
 	grants    uint64
 	grantedAt time.Time
 	receipts  []*wire.Receipt

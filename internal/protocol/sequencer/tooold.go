@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -25,19 +26,19 @@ type tooOld struct {
 }
 
 type doubted struct {
-	*write
+	*run
 	limit api.ID
 	since time.Time
 }
 
-func (s *Sequencer) underLimit(key record.Key) bool {
-	limit := s.State.Gateways.View().IDLimit(key.Gateway)
+func underLimit(key record.Key, gateways *state.Registry) bool {
+	limit := gateways.IDLimit(key.Gateway)
 	return limit != api.ID{} && ids.UnderLimit(key, string(limit[:]))
 }
 
 // doubt takes a write that was not found, and may be one that was forgotten. It keeps
 // its ID in the pending set, so that no other attempt commits meanwhile.
-func (s *Sequencer) doubt(w *write, match ids.Match) {
+func (s *Sequencer) doubt(w *run, match ids.Match) {
 	// This index may know that the ID is new, where that of an earlier leader did not.
 	w.position = cmp.Or(match.Forgotten, s.State.Cluster().GetHorizon().GetPosition())
 	s.tooOld.waiting = append(s.tooOld.waiting, doubted{w, match.Limit, s.now})
@@ -50,11 +51,11 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 	}
 	t.waiting = slices.DeleteFunc(t.waiting, func(d doubted) bool {
 		switch {
-		case s.underLimit(d.key):
-			s.drop(d.write, wire.Receipt_TOO_OLD)
+		case underLimit(d.key(), s.State.Gateways.View()):
+			s.drop(d.run, wire.Receipt_TOO_OLD)
 		case s.now.Sub(d.since) > longestJob:
 			d.position = 0
-			s.refuseLookup(d.write)
+			s.refuseLookup(d.run)
 		default:
 			return false
 		}
@@ -66,7 +67,7 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 	const mostInOneCommand = 8 << 10
 	command := &wire.Command{}
 	for _, d := range t.waiting[:min(len(t.waiting), mostInOneCommand)] {
-		command.IdLimits = append(command.IdLimits, &wire.IDLimit{Gateway: d.key.Gateway, Limit: d.limit[:]})
+		command.IdLimits = append(command.IdLimits, &wire.IDLimit{Gateway: d.key().Gateway, Limit: d.limit[:]})
 	}
 	data, err := proto.Marshal(command)
 	if err == nil {
@@ -77,7 +78,7 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 	}
 	for _, d := range t.waiting {
 		d.position = 0
-		s.drop(d.write, wire.Receipt_NOT_PROPOSED)
+		s.drop(d.run, wire.Receipt_NOT_PROPOSED)
 	}
 	t.waiting = nil
 }

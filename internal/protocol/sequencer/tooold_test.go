@@ -14,7 +14,7 @@ import (
 // forgetful is an index that may have forgotten any key under a limit.
 type forgetful struct{ limit api.ID }
 
-func (forgetful) IsNew(record.Key) bool { return false }
+func (forgetful) AreNew(_ []record.Head, isNew []bool) { clear(isNew) }
 
 func (f forgetful) FindSigned(r *record.Record) (ids.Match, error) {
 	if ids.UnderLimit(r.Key, string(f.limit[:])) {

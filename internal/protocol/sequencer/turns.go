@@ -7,7 +7,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// turns is a queue of writes in which gateways take turns.
+// turns is a queue of runs in which gateways take turns.
 type turns struct {
 	lines map[uint32]*line
 	order []*line // whose turn is next comes first
@@ -22,7 +22,7 @@ type line struct {
 }
 
 type queuedWrite struct {
-	*write
+	*run
 	queuedAt time.Time
 }
 
@@ -34,10 +34,10 @@ func (t *turns) ahead(gateway uint32) (count int, own record.Amount) {
 	return min(t.count, (int(own.Writes)+1)*len(t.order)), own
 }
 
-func (t *turns) push(w *write, now time.Time) {
-	l := t.lines[w.key.Gateway]
+func (t *turns) push(w *run, now time.Time) {
+	l := t.lines[w.key().Gateway]
 	if l == nil {
-		l = &line{gateway: w.key.Gateway}
+		l = &line{gateway: w.key().Gateway}
 		t.lines[l.gateway], t.order = l, append(t.order, l)
 	}
 	l.writes, l.size = append(l.writes, queuedWrite{w, now}), l.size.Plus(w.size())
@@ -51,9 +51,9 @@ func (t *turns) next() *line { return t.order[0] }
 func (t *turns) skip() { t.order = append(t.order[1:], t.order[0]) }
 
 // pop takes the next write of a queue that has one.
-func (t *turns) pop() *write {
+func (t *turns) pop() *run {
 	l := t.order[0]
-	w := l.writes[0].write
+	w := l.writes[0].run
 	t.order[0], l.writes[0] = nil, queuedWrite{}
 	t.order, l.writes, l.size = t.order[1:], l.writes[1:], l.size.Minus(w.size())
 	t.count--
@@ -66,13 +66,13 @@ func (t *turns) pop() *write {
 }
 
 // remove takes out the unwanted writes, and returns them.
-func (t *turns) remove(unwanted func(w *write, queuedAt time.Time) bool) (removed []*write) {
+func (t *turns) remove(unwanted func(w *run, queuedAt time.Time) bool) (removed []*run) {
 	t.order = slices.DeleteFunc(t.order, func(l *line) bool {
 		l.writes = slices.DeleteFunc(l.writes, func(q queuedWrite) bool {
-			if !unwanted(q.write, q.queuedAt) {
+			if !unwanted(q.run, q.queuedAt) {
 				return false
 			}
-			removed, l.size = append(removed, q.write), l.size.Minus(q.size())
+			removed, l.size = append(removed, q.run), l.size.Minus(q.size())
 			return true
 		})
 		if len(l.writes) == 0 {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"iter"
+	"slices"
 	"unsafe"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -60,20 +61,25 @@ func Open(e *raftpb.Entry) (*Batch, error) {
 	return b, nil
 }
 
-func (b *Batch) readRows() (err error) {
+func (b *Batch) readRows() error {
+	b.Heads = b.Heads[:0]
+	if b.appendRows(RowsHeaderBytes) != nil || len(b.Heads) != int(b.Count) || slices.ContainsFunc(b.Heads, func(h Head) bool { return h.Void }) {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// appendRows reads the heads of the records from an offset of the data to its end.
+func (b *Batch) appendRows(from int) (err error) {
 	Prefetch(b.data)
 	b.payloads = b.data
 	var r Record
-	rest := b.data[RowsHeaderBytes:]
-	for i := range b.Heads {
-		if rest, err = r.Cut(rest); err != nil || r.Void {
-			return ErrMalformed
+	for rest := b.data[from:]; len(rest) > 0; {
+		if rest, err = r.Cut(rest); err != nil {
+			return err
 		}
 		payloadAt := uint32(len(b.data) - len(rest) - len(r.Payload))
-		b.Heads[i] = Head{r.Key, r.KeyVersion, uint32(len(r.Payload)), false, payloadAt - api.SignatureBytes, payloadAt}
-	}
-	if len(rest) > 0 {
-		return ErrMalformed
+		b.Heads = append(b.Heads, Head{r.Key, r.KeyVersion, uint32(len(r.Payload)), r.Void, payloadAt - api.SignatureBytes, payloadAt})
 	}
 	return nil
 }

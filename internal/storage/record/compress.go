@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -36,6 +37,16 @@ const (
 	// and leaves about 30% less of those that have fields.
 	Thorough
 )
+
+// EffortFor is Thorough when commits are slow. Then the time is hardly
+// felt, and the disks or the links are what holds the log back.
+func EffortFor(recordBytes int, commitDelay time.Duration) Effort {
+	const leastBytes, perByte, partOfDelay = 4 << 10, 12 * time.Nanosecond, 12
+	if recordBytes >= leastBytes && time.Duration(recordBytes)*perByte <= commitDelay/partOfDelay {
+		return Thorough
+	}
+	return Quick
+}
 
 var fastEncoders, harderEncoders = &encoderPool{level: zstd.SpeedFastest}, &encoderPool{level: zstd.SpeedBetterCompression}
 

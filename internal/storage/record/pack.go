@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -13,28 +14,19 @@ type Draft struct {
 	count uint32
 }
 
-// Pack makes a batch of one or more encoded records, in the best format that a log
-// at the level may hold. It is the costly part of making an entry, and any goroutine
-// may do it.
-func Pack(level Level, records [][]byte, effort Effort) (Draft, error) {
-	recordBytes := 0
-	for _, encoded := range records {
-		recordBytes += len(encoded)
-	}
-	if len(records) == 0 || recordBytes > MaxBatchBytes {
-		return Draft{}, fmt.Errorf("a batch cannot hold %d records of %d bytes in all", len(records), recordBytes)
-	}
-	if level < Level2 {
-		data := append(make([]byte, 0, RowsHeaderBytes+recordBytes), tagRows)[:RowsHeaderBytes]
-		for _, encoded := range records {
-			data = append(data, encoded...)
+// Pack is a Packer's work for encoded records, of which each slice holds any number end to end.
+func Pack(level Level, records [][]byte, effort Effort) (draft Draft, err error) {
+	p := NewPacker(level)
+	var r Record
+	for _, rest := range records {
+		for len(rest) > 0 {
+			if rest, err = r.Cut(rest); err != nil {
+				return Draft{}, err
+			}
+			p.Add(&r)
 		}
-		return Draft{data, uint32(len(records))}, nil
 	}
-	p := packers.Get().(*packer)
-	defer packers.Put(p)
-	data, err := p.pack(level, records, effort)
-	return Draft{data, uint32(len(records))}, err
+	return p.Finish(effort)
 }
 
 // Place gives the batch its first position and its date, and returns the entry's data.
@@ -51,49 +43,78 @@ func (d Draft) Place(first uint64, date Date) []byte {
 	return d.data
 }
 
-// packer is the scratch space of one Pack.
-type packer struct {
-	fields          [headFields][]uint64
-	front, payloads []byte // front is all that comes before the payloads
-	compressor      compressor
+// Packer makes a batch of one or more records, in the best format that a log at its level
+// may hold. It is the costly part of making an entry, and any goroutine may do it.
+type Packer struct {
+	level              Level
+	count, recordBytes int
+	fields             [headFields][]uint64
+	voids              []uint64 // as far as the last void
+	front, payloads    []byte   // front is all that comes before the payloads
+	compressor         compressor
 }
 
-var packers = sync.Pool{New: func() any { return &packer{} }}
+var packers = sync.Pool{New: func() any { return &Packer{} }}
 
-func (p *packer) pack(level Level, records [][]byte, effort Effort) ([]byte, error) {
-	p.front, p.payloads = append(p.front[:0], make([]byte, packedHeaderBytes)...), p.payloads[:0]
+// NewPacker returns a Packer that is good until its Finish.
+func NewPacker(level Level) *Packer {
+	p := packers.Get().(*Packer)
+	p.level, p.count, p.recordBytes, p.voids, p.payloads = level, 0, 0, p.voids[:0], p.payloads[:0]
+	p.front = append(append(p.front[:0], tagPacked), make([]byte, packedHeaderBytes-1)...)
+	if level < Level2 {
+		p.front = append(p.front[:0], tagRows)[:RowsHeaderBytes]
+	}
 	for field := range p.fields {
-		p.fields[field] = slices.Grow(p.fields[field][:0], len(records))[:len(records)]
+		p.fields[field] = p.fields[field][:0]
 	}
-	var r Record
-	var voids []uint64 // nil unless there is one
-	recordBytes := 0
-	for i, encoded := range records {
-		if rest, err := r.Cut(encoded); err != nil || len(rest) > 0 || r.Void && level < Level4 {
-			return nil, ErrMalformed
-		}
-		if r.Void {
-			if voids == nil {
-				voids = make([]uint64, len(records))
-			}
-			voids[i] = 1
-		}
-		for field, value := range fieldsOf(&r) {
-			p.fields[field][i] = value
-		}
-		p.front, p.payloads = append(p.front, r.Signature...), append(p.payloads, r.Payload...)
-		recordBytes += r.Size()
+	return p
+}
+
+// Add copies the next record.
+func (p *Packer) Add(r *Record) {
+	if r.Void {
+		p.voids = append(p.voidsSoFar(), 1)
 	}
+	p.count, p.recordBytes = p.count+1, p.recordBytes+r.Size()
+	if p.level < Level2 {
+		p.front = r.Append(p.front)
+		return
+	}
+	for field, value := range fieldsOf(r) {
+		p.fields[field] = append(p.fields[field], value)
+	}
+	p.front = append(p.front, r.Signature...)
+	p.payloads = append(p.payloads, r.Payload...)
+}
+
+func (p *Packer) voidsSoFar() []uint64 {
+	return append(p.voids, make([]uint64, p.count-len(p.voids))...)
+}
+
+// Finish returns the batch.
+func (p *Packer) Finish(effort Effort) (Draft, error) {
+	defer packers.Put(p)
+	switch {
+	case p.count == 0 || p.recordBytes > MaxBatchBytes:
+		return Draft{}, fmt.Errorf("a batch cannot hold %d records of %d bytes in all", p.count, p.recordBytes)
+	case len(p.voids) > 0 && p.level < Level4:
+		return Draft{}, ErrMalformed
+	case p.level < Level2:
+		return Draft{slices.Clone(p.front), uint32(p.count)}, nil
+	}
+	return p.packed(effort), nil
+}
+
+func (p *Packer) packed(effort Effort) Draft {
 	for _, values := range p.fields {
 		p.front = appendColumn(p.front, values)
 	}
-	p.front[0] = tagPacked
-	binary.LittleEndian.PutUint32(p.front[recordBytesAt:], uint32(recordBytes))
+	binary.LittleEndian.PutUint32(p.front[recordBytesAt:], uint32(p.recordBytes))
 
-	stored, flags := p.compressor.compress(level, p.payloads, p.fields[fieldPayloadBytes], effort)
-	if voids != nil {
-		p.front, flags = appendColumn(p.front, voids), flags|flagVoids
+	stored, flags := p.compressor.compress(p.level, p.payloads, p.fields[fieldPayloadBytes], effort)
+	if len(p.voids) > 0 {
+		p.front, flags = appendColumn(p.front, p.voidsSoFar()), flags|flagVoids
 	}
 	p.front[flagsAt] = flags
-	return slices.Concat(p.front, stored), nil
+	return Draft{bytes.Join([][]byte{p.front, stored}, nil), uint32(p.count)} // which, unlike slices.Concat, clears nothing first
 }

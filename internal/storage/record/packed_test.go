@@ -187,11 +187,11 @@ func TestTheUnpackedSizeIsCapped(t *testing.T) {
 	if _, err := Pack(Level2, encodeAll(m.typical(4, zeros)), Quick); err == nil {
 		t.Error("a batch over the limit was packed")
 	}
-	oversized, err := new(packer).pack(Level2, encodeAll(m.typical(4, zeros)), Quick)
-	if err != nil {
-		t.Fatal(err)
+	oversized := NewPacker(Level2)
+	for _, r := range m.typical(4, zeros) {
+		oversized.Add(&r)
 	}
-	if _, err := Open(&raftpb.Entry{Data: Draft{oversized, 4}.Place(1, Date{})}); !errors.Is(err, ErrMalformed) {
+	if _, err := Open(&raftpb.Entry{Data: oversized.packed(Quick).Place(1, Date{})}); !errors.Is(err, ErrMalformed) {
 		t.Errorf("a batch over the limit gave %v", err)
 	}
 
