@@ -13,6 +13,8 @@ const (
 	indexStep   = 192 << 10
 	largestStep = 4 << 20
 	slowestStep = time.Second
+	// On a fast disk a step is what the log takes in stepTime, or it would be all sync and no bytes.
+	stepTime = 8 * time.Millisecond
 	// On top of that, each record earns this many bytes. Its 6 in a flush are then written in
 	// a third of the time to the next, which keeps restarts short.
 	flushingPace = 20
@@ -43,6 +45,24 @@ type indexing struct {
 	trimmedAt time.Time
 
 	roomAt time.Time
+	rate   logRate
+}
+
+// logRate is what the log takes in a second.
+type logRate struct {
+	bytes, records       float64
+	newBytes, newRecords int // since measuredAt
+	measuredAt           time.Time
+}
+
+func (r *logRate) measure(now time.Time) {
+	if seconds := now.Sub(r.measuredAt).Seconds(); seconds >= 0.5 {
+		*r = logRate{bytes: float64(r.newBytes) / seconds, records: float64(r.newRecords) / seconds, measuredAt: now}
+	}
+}
+
+func (x *indexing) step(s *Situation) float64 {
+	return s.outOfStep(min(max(indexStep, x.rate.bytes*stepTime.Seconds()), largestStep/2))
 }
 
 // IndexFullFor is how long the ID index has had no room for more keys.
@@ -74,7 +94,7 @@ func (u *Upkeep) indexDue(now time.Time, s *Situation) bool {
 }
 
 func (x *indexing) writeDue(now time.Time, s *Situation) bool {
-	return x.earned >= s.outOfStep(indexStep) || now.Sub(x.steppedAt) >= slowestStep
+	return x.earned >= x.step(s) || now.Sub(x.steppedAt) >= slowestStep
 }
 
 // readDue keeps reads of old records, which may be cold, as small as the writes.
@@ -93,7 +113,7 @@ func (u *Upkeep) dropIdleSavings(now time.Time, s *Situation) {
 // forgoSavings keeps bytes that were earned with nothing to write from being
 // spent in one step, which would stall the disk.
 func (x *indexing) forgoSavings(calm bool, s *Situation) {
-	if x.earned = min(x.earned, s.outOfStep(indexStep)); calm {
+	if x.earned = min(x.earned, x.step(s)); calm {
 		x.earned = min(x.earned, leastStep)
 	}
 }
@@ -101,8 +121,7 @@ func (x *indexing) forgoSavings(calm bool, s *Situation) {
 func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 	x, index := &u.indexing, u.index
 	calm := u.calm(now)
-	// On a fast disk a step of the usual size would be all sync and no bytes.
-	budget := ids.Budget{Write: min(int(max(s.outOfStep(indexStep), x.earned)), largestStep), Spare: calm}
+	budget := ids.Budget{Write: min(int(max(x.step(s), x.earned)), largestStep), Spare: calm}
 	budget.ReadNew = max(indexStep, readLead*x.recordBytes)
 	budget.Read = min(budget.ReadNew, max(indexStep, x.readSize.bytes()))
 	// Steps are gentle while writes could notice them and nothing is falling behind.

@@ -37,6 +37,7 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 	}
 	plan := ids.Plan{
 		Horizon: min(s.Horizon, s.Applied.Position), HorizonMilli: cluster.GetHorizon().GetUnixMilli(),
+		Rate:       uint64(x.rate.records),
 		Hold:       now.Sub(u.rushedAt) < holdAfterRush,
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,

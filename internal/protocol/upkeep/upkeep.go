@@ -151,6 +151,8 @@ func (u *Upkeep) Install(saved state.Snapshot, index *ids.Index) {
 func (u *Upkeep) OnApplied(d *record.Description) {
 	u.checkpoints.unsavedBytes += d.StoredBytes
 	u.scrub.applied += d.StoredBytes
+	u.indexing.rate.newBytes += d.StoredBytes
+	u.indexing.rate.newRecords += int(d.Count)
 	u.indexing.recordBytes += d.RecordBytes
 	u.indexing.earned += (u.indexing.payoff + u.indexing.perRecord) * float64(d.Count)
 }
@@ -171,6 +173,7 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 	}
 	if u.index != nil {
 		u.watchDamage()
+		u.indexing.rate.measure(now)
 		u.planSealing(now, &s)
 		u.dropIdleSavings(now, &s)
 		u.dropPausedLead(now, &s)

@@ -10,7 +10,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// DefaultCacheBytes holds the last second or so of a busy log.
+// DefaultCacheBytes is for the newest batches, and as much again for those that replays have read.
 const DefaultCacheBytes = 16 << 20
 
 // Log is what a Store needs of a logstore.Log.
@@ -25,13 +25,23 @@ type Log interface {
 type Store struct {
 	log      Log
 	readable atomic.Uint64
-	// cache lets tails share one copy of a batch, and spares a read that resumes
-	// inside a batch from fetching it again.
+	// recent lets tails share one copy of a batch, and its unpacking.
+	recent recent
+	// cache spares a read that resumes inside a batch from fetching it again.
 	cache cache
 }
 
 // New returns a Store in which nothing is readable yet.
-func New(log Log, cacheBytes int) *Store { return &Store{log: log, cache: newCache(cacheBytes)} }
+func New(log Log, cacheBytes int) *Store {
+	return &Store{log: log, recent: recent{usualBytes: cacheBytes}, cache: newCache(cacheBytes)}
+}
+
+func (s *Store) inMemory(index uint64) *record.Batch {
+	if batch := s.recent.get(index); batch != nil {
+		return batch
+	}
+	return s.cache.get(index)
+}
 
 // SetReadable says that the log is committed and stored at least through an index.
 func (s *Store) SetReadable(index uint64) {
@@ -49,7 +59,7 @@ func (s *Store) OpenNext(e *raftpb.Entry) (*record.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.cache.put(e.GetIndex(), batch, batch.MemoryBytes())
+	s.recent.add(e.GetIndex(), batch)
 	s.SetReadable(e.GetIndex())
 	return batch, nil
 }

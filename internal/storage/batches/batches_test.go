@@ -136,16 +136,28 @@ func TestAReplayReadsAheadAndALonePageDoesNot(t *testing.T) {
 	s.scanCosts(31, 50, 0)
 }
 
-func TestTheCacheIsBoundedInBytesAndDropsTheLeastRecentlyUsed(t *testing.T) {
+func TestTheNewestBatchesAreBoundedInBytesAndNoReplayPushesThemOut(t *testing.T) {
 	s := newScript(t, 25*payloadBytes)
-	s.applies(10, 10)
-	s.scanCosts(1, 10, 0)
-	s.applies(10)
-	s.scanCosts(1, 10, 0)
-	s.scanCosts(11, 20, 1)
-	s.applies(30) // too large to keep, so it drops nothing
-	s.scanCosts(21, 30, 0)
-	s.scanCosts(31, 60, 1)
+	s.applies(10, 10, 10, 10, 10)
+	for _, from := range []uint64{1, 11, 21} {
+		s.scanCosts(from, from+4, 1)
+	}
+	s.scanCosts(31, 50, 0)
+	s.scanCosts(16, 20, 0)
+	s.scanCosts(6, 10, 1) // the replay's cache is bounded too, and drops the least recently used
+}
+
+func TestABusyLogKeepsItsLastHalfSecondWithinALimit(t *testing.T) {
+	size := new(record.Batch).MemoryBytes()
+	for millisApart, want := range map[int64]int{0: 4 * mostGrowth, 50: recentMillis / 50, 1000: 4} {
+		r := recent{usualBytes: 4 * size}
+		for index := range int64(1000) {
+			r.add(uint64(index), &record.Batch{Description: record.Description{Count: 1, Date: record.Date{UnixMilli: 1 + index*millisApart}}})
+		}
+		if len(r.slots) != want || r.get(999) == nil || r.get(999-uint64(want)) != nil {
+			t.Errorf("of batches %d ms apart, it keeps %d, and not %d", millisApart, len(r.slots), want)
+		}
+	}
 }
 
 func TestNothingUncommittedIsRead(t *testing.T) {

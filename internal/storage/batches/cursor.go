@@ -67,7 +67,9 @@ func (c *cursor) keep(batches []*record.Batch) {
 		if unpaid -= batch.StoredBytes; i == len(batches)-1 {
 			bytes += max(unpaid, 0)
 		}
-		c.cache.put(batch.Index, batch, bytes)
+		if c.recent.get(batch.Index) == nil {
+			c.cache.put(batch.Index, batch, bytes)
+		}
 	}
 }
 
@@ -78,8 +80,10 @@ func (c *cursor) open(index, from, through uint64) (*record.Batch, error) {
 		if index > readable {
 			return nil, fmt.Errorf("position %d has not been applied", from)
 		}
-		if batch := c.cache.get(index); batch != nil {
-			c.resumed = true
+		if batch := c.inMemory(index); batch != nil {
+			if c.resumed = true; c.needsPayloads && from < through {
+				decompressAll(c.recent.claimPacked(index))
+			}
 			return batch, nil
 		}
 		bytes := readAhead

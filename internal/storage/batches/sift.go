@@ -34,7 +34,7 @@ func (s *Store) Sift(from, through uint64, gateway uint32, visit Visitor) error 
 		if index > readable {
 			return fmt.Errorf("position %d has not been applied", through)
 		}
-		if batch := s.cache.get(index); batch != nil {
+		if batch := s.inMemory(index); batch != nil {
 			if !goOn(batch) {
 				return err
 			}

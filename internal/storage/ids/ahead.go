@@ -83,7 +83,7 @@ func (x *Index) usable(s shape, v *view) bool {
 // gatherAhead collects the newest records. With trimWaits set, some are wanted at once.
 func (x *Index) gatherAhead(maxBytes int, trimWaits bool) (err error) {
 	a, v, covered, plan := &x.worker.ahead, x.view.Load(), x.Covered(), x.plan.Load()
-	fresh := func(position uint64) bool { return position+x.span/4 > covered }
+	fresh := func(position uint64) bool { return position+max(x.span/4, plan.Rate) > covered }
 	if a.gathering == nil && plan.RunBytes > 0 && x.hasRoomAhead(a.unwritten()) {
 		_, _, last := a.survey(v.sealed)
 		if j := x.worker.scanning; j != nil && j.repairs == nil {

@@ -17,9 +17,9 @@ func (n *node) writeCoarseRun(e extent) {
 	for exact := entriesOf(e, t); uint64(len(entries)) < e.count(); {
 		next, _, _ := exact.next()
 		next.place = coarse.place(next.place)
-		entries = append(entries, next)
+		entries = append(entries, *next)
 	}
-	j := &job{shape: shape{coarse, e}, temp: "flush", entries: streamOf(entries, func(e entry) entry { return e }), summary: all}
+	j := &job{shape: shape{coarse, e}, temp: "flush", entries: streamOf(entries, func(e, into *entry) { *into = *e }), summary: all}
 	for j != nil {
 		_, err := n.advance(&j, Budget{Write: 1 << 20, Read: scanStepBytes})
 		must(n.t, err)

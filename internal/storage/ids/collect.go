@@ -56,46 +56,84 @@ func (c *sealedCollector) collect(x *Index, e extent) (read int, err error) {
 
 func (c *sealedCollector) add(s *secret, position uint64, r *record.Record) {
 	k := sortKeyOf(r.Key)
-	c.entries = append(c.entries, packedEntry{k.high, k.low, s.digest(k, r.Payload, r.Void), k.gateway, uint32(position - c.first)})
+	c.append(packedEntry{k.high, k.low, s.digest(k, r.Payload, r.Void), k.gateway, uint32(position - c.first)})
+}
+
+func (c *sealedCollector) append(e packedEntry) {
+	c.entries = extended(c.entries, len(c.entries)+1)
+	c.entries[len(c.entries)-1] = e
 }
 
 func (c *sealedCollector) finish(j *job) {
-	first := c.first
-	j.size, j.entries = uint64(len(c.entries)), streamOf(sortPacked(c.entries), func(p packedEntry) entry {
+	first, entries := c.first, c.entries
+	sortPacked(entries)
+	if last := len(entries) - 1; last >= 0 {
+		j.watermarks = make(watermarks, 0, min(entries[last].gateway, watermarkedGateways)+1)
+	}
+	j.size, j.entries = uint64(len(entries)), streamOf(entries, func(p *packedEntry, e *entry) {
 		if p.offset == limitOffset {
-			return limitEntry(p.gateway, limit{p.high, p.low})
+			*e = limitEntry(p.gateway, limit{p.high, p.low})
+			return
 		}
-		return entry{sortKey: sortKey{p.high, p.low, p.gateway}, place: first + uint64(p.offset), digest: p.digest}
+		e.high, e.low, e.gateway, e.place, e.digest, e.limit = p.high, p.low, p.gateway, first+uint64(p.offset), p.digest, limit{}
 	})
 }
 
-// sortPacked first deals the entries out by gateway, in the order of the log.
-// A gateway's IDs mostly rise, which leaves little to sort.
-func sortPacked(entries []packedEntry) []packedEntry {
-	const maxPileBits = 16
-	var highest uint32
-	for i := range entries {
-		highest = max(highest, entries[i].gateway)
+// sortPacked deals the entries into piles by gateway, and a large pile by time. That keeps
+// the order of the log, in which a gateway's IDs mostly rise, and leaves little to sort.
+func sortPacked(entries []packedEntry) {
+	var spare []packedEntry
+	var sortPile func(pile []packedEntry)
+	sortPile = func(pile []packedEntry) {
+		const leastDealt, mostPileBits = 32, 11
+		if len(pile) < leastDealt || slices.IsSortedFunc(pile, packedEntry.compare) {
+			slices.SortFunc(pile, packedEntry.compare)
+			return
+		}
+		byGateway := slices.ContainsFunc(pile, func(e packedEntry) bool { return e.gateway != pile[0].gateway })
+		least, most := uint64(math.MaxUint64), uint64(0)
+		for i := range pile {
+			least, most = min(least, pile[i].rank(byGateway)), max(most, pile[i].rank(byGateway))
+		}
+		if least == most {
+			slices.SortFunc(pile, packedEntry.compare)
+			return
+		}
+		shift := max(bits.Len64(most-least)-min(mostPileBits, bits.Len(uint(len(pile)))), 0)
+		var room [1<<mostPileBits + 1]uint32
+		next := room[:(most-least)>>shift+2] // where each smaller pile's next entry goes
+		for i := range pile {
+			next[(pile[i].rank(byGateway)-least)>>shift+1]++
+		}
+		for i := 1; i < len(next); i++ {
+			next[i] += next[i-1]
+		}
+		spare = append(spare[:0], pile...)
+		for i := range spare {
+			at := &next[(spare[i].rank(byGateway)-least)>>shift]
+			pile[*at] = spare[i]
+			*at++
+		}
+		start := uint32(0)
+		for _, end := range next {
+			if end-start > 1 {
+				sortPile(pile[start:end])
+			}
+			start = end
+		}
 	}
-	shift := max(bits.Len32(highest)-maxPileBits, 0)
-	next := make([]int, highest>>shift+2) // where each pile's next entry goes
-	for i := range entries {
-		next[entries[i].gateway>>shift+1]++
+	sortPile(entries)
+}
+
+// rank agrees with compare: among all entries if it is by gateway, and otherwise among one gateway's.
+func (a *packedEntry) rank(byGateway bool) uint64 {
+	switch {
+	case byGateway:
+		return uint64(a.gateway)
+	case a.offset == limitOffset:
+		return math.MaxUint64
 	}
-	for pile := 1; pile < len(next); pile++ {
-		next[pile] += next[pile-1]
-	}
-	sorted := make([]packedEntry, len(entries))
-	for _, e := range entries {
-		sorted[next[e.gateway>>shift]] = e
-		next[e.gateway>>shift]++
-	}
-	start := 0
-	for _, end := range next {
-		slices.SortFunc(sorted[start:end], packedEntry.compare)
-		start = end
-	}
-	return sorted
+	return a.high
 }
 
 // compare is the order of entry.compare, without its copies.

@@ -58,7 +58,7 @@ func (x *Index) Bar(gap Gap, gateways int, unixMilli int64) error {
 	}
 	for gateway := uint32(1); int(gateway) <= max(gateways, 1) && gateway < watermarkedGateways; gateway++ {
 		// A run needs an entry, and a limit in 1970 bars nothing.
-		w.add(limitEntry(gateway, limitBelow(max(gap.watermark(gateway, unixMilli), 1))))
+		w.add(new(limitEntry(gateway, limitBelow(max(gap.watermark(gateway, unixMilli), 1)))))
 	}
 	if err := w.finish(nil); err != nil {
 		return err

@@ -76,7 +76,7 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 			return spent, err
 		}
 		if j.writer.summary = j.summary; j.kind == outline {
-			j.writer.pending = make([]byte, 0, derived.estimate(j.count())+pageBytes*4+3*int64(len(j.watermarks)))
+			j.writer.pending = make([]byte, 0, derived.estimate(j.count())+pageBytes*4+4*int64(j.gateways))
 		}
 	}
 	w, entries := j.writer, stepEntries
@@ -141,7 +141,7 @@ func (x *Index) newScanJob(s shape, runBytes int) *job {
 	case derived:
 		into = derivedCollector{newTable(s.first, s.last)}
 	case tombstone:
-		into = &tombstoneCollector{secret: &x.secret, kept: sealedCollector{first: s.first}}
+		into = x.newTombstoneCollector(s.first)
 	}
 	var total int
 	j.gather = func(maxBytes int) (read int, err error) {

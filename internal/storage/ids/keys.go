@@ -65,10 +65,14 @@ func (k sortKey) compare(other sortKey) int {
 const sortKeyBytes = 4 + 8 + 8
 
 func (k sortKey) bytes() (b [sortKeyBytes]byte) {
+	k.put(&b)
+	return b
+}
+
+func (k sortKey) put(b *[sortKeyBytes]byte) {
 	binary.BigEndian.PutUint32(b[:], k.gateway)
 	binary.BigEndian.PutUint64(b[4:], k.high)
 	binary.BigEndian.PutUint64(b[12:], k.low)
-	return b
 }
 
 func sortKeyFrom(b []byte) sortKey {
@@ -143,7 +147,8 @@ func (s *secret) hashOf(e *entry, in kind) uint64 {
 }
 
 func (s *secret) hash(k sortKey) uint64 {
-	b := k.bytes()
+	var b [sortKeyBytes]byte
+	k.put(&b)
 	return s.hashing.sum(b[:]) >> (64 - hashBits)
 }
 

@@ -94,7 +94,7 @@ type leafWriter struct {
 }
 
 // add reports false, having changed nothing, if e does not fit.
-func (w *leafWriter) add(e entry) bool {
+func (w *leafWriter) add(e *entry) bool {
 	var fits bool
 	if w.kind.primary() {
 		fits = w.addSealed(e)
@@ -102,14 +102,14 @@ func (w *leafWriter) add(e entry) bool {
 		fits = w.addDerived(e)
 	}
 	if fits {
-		w.previous = e
+		w.previous.gateway, w.previous.high = e.gateway, e.highest().high
 		w.count++
 	}
 	return fits
 }
 
-func (w *leafWriter) addSealed(e entry) bool {
-	data, offset, step := w.data, (e.place-w.firstPlace)<<1, e.highest().high-w.previous.highest().high
+func (w *leafWriter) addSealed(e *entry) bool {
+	data, offset, step := w.data, (e.place-w.firstPlace)<<1, e.highest().high-w.previous.high
 	if e.isLimit() {
 		offset = 1 << 1
 	} else if w.kind == tombstone {
@@ -133,10 +133,10 @@ func (w *leafWriter) addSealed(e entry) bool {
 	return true
 }
 
-func (w *leafWriter) addDerived(e entry) bool {
+func (w *leafWriter) addDerived(e *entry) bool {
 	if w.count == 0 {
 		w.data, w.bit = binary.LittleEndian.AppendUint64(w.data, e.high), 64
-		w.previous = e
+		w.previous.high = e.high
 	}
 	step := e.high - w.previous.high
 	start := w.bit + int(step>>w.riceBits) // the quotient is that many zeros, then a one
@@ -146,11 +146,11 @@ func (w *leafWriter) addDerived(e entry) bool {
 	}
 	// With 38 bits of hash shared between them, the fields fit in one word.
 	word := 1 | step&(1<<w.riceBits-1)<<1 | (e.place-w.firstPlace)<<(1+w.riceBits)
-	w.data = append(w.data, make([]byte, (end+7)/8-len(w.data))...)
-	word <<= start % 8
-	for i := start / 8; word != 0; i, word = i+1, word>>8 {
-		w.data[i] |= byte(word)
+	for len(w.data) <= start/8 {
+		w.data = append(w.data, 0)
 	}
+	word = word<<(start%8) | uint64(w.data[start/8])
+	w.data = binary.LittleEndian.AppendUint64(w.data[:start/8], word)[:(end+7)/8]
 	w.bit = end
 	return true
 }

@@ -12,8 +12,9 @@ const (
 	harmfulRuns = 2048
 	// vainReadBytes is how many bytes of merging are worth one read in vain.
 	vainReadBytes = 32
-	// smallMergeBytes is the size of a merge of tombstones that need not wait for spare time.
-	smallMergeBytes = 8 << 20
+	// smallMergeBytes is the size of a merge of tombstones that need not wait for spare time. Nor need one
+	// of smallMergeRate bytes for each position, or a long rush of many gateways would leave gigabytes of them.
+	smallMergeBytes, smallMergeRate = 8 << 20, 3
 	// readAheadPages is shared by the runs of one merge.
 	readAheadPages = 256
 )
@@ -78,30 +79,35 @@ func (x *Index) mergeDue(v *view) bool {
 }
 
 func (v *view) smallTombstonesWait() bool {
-	return v.toMerge != nil && v.toMerge[0].run.kind == tombstone && v.toMerge.bytes() <= smallMergeBytes
+	c := v.toMerge
+	return c != nil && c[0].run.kind == tombstone && c.bytes() <= max(smallMergeBytes, smallMergeRate*int64(c.end()-c[0].first))
 }
 
 // A stream yields entries in order. One that is not wanted has only been passed
-// over, and comes out so that the caller can bound its work.
+// over, and comes out so that the caller can bound its work. Each is valid until the next.
 type stream interface {
-	next() (e entry, wanted, ok bool)
+	next() (e *entry, wanted, ok bool)
 	err() error
 }
 
 // sliceStream yields entries from a compact form in memory.
 type sliceStream[T any] struct {
-	items  []T
-	expand func(T) entry
+	items   []T
+	expand  func(*T, *entry)
+	current entry
 }
 
-func streamOf[T any](items []T, expand func(T) entry) stream { return &sliceStream[T]{items, expand} }
+func streamOf[T any](items []T, expand func(*T, *entry)) stream {
+	return &sliceStream[T]{items: items, expand: expand}
+}
 
-func (s *sliceStream[T]) next() (e entry, wanted, ok bool) {
+func (s *sliceStream[T]) next() (e *entry, wanted, ok bool) {
 	if len(s.items) == 0 {
-		return entry{}, false, false
+		return nil, false, false
 	}
-	e, s.items = s.expand(s.items[0]), s.items[1:]
-	return e, true, true
+	s.expand(&s.items[0], &s.current)
+	s.items = s.items[1:]
+	return &s.current, true, true
 }
 
 func (s *sliceStream[T]) err() error { return nil }
@@ -109,6 +115,7 @@ func (s *sliceStream[T]) err() error { return nil }
 // merger yields the entries of several pieces. It holds no file between calls.
 type merger struct {
 	cursors cursorHeap
+	current entry
 	failure error
 }
 
@@ -128,12 +135,12 @@ func (s *store) newMerger(pieces tiling, from sortKey) *merger {
 	return m
 }
 
-func (m *merger) next() (e entry, wanted, ok bool) {
+func (m *merger) next() (e *entry, wanted, ok bool) {
 	if len(m.cursors) == 0 || m.failure != nil {
-		return entry{}, false, false
+		return nil, false, false
 	}
 	c := m.cursors[0]
-	e, wanted = *c.entry(), c.inPiece()
+	m.current, wanted = *c.entry(), c.inPiece()
 	if c.next() {
 		heap.Fix(&m.cursors, 0)
 	} else {
@@ -141,7 +148,7 @@ func (m *merger) next() (e entry, wanted, ok bool) {
 		heap.Pop(&m.cursors)
 	}
 	c.release()
-	return e, wanted, true
+	return &m.current, wanted, true
 }
 
 func (m *merger) err() error { return m.failure }

@@ -17,7 +17,7 @@ import (
 // ErrRebuilding fails a lookup until Work has read a part of the log again.
 var ErrRebuilding = errors.New("the ID index is reading a part of the log again after a restart")
 
-// These, times the span, bound the bytes of the held runs and the filters together. No run
+// These, times the span, bound the bytes of the held runs and the lean filters together. No run
 // is held above the first, and above the second some are written even in a rush.
 const holdBudget, spillBudget = 68, 76
 

@@ -17,6 +17,8 @@ type Plan struct {
 	Patient bool
 	// Hold keeps derived runs in memory, as far as there is room.
 	Hold bool
+	// Rate is how many records are being added in a second.
+	Rate uint64
 }
 
 func (p *Plan) kindAhead() kind {

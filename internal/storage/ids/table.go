@@ -112,9 +112,17 @@ func (t *table) candidates(hash uint64) iter.Seq[uint64] {
 }
 
 func (t *table) addTo(f filter) {
-	for i := range t.slots {
-		if slot := t.slots[i].Load(); slot != 0 {
-			f.addShared(slot >> offsetBits)
+	for slots := range slices.Chunk(t.slots, batchKeys) {
+		var hashes [batchKeys]uint64
+		count := 0
+		for i := range slots {
+			slot := slots[i].Load()
+			hashes[count] = slot >> offsetBits
+			f.touch(hashes[count])
+			count += int(min(slot, 1)) // a branch would be mispredicted for a third of them
+		}
+		for _, hash := range hashes[:count] {
+			f.addShared(hash)
 		}
 	}
 }
@@ -140,8 +148,8 @@ func entriesOf(e extent, tables ...*table) stream {
 		sortNearlySorted(keys[start:])
 		mergeSorted(keys, start)
 	}
-	return streamOf(keys, func(key uint64) entry {
-		return entry{sortKey: sortKey{high: key >> offsetBits}, place: derived.place(e.first + key&offsetMask)}
+	return streamOf(keys, func(key *uint64, into *entry) {
+		into.high, into.place = *key>>offsetBits, e.first+*key&offsetMask
 	})
 }
 

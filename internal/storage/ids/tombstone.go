@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -82,34 +83,45 @@ func (x *Index) misdated(r *run) bool { return datedAfter(r.highest, x.plan.Load
 type tombstoneCollector struct {
 	*secret
 	kept   sealedCollector
-	limits []limit // by gateway
+	limits *[]limit // by gateway
+	// spare is where limits goes at the end, for the next collector.
+	spare **[]limit
+}
+
+func (x *Index) newTombstoneCollector(first uint64) *tombstoneCollector {
+	c := &tombstoneCollector{&x.secret, sealedCollector{first: first}, cmp.Or(x.worker.limits, new([]limit)), &x.worker.limits}
+	*c.limits, *c.spare = (*c.limits)[:0], nil
+	return c
+}
+
+// raise has a short loop of its own, so that its cache misses overlap.
+func (c *tombstoneCollector) raise(keys []sortKey) {
+	limits := *c.limits
+	for _, k := range keys {
+		if int(k.gateway) >= len(limits) {
+			limits = extended(limits, int(k.gateway)+1)
+		}
+		limits[k.gateway] = limits[k.gateway].raisedTo(k)
+	}
+	*c.limits = limits
 }
 
 func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
-	type head struct {
-		sortKey
-		unixMilli int64
-		void      bool
-	}
-	heads, plan := make([]head, 0, e.count()), x.plan.Load()
+	var keep []uint64
+	forget, plan := make([]sortKey, 0, batchKeys), x.plan.Load()
 	err = x.scanHeads(e, func(position uint64, h *record.Head, unixMilli int64) {
 		read += h.Size()
 		if position <= plan.Horizon { // the clocks may have been set back since the batch was dated
 			unixMilli = min(unixMilli, plan.HorizonMilli)
 		}
-		heads = append(heads, head{sortKeyOf(h.Key), unixMilli, h.Void})
+		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) {
+			keep = append(keep, position)
+		} else if forget = append(forget, k); len(forget) == batchKeys {
+			c.raise(forget)
+			forget = forget[:0]
+		}
 	})
-	var keep []uint64
-	for i, h := range heads {
-		if h.void || !forgettable(h.sortKey, h.unixMilli) {
-			keep = append(keep, e.first+uint64(i))
-			continue
-		}
-		if lacking := int(h.gateway) + 1 - len(c.limits); lacking > 0 {
-			c.limits = append(c.limits, make([]limit, lacking)...)
-		}
-		c.limits[h.gateway] = c.limits[h.gateway].raisedTo(h.sortKey)
-	}
+	c.raise(forget)
 	if err != nil || len(keep) == 0 {
 		return read, err
 	}
@@ -122,15 +134,17 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 }
 
 func (c *tombstoneCollector) finish(j *job) {
+	limits := *c.limits
 	c.kept.entries = slices.DeleteFunc(c.kept.entries, func(e packedEntry) bool {
 		k := sortKey{e.high, e.low, e.gateway}
-		return c.isVoid(k, e.digest) && cellOf(k) < untimed && int(k.gateway) < len(c.limits) && c.limits[k.gateway].holds(k)
+		return c.isVoid(k, e.digest) && cellOf(k) < untimed && int(k.gateway) < len(limits) && limits[k.gateway].holds(k)
 	})
-	for gateway, l := range c.limits {
+	for gateway, l := range limits {
 		if l != (limit{}) {
-			c.kept.entries = append(c.kept.entries, packedEntry{l.high, l.low, 0, uint32(gateway), limitOffset})
+			c.kept.append(packedEntry{l.high, l.low, 0, uint32(gateway), limitOffset})
 		}
 	}
+	*c.spare = c.limits
 	c.kept.finish(j)
 }
 
@@ -145,6 +159,7 @@ type forgetter struct {
 	voids   []entry
 
 	ready []entry
+	given int // of ready
 }
 
 // maxHeldVoids bounds a forgetter's memory. A longer row of voids is kept.
@@ -154,20 +169,21 @@ func (x *Index) newForgetter(sources tiling, unixMilli int64) *forgetter {
 	return &forgetter{stream: x.newMerger(sources, sortKey{}), secret: &x.secret, unixMilli: unixMilli}
 }
 
-func (f *forgetter) next() (e entry, wanted, ok bool) {
-	if len(f.ready) == 0 {
+func (f *forgetter) next() (e *entry, wanted, ok bool) {
+	if f.given == len(f.ready) {
+		f.ready, f.given = f.ready[:0], 0
 		if e, wanted, ok = f.stream.next(); !ok || wanted && e.gateway != f.gateway {
 			f.endGateway()
 		}
 		if wanted {
-			f.take(e)
+			f.take(*e)
 		}
 	}
 	if len(f.ready) == 0 {
 		return e, false, ok
 	}
-	e, f.ready = f.ready[0], f.ready[1:]
-	return e, true, true
+	f.given++
+	return &f.ready[f.given-1], true, true
 }
 
 func (f *forgetter) take(e entry) {

@@ -139,7 +139,7 @@ func TestThreeYearsComeInOneReply(t *testing.T) {
 	old, last := newNode(t, newHistory(), Options{}), record.Key{Gateway: 1, ID: timedID(epochMillis, 1, 1)}
 	w, err := old.createWriter(shape{tombstone, extent{1, writes}}, "ids-test.tmp")
 	must(t, err)
-	w.add(limitEntry(1, limit{}.raisedTo(sortKeyOf(last))))
+	w.add(new(limitEntry(1, limit{}.raisedTo(sortKeyOf(last)))))
 	w.end()
 	_, err = w.flush(1 << 20)
 	must(t, errors.Join(err, w.commit(w.run.name)))

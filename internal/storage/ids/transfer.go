@@ -69,7 +69,7 @@ func (x *Index) resume(s shape) *incoming {
 	c := x.newCursor(piece{s.extent, &run{shape: s, name: name, pages: uint32(size / pageBytes)}}, readAheadPages)
 	defer c.release()
 	for c.next() {
-		w.add(*c.entry())
+		w.add(c.entry())
 		w.advance(len(w.pending))
 	}
 	// The last reply's pages may have failed to sync and yet read back, so they
@@ -118,6 +118,7 @@ func (x *Index) answer(v *view, q request) (reply, error) {
 	r := reply{request: q, reached: q.after}
 	entries := x.newMerger(v.tiling.within(q.extent), q.after.sortKey)
 	out := leafWriter{leafCodec: q.codec(), limit: replyEntryBytes}
+	var added entry
 	for passed := 0; ; passed++ {
 		e, wanted, ok := entries.next()
 		if !ok {
@@ -133,10 +134,12 @@ func (x *Index) answer(v *view, q request) (reply, error) {
 			break
 		}
 		if wanted && !out.add(e) {
-			r.reached = out.previous
+			r.reached = added
 			break
 		}
-		r.reached = e
+		if r.reached = *e; wanted {
+			added = *e
+		}
 	}
 	r.count, r.entries = out.count, out.data
 	return r, entries.err()
@@ -204,7 +207,7 @@ func (x *Index) receive(r reply) error {
 
 func (in *incoming) take(r reply) error {
 	for entries := r.reader(); entries.next(); {
-		in.add(entries.previous)
+		in.add(&entries.previous)
 	}
 	if r.done && in.entries == 0 || r.kind == sealed && (in.entries > r.extent.count() || r.done && in.entries < r.extent.count()) {
 		return fmt.Errorf("got %d entries for %d positions", in.entries, r.extent.count())

@@ -122,7 +122,7 @@ type view struct {
 	toMerge      tiling
 	toWrite      tiling // held runs
 	toRebuild    piece  // the newest that lacks its entries, if run is set
-	memory       int64  // of the held runs, and of the filters if all were lean
+	memory       int64  // of the held runs, and of the lean filters
 	untopped     groups // those that the tops do not speak for
 	cells        *recentCells
 }
@@ -136,7 +136,6 @@ func (x *Index) update(change func(*view)) {
 	v.sealed, v.intact, v.oldestSealed, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, piece{}, nil, nil
 	v.toWrite, v.toRebuild, v.memory, v.damaged = nil, piece{}, 0, v.tiling.damaged()
 	var wanted piece
-	var filtered uint64
 	for _, p := range v.tiling {
 		if v.memory += int64(len(p.run.memory)); p.run.lacksEntries() {
 			v.toRebuild = p
@@ -164,14 +163,13 @@ func (x *Index) update(change func(*view)) {
 		if g.first < v.toppedFrom || g.last > x.added.Load() {
 			v.untopped = append(v.untopped, g)
 		}
-		if g.filter != nil {
-			filtered += g.capacity
+		if !g.sharp {
+			v.memory += int64(len(g.filter)) * filterBlockBytes
 		}
 		if !g.loaded && !v.tiling.overlapping(g.extent).damaged() {
 			v.toLoad = g // the newest is the most useful
 		}
 	}
-	v.memory += int64(min(filtered, filteredHistory*x.span) * leanBits / 8)
 	if !v.cramped {
 		v.toMerge, v.toWrite = v.tiling.nextMerge(x.span), v.tiling.firstHeld(x.span)
 	}

@@ -34,7 +34,8 @@ type worker struct {
 	ahead                       ahead
 	loading                     *loader
 	incoming                    *incoming
-	// flushWatermarks is the memory of the last flush's, for the next.
+	// These have a place for each gateway, and pass from one job to the next.
+	limits          *[]limit
 	flushWatermarks watermarks
 	// interrupted is a transfer whose file Open found.
 	interrupted *shape

@@ -48,7 +48,7 @@ func (s *store) createWriter(of shape, temp string) (*writer, error) {
 
 // add takes the next entry. Primary entries also make the run's summary; for a
 // derived run the caller sets it.
-func (w *writer) add(e entry) {
+func (w *writer) add(e *entry) {
 	if !w.leaf.add(e) {
 		w.endLeaf()
 		w.leaf.add(e)
@@ -62,7 +62,9 @@ func (w *writer) add(e entry) {
 	} else if w.run.kind.primary() {
 		w.note(e.gateway, cellOf(e.sortKey))
 	}
-	w.last = e
+	if w.run.kind.primary() {
+		w.last = *e
+	}
 	w.entries++
 }
 
