@@ -1433,7 +1433,9 @@ type FilteredTailRequest struct {
 	// A page's, in place of from and epoch.
 	Cursor string `protobuf:"bytes,55,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// That of from and min_position. Zero means 1, the first.
-	Epoch         uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// With no filter, lets pages hold stored batches of up to this level, which is 4 at most.
+	PackedLevel   uint32 `protobuf:"varint,105,opt,name=packed_level,json=packedLevel,proto3" json:"packed_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,6 +1501,13 @@ func (x *FilteredTailRequest) GetCursor() string {
 func (x *FilteredTailRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FilteredTailRequest) GetPackedLevel() uint32 {
+	if x != nil {
+		return x.PackedLevel
 	}
 	return 0
 }
@@ -1639,6 +1648,8 @@ type Page struct {
 	Undated *uint64 `protobuf:"varint,65,opt,name=undated,proto3,oneof" json:"undated,omitempty"`
 	// The page also passed over deleted records of which nobody can tell how many had no time.
 	UndatedUnknown bool `protobuf:"varint,105,opt,name=undated_unknown,json=undatedUnknown,proto3" json:"undated_unknown,omitempty"`
+	// A tail that gave packed_level may get these in place of records, in any page.
+	Packed []*PackedBatch `protobuf:"bytes,106,rep,name=packed,proto3" json:"packed,omitempty"`
 	// Where to go on after this page. Store it, and not next, which names no history.
 	Cursor        string `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1717,11 +1728,82 @@ func (x *Page) GetUndatedUnknown() bool {
 	return false
 }
 
+func (x *Page) GetPacked() []*PackedBatch {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
 func (x *Page) GetCursor() string {
 	if x != nil {
 		return x.Cursor
 	}
 	return ""
+}
+
+// PackedBatch is some records as the log stores them.
+type PackedBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As docs/format-entries.md describes.
+	Entry []byte `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// From the position below on, a name and a comma for each run of one gateway's records.
+	Gateways string `protobuf:"bytes,2,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	// The first position that belongs to the page.
+	From          uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedBatch) Reset() {
+	*x = PackedBatch{}
+	mi := &file_weir_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedBatch) ProtoMessage() {}
+
+func (x *PackedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedBatch.ProtoReflect.Descriptor instead.
+func (*PackedBatch) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PackedBatch) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *PackedBatch) GetGateways() string {
+	if x != nil {
+		return x.Gateways
+	}
+	return ""
+}
+
+func (x *PackedBatch) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
 }
 
 // Error is the detail of a failed call.
@@ -1742,7 +1824,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1836,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1849,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{19}
+	return file_weir_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Error) GetReason() string {
@@ -1938,13 +2020,14 @@ const file_weir_proto_rawDesc = "" +
 	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12'\n" +
 	"\x06filter\x18\x04 \x01(\v2\x0f.weir.v1.FilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xa3\x01\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xc6\x01\n" +
 	"\x13FilteredTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12'\n" +
 	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xa7\x02\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\x12!\n" +
+	"\fpacked_level\x18i \x01(\rR\vpackedLevel\"\xa7\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x0e\n" +
@@ -1959,17 +2042,22 @@ const file_weir_proto_rawDesc = "" +
 	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01\x12\x12\n" +
 	"\x04void\x18( \x01(\bR\x04voidB\f\n" +
 	"\n" +
-	"_backed_up\"\xe1\x01\n" +
+	"_backed_up\"\x8f\x02\n" +
 	"\x04Page\x12)\n" +
 	"\arecords\x18\x01 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\aundated\x18A \x01(\x04H\x00R\aundated\x88\x01\x01\x12'\n" +
-	"\x0fundated_unknown\x18i \x01(\bR\x0eundatedUnknown\x12\x16\n" +
+	"\x0fundated_unknown\x18i \x01(\bR\x0eundatedUnknown\x12,\n" +
+	"\x06packed\x18j \x03(\v2\x14.weir.v1.PackedBatchR\x06packed\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\tR\x06cursorB\n" +
 	"\n" +
-	"\b_undatedJ\x04\b\x05\x10\x06\"\xd7\x01\n" +
+	"\b_undatedJ\x04\b\x05\x10\x06\"S\n" +
+	"\vPackedBatch\x12\x14\n" +
+	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x1a\n" +
+	"\bgateways\x18\x02 \x01(\tR\bgateways\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"\xd7\x01\n" +
 	"\x05Error\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
@@ -2011,7 +2099,7 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_weir_proto_goTypes = []any{
 	(Outcome)(0),                // 0: weir.v1.Outcome
 	(*InfoRequest)(nil),         // 1: weir.v1.InfoRequest
@@ -2033,7 +2121,8 @@ var file_weir_proto_goTypes = []any{
 	(*FilteredTailRequest)(nil), // 17: weir.v1.FilteredTailRequest
 	(*Record)(nil),              // 18: weir.v1.Record
 	(*Page)(nil),                // 19: weir.v1.Page
-	(*Error)(nil),               // 20: weir.v1.Error
+	(*PackedBatch)(nil),         // 20: weir.v1.PackedBatch
+	(*Error)(nil),               // 21: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
 	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
@@ -2044,33 +2133,34 @@ var file_weir_proto_depIdxs = []int32{
 	15, // 5: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
 	15, // 6: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
 	18, // 7: weir.v1.Page.records:type_name -> weir.v1.Record
-	1,  // 8: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
-	5,  // 9: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
-	5,  // 10: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
-	6,  // 11: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
-	9,  // 12: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
-	10, // 13: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
-	11, // 14: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
-	12, // 15: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
-	14, // 16: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	16, // 17: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
-	17, // 18: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
-	2,  // 19: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	7,  // 20: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	7,  // 21: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	7,  // 22: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
-	19, // 23: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	18, // 24: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	18, // 25: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
-	13, // 26: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
-	19, // 27: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	19, // 28: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
-	19, // 29: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
-	19, // [19:30] is the sub-list for method output_type
-	8,  // [8:19] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	20, // 8: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
+	1,  // 9: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
+	5,  // 10: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
+	5,  // 11: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
+	6,  // 12: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
+	9,  // 13: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
+	10, // 14: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
+	11, // 15: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
+	12, // 16: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
+	14, // 17: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	16, // 18: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
+	17, // 19: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
+	2,  // 20: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	7,  // 21: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	7,  // 22: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	7,  // 23: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	19, // 24: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	18, // 25: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	18, // 26: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	13, // 27: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
+	19, // 28: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	19, // 29: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
+	19, // 30: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_weir_proto_init() }
@@ -2087,7 +2177,7 @@ func file_weir_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

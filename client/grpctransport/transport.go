@@ -24,6 +24,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
 // reconnect finds a restarted validator within a second; gRPC's default backs
@@ -234,7 +235,7 @@ func (t *transport) Tail(ctx context.Context, query client.Query, deliver func(a
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pages, err := weirpb.NewWeirClient(t.tails).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{
-		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter),
+		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter), PackedLevel: packedtail.Level,
 	})
 	if err != nil {
 		return weirpb.APIError(err)
@@ -245,6 +246,9 @@ func (t *transport) Tail(ctx context.Context, query client.Query, deliver func(a
 			return weirpb.APIError(err)
 		}
 		page, err := answer.Answering(query.Filter)
+		if err == nil {
+			page.Records, err = packedtail.Unpack(page.Records, answer.GetPacked())
+		}
 		if err != nil {
 			return err
 		}

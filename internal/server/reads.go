@@ -123,3 +123,10 @@ func (v *validator) Scan(from uint64, limit int, filter api.Filter, visit func(*
 	}
 	return v.Reader.Scan(from, limit, filter, visit)
 }
+
+func (v *validator) ScanPacked(from uint64, level uint32, take func(*reader.Packed) bool) uint64 {
+	if v.mayRead() != nil {
+		return 0
+	}
+	return v.Reader.ScanPacked(from, level, take)
+}

@@ -43,6 +43,9 @@ type Request struct {
 	Filter api.Filter
 	// Encode appends one record to a piece.
 	Encode func(piece []byte, r *api.Record) []byte
+	// PackedLevel, unless zero, lets a tail get stored batches of up to that level, through EncodePacked.
+	PackedLevel  uint32
+	EncodePacked func(piece []byte, p *Packed) []byte
 }
 
 // Reader is one client's place in the log. It is not safe for concurrent use.
@@ -172,7 +175,9 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 	}
 	length, from, undated, before := len(*dst), r.Next, r.undated, r.end
 	if lane.Run(ctx, r.Last, func() uint64 {
-		n, err = r.scan(dst, end, min(limit, r.step))
+		if n = r.scanPacked(dst); n == 0 {
+			n, err = r.scan(dst, end, min(limit, r.step))
+		}
 		return max(r.Next, from) - from
 	}) != nil {
 		return 0, ErrStopping

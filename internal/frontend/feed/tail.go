@@ -72,9 +72,7 @@ func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) err
 			return err
 		}
 		if keepAlive {
-			// Make sure that the silence is the log's. Otherwise a validator that
-			// is cut off from the rest would hold its tails for ever.
-			if err := r.svc.Await(ctx, 0); err != nil {
+			if err := r.confirmSilence(ctx); err != nil {
 				return err
 			}
 		}
@@ -83,6 +81,13 @@ func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) err
 			time.Sleep(min(longestPause, pausePerReader*time.Duration(r.budget.Readers.Used()-1)))
 		}
 	}
+}
+
+// confirmSilence makes sure that it is the log's. Otherwise a validator that is cut off from the rest would hold its tails for ever.
+func (r *Reader) confirmSilence(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, longestSilence*3/4)
+	defer cancel()
+	return r.svc.Await(ctx, 0)
 }
 
 var atOnce = func() <-chan struct{} {

@@ -91,7 +91,7 @@ func (c *call) read() error {
 	}
 	ctx, cancel := c.context()
 	defer cancel()
-	reader, err := c.open(ctx, &request)
+	reader, err := c.open(ctx, &request, 0)
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (c *call) tail() error {
 	return c.watch(limits.SendTimeout, func() error {
 		ctx, cancel := c.context()
 		defer cancel()
-		reader, err := c.open(ctx, &request)
+		reader, err := c.open(ctx, &request, request.GetPackedLevel())
 		if err != nil {
 			return err
 		}
@@ -163,7 +163,7 @@ type feedRequest interface {
 	GetFilter() *weirpb.Filter
 }
 
-func (c *call) open(ctx context.Context, request feedRequest) (*feed.Reader, error) {
+func (c *call) open(ctx context.Context, request feedRequest, packedLevel uint32) (*feed.Reader, error) {
 	filter, cause := request.GetFilter().API()
 	if cause != nil {
 		return nil, cause
@@ -173,7 +173,7 @@ func (c *call) open(ctx context.Context, request feedRequest) (*feed.Reader, err
 		return nil, err
 	}
 	return feed.Open(ctx, c.svc, c.Budget, feed.Request{
-		Token: bearer.Token(c.authorization()), Filter: filter, Encode: appendRecord,
+		Token: bearer.Token(c.authorization()), Filter: filter, Encode: appendRecord, PackedLevel: packedLevel, EncodePacked: appendPacked,
 		Start: service.Start{Cursor: cursor, From: request.GetFrom(), MinPosition: request.GetMinPosition(), Epoch: request.GetEpoch()},
 	})
 }

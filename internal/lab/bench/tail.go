@@ -21,6 +21,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/base/protofields"
 	"github.com/weirlog/weir/internal/lab/load"
+	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
 // A general decoder takes 2 µs a record, which would make the bench's readers
@@ -99,8 +100,12 @@ func decodeBase64(room, text []byte) ([]byte, error) {
 	return room[:n], err
 }
 
-// Field numbers in weirpb's Page and Record.
+// Field numbers in weirpb's Page, PackedBatch and Record.
 const (
+	pagePacked      = 106
+	packedEntry     = 1
+	packedGateways  = 2
+	packedFrom      = 3
 	pageRecords     = 1
 	recordPosition  = 1
 	recordGateway   = 2
@@ -112,7 +117,7 @@ const (
 func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func([]api.Record) bool) error {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.Token))
 	defer cancel()
-	stream, err := weirpb.NewWeirClient(v.conn).Tail(ctx, &weirpb.TailRequest{From: from}, grpc.ForceCodecV2(load.RawCodec{}))
+	stream, err := weirpb.NewWeirClient(v.conn).TailFiltered(ctx, &weirpb.FilteredTailRequest{From: from, PackedLevel: packedtail.Level}, grpc.ForceCodecV2(load.RawCodec{}))
 	if err != nil {
 		return err
 	}
@@ -123,8 +128,11 @@ func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func([]api.
 			return weirpb.APIError(err)
 		}
 		f := protofields.Scanner{Rest: page}
+		var packed []*weirpb.PackedBatch
 		for records = records[:0]; f.Next(); {
-			if f.IsBytes(pageRecords) {
+			if f.IsBytes(pagePacked) {
+				packed = append(packed, decodePacked(f.Bytes))
+			} else if f.IsBytes(pageRecords) {
 				records = append(records, api.Record{})
 				if err := decodeMessage(f.Bytes, &records[len(records)-1]); err != nil {
 					return err
@@ -134,10 +142,29 @@ func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func([]api.
 		if f.Broken {
 			return errNoRecord
 		}
+		if records, err = packedtail.Unpack(records, packed); err != nil {
+			return err
+		}
 		if len(records) > 0 && !visit(records) {
 			return nil
 		}
 	}
+}
+
+// decodePacked does not copy the entry. Unpack refuses what is malformed.
+func decodePacked(message []byte) *weirpb.PackedBatch {
+	p := new(weirpb.PackedBatch)
+	for f := (protofields.Scanner{Rest: message}); f.Next(); {
+		switch {
+		case f.IsBytes(packedEntry):
+			p.Entry = f.Bytes
+		case f.IsBytes(packedGateways):
+			p.Gateways = string(f.Bytes)
+		case f.IsVarint(packedFrom):
+			p.From = f.Varint
+		}
+	}
+	return p
 }
 
 // decodeMessage leaves the record pointing into the message, for its gateway's name too.

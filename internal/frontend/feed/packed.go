@@ -1,0 +1,57 @@
+package feed
+
+import (
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/protocol/reader"
+)
+
+const (
+	// A reader that is behind gets several batches in a piece, which it can unpack side by side.
+	packedPieceBytes = 1 << 20
+	// guessedPackedBytes is about what a stored record takes, and packedSlack the rest of a piece.
+	guessedPackedBytes, packedSlack = 256, 512
+)
+
+// Packed is a stored batch.
+type Packed = reader.Packed
+
+// PackedScanner is a service that holds the log itself.
+type PackedScanner interface {
+	ScanPacked(from uint64, level uint32, take func(*Packed) bool) (next uint64)
+}
+
+// packer is nil unless the reader may have stored batches now. They make larger pieces, which need room to wait.
+func (r *Reader) packer() PackedScanner {
+	if transit := &r.budget.Transit; r.request.PackedLevel == 0 || r.Filtered() || transit.Used() > transit.Limit()/4 {
+		return nil
+	}
+	scanner, _ := r.svc.(PackedScanner)
+	return scanner
+}
+
+// scanPacked fills an empty piece with stored batches, and returns how many records they bring.
+func (r *Reader) scanPacked(piece *[]byte) (n int) {
+	scanner := r.packer()
+	if scanner == nil {
+		return 0
+	}
+	room := int(min((r.Last+1-min(r.Next, r.Last))*guessedPackedBytes, packedPieceBytes))
+	if room > cap(*piece) {
+		other := limits.GetBuffer(room)
+		*piece, *other = *other, *piece
+		limits.PutBuffer(other)
+	}
+	var from uint64
+	next := scanner.ScanPacked(r.Next, r.request.PackedLevel, func(p *Packed) bool {
+		size := len(*piece) + len(p.Entry) + len(p.Gateways) + packedSlack
+		if size > 2*packedPieceBytes || from != 0 && size > cap(*piece) {
+			return false
+		}
+		if *piece = r.request.EncodePacked(*piece, p); from == 0 {
+			from = p.From
+		}
+		return true
+	})
+	r.Next = max(r.Next, next)
+	return int(next - from)
+}
