@@ -24,6 +24,9 @@ func (v *validator) Fetch(ctx context.Context, encoded []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
+	if request.Piece == wire.Fetch_ENTRIES || request.Piece == wire.Fetch_IDS {
+		_ = v.AwaitDisk(ctx, v.PositionAt(request.At)) // retention may wait for the backup, so it is slowed and never refused
+	}
 	fetched, ok := ask(ctx, v.loop, func(answer func(*wire.Fetched)) { v.node.Serve(&request, answer) })
 	if !ok {
 		return nil, errStopping

@@ -102,6 +102,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	v.Reader = l.node.Reader
+	v.rationQuestions()
 	go l.watchFolder(watched)
 	return v.serve(ctx, cfg, room, log)
 }
@@ -151,6 +152,7 @@ func (v *validator) addFaultHooks(lab *config.Lab, options *node.Options) error 
 		v.links.SetFaults(linkFaults(f))
 	}
 	v.setFaults(lab.Faults())
+	v.labColdBytes = slowed.ColdBytes
 	options.Disk, options.Lab, options.SegmentBytes, options.IndexSpan = slowed, true, lab.SegmentBytes, lab.IndexSpan
 	return nil
 }

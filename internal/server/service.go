@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/server/cpu"
+	"github.com/weirlog/weir/internal/server/spare"
 )
 
 // validator is service.Service over a running node.
@@ -19,6 +20,8 @@ type validator struct {
 	foundingToken []byte
 	tokens        tokenList
 	finding       finding
+	spare         *spare.Disk
+	labColdBytes  func() int64 // nil outside a lab
 	ownLookups    lookupBudget
 	checks        *cpu.Checks
 	archiveLag    archive.Lag

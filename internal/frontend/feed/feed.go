@@ -34,6 +34,11 @@ const (
 // ErrStopping ends a read whose validator is shutting down.
 var ErrStopping = hint.Errorf(api.NoLeader, hint.Moment, "this validator is stopping; ask another")
 
+// Rationed is a service whose old records may have to wait for writes.
+type Rationed interface {
+	AwaitDisk(ctx context.Context, position uint64) error
+}
+
 // Request says what to read.
 type Request struct {
 	// Token is checked again after each wait and each scan. A validator applies the
@@ -172,6 +177,11 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 		lane = r.budget.Live
 	} else if r.request.Filter.Gateway != "" || !r.request.Filter.CreatedRange().IsZero() {
 		lane = r.budget.Search
+	}
+	if rationed, ok := r.svc.(Rationed); ok && lane != r.budget.Live {
+		if err := rationed.AwaitDisk(ctx, r.Next); err != nil {
+			return 0, err
+		}
 	}
 	length, from, undated, before := len(*dst), r.Next, r.undated, r.end
 	if lane.Run(ctx, r.Last, func() uint64 {

@@ -47,6 +47,8 @@ type Source struct {
 	TrimDue uint64
 	// Busy puts off the scrub.
 	Busy bool
+	// Pace, unless nil, returns once the log may be read at a position.
+	Pace func(position uint64)
 }
 
 // Uploader adds to an archive in rounds. All that it must remember is in the replicated state, so any other can take over.
@@ -197,6 +199,9 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limi
 func (r *round) readAfter(after Mark, through uint64) (*stretch, error) {
 	s := &stretch{after: after, through: after}
 	for s.through.Index < through && s.bytes < r.ObjectBytes {
+		if r.Pace != nil {
+			r.Pace(s.through.Position + 1)
+		}
 		entries, err := r.Log.Entries(s.through.Index+1, through+1, min(readBytes, r.ObjectBytes-s.bytes))
 		if err != nil {
 			return nil, r.unreadable(err)

@@ -49,6 +49,7 @@ func (n *Node) keepUp(now time.Time) {
 	for _, p := range n.peers.Members(now) {
 		s.NeededByPeers = min(s.NeededByPeers, p.Pulse.Applied.GetIndex())
 	}
+	n.Reader.SetRush(s.Rush && !s.ShortOfSpace) // a trim may be waiting for a backup
 	n.upkeep.Advance(now, s)
 }
 

@@ -27,6 +27,7 @@ type Reader struct {
 	index   atomic.Pointer[ids.Index]
 	times   *timeindex.Index
 
+	ration
 	applied atomic.Pointer[progress]
 	// archive is set for a backup, which still holds records that the cluster has trimmed.
 	archive bool
@@ -68,7 +69,14 @@ func (r *Reader) TimeIndex() *timeindex.Index { return r.times }
 func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
 
 // OpenNext opens an entry that is about to be applied. The ID index may read it at once.
-func (r *Reader) OpenNext(e *raftpb.Entry) (*record.Batch, error) { return r.batches.OpenNext(e) }
+func (r *Reader) OpenNext(e *raftpb.Entry) (*record.Batch, error) {
+	batch, err := r.batches.OpenNext(e)
+	if err == nil {
+		r.records.Add(uint64(batch.Count))
+		r.bytes.Add(uint64(batch.StoredBytes))
+	}
+	return batch, err
+}
 
 // Rewind follows a reset of the log to a base.
 func (r *Reader) Rewind(base uint64) { r.batches.Rewind(base) }
@@ -149,7 +157,10 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 	if g == nil || index == nil {
 		return api.Record{}, false, nil
 	}
-	match, err := index.Find(record.Key{Gateway: g.Number, ID: id}, nil)
+	match, err := index.Locate(record.Key{Gateway: g.Number, ID: id})
+	if errors.Is(err, ids.ErrDiskTaken) {
+		return api.Record{}, false, hint.Errorf(api.LookupsBusy, hint.Election, "%v", err)
+	}
 	if errors.Is(err, logstore.ErrTrimmed) { // which is no answer to a lookup
 		err = errors.New("it lacks old records, and has yet to fetch their IDs")
 	}

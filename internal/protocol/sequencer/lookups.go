@@ -148,7 +148,7 @@ func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 	l.lookupTime = max(l.lookupTime+(took-l.lookupTime)/(2*host.LookupWorkers), time.Microsecond)
 	for _, result := range job.results {
 		switch {
-		case errors.Is(result.err, ids.ErrRebuilding): // another leader would do no better
+		case errors.Is(result.err, ids.ErrBusy): // another leader would do no better
 		case result.err == nil:
 			l.failingSince, l.failedAt = time.Time{}, time.Time{}
 		case now.Sub(l.failedAt) > failureGap:
@@ -164,7 +164,7 @@ func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 
 func (s *Sequencer) onLookup(w *run, result lookupResult) {
 	switch {
-	case errors.Is(result.err, ids.ErrRebuilding):
+	case errors.Is(result.err, ids.ErrBusy):
 		s.drop(w, wire.Receipt_LOOKUPS_BUSY)
 	case result.err != nil:
 		s.drop(w, wire.Receipt_NOT_CHECKED)

@@ -12,6 +12,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+// ErrBusy is the cause of a lookup's failure if nothing is wrong, and it may be tried again later.
+var ErrBusy = errors.New("the ID index is busy")
+
+// ErrDiskTaken fails a lookup that the Source does not let read.
+var ErrDiskTaken = fmt.Errorf("%w: writes leave the disk little time for old records", ErrBusy)
+
 // Match is what the index knows of a key.
 type Match struct {
 	// Position is 0 if the key was never added, or has been forgotten.
@@ -36,10 +42,27 @@ func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
 // the gateway, the ID and the payload, so a record with the same signature is the
 // same write, and the rest of its entry need not be read.
 func (x *Index) FindSigned(r *record.Record) (Match, error) {
-	l := lookup{Index: x, key: r.Key, probe: x.probeFor(r.Key), payload: r.Payload, void: r.Void, signature: r.Signature}
+	return x.find(&lookup{key: r.Key, payload: r.Payload, void: r.Void, signature: r.Signature})
+}
+
+// Locate is Find for a reader, behind whom no new write waits.
+func (x *Index) Locate(key record.Key) (Match, error) {
+	return x.find(&lookup{key: key, onlyAsks: true})
+}
+
+func (x *Index) find(l *lookup) (Match, error) {
+	l.Index, l.probe = x, x.probeFor(l.key)
+	defer func() {
+		if l.endReads != nil {
+			l.endReads()
+		}
+	}()
 	for {
 		l.view, l.failures, l.doubt, l.lacking = x.view.Load(), nil, Match{}, nil
 		match := l.search()
+		if match.Position == 0 && l.refused {
+			return Match{}, ErrDiskTaken
+		}
 		if match.Position == 0 && l.lacking != nil {
 			if l.failures = append(l.failures, ErrRebuilding); !l.lacking.wanted.Swap(true) {
 				x.update(func(*view) {})
@@ -82,6 +105,18 @@ type lookup struct {
 	doubt     Match // the answer if the key is not found
 	lacking   *run  // the oldest outline that may hold the key
 	filtered  bool  // a sharp filter says that the key is in the group being searched
+
+	onlyAsks, refused bool
+	endReads          func() // set once the Source has allowed them
+}
+
+// mayRead asks the Source once for all of a lookup's reads.
+func (l *lookup) mayRead(position uint64) bool {
+	if l.endReads == nil && !l.refused {
+		l.endReads = l.log.TryRead(position)
+		l.refused = l.endReads == nil
+	}
+	return !l.refused
 }
 
 func (l *lookup) search() Match {
@@ -125,7 +160,8 @@ func (l *lookup) inPiece(p piece) (match Match) {
 		l.inOutline(p)
 		return Match{}
 	}
-	if l.sectionRulesOut(p.run, l.probe) {
+	// A write that has passed a sharp filter is all but surely a resend. Any other may be a payment.
+	if l.sectionRulesOut(p.run, l.probe) || (l.onlyAsks || l.filtered) && !p.run.held() && !l.mayRead(p.last) {
 		return Match{}
 	}
 	buffer := pagePool.Get().(*[pageBytes]byte)
@@ -165,6 +201,9 @@ func (l *lookup) inPiece(p piece) (match Match) {
 }
 
 func (l *lookup) inLog(e extent) Match {
+	if !l.mayRead(e.first) {
+		return Match{}
+	}
 	if e.count() == 1 && l.signature != nil && l.log.HoldsSignature(e.first, l.signature) {
 		return Match{Position: e.first, SamePayload: true, Void: l.void}
 	}

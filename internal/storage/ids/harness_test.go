@@ -84,9 +84,10 @@ type node struct {
 	history *history
 	options Options
 
-	mu      sync.RWMutex
-	base    uint64 // the log is trimmed through here
-	failing bool
+	mu          sync.RWMutex
+	base        uint64 // the log is trimmed through here
+	failing     bool
+	coldThrough uint64
 }
 
 func newNode(t testing.TB, h *history, o Options) *node {
@@ -125,6 +126,13 @@ func (n *node) ScanHeads(from, through uint64, visit func(uint64, *record.Head, 
 func (n *node) learnHorizon(p Plan) {
 	p.Horizon, p.HorizonMilli = n.history.horizon, dateAt(n.history.horizon)
 	n.SetPlan(p)
+}
+
+func (n *node) TryRead(position uint64) func() {
+	if position <= n.coldThrough {
+		return nil
+	}
+	return func() {}
 }
 
 func (n *node) HoldsSignature(uint64, []byte) bool { return false }

@@ -223,6 +223,8 @@ func TestEqualHashesAreNotDuplicates(t *testing.T) {
 // skippingLog breaks its contract: it leaves records out and reports success.
 type skippingLog struct{}
 
+func (skippingLog) TryRead(uint64) func() { return func() {} }
+
 func (skippingLog) HoldsSignature(uint64, []byte) bool { return false }
 
 func (skippingLog) ScanHeads(_, _ uint64, _ func(uint64, *record.Head, int64)) error { return nil }

@@ -2,7 +2,7 @@ package ids
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"io"
 	"slices"
 )
@@ -15,7 +15,7 @@ import (
 // Its entries are read from the log again when a lookup needs them, or in spare time.
 
 // ErrRebuilding fails a lookup until Work has read a part of the log again.
-var ErrRebuilding = errors.New("the ID index is reading a part of the log again after a restart")
+var ErrRebuilding = fmt.Errorf("%w: it is reading a part of the log again after a restart", ErrBusy)
 
 // These, times the span, bound the bytes of the held runs and the lean filters together. No run
 // is held above the first, and above the second some are written even in a rush.

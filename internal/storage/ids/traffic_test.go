@@ -76,6 +76,8 @@ func (t *traffic) key(position uint64) record.Key {
 	return key
 }
 
+func (t *traffic) TryRead(uint64) func() { return func() {} }
+
 func (t *traffic) HoldsSignature(uint64, []byte) bool { return false }
 
 func (t *traffic) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {

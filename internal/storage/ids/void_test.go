@@ -10,6 +10,8 @@ import (
 // shortLog is a Source whose records all committed at epochMillis.
 type shortLog []record.Record
 
+func (shortLog) TryRead(uint64) func() { return func() {} }
+
 func (shortLog) HoldsSignature(uint64, []byte) bool { return false }
 
 func (l shortLog) Scan(from, through uint64, visit func(uint64, *record.Record)) error {

@@ -18,6 +18,7 @@ type Disk struct {
 	disk.FS
 	device *device
 	room   atomic.Int64 // while it is full
+	cold   atomic.Int64
 
 	mu      sync.Mutex
 	journal *journal

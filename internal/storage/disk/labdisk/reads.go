@@ -48,9 +48,16 @@ func (c *mappedCache) close() error {
 // ReadAt takes the device's time for the blocks that are not in the page cache.
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	f.disk.device.transfer(request{read: f.cache(offset, n)})
+	cold := f.cache(offset, n)
+	if f.disk.device.condition.Load().MiBPerSecond > 0 {
+		f.disk.cold.Add(cold) // as the kernel does, when it asks the drive
+	}
+	f.disk.device.transfer(request{read: cold})
 	return n, err
 }
+
+// ColdBytes counts the bytes read that have taken the device's time.
+func (d *Disk) ColdBytes() int64 { return d.cold.Load() }
 
 // cache puts a range of the file in the page cache, and returns how much of it was not there.
 func (f *file) cache(offset int64, length int) (coldBytes int64) {

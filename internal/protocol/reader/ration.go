@@ -1,0 +1,35 @@
+package reader
+
+import "sync/atomic"
+
+// ration is what a server needs in order to share the disk between writes and questions.
+type ration struct {
+	rush           atomic.Bool
+	records, bytes atomic.Uint64
+	try            atomic.Pointer[func(position uint64) (done func())]
+}
+
+// SetRush says whether writes need all of the disk.
+func (r *ration) SetRush(rush bool) { r.rush.Store(rush) }
+
+// Rush is what SetRush last said.
+func (r *ration) Rush() bool { return r.rush.Load() }
+
+// Taken counts what has been applied since the start, as it is stored.
+func (r *ration) Taken() (records, bytes uint64) { return r.records.Load(), r.bytes.Load() }
+
+// SetRation has each lookup ask before it reads the disk.
+func (r *ration) SetRation(try func(position uint64) (done func())) { r.try.Store(&try) }
+
+func (s source) TryRead(position uint64) (done func()) {
+	if try := s.try.Load(); try != nil {
+		return (*try)(position)
+	}
+	return func() {}
+}
+
+// PositionAt is the last position through an entry, or zero if the log lacks that.
+func (r *Reader) PositionAt(index uint64) uint64 {
+	mark, _ := r.log.MarkAt(index)
+	return mark.Position
+}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/server/spare"
+)
+
+var errDiskTaken = hint.Errorf(api.OverCapacity, hint.Election, "writes leave this validator's disk little time for old records; ask another, or later")
+
+// rationQuestions must come before the validator serves.
+func (v *validator) rationQuestions() {
+	v.spare = spare.NewDisk(func() spare.Usage {
+		records, bytes := v.Taken()
+		return spare.Usage{Rush: v.Rush(), Records: records, Bytes: bytes, Last: v.Committed()}
+	}, v.coldBytes)
+	v.SetRation(v.spare.Try)
+}
+
+// coldBytes counts what the process has read from outside the page cache.
+func (v *validator) coldBytes() (bytes int64) {
+	const blockBytes = 512
+	if v.labColdBytes != nil {
+		bytes = v.labColdBytes()
+	}
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // which fails only for a bad argument
+	return bytes + blockBytes*usage.Inblock
+}
+
+// AwaitDisk is feed.Rationed's.
+func (v *validator) AwaitDisk(ctx context.Context, position uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	if !v.spare.Wait(ctx, position) {
+		return errDiskTaken
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+// Package spare rations the disk among questions: lookups, resends of old writes, replays, backups
+// and the archive. It counts only bytes that came from the drive, so what memory answers is free.
+package spare
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/internal/base/pause"
+)
+
+const (
+	// In a rush, questions may read one byte for every rushPart that the log takes, and leastRate a second in any case.
+	rushPart, leastRate = 32, 32 << 10
+	// After it their rate doubles each second, so a load that only just fits is not tipped over at once.
+	doublesIn, freeAfter = time.Second, 10 * time.Second
+	// They may save up for savedSeconds. A debt lasts owedSeconds at most, since a peer's catch-up adds to it too.
+	savedSeconds, owedSeconds = 0.25, 2
+	// For coldFor after a read from the drive, reads begin at least spacing apart, and only mostLookups
+	// run at once. Each waits behind the log's syncs, and payments need some of the same workers.
+	coldFor, spacing = 250 * time.Millisecond, 5 * time.Millisecond
+	mostLookups      = 3
+	// The newest recentBytes of the log are taken to be in memory, and never wait.
+	recentBytes = 512 << 20
+	// Lookups keep their half for so long after one was last asked for.
+	triesLast = time.Second
+
+	measureEvery = time.Millisecond
+)
+
+// Usage is a validator's, since it started.
+type Usage struct {
+	// Rush is true while writes are refused for lack of capacity.
+	Rush bool
+	// The log has taken so many Records and Bytes, and its last position is Last.
+	Records, Bytes, Last uint64
+}
+
+// Disk is the ration. Any goroutine may use it, and a nil one allows everything.
+type Disk struct {
+	usage     func() Usage
+	coldBytes func() int64
+	// turn is held by the first of those who wait.
+	turn chan struct{}
+
+	mu                              sync.Mutex
+	balance, logRate                float64
+	written                         uint64
+	read                            int64
+	measuredAt, rushedAt, allowedAt time.Time
+	coldAt                          time.Time
+	lookups                         int  // under way
+	ample                           bool // nothing needs rationing
+	// lead is how much more has been read after the turns of Try than after those of Wait.
+	lead      float64
+	triedLast bool
+	triedAt   time.Time
+}
+
+// NewDisk takes a count of the bytes that the process has read from its drive.
+func NewDisk(usage func() Usage, coldBytes func() int64) *Disk {
+	return &Disk{usage: usage, coldBytes: coldBytes, turn: make(chan struct{}, 1), measuredAt: time.Now(), read: coldBytes(), ample: true}
+}
+
+// Try returns nil unless a lookup may read the log or the index at a position now. It must then call done.
+func (d *Disk) Try(position uint64) (done func()) {
+	if d.isRecent(position) {
+		return func() {}
+	}
+	if !d.take(true) {
+		return nil
+	}
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.lookups, d.allowedAt = d.lookups-1, time.Now() // so that one worker does not take turn after turn
+	}
+}
+
+// Wait is Try for a reader that can wait until ctx ends. The two kinds get equal bytes.
+func (d *Disk) Wait(ctx context.Context, position uint64) bool {
+	if d.isRecent(position) {
+		return true
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case d.turn <- struct{}{}:
+	}
+	defer func() { <-d.turn }()
+	for !d.take(false) {
+		if !pause.For(ctx, spacing) {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *Disk) isRecent(position uint64) bool {
+	if d == nil {
+		return true
+	}
+	u := d.usage()
+	behind := u.Last + 1 - min(position, u.Last+1)
+	return behind <= u.Records && behind*(u.Bytes/max(u.Records, 1)) <= recentBytes
+}
+
+func (d *Disk) take(trying bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	if d.measure(now); d.ample {
+		if trying {
+			d.lookups++
+		}
+		return true
+	}
+	ahead := d.lead < 0 && now.Sub(d.triedAt) < triesLast
+	if trying {
+		d.triedAt, ahead = now, d.lead > 0 && len(d.turn) > 0 || d.lookups >= mostLookups
+	}
+	if ahead || d.balance <= 0 || now.Sub(d.allowedAt) < spacing {
+		return false
+	}
+	if d.allowedAt, d.triedLast = now, trying; trying {
+		d.lookups++
+	}
+	return true
+}
+
+func (d *Disk) measure(now time.Time) {
+	seconds := now.Sub(d.measuredAt).Seconds()
+	if seconds < measureEvery.Seconds() {
+		return
+	}
+	u, read := d.usage(), d.coldBytes()
+	cold := float64(read - d.read)
+	d.logRate += (float64(u.Bytes-d.written)/seconds - d.logRate) * min(seconds, 1)
+	if d.measuredAt, d.written, d.read = now, u.Bytes, read; u.Rush {
+		d.rushedAt = now
+	}
+	if cold > 0 {
+		d.coldAt = now
+	}
+	calm := min(now.Sub(d.rushedAt), freeAfter)
+	rate := max(d.logRate/rushPart, leastRate) * math.Exp2(calm.Seconds()/doublesIn.Seconds())
+	mostOwed := rate * owedSeconds
+	d.balance = min(max(d.balance+rate*seconds-cold, -mostOwed), rate*savedSeconds)
+	if d.ample = calm == freeAfter || d.balance > 0 && now.Sub(d.coldAt) > coldFor; !d.triedLast {
+		cold = -cold
+	}
+	d.lead = min(max(d.lead+cold, -mostOwed), mostOwed)
+}
