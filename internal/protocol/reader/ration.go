@@ -6,7 +6,7 @@ import "sync/atomic"
 type ration struct {
 	rush           atomic.Bool
 	records, bytes atomic.Uint64
-	try            atomic.Pointer[func(position uint64) (done func())]
+	try            atomic.Pointer[func(position uint64) (done func(), ok bool)]
 }
 
 // SetRush says whether writes need all of the disk.
@@ -19,13 +19,13 @@ func (r *ration) Rush() bool { return r.rush.Load() }
 func (r *ration) Taken() (records, bytes uint64) { return r.records.Load(), r.bytes.Load() }
 
 // SetRation has each lookup ask before it reads the disk.
-func (r *ration) SetRation(try func(position uint64) (done func())) { r.try.Store(&try) }
+func (r *ration) SetRation(try func(position uint64) (done func(), ok bool)) { r.try.Store(&try) }
 
-func (s source) TryRead(position uint64) (done func()) {
+func (s source) TryRead(position uint64) (done func(), ok bool) {
 	if try := s.try.Load(); try != nil {
 		return (*try)(position)
 	}
-	return func() {}
+	return nil, true
 }
 
 // PositionAt is the last position through an entry, or zero if the log lacks that.

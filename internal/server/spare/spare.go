@@ -64,19 +64,20 @@ func NewDisk(usage func() Usage, coldBytes func() int64) *Disk {
 	return &Disk{usage: usage, coldBytes: coldBytes, turn: make(chan struct{}, 1), measuredAt: time.Now(), read: coldBytes(), ample: true}
 }
 
-// Try returns nil unless a lookup may read the log or the index at a position now. It must then call done.
-func (d *Disk) Try(position uint64) (done func()) {
+// Try reports whether a lookup may read the log or the index at a position now.
+// Unless done is nil, the lookup has a turn for any position until it calls that.
+func (d *Disk) Try(position uint64) (done func(), ok bool) {
 	if d.isRecent(position) {
-		return func() {}
+		return nil, true
 	}
 	if !d.take(true) {
-		return nil
+		return nil, false
 	}
 	return func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.lookups, d.allowedAt = d.lookups-1, time.Now() // so that one worker does not take turn after turn
-	}
+	}, true
 }
 
 // Wait is Try for a reader that can wait until ctx ends. The two kinds get equal bytes.

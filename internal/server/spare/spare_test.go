@@ -29,18 +29,19 @@ func newValidator() *validator {
 }
 
 func (v *validator) allows(position uint64) bool {
-	done := v.Try(position)
+	done, ok := v.Try(position)
 	if done != nil {
 		done()
 	}
-	return done != nil
+	return ok
 }
 
 func TestFewLookupsWaitForTheDriveAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, waiting := newValidator(), 0
 		for range 20 {
-			if time.Sleep(spacing); v.Try(old) != nil {
+			time.Sleep(spacing)
+			if _, ok := v.Try(old); ok {
 				waiting++
 				v.lookedUp.Add(4096)
 			}

@@ -113,8 +113,8 @@ type lookup struct {
 // mayRead asks the Source once for all of a lookup's reads.
 func (l *lookup) mayRead(position uint64) bool {
 	if l.endReads == nil && !l.refused {
-		l.endReads = l.log.TryRead(position)
-		l.refused = l.endReads == nil
+		done, ok := l.log.TryRead(position)
+		l.endReads, l.refused = done, !ok
 	}
 	return !l.refused
 }

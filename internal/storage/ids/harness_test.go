@@ -128,12 +128,7 @@ func (n *node) learnHorizon(p Plan) {
 	n.SetPlan(p)
 }
 
-func (n *node) TryRead(position uint64) func() {
-	if position <= n.coldThrough {
-		return nil
-	}
-	return func() {}
-}
+func (n *node) TryRead(position uint64) (func(), bool) { return nil, position > n.coldThrough }
 
 func (n *node) HoldsSignature(uint64, []byte) bool { return false }
 

@@ -46,8 +46,9 @@ type Source interface {
 	// HoldsSignature reports that the record at a position has this signature. It
 	// reads far less than Scan and checks nothing, so false proves nothing.
 	HoldsSignature(position uint64, signature []byte) bool
-	// TryRead returns nil unless the disk has time for a question about a position.
-	TryRead(position uint64) (done func())
+	// TryRead reports whether the disk has time for a question about a position.
+	// Unless done is nil, that holds for every position until it is called.
+	TryRead(position uint64) (done func(), ok bool)
 }
 
 // Options configures an Index.

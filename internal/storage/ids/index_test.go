@@ -223,7 +223,7 @@ func TestEqualHashesAreNotDuplicates(t *testing.T) {
 // skippingLog breaks its contract: it leaves records out and reports success.
 type skippingLog struct{}
 
-func (skippingLog) TryRead(uint64) func() { return func() {} }
+func (skippingLog) TryRead(uint64) (func(), bool) { return nil, true }
 
 func (skippingLog) HoldsSignature(uint64, []byte) bool { return false }
 

@@ -76,7 +76,7 @@ func (t *traffic) key(position uint64) record.Key {
 	return key
 }
 
-func (t *traffic) TryRead(uint64) func() { return func() {} }
+func (t *traffic) TryRead(uint64) (func(), bool) { return nil, true }
 
 func (t *traffic) HoldsSignature(uint64, []byte) bool { return false }
 

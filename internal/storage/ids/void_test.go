@@ -10,7 +10,7 @@ import (
 // shortLog is a Source whose records all committed at epochMillis.
 type shortLog []record.Record
 
-func (shortLog) TryRead(uint64) func() { return func() {} }
+func (shortLog) TryRead(uint64) (func(), bool) { return nil, true }
 
 func (shortLog) HoldsSignature(uint64, []byte) bool { return false }
 
