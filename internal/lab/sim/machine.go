@@ -117,16 +117,19 @@ func (m *machine) start() {
 	}
 	m.tell("%s starts", m)
 	p := &process{machine: m, startedAt: m.now, turnAt: never, unforwarded: map[*content]int{}, sessions: map[uint64]*session{}}
-	seeds := map[string]string{}
+	seeds, regions := map[string]string{}, map[string]string{}
 	for _, other := range m.machines[:max(m.plan.validators, m.number+1)] {
 		seeds[other.name] = other.address()
+		if region := m.plan.regions[other.number].name; region != "" {
+			regions[other.name] = region
+		}
 	}
 	origin := time.Unix(1_800_000_000, 0).Add(m.between(0, time.Second))
 	m.runs++
 	m.process, p.run, p.startCounter = p, m.runs, m.storedCounter()
 	var err error
 	p.node, err = node.Open(node.Options{
-		Name: m.name, Seeds: seeds, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
+		Name: m.name, Seeds: seeds, Regions: regions, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, TrustOwnDisk: m.plan.trustOwnDisk,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,

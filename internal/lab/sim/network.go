@@ -143,6 +143,9 @@ func (p *process) Send(peer string, lane wire.Lane, m *wire.Message) {
 	if p.plan.distant[p.number] != p.plan.distant[to.number] {
 		arrival += detour + p.plan.farther
 	}
+	if from, to := p.plan.regions[p.number], p.plan.regions[to.number]; from != to {
+		arrival += max(from.delay, to.delay)
+	}
 	if start := max(arrival, s.lastArrival[lane]); lane == wire.Bulk && start < path.thinUntil {
 		arrival = min(start+time.Duration(proto.Size(m))*time.Second/time.Duration(path.bytesPerSecond), path.thinUntil)
 		for at := start + transport.TrickleEvery; at < arrival; at += transport.TrickleEvery {

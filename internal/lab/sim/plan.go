@@ -25,6 +25,7 @@ type plan struct {
 	distant [maxMachines]bool
 	// farther is added to the way between the sites, in each direction.
 	farther time.Duration
+	regions [maxMachines]region
 	// grain is the longest that a loop takes to get round to Advance.
 	grain time.Duration
 	// encode sends messages through their wire format, which is slow.
@@ -46,6 +47,14 @@ type plan struct {
 	// faults is a random part of all the kinds, so that some runs go deep in a few.
 	faults []fault
 }
+
+// region is a named place. The way between two is the longer of their delays.
+type region struct {
+	name  string
+	delay time.Duration
+}
+
+var regions = []region{{"home", 0}, {"near", 5 * ms}, {"far", 15 * ms}}
 
 func drawPlan(random *rand.Rand) plan {
 	p := plan{

@@ -484,6 +484,8 @@ type Beat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClockMicros   int64                  `protobuf:"varint,1,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	EchoMicros    int64                  `protobuf:"varint,2,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	HeldMicros    int64                  `protobuf:"varint,110,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`     // since that beat came; never zero
+	Ballast       []byte                 `protobuf:"bytes,111,opt,name=ballast,proto3" json:"ballast,omitempty"`                              // tries the link, and asks for a beat in return at once
 	WeighsEpochs  bool                   `protobuf:"varint,3,opt,name=weighs_epochs,json=weighsEpochs,proto3" json:"weighs_epochs,omitempty"` // always set, or release 0.4.0 would take the sender for 0.3.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -533,6 +535,20 @@ func (x *Beat) GetEchoMicros() int64 {
 	return 0
 }
 
+func (x *Beat) GetHeldMicros() int64 {
+	if x != nil {
+		return x.HeldMicros
+	}
+	return 0
+}
+
+func (x *Beat) GetBallast() []byte {
+	if x != nil {
+		return x.Ballast
+	}
+	return nil
+}
+
 func (x *Beat) GetWeighsEpochs() bool {
 	if x != nil {
 		return x.WeighsEpochs
@@ -543,36 +559,41 @@ func (x *Beat) GetWeighsEpochs() bool {
 // Pulse is all that a validator says of itself. Only beats come before it on
 // a link, and it is repeated, so losing one loses nothing.
 type Pulse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	LogId           []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"` // empty until it has a log
-	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RaftId          uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Run             uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                       // random for each process
-	StartCounter    uint64                 `protobuf:"varint,5,opt,name=start_counter,json=startCounter,proto3" json:"start_counter,omitempty"` // always the highest, since release 0.4.0 ignores a peer whose counter has gone back
-	ReadsLevel      uint32                 `protobuf:"varint,40,opt,name=reads_level,json=readsLevel,proto3" json:"reads_level,omitempty"`      // see Pulse.Reads
-	HoldsLevel      bool                   `protobuf:"varint,81,opt,name=holds_level,json=holdsLevel,proto3" json:"holds_level,omitempty"`      // the log must not go to that level yet, for its clients' sake
-	Outdated        *OutdatedRequest       `protobuf:"bytes,82,opt,name=outdated,proto3" json:"outdated,omitempty"`                             // why, unless it has only run too briefly to tell
-	RosterIndex     uint64                 `protobuf:"varint,7,opt,name=roster_index,json=rosterIndex,proto3" json:"roster_index,omitempty"`
-	Roster          *Roster                `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"` // only if the receiver's is older
-	Phase           string                 `protobuf:"bytes,9,opt,name=phase,proto3" json:"phase,omitempty"`
-	WantsIn         bool                   `protobuf:"varint,10,opt,name=wants_in,json=wantsIn,proto3" json:"wants_in,omitempty"` // its Raft ID is new, and not yet in the roster
-	Term            uint64                 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
-	ResignedTerm    uint64                 `protobuf:"varint,12,opt,name=resigned_term,json=resignedTerm,proto3" json:"resigned_term,omitempty"` // the last term in which it stopped leading
-	LaggingTerm     uint64                 `protobuf:"varint,27,opt,name=lagging_term,json=laggingTerm,proto3" json:"lagging_term,omitempty"`    // the term of a leader whose bulk lane to it lags now
-	CanLead         bool                   `protobuf:"varint,13,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
-	Unfit           bool                   `protobuf:"varint,14,opt,name=unfit,proto3" json:"unfit,omitempty"`   // it would rather not lead
-	Links           uint32                 `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`   // voters that it can reach
-	Trusts          bool                   `protobuf:"varint,25,opt,name=trusts,proto3" json:"trusts,omitempty"` // the receiver, having heard it on both lanes of this link
-	LastIndex       uint64                 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm        uint64                 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Applied         *Mark                  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
-	Fetched         *Mark                  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"` // the last entry in its state, while a peer's checkpoint keeps that ahead of its log
-	Base            *Mark                  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`        // its log holds the entries after this
-	Trim            *Mark                  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`        // the newest committed trim that it knows
-	Horizon         uint64                 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise, the position through which IDs may be forgotten
-	SyncDelayMicros int64                  `protobuf:"varint,21,opt,name=sync_delay_micros,json=syncDelayMicros,proto3" json:"sync_delay_micros,omitempty"`
-	ShortOfSpace    bool                   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
-	MembersUnsaved  bool                   `protobuf:"varint,26,opt,name=members_unsaved,json=membersUnsaved,proto3" json:"members_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LogId        []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"` // empty until it has a log
+	Epoch        uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RaftId       uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Run          uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                       // random for each process
+	StartCounter uint64                 `protobuf:"varint,5,opt,name=start_counter,json=startCounter,proto3" json:"start_counter,omitempty"` // always the highest, since release 0.4.0 ignores a peer whose counter has gone back
+	ReadsLevel   uint32                 `protobuf:"varint,40,opt,name=reads_level,json=readsLevel,proto3" json:"reads_level,omitempty"`      // see Pulse.Reads
+	HoldsLevel   bool                   `protobuf:"varint,81,opt,name=holds_level,json=holdsLevel,proto3" json:"holds_level,omitempty"`      // the log must not go to that level yet, for its clients' sake
+	Outdated     *OutdatedRequest       `protobuf:"bytes,82,opt,name=outdated,proto3" json:"outdated,omitempty"`                             // why, unless it has only run too briefly to tell
+	RosterIndex  uint64                 `protobuf:"varint,7,opt,name=roster_index,json=rosterIndex,proto3" json:"roster_index,omitempty"`
+	Roster       *Roster                `protobuf:"bytes,8,opt,name=roster,proto3" json:"roster,omitempty"` // only if the receiver's is older
+	Phase        string                 `protobuf:"bytes,9,opt,name=phase,proto3" json:"phase,omitempty"`
+	WantsIn      bool                   `protobuf:"varint,10,opt,name=wants_in,json=wantsIn,proto3" json:"wants_in,omitempty"` // its Raft ID is new, and not yet in the roster
+	Term         uint64                 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
+	ResignedTerm uint64                 `protobuf:"varint,12,opt,name=resigned_term,json=resignedTerm,proto3" json:"resigned_term,omitempty"` // the last term in which it stopped leading
+	LaggingTerm  uint64                 `protobuf:"varint,27,opt,name=lagging_term,json=laggingTerm,proto3" json:"lagging_term,omitempty"`    // the term of a leader whose bulk lane to it lags now
+	CanLead      bool                   `protobuf:"varint,13,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	Unfit        bool                   `protobuf:"varint,14,opt,name=unfit,proto3" json:"unfit,omitempty"` // it would rather not lead
+	// A rank.Speed.
+	DistanceMicros  int64  `protobuf:"varint,112,opt,name=distance_micros,json=distanceMicros,proto3" json:"distance_micros,omitempty"`
+	DelayMicros     int64  `protobuf:"varint,113,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
+	Tried           bool   `protobuf:"varint,114,opt,name=tried,proto3" json:"tried,omitempty"`
+	Resting         bool   `protobuf:"varint,115,opt,name=resting,proto3" json:"resting,omitempty"`
+	Links           uint32 `protobuf:"varint,15,opt,name=links,proto3" json:"links,omitempty"`   // voters that it can reach
+	Trusts          bool   `protobuf:"varint,25,opt,name=trusts,proto3" json:"trusts,omitempty"` // the receiver, having heard it on both lanes of this link
+	LastIndex       uint64 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm        uint64 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Applied         *Mark  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
+	Fetched         *Mark  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"` // the last entry in its state, while a peer's checkpoint keeps that ahead of its log
+	Base            *Mark  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`        // its log holds the entries after this
+	Trim            *Mark  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`        // the newest committed trim that it knows
+	Horizon         uint64 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise, the position through which IDs may be forgotten
+	SyncDelayMicros int64  `protobuf:"varint,21,opt,name=sync_delay_micros,json=syncDelayMicros,proto3" json:"sync_delay_micros,omitempty"`
+	ShortOfSpace    bool   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
+	MembersUnsaved  bool   `protobuf:"varint,26,opt,name=members_unsaved,json=membersUnsaved,proto3" json:"members_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
 	// For the round trip: its clock, and the receiver's last one plus the time since.
 	ClockMicros   int64    `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	EchoMicros    int64    `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
@@ -737,6 +758,34 @@ func (x *Pulse) GetCanLead() bool {
 func (x *Pulse) GetUnfit() bool {
 	if x != nil {
 		return x.Unfit
+	}
+	return false
+}
+
+func (x *Pulse) GetDistanceMicros() int64 {
+	if x != nil {
+		return x.DistanceMicros
+	}
+	return 0
+}
+
+func (x *Pulse) GetDelayMicros() int64 {
+	if x != nil {
+		return x.DelayMicros
+	}
+	return 0
+}
+
+func (x *Pulse) GetTried() bool {
+	if x != nil {
+		return x.Tried
+	}
+	return false
+}
+
+func (x *Pulse) GetResting() bool {
+	if x != nil {
+		return x.Resting
 	}
 	return false
 }
@@ -2728,12 +2777,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\rR\x04rows\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12\x1b\n" +
-	"\tmemory_ms\x18\x04 \x01(\x03R\bmemoryMs\"o\n" +
+	"\tmemory_ms\x18\x04 \x01(\x03R\bmemoryMs\"\xaa\x01\n" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
-	"echoMicros\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x96\v\n" +
+	"echoMicros\x12\x1f\n" +
+	"\vheld_micros\x18n \x01(\x03R\n" +
+	"heldMicros\x12\x18\n" +
+	"\aballast\x18o \x01(\fR\aballast\x12#\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x92\f\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -2754,7 +2806,11 @@ const file_peer_proto_rawDesc = "" +
 	"\rresigned_term\x18\f \x01(\x04R\fresignedTerm\x12!\n" +
 	"\flagging_term\x18\x1b \x01(\x04R\vlaggingTerm\x12\x19\n" +
 	"\bcan_lead\x18\r \x01(\bR\acanLead\x12\x14\n" +
-	"\x05unfit\x18\x0e \x01(\bR\x05unfit\x12\x14\n" +
+	"\x05unfit\x18\x0e \x01(\bR\x05unfit\x12'\n" +
+	"\x0fdistance_micros\x18p \x01(\x03R\x0edistanceMicros\x12!\n" +
+	"\fdelay_micros\x18q \x01(\x03R\vdelayMicros\x12\x14\n" +
+	"\x05tried\x18r \x01(\bR\x05tried\x12\x18\n" +
+	"\aresting\x18s \x01(\bR\aresting\x12\x14\n" +
 	"\x05links\x18\x0f \x01(\rR\x05links\x12\x16\n" +
 	"\x06trusts\x18\x19 \x01(\bR\x06trusts\x12\x1d\n" +
 	"\n" +

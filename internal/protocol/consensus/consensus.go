@@ -17,6 +17,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/rank"
 	"github.com/weirlog/weir/internal/protocol/spread"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -51,6 +52,7 @@ type Machine interface {
 type Options struct {
 	Writer  *Writer
 	Peers   *peers.Table
+	Meter   *rank.Meter
 	Machine Machine
 	Random  *rand.Rand
 	Log     *slog.Logger
@@ -94,7 +96,7 @@ type Raft struct {
 	proofs   proofs
 	epochs   epochs
 	silences silences
-	thin     thinLinks
+	shunning shunning
 	reads    reads
 }
 
@@ -325,6 +327,9 @@ func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries [
 	stillLeads := wasLeading && r.Leading() && r.term == oldTerm
 	if wasLeading && !stillLeads {
 		r.resignedTerm = oldTerm
+		if r.shunnedIn(oldTerm) {
+			r.Meter.Rest(r.Writer.now(), true)
+		}
 		clear(r.proofs.admitting)
 	}
 	if r.role == raft.StateCandidate && r.campaign.roll != nil {
@@ -394,10 +399,8 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	case m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() && r.Writer.Stalled() > maxSyncWait && peer.SyncDelay() <= maxSyncWait:
 		// No vote could follow it, and each term that it began would put off a candidate that can win.
 		// A candidate whose own disk is as stalled asks for no votes meanwhile, so it puts off nobody.
-	case m.GetType() == raftpb.MsgPreVote:
-		r.sendPreVote(r.Writer.now(), peer, m)
-	case m.GetType() == raftpb.MsgVote:
-		r.askForVote(peer, wire.Control, m)
+	case m.GetType() == raftpb.MsgPreVote, m.GetType() == raftpb.MsgVote:
+		r.askForVote(peer, m)
 	default:
 		r.Peers.Send(peer.Name, wire.Control, &wire.Message{Raft: m})
 	}

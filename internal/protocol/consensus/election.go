@@ -9,12 +9,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/rank"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
 	// Voters wait for one another's pulses, then campaign in the order of their
-	// logs, so that one campaign usually settles it.
+	// ranks, so that one campaign usually settles it.
 	settleTime = 5 * time.Millisecond
 	turnTime   = 40 * time.Millisecond
 
@@ -40,7 +43,7 @@ type election struct {
 	beatAt      time.Time
 	unfitAt     time.Time // when this validator was last unfit
 
-	// turnsFrom is when the voter with the best log may campaign.
+	// turnsFrom is when the first voter may campaign.
 	turnsFrom time.Time
 	syncs     syncWait  // the part of that wait which is for the disks
 	askedAt   time.Time // when this validator first asked for a pre-vote
@@ -68,7 +71,7 @@ func (r *Raft) shortenSyncWait(now time.Time) {
 
 func (r *Raft) keepTime(now time.Time) {
 	e, timeout := &r.election, r.Peers.Timeout()
-	r.watchLeadersLinks(now)
+	r.watchLeader(now)
 	r.retryLostVote(now)
 	r.shortenSyncWait(now)
 	if r.candidacy.Unfit {
@@ -105,11 +108,14 @@ func (r *Raft) campaignInTurn(now time.Time) {
 		_ = r.node.Campaign() // it cannot fail
 		// Raft may have declined, and still be counting the votes of the last.
 		if e.yielded = false; r.node.BasicStatus().RaftState == raft.StatePreCandidate {
-			r.campaign = campaign{roll: roll}
+			r.campaign, e.askedAt = campaign{roll: roll}, cmp.Or(e.askedAt, now)
 		}
 		e.turnsFrom = now.Add(r.jitter(2 * r.turnLength()))
 	}
 }
+
+// HandedOver reports whether this validator last campaigned at a leader's request.
+func (r *Raft) HandedOver() bool { return r.campaign.handedOver }
 
 // mayCampaign leaves it to Raft to know whether this node is a voter.
 func (r *Raft) mayCampaign() bool {
@@ -119,24 +125,44 @@ func (r *Raft) mayCampaign() bool {
 
 func (r *Raft) turnLength() time.Duration { return turnTime + 2*r.Peers.RoundTrip() }
 
-// turn is how long this node lets better-placed voters try first.
-func (r *Raft) turn(now time.Time, unanimous bool) time.Duration {
-	var wait time.Duration
+// turn is how long this node lets others try first. Those whose logs can win go by their rank, and the rest after them.
+func (r *Raft) turn(now time.Time, unanimous bool) (wait time.Duration) {
 	if r.candidacy.Unfit {
 		wait = r.Peers.Timeout()
 	}
+	own := rank.Standing{Name: r.Peers.Self.Name, Unfit: r.candidacy.Unfit, Speed: r.Meter.Speed()}
+	field, logs := []rank.Standing{own}, map[string]record.Mark{own.Name: r.last}
 	for _, p := range r.Peers.Voters(now) {
-		better := cmp.Or(compareLogs(p, r.last.Term, r.last.Index), cmp.Compare(r.Peers.Self.Name, p.Name)) > 0
-		stands := p.In(api.PhaseFollower) && p.Pulse.CanLead || unanimous && p.In(api.PhaseUnproved)
-		if better && stands && !p.Pulse.Unfit {
+		if p.Overdue(now) { // it has probably gone with the leader
+			continue
+		}
+		logs[p.Name] = p.Pulse.Last()
+		if p.In(api.PhaseFollower) && p.Pulse.CanLead || unanimous && p.In(api.PhaseUnproved) {
+			standing := rank.Of(p.Name, p.Pulse)
+			standing.Links = 0 // they have yet to agree on who has gone
+			field = append(field, standing)
+		}
+	}
+	needed := min(r.Peers.Roster().Majority(), len(logs))
+	if unanimous {
+		needed = len(logs)
+	}
+	votes := func(s rank.Standing) (count int) {
+		for _, log := range logs {
+			if wire.CompareEnds(logs[s.Name], log) >= 0 {
+				count++
+			}
+		}
+		return min(count, needed)
+	}
+	ranking := rank.New(r.Peers.Roster(), field)
+	for _, s := range field {
+		byRank, _ := ranking.Compare(s, own)
+		if !s.Unfit && cmp.Or(votes(own)-votes(s), byRank, wire.CompareEnds(r.last, logs[s.Name]), cmp.Compare(s.Name, own.Name)) < 0 {
 			wait += r.turnLength()
 		}
 	}
 	return wait
-}
-
-func compareLogs(p *peers.Peer, term, index uint64) int {
-	return cmp.Or(cmp.Compare(p.Pulse.LastTerm, term), cmp.Compare(p.Pulse.LastIndex, index))
 }
 
 func (r *Raft) hearLeader(now time.Time, m *raftpb.Message) {
@@ -196,7 +222,7 @@ func (r *Raft) onLeaderChange(now time.Time, newTerm bool) {
 	switch {
 	case r.leader != raft.None:
 		*e = election{heardLeader: now, beatAt: now}
-		r.thin.leader, r.thin.term = r.leader, r.term
+		r.shunning = shunning{leader: r.leader, term: r.term}
 	case newTerm:
 		// An election is under way. It takes a sync at the candidate and one at the voters.
 		// That part is not doubled, or a stall's wait would outlast the stall by minutes.

@@ -47,7 +47,7 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedSta
 		if r.candidacy.Abstaining || r.node.BasicStatus().RaftState != raft.StateFollower {
 			return
 		}
-		r.campaign = campaign{}
+		r.campaign = campaign{handedOver: true}
 	case raftpb.MsgReadIndex:
 		if !r.Established() {
 			return // Raft would queue it without bound; the sender asks again

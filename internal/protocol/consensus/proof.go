@@ -48,6 +48,7 @@ func (r *Raft) noteStarts(starts []*wire.Start) {
 func (r *Raft) noteEntries(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		r.last = record.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
+		r.Meter.OnAppend(len(e.GetData()))
 		r.noteStarts(state.StartsIn(e))
 		if began := state.EpochIn(e); began != nil {
 			r.epochs.add(began)

@@ -34,7 +34,8 @@ func (r *Roll) startOf(id uint64) uint64 {
 // campaign is this validator's latest.
 type campaign struct {
 	// roll is nil for an ordinary one.
-	roll *Roll
+	roll       *Roll
+	handedOver bool
 	// Raft would win on a majority, so it gets none of these until there is one from each on the roll.
 	preVotes, votes []*raftpb.Message
 }
@@ -67,9 +68,9 @@ func (r *Raft) countable(vote *raftpb.Message) []*raftpb.Message {
 }
 
 // askForVote sends a request for a vote or a pre-vote, unless there is a roll and the peer is not on it.
-func (r *Raft) askForVote(to *peers.Peer, lane wire.Lane, request *raftpb.Message) {
+func (r *Raft) askForVote(to *peers.Peer, request *raftpb.Message) {
 	if named := r.campaign.roll.startOf(request.GetTo()); named != 0 || r.campaign.roll == nil {
-		r.Peers.Send(to.Name, lane, &wire.Message{Raft: request, NamedStart: named})
+		r.Peers.Send(to.Name, wire.Control, &wire.Message{Raft: request, NamedStart: named})
 	}
 }
 

@@ -4,20 +4,18 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/rank"
 )
 
 // RoomUnusable is the delay beyond which the room on a disk does not count. One that works, with syncs of 2 s, can show 8 s.
 const RoomUnusable = 20 * time.Second
-
-// Stalled reports whether a disk's delay is a fault of its own, given the median of the voters' delays.
-func Stalled(delay, median time.Duration) bool { return delay > SlowDisk && delay > slowerBy*median }
 
 // healthy reports whether commits can count on a validator. Being current is not enough: a disk
 // that is short of space still keeps up, and so does one that hangs while nothing is written.
 func (v *View) healthy(p *Peer) bool { return !p.ShortOfSpace && v.keepsUp(p) }
 
 func (v *View) keepsUp(p *Peer) bool {
-	return p.Current && !p.Unproved && p.Match >= v.Cluster.Roster.Index && !Stalled(p.syncDelay(), v.MedianSyncDelay)
+	return p.Current && !p.Unproved && p.Match >= v.Cluster.Roster.Index && !rank.Stalled(p.syncDelay(), v.MedianSyncDelay)
 }
 
 // self is the leader as its peers are described. Its own lag in applying holds no commit back.

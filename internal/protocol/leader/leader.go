@@ -45,6 +45,8 @@ type Options struct {
 	State *state.State
 	Log   *slog.Logger
 	Send  func(peer string, lane wire.Lane, m *wire.Message)
+	// Rest is rank.Meter.Rest.
+	Rest func(now time.Time, wasSlow bool)
 	// Fail stops the validator.
 	Fail func(error)
 	// View describes the validator and its peers. The Leader fills in Tenure.
@@ -83,12 +85,14 @@ type Leader struct {
 	slack     bool
 
 	handover     handover
+	review       review
 	commands     []command
 	turns        []turn
 	withheld     []withheld
 	questions    []*question
 	tickets      uint64 // how many it has issued
 	latestTaken  uint64 // the highest of them that came back on a command for the log
+	chosen       bool   // by an operator, while it led already
 	lastMove     pastMove
 	returns      returns
 	memberChange uint64 // the index of the latest proposed
@@ -181,9 +185,12 @@ func (l *Leader) match(m *wire.Member) uint64 {
 
 func (l *Leader) view(now time.Time) *View {
 	v := l.options.View(now)
-	v.Tenure = Tenure{Length: now.Sub(l.began), Established: l.options.Raft.Established(), Drained: true}
+	v.Moved = v.Moved || l.chosen
+	v.Tenure = Tenure{Length: now.Sub(l.began), Drained: true}
 	if s := l.sequencer; s != nil {
 		v.Sequencing, v.Drained, v.CommitsStalled, v.LookupsFailing = true, s.Drained(), s.Stalled(now), s.LookupsFailing(now)
+	} else if l.options.Raft.Established() {
+		v.Unapplied = v.Length
 	}
 	return &v
 }

@@ -42,6 +42,7 @@ func (l *Leader) onMove(now time.Time, c command) (api.CommandResult, error) {
 // move hands over to the named voter, or to any if the name is empty.
 func (l *Leader) move(now time.Time, name string) (api.CommandResult, error) {
 	if name == l.options.Name {
+		l.chosen = true
 		return api.CommandResult{Message: name + " leads"}, nil
 	}
 	v := l.view(now)
@@ -49,7 +50,7 @@ func (l *Leader) move(now time.Time, name string) (api.CommandResult, error) {
 	if to == nil {
 		return api.CommandResult{}, api.Errorf(api.Rejected, "no such voter is current and healthy")
 	}
-	l.handOver(now, to, "an operator asked")
+	l.handOver(v, to, "an operator asked")
 	l.handover.waitUntil = l.handover.waitUntil.Add(namedCatchUp)
 	return api.CommandResult{Message: "handing over to " + to.Name}, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/rank"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -38,30 +39,23 @@ type View struct {
 	Backlogged bool
 	// WantsSlack is set if a voter that is behind would gain by a lower rate.
 	WantsSlack bool
-	// DiskStalled is how long its oldest unwritten change has waited, and
-	// MedianSyncDelay the middle of that and the voters' delays.
-	DiskStalled, MedianSyncDelay time.Duration
-	IndexDamaged                 bool
-	// IndexFull is how long its ID index has had no room.
-	IndexFull time.Duration
-	// LogDamaged is how long its log has held an entry that awaits repair.
-	LogDamaged time.Duration
-	// Links counts its steady links to voters, and Outlinked is how long a peer has had more.
-	Links     int
-	Outlinked time.Duration
+	// Links counts its steady links to voters.
+	Links int
+	// HandedOver is set if the last leader gave it the lead. Moved is set if an operator asked for that, and has stated no preference since.
+	HandedOver, Moved bool
 
+	rank.Health
+	rank.Speed
 	Tenure
 }
 
 // Tenure is how the term has gone.
 type Tenure struct {
 	Length time.Duration
-	// Established is set once the first entry has committed, and Sequencing once it has been applied.
-	Established, Sequencing bool
+	// Sequencing is set once the first entry has been applied.
+	Sequencing bool
 	// Drained is set while no write waits for its receipt.
 	Drained bool
-	// How long writes have waited with no commit, and IDs could not be looked up.
-	CommitsStalled, LookupsFailing time.Duration
 }
 
 // Peer is a validator in reach.
@@ -70,6 +64,8 @@ type Peer struct {
 	*wire.Pulse
 	// Voter is set if it runs under a voter's ID, and Current if it is keeping up.
 	Voter, Current bool
+	// Close is set if it is so little behind that a handover would hardly wait for it.
+	Close bool
 	// Match is how far its log is known to match the leader's.
 	Match     uint64
 	RoundTrip time.Duration

@@ -18,13 +18,13 @@ func healthy() *View {
 	v := &View{
 		Name: "a", Roster: roster, Cluster: &wire.Cluster{Roster: roster, Conf: conf, RaisedLevel: uint32(record.Level4)},
 		Timeout: 400 * time.Millisecond, Last: 100, Durable: 90, Applied: 90, Reads: record.Level4, Votes: true, Links: 4,
-		Tenure: Tenure{Length: time.Minute, Established: true, Sequencing: true},
+		Tenure: Tenure{Length: time.Minute, Sequencing: true},
 	}
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
 		id := uint64(i + 1)
 		roster.Members, conf.Voters = append(roster.Members, &wire.Member{Name: name, Voter: id}), append(conf.Voters, id)
 		pulse := &wire.Pulse{RaftId: id, CanLead: true, Trusts: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level4), Applied: &wire.Mark{Index: 90}}
-		v.Peers = append(v.Peers, Peer{Name: name, Pulse: pulse, Voter: true, Current: true, Match: 95})
+		v.Peers = append(v.Peers, Peer{Name: name, Pulse: pulse, Voter: true, Current: true, Close: true, Match: 95})
 	}
 	v.Peers = v.Peers[1:]
 	v.peer("c").Match = 99
@@ -50,9 +50,22 @@ func table(t *testing.T, decide func(*View) string, rows []row) {
 
 func TestWhenALeaderHandsOver(t *testing.T) {
 	const second = time.Second
+	preferB := func(v *View) { v.Roster.Member("b").Region, v.Roster.Preferred = "fra", []string{"fra"} }
+	distances := func(most, ofB int64) func(*View) {
+		return func(v *View) {
+			for _, p := range v.Peers {
+				p.DistanceMicros = most
+			}
+			v.Distance, v.peer("b").DistanceMicros = time.Duration(most)*time.Microsecond, ofB
+		}
+	}
 	table(t, func(v *View) string {
-		if to, why := v.dueHandover(); to != nil {
-			return to.Name + ": " + why
+		var r review
+		for _, after := range []string{"", "in time, "} {
+			v.Now = v.Now.Add(4 * second)
+			if to, _, why := r.dueHandover(v); to != nil {
+				return after + to.Name + ": " + why
+			}
 		}
 		return "stays"
 	}, []row{
@@ -77,11 +90,24 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		{"its log awaits repair", func(v *View) { v.LogDamaged = second }, "stays"},
 		{"its log stays damaged", func(v *View) { v.LogDamaged = 6 * second }, "c: its log is damaged, and no peer has mended it"},
 		{"its index stays full", func(v *View) { v.IndexFull = 3 * second }, "c: its ID index is damaged or behind"},
-		{"it cannot apply its first entry", func(v *View) { v.Sequencing = false }, "c: it is too far behind to open sessions"},
+		{"it cannot apply its first entry", func(v *View) { v.Unapplied = 3 * second }, "c: it is too far behind to open sessions"},
 		{"it waits for a slow majority", func(v *View) { v.CommitsStalled = 5 * second }, "stays"},
 		{"it reaches one voter", func(v *View) { v.CommitsStalled, v.Peers = 5*second, v.Peers[:1] }, "b: it reaches too few voters"},
-		{"it has just lost a link", func(v *View) { v.Links, v.Outlinked = 3, second }, "stays"},
-		{"it has long lacked a link", func(v *View) { v.Links, v.Outlinked = 3, 4*second }, "c: a voter that it cannot reach is left without a leader"},
+		{"it lacks a link", func(v *View) { v.Links = 3 }, "in time, c: a voter that it cannot reach is left without a leader"},
+		{"b is preferred", preferB, "in time, b: another region is preferred"},
+		{"b is preferred, and rests", func(v *View) { preferB(v); v.peer("b").Resting = true }, "stays"},
+		{"b is preferred, and lacks a link", func(v *View) { preferB(v); v.peer("b").Links = 3 }, "stays"},
+		{"b is preferred, and lags", func(v *View) { preferB(v); v.peer("b").Close = false }, "stays"},
+		{"b is preferred, and an operator chose a", func(v *View) { preferB(v); v.Moved = true }, "stays"},
+		{"b is preferred, and it stops", func(v *View) { preferB(v); v.Stopping = true }, "b: it is shutting down"},
+		{"b is much nearer", distances(30_000, 10_000), "in time, b: another voter is nearer to a majority"},
+		{"b is a little nearer", distances(30_000, 22_000), "stays"},
+		{"b is much nearer, and the lead has just moved", func(v *View) { distances(30_000, 10_000)(v); v.HandedOver, v.Length = true, 30*second }, "stays"},
+		{"it is slow, and nobody has been tried", func(v *View) { v.Delay = second / 10 }, "stays"},
+		{"it is slow, and b has been tried", func(v *View) { v.Delay, v.peer("b").Tried = second/10, true }, "in time, b: its links or its cores are slow"},
+		{"it is as slow as the last leader", func(v *View) {
+			v.Delay, v.Length, v.peer("b").Tried, v.peer("c").Resting = second/10, 5*second, true, true
+		}, "stays"},
 		{"its lookups fail", func(v *View) { v.LookupsFailing = 3 * second }, "c: it cannot look up IDs"},
 	})
 }

@@ -37,6 +37,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 	}
 	if applied.Ran != nil && n.running() { // a replay at start-up was logged by the run before
 		logCommand(n.options.Log, applied)
+		n.noteMove(applied.Ran, e.GetTerm())
 	}
 	if n.leading != nil {
 		n.leading.OnApplied(n.applied, applied)

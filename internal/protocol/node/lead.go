@@ -6,11 +6,12 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/leader"
+	"github.com/weirlog/weir/internal/protocol/rank"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const slowDisk = leader.SlowDisk
+const slowDisk = rank.SlowDisk
 
 // lead does a leader's work, if this is the leader. It returns when it must
 // next be called, or the zero time.
@@ -23,7 +24,7 @@ func (n *Node) lead(now time.Time) (next time.Time) {
 	}
 	if n.leading == nil {
 		n.leading = leader.New(now, leader.Options{
-			Name: n.options.Name, Raft: n.raft, State: n.State, Log: n.options.Log, Send: n.send, Fail: n.Fail,
+			Name: n.options.Name, Raft: n.raft, State: n.State, Log: n.options.Log, Send: n.send, Fail: n.Fail, Rest: n.meter.Rest,
 			View: n.leaderView, NewSequencer: n.newSequencer, SavedTrim: n.upkeep.SavedTrim,
 			TrimDue:          func(now time.Time) (record.Mark, bool) { return n.retention.Due(now, n.applied) },
 			PreviewRetention: func(r *api.RetentionChange) api.CommandResult { return n.retention.Preview(r, n.applied) },
@@ -53,17 +54,14 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 }
 
 func (n *Node) leaderView(now time.Time) leader.View {
-	stalled := n.writer.Stalled()
 	v := leader.View{
 		Now: now, TimeOfDay: n.options.TimeOfDay(), Name: n.options.Name, Cluster: n.State.Cluster(), Roster: n.peers.Roster(),
 		Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTrip(),
 		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Base: n.log.Base().Index, Reads: n.options.Reads,
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(), MembersUnsaved: n.membersUnsaved(),
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Wanted(),
-		DiskStalled: stalled, MedianSyncDelay: n.peers.MedianSyncDelay(now, stalled), IndexDamaged: n.index.Damaged(),
-		IndexFull: n.upkeep.IndexFullFor(now), LogDamaged: max(n.upkeep.LogDamagedFor(now), n.transfers.LackedStartFor(now)),
-		HoldsLevel: n.holdsLevel(),
-		Links:      n.progress.links, Outlinked: now.Sub(n.progress.bestLinkedAt),
+		HoldsLevel: n.holdsLevel(), Links: n.progress.links, Health: n.health(now), Speed: n.meter.Speed(),
+		HandedOver: n.raft.HandedOver(), Moved: n.raft.HandedOver() && n.movedInTerm+1 == n.raft.Term(),
 	}
 	matches := n.raft.Matches()
 	for _, p := range n.peers.Linked() {
@@ -71,20 +69,43 @@ func (n *Node) leaderView(now time.Time) leader.View {
 			v.Peers = append(v.Peers, leader.Peer{
 				Name: p.Name, Pulse: p.Pulse, Voter: n.peers.Votes(p.Name, p.Pulse.RaftId),
 				Current: !n.progress.behind(p.Pulse.Applied.GetIndex()), Match: matches[p.Pulse.RaftId], RoundTrip: p.RoundTrip,
+				Close: n.progress.close(p),
 			})
 		}
 	}
 	return v
 }
 
+func (n *Node) health(now time.Time) rank.Health {
+	disk := n.writer.Delay()
+	if n.raft.Leading() { // it goes only for a stall that still lasts
+		disk = n.writer.Stalled()
+	}
+	// The durations are counted by ticks, and are zero at the first.
+	lasted := func(present bool, since time.Duration) time.Duration {
+		if present {
+			return max(since, 1)
+		}
+		return since
+	}
+	return rank.Health{
+		DiskStalled: disk, MedianSyncDelay: n.peers.MedianSyncDelay(now, disk),
+		IndexDamaged: n.index.Damaged(), IndexFull: lasted(n.index.Full(), n.upkeep.IndexFullFor(now)),
+		LogDamaged: lasted(n.upkeep.LogDamaged() || n.transfers.LacksStart(), max(n.upkeep.LogDamagedFor(now), n.transfers.LackedStartFor(now))),
+		Cramped:    n.shortOfSpace() && n.votersWithRoom(now) > 0, Deaf: len(n.peers.Voters(now))+1 < n.peers.Roster().Majority(),
+	}
+}
+
 // unfit reports whether this validator would make a poor leader.
-func (n *Node) unfit(now time.Time) bool {
-	delay := n.writer.Delay()
-	slow := leader.Stalled(delay, n.peers.MedianSyncDelay(now, delay))
-	nearlyFull := n.shortOfSpace() && n.votersWithRoom(now) > 0
-	indexUnfit := n.index != nil && (n.index.Damaged() || n.index.Full())
-	deaf := len(n.peers.Voters(now))+1 < n.peers.Roster().Majority()
-	return slow || nearlyFull || indexUnfit || deaf || n.upkeep.LogDamaged() || n.transfers.LacksStart()
+func (n *Node) unfit(now time.Time) bool { return new(n.health(now)).Unfit() }
+
+// noteMove lets an operator's choice of a leader stand, until the next election or preference.
+func (n *Node) noteMove(c *api.Command, term uint64) {
+	if c.MoveLeader != nil {
+		n.movedInTerm = term
+	} else if c.PreferLeader != nil {
+		n.movedInTerm = 0
+	}
 }
 
 func (n *Node) votersWithRoom(now time.Time) (count int) {

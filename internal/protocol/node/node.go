@@ -24,6 +24,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/rank"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/retention"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -140,7 +141,10 @@ type Node struct {
 	outboxes   *outboxes.Table
 
 	// Decided at each tick.
-	candidacy   consensus.Candidacy
+	candidacy consensus.Candidacy
+	meter     rank.Meter
+	// movedInTerm is the term whose leader an operator last asked to hand over.
+	movedInTerm uint64
 	holdEntries bool
 	scope       api.Scope // of refusals
 
@@ -195,6 +199,7 @@ func Open(o Options) (*Node, error) {
 	n.writer = consensus.NewWriter(log, found.State, o.Marker, o.Host, o.Now, o.AheadBytes)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64() | 1}
 	n.peers = peers.New(now, self, o.Host, o.Seeds)
+	n.meter.Peers = n.peers
 	n.retention.Log, n.retention.Peers = log, n.peers
 	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}
 	n.Reader.IndexTimes(o.Disk, timeBlock(o.IndexSpan))

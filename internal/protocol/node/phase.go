@@ -61,7 +61,7 @@ func (n *Node) on(e event) {
 	case next == running:
 		var err error
 		n.raft, err = consensus.Start(consensus.Options{
-			Writer: n.writer, Peers: n.peers, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
+			Writer: n.writer, Peers: n.peers, Meter: &n.meter, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
 			Conf: n.State.Cluster().Conf, Starts: n.State.Cluster().Starts, Recoveries: n.State.Cluster().Recoveries,
 			Applied: n.applied, Tail: n.replay.tail,
 		})

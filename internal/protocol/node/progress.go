@@ -24,8 +24,6 @@ type progress struct {
 	sampledAt time.Time
 	fronts    [currentSamples]record.Mark // the most advanced validator's, oldest first
 	links     int                         // steady ones, to voters
-	// bestLinkedAt is when no peer last had more.
-	bestLinkedAt time.Time
 	// movedAt is when the front last moved, or the leader had nothing beyond it.
 	movedAt time.Time
 
@@ -35,8 +33,10 @@ type progress struct {
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
 
-func (p *progress) betterLinked(peer *peers.Peer) bool {
-	return peer.Pulse.CanLead && int(peer.Pulse.Links) > p.links
+// close allows a peer two samples, and the time that its word takes to come.
+func (p *progress) close(peer *peers.Peer) bool {
+	allowed := min(2+int(peer.RoundTrip/sampleEvery), currentSamples-1)
+	return peer.Pulse.Applied.GetIndex() >= p.fronts[currentSamples-1-allowed].Index
 }
 
 // lag is how many writes a validator is behind the most advanced one.
@@ -85,9 +85,6 @@ func (n *Node) measureProgress(now time.Time) {
 	copy(p.fronts[:], p.fronts[1:])
 	p.fronts[currentSamples-1] = front
 	p.links = n.peers.SteadyLinks(now)
-	if !slices.ContainsFunc(members, p.betterLinked) {
-		p.bestLinkedAt = now
-	}
 	n.followCatchUps(now, members)
 }
 

@@ -92,6 +92,7 @@ func (n *Node) pulse() *wire.Pulse {
 		pulse.Epochs = n.raft.Epochs()
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
+	n.meter.Speed().Tell(pulse)
 	if n.holdsLevel() {
 		pulse.HoldsLevel, pulse.Outdated = true, n.levelHold.cause
 	}

@@ -1,14 +1,74 @@
 package peers
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
+// beatGaps is the longest that a beat waits for the next to leave, at both ends together, with some slack.
+const beatGaps = 350 * time.Millisecond
+
+// beats is what a link's beats have shown.
+type beats struct {
+	lastAt time.Time
+	// trips is the last two round trips. A process that runs in bursts reads several beats at once, of which the last has hardly waited.
+	trips     [2]time.Duration
+	ballastAt time.Time
+}
+
+// floor is the shortest round trip of the last few seconds.
+type floor struct {
+	since         time.Time
+	latest, prior time.Duration
+}
+
+func (f *floor) note(now time.Time, trip time.Duration) {
+	if now.Sub(f.since) > 2*time.Second {
+		*f = floor{now, trip, cmp.Or(f.latest, trip)}
+	}
+	f.latest = min(f.latest, trip)
+}
+
+// Floor is the round trip with no queues. It follows a change of route within seconds.
+func (p *Peer) Floor() time.Duration { return min(p.floor.latest, p.floor.prior) }
+
 // beat is the message that goes with each pulse, on the bulk lane.
-func (p *Peer) beat(clockMicros int64) *wire.Message {
-	return &wire.Message{Beat: &wire.Beat{ClockMicros: clockMicros, EchoMicros: p.lastBeat.GetClockMicros(), WeighsEpochs: true}}
+func (t *Table) beat(now time.Time, p *Peer) *wire.Message {
+	beat := &wire.Beat{ClockMicros: t.clockMicros(now), WeighsEpochs: true}
+	if p.lastBeat != nil {
+		beat.EchoMicros, beat.HeldMicros = p.lastBeat.ClockMicros, now.Sub(p.beats.lastAt).Microseconds()+1
+	}
+	return &wire.Message{Beat: beat}
+}
+
+func (t *Table) onBeat(now time.Time, p *Peer, beat *wire.Beat) {
+	p.lastBeat, p.beats.lastAt = beat, now
+	if beat.HeldMicros > 0 {
+		p.beats.trips = [2]time.Duration{time.Duration(t.clockMicros(now)-beat.EchoMicros-beat.HeldMicros) * time.Microsecond, p.beats.trips[0]}
+	}
+	if len(beat.Ballast) > 0 {
+		t.Send(p.Name, wire.Bulk, t.beat(now, p))
+	}
+}
+
+// BulkDelay is how much longer than the Floor a message takes to go to a peer's loop and back, on the bulk lane.
+func (t *Table) BulkDelay(now time.Time, p *Peer) time.Duration {
+	unanswered, _ := t.BulkLag(now, p)
+	return max(p.beats.trips[0], p.beats.trips[1], unanswered-beatGaps, p.Floor()) - p.Floor()
+}
+
+// SendBallast loads a peer's bulk lane.
+func (t *Table) SendBallast(now time.Time, p *Peer, bytes int) {
+	m := t.beat(now, p)
+	m.Beat.Ballast, p.beats.ballastAt = make([]byte, bytes), now
+	t.Send(p.Name, wire.Bulk, m)
+}
+
+// CarriedBallast reports whether ballast that was sent at a time is known to have arrived.
+func (t *Table) CarriedBallast(p *Peer, sentAt time.Time) bool {
+	return p.beats.ballastAt.Equal(sentAt) && p.lastBeat.GetEchoMicros() >= t.clockMicros(sentAt)
 }
 
 // clockMicros is never zero.
@@ -55,3 +115,6 @@ func (t *Table) Lagging(now time.Time, p *Peer) bool {
 	}
 	return lag-t.Distance(p) > t.timeout*3/2
 }
+
+// Overdue reports whether a peer's pulse is late, which shows well before the peer is out of reach.
+func (p *Peer) Overdue(now time.Time) bool { return now.Sub(p.heard[wire.Control]) > beatGaps/2 }

@@ -35,6 +35,8 @@ type Peer struct {
 	bulkWorks bool
 	pulseAt   time.Time
 	lastBeat  *wire.Beat
+	beats     beats
+	floor     floor
 	// Distrust says why the peer's messages are ignored, if they are.
 	Distrust string
 }
@@ -228,7 +230,9 @@ func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Me
 	}
 	p.heard[lane] = now
 	p.bulkWorks = p.bulkWorks || lane == wire.Bulk
-	p.lastBeat = cmp.Or(m.Beat, p.lastBeat)
+	if m.Beat != nil {
+		t.onBeat(now, p, m.Beat)
+	}
 	if m.Pulse != nil {
 		t.onPulse(now, p, m.Pulse)
 	}
@@ -254,6 +258,7 @@ func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 		if p.RoundTrip == 0 || sample < p.RoundTrip {
 			p.RoundTrip = sample
 		}
+		p.floor.note(now, sample)
 		p.leastTrip = min(cmp.Or(p.leastTrip, sample), sample)
 		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
 	}
@@ -301,7 +306,7 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 	if p.Pulse != nil {
 		pulse.EchoMicros = p.Pulse.ClockMicros + now.Sub(p.pulseAt).Microseconds()
 	}
-	t.Send(p.Name, wire.Bulk, p.beat(pulse.ClockMicros))
+	t.Send(p.Name, wire.Bulk, t.beat(now, p))
 	t.Send(p.Name, wire.Control, &wire.Message{Pulse: pulse})
 }
 

@@ -1,0 +1,149 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/rank"
+)
+
+const (
+	// strandedTimeouts is longer than a new link takes to count as steady.
+	strandedTimeouts = 8
+	linksStall       = time.Second
+	// steadyFor is how long a voter must be better, before a leader with no fault gives way to it.
+	steadyFor = 3 * time.Second
+	// calmFor is the least time between two moves for the sake of distance, and two attempts at a move that is not urgent.
+	calmFor = time.Minute
+	// verdictAfter is how long a leader takes to show whether it is any quicker than the last.
+	verdictAfter = 10 * time.Second
+)
+
+// review is a leader's running comparison of itself with the other voters.
+type review struct {
+	// outrankedSince is, for each criterion, when some voter began to be better by it.
+	outrankedSince [rank.Equal]time.Time
+	// excused is a delay that comes from the load, since the last leader gave way for the same.
+	excused time.Duration
+	// calmUntil puts off the moves that are not urgent.
+	calmUntil time.Time
+}
+
+// dueHandover finds a successor if the leader must go, or another voter has ranked above it for long enough.
+func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) {
+	if to, why := v.forcedHandover(); to != nil {
+		return to, rank.Equal, why
+	}
+	fault, own := v.Overdue(), v.standing()
+	if v.Length < verdictAfter && v.voters(func(p *Peer) bool { return p.Resting }) > 0 {
+		r.excused = max(r.excused, 2*v.Delay)
+	}
+	ranking, calm := v.ranking(), v.Now.Before(r.calmUntil)
+	for by, rule := range [rank.Equal]struct {
+		why      string
+		patience time.Duration
+		waived   bool
+	}{
+		rank.Fitness:    {why: fault},
+		rank.Reach:      {why: "a voter that it cannot reach is left without a leader", patience: strandedTimeouts * v.Timeout},
+		rank.Staying:    {waived: true}, // see canFinishRemoval
+		rank.Quickness:  {"its links or its cores are slow", steadyFor, calm},
+		rank.Preference: {"another region is preferred", steadyFor, calm || v.Moved},
+		rank.Nearness:   {"another voter is nearer to a majority", steadyFor, calm || v.Moved || v.HandedOver && v.Length < calmFor},
+	} {
+		by, since := rank.Criterion(by), &r.outrankedSince[by]
+		better := func(p *Peer) bool {
+			own, theirs := own, p.standing()
+			// A follower's idle links prove nothing, and a long way may cost more than the delay.
+			if own.Delay <= r.excused || !theirs.Tried || theirs.Distance > own.Distance+own.Delay {
+				own.Delay = 0
+			}
+			order, decides := ranking.Compare(theirs, own)
+			return order < 0 && decides == by
+		}
+		if rule.waived || v.best(ranking, better) == nil {
+			*since = time.Time{}
+		} else if *since = cmp.Or(*since, v.Now); v.Now.Sub(*since) >= rule.patience {
+			urgent := by < rank.Quickness
+			if to := v.best(ranking, func(p *Peer) bool { return better(p) && (p.Close || by <= rank.Quickness) }); to != nil {
+				if !urgent {
+					r.calmUntil = v.Now.Add(calmFor)
+				}
+				return to, by, rule.why
+			}
+		}
+	}
+	return nil, rank.Equal, ""
+}
+
+// forcedHandover is for a leader that cannot go on, however well it ranks.
+func (v *View) forcedHandover() (to *Peer, why string) {
+	for _, duty := range []struct {
+		applies bool
+		why     string
+		fit     func(*Peer) bool
+	}{
+		{v.Stopping, "it is shutting down", anyone},
+		{v.leaving(v.Name), "it is being removed", v.canFinishRemoval},
+		{v.CommitsStalled > linksStall, "it reaches too few voters", func(p *Peer) bool { return int(p.Links) > v.voters(anyone) }},
+	} {
+		if duty.applies {
+			if to := v.successor(duty.fit); to != nil {
+				return to, duty.why
+			}
+		}
+	}
+	return nil, ""
+}
+
+// canFinishRemoval reports whether a peer should take over from a leader that is being
+// removed. One that strands a voter, and reaches too few to carry out the removal,
+// would only hand back.
+func (v *View) canFinishRemoval(successor *Peer) bool {
+	// Its link to this leader stands for its own vote.
+	healthy := int(successor.Links) - v.voters(func(p *Peer) bool { return !v.healthy(p) })
+	return v.healthy(successor) && !v.leaving(successor.Name) && (int(successor.Links) >= v.Links || v.majorityOfTheRest(v.Cluster.Roster.Member(v.Name), healthy))
+}
+
+// standing counts only the faults that are overdue. A leader that was elected while it rested need not go for that.
+func (v *View) standing() rank.Standing {
+	return rank.Standing{Name: v.Name, Unfit: v.Overdue() != "", Links: v.Links, Speed: rank.Speed{Distance: v.Distance, Delay: v.Delay}}
+}
+
+func (p *Peer) standing() rank.Standing { return rank.Of(p.Name, p.Pulse) }
+
+// able reports whether a peer could take over now.
+func (v *View) able(p *Peer) bool {
+	// One that does not hear this leader on both lanes would ignore it, at every attempt. Raft ignores a handover
+	// to a voter whose promotion this leader has yet to apply. Only a disk that has passed a stalled one is surely better.
+	return p.Voter && p.Trusts && p.CanLead && !p.Unfit && p.Current && slices.Contains(v.Cluster.Conf.Voters, p.RaftId) &&
+		(p.Match > v.Durable || p.Match == v.Last || !rank.Stalled(v.DiskStalled, v.MedianSyncDelay))
+}
+
+func (v *View) ranking() *rank.Ranking {
+	field := []rank.Standing{v.standing()}
+	for i := range v.Peers {
+		if p := &v.Peers[i]; v.able(p) {
+			field = append(field, p.standing())
+		}
+	}
+	return rank.New(v.Roster, field)
+}
+
+// successor is the best of the voters that pass a test, if there is one.
+func (v *View) successor(fit func(*Peer) bool) *Peer { return v.best(v.ranking(), fit) }
+
+// best takes the longest log among equals.
+func (v *View) best(ranking *rank.Ranking, fit func(*Peer) bool) (best *Peer) {
+	for i := range v.Peers {
+		if p := &v.Peers[i]; v.able(p) && fit(p) {
+			if best = cmp.Or(best, p); p != best {
+				if order, _ := ranking.Compare(p.standing(), best.standing()); cmp.Or(order, cmp.Compare(best.Match, p.Match)) < 0 {
+					best = p
+				}
+			}
+		}
+	}
+	return best
+}
