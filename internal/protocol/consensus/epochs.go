@@ -12,20 +12,29 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // epochs is those that the log has passed through. It only grows, so a pulse never claims too many.
 type epochs struct {
 	// ids begins with the base epoch.
 	ids []uint64
-	// lastBegan is the term of the last one's first entry.
-	lastBegan uint64
+	// began is how each of the others did.
+	began []*wire.Recovery
 }
 
 func (e *epochs) add(began *wire.Recovery) {
 	if !slices.Contains(e.ids, began.Epoch) {
-		e.ids, e.lastBegan = append(e.ids, began.Epoch), began.Entry.GetTerm()
+		e.ids, e.began = append(e.ids, began.Epoch), append(e.began, began)
 	}
+}
+
+// lastEntry is the one that began the last epoch, or zero.
+func (e *epochs) lastEntry() record.Mark {
+	if len(e.began) == 0 {
+		return record.Mark{}
+	}
+	return e.began[len(e.began)-1].Entry.Value()
 }
 
 // noteEpochs includes those that only a peer's checkpoint has brought, since the log must come to them too.
@@ -53,7 +62,15 @@ func (r *Raft) lacksEpoch(p *peers.Peer) bool {
 func (r *Raft) PartedFrom(p *peers.Peer) bool {
 	theirs := p.Pulse.Epochs
 	return len(theirs) > 0 && r.lacksEpoch(p) &&
-		(p.Pulse.LastTerm >= r.epochs.lastBegan || !slices.Contains(r.epochs.ids, theirs[len(theirs)-1]))
+		(p.Pulse.LastTerm >= r.epochs.lastEntry().Term || !slices.Contains(r.epochs.ids, theirs[len(theirs)-1]))
+}
+
+// RulesOut reports whether this log will never hold an entry. What its epochs say of that outlasts a trim.
+func (r *Raft) RulesOut(m record.Mark) bool {
+	return m.Index <= max(r.Applied.Index, r.epochs.lastEntry().Index) && r.Contradicts(m) ||
+		slices.ContainsFunc(r.epochs.began, func(b *wire.Recovery) bool {
+			return m.Term < b.Entry.GetTerm() && (m.Term > b.LastTerm || m.Index >= b.Entry.Index)
+		})
 }
 
 // endangersEpoch reports whether a message could lead to the loss of this log's last epoch.

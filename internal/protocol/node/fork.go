@@ -7,9 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // Logs fork only outside the promise: if a majority go back to snapshots together, a disk is trusted
@@ -31,7 +29,7 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 		return false
 	}
 	theirs := p.Pulse.GetApplied().Value()
-	differs := n.rulesOut(theirs) || p.Pulse.Fetched != nil && n.rulesOut(p.Pulse.Fetched.Value())
+	differs := n.raft.RulesOut(theirs) || p.Pulse.Fetched != nil && n.raft.RulesOut(p.Pulse.Fetched.Value())
 	// While a committed entry waits to be applied, it may have given others a vote.
 	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.proved() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
 	parted := n.raft.PartedFrom(p)
@@ -45,11 +43,15 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 	return true
 }
 
-// rulesOut reports whether the log has gone on without an entry. What its epochs say of that outlasts a trim.
-func (n *Node) rulesOut(m record.Mark) bool {
-	return m.Index <= n.applied.Index && n.raft.Contradicts(m) || slices.ContainsFunc(n.State.Cluster().Recoveries, func(r *wire.Recovery) bool {
-		return m.Term < r.Entry.GetTerm() && (m.Term > r.LastTerm || m.Index >= r.Entry.Index)
-	})
+// dropForeignRoster forgets members that a peer has brought from another branch of the log.
+func (n *Node) dropForeignRoster(now time.Time) {
+	own, known := n.State.Cluster().GetRoster(), n.peers.Roster().GetIndex()
+	passedBy := func(p *peers.Peer) bool {
+		return p.Pulse.RosterIndex < known && known <= p.Pulse.Applied.GetIndex() && leads(p)
+	}
+	if own != nil && own.Index < known && (known <= n.State.Index() || slices.ContainsFunc(n.peers.Members(now), passedBy)) {
+		n.peers.Unlearn(own)
+	}
 }
 
 // forks is the members whose applied entries or epochs have differed from this validator's. Only the one
@@ -74,6 +76,7 @@ func (f *forks) note(p *peers.Peer, differs bool) {
 
 // tendForks forgets a fork once that member is removed, or is current beside this one.
 func (n *Node) tendForks(now time.Time) {
+	n.dropForeignRoster(now)
 	maps.DeleteFunc(n.forks.proven, func(name string, _ bool) bool {
 		member := n.peers.Roster().Member(name)
 		return member == nil || n.Current() && n.peerStatus(now, member).Current

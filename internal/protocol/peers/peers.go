@@ -77,8 +77,10 @@ type Table struct {
 	roster    *wire.Roster
 	// rosterFrom is the last pulse that brought a newer roster.
 	rosterFrom *wire.Pulse
-	joining    joining
-	timeout    time.Duration
+	// foreign is the index of a roster that has proved to be of another branch of the log.
+	foreign uint64
+	joining joining
+	timeout time.Duration
 }
 
 // New starts linking to the seeds.
@@ -110,6 +112,12 @@ func (t *Table) Learn(roster *wire.Roster) {
 		return
 	}
 	t.roster = roster
+	t.dial()
+}
+
+// Unlearn goes back to an older roster, and takes the present one from no peer again.
+func (t *Table) Unlearn(older *wire.Roster) {
+	t.foreign, t.roster, t.rosterFrom = t.roster.Index, older, nil
 	t.dial()
 }
 
@@ -262,7 +270,7 @@ func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 		p.leastTrip = min(cmp.Or(p.leastTrip, sample), sample)
 		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
 	}
-	if t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 {
+	if t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 && (t.foreign == 0 || pulse.RosterIndex != t.foreign) {
 		if pulse.Roster.GetIndex() > t.roster.GetIndex() {
 			t.rosterFrom = pulse
 		}
