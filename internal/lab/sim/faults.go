@@ -118,6 +118,11 @@ var faults = []fault{
 	{"move leader", administer(func(w *world) {
 		w.sendOnce(&api.Command{MoveLeader: &api.Named{Name: pick(w.random, "", pick(w.random, w.machines...).name)}}, nil)
 	})},
+	{"prefer a region", administer(func(w *world) {
+		if name := w.plan.regions[w.random.IntN(w.plan.validators)].name; name != "" {
+			w.sendOnce(&api.Command{PreferLeader: &api.PreferLeader{Regions: []string{name}}}, nil)
+		}
+	})},
 	{"add validator", administer((*world).addValidator)},
 	{"remove validator", func(w *world, victims []*machine, _ time.Duration) { w.removeValidator(victims[0]) }},
 }

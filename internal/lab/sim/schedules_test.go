@@ -27,7 +27,7 @@ func scheduleFrom(t *testing.T, found func(*world), validators int, script func(
 // scheduleSeeds is scheduleFrom for a script whose outcome hangs on chance.
 func scheduleSeeds(t *testing.T, seeds uint64, found func(*world), validators int, script func(w *world, leader *machine, followers []*machine), changes ...func(*plan)) {
 	t.Helper()
-	for seed := range seeds {
+	for seed := range max(seeds, *scriptSeeds) {
 		p := plan{
 			validators: validators, segmentBytes: 2 << 10, indexSpan: 32,
 			bound:   api.Bound{MaxBacklog: int64(4 * validators), MaxBacklogBytes: int64(validators * record.MaxBytes)},

@@ -33,6 +33,10 @@ func Run(seed uint64, story io.Writer) (Report, error) {
 	return w.play(func() {
 		if w.chance(1.0 / 3) {
 			w.beginOnOldRelease()
+		} else if w.chance(0.5) {
+			for i := range w.plan.regions {
+				w.plan.regions[i] = pick(random, regions...)
+			}
 		}
 		w.found()
 		w.upgrade()

@@ -19,10 +19,11 @@ import (
 const quickSeeds = 100
 
 var (
-	firstSeed = flag.Uint64("first", 1, "the first seed to run")
-	seedCount = flag.Uint64("seeds", quickSeeds, "how many seeds to run")
-	story     = flag.Bool("story", false, "print the faults and the validators' logs")
-	traces    = flag.Bool("traces", false, "print each seed's trace, to show that a change of structure left behaviour alone")
+	firstSeed   = flag.Uint64("first", 1, "the first seed to run")
+	seedCount   = flag.Uint64("seeds", quickSeeds, "how many seeds to run")
+	scriptSeeds = flag.Uint64("script-seeds", 0, "the least number of seeds for each scripted test")
+	story       = flag.Bool("story", false, "print the faults and the validators' logs")
+	traces      = flag.Bool("traces", false, "print each seed's trace, to show that a change of structure left behaviour alone")
 )
 
 // mustReach keeps the runs honest: a cluster that refused everything, or faults

@@ -17,6 +17,8 @@ const (
 	trialLasts = 10 * time.Second
 	// A trial sends each voter between these many bytes.
 	leastBallast, mostBallast = 2 << 10, 1 << 20
+	// leastWidth, in bytes a second, is asked of every link, since a stuck leader's load says little.
+	leastWidth = 64 << 10
 
 	// A validator rests for firstRest after a fault has cost it the lead. If that is repeated
 	// within longestRest, or the fault was slowness, it rests for longRest, and then twice as long each time.
@@ -60,7 +62,7 @@ type Meter struct {
 type trial struct {
 	began time.Time
 	// against is the leader's delay at that time. took is zero until the trial has ended.
-	against, took time.Duration
+	against, allowed, took time.Duration
 }
 
 // Speed is as of the last Advance.
@@ -98,7 +100,7 @@ func (m *Meter) Advance(now time.Time, leader *peers.Peer, leadersDelay time.Dur
 		}
 	}
 	if m.speed.Tried = false; t.took > 0 && now.Sub(t.began) <= trialLasts {
-		m.speed.Tried = 2*t.took < t.against && leadersDelay <= 2*t.against
+		m.speed.Tried = t.took < t.allowed && leadersDelay <= 2*t.against
 	}
 	m.speed.Resting = now.Before(m.restUntil)
 }
@@ -152,9 +154,11 @@ func (m *Meter) beginTrial(now time.Time, leader *peers.Peer, against time.Durat
 		return
 	}
 	voters := m.Peers.Voters(now)
+	share := int(min(max(2*max(m.lately, m.mostly)*against.Seconds()/float64(max(len(voters), 1)), leastBallast), mostBallast))
+	m.trial.allowed = min(against/2, time.Duration(share)*time.Second/leastWidth)
 	for _, p := range voters {
-		if share := 2 * max(m.lately, m.mostly) * against.Seconds() / float64(len(voters)); p != leader {
-			m.Peers.SendBallast(now, p, int(min(max(share, leastBallast), mostBallast)))
+		if p != leader {
+			m.Peers.SendBallast(now, p, share)
 		}
 	}
 }
