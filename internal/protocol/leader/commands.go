@@ -91,7 +91,7 @@ func (l *Leader) issued(ticket *wire.Ticket) bool {
 }
 
 func (l *Leader) proposeCommands(now time.Time) {
-	if l.promoting && now.Before(l.commandsPauseEnds) {
+	if l.handover.asked() || l.promoting && now.Before(l.commandsPauseEnds) {
 		return
 	}
 	waiting := l.inTurn(now)

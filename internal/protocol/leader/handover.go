@@ -32,6 +32,9 @@ type handover struct {
 
 func (h *handover) active() bool { return h.to != 0 }
 
+// asked outlasts Raft's own patience. One more entry would cost a slow successor its election.
+func (h *handover) asked() bool { return !h.askedAt.IsZero() }
+
 // watch begins a handover that is due, and takes the next step of one under way.
 func (l *Leader) watch(v *View) {
 	h := &l.handover
@@ -47,7 +50,7 @@ func (l *Leader) watch(v *View) {
 	case !h.active():
 	case h.lagged && v.Now.Before(h.waitUntil):
 		l.askToTransfer(v)
-	case !h.askedAt.IsZero():
+	case h.asked():
 		if v.Now.Sub(h.askedAt) > 2*v.Timeout+h.step { // Raft has given up by now, and the successor would have campaigned
 			*h = handover{notUntil: v.Now.Add(handoverPause)}
 		}

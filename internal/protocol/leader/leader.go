@@ -174,7 +174,7 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	if l.heldThrough < raft.FirstOfTerm() { // a retry would be answered from an older term's entry, which too few may hold
 		stop = api.CatchingUp
 	}
-	return l.sequencer.Advance(now, sequencer.Situation{Commit: l.heldThrough, Applied: applied, Stop: stop, Pause: l.promoting, Slack: l.slack, Timeout: timeout})
+	return l.sequencer.Advance(now, sequencer.Situation{Commit: l.heldThrough, Applied: applied, Stop: stop, Pause: l.promoting || l.handover.asked(), Slack: l.slack, Timeout: timeout})
 }
 
 // match is how far a member's disk is known to hold the log.

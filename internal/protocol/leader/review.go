@@ -40,6 +40,10 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		r.excused = max(r.excused, 2*v.Delay)
 	}
 	ranking, calm := v.ranking(), v.Now.Before(r.calmUntil)
+	steady := steadyFor
+	if v.voters(func(p *Peer) bool { return int(p.Links) < v.Links }) > 0 {
+		steady += strandedTimeouts * v.Timeout // one that has just come back may soon be the best, and would cause a second move
+	}
 	for by, rule := range [rank.Equal]struct {
 		why      string
 		patience time.Duration
@@ -48,9 +52,9 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		rank.Fitness:    {why: fault},
 		rank.Reach:      {why: "a voter that it cannot reach is left without a leader", patience: strandedTimeouts * v.Timeout},
 		rank.Staying:    {waived: true}, // see canFinishRemoval
-		rank.Quickness:  {"its links or its cores are slow", steadyFor, calm},
-		rank.Preference: {"another region is preferred", steadyFor, calm || v.Moved},
-		rank.Nearness:   {"another voter is nearer to a majority", steadyFor, calm || v.Moved || v.HandedOver && v.Length < calmFor},
+		rank.Quickness:  {"its links or its cores are slow", steady, calm},
+		rank.Preference: {"another region is preferred", steady, calm || v.Moved},
+		rank.Nearness:   {"another voter is nearer to a majority", steady, calm || v.Moved || v.HandedOver && v.Length < calmFor},
 	} {
 		by, since := rank.Criterion(by), &r.outrankedSince[by]
 		better := func(p *Peer) bool {
