@@ -31,9 +31,10 @@ func TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt(t *testing.T
 		w.slowSyncs(600 * ms)
 		leader := w.leader()
 		leader.drive.hungUntil = never
+		hungAt := w.now
 		w.offerUntil(2*slowCapacity, w.machines, func() bool { return w.leader() != nil && w.leader() != leader })
-		if attempts := w.report.Reached["handing over: its disk is stalled"]; attempts != 1 {
-			w.failf("it took %d attempts", attempts)
+		if attempts := w.report.Reached["handing over: its disk is stalled"]; attempts != 1 || w.now-hungAt > 7*time.Second {
+			w.failf("it took %d attempts and %v", attempts, w.now-hungAt)
 		}
 		w.plan.syncDelay = 10 * ms
 	}, slowDisks)

@@ -68,15 +68,18 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		}
 		if rule.waived || v.best(ranking, better) == nil {
 			*since = time.Time{}
-		} else if *since = cmp.Or(*since, v.Now); v.Now.Sub(*since) >= rule.patience {
-			urgent := by < rank.Quickness
-			if to := v.best(ranking, func(p *Peer) bool { return better(p) && (p.Close || by <= rank.Quickness) }); to != nil {
-				if !urgent {
-					r.calmUntil = v.Now.Add(calmFor)
-				}
-				return to, by, rule.why
-			}
+			continue
 		}
+		*since = cmp.Or(*since, v.Now)
+		to := v.best(ranking, func(p *Peer) bool { return better(p) && (p.Close || by <= rank.Quickness) })
+		if to == nil || v.Now.Sub(*since) < rule.patience {
+			clear(r.outrankedSince[by+1:]) // a move for a lesser reason would soon be followed by this one
+			break
+		}
+		if by >= rank.Quickness {
+			r.calmUntil = v.Now.Add(calmFor)
+		}
+		return to, by, rule.why
 	}
 	return nil, rank.Equal, ""
 }

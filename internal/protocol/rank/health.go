@@ -12,9 +12,8 @@ const (
 )
 
 // Stalled reports whether a disk's delay is a fault of its own, given the median of the voters' delays.
-// A change can wait for two syncs on any disk.
 func Stalled(delay, median time.Duration) bool {
-	return delay > SlowDisk && delay > min(4*median, 2*median+time.Second)
+	return delay > SlowDisk && delay > min(4*median, median*3/2+time.Second)
 }
 
 // Health is what may be wrong with a validator. Each duration says how long its trouble has lasted.
