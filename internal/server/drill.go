@@ -31,19 +31,16 @@ func (d drill) Status() api.Status {
 	return status
 }
 
-func (drill) Submit(_ []api.Write, results []api.Result, done func()) {
-	for i := range results {
-		results[i] = api.Result{Outcome: api.Refused, Reason: api.WrongLog, RetryAfterMS: int64(hint.Vacancy), Message: "this is a restore drill, which takes no writes"}
+func (drill) SubmitRequest(r service.Request, settled []int32) []int32 {
+	for i := range r.Results {
+		r.Results[i] = api.Result{Outcome: api.Refused, Reason: api.WrongLog, RetryAfterMS: int64(hint.Vacancy), Message: "this is a restore drill, which takes no writes"}
 	}
-	done()
-}
-
-func (d drill) SubmitOrdered(_ api.Order, writes []api.Write, results []api.Result, done func()) {
-	d.Submit(writes, results, done)
+	r.Done()
+	return settled
 }
 
 func (d drill) SubmitGroup(requests []service.Request) {
 	for _, r := range requests {
-		d.Submit(r.Writes, r.Results, r.Done)
+		d.SubmitRequest(r, nil)
 	}
 }

@@ -43,12 +43,8 @@ func (v *validator) Status() api.Status {
 	return status
 }
 
-func (v *validator) Submit(writes []api.Write, results []api.Result, done func()) {
-	v.node.Ingress.Submit(writes, results, done)
-}
-
-func (v *validator) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
-	v.node.Ingress.SubmitOrdered(order, writes, results, done)
+func (v *validator) SubmitRequest(r service.Request, settled []int32) []int32 {
+	return v.node.Ingress.SubmitRequest(r, settled)
 }
 
 func (v *validator) SubmitGroup(requests []service.Request) { v.node.Ingress.SubmitGroup(requests) }

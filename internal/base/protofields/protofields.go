@@ -20,6 +20,20 @@ func (f *Scanner) Next() bool {
 	if len(f.Rest) == 0 {
 		return false
 	}
+	if tag := f.Rest[0]; len(f.Rest) > 2 && tag >= 8 && tag < 0x80 && f.Rest[1]&f.Rest[2] < 0x80 { // nearly every field is this short
+		value, n := uint64(f.Rest[1]), 2
+		if value >= 0x80 {
+			value, n = value&0x7f|uint64(f.Rest[2])<<7, 3
+		}
+		f.number, f.kind = protowire.Number(tag>>3), protowire.Type(tag&7)
+		if end := n + int(value); f.kind == protowire.BytesType && end <= len(f.Rest) {
+			f.Bytes, f.Rest = f.Rest[n:end], f.Rest[end:]
+			return true
+		} else if f.kind == protowire.VarintType {
+			f.Varint, f.Rest = value, f.Rest[n:]
+			return true
+		}
+	}
 	var n int
 	if f.number, f.kind, n = protowire.ConsumeTag(f.Rest); n >= 0 {
 		switch f.Rest = f.Rest[n:]; f.kind {

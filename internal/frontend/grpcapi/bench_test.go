@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/network/writepb"
 )
 
 // payloadBytes makes a record of about 250 bytes.
@@ -58,9 +59,9 @@ func BenchmarkParse1000(b *testing.B) {
 	b.Run("handwritten", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			_, _, n, err := surveyRequest(message)
+			survey, err := writepb.SurveyRequest(message)
 			check(b, err)
-			parseRequest(message, n).Release()
+			(&request{&message, survey}).parse().Release()
 		}
 	})
 	b.Run("generated", func(b *testing.B) {

@@ -30,6 +30,7 @@ type call struct {
 	link    *link
 	metered *stream
 	log     []byte // the one that the caller names, if any
+	inParts bool   // whether writes are answered in parts
 
 	sendMu sync.Mutex
 	// sends is raised before and after each send, so it is odd during one.

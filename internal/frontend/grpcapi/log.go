@@ -22,7 +22,7 @@ func (c *call) checkWrites(r request) *api.Error {
 	if cause := c.checkLog(true); cause != nil {
 		return cause
 	}
-	return service.CheckEpoch(c.svc, r.epoch)
+	return service.CheckEpoch(c.svc, r.Epoch)
 }
 
 // epoch is zero for a caller that means another log, to whom it would look like a recovery.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/base/protofields"
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -180,7 +181,7 @@ func (c *call) open(ctx context.Context, request feedRequest, packedLevel uint32
 
 func (c *call) endPage(piece *[]byte, reader *feed.Reader) {
 	cursor := reader.Cursor()
-	*piece = appendBytes(appendPageEnd(*piece, reader.Next, reader.Last, cursor.Epoch), pageCursor, cursor.String())
+	*piece = protofields.AppendBytes(appendPageEnd(*piece, reader.Next, reader.Last, cursor.Epoch), pageCursor, cursor.String())
 	if undated, unknown, ranged := reader.TakeUndated(); ranged {
 		*piece = protowire.AppendVarint(protowire.AppendTag(*piece, pageUndated, protowire.VarintType), undated)
 		if unknown {

@@ -91,6 +91,7 @@ func New(svc service.Service, o Options) *Server {
 			{StreamName: "Info", Handler: s.handler((*call).info)},
 			{StreamName: "Write", Handler: s.handler((*call).write), ClientStreams: true},
 			{StreamName: "WriteStream", Handler: s.handler((*call).writeStream), ClientStreams: true, ServerStreams: true},
+			{StreamName: "WriteInParts", Handler: s.handler((*call).writeInParts), ClientStreams: true, ServerStreams: true},
 			{StreamName: "WriteOrdered", Handler: s.handler((*call).writeOrdered), ClientStreams: true},
 			{StreamName: "Read", Handler: s.handler((*call).read)},
 			{StreamName: "Lookup", Handler: s.handler((*call).lookup)},

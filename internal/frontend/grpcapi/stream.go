@@ -33,7 +33,7 @@ var (
 	errBusy       = hint.Errorf(api.OverCapacity, hint.Moment, "this validator cannot take this stream's requests as fast as they come")
 )
 
-// writeStream is one WriteStream call. A request passes through three stages:
+// writeStream is one call of WriteStream or WriteInParts. A request passes through three stages:
 //
 //	receive ─ waiting ─▶ work (on many cores) ─ ready ─▶ answerAll
 //
@@ -65,6 +65,11 @@ func (c *call) writeStream() error {
 	return c.watch(answerPatience, w.answerAll)
 }
 
+func (c *call) writeInParts() error {
+	c.inParts = true
+	return c.writeStream()
+}
+
 func (w *writeStream) close(cause error) {
 	w.mu.Lock()
 	if !w.closed {
@@ -81,7 +86,7 @@ func (w *writeStream) receive() {
 		if err == nil {
 			if cause := w.take(r); cause != nil {
 				limits.PutBuffer(r.message)
-				err = w.refuse(r, cause)
+				err = w.refuse(&r, cause)
 			}
 		}
 		if errors.Is(err, io.EOF) {
@@ -99,6 +104,8 @@ func (w *writeStream) receive() {
 func (w *writeStream) take(r request) *api.Error {
 	if cause := w.checkWrites(r); cause != nil {
 		return cause
+	} else if r.Ordered && r.BadOrder != nil {
+		return r.BadOrder
 	}
 	now := time.Now()
 	w.mu.Lock()
@@ -108,7 +115,7 @@ func (w *writeStream) take(r request) *api.Error {
 		return feed.ErrStopping
 	case w.unanswered+r.weight() > maxUnanswered:
 		return errUnanswered
-	case !w.lease.Grow(cap(*r.message) + submit.Footprint(r.writes)):
+	case !w.lease.Grow(cap(*r.message) + submit.Footprint(r.Writes)):
 		return limits.ErrBytes
 	}
 	w.unanswered += r.weight()
@@ -124,7 +131,7 @@ func (w *writeStream) take(r request) *api.Error {
 }
 
 // weight counts an empty request too, so that those are bounded as well.
-func (r request) weight() int { return max(1, r.writes) }
+func (r request) weight() int { return max(1, r.Writes) }
 
 // work submits waiting requests, which checks their signatures, until none is left.
 func (w *writeStream) work() {
@@ -142,9 +149,12 @@ func (w *writeStream) work() {
 			j.refusal = errBusy
 			j.finishFunc()
 		} else {
-			j.batch = parseRequest(*j.message, j.writes)
-			j.batch.SetEpoch(w.svc, j.epoch)
+			j.batch = j.parse()
+			j.batch.SetEpoch(w.svc, j.Epoch)
 			j.batch.Submit(w.svc, &w.Metrics.Acks, j.finishFunc)
+			if err := w.answerFirst(&j.request, j.batch); err != nil {
+				w.close(err)
+			}
 		}
 		size := cap(*j.message)
 		limits.PutBuffer(j.message)
@@ -181,15 +191,15 @@ func (w *writeStream) answerAll() error {
 		for j := ready.pop(); j != nil; j = ready.pop() {
 			var err error
 			if j.refusal != nil {
-				err = w.refuse(j.request, j.refusal)
+				err = w.refuse(&j.request, j.refusal)
 			} else {
-				err = w.answer(j.tag, j.batch)
+				err = w.answer(&j.request, j.batch)
 			}
 			if err != nil {
 				w.close(err)
 			}
 			answered += j.weight()
-			freed += submit.Footprint(j.writes)
+			freed += submit.Footprint(j.Writes)
 			j.release()
 		}
 

@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"bytes"
-	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -12,7 +11,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
-	"github.com/weirlog/weir/internal/frontend/submit"
+	"github.com/weirlog/weir/internal/network/writepb"
 )
 
 // FuzzParseRequest holds the handwritten parser to the generated one.
@@ -28,14 +27,13 @@ func FuzzParseRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var want weirpb.WriteRequest
 		valid := proto.Unmarshal(message, &want) == nil
-		tag, epoch, n, err := surveyRequest(message)
-		if err != nil {
-			if valid && !errors.Is(err, submit.ErrTooMany) {
-				t.Fatalf("a valid message failed: %v", err)
-			}
+		survey, err := writepb.SurveyRequest(message)
+		if err != nil && valid {
+			t.Fatalf("a valid message failed: %v", err)
+		} else if err != nil || survey.Writes > api.MaxRequestWrites {
 			return
 		}
-		batch := parseRequest(message, n)
+		tag, epoch, batch := survey.Tag, survey.Epoch, (&request{&message, survey}).parse()
 		defer batch.Release()
 		if !valid {
 			return // one bad write spoils the message for the generated code only
@@ -67,7 +65,7 @@ func FuzzEncode(f *testing.F) {
 			Reason: api.Conflict, RetryAfterMS: int64(n), Pace: float64(n) / 3, Field: "f", Message: text,
 		}
 		var response weirpb.WriteResponse
-		check(t, proto.Unmarshal(*encodeResponse(uint64(n), 2, []api.Result{result, result}), &response))
+		check(t, proto.Unmarshal(writepb.AppendResult(writepb.AppendResult(writepb.AppendAnswerHead(nil, uint64(n), 2), &result), &result), &response))
 		result.Message = clean
 		if got := response.APIResults(); !reflect.DeepEqual(got, []api.Result{result, result}) || response.GetTag() != uint64(n) || response.GetEpoch() != 2 {
 			t.Fatalf("%+v came back as %v", result, &response)

@@ -25,15 +25,12 @@ type Service interface {
 	Healthy() bool
 	Ready() bool
 
-	// Submit checks every field of the writes, verifies their signatures on the
-	// caller's goroutine and fills in results, which must be as long as writes.
-	// It keeps nothing of writes after it returns. It calls done exactly once,
-	// within the write timeout: before it returns if nothing was accepted, and
-	// otherwise from the validator's loop, so done must not block.
-	Submit(writes []api.Write, results []api.Result, done func())
-	// SubmitOrdered is Submit for an ordered request.
-	SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func())
-	// SubmitGroup is Submit for each of a few small requests, whose writes are all
+	// SubmitRequest checks every field of the writes, verifies their signatures on the caller's goroutine and fills
+	// in the results. It keeps nothing of the writes after it returns. It calls Done exactly once, within the write
+	// timeout: before it returns if nothing was accepted, and otherwise from a goroutine that Done must not block.
+	// It appends to settled, in rising order, the indexes of the results that may be read before then.
+	SubmitRequest(r Request, settled []int32) []int32
+	// SubmitGroup is SubmitRequest for each of a few small, unordered requests, whose writes are all
 	// Registered. It never waits, so the caller must share the cores with other work.
 	SubmitGroup(requests []Request)
 	// Registered reports whether the validator already knows a write's gateway and key.

@@ -26,6 +26,9 @@ type Batch struct {
 	// Epoch is the one that their positions belong to.
 	Epoch uint64
 
+	// settled has the indexes of the results that were known when Submit returned.
+	settled  []int32
+	run      api.Run // of the part that is being encoded
 	rejected []rejection
 	acks     *metrics.Histogram
 	started  time.Time
@@ -91,11 +94,7 @@ func (b *Batch) Submit(svc service.Service, acks *metrics.Histogram, done func()
 		return
 	}
 	b.acks, b.started, b.done = acks, time.Now(), done
-	if b.Order != nil {
-		svc.SubmitOrdered(*b.Order, b.Writes, b.Results, b.finishFunc)
-	} else {
-		svc.Submit(b.Writes, b.Results, b.finishFunc)
-	}
+	b.settled = svc.SubmitRequest(service.Request{Writes: b.Writes, Results: b.Results, Order: b.Order, Done: b.finishFunc}, b.settled)
 }
 
 // Group is unordered batches, none of them empty, that go to the service together.
@@ -138,7 +137,7 @@ func (b *Batch) Release() {
 	clear(b.Results)
 	clear(b.rejected)
 	b.Writes, b.Results, b.rejected, b.done = b.Writes[:0], b.Results[:0], b.rejected[:0], nil
-	b.Order = nil
+	b.Order, b.settled = nil, b.settled[:0]
 	pools[classOf(cap(b.Writes))].Put(b)
 }
 

@@ -183,8 +183,17 @@ func (v *fakeValidator) LookupOwn(ctx context.Context, request *api.OwnLookup) (
 	return v.Lookup(ctx, request.Gateway, request.ID, 0)
 }
 
-// SubmitOrdered holds a request that comes early for a moment, and answers after a delay, so that several are under way.
-func (l *fakeLog) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
+func (l *fakeLog) SubmitRequest(r service.Request, settled []int32) []int32 {
+	if r.Order != nil {
+		l.submitOrdered(*r.Order, r.Writes, r.Results, r.Done)
+	} else {
+		l.Submit(r.Writes, r.Results, r.Done)
+	}
+	return settled
+}
+
+// submitOrdered holds a request that comes early for a moment, and answers after a delay, so that several are under way.
+func (l *fakeLog) submitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
 	l.ordering.Lock()
 	defer l.ordering.Unlock()
 	for try := 0; try < 20 && l.passed[order.Sequence] < order.Offset; try++ {

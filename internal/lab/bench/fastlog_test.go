@@ -204,8 +204,17 @@ func (v fastValidator) SubmitGroup(requests []service.Request) {
 	}
 }
 
-// SubmitOrdered holds a request that comes early until the next commit.
-func (v fastValidator) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
+func (v fastValidator) SubmitRequest(r service.Request, settled []int32) []int32 {
+	if r.Order != nil {
+		v.submitOrdered(*r.Order, r.Writes, r.Results, r.Done)
+	} else {
+		v.Submit(r.Writes, r.Results, r.Done)
+	}
+	return settled
+}
+
+// submitOrdered holds a request that comes early until the next commit.
+func (v fastValidator) submitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
 	l := v.log
 	due := func() bool {
 		l.mu.Lock()

@@ -47,6 +47,7 @@ type Ingress struct {
 	// refusalReason is why writes are refused while there is no session.
 	refusalReason api.Reason
 	refusalScope  api.Scope
+	sequences     sequences
 	// behind is set while the local log is too old to charge gateways from.
 	behind bool
 	// refusing is set while new writes are refused even though there is a session.

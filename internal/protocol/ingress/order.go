@@ -10,13 +10,10 @@ import (
 	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
-// SubmitOrdered is service.Service's. The ingress accepts only a prefix of the
+// SubmitOrdered is SubmitRequest for an ordered request. The ingress accepts only a prefix of the
 // request, and marks it as a chain for the leader, which does the rest.
 func (in *Ingress) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
-	in.submit(&order, writes, results, func() {
-		hideLaterCommits(results)
-		done()
-	})
+	in.SubmitRequest(Request{Writes: writes, Results: results, Done: done, Order: &order}, nil)
 }
 
 // screenOrder rules out the candidates that could not keep their order here.

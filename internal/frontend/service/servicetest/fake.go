@@ -96,30 +96,44 @@ func (f *Fake) Hold() (release func()) {
 	}
 }
 
-// SubmitOrdered implements service.Service. It only notes the order.
-func (f *Fake) SubmitOrdered(order api.Order, writes []api.Write, results []api.Result, done func()) {
-	f.Order.Store(&order)
-	f.Submit(writes, results, done)
+// SubmitRequest implements service.Service. It only notes the order. Whatever does not commit is settled at once.
+func (f *Fake) SubmitRequest(r service.Request, settled []int32) []int32 {
+	if r.Order != nil {
+		f.Order.Store(new(*r.Order))
+	}
+	f.judgeAll(r.Writes, r.Results)
+	for i := range r.Results {
+		if r.Results[i].Outcome != api.Committed {
+			settled = append(settled, int32(i))
+		}
+	}
+	f.finish(r.Done)
+	return settled
 }
 
-// Submit implements service.Service.
+// Submit is SubmitRequest for an unordered request.
 func (f *Fake) Submit(writes []api.Write, results []api.Result, done func()) {
+	f.judgeAll(writes, results)
+	f.finish(done)
+}
+
+func (f *Fake) judgeAll(writes []api.Write, results []api.Result) {
 	if f.OnSubmit != nil {
 		f.OnSubmit()
 	}
-	if answer := f.Answer.Load(); answer != nil {
-		for i := range results {
+	answer := f.Answer.Load()
+	for i := range writes {
+		if answer != nil {
 			results[i] = *answer
+		} else {
+			results[i] = f.take(writes[i])
 		}
-		done()
-		return
 	}
+}
 
-	for i, w := range writes {
-		results[i] = f.take(w)
-	}
+func (f *Fake) finish(done func()) {
 	f.mu.Lock()
-	holding := f.held != nil
+	holding := f.held != nil && f.Answer.Load() == nil
 	if holding {
 		f.held = append(f.held, done)
 	}
