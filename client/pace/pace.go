@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// quantum is the shortest gap worth a timer. Faster paces send in groups.
-	quantum = time.Millisecond
+	// quantum is how much of its pace a gateway with a backlog sends at once. A request costs as much as dozens of writes.
+	quantum = 8 * time.Millisecond
 	// lateness is how much of a late timer's delay the next gaps make up for.
 	lateness = 5 * time.Millisecond
 	// patience is how long unanswered writes can hold up a ramp.
@@ -36,6 +36,8 @@ const (
 	steepUntil    = 64
 	gentleGrowth  = 1.0 / 16
 	keptOnSetback = 0.75
+	// A gateway that has met no failure yet grows its window by firstGrowth instead, so that a far one is soon at full speed.
+	firstGrowth = 0.5
 
 	// detours is how often each write in flight may be turned away by one validator,
 	// with nothing committing in between, before the whole cluster is taken to be out.
@@ -68,6 +70,7 @@ type Pacer struct {
 	// detoursLeft counts down while detouring, which lasts until a commit.
 	detoursLeft int32
 	detouring   bool
+	unbroken    bool // no failure has ended its ramp
 	strikes     uint8
 	phase       phase
 }
@@ -153,7 +156,7 @@ func (p *Pacer) Idle(now time.Duration) {
 // after a failure. It is for one that starts with a large outbox.
 func (p *Pacer) Ramp(n int) {
 	if p.phase == free {
-		p.phase, p.window, p.gap = flowing, max(p.window, float32(n)), 0
+		p.phase, p.window, p.gap, p.unbroken = flowing, max(p.window, float32(n)), 0, true
 	}
 }
 
@@ -198,9 +201,12 @@ func (p *Pacer) advance() {
 	if p.phase != flowing || p.window > float32(max(8*p.inFlight, 2)) {
 		return
 	}
-	if p.window < steepUntil {
+	switch {
+	case p.window < steepUntil:
 		p.window++
-	} else {
+	case p.unbroken && p.pace == 0:
+		p.window += firstGrowth
+	default:
 		p.window += gentleGrowth
 	}
 }
@@ -218,7 +224,7 @@ func (p *Pacer) pause(now time.Duration, hintMS int64, random float64) {
 			p.window = float32(p.inFlight)
 		}
 		p.window = max(p.window*keptOnSetback, 1)
-		p.phase = paused
+		p.phase, p.unbroken = paused, false
 	}
 	wait := time.Duration(min(hintMS, longestPause.Milliseconds())) * time.Millisecond
 	if wait <= 0 && first {

@@ -95,7 +95,11 @@ func (s *shard) countAnswers(r *request, answer results, now time.Duration) {
 	for i := range r.writes {
 		w, result := &r.writes[i], answer.at(i)
 		t := s.tally(r.group, r.region, w.due).Tally
-		if s.countAnswer(t, r, w, result, now); result.Outcome == api.Committed {
+		heard := now
+		if r.link.failedAt != 0 && i >= r.link.failedFrom && len(answer) > 1 {
+			heard = r.link.failedAt
+		}
+		if s.countAnswer(t, r, w, result, heard); result.Outcome == api.Committed {
 			continue
 		}
 		if failures > 0 && (t != in || result.Reason != reason) {
@@ -149,7 +153,7 @@ func (s *shard) countAck(r *request, w *write, result *api.Result, now time.Dura
 	s.activity.Acked.Set(now)
 	if !result.Duplicate {
 		// A large request takes time to arrive and be verified, before it is accepted.
-		if len(r.writes)*int(r.group.RecordBytes()) <= smallRequestBytes {
+		if max(len(r.writes), len(r.gathered))*int(r.group.RecordBytes()) <= smallRequestBytes {
 			s.activity.Committed(r.sent, now)
 		}
 		s.options.Observer.Acked(result.Position, now)

@@ -3,14 +3,18 @@ package load
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/network/writepb"
 )
 
 // streamQueue bounds the requests that wait for one stream's sender.
@@ -47,10 +51,9 @@ func answersGRPC(ctx context.Context, to Endpoint) bool {
 	return err == nil
 }
 
-var rawCodec = grpc.ForceCodecV2(RawCodec{})
+var rawCodec = grpc.ForceCodecV2(writepb.RawCodec{})
 
-// streamSet is a shard's gRPC connections, one to each endpoint. Each has a stream for
-// writes, and takes ordered requests as calls of their own.
+// streamSet is a shard's gRPC connections, one to each endpoint. Each has a stream for writes.
 type streamSet struct {
 	shard    *shard
 	route    *route
@@ -91,7 +94,7 @@ func (set *streamSet) send(r *request) bool {
 		return false
 	}
 	set.lastTag++
-	if e := (encoded{r, set.lastTag, set.encoder.encode(r, set.lastTag)}); r.ordered() {
+	if e := (encoded{r, set.lastTag, set.encoder.encode(r, set.lastTag)}); r.ordered() && c.old.Load() {
 		set.workers.Go(func() { c.call(e) })
 	} else {
 		c.queue <- e
@@ -127,6 +130,8 @@ type channel struct {
 	conn     *grpc.ClientConn
 	queue    chan encoded
 	stream   *stream
+	// old is set for a validator of release 0.4.0. It answers a request whole, and takes an ordered one only as a call of its own.
+	old atomic.Bool
 }
 
 func (c *channel) run() {
@@ -150,12 +155,16 @@ func (c *channel) openStream() bool {
 		return true
 	}
 	ctx, cancel := context.WithCancel(c.open)
-	client, ok := c.begin(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, weirpb.Weir_WriteStream_FullMethodName)
+	method := weirpb.Weir_WriteInParts_FullMethodName
+	if c.old.Load() {
+		method = weirpb.Weir_WriteStream_FullMethodName
+	}
+	client, ok := c.begin(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 	if !ok {
 		cancel()
 		return false
 	}
-	c.stream = &stream{streamSet: c.streamSet, client: client, ctx: ctx, cancel: cancel, pending: map[uint64]*request{}}
+	c.stream = &stream{channel: c, client: client, ctx: ctx, cancel: cancel, pending: map[uint64]*request{}}
 	c.workers.Go(c.stream.receive)
 	c.workers.Go(c.stream.sweep)
 	return true
@@ -171,8 +180,6 @@ func (c *channel) begin(ctx context.Context, kind *grpc.StreamDesc, method strin
 	return client, err == nil
 }
 
-var decoders = sync.Pool{New: func() any { return new(decoder) }}
-
 // call makes an ordered request.
 func (c *channel) call(e encoded) {
 	ctx, cancel := context.WithDeadline(c.open, c.shard.start.Add(e.deadline))
@@ -182,13 +189,14 @@ func (c *channel) call(e encoded) {
 		c.shard.carry(e.request)
 		return
 	}
-	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
+	var (
+		message []byte
+		answer  writepb.Answer
+	)
 	e.sent = c.shard.now()
 	switch {
-	case client.SendMsg(e.message) == nil && client.RecvMsg(&d.message) == nil:
-		_, answer := d.decode()
-		e.finishWhole(answer)
+	case client.SendMsg(e.message) == nil && client.RecvMsg(&message) == nil && answer.Parse(message) == nil && answer.Last:
+		e.takePart(&answer.Part)
 	case c.shard.now() >= e.deadline:
 		e.finishAll(timedOut)
 	default:
@@ -196,18 +204,10 @@ func (c *channel) call(e encoded) {
 	}
 }
 
-// finishWhole takes an answer that must have a result for each write.
-func (r *request) finishWhole(answer results) {
-	if len(answer) != len(r.writes) {
-		answer = results{proxyError}
-	}
-	r.finish(answer)
-}
-
 // stream is one life of a write stream. Whoever removes a request from pending
 // finishes it.
 type stream struct {
-	*streamSet
+	*channel
 	client grpc.ClientStream
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -236,24 +236,34 @@ func (t *stream) send(e encoded) {
 }
 
 func (t *stream) receive() {
-	var d decoder
-	for t.client.RecvMsg(&d.message) == nil {
-		tag, answer := d.decode()
+	var (
+		message []byte
+		answer  writepb.Answer
+		err     error
+	)
+	for err = t.client.RecvMsg(&message); err == nil && answer.Parse(message) == nil; err = t.client.RecvMsg(&message) {
 		t.mu.Lock()
-		r := t.pending[tag]
-		delete(t.pending, tag)
+		r := t.pending[answer.Tag]
+		delete(t.pending, answer.Tag)
 		t.mu.Unlock()
-		if r != nil { // or else it has timed out
-			r.finishWhole(answer)
+		if r != nil && !r.takePart(&answer.Part) { // with none, it has timed out
+			t.mu.Lock()
+			t.pending[answer.Tag] = r
+			t.mu.Unlock()
 		}
 	}
+	unread := status.Code(err) == codes.Unimplemented && !t.old.Swap(true)
 	t.cancel()
 	t.mu.Lock()
 	pending := t.pending
 	t.pending = nil
 	t.mu.Unlock()
 	for _, r := range pending {
-		r.finishAll(closed)
+		if unread {
+			t.shard.carry(r)
+		} else {
+			r.finishAll(closed)
+		}
 	}
 }
 

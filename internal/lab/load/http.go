@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/writepb"
 )
 
 const maxAnswerBytes = 8 << 20
@@ -114,8 +115,8 @@ func (c *codec) normalize(r *api.Result) {
 		*r = proxyError
 		return
 	}
-	r.Outcome, r.Reason, r.Scope = outcomes[at], api.Reason(reuse(&c.last.reason, r.Reason)), api.Scope(reuse(&c.last.scope, r.Scope))
-	r.Field, r.Message = reuse(&c.last.field, r.Field), reuse(&c.last.message, r.Message)
+	r.Outcome, r.Reason, r.Scope = outcomes[at], api.Reason(writepb.Reuse(&c.last.reason, r.Reason)), api.Scope(writepb.Reuse(&c.last.scope, r.Scope))
+	r.Field, r.Message = writepb.Reuse(&c.last.field, r.Field), writepb.Reuse(&c.last.message, r.Message)
 }
 
 // single reports whether the request takes the route for one write.

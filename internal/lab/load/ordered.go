@@ -12,47 +12,46 @@ import (
 
 // These are the figures of package outbox and of the client under it.
 const (
-	// A call has at most so many writes, so many bytes of payloads, and so many seconds of the cluster's pace.
-	callWrites, callBytes, callSeconds = 4096, 4 << 20, 2
+	// gather is how long a sender collects writes for a request that is not full, while another is under way.
+	gather = 4 * time.Millisecond
 	// firstBurst is how many writes go before any is answered.
 	firstBurst = 256
 	// idleAfter is how long nothing must have been held back for the pacing to end.
 	idleAfter = 250 * time.Millisecond
-	// Requests of fewer than spreadFrom writes all go to one validator.
+	// A sender with so many writes waiting takes each sequence to another validator.
 	spreadFrom = 64
 )
 
 var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
 
-// order is the state of a sender that keeps its writes in order, as an outbox does. It makes one call
-// at a time, whose requests form a sequence. At the first failure it gives up the requests behind
-// that, and begins a new sequence from there. Only its shard's loop touches it.
+// order is the state of a sender that keeps its writes in order, as an outbox does. Its requests form a sequence, which
+// goes to one validator. Once it hears of a failure it sends no more. When all the earlier writes have
+// committed, it gives up the requests behind the failure, and begins a new sequence from there.
 type order struct {
-	call *call
-	// claimed is the length of the next call, which was fixed while this one was under way.
-	claimed int
-	next    api.Order
-	flying  []*request // of the sequence, in order
-	line    pace.Line
-	turn    int // picks its validator
+	// Of writes, those before done are settled, and those before sent have left.
+	writes     []write
+	done, sent int
+	// givenUp counts the requests that were given up, and are yet to be answered.
+	givenUp  int
+	halted   bool
+	lastSent time.Duration
+	next     api.Order
+	flying   []*request // of the sequence, in order
+	line     pace.Line
+	turn     int // picks its validator
 	// held is true while the pacer or the line keeps a write waiting, which it last did at heldUntil.
 	held      bool
 	heldUntil time.Duration
 }
 
-// call is some of a sender's writes. Those before done are settled, and those before sent have left.
-type call struct {
-	writes     []write
-	done, sent int
-	// givenUp counts its requests that were given up, and are yet to be answered.
-	givenUp int
-}
-
 // link is what an ordered request has besides.
 type link struct {
 	api.Order
-	call        *call
-	first       int // its place in the call
+	turn  int
+	first int // its place among its sender's writes
+	// The writes from failedFrom on were in a first part, which came at failedAt.
+	failedFrom  int
+	failedAt    time.Duration
 	bytes, load int // on the line
 	// assumed is the outcome that its writes were given, if the sender did not wait for its answer.
 	assumed  api.Outcome
@@ -64,57 +63,58 @@ func (o *order) unsent() []write {
 	if o == nil {
 		return nil
 	}
-	return o.call.writes[o.call.sent:]
+	return o.writes[o.sent:]
 }
 
-func (g *sender) callLimit() int {
-	limit := min(callWrites, callBytes/g.group.RecordBytes()+1)
-	if rate := g.pacer.Pace(); rate > 0 {
-		limit = min(limit, rate*callSeconds+1)
-	}
-	return int(limit)
+func (o *order) halt(r *request) {
+	o.halted = o.halted || r.link.assumed == ""
 }
 
-// claim begins the next call if the last has ended, and fixes the length of the one after.
-func (s *shard) claim(g *sender) {
+// claim readies enough writes for a request, and drops those that are settled.
+func (s *shard) claim(g *sender, count int) {
 	o := g.order
-	if o.claimed == 0 {
-		o.claimed = min(g.fresh(), g.callLimit())
+	if o.givenUp == 0 && o.done > len(o.writes)/2 {
+		for _, r := range o.flying {
+			r.link.first -= o.done
+		}
+		o.writes, o.sent, o.done = o.writes[:copy(o.writes, o.writes[o.done:])], o.sent-o.done, 0
 	}
-	if o.call.done < len(o.call.writes) {
-		return
+	for len(o.unsent()) < count {
+		o.writes = append(o.writes, write{})
+		s.takeFresh(g, &o.writes[len(o.writes)-1])
 	}
-	if o.call.givenUp > 0 {
-		o.call = new(call)
-	}
-	*o.call = call{writes: slices.Grow(o.call.writes[:0], o.claimed)[:o.claimed]}
-	for i := range o.call.writes {
-		s.takeFresh(g, &o.call.writes[i])
-	}
-	o.claimed = min(g.fresh(), g.callLimit())
 }
 
 func (s *shard) sendInOrder(g *sender, now time.Duration) {
 	o := g.order
-	s.claim(g)
 	if o.held {
 		o.heldUntil = max(o.heldUntil, now)
-	} else if len(o.unsent()) > 0 && now > o.heldUntil+idleAfter {
+	} else if g.waitingInOrder() > 0 && now > o.heldUntil+idleAfter {
 		g.pacer.Idle(now)
 	}
-	for len(o.unsent()) > 0 && s.sendNext(g, now) {
+	for g.waitingInOrder() > 0 && !o.halted {
+		if due := o.lastSent + gather; due > now && len(o.flying) > 0 && g.waitingInOrder() < g.group.batchLimit {
+			o.held = false
+			s.wakeAt(g, due)
+			return
+		} else if !s.sendNext(g, now) {
+			break
+		}
 	}
-	o.held = len(o.unsent()) > 0
+	o.held = g.waitingInOrder() > 0
 }
+
+func (g *sender) waitingInOrder() int { return len(g.order.unsent()) + g.fresh() }
 
 // sendNext reports whether the sender may make a request now, and if so makes it.
 func (s *shard) sendNext(g *sender, now time.Duration) bool {
-	o, c := g.order, g.order.call
+	o := g.order
+	s.claim(g, 1)
 	if due := o.unsent()[0].due; due > now {
 		s.wakeAt(g, due)
 		return false
 	}
-	count, size := min(len(o.unsent()), g.group.batchLimit), wireBytes(int(g.group.MeanPayloadBytes()))
+	count, size := min(g.waitingInOrder(), g.group.batchLimit), wireBytes(int(g.group.MeanPayloadBytes()))
 	if count > 1 && g.pacer.InFlight()+count > firstBurst {
 		g.pacer.Ramp(firstBurst)
 	}
@@ -127,14 +127,21 @@ func (s *shard) sendNext(g *sender, now time.Duration) bool {
 	}
 	if len(o.flying) == 0 {
 		o.next = api.Order{Sequence: uuid.New(), Epoch: s.options.Epoch}
+		if g.waitingInOrder() >= spreadFrom {
+			o.turn++
+		}
+	} else if count < g.group.batchLimit {
+		allowed = max(allowed, min(o.lastSent+gather, now))
 	}
+	s.claim(g, count)
+	o.lastSent = now
 	r := s.newRequest(g)
-	r.link = link{Order: o.next, call: c, first: c.sent, bytes: count * size, load: o.line.Send(count * size)}
+	r.link = link{Order: o.next, turn: o.turn, first: o.sent, bytes: count * size, load: o.line.Send(count * size)}
 	r.writes = append(r.writes, o.unsent()[:count]...)
-	s.writesOut, c.sent, o.next.Offset = s.writesOut+count, c.sent+count, o.next.Offset+uint32(count)
+	s.writesOut, o.sent, o.next.Offset = s.writesOut+count, o.sent+count, o.next.Offset+uint32(count)
 	left := g.waiting()
 	for i := range r.writes {
-		// Waiting for an earlier call or for the line is the sender's own choice.
+		// Waiting for more writes or for the line is the sender's own choice.
 		r.writes[i].leave(max(allowed, g.answered), left, now)
 		r.deadline = max(r.deadline, r.writes[i].due+*g.group.Timeout)
 	}
@@ -148,10 +155,12 @@ func (s *shard) land(r *request) {
 	o := g.order
 	o.line.Land(r.link.bytes, r.link.load, r.link.answered-r.ready, !silent(&r.results[0]))
 	r.link.landed, g.answered = true, max(g.answered, r.link.answered)
-	s.stir(g)
+	if s.stir(g); r.results[len(r.results)-1].Outcome != api.Committed {
+		o.halt(r)
+	}
 	if r.link.assumed != "" {
 		s.checkOvertaken(r, 0, r.link.assumed)
-		r.link.call.givenUp--
+		o.givenUp--
 		s.recycle(r)
 	}
 	for len(o.flying) > 0 && o.flying[0].link.landed {
@@ -164,16 +173,20 @@ func (s *shard) land(r *request) {
 
 // collect takes the results of a sequence's oldest request.
 func (s *shard) collect(r *request) {
-	c, now := r.link.call, r.link.answered
+	o, now := r.writes[0].sender.order, r.link.answered
 	for i := range r.writes {
 		w, result := &r.writes[i], r.results.at(i)
 		s.record(r, i, result)
-		wait, _ := s.hear(w, result, now)
+		heard := now
+		if r.link.failedAt != 0 && i == r.link.failedFrom { // its pause has begun already
+			heard = r.link.failedAt
+		}
+		wait, _ := s.hear(w, result, heard)
 		if result.Outcome == api.Committed || result.Outcome == api.Invalid {
 			s.settle(r, w, result, now)
-			c.done++
+			o.done++
 		} else {
-			c.writes[c.done].failed(now + wait)
+			o.writes[o.done].failed(now + wait)
 		}
 		if result.Outcome != api.Committed {
 			s.giveUp(r, i, now)
@@ -184,7 +197,7 @@ func (s *shard) collect(r *request) {
 
 // giveUp ends a sequence at a write that has failed. Only that failure says anything of the cluster.
 func (s *shard) giveUp(r *request, failed int, now time.Duration) {
-	g, c, failure := r.writes[0].sender, r.link.call, r.results.at(failed)
+	g, failure := r.writes[0].sender, r.results.at(failed)
 	o, behind := g.order, outOfOrder
 	if failure.Outcome == api.Unknown {
 		behind = timedOut
@@ -206,14 +219,14 @@ func (s *shard) giveUp(r *request, failed int, now time.Duration) {
 			s.checkOvertaken(later, 0, behind.Outcome)
 			s.recycle(later)
 		} else {
-			c.givenUp++
+			o.givenUp++
 		}
 	}
-	for i := r.link.first + failed + 1; i < c.sent; i++ {
-		c.writes[i].failed(now)
+	for i := r.link.first + failed + 1; i < o.sent; i++ {
+		o.writes[i].failed(now)
 		g.pacer.Skip()
 	}
-	o.flying, c.sent = o.flying[:0], c.done
+	o.flying, o.sent, o.halted = o.flying[:0], o.done, false
 }
 
 // checkOvertaken shows the ledger any acknowledgements that came behind a failure, which the sender ignores.
@@ -228,7 +241,7 @@ func (s *shard) checkOvertaken(r *request, from int, assumed api.Outcome) {
 
 // record gives the ledger a result. Attempts at an ordered write can overlap, so it may have been acknowledged already.
 func (s *shard) record(r *request, i int, result *api.Result) {
-	ledger, known := s.options.Ledger, &r.link.call.writes[r.link.first+i].Attempt
+	ledger, known := s.options.Ledger, &r.writes[0].sender.order.writes[r.link.first+i].Attempt
 	switch committed := result.Outcome == api.Committed; {
 	case !r.signed:
 	case known.Position == 0:

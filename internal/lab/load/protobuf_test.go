@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"fmt"
-	"reflect"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/scenario"
+	"github.com/weirlog/weir/internal/network/writepb"
 )
 
 var pooled = Signing{Scheme: api.Ed25519, Secret: "secret", ExposeKeys: true}
@@ -76,23 +76,6 @@ func TestARequestIsWhatGeneratedCodeWouldSend(t *testing.T) {
 	}
 }
 
-func TestAnAnswerReadsAsGeneratedCodeReadsIt(t *testing.T) {
-	refusal := &weirpb.Result{Outcome: weirpb.Outcome_OUTCOME_REFUSED, Reason: "over_share", RetryAfterMs: 30, Pace: 2.5, Scope: "validator"}
-	response := &weirpb.WriteResponse{Tag: 9, Epoch: 2, Results: []*weirpb.Result{
-		{}, {Outcome: weirpb.Outcome_OUTCOME_COMMITTED, Position: 1 << 40, Duplicate: true}, refusal, refusal, {Outcome: 99},
-		{Outcome: weirpb.Outcome_OUTCOME_INVALID, Reason: "malformed", Field: "id", Message: "is short"},
-	}}
-	message, err := proto.Marshal(response)
-	d := decoder{message: message}
-	if tag, got := d.decode(); err != nil || tag != 9 || !reflect.DeepEqual([]api.Result(got), response.APIResults()) {
-		t.Errorf("got %d, %+v, %v", tag, got, err)
-	}
-	d.message = message[:len(message)-5]
-	if _, got := d.decode(); got != nil {
-		t.Errorf("a cut answer gave %+v", got)
-	}
-}
-
 // BenchmarkAttempt is all that a shard does for a write, but for the sockets. Four in nine commit.
 func BenchmarkAttempt(b *testing.B) {
 	for name, group := range map[string]string{
@@ -110,7 +93,7 @@ func BenchmarkAttempt(b *testing.B) {
 			for now := time.Duration(0); now < time.Duration(b.N)*time.Microsecond; now += time.Millisecond {
 				s.step(now)
 				for _, r := range s.ready {
-					messages.Put(e.encode(r, 1))
+					writepb.Messages.Put(e.encode(r, 1))
 					answer = answer[:0]
 					for i, w := range r.writes {
 						if answer = append(answer, api.Result{Outcome: api.Refused, Reason: api.OverShare}); 9*i < 4*len(r.writes) {

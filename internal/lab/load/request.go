@@ -26,6 +26,8 @@ type request struct {
 	link    link
 	results results
 	lane    *lane
+	// gathered has a place for each write that was sent, once a part of the answer has come.
+	gathered results
 	// spread is true until a heavy sender's request has gone to any shard to be sent.
 	spread   bool
 	signed   bool
@@ -69,15 +71,15 @@ func (s *shard) newRequest(g *sender) *request {
 		*spare = append(*spare, new(request))
 	}
 	r := pop(spare)
-	*r = request{owner: s, group: g.group, region: int(g.region), writes: r.writes[:0], results: r.results[:0]}
+	*r = request{owner: s, group: g.group, region: int(g.region), writes: r.writes[:0], results: r.results[:0], gathered: r.gathered[:0]}
 	s.out++
 	return r
 }
 
 func (s *shard) recycle(r *request) {
 	s.out, s.writesOut = s.out-1, s.writesOut-len(r.writes)
-	if cap(r.writes) > 8*len(r.writes)+64 { // or in time every request would have the room of the largest
-		r.writes, r.results = nil, nil
+	if cap(r.writes) > 8*max(len(r.writes), len(r.gathered))+64 { // or in time every request would have the room of the largest
+		r.writes, r.results, r.gathered = nil, nil, nil
 	}
 	s.spare[r.group.index] = append(s.spare[r.group.index], r)
 }

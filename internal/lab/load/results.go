@@ -1,10 +1,6 @@
 package load
 
-import (
-	"unique"
-
-	"github.com/weirlog/weir/api"
-)
+import "github.com/weirlog/weir/api"
 
 // ReasonNeverSent is for a write that the generator gave up before sending it. Its gateway
 // counts that as a timeout, but no validator ever had it.
@@ -38,14 +34,3 @@ func (r results) at(i int) *api.Result { return &r[min(i, len(r)-1)] }
 
 // texts holds the last text in each field of a result, which most results repeat.
 type texts struct{ reason, scope, field, message string }
-
-// reuse returns a copy of a text, without making one if it can.
-func reuse[T ~string | []byte](last *string, text T) string {
-	if len(text) == 0 {
-		return ""
-	}
-	if *last != string(text) {
-		*last = unique.Make(string(text)).Value()
-	}
-	return *last
-}

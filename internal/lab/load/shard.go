@@ -85,7 +85,7 @@ func newShard(generator *Generator, index, count int) *shard {
 			g.lane = &shared[int(g.region)*len(p.groups)+g.group.index]
 		}
 		if g.group.Ordered {
-			g.order = &order{call: new(call), line: pace.NewLine(*g.group.Timeout), turn: int(g.salt >> 32)}
+			g.order = &order{line: pace.NewLine(*g.group.Timeout), turn: int(g.salt >> 32)}
 		}
 		g.unborn.mark = g.gap(0)
 		g.unsent = g.unborn
@@ -158,8 +158,8 @@ func (s *shard) handOver(r *request, now time.Duration) bool {
 		return true
 	}
 	way, turn := &r.group.way, s.turn
-	if r.ordered() && len(r.writes) < spreadFrom {
-		turn = r.writes[0].sender.order.turn
+	if r.ordered() {
+		turn = r.link.turn
 	}
 	var up bool
 	r.endpoint, up = way.pick(r.region, turn)
