@@ -664,6 +664,224 @@ func (x *WriteResponse) GetEpoch() uint64 {
 	return 0
 }
 
+// StreamedWriteRequest is an OrderedWriteRequest if ordered is set, and otherwise a WriteRequest.
+type StreamedWriteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Writes        []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Sequence      []byte                 `protobuf:"bytes,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Offset        uint32                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ordered       bool                   `protobuf:"varint,6,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamedWriteRequest) Reset() {
+	*x = StreamedWriteRequest{}
+	mi := &file_weir_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamedWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamedWriteRequest) ProtoMessage() {}
+
+func (x *StreamedWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamedWriteRequest.ProtoReflect.Descriptor instead.
+func (*StreamedWriteRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StreamedWriteRequest) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *StreamedWriteRequest) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *StreamedWriteRequest) GetSequence() []byte {
+	if x != nil {
+		return x.Sequence
+	}
+	return nil
+}
+
+func (x *StreamedWriteRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StreamedWriteRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StreamedWriteRequest) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+// WritePart is some of a request's results. A first part has those that were known at once, and
+// comes only if other writes of the request were accepted. The last part has the rest.
+type WritePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Runs          []*Run                 `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	Last          bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritePart) Reset() {
+	*x = WritePart{}
+	mi := &file_weir_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritePart) ProtoMessage() {}
+
+func (x *WritePart) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritePart.ProtoReflect.Descriptor instead.
+func (*WritePart) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WritePart) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *WritePart) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WritePart) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *WritePart) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+// Run is the result of consecutive writes of a request. If they have committed,
+// their positions rise by one from the result's.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counted from zero.
+	First         uint32  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Count         uint32  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Result        *Result `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_weir_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Run) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Run) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Run) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 // Result answers one attempt at a write.
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -691,7 +909,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +921,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +934,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{7}
+	return file_weir_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -808,7 +1026,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1038,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +1051,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{8}
+	return file_weir_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -884,7 +1102,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1114,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1127,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{9}
+	return file_weir_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupRequest) GetGateway() string {
@@ -956,7 +1174,7 @@ type OwnLookupRequest struct {
 
 func (x *OwnLookupRequest) Reset() {
 	*x = OwnLookupRequest{}
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1186,7 @@ func (x *OwnLookupRequest) String() string {
 func (*OwnLookupRequest) ProtoMessage() {}
 
 func (x *OwnLookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1199,7 @@ func (x *OwnLookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnLookupRequest.ProtoReflect.Descriptor instead.
 func (*OwnLookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{10}
+	return file_weir_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OwnLookupRequest) GetGateway() string {
@@ -1037,7 +1255,7 @@ type CheckInRequest struct {
 
 func (x *CheckInRequest) Reset() {
 	*x = CheckInRequest{}
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1267,7 @@ func (x *CheckInRequest) String() string {
 func (*CheckInRequest) ProtoMessage() {}
 
 func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1280,7 @@ func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
 func (*CheckInRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{11}
+	return file_weir_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckInRequest) GetGateway() string {
@@ -1128,7 +1346,7 @@ type CheckInResponse struct {
 
 func (x *CheckInResponse) Reset() {
 	*x = CheckInResponse{}
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1358,7 @@ func (x *CheckInResponse) String() string {
 func (*CheckInResponse) ProtoMessage() {}
 
 func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1371,7 @@ func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
 func (*CheckInResponse) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{12}
+	return file_weir_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckInResponse) GetTimeUnixMs() int64 {
@@ -1192,7 +1410,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1422,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1435,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{13}
+	return file_weir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -1267,7 +1485,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1497,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1510,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{14}
+	return file_weir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Filter) GetSince() string {
@@ -1354,7 +1572,7 @@ type FilteredReadRequest struct {
 
 func (x *FilteredReadRequest) Reset() {
 	*x = FilteredReadRequest{}
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1584,7 @@ func (x *FilteredReadRequest) String() string {
 func (*FilteredReadRequest) ProtoMessage() {}
 
 func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1597,7 @@ func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredReadRequest.ProtoReflect.Descriptor instead.
 func (*FilteredReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{15}
+	return file_weir_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FilteredReadRequest) GetFrom() uint64 {
@@ -1442,7 +1660,7 @@ type FilteredTailRequest struct {
 
 func (x *FilteredTailRequest) Reset() {
 	*x = FilteredTailRequest{}
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1672,7 @@ func (x *FilteredTailRequest) String() string {
 func (*FilteredTailRequest) ProtoMessage() {}
 
 func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1685,7 @@ func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredTailRequest.ProtoReflect.Descriptor instead.
 func (*FilteredTailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{16}
+	return file_weir_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FilteredTailRequest) GetFrom() uint64 {
@@ -1536,7 +1754,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1766,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1779,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{17}
+	return file_weir_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -1658,7 +1876,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1888,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1901,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{18}
+	return file_weir_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -1757,7 +1975,7 @@ type PackedBatch struct {
 
 func (x *PackedBatch) Reset() {
 	*x = PackedBatch{}
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1987,7 @@ func (x *PackedBatch) String() string {
 func (*PackedBatch) ProtoMessage() {}
 
 func (x *PackedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2000,7 @@ func (x *PackedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedBatch.ProtoReflect.Descriptor instead.
 func (*PackedBatch) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{19}
+	return file_weir_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PackedBatch) GetEntry() []byte {
@@ -1824,7 +2042,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2054,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2067,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{20}
+	return file_weir_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Error) GetReason() string {
@@ -1957,7 +2175,23 @@ const file_weir_proto_rawDesc = "" +
 	"\rWriteResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12)\n" +
 	"\aresults\x18\x02 \x03(\v2\x0f.weir.v1.ResultR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x9a\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb4\x01\n" +
+	"\x14StreamedWriteRequest\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
+	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\fR\bsequence\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aordered\x18\x06 \x01(\bR\aordered\"i\n" +
+	"\tWritePart\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12 \n" +
+	"\x04runs\x18\x04 \x03(\v2\f.weir.v1.RunR\x04runs\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"Z\n" +
+	"\x03Run\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12'\n" +
+	"\x06result\x18\x03 \x01(\v2\x0f.weir.v1.ResultR\x06result\"\x9a\x02\n" +
 	"\x06Result\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.weir.v1.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
@@ -2071,11 +2305,12 @@ const file_weir_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_INVALID\x10\x042\xfd\x04\n" +
+	"\x0fOUTCOME_INVALID\x10\x042\xc4\x05\n" +
 	"\x04Weir\x123\n" +
 	"\x04Info\x12\x14.weir.v1.InfoRequest\x1a\x15.weir.v1.InfoResponse\x126\n" +
 	"\x05Write\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse\x12@\n" +
-	"\vWriteStream\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse(\x010\x01\x12D\n" +
+	"\vWriteStream\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse(\x010\x01\x12E\n" +
+	"\fWriteInParts\x12\x1d.weir.v1.StreamedWriteRequest\x1a\x12.weir.v1.WritePart(\x010\x01\x12D\n" +
 	"\fWriteOrdered\x12\x1c.weir.v1.OrderedWriteRequest\x1a\x16.weir.v1.WriteResponse\x12+\n" +
 	"\x04Read\x12\x14.weir.v1.ReadRequest\x1a\r.weir.v1.Page\x121\n" +
 	"\x06Lookup\x12\x16.weir.v1.LookupRequest\x1a\x0f.weir.v1.Record\x127\n" +
@@ -2099,68 +2334,76 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_weir_proto_goTypes = []any{
-	(Outcome)(0),                // 0: weir.v1.Outcome
-	(*InfoRequest)(nil),         // 1: weir.v1.InfoRequest
-	(*InfoResponse)(nil),        // 2: weir.v1.InfoResponse
-	(*Recovery)(nil),            // 3: weir.v1.Recovery
-	(*Write)(nil),               // 4: weir.v1.Write
-	(*WriteRequest)(nil),        // 5: weir.v1.WriteRequest
-	(*OrderedWriteRequest)(nil), // 6: weir.v1.OrderedWriteRequest
-	(*WriteResponse)(nil),       // 7: weir.v1.WriteResponse
-	(*Result)(nil),              // 8: weir.v1.Result
-	(*ReadRequest)(nil),         // 9: weir.v1.ReadRequest
-	(*LookupRequest)(nil),       // 10: weir.v1.LookupRequest
-	(*OwnLookupRequest)(nil),    // 11: weir.v1.OwnLookupRequest
-	(*CheckInRequest)(nil),      // 12: weir.v1.CheckInRequest
-	(*CheckInResponse)(nil),     // 13: weir.v1.CheckInResponse
-	(*TailRequest)(nil),         // 14: weir.v1.TailRequest
-	(*Filter)(nil),              // 15: weir.v1.Filter
-	(*FilteredReadRequest)(nil), // 16: weir.v1.FilteredReadRequest
-	(*FilteredTailRequest)(nil), // 17: weir.v1.FilteredTailRequest
-	(*Record)(nil),              // 18: weir.v1.Record
-	(*Page)(nil),                // 19: weir.v1.Page
-	(*PackedBatch)(nil),         // 20: weir.v1.PackedBatch
-	(*Error)(nil),               // 21: weir.v1.Error
+	(Outcome)(0),                 // 0: weir.v1.Outcome
+	(*InfoRequest)(nil),          // 1: weir.v1.InfoRequest
+	(*InfoResponse)(nil),         // 2: weir.v1.InfoResponse
+	(*Recovery)(nil),             // 3: weir.v1.Recovery
+	(*Write)(nil),                // 4: weir.v1.Write
+	(*WriteRequest)(nil),         // 5: weir.v1.WriteRequest
+	(*OrderedWriteRequest)(nil),  // 6: weir.v1.OrderedWriteRequest
+	(*WriteResponse)(nil),        // 7: weir.v1.WriteResponse
+	(*StreamedWriteRequest)(nil), // 8: weir.v1.StreamedWriteRequest
+	(*WritePart)(nil),            // 9: weir.v1.WritePart
+	(*Run)(nil),                  // 10: weir.v1.Run
+	(*Result)(nil),               // 11: weir.v1.Result
+	(*ReadRequest)(nil),          // 12: weir.v1.ReadRequest
+	(*LookupRequest)(nil),        // 13: weir.v1.LookupRequest
+	(*OwnLookupRequest)(nil),     // 14: weir.v1.OwnLookupRequest
+	(*CheckInRequest)(nil),       // 15: weir.v1.CheckInRequest
+	(*CheckInResponse)(nil),      // 16: weir.v1.CheckInResponse
+	(*TailRequest)(nil),          // 17: weir.v1.TailRequest
+	(*Filter)(nil),               // 18: weir.v1.Filter
+	(*FilteredReadRequest)(nil),  // 19: weir.v1.FilteredReadRequest
+	(*FilteredTailRequest)(nil),  // 20: weir.v1.FilteredTailRequest
+	(*Record)(nil),               // 21: weir.v1.Record
+	(*Page)(nil),                 // 22: weir.v1.Page
+	(*PackedBatch)(nil),          // 23: weir.v1.PackedBatch
+	(*Error)(nil),                // 24: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
 	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
 	4,  // 1: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
 	4,  // 2: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
-	8,  // 3: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
-	0,  // 4: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
-	15, // 5: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
-	15, // 6: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
-	18, // 7: weir.v1.Page.records:type_name -> weir.v1.Record
-	20, // 8: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
-	1,  // 9: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
-	5,  // 10: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
-	5,  // 11: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
-	6,  // 12: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
-	9,  // 13: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
-	10, // 14: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
-	11, // 15: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
-	12, // 16: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
-	14, // 17: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	16, // 18: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
-	17, // 19: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
-	2,  // 20: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	7,  // 21: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	7,  // 22: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	7,  // 23: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
-	19, // 24: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	18, // 25: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	18, // 26: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
-	13, // 27: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
-	19, // 28: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	19, // 29: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
-	19, // 30: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 3: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
+	4,  // 4: weir.v1.StreamedWriteRequest.writes:type_name -> weir.v1.Write
+	10, // 5: weir.v1.WritePart.runs:type_name -> weir.v1.Run
+	11, // 6: weir.v1.Run.result:type_name -> weir.v1.Result
+	0,  // 7: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
+	18, // 8: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
+	18, // 9: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
+	21, // 10: weir.v1.Page.records:type_name -> weir.v1.Record
+	23, // 11: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
+	1,  // 12: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
+	5,  // 13: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
+	5,  // 14: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
+	8,  // 15: weir.v1.Weir.WriteInParts:input_type -> weir.v1.StreamedWriteRequest
+	6,  // 16: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
+	12, // 17: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
+	13, // 18: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
+	14, // 19: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
+	15, // 20: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
+	17, // 21: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	19, // 22: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
+	20, // 23: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
+	2,  // 24: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	7,  // 25: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	7,  // 26: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	9,  // 27: weir.v1.Weir.WriteInParts:output_type -> weir.v1.WritePart
+	7,  // 28: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	22, // 29: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	21, // 30: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	21, // 31: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	16, // 32: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
+	22, // 33: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	22, // 34: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
+	22, // 35: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
+	24, // [24:36] is the sub-list for method output_type
+	12, // [12:24] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_weir_proto_init() }
@@ -2169,15 +2412,15 @@ func file_weir_proto_init() {
 		return
 	}
 	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
-	file_weir_proto_msgTypes[17].OneofWrappers = []any{}
-	file_weir_proto_msgTypes[18].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[20].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

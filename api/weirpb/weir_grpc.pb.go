@@ -25,6 +25,7 @@ const (
 	Weir_Info_FullMethodName         = "/weir.v1.Weir/Info"
 	Weir_Write_FullMethodName        = "/weir.v1.Weir/Write"
 	Weir_WriteStream_FullMethodName  = "/weir.v1.Weir/WriteStream"
+	Weir_WriteInParts_FullMethodName = "/weir.v1.Weir/WriteInParts"
 	Weir_WriteOrdered_FullMethodName = "/weir.v1.Weir/WriteOrdered"
 	Weir_Read_FullMethodName         = "/weir.v1.Weir/Read"
 	Weir_Lookup_FullMethodName       = "/weir.v1.Weir/Lookup"
@@ -51,6 +52,9 @@ type WeirClient interface {
 	// that does not read its answers is cut off. When a stream breaks, the
 	// outcome of every unanswered write is unknown.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteRequest, WriteResponse], error)
+	// WriteInParts is WriteStream, but the refusals of a request do not wait for its
+	// commits, and a request may be ordered. It is the fastest way to write.
+	WriteInParts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamedWriteRequest, WritePart], error)
 	// WriteOrdered is Write for one gateway's writes, of which only a prefix can
 	// commit, in the order given. It is a method of its own so that a validator
 	// that cannot keep an order fails the call.
@@ -113,6 +117,19 @@ func (c *weirClient) WriteStream(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_WriteStreamClient = grpc.BidiStreamingClient[WriteRequest, WriteResponse]
 
+func (c *weirClient) WriteInParts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamedWriteRequest, WritePart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Weir_ServiceDesc.Streams[1], Weir_WriteInParts_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StreamedWriteRequest, WritePart]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Weir_WriteInPartsClient = grpc.BidiStreamingClient[StreamedWriteRequest, WritePart]
+
 func (c *weirClient) WriteOrdered(ctx context.Context, in *OrderedWriteRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -165,7 +182,7 @@ func (c *weirClient) CheckIn(ctx context.Context, in *CheckInRequest, opts ...gr
 
 func (c *weirClient) Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Weir_ServiceDesc.Streams[1], Weir_Tail_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Weir_ServiceDesc.Streams[2], Weir_Tail_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +211,7 @@ func (c *weirClient) ReadFiltered(ctx context.Context, in *FilteredReadRequest, 
 
 func (c *weirClient) TailFiltered(ctx context.Context, in *FilteredTailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Weir_ServiceDesc.Streams[2], Weir_TailFiltered_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Weir_ServiceDesc.Streams[3], Weir_TailFiltered_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -227,6 +244,9 @@ type WeirServer interface {
 	// that does not read its answers is cut off. When a stream breaks, the
 	// outcome of every unanswered write is unknown.
 	WriteStream(grpc.BidiStreamingServer[WriteRequest, WriteResponse]) error
+	// WriteInParts is WriteStream, but the refusals of a request do not wait for its
+	// commits, and a request may be ordered. It is the fastest way to write.
+	WriteInParts(grpc.BidiStreamingServer[StreamedWriteRequest, WritePart]) error
 	// WriteOrdered is Write for one gateway's writes, of which only a prefix can
 	// commit, in the order given. It is a method of its own so that a validator
 	// that cannot keep an order fails the call.
@@ -264,6 +284,9 @@ func (UnimplementedWeirServer) Write(context.Context, *WriteRequest) (*WriteResp
 }
 func (UnimplementedWeirServer) WriteStream(grpc.BidiStreamingServer[WriteRequest, WriteResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
+}
+func (UnimplementedWeirServer) WriteInParts(grpc.BidiStreamingServer[StreamedWriteRequest, WritePart]) error {
+	return status.Error(codes.Unimplemented, "method WriteInParts not implemented")
 }
 func (UnimplementedWeirServer) WriteOrdered(context.Context, *OrderedWriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteOrdered not implemented")
@@ -352,6 +375,13 @@ func _Weir_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) error 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_WriteStreamServer = grpc.BidiStreamingServer[WriteRequest, WriteResponse]
+
+func _Weir_WriteInParts_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(WeirServer).WriteInParts(&grpc.GenericServerStream[StreamedWriteRequest, WritePart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Weir_WriteInPartsServer = grpc.BidiStreamingServer[StreamedWriteRequest, WritePart]
 
 func _Weir_WriteOrdered_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OrderedWriteRequest)
@@ -527,6 +557,12 @@ var Weir_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "WriteStream",
 			Handler:       _Weir_WriteStream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "WriteInParts",
+			Handler:       _Weir_WriteInParts_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

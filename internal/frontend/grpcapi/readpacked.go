@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
+	pf "github.com/weirlog/weir/internal/base/protofields"
 	"github.com/weirlog/weir/internal/frontend/feed"
 )
 
@@ -13,7 +14,7 @@ const (
 )
 
 func appendPacked(dst []byte, p *feed.Packed) []byte {
-	size := sizeBytes(len(p.Entry)) + sizeBytes(len(p.Gateways)) + sizeVarint(p.From)
+	size := pf.SizeBytes(len(p.Entry)) + pf.SizeBytes(len(p.Gateways)) + pf.SizeVarint(p.From)
 	dst = protowire.AppendVarint(protowire.AppendTag(dst, pagePacked, protowire.BytesType), uint64(size))
-	return appendVarint(appendBytes(appendBytes(dst, packedEntry, p.Entry), packedGateways, p.Gateways), packedFrom, p.From)
+	return pf.AppendVarint(pf.AppendBytes(pf.AppendBytes(dst, packedEntry, p.Entry), packedGateways, p.Gateways), packedFrom, p.From)
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/base/protofields"
-	"github.com/weirlog/weir/internal/lab/load"
+	"github.com/weirlog/weir/internal/network/writepb"
 	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
@@ -117,7 +117,7 @@ const (
 func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func([]api.Record) bool) error {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.Token))
 	defer cancel()
-	stream, err := weirpb.NewWeirClient(v.conn).TailFiltered(ctx, &weirpb.FilteredTailRequest{From: from, PackedLevel: packedtail.Level}, grpc.ForceCodecV2(load.RawCodec{}))
+	stream, err := weirpb.NewWeirClient(v.conn).TailFiltered(ctx, &weirpb.FilteredTailRequest{From: from, PackedLevel: packedtail.Level}, grpc.ForceCodecV2(writepb.RawCodec{}))
 	if err != nil {
 		return err
 	}

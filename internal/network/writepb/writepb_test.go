@@ -1,0 +1,61 @@
+package writepb
+
+import (
+	"bytes"
+	"reflect"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+)
+
+func FuzzARequestIsWhatGeneratedCodeReads(f *testing.F) {
+	f.Add([]byte{}, uint32(0), false)
+	f.Add(bytes.Repeat([]byte{7}, 20_000), ^uint32(0), true)
+	f.Fuzz(func(t *testing.T, payload []byte, n uint32, flag bool) {
+		head := Head{Tag: uint64(n) << 20, Order: api.Order{Sequence: api.ID{1}, Offset: n, Epoch: 3}, Ordered: true}
+		w := api.Write{Gateway: strings.Repeat("g", api.MaxNameBytes), ID: api.ID{2}, Payload: payload, Signature: make([]byte, api.SignatureBytes), KeyVersion: n, Void: flag}
+		w.Outbox = api.OutboxReport{Given: true, Waiting: n, OldestMS: n, Source: n, TimeUS: int64(n) << 20}
+		want := &weirpb.StreamedWriteRequest{
+			Tag: head.Tag, Writes: weirpb.FromWrites(0, []api.Write{w}).GetWrites(), Sequence: head.Sequence[:], Offset: n, Epoch: 3, Ordered: true,
+		}
+		message, got := AppendWrite(AppendHead(nil, head), &w), new(weirpb.StreamedWriteRequest)
+		if err := proto.Unmarshal(message, got); err != nil || !proto.Equal(got, want) || len(AppendWrite(nil, &w)) > len(payload)+MaxWriteBytes {
+			t.Fatalf("got %v, %v; want %v", got, err, want)
+		}
+		if survey, err := SurveyRequest(message); err != nil || survey != (Survey{Head: head, Writes: 1}) {
+			t.Fatalf("got %+v, %v", survey, err)
+		}
+	})
+}
+
+func FuzzAnAnswerIsWhatGeneratedCodeWrites(f *testing.F) {
+	f.Add("", uint32(0), false)
+	f.Add(strings.Repeat("café ", 40), uint32(70_001), true)
+	f.Fuzz(func(t *testing.T, text string, n uint32, flag bool) {
+		result := &weirpb.Result{
+			Outcome: weirpb.Outcome(1 + n%4), Position: uint64(n) << 30, Duplicate: flag, Void: flag, Reason: "over_share",
+			RetryAfterMs: int64(n), Pace: float64(n) / 3, Scope: "validator", Field: "id", Message: strings.ToValidUTF8(text, "?"),
+		}
+		part := &weirpb.WritePart{Tag: 9, Epoch: 2, Runs: []*weirpb.Run{{Count: 1, Result: result}, {First: 1, Count: 1, Result: result}}, Last: true}
+		want := api.Part{Runs: []api.Run{{Count: 1, Result: result.API()}, {First: 1, Count: 1, Result: result.API()}}, Last: true}
+		var got Answer
+		for _, generated := range []proto.Message{part, &weirpb.WriteResponse{Tag: 9, Epoch: 2, Results: []*weirpb.Result{result, result}}} {
+			message, _ := proto.Marshal(generated)
+			if err := got.Parse(message); err != nil || got.Tag != 9 || got.Epoch != 2 || !reflect.DeepEqual(got.Part, want) {
+				t.Fatalf("%v reads as %+v, %v", generated, got, err)
+			}
+			if got.Parse(message[:len(message)-5]) == nil {
+				t.Fatal("a cut answer passes")
+			}
+		}
+		back := new(weirpb.WritePart)
+		err := proto.Unmarshal(AppendLast(AppendRun(AppendRun(AppendAnswerHead(nil, 9, 2), &want.Runs[0]), &want.Runs[1])), back)
+		if err != nil || !proto.Equal(back, part) {
+			t.Fatalf("got %v, %v; want %v", back, err, part)
+		}
+	})
+}
