@@ -66,7 +66,7 @@ func TestItKeepsThePaceWithLateTimersAndNoAnswers(t *testing.T) {
 		sent, now := 0, ms
 		for range 5000 {
 			n := p.Take(now, outbox, random.Float64())
-			if most := int(math.Ceil(pace / 1000)); n < 1 || n > most {
+			if most := int(math.Ceil(pace / 125)); n < 1 || n > most {
 				t.Fatalf("pace %v: a group of %d, want 1 to %d", pace, n, most)
 			}
 			sent += n
@@ -130,7 +130,7 @@ func TestAnOutboxCanRampUpFromTheStart(t *testing.T) {
 	for range 32 {
 		p.Answer(ms, commit(0), 0.5)
 	}
-	wantTake(t, &p, ms, 34)
+	wantTake(t, &p, ms, 48)
 }
 
 func TestALostProbeDoesNotStopTheGateway(t *testing.T) {

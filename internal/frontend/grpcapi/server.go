@@ -30,9 +30,9 @@ import (
 
 const (
 	callsPerConnection = 1024
-	// streamWindow lets one stream carry 40,000 ordinary writes a second over a
-	// round trip of 80 ms. It is fixed, since it is also memory.
-	streamWindow     = 1 << 20
+	// streamWindow lets one stream carry 100 MB a second over a round trip of 30 ms,
+	// although gRPC renews it only by quarters. It is fixed, since it is also memory.
+	streamWindow     = 4 << 20
 	connectionWindow = 16 << 20
 	maxHeaderBytes   = 8 << 10
 	handshakeTimeout = 10 * time.Second
