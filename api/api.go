@@ -63,6 +63,8 @@ type Info struct {
 	// EpochUnconfirmed says that the validator is in no cluster that takes writes just now. Its epoch may then be one
 	// that has ended, or one that a restore began by mistake, so no client should move to it.
 	EpochUnconfirmed bool `json:"epoch_unconfirmed,omitempty"`
+	// Behind says that it has a leader but is not current, so a client does better at another.
+	Behind bool `json:"behind,omitempty"`
 	// Recoveries say how this epoch and its ancestors began, oldest first. See KeptSince.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }

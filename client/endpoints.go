@@ -55,7 +55,7 @@ func (c *Client) probe(ctx context.Context, t Transport) error {
 		return err
 	case info.LogID != (api.LogID{}) && c.namesLog() && info.LogID != c.log:
 		return ErrWrongLog
-	case info.LogID == (api.LogID{}) || info.EpochUnconfirmed:
+	case info.LogID == (api.LogID{}) || info.EpochUnconfirmed || info.Behind:
 		return nearest.ErrUnfit
 	case c.namesLog() && c.lastMet() == 0:
 		return c.learn(info)

@@ -98,3 +98,22 @@ func TestASlowReaderIsNotTakenForASilentValidator(t *testing.T) {
 		}
 	})
 }
+
+type behind struct{ *fake }
+
+func (b behind) Info(ctx context.Context) (api.Info, error) {
+	info, err := b.fake.Info(ctx)
+	info.Behind = true
+	return info, err
+}
+
+func TestATailPassesOverANearValidatorThatIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := connect(t, client.Config{Transports: []client.Transport{behind{tailing(nil)}, slowInfo{tailing(nil, 0), 30 * time.Millisecond}}})
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if _, err := collect(ctx, c, 5, 1); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -14,6 +14,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Counting what waits at the gateways](waiting-at-gateways.md)
 - [Reports of what waits carry their own time](reports-carry-their-time.md)
 - [The status says which outboxes it speaks for](what-the-status-knows.md)
+- [Clients stay near, and leave a silent validator together](clients-stay-near.md)
 
 ## The write path
 

@@ -9,7 +9,7 @@ import (
 // FromInfo converts an api.Info.
 func FromInfo(i api.Info) *InfoResponse {
 	x := &InfoResponse{
-		LogId: i.LogID[:], Epoch: i.Epoch, EpochUnconfirmed: i.EpochUnconfirmed, Signatures: string(i.Signatures),
+		LogId: i.LogID[:], Epoch: i.Epoch, EpochUnconfirmed: i.EpochUnconfirmed, Behind: i.Behind, Signatures: string(i.Signatures),
 		Validator: i.Validator, Version: i.Version, Level: i.Level, UpgradedUnixMs: i.UpgradedAt.Milliseconds(),
 	}
 	for _, r := range i.Recoveries {
@@ -28,7 +28,7 @@ func (x *InfoResponse) API() (api.Info, error) {
 		return api.Info{}, err
 	}
 	info := api.Info{
-		LogID: logID, Epoch: x.GetEpoch(), EpochUnconfirmed: x.GetEpochUnconfirmed(), Signatures: api.Scheme(x.GetSignatures()),
+		LogID: logID, Epoch: x.GetEpoch(), EpochUnconfirmed: x.GetEpochUnconfirmed(), Behind: x.GetBehind(), Signatures: api.Scheme(x.GetSignatures()),
 		Validator: x.GetValidator(), Version: x.GetVersion(), Level: x.GetLevel(), UpgradedAt: api.TimeOf(x.GetUpgradedUnixMs()),
 	}
 	for _, r := range x.GetRecoveries() {

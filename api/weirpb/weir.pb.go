@@ -139,8 +139,10 @@ type InfoResponse struct {
 	UpgradedUnixMs int64 `protobuf:"varint,41,opt,name=upgraded_unix_ms,json=upgradedUnixMs,proto3" json:"upgraded_unix_ms,omitempty"`
 	// The validator is in no cluster that takes writes just now, so no client should move to its epoch.
 	EpochUnconfirmed bool `protobuf:"varint,55,opt,name=epoch_unconfirmed,json=epochUnconfirmed,proto3" json:"epoch_unconfirmed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It has a leader but is not current, so a client does better at another.
+	Behind        bool `protobuf:"varint,130,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
@@ -232,6 +234,13 @@ func (x *InfoResponse) GetUpgradedUnixMs() int64 {
 func (x *InfoResponse) GetEpochUnconfirmed() bool {
 	if x != nil {
 		return x.EpochUnconfirmed
+	}
+	return false
+}
+
+func (x *InfoResponse) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -2125,7 +2134,7 @@ const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"weir.proto\x12\aweir.v1\"\r\n" +
-	"\vInfoRequest\"\xb3\x02\n" +
+	"\vInfoRequest\"\xcc\x02\n" +
 	"\fInfoResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -2139,7 +2148,8 @@ const file_weir_proto_rawDesc = "" +
 	"recoveries\x12\x14\n" +
 	"\x05level\x18( \x01(\rR\x05level\x12(\n" +
 	"\x10upgraded_unix_ms\x18) \x01(\x03R\x0eupgradedUnixMs\x12+\n" +
-	"\x11epoch_unconfirmed\x187 \x01(\bR\x10epochUnconfirmed\"\xcd\x01\n" +
+	"\x11epoch_unconfirmed\x187 \x01(\bR\x10epochUnconfirmed\x12\x17\n" +
+	"\x06behind\x18\x82\x01 \x01(\bR\x06behind\"\xcd\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

@@ -84,7 +84,10 @@ func loseRegion(t *testing.T, paused bool) {
 	})
 	running.Go(func() {
 		last := time.Now()
-		for range reader.Tail(ctx, 0) {
+		for _, err := range reader.Tail(ctx, 0) {
+			if err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
 			longestGap.Store(max(longestGap.Load(), time.Since(last).Milliseconds()))
 			last = time.Now()
 			read.Add(1)

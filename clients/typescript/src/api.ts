@@ -19,6 +19,8 @@ export interface Info {
   epoch: number;
   /** The validator is in no cluster that takes writes, so its epoch may be an old one, or that of a mistaken restore. */
   epochUnconfirmed: boolean;
+  /** The validator has a leader but is not current, so a client does better at another. */
+  behind?: boolean;
   signatures: Scheme;
   validator: string;
   version: string;

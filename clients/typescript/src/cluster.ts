@@ -37,7 +37,7 @@ export class Cluster {
   async #probe(endpoint: Endpoint): Promise<Fitness> {
     const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.endpoints.timeoutMs, background: true }));
     if (info.logId !== this.logId && info.logId !== NO_LOG) return Fitness.NoAnswer;
-    if (info.logId === NO_LOG || info.epochUnconfirmed) return Fitness.Unfit;
+    if (info.logId === NO_LOG || info.epochUnconfirmed || info.behind) return Fitness.Unfit;
     if (!this.#met) this.#learn(info);
     return Fitness.Fit;
   }

@@ -20,6 +20,7 @@ func (n *Node) Info() api.Info {
 	info.Validator, info.Version = n.options.Name, n.options.Version
 	info.Region = n.State.Cluster().GetRoster().Member(n.options.Name).GetRegion()
 	info.EpochUnconfirmed = !n.confirmed.Load()
+	info.Behind = !info.EpochUnconfirmed && !n.Current()
 	return info
 }
 
