@@ -18,6 +18,7 @@ const (
 	PathInfo    = "/v1/info" // GET, answered by Info
 	PathHealth  = "/healthz" // GET: 200 while the process serves
 	PathReady   = "/readyz"  // GET: 200 while the validator can take writes, full or not
+	PathSpare   = "/sparez"  // GET: 200 while the validator is current, and any one voter may stop
 	PathMetrics = "/metrics" // GET: Prometheus text
 
 	PathAdmin    = "/v1/admin"                // admin: POST Command, answered by CommandResult

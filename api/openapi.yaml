@@ -277,6 +277,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Text"}
         "503": {$ref: "#/components/responses/Later"}
+  /sparez:
+    get:
+      operationId: spare
+      summary: Whether this validator is current, and any one voter may stop
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Later"}
   /metrics:
     get:
       operationId: metrics

@@ -139,6 +139,13 @@ groups:
         annotations:
           summary: "{{ $labels.job }} is down to {{ $value }} current voters; losing another stalls it."
 
+      - alert: WeirRegionNotSpare
+        expr: min by (job, peer_region) (weir_region_spare and on (job, instance) weir_is_leader == 1) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} would not survive the loss of {{ $labels.peer_region }}."
+
       - alert: WeirFrequentElections
         expr: max by (job) (changes(weir_term[15m])) > 3
         labels: {severity: warning}

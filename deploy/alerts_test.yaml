@@ -390,6 +390,21 @@ tests:
           - exp_labels: {job: weir, severity: warning}
             exp_annotations: {summary: "No majority of weir agrees on the time, so new records get none."}
 
+  - name: one voter is down in each of two regions
+    interval: 1m
+    input_series:
+      - {series: 'weir_is_leader{job="weir", instance="v1"}', values: 1x10}
+      - {series: 'weir_region_spare{job="weir", instance="v1", peer_region="fra"}', values: 1x2 0x8}
+      - {series: 'weir_region_spare{job="weir", instance="v1", peer_region="ams"}', values: 1x10}
+      - {series: 'weir_region_spare{job="weir", instance="v4", peer_region="ams"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: WeirRegionNotSpare, exp_alerts: []}
+      - eval_time: 9m
+        alertname: WeirRegionNotSpare
+        exp_alerts:
+          - exp_labels: {job: weir, peer_region: fra, severity: warning}
+            exp_annotations: {summary: "weir would not survive the loss of fra."}
+
   - name: two rebooted voters wait for the third
     interval: 1m
     input_series:

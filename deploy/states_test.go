@@ -302,6 +302,13 @@ func TestAlertsForAnAwaitedValidator(t *testing.T) {
 	s.fires("WeirNotTakingWrites", "WeirWaitsForValidator")
 }
 
+func TestAlertsForARegionThatCannotBeSpared(t *testing.T) {
+	s := healthy(t, cluster.Options{Regions: cluster.RegionsInTurn("fra", "ams", "lon")})
+	check(t, s.Kill(2))
+	s.hold(10*time.Minute, func(now, _ sample) bool { return now.sum("weir_region_spare") == 2 && now.sum("weir_is_leader") == 1 })
+	s.fires("WeirRegionNotSpare")
+}
+
 func TestAlertsForAFork(t *testing.T) {
 	s := healthy(t, cluster.Options{})
 	clustertest.Fork(t, s.Cluster, func() {

@@ -57,6 +57,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Coming back](coming-back.md)
 - [One slow validator](one-slow-validator.md)
 - [A leader on a thin link](a-leader-on-a-thin-link.md)
+- [One ranking of leaders](one-ranking-of-leaders.md)
 - [Upkeep in spare time](upkeep-in-spare-time.md)
 
 ## Reading and time

@@ -13,7 +13,7 @@ There were two faults. Nothing removed a thin leader unless its heartbeats happe
 | **A majority of followers say that it lags, and then ignore it** | Chosen. It needs nothing from the leader, and the usual election follows. |
 
 The measure is the round trip on the bulk lane, as for [a thin follower](one-slow-validator.md#a-thin-link). Its limit is 1.5 timeouts, so that no pause which the timeout allows can reach it.
-A leader whose link only lowers the rate stays, because flow control keeps its queue short. That is [an open bug](bugs/slow-leader-keeps-the-lead.md).
+A leader whose link only lowers the rate stays, because flow control keeps its queue short. That was [a bug](bugs/slow-leader-keeps-the-lead.md).
 
 If every link is thin, each leader lags, and the followers' idle links look well. So a voter shuns only as many leaders in a row as make a majority, and then one in 30 s.
 

@@ -19,4 +19,6 @@ The jump of terms stays, so that an index and a term name one entry. No order re
 - The checkpoint was of one branch, and the log then followed the other. A checkpoint now has a term, and peers judge it as they do an applied entry. It is fetched before the IDs, which cannot be judged.
 - Its holder won a vouched election, and skipped the epoch's entry as one that its state already held. Positions were then given out twice in one epoch. Such a log now cannot win.
 
+Three of 3,000 further seeds stalled. In two, a leader could not see a fork behind an epoch that it had yet to commit. In one, an emptied validator had learnt the members from the lost branch. Each replayed clean with its fix.
+
 If a fork and lost Raft IDs leave no branch with a majority, the cluster waits for `weir recover`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -63,6 +64,17 @@ func (a *admin) overview(cmd *cobra.Command) (*cli.Overview, error) {
 		return nil, err
 	}
 	return cli.GatherOverview(cmd.Context(), cfg)
+}
+
+// await returns the first overview that passes a check.
+func (a *admin) await(cmd *cobra.Command, limit time.Duration, check func(*cli.Overview) error) (*cli.Overview, error) {
+	cfg, err := a.connection.Config()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), limit)
+	defer cancel()
+	return cli.Await(ctx, cfg, cmd.ErrOrStderr(), check)
 }
 
 // settings is overview for commands that mean nothing without a log.

@@ -2,20 +2,58 @@ package main
 
 import (
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 func newLeaderCommand() *cobra.Command {
-	return newParent("leader", "Move the leadership, or say where it should be", newLeaderPreferCommand(), naming(&cobra.Command{
+	return newParent("leader", "Move the leadership, or say where it should be", newLeaderPreferCommand(), newLeaderMoveCommand())
+}
+
+func newLeaderMoveCommand() *cobra.Command {
+	var (
+		a    admin
+		wait time.Duration
+	)
+	cmd := a.with(&cobra.Command{
 		Use:   "move [NAME]",
 		Short: "Hand the leadership to a validator, or to any other",
+		Long: `Hand the leadership over, and wait until the new leader takes writes. It keeps the lead whatever
+its region, until it fails or "weir leader prefer" is run.`,
 		Example: `  weir leader move v2
   weir leader move`,
 		Args: cobra.MaximumNArgs(1),
-	}, func(to *api.Named) api.Command { return api.Command{MoveLeader: to} }))
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if wait <= 0 {
+				return cli.Usagef("--wait must be above zero")
+			}
+			to := strings.Join(args, "")
+			before, err := a.overview(cmd)
+			if err != nil {
+				return err
+			}
+			if _, err := a.send(cmd, api.Command{MoveLeader: &api.Named{Name: to}}); err != nil {
+				return err
+			}
+			after, err := a.await(cmd, wait, func(o *cli.Overview) error {
+				if o.Leader == to || to == "" && o.Leader != before.Leader {
+					return nil
+				}
+				return api.Errorf(api.CatchingUp, "the lead has not moved as asked; %s has it", o.Leader)
+			})
+			if err != nil {
+				return err
+			}
+			result := api.CommandResult{Message: after.Leader + " leads"}
+			return a.print(cmd, result, result.Message)
+		},
+	})
+	cmd.Flags().DurationVar(&wait, "wait", 30*time.Second, "how long to wait for the new leader")
+	return cmd
 }
 
 func newLeaderPreferCommand() *cobra.Command {

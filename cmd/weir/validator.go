@@ -1,6 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"strings"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
@@ -11,7 +15,7 @@ import (
 
 func newValidatorCommand() *cobra.Command {
 	return newParent("validator", "Add, list, place and remove validators",
-		newValidatorAddCommand(), newValidatorListCommand(), newValidatorSetCommand(), newValidatorRemoveCommand())
+		newValidatorAddCommand(), newValidatorListCommand(), newValidatorSetCommand(), newValidatorWaitCommand(), newValidatorRemoveCommand())
 }
 
 func newValidatorAddCommand() *cobra.Command {
@@ -81,6 +85,33 @@ func newValidatorSetCommand() *cobra.Command {
 		return api.Command{SetValidator: &api.SetValidator{Name: v.Name, Region: region}}
 	})
 	cmd.Flags().StringVar(&region, "region", "", "the `name` of its region, or \"\" for none")
+	return cmd
+}
+
+func newValidatorWaitCommand() *cobra.Command {
+	var (
+		a    admin
+		wait time.Duration
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "wait [NAME|REGION]...",
+		Short: "Wait until validators may stop",
+		Long: `Wait until the voters that are current would be a majority without those named, or with no name,
+without any one. Run it before each step of a rolling restart. The exit code is 3 if the time runs out.`,
+		Example: `  weir validator wait v2
+  weir validator wait fra --wait 1h`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if wait <= 0 {
+				return cli.Usagef("--wait must be above zero")
+			}
+			if _, err := a.await(cmd, wait, func(o *cli.Overview) error { return o.CheckSpare(args) }); err != nil {
+				return err
+			}
+			result := api.CommandResult{Message: cmp.Or(strings.Join(args, ", "), "any one validator") + " may stop"}
+			return a.print(cmd, result, result.Message)
+		},
+	})
+	cmd.Flags().DurationVar(&wait, "wait", 10*time.Minute, "how long to wait")
 	return cmd
 }
 

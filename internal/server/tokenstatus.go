@@ -32,6 +32,7 @@ func shorten(s *api.Status) api.Status {
 		Ready: s.Ready, Term: s.Term, Leader: s.Leader, ForkedFrom: s.ForkedFrom,
 		FirstPosition: s.FirstPosition, LastPosition: s.LastPosition, BackedUp: s.BackedUp, ClockAgreed: s.ClockAgreed,
 		Gateways: s.Gateways, Voters: s.Voters, Bound: s.Bound, Flow: s.Flow, Ingress: s.Ingress, Storage: s.Storage, Validators: s.Validators,
+		Regions: s.Regions,
 	}
 	short.Ingress.MostRefused = nil
 	for i := range short.Validators {

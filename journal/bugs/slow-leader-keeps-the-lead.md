@@ -1,6 +1,6 @@
 # A leader whose link slows by degrees keeps the lead
 
-**Found** as a known gap, and shown by a black-box test by a model that had not written the code. It is open.
+**Found** as a known gap, and shown by a black-box test by a model that had not written the code. [One ranking of leaders](../one-ranking-of-leaders.md) fixed it.
 
 **How it shows.** In a rush, the leader's link is narrowed in four steps. The rate falls from 932 writes a second to 224, and stays there, though two voters have good links.
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 )
 
@@ -27,8 +28,8 @@ func TestNoRouteReadsTheBodyOfAGet(t *testing.T) {
 		header := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: weir\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", path, adminToken, 1<<30)
 		c := d.dial(header + strings.Repeat(" ", 2*prefetchBytes))
 		check(t, c.SetReadDeadline(time.Now().Add(headerTimeout/2)))
-		response, err := http.ReadResponse(bufio.NewReader(c), nil) //nolint:bodyclose // a tail's never ends
-		if err != nil || response.StatusCode >= http.StatusInternalServerError {
+		response, err := http.ReadResponse(bufio.NewReader(c), nil)                                         //nolint:bodyclose // a tail's never ends
+		if err != nil || response.StatusCode >= http.StatusInternalServerError != (path == api.PathSpare) { // the fake has no voter to spare
 			t.Errorf("%s: got %v, %v", path, response, err)
 		}
 		c.Close()

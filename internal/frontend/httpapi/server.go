@@ -102,6 +102,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: get, path: api.PathInfo, handle: s.info, bare: true},
 		{method: get, path: api.PathHealth, handle: s.health, probe: true},
 		{method: get, path: api.PathReady, handle: s.ready, probe: true},
+		{method: get, path: api.PathSpare, handle: s.spare(), probe: true},
 		{method: get, path: api.PathMetrics, handle: infallible(scrape), probe: true},
 		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleAdmin},
 		{method: get, path: api.PathGateways, handle: s.gateways, role: api.RoleAdmin},

@@ -51,6 +51,9 @@ func (s sink) validator(v *api.Status) {
 	s.flag("retention_waits_for_backup", "1 while no trim may pass the last backup.", v.Retention.OnlyBackedUp != nil && *v.Retention.OnlyBackedUp)
 	s.flag("clock_agreed", "1 while a majority of the voters agree on the time of day.", v.ClockAgreed)
 	s.gauge("voters", "Votes in the cluster, counting those of validators that are down or rejoining.", float64(v.Voters))
+	for _, region := range v.Regions {
+		s.flag("region_spare", "1 while commits would go on without the region.", region.Spare, "peer_region", region.Name)
+	}
 	s.gauge("gateways", "Registered gateways.", float64(v.Gateways))
 	s.gauge("max_backlog_writes", "The cluster's bound on accepted, uncommitted writes.", float64(v.Bound.MaxBacklog))
 	s.gauge("max_backlog_bytes", "The cluster's bound on accepted, uncommitted bytes.", float64(v.Bound.MaxBacklogBytes))

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/lab/wan"
@@ -16,6 +17,14 @@ type Regions struct {
 	RoundTrips [][]time.Duration
 	// MbitPerSecond, if set, caps all that validators send from one region to another.
 	MbitPerSecond float64
+}
+
+// RegionsInTurn deals the validators out to regions with no distance between them.
+func RegionsInTurn(names ...string) Regions {
+	return Regions{
+		Names: names, Of: func(validator int) int { return validator % len(names) },
+		RoundTrips: slices.Repeat([][]time.Duration{make([]time.Duration, len(names))}, len(names)),
+	}
 }
 
 func (r *Regions) of(validator int) int {

@@ -187,7 +187,7 @@ func TestStatusFollowsTheValidators(t *testing.T) {
 	u := newOperator(t, cluster.Options{})
 	u.prints("taking writes", "status")
 	u.ok("leader", "move", "v2")
-	u.eventually(`"leader":"v2"`, "status", "--json")
+	u.prints(`"leader":"v2"`, "status", "--json")
 
 	spare := ports.Address(freePorts(t))
 	u.ok("validator", "add", "spare", spare, "--replica")

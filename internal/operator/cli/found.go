@@ -11,7 +11,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
@@ -25,27 +24,11 @@ func Found(ctx context.Context, cfg client.Config, settings api.Found, progress 
 	cfg.OnFailure = func(err error) { waiting.Store(err.Error()) }
 	defer Progress(progress, func() string { return "waiting: " + waiting.Load().(string) })()
 
-	poll := func(step func() error) error {
-		var last error
-		for {
-			err := step()
-			if err == nil || !WorthWaitingFor(err) && ctx.Err() == nil {
-				return err
-			}
-			if ctx.Err() == nil || last == nil {
-				last = err
-				waiting.Store(err.Error())
-			}
-			if !pause.For(ctx, pollEvery) {
-				return fmt.Errorf("stopped waiting: %w (%w)", last, context.Cause(ctx))
-			}
-		}
-	}
-	if err := poll(func() error { return sendFound(ctx, cfg, settings) }); err != nil {
+	if err := poll(ctx, &waiting, func() error { return sendFound(ctx, cfg, settings) }); err != nil {
 		return api.Info{}, err
 	}
 	var info api.Info
-	err := poll(func() (err error) {
+	err := poll(ctx, &waiting, func() (err error) {
 		info, err = allReady(ctx, cfg)
 		return err
 	})

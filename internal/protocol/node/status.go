@@ -119,6 +119,8 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 		status.Why = "its disk is slow, or busy catching up"
 	case p.SyncDelay() > hungDisk:
 		status.Why = "its disk is stalled"
+	case m.Name == n.options.Name && n.knownLeader().Name != "" && !n.raft.CaughtUp(): // it has not yet watched the others for long enough to tell
+		status.Why = "it is catching up"
 	case behind || applied.Index < n.peers.Roster().GetIndex():
 		status.Why = "it is catching up"
 	case status.Voter && p.Pulse.MembersUnsaved:

@@ -13,7 +13,10 @@ export function judge(status, reasons) {
 
   const behind = (status.validators ?? []).filter((peer) => !peer.current);
   const { outboxes } = status;
+  const needed = (status.regions ?? []).filter((region) => !region.spare).map((region) => region.name);
   const notes = [
+    needed.length > 0 && `The cluster would NOT survive the loss of ${needed.join(" or ")}`,
+    status.regions && needed.length === 0 && "The cluster would survive the loss of any one region",
     heldBack(outboxes) && `Gateways report ${count(outboxes.waiting)} waiting, ${describeTrend(outboxes)}`,
     heldBack(outboxes) && describeDominant(outboxes),
     status.waiting && `At ${status.validator}: ${status.waiting}`,
@@ -40,6 +43,7 @@ export function judge(status, reasons) {
     const who = behind.length === 1 ? "a validator" : `${behind.length} validators`;
     return verdict("warn", `Within capacity, with ${who} behind`, ...notes);
   }
+  if (needed.length > 0) return verdict("warn", "Within capacity, with a region that cannot be spared", ...notes);
   if (status.waiting) return verdict("warn", `${status.validator} needs attention`, ...notes);
   return verdict("good", "Within capacity", "Every validator is current", ...notes);
 }

@@ -67,7 +67,7 @@ function validatorRows(peer) {
   const measured = (text) => element("td", "number", peer.reachable ? text : UNKNOWN);
 
   const rows = element("tbody", "", element("tr", "",
-    element("td", "", peer.name),
+    element("td", "", peer.region ? `${peer.region}/${peer.name}` : peer.name),
     element("td", `state ${tone}`, state),
     measured(count(peer.lag)),
     measured(millis(peer.sync_delay_ms)),

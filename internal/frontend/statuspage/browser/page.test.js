@@ -175,6 +175,17 @@ test("behind a proxy it never subtracts one validator's counter from another's",
   await sees(page, "#refused-chart", /peak 0$/);
 });
 
+test("it names a region that cannot be spared", async (t) => {
+  const page = await open(t);
+  await editAnswers(page, (status) => {
+    status.regions = [{ name: "ams", spare: true }, { name: "fra", spare: false }];
+    status.validators[0].region = "fra";
+  });
+  await signIn(page);
+  await sees(page, "body", "would NOT survive the loss of fra.");
+  await sees(page, "#validators", "fra/v1");
+});
+
 test("text from the server stays text, and fits", async (t) => {
   const page = await open(t, { viewport: PHONE });
   const text = `<b id="injected">${"x".repeat(64)}</b>`;

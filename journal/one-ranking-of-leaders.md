@@ -1,0 +1,37 @@
+# One ranking of leaders
+
+**The problem.** Five places judged leaders, each from a list of faults. Four of four crashes of the leader elected a far validator, which took writes from 16 to 165 ms for good. A leader with a tenth of a core kept the lead, as did [one whose link slowed by degrees](bugs/slow-leader-keeps-the-lead.md).
+
+## Telling a slow leader
+
+The measure is the round trip of beats on the bulk lanes, from loop to loop, less each link's floor. It rises with a full link and with a busy core alike. But a leader is loaded and its followers' links are idle, so it cannot say alone whether another would do better.
+
+| Option | Verdict |
+| --- | --- |
+| Hand over when the rate falls | Built earlier. It [unseated healthy leaders](bugs/handover-to-a-slow-follower.md). |
+| Let each voter lead, and keep the best | It costs eight handovers in any rush that the cores limit. Not built. |
+| Measure every link's width all the time | That adds traffic between regions when nothing is wrong. Not built. |
+| **Followers load their links once, when the leader's delay is high** | Chosen. They must carry twice what the log gains in that delay, in half of the time. |
+
+The trial also replaces the ballast on pre-votes, and the count that limited how many leaders could be shunned in a row. `TestAHealthyLeaderStaysWhenItsFollowersLinksSlow` had failed on 2 of 24 seeds, and now passes on all (`-script-seeds 24`).
+
+Between regions, the trial allows six round trips for TCP's slow start, so it can pass wrongly. A successor that is as slow as the last leader therefore stays.
+
+## Measured
+
+Rows with real processes are single runs on a shared machine.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The leader's link slows to 4 Mbit/s in steps | 224 of 932 writes a second | 545 of 990 |
+| Its disk hangs, beside syncs of 600 ms | Replaced after 12 s | 4.0 s |
+| The leader or its region is lost, 100 times in the simulation | | A gap of 0.8 s at most |
+
+The second gain comes only from calling a disk stalled at 1.5 times the median and a second, where it took four times.
+
+Over half of that gap is the wait for a silent leader. A follower that has just lost one waits the whole election timeout for the next.
+
+## What went wrong
+
+- **Two moves for one return.** A far leader gave way to a nearer voter just before the preferred region's links counted as steady. A move now waits for a voter that has just come back, and for any weightier move that is pending.
+- **Thin links passed the trial** when all were thin, since a stuck leader's load is tiny. A link must now also carry 64 KiB a second.
