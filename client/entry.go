@@ -42,6 +42,9 @@ type Entry struct {
 	// committed, which may be long before the call returns. It must not block, and
 	// may run on several goroutines at once.
 	OnCommit func(*Entry)
+	// OnRefusal is like OnCommit, for each attempt of Write or TryWrite that is refused.
+	// It does not wait for the other writes of the request.
+	OnRefusal func(*Entry)
 
 	// Result is the last attempt's, with one change: while the entry is InDoubt, a refusal
 	// reads api.Unknown. Even api.Refused speaks only of the attempts that this client

@@ -8,13 +8,14 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client/pace"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // What one call may have in flight.
 const (
 	maxRequestsInFlight = 256
-	maxWritesInFlight   = 8192
-	maxBytesInFlight    = 16 << 20
+	maxWritesInFlight   = 32_768
+	maxBytesInFlight    = 32 << 20
 	// recallEvery spaces out the searches for writes whose own wait is over.
 	recallEvery = 20 * time.Millisecond
 )
@@ -22,7 +23,7 @@ const (
 // outgoing is an entry within one call, which signs it only once.
 type outgoing struct {
 	*Entry
-	signed   *api.Write
+	signed   *signature
 	attempts int
 	// due, if set, ends a wait that holds back this write alone.
 	due time.Time
@@ -157,26 +158,30 @@ func (f *flight) collect(l landing) error {
 
 // attempt makes one request, and gives its results to the entries and the throttle.
 func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error {
-	writes := make([]api.Write, len(group))
-	for i := range group {
-		o := &group[i]
-		if o.signed == nil {
-			o.signed = new(f.gateway.sign(o.Entry))
+	g, heard := f.gateway, make([]bool, len(group))
+	// hear returns the results that are news. A first part states no epoch, so only its refusals count.
+	hear := func(results []api.Result, epoch uint64, last bool) []api.Result {
+		news := make([]api.Result, 0, len(results))
+		for i, result := range results {
+			if o := &group[i]; !heard[i] && (last || result.Outcome == api.Refused) {
+				if heard[i], news = true, append(news, result); result.Reason == Paused { // it never left, and keeps the result of its last attempt
+					continue
+				}
+				if o.take(result, epoch); result.Outcome == api.Refused && o.OnRefusal != nil {
+					o.OnRefusal(o.Entry)
+				}
+			}
 		}
-		writes[i] = *o.signed
+		return news
 	}
-	results, epoch, err := f.gateway.send(ctx, p, f.epoch, nil, writes)
-	for i := range group {
-		if results[i].Reason != Paused { // one that never left keeps the result of its last attempt
-			group[i].take(results[i], epoch)
-		}
-	}
-	if err == nil && ctx.Err() != nil && !allSettled(group) {
+	early := endpoint.WithFirstPart(ctx, func(results []api.Result) { g.throttle.answer(hear(results, 0, false)) })
+	results, epoch, err := g.send(early, g.client.data.Round(ctx, len(group) >= spreadFrom), p, f.epoch, nil, g.signAll(group))
+	if results = hear(results, epoch, true); err == nil && ctx.Err() != nil && !allSettled(group) {
 		// One caller's giving up is no reason to pause the others.
 		clear(results)
 		err = context.Cause(ctx)
 	}
-	f.gateway.throttle.answer(results)
+	g.throttle.answer(results)
 	return err
 }
 

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -124,10 +126,33 @@ func (g *Gateway) conclude(ctx context.Context, entries []*Entry, epoch uint64, 
 	return firstFailure(entries, cmp.Or(g.client.checkEpoch(epoch, 0), cause))
 }
 
-func (g *Gateway) sign(e *Entry) api.Write { return g.key.sign(g.signer, g.client.log, e) }
+// signature is made once, though an ordered request that was given up may overlap the next.
+type signature struct {
+	once  sync.Once
+	write api.Write
+}
+
+// signAll uses a core for each spreadFrom writes.
+func (g *Gateway) signAll(group []outgoing) []api.Write {
+	writes := make([]api.Write, len(group))
+	sign := func(from int) {
+		for i := from; i < min(from+spreadFrom, len(group)); i++ {
+			s, e := group[i].signed, group[i].Entry
+			s.once.Do(func() { s.write = g.key.sign(g.signer, g.client.log, e) })
+			writes[i] = s.write
+		}
+	}
+	var others sync.WaitGroup
+	for from := spreadFrom; from < len(group); from += spreadFrom {
+		others.Go(func() { sign(from) })
+	}
+	sign(0)
+	others.Wait()
+	return writes
+}
 
 // send makes the request that a permit is for.
-func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+func (g *Gateway) send(ctx context.Context, turns iter.Seq[turn], p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
 	if ctx.Err() != nil {
 		g.throttle.land(p, 0, false)
 		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil //nolint:nilerr // the results say it, and the caller reads its own context
@@ -138,7 +163,7 @@ func (g *Gateway) send(ctx context.Context, p permit, call uint64, order *api.Or
 		writes[0].Outbox.TimeUS = 0
 	}
 	began := time.Now()
-	results, epoch, err := g.client.submit(ctx, call, order, writes)
+	results, epoch, err := g.client.submit(ctx, turns, call, order, writes)
 	if results[0].Outcome == api.Committed {
 		g.throttle.committed(time.Since(began), report.Waiting, results[0].Duplicate)
 		if !results[0].Duplicate {
@@ -172,7 +197,7 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 	epoch := g.client.newestEpoch()
 	pending := func(e *Entry) bool { return !e.Committed() || e.Epoch != epoch }
 	repeatAll := !slices.ContainsFunc(entries, pending)
-	fresh := make([]outgoing, 0, len(entries))
+	fresh, signatures := make([]outgoing, 0, len(entries)), make([]signature, len(entries))
 	for _, e := range entries {
 		if !repeatAll && !pending(e) {
 			continue
@@ -188,7 +213,7 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 			e.record(api.Result{Outcome: api.Invalid, Reason: api.Malformed, Field: "id", Message: "a void needs the ID of the write to give up"})
 		default:
 			e.record(api.Result{Outcome: api.Refused, Reason: Paused})
-			fresh = append(fresh, outgoing{Entry: e})
+			fresh = append(fresh, outgoing{Entry: e, signed: &signatures[len(fresh)]})
 		}
 	}
 	return fresh

@@ -223,8 +223,8 @@ func TestALargeOutboxIsNotSentAllAtOnce(t *testing.T) {
 			perRoundTrip[a.at]++
 		}
 		first := validator.attempts[0].at
-		if n, later := perRoundTrip[first], perRoundTrip[first.Add(5*validator.delay)]; n != 256 || later <= n || later > 2*n {
-			t.Errorf("it sent %d writes at first, and %d five round trips later", n, later)
+		if n, later := perRoundTrip[first], perRoundTrip[first.Add(validator.delay)]; n != 256 || later <= n || later > 2*n {
+			t.Errorf("it sent %d writes at first, and %d a round trip later", n, later)
 		}
 	})
 }

@@ -54,12 +54,10 @@ func (t *httpTransport) WriteOrdered(ctx context.Context, order api.Order, write
 }
 
 func (t *httpTransport) submit(ctx context.Context, batch api.Batch) ([]api.Result, uint64, error) {
-	answer := api.BatchResult{Results: make([]api.Result, 0, len(batch.Writes))}
 	if len(batch.Writes) > 0 {
 		ctx = endpoint.WithOutbox(ctx, batch.Writes[0].Outbox)
 	}
-	epoch, err := t.Call(ctx, api.PathWrites, batch, &answer)
-	return answer.Results, epoch, err
+	return t.Endpoint.Write(ctx, batch)
 }
 
 func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (record api.Record, epoch uint64, err error) {

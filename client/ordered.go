@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
 )
@@ -25,74 +23,102 @@ import (
 // should follow may be lost. The gateway's next ordered call does so even if another
 // goroutine has accepted the epoch. An entry that was in the log before keeps its position.
 func (g *Gateway) WriteOrdered(ctx context.Context, entries ...*Entry) error {
-	return g.writeOrdered(ctx, entries, true)
+	return g.StreamOrdered(ctx, entries, nil)
+}
+
+// StreamOrdered is WriteOrdered for a sender that cannot afford a round trip between calls. Whenever
+// it has sent all that it has, it takes more entries from the channel, until all that it has taken have committed.
+func (g *Gateway) StreamOrdered(ctx context.Context, entries []*Entry, more <-chan []*Entry) error {
+	return (&orderedCall{gateway: g, patient: true, more: more}).write(ctx, entries)
 }
 
 // TryWriteOrdered is to WriteOrdered as TryWrite is to Write.
 func (g *Gateway) TryWriteOrdered(ctx context.Context, entries ...*Entry) error {
-	return g.writeOrdered(ctx, entries, false)
+	return (&orderedCall{gateway: g}).write(ctx, entries)
 }
 
-// orderedCall is one call of WriteOrdered or TryWriteOrdered.
+// orderedCall has one goroutine that launches requests, and one that collects their answers in order.
 type orderedCall struct {
 	gateway *Gateway
 	epoch   uint64
 	patient bool
+	more    <-chan []*Entry
 	// blocked means that a proxy has turned down the first waiting entry alone, and that is not to be tried again.
 	blocked bool
 
-	// waiting is the entries from the first that has not committed.
-	waiting    []outgoing
-	signatures []signature
-	// committed counts those of them that have since.
-	committed atomic.Int64
-	requests  sync.WaitGroup
+	// first is the first entry that has not committed, or the end of the last segment.
+	first place
+	// uncommitted counts the requests of the sequence that are not known to have committed.
+	uncommitted atomic.Int32
+	progressed  bool
+	requests    sync.WaitGroup
 }
 
-// signature is made once, though a request that was given up may overlap the next.
-type signature struct {
-	once  sync.Once
-	write api.Write
+// segment is entries that the call was given together.
+type segment struct {
+	entries []*Entry
+	waiting []outgoing // those to send
+	end     func()
+	next    *segment
 }
+
+type place struct {
+	*segment
+	at int
+}
+
+func (p place) rest() []outgoing { return p.waiting[p.at:] }
 
 // orderedRequest has its results once answered is closed.
 type orderedRequest struct {
-	group    []outgoing
-	weight   int
-	answered chan struct{}
-	results  []api.Result
-	err      error // one that ends the call
+	from           place
+	group          []outgoing
+	weight         int
+	left, answered chan struct{}
+	// refusedAt is when a first part came, if one did.
+	refusedAt time.Time
+	results   []api.Result
+	err       error // one that ends the call
 }
 
 var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
 
-func (g *Gateway) writeOrdered(ctx context.Context, entries []*Entry, patient bool) (err error) {
-	epoch := cmp.Or(g.orderEpoch.Load(), g.client.Epoch())
-	call := &orderedCall{gateway: g, epoch: epoch, patient: patient, waiting: g.prepare(entries)}
-	if bad := slices.IndexFunc(entries, (*Entry).invalid); bad >= 0 {
-		ahead := len(slices.DeleteFunc(slices.Clone(entries[:bad]), (*Entry).Committed))
-		refuseAll(call.waiting[ahead:], outOfOrder)
-		call.waiting = call.waiting[:ahead]
-	}
-	defer g.calls.begin(call.waiting)()
-	if patient {
-		err = g.awaitLog(ctx, epoch, call.waiting)
+func (c *orderedCall) write(ctx context.Context, entries []*Entry) (err error) {
+	g := c.gateway
+	c.epoch, c.first.segment = cmp.Or(g.orderEpoch.Load(), g.client.Epoch()), c.newSegment(entries)
+	if c.patient {
+		err = g.awaitLog(ctx, c.epoch, c.first.waiting)
 	} else {
-		err = g.checkLog(ctx, epoch, call.waiting)
+		err = g.checkLog(ctx, c.epoch, c.first.waiting)
 	}
 	if err == nil {
-		call.signatures = make([]signature, len(call.waiting))
-		err = call.run(ctx)
+		err = c.run(ctx)
 	}
-	if !patient {
-		g.hint(call.waiting)
+	if !c.patient {
+		g.hint(c.first.rest())
 	}
-	if err = g.conclude(ctx, entries, call.epoch, err); errors.As(err, new(*EpochError)) {
+	entries = nil
+	for s := c.first.segment; s != nil; s = s.next {
+		entries = append(entries, s.entries...)
+		defer s.end()
+	}
+	if err = g.conclude(ctx, entries, c.epoch, err); errors.As(err, new(*EpochError)) {
 		g.orderEpoch.Store(0) // the caller now knows, and begins again from the first lost write
-	} else if slices.ContainsFunc(entries, (*Entry).Committed) {
-		g.orderEpoch.Store(call.epoch)
+	} else if c.progressed || slices.ContainsFunc(entries, (*Entry).Committed) {
+		g.orderEpoch.Store(c.epoch)
 	}
 	return err
+}
+
+func (c *orderedCall) newSegment(entries []*Entry) *segment {
+	s := &segment{entries: entries, waiting: c.gateway.prepare(entries)}
+	if bad := slices.IndexFunc(entries, (*Entry).invalid); bad >= 0 {
+		ahead := len(slices.DeleteFunc(slices.Clone(entries[:bad]), (*Entry).Committed))
+		refuseAll(s.waiting[ahead:], outOfOrder)
+		s.waiting, c.more = s.waiting[:ahead], nil
+	}
+	s.end = c.gateway.calls.begin(s.waiting)
+	return s
 }
 
 func (e *Entry) invalid() bool { return e.Result.Outcome == api.Invalid }
@@ -105,24 +131,28 @@ func refuseAll(group []outgoing, result api.Result) {
 	}
 }
 
-// run starts a new sequence after each failure.
+// run starts a new sequence after each failure. By then every write before the failure has committed.
 func (c *orderedCall) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.requests.Wait()
 	defer cancel()
-	for len(c.waiting) > 0 {
+	for len(c.first.rest()) > 0 {
 		if err := c.gateway.client.checkEpoch(c.epoch, 0); err != nil {
 			return err
 		}
-		pause.For(ctx, time.Until(c.waiting[0].due))
+		pause.For(ctx, time.Until(c.first.rest()[0].due))
 		err := c.sendUntilFailure(ctx)
-		committed := c.committed.Swap(0)
-		c.waiting, c.signatures = c.waiting[committed:], c.signatures[committed:]
-		if len(c.waiting) == 0 {
-			return err
+		for len(c.first.rest()) == 0 {
+			if c.first.next == nil {
+				return err
+			}
+			c.nextSegment()
 		}
-		if c.waiting[0].invalid() || c.blocked {
-			refuseAll(c.waiting[1:], outOfOrder)
+		if c.first.rest()[0].invalid() || c.blocked {
+			refuseAll(c.first.rest()[1:], outOfOrder)
+			for s := c.first.next; s != nil; s = s.next {
+				refuseAll(s.waiting, outOfOrder)
+			}
 			return err
 		}
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil || !c.patient {
@@ -132,27 +162,42 @@ func (c *orderedCall) run(ctx context.Context) error {
 	return nil
 }
 
+func (c *orderedCall) nextSegment() {
+	c.first.end()
+	c.first = place{segment: c.first.next}
+}
+
 // sendUntilFailure sends the waiting entries until one fails.
 func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	sent := make(chan *orderedRequest, maxRequestsInFlight)
+	c.uncommitted.Store(0)
+	l := &launcher{orderedCall: c, next: c.first, stop: stop, idle: make(chan struct{}, 1)}
 	go func() {
 		defer close(sent)
-		c.launchAll(ctx, sending, sent)
+		for l.awaitEntries(sending) && l.awaitRoom(sending) {
+			p := l.permit(sending)
+			if p.writes == 0 {
+				return
+			}
+			sent <- l.launch(ctx, p)
+		}
 	}()
 
 	behind := api.Result{Outcome: api.Unknown, Reason: NoAnswer}
 	for r := range sent {
 		<-r.answered
 		n := c.collect(ctx, r)
-		c.committed.Add(int64(n))
 		if err = r.err; n < len(r.group) && r.results[n].Outcome != api.Unknown {
 			behind = outOfOrder
 		}
 		c.blocked = len(r.group) == 1 && r.group[0].SkipIfTooLarge && r.results[0].Reason == ProxyLimit
 		if n < len(r.group) || err != nil {
 			break
+		}
+		if c.uncommitted.Add(-1) == 0 {
+			pause.Wake(l.idle)
 		}
 	}
 	// The requests behind a failure share its fate, so nobody waits for their answers.
@@ -164,68 +209,6 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 	return err
 }
 
-// weight is a request's part of maxBytesInFlight, which so bounds the writes as well.
-func weight(group []outgoing) (bytes int) {
-	for _, o := range group {
-		bytes += max(o.size(), maxBytesInFlight/maxWritesInFlight)
-	}
-	return bytes
-}
-
-// launchAll makes requests under ctx for as long as sending lasts.
-func (c *orderedCall) launchAll(ctx, sending context.Context, sent chan<- *orderedRequest) {
-	var (
-		order  api.Order
-		flying []*orderedRequest
-	)
-	for next, bytes := 0, 0; next < len(c.waiting); {
-		for ; bytes >= maxBytesInFlight; flying = flying[1:] {
-			select {
-			case <-flying[0].answered:
-				bytes -= flying[0].weight
-			case <-sending.Done():
-				return
-			}
-		}
-		rest, p := c.gateway.fit(c.waiting[next:]), permit{}
-		if c.patient {
-			p, _ = c.gateway.throttle.wait(sending, rest, true) // it fails only when sending ends
-		} else if sending.Err() == nil {
-			if p = c.gateway.throttle.try(rest); p.writes == 0 {
-				c.gateway.throttle.heldBack(sending)
-			}
-		}
-		n := p.writes
-		if n == 0 {
-			return
-		}
-		// With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
-		if c.committed.Load() == int64(next) {
-			order = api.Order{Sequence: uuid.New(), Epoch: c.epoch}
-		}
-		r := c.launch(ctx, p, order, rest[:n], c.signatures[next:])
-		flying, bytes = append(flying, r), bytes+r.weight
-		next, order.Offset = next+n, order.Offset+uint32(n)
-		sent <- r
-	}
-}
-
-func (c *orderedCall) launch(ctx context.Context, p permit, order api.Order, group []outgoing, signatures []signature) *orderedRequest {
-	g := c.gateway
-	r := &orderedRequest{group: group, weight: weight(group), answered: make(chan struct{})}
-	c.requests.Go(func() {
-		defer close(r.answered)
-		writes := make([]api.Write, len(group))
-		for i := range group {
-			s, e := &signatures[i], group[i].Entry
-			s.once.Do(func() { s.write = g.sign(e) })
-			writes[i] = s.write
-		}
-		r.results, _, r.err = g.send(ctx, p, c.epoch, &order, writes)
-	})
-	return r
-}
-
 // collect gives a request's results to its entries and the throttle, and returns
 // how many have committed.
 func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed int) {
@@ -235,10 +218,16 @@ func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed
 			committed++
 		}
 	}
+	for c.first.segment != r.from.segment {
+		c.nextSegment()
+	}
+	c.first.at, c.progressed = c.first.at+committed, c.progressed || committed > 0
 	// Only the first failure says anything of the cluster, and not if the caller gave up.
 	telling := min(committed+1, len(r.results))
 	if ctx.Err() != nil {
 		telling = committed
+	} else if hint := &r.results[telling-1].RetryAfterMS; !r.refusedAt.IsZero() && *hint > 0 {
+		*hint = max(*hint-time.Since(r.refusedAt).Milliseconds(), 1) // the call has sent nothing since
 	}
 	c.gateway.throttle.answer(r.results[:telling])
 	c.gateway.throttle.skip(len(r.results) - telling)

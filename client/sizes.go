@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// A request stays under the 1 MiB that proxies commonly allow, and is small beside
-	// a validator's credit, which a larger one would overrun in a lump.
-	maxRequestWrites = 64
+	// A request stays under the 1 MiB that proxies commonly allow, and takes a validator only a few milliseconds to verify.
+	maxRequestWrites = 512
 	maxRequestBytes  = 1_000_000
+	// Requests of spreadFrom writes take turns among the near validators, so that no one of them checks all their signatures.
+	spreadFrom = 64
 	// envelopeBytes is the most JSON around one payload.
 	envelopeBytes = 300
 	// proxyLimitLasts is how long a proxy's limit is believed without being met again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"slices"
 
@@ -14,9 +15,8 @@ import (
 // submit gives writes to the first validator that can be reached, as an ordered request unless
 // order is nil. They may commit only in the call's epoch. It always returns one result for each,
 // and the epoch of the answer; the error is an *EpochError.
-func (c *Client) submit(ctx context.Context, call uint64, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
-	// Full requests take turns among the near validators, so that no one of them checks all their signatures.
-	for turn := range c.data.Round(ctx, len(writes) == maxRequestWrites) {
+func (c *Client) submit(ctx context.Context, turns iter.Seq[turn], call uint64, order *api.Order, writes []api.Write) (results []api.Result, epoch uint64, err error) {
+	for turn := range turns {
 		err = c.data.attempt(ctx, turn, func(ctx context.Context, t Transport) (err error) {
 			if len(writes) == 1 && len(writes[0].Payload) >= endpoint.LargeWrite {
 				go c.allowForUpload(ctx, t, wireSize(writes[0].Payload))

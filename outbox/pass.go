@@ -23,6 +23,9 @@ const (
 	// rest. So the next has only fewWrites, and widening times as many after each that succeeds.
 	fewWrites = 64
 	widening  = 8
+	noLimit   = 1 << 24
+	// gather is the least time between batches that are not full, so that a steady flow makes requests of some size.
+	gather = 4 * time.Millisecond
 	// lookForCancellations is how often a call that is held up looks whether it should leave a transfer out.
 	lookForCancellations = 250 * time.Millisecond
 )
@@ -83,6 +86,9 @@ func (p *pass) read(ctx context.Context) error {
 		}
 		select {
 		case batches <- next:
+			if !later(last, after) {
+				pause.For(ctx, gather)
+			}
 		case <-news:
 		case <-retry:
 			return nil
@@ -115,7 +121,7 @@ func (p *pass) claim(t *tx, after rowKey, b *batch) rowKey {
 		}
 		if payload := t.payload(r); payload != nil {
 			c := &claim{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
-			c.OnCommit = func(*client.Entry) { p.note(c.verdict()) }
+			c.OnCommit = func(*client.Entry) { p.note(c.verdict()); c.noted.Store(true) }
 			b.claims, t.Binding.Disowned = append(b.claims, c), false
 		}
 		if after, bytes = r.key, bytes+r.payloadBytes; bytes >= batchBytes {
@@ -128,19 +134,18 @@ func (p *pass) claim(t *tx, after rowKey, b *batch) rowKey {
 func (p *pass) send(ctx context.Context) error {
 	defer close(p.verdicts)
 	for b := range p.batches {
-		for limit := batchWrites; ; {
+		for limit := noLimit; ; {
 			if err := p.awaitVoids(ctx, b); err != nil {
 				return err
 			}
 			if b.claims = slices.DeleteFunc(b.claims, func(c *claim) bool { return c.dropped }); len(b.claims) == 0 {
 				break
 			}
-			some := b.claims[:min(limit, len(b.claims))]
-			err := p.write(ctx, b, some)
-			if limit = min(widening*limit, batchWrites); err != nil {
+			err := p.write(ctx, b, limit)
+			if limit = min(widening*limit, noLimit); err != nil {
 				limit = fewWrites
 			}
-			if err := p.conclude(ctx, some, err); err != nil {
+			if err := p.conclude(ctx, b.claims, err); err != nil {
 				return err
 			}
 		}
@@ -148,11 +153,15 @@ func (p *pass) send(ctx context.Context) error {
 	return nil
 }
 
+func (p *pass) mayAwaitVoids() bool {
+	return !p.cfg.Unordered && p.takesVoids.Load() && p.store.summary().Cancelling > 0
+}
+
 // awaitVoids drops a batch's cancelled transfers, and returns once the rest cannot overtake any that is being
 // cancelled. A copy of that one may still be on its way, and win. A log that takes no voids yet is not waited for.
 func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
 	for ; ctx.Err() == nil; await(ctx, p.voidsChanged) {
-		if p.dropCancelled(b); p.cfg.Unordered || !p.takesVoids.Load() || p.store.summary().Cancelling == 0 {
+		if p.dropCancelled(b); !p.mayAwaitVoids() {
 			return nil
 		}
 		var open []row
@@ -169,22 +178,51 @@ func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
 	return ctx.Err()
 }
 
-// write makes one call. It gives that up if a transfer is cancelled meanwhile, so that an outage ends with the void alone.
-func (p *pass) write(ctx context.Context, b *batch, some []*claim) error {
+// write makes one call, for so many of the batch's transfers. If that is all of them, later batches join it
+// as they come. It gives the call up if a transfer is cancelled meanwhile, so that an outage ends with the void alone.
+func (p *pass) write(ctx context.Context, b *batch, limit int) error {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	ended := make(chan error)
-	go func() { ended <- p.gateway.WriteOrdered(ctx, entriesOf(some)...) }()
-	for {
+	look := time.NewTicker(lookForCancellations)
+	defer look.Stop()
+	first, more, ended := entriesOf(b.claims[:min(limit, len(b.claims))]), make(chan []*client.Entry), make(chan error)
+	go func() { ended <- p.gateway.StreamOrdered(ctx, first, more) }()
+	var (
+		batches <-chan *batch
+		offer   chan<- []*client.Entry
+		joining []*client.Entry
+	)
+	if limit >= len(b.claims) {
+		batches = p.batches
+	}
+	for cancellations := b.cancellations; ; {
 		select {
 		case err := <-ended:
 			return err
-		case <-time.After(lookForCancellations):
+		case next := <-batches:
+			if batches = nil; next == nil {
+				continue
+			}
+			b.join(next)
+			if p.cancellations.Load() == cancellations && next.cancellations == cancellations && !p.mayAwaitVoids() {
+				offer, joining = more, entriesOf(next.claims)
+			}
+		case offer <- joining:
+			batches, offer = p.batches, nil
+		case <-look.C:
 			if p.dropCancelled(b) {
 				giveUp()
 			}
 		}
 	}
+}
+
+// join also forgets the transfers that have committed.
+func (b *batch) join(next *batch) {
+	for len(b.claims) > 0 && b.claims[0].noted.Load() {
+		b.claims[0], b.claims = nil, b.claims[1:]
+	}
+	b.claims, b.through, b.cancellations = append(b.claims, next.claims...), next.through, min(b.cancellations, next.cancellations)
 }
 
 // dropCancelled reports whether it has found any.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,8 @@ type claim struct {
 	row row
 	// dropped means that it needs no further attempt.
 	dropped bool
+	// noted means that its commit is on the way to the store.
+	noted atomic.Bool
 }
 
 func entriesOf(claims []*claim) []*client.Entry {

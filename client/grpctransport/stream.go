@@ -2,79 +2,143 @@ package grpctransport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/network/writepb"
 )
+
+// oldReleaseLasts is how long a validator is taken to lack the stream, as release 0.4.0 does.
+const oldReleaseLasts = time.Minute
+
+var (
+	rawCodec      = grpc.ForceCodecV2(writepb.RawCodec{})
+	errOldRelease = errors.New("the validator does not answer in parts")
+)
+
+func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result, uint64, error) {
+	epoch, _ := strconv.ParseUint(client.EpochOf(ctx), 10, 64) // zero for none
+	return t.write(ctx, writepb.Head{Order: api.Order{Epoch: epoch}}, writes)
+}
+
+func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	return t.write(ctx, writepb.Head{Order: order, Ordered: true}, writes)
+}
+
+func (t *transport) write(ctx context.Context, head writepb.Head, writes []api.Write) ([]api.Result, uint64, error) {
+	if err := t.connect(ctx); err != nil {
+		return nil, 0, err
+	}
+	defer t.uploading()()
+	results, epoch, err := t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, head, writes)
+	if !errors.Is(err, errOldRelease) {
+		return results, epoch, err
+	}
+	method, message, answer := weirpb.Weir_Write_FullMethodName, []byte(nil), writepb.Answer{}
+	if head.Ordered {
+		method = weirpb.Weir_WriteOrdered_FullMethodName
+	}
+	if err := t.conn.Invoke(naming(ctx, client.LogOf(ctx)), method, encode(head, writes), &message, rawCodec); err != nil {
+		return nil, 0, weirpb.APIError(err)
+	}
+	results = make([]api.Result, len(writes))
+	err = errors.Join(answer.Parse(message), answer.Fill(results))
+	return results, answer.Epoch, err
+}
+
+func encode(head writepb.Head, writes []api.Write) *[]byte {
+	size := writepb.MaxWriteBytes
+	for i := range writes {
+		size += len(writes[i].Payload) + writepb.MaxWriteBytes
+	}
+	message := writepb.Messages.Get(size)
+	*message = writepb.AppendHead((*message)[:0], head)
+	for i := range writes {
+		*message = writepb.AppendWrite(*message, &writes[i])
+	}
+	return message
+}
 
 // streamHolder keeps one write stream open, and replaces it once it breaks.
 type streamHolder struct {
-	mu      sync.Mutex
-	current *stream
+	mu       sync.Mutex
+	current  *stream
+	openedAt time.Time
 }
 
 // get takes the log to name, which is the same for all of a client's writes.
 func (h *streamHolder) get(weir weirpb.WeirClient, log string) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.current == nil || h.current.ctx.Err() != nil {
-		h.current = openStream(weir, log)
+	if h.current != nil {
+		if cause := context.Cause(h.current.ctx); cause == nil || errors.Is(cause, errOldRelease) && time.Since(h.openedAt) < oldReleaseLasts {
+			return h.current
+		}
 	}
+	h.current, h.openedAt = openStream(weir, log), time.Now()
 	return h.current
 }
 
 // stream carries the requests of many callers, and matches answers to them by tag.
 type stream struct {
-	ctx  context.Context
-	fail context.CancelCauseFunc
+	ctx context.Context
 	// requests has no buffer: a request waits with its caller, or is on the wire.
-	requests chan *weirpb.WriteRequest
+	requests chan *[]byte
 
 	mu      sync.Mutex
 	lastTag uint64
-	waiting map[uint64]chan *weirpb.WriteResponse
+	waiting map[uint64]chan *writepb.Answer
 }
 
 func openStream(weir weirpb.WeirClient, log string) *stream {
 	ctx, fail := context.WithCancelCause(naming(context.Background(), log))
-	s := &stream{
-		ctx:      ctx,
-		fail:     fail,
-		requests: make(chan *weirpb.WriteRequest),
-		waiting:  map[uint64]chan *weirpb.WriteResponse{},
-	}
+	s := &stream{ctx: ctx, requests: make(chan *[]byte), waiting: map[uint64]chan *writepb.Answer{}}
 	go func() { fail(s.run(weir)) }()
 	return s
 }
 
 // run serves the stream until it breaks.
 func (s *stream) run(weir weirpb.WeirClient) error {
-	wire, err := weir.WriteStream(s.ctx)
+	wire, err := weir.WriteInParts(s.ctx, rawCodec)
 	if err != nil {
 		return err
 	}
 	go s.send(wire)
-	for {
-		answer, err := wire.Recv()
-		if err != nil {
+	for message := []byte(nil); ; {
+		answer := new(writepb.Answer)
+		if err := wire.RecvMsg(&message); status.Code(err) == codes.Unimplemented {
+			return errOldRelease
+		} else if err != nil {
+			return err
+		} else if err := answer.Parse(message); err != nil {
 			return err
 		}
-		if caller := s.forget(answer.GetTag()); caller != nil {
-			caller <- answer
+		s.mu.Lock()
+		select {
+		case s.waiting[answer.Tag] <- answer:
+		default: // its caller has given up
 		}
+		s.mu.Unlock()
 	}
 }
 
-func (s *stream) send(wire weirpb.Weir_WriteStreamClient) {
+func (s *stream) send(wire grpc.ClientStream) {
 	for {
 		select {
 		case request := <-s.requests:
-			if wire.Send(request) != nil {
-				return // Recv reports why
+			if wire.SendMsg(request) != nil {
+				return // RecvMsg reports why
 			}
 		case <-s.ctx.Done():
 			return
@@ -82,40 +146,41 @@ func (s *stream) send(wire weirpb.Weir_WriteStreamClient) {
 	}
 }
 
-func (s *stream) exchange(ctx context.Context, writes []api.Write) (*weirpb.WriteResponse, error) {
-	tag, answered := s.expect()
-	defer s.forget(tag)
-	request := weirpb.FromWrites(tag, writes)
-	request.Epoch, _ = strconv.ParseUint(client.EpochOf(ctx), 10, 64) // zero for none
+func (s *stream) exchange(ctx context.Context, head writepb.Head, writes []api.Write) ([]api.Result, uint64, error) {
+	var parts chan *writepb.Answer
+	head.Tag, parts = s.expect()
+	defer s.forget(head.Tag)
+	request, results := encode(head, writes), make([]api.Result, len(writes))
 	for requests := s.requests; ; {
 		select {
 		case requests <- request:
 			requests = nil
-		case answer := <-answered:
-			return answer, nil
+		case answer := <-parts:
+			if err := endpoint.TakePart(ctx, &answer.Part, results); err != nil || answer.Last {
+				return results, answer.Epoch, err
+			}
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, 0, ctx.Err()
 		case <-s.ctx.Done():
-			// The stream's status speaks of no one request, so it must not read
-			// as a refusal of this one.
-			return nil, fmt.Errorf("the write stream broke: %w", context.Cause(s.ctx))
+			// The stream's status speaks of no one request, so it must not read as a refusal of this one.
+			if len(parts) == 0 {
+				return nil, 0, fmt.Errorf("the write stream broke: %w", context.Cause(s.ctx))
+			}
 		}
 	}
 }
 
-func (s *stream) expect() (tag uint64, answered chan *weirpb.WriteResponse) {
+func (s *stream) expect() (tag uint64, parts chan *writepb.Answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastTag++
-	answered = make(chan *weirpb.WriteResponse, 1)
-	s.waiting[s.lastTag] = answered
-	return s.lastTag, answered
+	parts = make(chan *writepb.Answer, 2)
+	s.waiting[s.lastTag] = parts
+	return s.lastTag, parts
 }
 
-func (s *stream) forget(tag uint64) chan *weirpb.WriteResponse {
+func (s *stream) forget(tag uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	answered := s.waiting[tag]
 	delete(s.waiting, tag)
-	return answered
 }

@@ -161,32 +161,6 @@ func (t *transport) Info(ctx context.Context) (api.Info, error) {
 	return answer.API()
 }
 
-func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result, uint64, error) {
-	if err := t.connect(ctx); err != nil {
-		return nil, 0, err
-	}
-	defer t.uploading()()
-	answer, err := t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, writes)
-	if err != nil {
-		return nil, 0, err
-	}
-	return answer.APIResults(), answer.GetEpoch(), nil
-}
-
-func (t *transport) WriteOrdered(ctx context.Context, order api.Order, writes []api.Write) ([]api.Result, uint64, error) {
-	if err := t.connect(ctx); err != nil {
-		return nil, 0, err
-	}
-	defer t.uploading()()
-	answer, err := t.weir.WriteOrdered(naming(ctx, client.LogOf(ctx)), &weirpb.OrderedWriteRequest{
-		Writes: weirpb.FromWrites(0, writes).GetWrites(), Sequence: order.Sequence[:], Offset: order.Offset, Epoch: order.Epoch,
-	})
-	if err != nil {
-		return nil, 0, weirpb.APIError(err)
-	}
-	return answer.APIResults(), answer.GetEpoch(), nil
-}
-
 func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uint64, error) {
 	if query.Limit < 0 || query.Limit > api.MaxPageRecords {
 		return api.Page{}, 0, api.Errorf(api.Malformed, "a limit is from 0 to %d, not %d", api.MaxPageRecords, query.Limit)

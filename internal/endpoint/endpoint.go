@@ -138,8 +138,8 @@ func (e Endpoint) Call(ctx context.Context, target string, request, answer any) 
 
 // Post is the content of a POST.
 type Post struct {
-	ContentType string
-	Body        []byte
+	ContentType, Accept string
+	Body                []byte
 }
 
 // Open makes one request, a GET if post is nil, and returns the body of a 200.
@@ -208,6 +208,9 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	}
 	if post != nil {
 		request.Header.Set("Content-Type", post.ContentType)
+	}
+	if post != nil && post.Accept != "" {
+		request.Header.Set("Accept", post.Accept)
 	}
 	if log := LogOf(ctx); log != "" {
 		request.Header.Set(api.HeaderLog, log)

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxUnanswered bounds the writes that a stream has taken and not answered.
-	maxUnanswered = 32_768
+	maxUnanswered = 65_536
 	// maxWait is how long a request may wait for a core before it is refused.
 	maxWait = 100 * time.Millisecond
 	// answerPatience is how long a client may leave its answers unread.

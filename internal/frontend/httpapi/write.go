@@ -67,10 +67,20 @@ func (s *Server) writeBatch(ctx *fasthttp.RequestCtx) error {
 		x.release()
 		return err
 	}
+	inParts := wantsParts(&ctx.Request.Header)
+	if inParts && x.batch.HasFirstPart() {
+		answerInTwoParts(ctx, x)
+		return nil
+	}
 	<-x.answered
 	if allTurnedAway(x.batch.Results) {
 		answerResult(ctx, &x.batch.Results[0])
 		x.release()
+		return nil
+	}
+	if inParts {
+		answerBuffer(ctx, encodePart(x.batch, true), x.releaseFunc)
+		ctx.SetContentType(api.TypeParts)
 		return nil
 	}
 	if proxyOf(&ctx.Request.Header).resent {
