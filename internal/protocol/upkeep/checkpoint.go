@@ -17,6 +17,10 @@ const (
 	// A flush of the index covers at least this part of Options.ReplayBytes, so that an idle log makes few runs.
 	leastFlushPart = 128
 
+	// A log that takes fastLogRate bytes a second would have several checkpoints a second, for its
+	// bytes and its trims, and their syncs would keep the worker from the index.
+	fastLogRate, fastLogGap = 32 << 20, 1500 * time.Millisecond
+
 	// One page of gateways would hold a slow disk for longer than the window lasts.
 	// So a step is a small part of what the log took since the last, and is followed
 	// by a rest of so many times its length, while writes arrive.
@@ -66,6 +70,9 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 		return true
 	}
 	if u.options.State.Index() <= c.saved.Checkpoint.Index {
+		return false
+	}
+	if u.indexing.rate.bytes > fastLogRate && now.Sub(c.beganAt) < fastLogGap && !s.ShortOfSpace {
 		return false
 	}
 	// On a busy disk the next is due as the last ends. It would spare a restart nothing, if the index never got a turn.

@@ -6,6 +6,9 @@ import "sync/atomic"
 // since every run stores them all. It keeps them to under one percent.
 const watermarkCost = 384
 
+// fastReplaySeconds is how much of a fast log goes uncut. Its disk reads that back in as long.
+const fastReplaySeconds = 2
+
 // A cut is a table's keys through some position, which a derived run is to hold.
 // Later ones may still be added.
 type cut struct {
@@ -24,6 +27,9 @@ type cuts struct {
 // so that a restart need not read those records.
 func (x *Index) BoundReplay(bytes, limit int) {
 	if x.cuts.uncutBytes.Add(int64(bytes)) < max(int64(limit), watermarkCost*x.cuts.watermarks.Load()) {
+		return
+	}
+	if x.fast() && x.added.Load() < x.view.Load().tiling.end()+fastReplaySeconds*x.plan.Load().Rate {
 		return
 	}
 	x.cuts.uncutBytes.Store(0)

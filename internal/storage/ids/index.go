@@ -27,6 +27,7 @@ const (
 	// DefaultSpan is the number of writes in a span unless Options says otherwise.
 	DefaultSpan = 1 << 20
 	// maxTable is the most writes in a table. One is filling and one is spare, at 20 bytes a write.
+	// A log that fills one in under a second gets tables of a whole span, since every run costs syncs and lookups.
 	maxTable = 1 << 18
 	// maxSpan keeps the positions of the largest merged run within 32 bits.
 	maxSpan = 1 << 22
@@ -200,7 +201,15 @@ func (x *Index) Covered() uint64 { return max(x.added.Load(), x.view.Load().tili
 // Full reports that the caller must stop adding until Work has caught up.
 func (x *Index) Full() bool { return x.full(x.view.Load()) }
 
-func (x *Index) full(v *view) bool { return uint64(v.frozen)*x.tableWrites >= frozenSpans*x.span }
+func (x *Index) full(v *view) bool {
+	var writes uint64
+	for _, t := range v.tables[:v.frozen] {
+		writes += max(t.size(), x.tableWrites)
+	}
+	return writes >= frozenSpans*x.span
+}
+
+func (x *Index) fast() bool { return x.plan.Load().Rate > maxTable }
 
 // Seal asks Work to make primary data through a position.
 func (x *Index) Seal(through uint64) {

@@ -8,8 +8,8 @@ const (
 	mergeClasses = 3
 	// maxMergeRuns bounds a merge of runs that are too small to fill a size class.
 	maxMergeRuns = 32
-	// harmfulRuns is how many runs, short of the last class, make merging due.
-	harmfulRuns = 2048
+	// harmfulRuns is how many runs, short of the last class, make merging due. A million a second make that many in an hour.
+	harmfulRuns = 3600
 	// vainReadBytes is how many bytes of merging are worth one read in vain.
 	vainReadBytes = 32
 	// smallMergeBytes is the size of a merge of tombstones that need not wait for spare time. Nor need one
@@ -69,13 +69,7 @@ func (x *Index) mergeDue(v *view) bool {
 	if v.smallTombstonesWait() {
 		return true
 	}
-	small := 0
-	for _, p := range v.tiling {
-		if 8*p.count() < p.run.largest(x.span) {
-			small++
-		}
-	}
-	return small > harmfulRuns || int64(x.vainReads.Load())*vainReadBytes > v.toMerge.bytes()
+	return v.smallRuns > harmfulRuns || int64(x.vainReads.Load())*vainReadBytes > v.toMerge.bytes()
 }
 
 func (v *view) smallTombstonesWait() bool {

@@ -101,7 +101,7 @@ func (m *model) act() {
 }
 
 func (m *model) replan() {
-	m.learnHorizon(Plan{RunBytes: m.rng.IntN(4) * m.rng.IntN(40*m.options.Span+1), Tombstones: m.rng.IntN(4) > 0, Patient: m.rng.IntN(2) == 0, Hold: m.rng.IntN(3) > 0})
+	m.learnHorizon(Plan{RunBytes: m.rng.IntN(4) * m.rng.IntN(40*m.options.Span+1), Tombstones: m.rng.IntN(4) > 0, Patient: m.rng.IntN(2) == 0, Hold: m.rng.IntN(3) > 0, Rate: m.Covered() % 2 * 2 * maxTable})
 }
 
 func (m *model) peer() *node {

@@ -68,7 +68,7 @@ func benchmarkPeak(b *testing.B, key func(uint64) record.Key, plan Plan) {
 	var check, add, work time.Duration
 	var doubts int
 	runtime.ReadMemStats(&before)
-	plan.Patient, plan.Hold = true, true
+	plan.Patient, plan.Hold, plan.Rate = true, true, 1_000_000
 	for first := uint64(1); first <= uint64(b.N); first += batch {
 		heads := log.at(first)[:batch]
 		for i := range heads {

@@ -32,19 +32,21 @@ func newTable(first, limit uint64) *table {
 	return &table{first: first, limit: limit, last: first - 1, slots: make([]atomic.Uint64, count*3/2+1), marks: make([]mark, count)}
 }
 
+func (t *table) size() uint64 { return uint64(len(t.marks)) }
+
 // nextTable starts a table at a position, and takes the spare one if there is one.
 func (x *Index) nextTable(first uint64) *table {
 	t := x.spare.Swap(nil)
 	if t == nil {
 		return newTable(first, x.endOf(x.tableWrites, first))
 	}
-	t.first, t.limit, t.last = first, x.endOf(x.tableWrites, first), first-1
+	t.first, t.limit, t.last = first, x.endOf(t.size(), first), first-1
 	return t
 }
 
 // wantsSpare reports that the next table is lacking, and needed within half a table.
 func (x *Index) wantsSpare(v *view) bool {
-	return x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+x.tableWrites/2 > v.tables[0].limit
+	return x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+max(v.tables[0].size(), x.tableWrites)/2 > v.tables[0].limit
 }
 
 // prepareTable makes the spare table and touches its memory. In a virtual
@@ -54,7 +56,11 @@ func (x *Index) prepareTable() {
 	if !x.wantsSpare(x.view.Load()) {
 		return
 	}
-	t := newTable(1, x.tableWrites)
+	size := x.tableWrites
+	if x.fast() {
+		size = x.span
+	}
+	t := newTable(1, size)
 	for i := 0; i < len(t.slots); i += slotsPerPage {
 		t.slots[i].Store(0)
 		t.marks[i%len(t.marks)] = 0

@@ -120,6 +120,7 @@ type view struct {
 	broken       piece  // a damaged or wanted piece to rebuild from the log, if run is set
 	toLoad       *group
 	toMerge      tiling
+	smallRuns    int    // short of the last size class
 	toWrite      tiling // held runs
 	toRebuild    piece  // the newest that lacks its entries, if run is set
 	memory       int64  // of the held runs, and of the lean filters
@@ -136,7 +137,11 @@ func (x *Index) update(change func(*view)) {
 	v.sealed, v.intact, v.oldestSealed, v.broken, v.toLoad, v.toMerge = 0, 0, piece{}, piece{}, nil, nil
 	v.toWrite, v.toRebuild, v.memory, v.damaged = nil, piece{}, 0, v.tiling.damaged()
 	var wanted piece
+	v.smallRuns = 0
 	for _, p := range v.tiling {
+		if 8*p.count() < p.run.largest(x.span) {
+			v.smallRuns++
+		}
 		if v.memory += int64(len(p.run.memory)); p.run.lacksEntries() {
 			v.toRebuild = p
 		}
@@ -208,7 +213,7 @@ func (x *Index) install(r *run) {
 func (x *Index) retire(before *view) {
 	t := before.tables[0]
 	replaced := before.frozen > 1 && before.tables[1].last <= before.tiling.end() // at once, by the next one's
-	if !replaced && x.boundary(x.worker.topsAt+1) <= t.last {
+	if !replaced && x.boundary(x.worker.topsAt+1) <= t.last && (!x.fast() || x.worker.topsAt+filteredSpans*x.span <= t.last) {
 		x.worker.topsAt = t.last
 		x.saveTops(t.last, before.untopped)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // saveEveryBytes bounds the log that a new process must read again.
-const saveEveryBytes = 64 << 20
+const saveEveryBytes = 256 << 20
 
 // Fill summarises the whole blocks between two positions that the index lacks. It stops at the end
 // of a part, or once it has read maxBytes, and returns the position from which to go on.
