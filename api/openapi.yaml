@@ -261,6 +261,23 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Info"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "503": {$ref: "#/components/responses/Later"}
+  /members:
+    get:
+      operationId: members
+      summary: The client ports of the validators in reach, for edges
+      security: []
+      responses:
+        "200":
+          description: Each address is host:port.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  log_id: {type: string}
+                  members: {type: array, items: {type: object, properties: {name: {type: string}, http: {type: string}, grpc: {type: string}}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "503": {$ref: "#/components/responses/Later"}
   /healthz:
     get:
       operationId: health

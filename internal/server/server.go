@@ -92,6 +92,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, CoreWait: door.Wait,
 		Marker: marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
+		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC},
 	}
 	if cfg.Lab != nil {
 		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {

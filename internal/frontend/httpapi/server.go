@@ -100,6 +100,7 @@ func New(svc service.Service, o Options) *Server {
 		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead, bare: true},
 		{method: get, path: api.PathOutbox, handle: s.outbox, role: api.RoleRead},
 		{method: get, path: api.PathInfo, handle: s.info, bare: true},
+		{method: get, path: api.PathMembers, handle: s.members, bare: true},
 		{method: get, path: api.PathHealth, handle: s.health, probe: true},
 		{method: get, path: api.PathReady, handle: s.ready, probe: true},
 		{method: get, path: api.PathSpare, handle: s.spare(), probe: true},

@@ -19,6 +19,14 @@ func (s *Server) status(ctx *fasthttp.RequestCtx) error {
 
 func (s *Server) info(ctx *fasthttp.RequestCtx) error { return s.answerJSON(ctx, s.svc.Info()) }
 
+func (s *Server) members(ctx *fasthttp.RequestCtx) error {
+	members, err := s.svc.Members(s.running)
+	if err != nil {
+		return err
+	}
+	return s.answerJSON(ctx, api.Members{LogID: s.svc.Info().LogID, Members: members})
+}
+
 func (s *Server) health(ctx *fasthttp.RequestCtx) error {
 	if !s.svc.Healthy() {
 		return api.Errorf(api.CatchingUp, "this validator is stuck; restart it")

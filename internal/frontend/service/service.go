@@ -21,6 +21,8 @@ type Service interface {
 	ForgetOutbox(ctx context.Context, request api.ForgetOutbox) (api.GatewayOutbox, error)
 	// Outbox returns a gateway's latest reports of the writes that wait with it, whichever validators took them.
 	Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error)
+	// Members lists the client ports of the validators in reach. It fails unless this one is Ready.
+	Members(ctx context.Context) ([]api.Member, error)
 	// Healthy is false while the validator is stuck, and should be restarted.
 	Healthy() bool
 	Ready() bool

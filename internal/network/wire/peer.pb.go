@@ -595,20 +595,21 @@ type Pulse struct {
 	ShortOfSpace    bool   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	MembersUnsaved  bool   `protobuf:"varint,26,opt,name=members_unsaved,json=membersUnsaved,proto3" json:"members_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
 	// For the round trip: its clock, and the receiver's last one plus the time since.
-	ClockMicros   int64    `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
-	EchoMicros    int64    `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
-	UnixMicros    int64    `protobuf:"varint,60,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"` // its time of day, which may be wrong
-	Expired       *Expired `protobuf:"bytes,61,opt,name=expired,proto3" json:"expired,omitempty"`
-	Start         *Start   `protobuf:"bytes,45,opt,name=start,proto3" json:"start,omitempty"` // release 0.4.0 has none
-	Unproved      bool     `protobuf:"varint,46,opt,name=unproved,proto3" json:"unproved,omitempty"`
-	LostData      bool     `protobuf:"varint,47,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`      // it has cut a damaged end off its log, or cannot read that back
-	Admits        *Start   `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
-	LaterStart    *Start   `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
-	Vouch         *Vouch   `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	Epochs        []uint64 `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                     // the base epoch, and each that its log has begun since; none until it has read that
-	Forked        bool     `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                              // the receiver has applied an entry that differs from the sender's
-	TrimDue       uint64   `protobuf:"varint,71,opt,name=trim_due,json=trimDue,proto3" json:"trim_due,omitempty"`             // the position through which a trim waits for the archive to be read again
-	TakesWrites   bool     `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"` // it has a leader, in an epoch that awaits no rejoins
+	ClockMicros   int64        `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	EchoMicros    int64        `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	UnixMicros    int64        `protobuf:"varint,60,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"` // its time of day, which may be wrong
+	Expired       *Expired     `protobuf:"bytes,61,opt,name=expired,proto3" json:"expired,omitempty"`
+	Start         *Start       `protobuf:"bytes,45,opt,name=start,proto3" json:"start,omitempty"` // release 0.4.0 has none
+	Unproved      bool         `protobuf:"varint,46,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	LostData      bool         `protobuf:"varint,47,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`      // it has cut a damaged end off its log, or cannot read that back
+	Admits        *Start       `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
+	LaterStart    *Start       `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
+	Vouch         *Vouch       `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Epochs        []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                     // the base epoch, and each that its log has begun since; none until it has read that
+	Forked        bool         `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                              // the receiver has applied an entry that differs from the sender's
+	TrimDue       uint64       `protobuf:"varint,71,opt,name=trim_due,json=trimDue,proto3" json:"trim_due,omitempty"`             // the position through which a trim waits for the archive to be read again
+	TakesWrites   bool         `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"` // it has a leader, in an epoch that awaits no rejoins
+	ClientPorts   *ClientPorts `protobuf:"bytes,135,opt,name=client_ports,json=clientPorts,proto3" json:"client_ports,omitempty"` // until the receiver says that it trusts the sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +971,13 @@ func (x *Pulse) GetTakesWrites() bool {
 		return x.TakesWrites
 	}
 	return false
+}
+
+func (x *Pulse) GetClientPorts() *ClientPorts {
+	if x != nil {
+		return x.ClientPorts
+	}
+	return nil
 }
 
 // OutdatedRequest is an api.OutdatedRequest.
@@ -2660,6 +2668,59 @@ func (x *CommandAnswer) GetTicket() string {
 	return ""
 }
 
+// ClientPorts is where a validator listens for clients, as its configuration says.
+type ClientPorts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Http          string                 `protobuf:"bytes,1,opt,name=http,proto3" json:"http,omitempty"`
+	Grpc          string                 `protobuf:"bytes,2,opt,name=grpc,proto3" json:"grpc,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientPorts) Reset() {
+	*x = ClientPorts{}
+	mi := &file_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientPorts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientPorts) ProtoMessage() {}
+
+func (x *ClientPorts) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientPorts.ProtoReflect.Descriptor instead.
+func (*ClientPorts) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ClientPorts) GetHttp() string {
+	if x != nil {
+		return x.Http
+	}
+	return ""
+}
+
+func (x *ClientPorts) GetGrpc() string {
+	if x != nil {
+		return x.Grpc
+	}
+	return ""
+}
+
 // Page is a part of a validator's whole table. The answer repeats from and rows.
 type Outboxes_Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2673,7 +2734,7 @@ type Outboxes_Page struct {
 
 func (x *Outboxes_Page) Reset() {
 	*x = Outboxes_Page{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2746,7 @@ func (x *Outboxes_Page) String() string {
 func (*Outboxes_Page) ProtoMessage() {}
 
 func (x *Outboxes_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2846,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
 	"\aballast\x18o \x01(\fR\aballast\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x92\f\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xce\f\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -2840,7 +2901,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06epochs\x18n \x03(\x06R\x06epochs\x12\x16\n" +
 	"\x06forked\x18F \x01(\bR\x06forked\x12\x19\n" +
 	"\btrim_due\x18G \x01(\x04R\atrimDue\x12!\n" +
-	"\ftakes_writes\x18P \x01(\bR\vtakesWritesJ\x04\b\x06\x10\a\"?\n" +
+	"\ftakes_writes\x18P \x01(\bR\vtakesWrites\x12:\n" +
+	"\fclient_ports\x18\x87\x01 \x01(\v2\x16.weir.wire.ClientPortsR\vclientPortsJ\x04\b\x06\x10\a\"?\n" +
 	"\x0fOutdatedRequest\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\"L\n" +
@@ -3009,7 +3071,10 @@ const file_peer_proto_rawDesc = "" +
 	"keyVersion\x12\x18\n" +
 	"\adeletes\x18( \x01(\x04R\adeletes\x12\x18\n" +
 	"\aforgets\x18) \x01(\x04R\aforgets\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\tR\x06ticketB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
+	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"5\n" +
+	"\vClientPorts\x12\x12\n" +
+	"\x04http\x18\x01 \x01(\tR\x04http\x12\x12\n" +
+	"\x04grpc\x18\x02 \x01(\tR\x04grpcB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -3024,7 +3089,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -3053,19 +3118,20 @@ var file_peer_proto_goTypes = []any{
 	(*Fetched)(nil),         // 24: weir.wire.Fetched
 	(*CommandRequest)(nil),  // 25: weir.wire.CommandRequest
 	(*CommandAnswer)(nil),   // 26: weir.wire.CommandAnswer
-	(*Outboxes_Page)(nil),   // 27: weir.wire.Outboxes.Page
-	(*raftpb.Message)(nil),  // 28: raftpb.Message
-	(*Roster)(nil),          // 29: weir.wire.Roster
-	(*Mark)(nil),            // 30: weir.wire.Mark
-	(*Start)(nil),           // 31: weir.wire.Start
-	(*Rights)(nil),          // 32: weir.wire.Rights
-	(*raftpb.Entry)(nil),    // 33: raftpb.Entry
-	(*Checkpoint)(nil),      // 34: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 35: weir.wire.GatewayPage
-	(*Command)(nil),         // 36: weir.wire.Command
+	(*ClientPorts)(nil),     // 27: weir.wire.ClientPorts
+	(*Outboxes_Page)(nil),   // 28: weir.wire.Outboxes.Page
+	(*raftpb.Message)(nil),  // 29: raftpb.Message
+	(*Roster)(nil),          // 30: weir.wire.Roster
+	(*Mark)(nil),            // 31: weir.wire.Mark
+	(*Start)(nil),           // 32: weir.wire.Start
+	(*Rights)(nil),          // 33: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 34: raftpb.Entry
+	(*Checkpoint)(nil),      // 35: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 36: weir.wire.GatewayPage
+	(*Command)(nil),         // 37: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	28, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	29, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
@@ -3082,45 +3148,46 @@ var file_peer_proto_depIdxs = []int32{
 	4,  // 14: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 15: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
 	3,  // 16: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
-	27, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
-	27, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
+	28, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
+	28, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
 	6,  // 19: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	29, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	30, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	30, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	30, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	30, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	30, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	31, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	31, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
+	31, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	31, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
 	9,  // 25: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	31, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	31, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	31, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	32, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	32, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	32, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
 	7,  // 29: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	32, // 30: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	15, // 31: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	14, // 32: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 33: weir.wire.Forward.breaks:type_name -> weir.wire.Break
-	17, // 34: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	15, // 35: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	15, // 36: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	15, // 37: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 38: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	19, // 39: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	33, // 40: weir.wire.Run.entries:type_name -> raftpb.Entry
-	19, // 41: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	28, // 42: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	33, // 43: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 44: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	34, // 45: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	30, // 46: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	30, // 47: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	35, // 48: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	33, // 49: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	36, // 50: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	27, // 30: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
+	33, // 31: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	15, // 32: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	14, // 33: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 34: weir.wire.Forward.breaks:type_name -> weir.wire.Break
+	17, // 35: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	15, // 36: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	15, // 37: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	15, // 38: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 39: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	19, // 40: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	34, // 41: weir.wire.Run.entries:type_name -> raftpb.Entry
+	19, // 42: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	29, // 43: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	34, // 44: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 45: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	35, // 46: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	31, // 47: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	31, // 48: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	36, // 49: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	34, // 50: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	37, // 51: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3135,7 +3202,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

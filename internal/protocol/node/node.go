@@ -57,6 +57,8 @@ type Options struct {
 	Version             string
 	// JoinEpoch, unless zero, is the only base epoch that an empty folder may take up.
 	JoinEpoch uint64
+	// ClientPorts are told to the peers, so that an edge can find every member through any.
+	ClientPorts *wire.ClientPorts
 
 	Disk disk.FS
 	// Lost fails once the folder is known to lack a file, and never waits for the disk. It may be nil.

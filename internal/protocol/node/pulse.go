@@ -56,6 +56,9 @@ func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	default:
 		pulse := n.pulse()
 		pulse.Forked = n.forks.proven[p.Name]
+		if !p.Pulse.GetTrusts() {
+			pulse.ClientPorts = n.options.ClientPorts
+		}
 		if n.running() && p.Pulse != nil {
 			if pulse.LaterStart = n.raft.Voided(p); p.Pulse.Unproved || !n.raft.Established() {
 				pulse.Admits = n.raft.Admission(p.Pulse.RaftId)

@@ -28,6 +28,8 @@ type Peer struct {
 	Pulse     *wire.Pulse
 	RoundTrip time.Duration
 	LinkedAt  time.Time
+	// ClientPorts come with the first pulses of a link.
+	ClientPorts *wire.ClientPorts
 
 	// leastTrip is the shortest round trip on this link.
 	leastTrip time.Duration
@@ -259,6 +261,7 @@ func (t *Table) Ignore(now time.Time, name string, lane wire.Lane) {
 
 func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 	p.Pulse, p.pulseAt = pulse, now
+	p.ClientPorts = cmp.Or(pulse.ClientPorts, p.ClientPorts)
 	t.chooseEpoch()
 	if pulse.EchoMicros > 0 {
 		// The floor is the network's part; the rest is queueing and pauses.

@@ -322,3 +322,6 @@ func (f *Fake) SubmitGroup(requests []service.Request) {
 
 // Registered implements service.Service.
 func (*Fake) Registered(w *api.Write) bool { return api.ValidName(w.Gateway) }
+
+// Members implements service.Service. It knows of none.
+func (f *Fake) Members(context.Context) ([]api.Member, error) { return []api.Member{}, f.failure() }
