@@ -66,7 +66,7 @@ func (r *benchRemote) resolve(flags *pflag.FlagSet) (*bench.Remote, error) {
 	if err != nil {
 		return nil, err
 	}
-	remote.GRPC = profile.GRPC
+	remote.GRPC, remote.CA = profile.GRPC, profile.CA
 	remote.Config, err = r.connection.Config()
 	return remote, err
 }

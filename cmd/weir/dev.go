@@ -13,6 +13,7 @@ import (
 
 func newDevCommand() *cobra.Command {
 	options := cluster.Options{GRPC: true, TrustOwnDisk: true}
+	var withEdge bool
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine",
@@ -29,12 +30,13 @@ on Ctrl-C. Run again with the same folder, it resumes with the same data.`,
 			if err := options.Check(); err != nil {
 				return cli.Usage(err)
 			}
-			return dev.Run(cmd.Context(), options, cmd.OutOrStdout())
+			return dev.Run(cmd.Context(), options, withEdge, cmd.OutOrStdout())
 		},
 	}
 	flags := cmd.Flags()
 	flags.IntVarP(&options.Validators, "validators", "n", 9, "how many validators to run")
 	flags.StringVar(&options.Dir, "dir", layout.DevDir, "`folder` for the data, the logs and the profile")
 	flags.IntVar(&options.HTTPPort, "port", layout.DefaultPort, "the first HTTP port; gRPC starts 100 above it and peers 200 above; 0 picks free ports")
+	flags.BoolVar(&withEdge, "edge", false, "also run an edge, on the ports just below the first validator's")
 	return cmd
 }

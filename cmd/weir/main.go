@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newInitCommand(),
 		newServeCommand(),
+		newEdgeCommand(),
 		newCertsCommand(),
 		newFoundCommand(),
 	)

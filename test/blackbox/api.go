@@ -69,6 +69,7 @@ func (s status) currentVoters() map[string]bool {
 type client struct {
 	endpoints []string // the validators
 	proxies   []string // numbered after them
+	edges     []string // and after those
 	token     string
 	log       string // if set, every request names it
 	epoch     string // likewise
@@ -99,7 +100,10 @@ func (c client) url(node int) string {
 	if node < len(c.endpoints) {
 		return c.endpoints[node]
 	}
-	return c.proxies[node-len(c.endpoints)]
+	if node -= len(c.endpoints); node < len(c.proxies) {
+		return c.proxies[node]
+	}
+	return c.edges[node-len(c.proxies)]
 }
 
 func (c client) naming(log uuid) client {

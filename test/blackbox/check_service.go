@@ -71,9 +71,16 @@ func checkReplays(f *facts, v *verdict) {
 // checkProxies takes the last second of each fault. While a majority works, each proxy must get new writes
 // committed, and keep nine in ten from the validators that are out. On full disks it must pass on the refusal.
 func checkProxies(f *facts, v *verdict) {
+	var names []string
+	for _, kind := range proxyKinds[:f.Header.Proxies] {
+		names = append(names, kind.command[0])
+	}
+	if f.Header.Edges > 0 { // the other has faults of its own
+		names = append(names, "the first edge")
+	}
 	for _, fault := range f.Faults {
 		late := span{fault.End - lastPart, fault.End}
-		for proxy := range f.Header.Proxies {
+		for proxy, name := range names {
 			var sent, failed, served, noSpace int
 			for _, t := range f.tries {
 				if t.req.Node != len(f.Header.Endpoints)+proxy || !late.holds(t.req.End) {
@@ -91,7 +98,7 @@ func checkProxies(f *facts, v *verdict) {
 			}
 			describe := func() string {
 				return fmt.Sprintf("%s in the %v before %s, during %q: of %d, %d committed, %d met a validator that was out and %d got no_space",
-					proxyKinds[proxy].command[0], lastPart, clock(fault.End), fault.Name, sent, served, failed, noSpace)
+					name, lastPart, clock(fault.End), fault.Name, sent, served, failed, noSpace)
 			}
 			if fault.Full != nil {
 				v.expect(noSpace > 0, describe)

@@ -131,6 +131,7 @@ func (in injector) play(ctx context.Context, r recipe, current int) error {
 	}) {
 		return errors.Join(fmt.Errorf("before the fault %q no leader was ready with %d current voters, although no fault was in force", r.name, current), ctx.Err())
 	}
+	in.judgingShares.Store(r.name == noFault)
 	f := fault{Name: r.name, Nodes: in.choose(r.victims, leader.Node)}
 	spared := leader.Status.currentVoters()
 	for _, node := range f.Nodes {

@@ -46,6 +46,7 @@ type header struct {
 	Endpoints []string `json:"endpoints"`
 	Initial   status   `json:"initial"`
 	Proxies   int      `json:"proxies,omitempty"`
+	Edges     int      `json:"edges,omitempty"`
 }
 
 type stage string
@@ -71,7 +72,7 @@ type span struct {
 func (s span) length() time.Duration { return s.End - s.Start }
 func (s span) holds(at instant) bool { return s.Start <= at && at < s.End }
 
-// call is one HTTP exchange with the endpoint whose index is Node. Proxies are numbered after the validators.
+// call is one HTTP exchange with the endpoint whose index is Node. Proxies are numbered after the validators, and edges last.
 // HTTP is 0 if no answer came.
 type call struct {
 	span

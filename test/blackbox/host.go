@@ -71,6 +71,8 @@ type host struct {
 	out       *historyWriter
 	lives     []*life // one for each validator
 	ports     ports.Set
+	// judgingShares is set while the overload goes on with no fault.
+	judgingShares atomic.Bool
 }
 
 // newHost makes the folder, which must not exist, and begins a history in it.

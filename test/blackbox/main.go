@@ -17,7 +17,7 @@ import (
 )
 
 const usage = `usage:
-  blackbox run [-quick] [-busy] -weir PROGRAM -dir FOLDER SEED...
+  blackbox run [-quick] [-edges] [-busy] -weir PROGRAM -dir FOLDER SEED...
                                                             start a cluster for each seed, break it, record and check
   blackbox drill -weir PROGRAM -dir FOLDER SEED...          the same for outboxes, backups, a restore, a recovery and a removal
   blackbox record -endpoints URL,... -out FILE              record a running cluster; needs an admin token in $WEIR_TOKEN
@@ -62,6 +62,7 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	weir := flags.String("weir", "weir", "the `program` to check")
 	dir := flags.String("dir", "", "a `folder` for each seed's history, data and validators' output")
 	quick := flags.Bool("quick", false, "three validators and about half the faults, in about a minute")
+	edges := flags.Bool("edges", false, "with -quick, run the two edges too")
 	busy := flags.Bool("busy", false, "the host may be slow, so print the promises of rates, shares and waits, but do not fail by them")
 	if err := flags.Parse(args); err != nil || *dir == "" || flags.NArg() == 0 {
 		return 0, errors.New(usage)
@@ -70,7 +71,7 @@ func runCommand(ctx context.Context, args []string) (int, error) {
 	if *quick {
 		p = quickPlan
 	}
-	p.busyHost = *busy
+	p.busyHost, p.edges = *busy, p.edges || *edges
 	var files []string
 	var byAge bool
 	if err := eachSeed(*dir, flags.Args(), func(dir string, seed uint64) error {
@@ -142,6 +143,15 @@ func runSeed(ctx context.Context, weir, dir string, p plan, seed uint64) (file s
 	play := script{
 		faults:  func(ctx context.Context) error { return injector{host: h, busyHost: p.busyHost}.inject(ctx, p, seed) },
 		drained: func() error { return h.speedUp(h.everyone()) },
+	}
+	if p.edges {
+		edges, failure := h.startEdges(ctx)
+		defer func() { err = errors.Join(err, closeEdges(edges)) }()
+		if failure != nil {
+			return "", failure
+		}
+		others := play.faults
+		play.faults = func(ctx context.Context) error { return edges[1].troubleDuring(ctx, others) }
 	}
 	if p.outboxes {
 		play.outboxes = h

@@ -8,8 +8,8 @@ type plan struct {
 	// closing names faults that are played after the shuffled ones, each once every validator is current.
 	closing []string
 	// deploy is the folder of the proxies' files. With none, no proxy is started.
-	deploy   string
-	outboxes bool
+	deploy          string
+	outboxes, edges bool
 	// busyHost keeps the timed promises from failing the run.
 	busyHost bool
 }
@@ -22,7 +22,7 @@ var timed = []string{
 }
 
 var (
-	fullPlan = plan{validators: 9, deploy: "deploy", outboxes: true, closing: []string{believedClocks, noFault}}
+	fullPlan = plan{validators: 9, deploy: "deploy", outboxes: true, edges: true, closing: []string{believedClocks, noFault}}
 	// quickPlan takes about a minute on two cores.
 	quickPlan = plan{
 		validators: 3,

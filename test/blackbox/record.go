@@ -131,7 +131,7 @@ func (r *recorder) register(l load) error {
 	if err != nil {
 		return err
 	}
-	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status, len(r.api.proxies)}})
+	r.out.add(history{Header: &header{historyVersion, r.api.endpoints, leader.Status, len(r.api.proxies), len(r.api.edges)}})
 	r.log, r.epoch = log, leader.Status.Epoch
 	r.gateways, r.orderly = newGateways(log, l), newOrderlyGateways(log)
 	var signers []signer
@@ -151,10 +151,13 @@ func (c client) addGateways(node int, signers ...signer) error {
 
 func (r *recorder) anyNode() int { return rand.IntN(len(r.api.endpoints)) }
 
-// anyRoute is a proxy one time in three, if there are any.
+// anyRoute is a proxy one time in three, and otherwise an edge one time in four, if there are any.
 func (r *recorder) anyRoute() int {
 	if len(r.api.proxies) > 0 && rand.IntN(3) == 0 {
 		return len(r.api.endpoints) + rand.IntN(len(r.api.proxies))
+	}
+	if len(r.api.edges) > 0 && rand.IntN(4) == 0 {
+		return len(r.api.endpoints) + len(r.api.proxies) + rand.IntN(len(r.api.edges))
 	}
 	return r.anyNode()
 }

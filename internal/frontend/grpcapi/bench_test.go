@@ -61,7 +61,7 @@ func BenchmarkParse1000(b *testing.B) {
 		for b.Loop() {
 			survey, err := writepb.SurveyRequest(message)
 			check(b, err)
-			(&request{&message, survey}).parse().Release()
+			(&request{&message, survey}).parse(nil).Release()
 		}
 	})
 	b.Run("generated", func(b *testing.B) {

@@ -25,7 +25,7 @@ func (h health) state(service string) healthpb.HealthCheckResponse_ServingStatus
 	switch {
 	case service != "" && service != weirpb.Weir_ServiceDesc.ServiceName:
 		return healthpb.HealthCheckResponse_SERVICE_UNKNOWN
-	case h.server.running.Err() == nil && h.server.svc.Healthy() && (service == "" || h.server.svc.Ready()):
+	case h.server.running.Err() == nil && h.server.target.Healthy() && (service == "" || h.server.target.Ready()):
 		return healthpb.HealthCheckResponse_SERVING
 	}
 	return healthpb.HealthCheckResponse_NOT_SERVING

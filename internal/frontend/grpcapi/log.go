@@ -16,13 +16,13 @@ func namedLog(ctx context.Context) []byte {
 
 // checkLog is repeated for each request of a stream, since a validator may get
 // its log after the stream has opened.
-func (c *call) checkLog(writes bool) *api.Error { return service.CheckLog(c.svc, c.log, writes) }
+func (c *call) checkLog(writes bool) *api.Error { return service.CheckLog(c.target, c.log, writes) }
 
 func (c *call) checkWrites(r request) *api.Error {
 	if cause := c.checkLog(true); cause != nil {
 		return cause
 	}
-	return service.CheckEpoch(c.svc, r.Epoch)
+	return c.target.CheckEpoch(r.Epoch)
 }
 
 // epoch is zero for a caller that means another log, to whom it would look like a recovery.
@@ -30,5 +30,5 @@ func (c *call) epoch() uint64 {
 	if c.checkLog(false) != nil {
 		return 0
 	}
-	return c.svc.Info().Epoch
+	return c.target.Info().Epoch
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/frontend/submit"
 )
 
 const (
@@ -52,7 +53,10 @@ type Options struct {
 
 // Server is the gRPC front end.
 type Server struct {
-	svc service.Service
+	target submit.Target
+	// A validator has svc, and an edge has validators in its place.
+	svc        service.Service
+	validators Validators
 	Options
 	grpc        *grpc.Server
 	reflections *semaphore.Weighted
@@ -64,7 +68,16 @@ type Server struct {
 
 // New returns a Server for svc.
 func New(svc service.Service, o Options) *Server {
-	s := &Server{svc: svc, Options: o, reflections: semaphore.NewWeighted(maxReflections)}
+	return newServer(&Server{target: submit.ToValidator(svc), svc: svc, Options: o})
+}
+
+// NewEdge returns a Server that passes calls on.
+func NewEdge(writes submit.Forwarder, validators Validators, o Options) *Server {
+	return newServer(&Server{target: submit.ToEdge(writes), validators: validators, Options: o})
+}
+
+func newServer(s *Server) *Server {
+	s.reflections = semaphore.NewWeighted(maxReflections)
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(newCodec()),
@@ -88,18 +101,18 @@ func New(svc service.Service, o Options) *Server {
 		ServiceName: weirpb.Weir_ServiceDesc.ServiceName,
 		Metadata:    weirpb.Weir_ServiceDesc.Metadata,
 		Streams: []grpc.StreamDesc{
-			{StreamName: "Info", Handler: s.handler((*call).info)},
+			{StreamName: "Info", Handler: s.reading((*call).info)},
 			{StreamName: "Write", Handler: s.handler((*call).write), ClientStreams: true},
 			{StreamName: "WriteStream", Handler: s.handler((*call).writeStream), ClientStreams: true, ServerStreams: true},
 			{StreamName: "WriteInParts", Handler: s.handler((*call).writeInParts), ClientStreams: true, ServerStreams: true},
 			{StreamName: "WriteOrdered", Handler: s.handler((*call).writeOrdered), ClientStreams: true},
-			{StreamName: "Read", Handler: s.handler((*call).read)},
-			{StreamName: "Lookup", Handler: s.handler((*call).lookup)},
-			{StreamName: "LookupOwn", Handler: s.handler((*call).lookupOwn)},
-			{StreamName: "CheckIn", Handler: s.handler((*call).checkIn)},
-			{StreamName: "Tail", Handler: s.handler((*call).tail), ServerStreams: true},
-			{StreamName: "ReadFiltered", Handler: s.handler((*call).read)},
-			{StreamName: "TailFiltered", Handler: s.handler((*call).tail), ServerStreams: true},
+			{StreamName: "Read", Handler: s.reading((*call).read)},
+			{StreamName: "Lookup", Handler: s.reading((*call).lookup)},
+			{StreamName: "LookupOwn", Handler: s.reading((*call).lookupOwn)},
+			{StreamName: "CheckIn", Handler: s.reading((*call).checkIn)},
+			{StreamName: "Tail", Handler: s.reading((*call).tail), ServerStreams: true},
+			{StreamName: "ReadFiltered", Handler: s.reading((*call).read)},
+			{StreamName: "TailFiltered", Handler: s.reading((*call).tail), ServerStreams: true},
 		},
 	}, nil)
 	grpc_health_v1.RegisterHealthServer(s.grpc, health{server: s})

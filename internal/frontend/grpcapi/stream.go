@@ -49,6 +49,7 @@ type writeStream struct {
 	// waiting and ready hold at most maxUnanswered jobs between them.
 	waiting       jobQueue
 	ready         jobQueue
+	firstParts    []*[]byte // of an edge's unanswered jobs
 	waitingWrites int
 	workers       int
 	starting      int // workers that have yet to run
@@ -148,13 +149,8 @@ func (w *writeStream) work() {
 		if !first && time.Since(j.arrived) > maxWait {
 			j.refusal = errBusy
 			j.finishFunc()
-		} else {
-			j.batch = j.parse()
-			j.batch.SetEpoch(w.svc, j.Epoch)
-			j.batch.Submit(w.svc, &w.Metrics.Acks, j.finishFunc)
-			if err := w.answerFirst(&j.request, j.batch); err != nil {
-				w.close(err)
-			}
+		} else if err := w.submit(j); err != nil {
+			w.close(err)
 		}
 		size := cap(*j.message)
 		limits.PutBuffer(j.message)
@@ -166,6 +162,26 @@ func (w *writeStream) work() {
 	if w.workers--; w.workers > 0 {
 		w.lease.Shrink(workerBytes)
 	}
+}
+
+func (w *writeStream) submit(j *job) error {
+	j.batch = j.parse(w.link.Conn)
+	if w.validators != nil && w.inParts {
+		j.batch.OnFirstPart = func() { w.queueFirstPart(j) }
+	}
+	j.batch.SetEpoch(w.target, j.Epoch)
+	if j.batch.Submit(w.target, &w.Metrics.Acks, j.finishFunc); w.validators != nil {
+		return nil
+	}
+	return w.answerFirst(&j.request, j.batch)
+}
+
+func (w *writeStream) queueFirstPart(j *job) {
+	part := firstPart(&j.request, j.batch)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.firstParts = append(w.firstParts, part)
+	pause.Wake(w.wake)
 }
 
 // advance is called twice for a job, in either order: when its worker has let go
@@ -183,9 +199,14 @@ func (w *writeStream) answerAll() error {
 	for {
 		<-w.wake
 		w.mu.Lock()
-		ready := w.ready
-		w.ready = jobQueue{}
+		ready, firstParts := w.ready, w.firstParts
+		w.ready, w.firstParts = jobQueue{}, nil
 		w.mu.Unlock()
+		for _, part := range firstParts {
+			if err := w.send(part); err != nil {
+				w.close(err)
+			}
+		}
 
 		answered, freed := 0, 0
 		for j := ready.pop(); j != nil; j = ready.pop() {

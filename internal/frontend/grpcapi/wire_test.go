@@ -33,7 +33,7 @@ func FuzzParseRequest(f *testing.F) {
 		} else if err != nil || survey.Writes > api.MaxRequestWrites {
 			return
 		}
-		tag, epoch, batch := survey.Tag, survey.Epoch, (&request{&message, survey}).parse()
+		tag, epoch, batch := survey.Tag, survey.Epoch, (&request{&message, survey}).parse(nil)
 		defer batch.Release()
 		if !valid {
 			return // one bad write spoils the message for the generated code only

@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"errors"
 	"io"
+	"net"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -38,8 +39,9 @@ func (c *call) receiveWrites(raw *rawMessage) (request, error) {
 }
 
 // parse returns a batch whose writes point into the message.
-func (r *request) parse() *submit.Batch {
+func (r *request) parse(from net.Conn) *submit.Batch {
 	batch, rest := submit.New(r.Writes), *r.message
+	batch.From, _ = from.(*limits.Conn)
 	for range r.Writes {
 		var write []byte
 		write, rest = writepb.NextWrite(rest)
@@ -78,9 +80,13 @@ func (c *call) answerFirst(r *request, batch *submit.Batch) error {
 	if !c.inParts || !batch.HasFirstPart() {
 		return nil
 	}
+	return c.send(firstPart(r, batch))
+}
+
+func firstPart(r *request, batch *submit.Batch) *[]byte {
 	answer := startAnswer(r, batch.Epoch)
 	*answer = batch.AppendFirstPart(*answer, writepb.AppendRun)
-	return c.send(answer)
+	return answer
 }
 
 // answer sends whatever answerFirst has not, and releases the batch.
@@ -123,9 +129,9 @@ func (c *call) writeOnce(ordered bool) error {
 		return c.refuse(&r, limits.ErrBytes)
 	}
 
-	batch, answered := r.parse(), make(chan struct{})
-	batch.SetEpoch(c.svc, r.Epoch)
-	batch.Submit(c.svc, &c.Metrics.Acks, func() { close(answered) })
+	batch, answered := r.parse(c.link.Conn), make(chan struct{})
+	batch.SetEpoch(c.target, r.Epoch)
+	batch.Submit(c.target, &c.Metrics.Acks, func() { close(answered) })
 	limits.PutBuffer(r.message)
 	lease.Shrink(size)
 	<-answered

@@ -84,7 +84,7 @@ func (d *desk) submitGroup(clients []*client) {
 			c.stage, c.unread = leaving, bytes.Clone(text)
 		}
 	}
-	d.group.Submit(d.server.svc)
+	d.group.Submit(d.server.target)
 }
 
 // receive reads all that has arrived. Its error is nil only if there may be more.
@@ -109,18 +109,18 @@ func (d *desk) take(c *client, text []byte) bool {
 		return false
 	}
 	named, cause := service.ParseEpoch(h.Peek(api.HeaderEpoch), nil)
-	if cause != nil || service.CheckEpoch(s.svc, named) != nil {
+	if cause != nil || s.target.CheckEpoch(named) != nil {
 		return false
 	}
 	body, batch := text[len(text)-h.ContentLength():], submit.New(1)
 	decoded := d.decoded[len(d.decoded):]
-	if d.parser.run((*parser).single, body, decoded, batch) != nil || !s.svc.Registered(&batch.Writes[0]) || attachReport(h, batch.Writes) != "" {
+	if d.parser.run((*parser).single, body, decoded, batch) != nil || !s.target.Registered(&batch.Writes[0]) || attachReport(h, batch.Writes) != "" {
 		batch.Release()
 		return false
 	}
 	d.decoded = d.decoded[:len(d.decoded)+decodedBytes(len(body))]
-	batch.SetEpoch(s.svc, named)
-	c.batch, c.proxy = batch, proxyOf(h)
+	batch.SetEpoch(s.target, named)
+	c.batch, c.proxy, batch.From = batch, proxyOf(h), c.Conn
 	if c.abandoned {
 		batch.Results[0] = submit.Failure(errAbandoned)
 		c.onResult()

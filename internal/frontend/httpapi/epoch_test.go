@@ -36,7 +36,7 @@ func TestAnAnswerStatesTheEpochOfItsRecords(t *testing.T) {
 	for _, path := range []string{api.PathRecords, api.PathTail} {
 		d := open(t, config.Limits{})
 		d.fake.Commit(servicetest.Writes(3, 5))
-		d.svc = &joiner{Fake: d.fake}
+		d.serveFrom(&joiner{Fake: d.fake})
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, d.url+path+"?min_position=1", nil)
 		check(t, err)
 		request.Header.Set("Authorization", "Bearer "+readToken)
@@ -51,7 +51,7 @@ func TestAnAnswerStatesTheEpochOfItsRecords(t *testing.T) {
 
 func TestAValidatorWithNoLogTakesNoWriteThatNamesAnEpoch(t *testing.T) {
 	d := open(t, config.Limits{})
-	d.svc = &joiner{Fake: d.fake}
+	d.serveFrom(&joiner{Fake: d.fake})
 	answer := readAnswer(t, d.dial(rawWrite(goodWrite, api.HeaderEpoch+": 1\r\n")))
 	if got := decode[api.Result](t, answer.body); got.Outcome != api.Refused || got.Reason != api.CatchingUp {
 		t.Errorf("it answered %+v, though it could join any epoch before the write is accepted", got)

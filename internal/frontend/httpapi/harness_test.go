@@ -23,7 +23,9 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/frontend/submit"
 )
 
 const (
@@ -91,6 +93,11 @@ func openWith(t testing.TB, l config.Limits, secure *tls.Config) *door {
 		servicetest.CheckReturned(t, budget)
 	})
 	return d
+}
+
+func (s *Server) serveFrom(svc service.Service) *Server {
+	s.svc, s.target = svc, submit.ToValidator(svc)
+	return s
 }
 
 func check(t testing.TB, err error) {

@@ -27,7 +27,7 @@ func (o otherLog) Admin(context.Context, *api.Command, service.Caller) (api.Comm
 
 func TestACommandReachesOnlyItsOwnLogWhenTheEndpointsAreEvenlySplit(t *testing.T) {
 	own, other := open(t, config.Limits{}), open(t, config.Limits{})
-	other.svc = otherLog{other.fake, t}
+	other.serveFrom(otherLog{other.fake, t})
 	command := func(endpoints ...string) error {
 		c, err := weir.New(weir.Config{LogID: own.fake.Info().LogID, Endpoints: endpoints, Token: adminToken})
 		check(t, err)

@@ -23,6 +23,9 @@ const (
 // so they need no token. They are built into the binary: one that cannot be
 // read is a bug.
 func (s *Server) routePage() {
+	if s.Page == nil {
+		return
+	}
 	add := func(path string, handle fasthttp.RequestHandler) {
 		s.routes[path] = &route{method: http.MethodGet, path: path, handle: infallible(handle)}
 	}

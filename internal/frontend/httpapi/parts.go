@@ -19,6 +19,18 @@ func wantsParts(h *fasthttp.RequestHeader) bool {
 	return bytes.Contains(h.Peek(fasthttp.HeaderAccept), []byte(api.TypeParts)) && !proxyOf(h).resent
 }
 
+// hasFirstPart waits, on an edge, until a validator has said something.
+func (x *exchange) hasFirstPart() bool {
+	if x.batch.OnFirstPart != nil {
+		select {
+		case <-x.firstPart:
+		case <-x.answered:
+			x.signal()
+		}
+	}
+	return x.batch.HasFirstPart()
+}
+
 // encodePart returns one line in a pooled buffer.
 func encodePart(batch *submit.Batch, last bool) *[]byte {
 	line := limits.GetBuffer(resultBytes * len(batch.Results))

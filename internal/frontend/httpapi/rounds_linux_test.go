@@ -346,7 +346,7 @@ func TestRoundsThatFallBehindSaySoAndYield(t *testing.T) {
 
 // A round whose stale requests were dropped may have any size, and one core may get nearly two groups.
 func TestARoundOfAnySizeHasRoomForItsRequests(t *testing.T) {
-	r := &rounds{server: &Server{svc: servicetest.New()}, cores: 3}
+	r := &rounds{server: new(Server).serveFrom(servicetest.New()), cores: 3}
 	for size := range r.cores*groupSize + 1 {
 		clients := make([]*client, size)
 		for i := range clients {

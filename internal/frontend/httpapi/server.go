@@ -25,6 +25,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/sockets"
+	"github.com/weirlog/weir/internal/frontend/submit"
 )
 
 const (
@@ -54,7 +55,10 @@ type Options struct {
 
 // Server is the HTTP front end.
 type Server struct {
-	svc service.Service
+	target submit.Target
+	// A validator has svc, and an edge has validators in its place.
+	svc        service.Service
+	validators http.RoundTripper
 	Options
 	http   fasthttp.Server
 	routes map[string]*route
@@ -84,7 +88,25 @@ type route struct {
 
 // New returns a Server for svc, which the caller must shut down.
 func New(svc service.Service, o Options) *Server {
-	s := &Server{svc: svc, Options: o, routes: map[string]*route{}}
+	s := newServer(submit.ToValidator(svc), o)
+	s.svc = svc
+	s.routePage()
+	return s
+}
+
+// NewEdge returns a Server that passes requests on. Its metrics need no token, so they are for a private port.
+func NewEdge(writes submit.Forwarder, validators http.RoundTripper, withMetrics bool, o Options) *Server {
+	s := newServer(submit.ToEdge(writes), o)
+	if s.validators = validators; !withMetrics {
+		delete(s.routes, api.PathMetrics)
+	}
+	s.relayAllButWrites()
+	s.routePage()
+	return s
+}
+
+func newServer(target submit.Target, o Options) *Server {
+	s := &Server{target: target, Options: o, routes: map[string]*route{}}
 	s.running, s.stop = context.WithCancel(context.Background())
 
 	const get, post = http.MethodGet, http.MethodPost
@@ -116,9 +138,6 @@ func New(svc service.Service, o Options) *Server {
 	}
 	s.prefixed = []*route{
 		{method: get, path: profilePrefix, handle: s.profile, role: api.RoleAdmin},
-	}
-	if o.Page != nil {
-		s.routePage()
 	}
 
 	s.http = fasthttp.Server{
@@ -224,7 +243,7 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 // keep the epoch that took them. To a client that means another log, it would look like a recovery.
 func (s *Server) stateEpoch(ctx *fasthttp.RequestCtx) {
 	if len(ctx.Response.Header.Peek(api.HeaderEpoch)) == 0 && s.checkLog(&ctx.Request.Header, false) == nil {
-		setEpoch(&ctx.Response, s.svc.Info().Epoch)
+		setEpoch(&ctx.Response, s.target.Info().Epoch)
 	}
 }
 
@@ -265,7 +284,7 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 		if q.err != nil {
 			return q.err
 		}
-		if cause := service.CheckEpoch(s.svc, epoch); cause != nil {
+		if cause := s.target.CheckEpoch(epoch); cause != nil {
 			return cause
 		}
 	}
@@ -276,7 +295,7 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 }
 
 func (s *Server) checkLog(h *fasthttp.RequestHeader, writes bool) *api.Error {
-	return service.CheckLog(s.svc, h.Peek(api.HeaderLog), writes)
+	return service.CheckLog(s.target, h.Peek(api.HeaderLog), writes)
 }
 
 func authorization(ctx *fasthttp.RequestCtx) string {

@@ -28,7 +28,7 @@ func (s *Server) members(ctx *fasthttp.RequestCtx) error {
 }
 
 func (s *Server) health(ctx *fasthttp.RequestCtx) error {
-	if !s.svc.Healthy() {
+	if !s.target.Healthy() {
 		return api.Errorf(api.CatchingUp, "this validator is stuck; restart it")
 	}
 	ctx.SetBodyString("ok\n")
@@ -36,9 +36,9 @@ func (s *Server) health(ctx *fasthttp.RequestCtx) error {
 }
 
 func (s *Server) ready(ctx *fasthttp.RequestCtx) error {
-	if s.running.Err() != nil || !s.svc.Ready() {
+	if s.running.Err() != nil || !s.target.Ready() {
 		// The details name hosts and paths, so they stay behind the token.
-		return api.Errorf(api.NoLeader, "this validator cannot take writes now; %s says why", api.PathStatus)
+		return api.Errorf(api.NoLeader, "this server cannot take writes now; %s says why", api.PathStatus)
 	}
 	return s.health(ctx)
 }

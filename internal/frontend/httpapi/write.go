@@ -22,6 +22,8 @@ type exchange struct {
 	batch  *submit.Batch
 
 	answered chan struct{}
+	// firstPart closes when an edge gets one.
+	firstPart chan struct{}
 	// signal and releaseFunc are bound once, because binding allocates.
 	signal, releaseFunc func()
 }
@@ -54,6 +56,7 @@ func (s *Server) write(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	<-x.answered
+	setEpoch(&ctx.Response, x.batch.Epoch)
 	answerResult(ctx, &x.batch.Results[0])
 	conn(ctx).single = isPlainWrite(&ctx.Request.Header) && x.batch.Results[0].Outcome != api.Invalid &&
 		len(ctx.Response.Header.Peek(api.HeaderOutboxError)) == 0
@@ -68,11 +71,13 @@ func (s *Server) writeBatch(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	inParts := wantsParts(&ctx.Request.Header)
-	if inParts && x.batch.HasFirstPart() {
+	if inParts && x.hasFirstPart() {
+		setEpoch(&ctx.Response, x.batch.Epoch)
 		answerInTwoParts(ctx, x)
 		return nil
 	}
 	<-x.answered
+	setEpoch(&ctx.Response, x.batch.Epoch)
 	if allTurnedAway(x.batch.Results) {
 		answerResult(ctx, &x.batch.Results[0])
 		x.release()
@@ -124,8 +129,11 @@ func (s *Server) submit(ctx *fasthttp.RequestCtx, x *exchange, many bool) error 
 		ctx.Response.Header.Set(api.HeaderOutboxError, problem)
 	}
 	named, _ := service.ParseEpoch(ctx.Request.Header.Peek(api.HeaderEpoch), ctx.QueryArgs().Peek(api.ParamEpoch)) // checkAccess has passed it
-	x.batch.SetEpoch(s.svc, named)
-	setEpoch(&ctx.Response, x.batch.Epoch)
-	x.batch.Submit(s.svc, &s.Metrics.Acks, x.signal)
+	x.batch.SetEpoch(s.target, named)
+	if x.batch.From = conn(ctx).Conn; many && s.validators != nil && wantsParts(&ctx.Request.Header) {
+		x.firstPart = make(chan struct{})
+		x.batch.OnFirstPart = func() { close(x.firstPart) }
+	}
+	x.batch.Submit(s.target, &s.Metrics.Acks, x.signal)
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/weirlog/weir/internal/frontend/shield"
 )
 
 // Times that both front ends keep to.
@@ -124,6 +126,9 @@ func withSocket(c net.Conn, use func(fd int)) {
 // Conn is a client's connection. Closing it frees its place.
 type Conn struct {
 	net.Conn
+	// Standing is used only by an edge.
+	Standing shield.Standing
+
 	quota                 *Quota
 	expiry                *time.Timer // nil unless it is surplus
 	came                  time.Time   // zero unless it is surplus

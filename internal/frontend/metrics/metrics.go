@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
 )
@@ -24,11 +25,14 @@ type Metrics struct {
 	// Certificates, if set, says when each of the validator's certificates expires.
 	Certificates func() map[string]time.Time
 
-	svc service.Service
+	// own adds the series that validators and edges do not share.
+	own func(sink)
 }
 
 // New returns the metrics of svc.
-func New(svc service.Service) *Metrics { return &Metrics{svc: svc} }
+func New(svc service.Service) *Metrics {
+	return &Metrics{own: func(s sink) { s.status(svc.Status()) }}
+}
 
 // Handler serves the metrics, with those of budget, the runtime and the process.
 func (m *Metrics) Handler(budget *limits.Budget) http.Handler {
@@ -50,8 +54,7 @@ type collector struct {
 // Describe sends nothing, which tells the registry that the series may vary.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(out chan<- prometheus.Metric) {
-	s, status := sink(out), c.svc.Status()
+func (s sink) status(status api.Status) {
 	s.validator(&status)
 	s.flow(&status.Flow)
 	s.ingress(&status.Ingress)
@@ -61,6 +64,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for i := range status.Validators {
 		s.peer(&status.Validators[i])
 	}
+}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	s := sink(out)
+	c.own(s)
 	s.budget(c.budget)
 	if c.Certificates != nil {
 		for name, expires := range c.Certificates() {

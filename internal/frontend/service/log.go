@@ -17,7 +17,7 @@ var (
 // CheckLog turns a request away if its api.HeaderLog names another log than this validator's.
 // One that holds none yet can still be founded or asked for its status, but takes no
 // writes that name a log: it could join any while they are on their way in.
-func CheckLog(svc Service, named []byte, writes bool) *api.Error {
+func CheckLog(svc Identity, named []byte, writes bool) *api.Error {
 	if len(named) == 0 {
 		return nil
 	}

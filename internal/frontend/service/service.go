@@ -8,11 +8,19 @@ import (
 	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
+// Identity is what a validator or an edge says of itself.
+type Identity interface {
+	// Info returns a zero LogID until the validator has a log.
+	Info() api.Info
+	// Healthy is false while the process is stuck, and should be restarted.
+	Healthy() bool
+	Ready() bool
+}
+
 // Service is one validator, as its clients see it. Every method is safe for
 // concurrent use, and every error is an *api.Error.
 type Service interface {
-	// Info returns a zero LogID until the validator has a log.
-	Info() api.Info
+	Identity
 	Status() api.Status
 	// ShortStatus reports whether nobody may have more than a Short status, and if so returns that.
 	ShortStatus() (short api.Status, only bool)
@@ -23,9 +31,6 @@ type Service interface {
 	Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error)
 	// Members lists the client ports of the validators in reach. It fails unless this one is Ready.
 	Members(ctx context.Context) ([]api.Member, error)
-	// Healthy is false while the validator is stuck, and should be restarted.
-	Healthy() bool
-	Ready() bool
 
 	// SubmitRequest checks every field of the writes, verifies their signatures on the caller's goroutine and fills
 	// in the results. It keeps nothing of the writes after it returns. It calls Done exactly once, within the write

@@ -52,7 +52,7 @@ func Listen(l net.Listener) net.Listener { return listener{l} }
 
 func (l listener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
-	if tcp, ok := c.(*net.TCPConn); ok {
+	if tcp, ok := c.(stream); ok {
 		return &Socket{local: c.LocalAddr(), remote: c.RemoteAddr(), attached: tcp}, nil
 	}
 	return c, err

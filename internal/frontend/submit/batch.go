@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
 )
@@ -25,6 +26,10 @@ type Batch struct {
 	Results []api.Result
 	// Epoch is the one that their positions belong to.
 	Epoch uint64
+	// From is the client's connection.
+	From *limits.Conn
+	// OnFirstPart, unless nil, is called when an edge gets a first part. It must not block.
+	OnFirstPart func()
 
 	// settled has the indexes of the results that were known when Submit returned.
 	settled  []int32
@@ -33,7 +38,7 @@ type Batch struct {
 	acks     *metrics.Histogram
 	started  time.Time
 	done     func()
-	// finishFunc is b.finish, bound once because binding allocates.
+	// finishFunc is b.Finish, bound once because binding allocates.
 	finishFunc func()
 }
 
@@ -57,7 +62,7 @@ func New(writes int) *Batch {
 		return b
 	}
 	b := &Batch{Writes: make([]api.Write, 0, 1<<class), Results: make([]api.Result, 0, 1<<class)}
-	b.finishFunc = b.finish
+	b.finishFunc = b.Finish
 	return b
 }
 
@@ -78,44 +83,48 @@ func (b *Batch) Reject(cause *api.Error) {
 }
 
 // SetEpoch gives the writes the epoch that their request names, or zero. It comes just before Submit.
-func (b *Batch) SetEpoch(svc service.Service, named uint64) {
-	b.Epoch = svc.Info().Epoch
+func (b *Batch) SetEpoch(to Target, named uint64) {
+	b.Epoch = to.Info().Epoch
 	for i := range b.Writes {
 		b.Writes[i].Epoch = named
 	}
 }
 
-// Submit hands the writes to svc, and is finished with their bytes when it
+// Submit hands the writes on, and is finished with their bytes when it
 // returns. It calls done once, perhaps before that; done must not block. The
 // Batch may be released only after both.
-func (b *Batch) Submit(svc service.Service, acks *metrics.Histogram, done func()) {
+func (b *Batch) Submit(to Target, acks *metrics.Histogram, done func()) {
 	if len(b.Writes) == 0 {
 		done()
 		return
 	}
 	b.acks, b.started, b.done = acks, time.Now(), done
-	b.settled = svc.SubmitRequest(service.Request{Writes: b.Writes, Results: b.Results, Order: b.Order, Done: b.finishFunc}, b.settled)
+	to.submit(b)
 }
 
 // Group is unordered batches, none of them empty, that go to the service together.
-type Group struct{ requests []service.Request }
+type Group struct {
+	batches  []*Batch
+	requests []service.Request
+}
 
 // Add is Batch.Submit, but holds the batch until the group's Submit.
 func (g *Group) Add(b *Batch, acks *metrics.Histogram, done func()) {
 	b.acks, b.started, b.done = acks, time.Now(), done
-	g.requests = append(g.requests, service.Request{Writes: b.Writes, Results: b.Results, Done: b.finishFunc})
+	g.batches = append(g.batches, b)
 }
 
 // Submit empties the group.
-func (g *Group) Submit(svc service.Service) {
-	if len(g.requests) > 0 {
-		svc.SubmitGroup(g.requests)
-		clear(g.requests)
-		g.requests = g.requests[:0]
+func (g *Group) Submit(to Target) {
+	if len(g.batches) > 0 {
+		to.submitGroup(g)
+		clear(g.batches)
+		g.batches = g.batches[:0]
 	}
 }
 
-func (b *Batch) finish() {
+// Finish is for the Target to call, once Results is complete.
+func (b *Batch) Finish() {
 	for _, r := range b.rejected {
 		b.Results[r.index] = Failure(r.cause)
 	}
@@ -137,7 +146,7 @@ func (b *Batch) Release() {
 	clear(b.Results)
 	clear(b.rejected)
 	b.Writes, b.Results, b.rejected, b.done = b.Writes[:0], b.Results[:0], b.rejected[:0], nil
-	b.Order, b.settled = nil, b.settled[:0]
+	b.Order, b.settled, b.From, b.OnFirstPart = nil, b.settled[:0], nil, nil
 	pools[classOf(cap(b.Writes))].Put(b)
 }
 

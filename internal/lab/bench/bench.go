@@ -89,6 +89,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 		return nil, err
 	}
 	r.warm(ctx)
+	r.site.warmingCPU = r.site.proxyCPU()
 	if err := r.chooseStart(); err != nil {
 		r.generator.Close()
 		return nil, err

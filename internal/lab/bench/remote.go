@@ -24,6 +24,8 @@ type Remote struct {
 	Config client.Config
 	// GRPC lists the validators' gRPC ports, in the same order.
 	GRPC []string
+	// CA is the file that vouches for the validators, for edges.
+	CA string
 	// Endpoints, if any, are the URLs that take the writes, or in a scenario with edges those that go through them.
 	Endpoints []string
 	Part      load.Part
@@ -70,7 +72,7 @@ func (r *run) join(ctx context.Context) error {
 	if s.lab = status.Lab; !s.lab && s.info.Signatures == api.Ed25519 {
 		r.note("the log is not a lab, so the gateways kept their keys secret, and signing took many times the CPU")
 	}
-	s.token, s.part = cfg.Token, r.Remote.Part
+	s.token, s.part, s.grpc, s.caFile = cfg.Token, r.Remote.Part, r.Remote.GRPC, r.Remote.CA
 	s.register = func(ctx context.Context, gateways []api.NewGateway) error {
 		if err := register(ctx, cfg, gateways); err != nil || len(gateways) == 0 {
 			return err

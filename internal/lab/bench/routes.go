@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/lab/proxy"
 	"github.com/weirlog/weir/internal/lab/scenario"
@@ -82,21 +84,20 @@ func (r *run) startProxies(ctx context.Context) (load.Route, error) {
 		return r.directRoute(load.GRPC), nil
 	case count == 0:
 		return r.directRoute(load.HTTP), nil
-	case r.site.needsTLS():
-		return load.Route{}, errors.New("the lab's proxies speak plain HTTP, and this cluster needs TLS; leave out --proxies, or give --endpoint")
+	case r.site.needsTLS() && proxy.Kind(r.scenario.Proxy) != proxy.Edge:
+		return load.Route{}, errors.New("the lab's proxies speak plain HTTP, and this cluster needs TLS; use `proxy: edge`, leave out --proxies, or give --endpoint")
 	}
 	r.say("Starting the proxies: %s, %d of them.", r.scenario.Proxy, count)
 	return r.startFronts(ctx, &r.site.proxies, "proxy", proxy.Kind(r.scenario.Proxy), count)
 }
 
-// startEdges has the builtin proxy stand in for an edge.
 func (r *run) startEdges(ctx context.Context) (load.Route, error) {
-	if r.site.needsTLS() {
-		r.note("the lab's edges speak plain HTTP and this cluster needs TLS, so their writes went straight to the validators")
+	if r.site.info.Level == 0 {
+		r.note("validators of release 0.4.0 take no writes from edges, so those writes went straight to the validators")
 		return r.directRoute(load.HTTP), nil
 	}
 	r.say("Starting %d edges.", r.scenario.Edges)
-	return r.startFronts(ctx, &r.site.edges, "edge", proxy.Builtin, r.scenario.Edges)
+	return r.startFronts(ctx, &r.site.edges, "edge", proxy.Edge, r.scenario.Edges)
 }
 
 // startFronts starts proxies in the regions by turns, each in front of its region's validators.
@@ -107,19 +108,40 @@ func (r *run) startFronts(ctx context.Context, started *[]*proxy.Process, role s
 	for i := range count {
 		region := i % r.scenario.Cluster.Regions.Count()
 		options := proxy.Options{Kind: kind, Binary: cmp.Or(r.ProxyBinary, r.Cluster.Binary), Dir: filepath.Join(r.site.dir, role+strconv.Itoa(i))}
-		for _, v := range r.directRoute(load.HTTP).Endpoints {
-			if v.Region == region {
-				options.Upstreams = append(options.Upstreams, v.Address)
+		options.Threads = r.scenario.ProxyThreads
+		// An edge cannot measure the lab's distances, which lie only between validators.
+		options.OnlyListed = r.scenario.Cluster.Regions.Count() > 1
+		options.Profile = config.Profile{CA: r.site.caFile, LogID: r.site.info.LogID.String()}
+		for at, v := range r.site.validators.all() {
+			if r.scenario.Cluster.Regions.Of(at) != region {
+				continue
+			}
+			options.Upstreams, options.Profile.Endpoints = append(options.Upstreams, v.http.Address), append(options.Profile.Endpoints, v.URL)
+			if at < len(r.site.grpc) {
+				options.Profile.GRPC = append(options.Profile.GRPC, r.site.grpc[at])
 			}
 		}
 		p, err := proxy.Start(ctx, options)
 		if err != nil {
 			return route, fmt.Errorf("start %s %d: %w", role, i, err)
 		}
-		*started, route.Endpoints = append(*started, p), append(route.Endpoints, load.Endpoint{Address: p.Addr(), Region: region})
-		if err := r.site.fronts.add("http://"+p.Addr(), "", nil, ""); err != nil {
+		*started = append(*started, p)
+		if err := r.site.fronts.add(p.URL(), "", p.TLS(), ""); err != nil {
 			return route, err
+		}
+		fronts := r.site.fronts.all()
+		front := fronts[len(fronts)-1]
+		route.Endpoints = append(route.Endpoints, load.Endpoint{Address: p.Addr(), TLS: front.http.TLS, Region: region})
+		if kind == proxy.Edge && !await(ctx, patience, func() bool { return front.isReady(ctx) }) {
+			return route, errors.Join(fmt.Errorf("%s %d reaches no validator", role, i), p.Err())
 		}
 	}
 	return route, nil
+}
+
+func (v *validator) isReady(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	body, _, err := v.Open(ctx, api.PathReady, nil)
+	return err == nil && body.Close() == nil
 }

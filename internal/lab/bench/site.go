@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -27,12 +28,17 @@ type site struct {
 	validators fleet
 	fronts     fleet // the proxies and edges, whoever runs them
 	register   func(context.Context, []api.NewGateway) error
+	// grpc and caFile are for edges.
+	grpc   []string
+	caFile string
 
 	mainRoute, edgeRoute load.Route
 
 	dir            string
 	local          *cluster.Cluster // nil for a cluster that runs elsewhere
 	proxies, edges []*proxy.Process
+	// warmingCPU is what those had used before the load began, mostly on handshakes.
+	warmingCPU time.Duration
 }
 
 func (r *run) openSite(ctx context.Context) (err error) {
@@ -64,7 +70,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	options.Dir, options.Lab = filepath.Join(s.dir, "cluster"), true
 	options.Validators, options.Signatures, options.RoundTrip = spec.Validators, spec.Signatures, spec.RoundTrip
 	options.Bound.MaxBacklog, options.Retention.MaxBytes = spec.MaxBacklog, int64(spec.RetainMiB*mebibyte)
-	options.Disk, options.GRPC = spec.Disk, r.scenario.Interface == scenario.GRPC
+	options.Disk, options.TLS, options.GRPC = spec.Disk, spec.TLS, r.scenario.Interface == scenario.GRPC || r.scenario.HasEdges()
 	options.Retention.RememberIDSeconds = (*int64)(spec.RememberIDs)
 	options.Regions = cluster.Regions{Names: spec.Regions.Names(), Of: spec.Regions.Of, RoundTrips: spec.RoundTrips(), MbitPerSecond: spec.RegionMbitPerSecond}
 	r.say("Starting %d validators in %s.", spec.Validators, s.dir)
@@ -73,6 +79,8 @@ func (r *run) startCluster(ctx context.Context) error {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	s.local, s.token, s.part, s.register = c, c.Token(), load.Whole, c.AddGateways
+	s.grpc = c.GRPCAddrs()
+	_, s.caFile = c.TLS()
 	status, err := c.Status(ctx, 0)
 	if err != nil {
 		return err
@@ -92,7 +100,8 @@ func (r *run) watch(i int) error {
 	if r.scenario.Interface == scenario.GRPC {
 		grpcAddress = c.GRPCAddrs()[i]
 	}
-	return r.site.validators.add(c.URL(i), grpcAddress, nil, c.Token())
+	trust, _ := c.TLS()
+	return r.site.validators.add(c.URL(i), grpcAddress, trust, c.Token())
 }
 
 func (r *run) closeSite() (err error) {
@@ -127,10 +136,15 @@ func (s *site) worstRSS() (worst float64) {
 	return worst
 }
 
-func (s *site) fill(m *report.Run) {
+func (s *site) proxyCPU() (total time.Duration) {
 	for _, p := range slices.Concat(s.proxies, s.edges) {
-		m.Counts.ProxyCPU += report.Seconds(p.Usage().CPU)
+		total += p.Usage().CPU
 	}
+	return total
+}
+
+func (s *site) fill(m *report.Run) {
+	m.Counts.ProxyCPU = report.Seconds(s.proxyCPU() - s.warmingCPU)
 	if s.local == nil {
 		return
 	}

@@ -7,6 +7,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,6 +22,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/ports"
 	"github.com/weirlog/weir/internal/lab/wan"
+	"github.com/weirlog/weir/internal/network/pki"
 	"github.com/weirlog/weir/internal/operator/layout"
 )
 
@@ -29,6 +31,8 @@ type Cluster struct {
 	options Options
 	ports   ports.Set
 	http    *http.Transport
+	trust   *tls.Config
+	caFile  string
 	token   string
 	logID   api.LogID
 	network *wan.Network
@@ -52,6 +56,7 @@ type Cluster struct {
 type node struct {
 	layout.Member
 	dir     string
+	scheme  string
 	program *child.Program
 	region  int
 	// behindCap, if set, is where it listens for its peers.
@@ -75,7 +80,7 @@ type node struct {
 func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
 func (n *node) journal() string { return filepath.Join(n.dir, "unsynced.journal") }
 func (n *node) logPath() string { return filepath.Join(n.dir, "weir.log") }
-func (n *node) url() string     { return "http://" + n.HTTPAddress() }
+func (n *node) url() string     { return n.scheme + n.HTTPAddress() }
 
 // Start lays out a cluster, starts it, founds its log and waits until every
 // validator takes writes. The caller must Close it.
@@ -102,6 +107,11 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	c.token = c.folder.Token()
+	if c.options.TLS {
+		if err := c.trustOwnCA(); err != nil {
+			return err
+		}
+	}
 	for _, m := range c.folder.Members() {
 		if err := c.addNode(m); err != nil {
 			return err
@@ -129,6 +139,19 @@ func (c *Cluster) start(ctx context.Context) error {
 	return err
 }
 
+func (c *Cluster) trustOwnCA() error {
+	profile, err := config.LoadProfile(c.ProfilePath())
+	if err == nil {
+		c.caFile, c.trust = profile.CA, new(tls.Config)
+		c.trust.RootCAs, err = pki.LoadBundle(profile.CA)
+		c.http.TLSClientConfig = c.trust
+	}
+	return err
+}
+
+// TLS returns what a client needs, and the file that it comes from. Both are zero for plain text.
+func (c *Cluster) TLS() (trust *tls.Config, caFile string) { return c.trust, c.caFile }
+
 // layOut reserves the ports and writes the files. A resumed cluster keeps its
 // peer ports, which are in its log.
 func (c *Cluster) layOut() (resumed bool, err error) {
@@ -140,7 +163,7 @@ func (c *Cluster) layOut() (resumed bool, err error) {
 			return false, err
 		}
 		old := c.folder.Members()
-		if !c.folder.Plan().NoClientTLS || !slices.Equal(old, c.folder.Plan().Members) || old[0].Name != nameOf(0) || old[0].Host != ports.Host {
+		if c.folder.Plan().NoClientTLS == o.TLS || !slices.Equal(old, c.folder.Plan().Members) || old[0].Name != nameOf(0) || old[0].Host != ports.Host {
 			return false, fmt.Errorf("%s was laid out by `weir init`; start its validators with `weir serve`", o.Dir)
 		}
 		if len(old) != o.Validators {
@@ -162,7 +185,7 @@ func (c *Cluster) layOut() (resumed bool, err error) {
 	if resumed {
 		return true, c.folder.Move(members)
 	}
-	c.folder, err = layout.Create(o.Dir, layout.Plan{Members: members, NoClientTLS: true})
+	c.folder, err = layout.Create(o.Dir, layout.Plan{Members: members, NoClientTLS: !o.TLS})
 	return false, err
 }
 
@@ -186,7 +209,10 @@ func (c *Cluster) place(i, keptPeerPort int) (m layout.Member, err error) {
 func (c *Cluster) addNode(m layout.Member) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := &node{Member: m, dir: c.folder.ValidatorDir(m.Name), disk: c.options.Disk}
+	n := &node{Member: m, dir: c.folder.ValidatorDir(m.Name), disk: c.options.Disk, scheme: "http://"}
+	if c.options.TLS {
+		n.scheme = "https://"
+	}
 	command := []string{c.options.Binary, "serve", "--config", c.folder.ConfigPath(m.Name)}
 	if c.options.Nice != 0 {
 		command = append([]string{"nice", "-n", fmt.Sprint(c.options.Nice)}, command...)

@@ -48,6 +48,8 @@ type Options struct {
 	TrustOwnDisk bool
 
 	GRPC bool
+	// TLS secures the client ports.
+	TLS bool
 	// HTTPPort is the first validator's, and the others' follow it. Zero picks free ports.
 	HTTPPort int
 	// MaxProcs is each validator's GOMAXPROCS: by default its part of half the
@@ -96,3 +98,6 @@ func (o *Options) port(i, offset int) int {
 	}
 	return o.HTTPPort + offset + i
 }
+
+// EdgePorts are those just below the first validator's, or zero for any.
+func (o *Options) EdgePorts() (http, grpc int) { return o.port(-1, 0), o.port(-1, grpcOffset) }

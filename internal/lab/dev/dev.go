@@ -25,7 +25,7 @@ const (
 )
 
 // Run starts or resumes the cluster, says how to use it, and stops it when ctx ends.
-func Run(ctx context.Context, o cluster.Options, out io.Writer) error {
+func Run(ctx context.Context, o cluster.Options, withEdge bool, out io.Writer) error {
 	c, err := cluster.Start(ctx, o)
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -39,7 +39,15 @@ func Run(ctx context.Context, o cluster.Options, out io.Writer) error {
 	if err := registerDemo(ctx, c, filepath.Join(o.Dir, layout.DevKeyFile)); err != nil {
 		return err
 	}
-	printUsage(out, c, o.Dir)
+	var front *edge
+	if withEdge {
+		front, err = startEdge(ctx, c, o)
+		defer front.close()
+		if err != nil {
+			return err
+		}
+	}
+	printUsage(out, c, front, o.Dir)
 	if err := watch(ctx, c, out); err != nil {
 		return err
 	}
@@ -92,11 +100,14 @@ func watch(ctx context.Context, c *cluster.Cluster, out io.Writer) error {
 	return fmt.Errorf("every validator has exited; the first: %w", c.Err())
 }
 
-func printUsage(out io.Writer, c *cluster.Cluster, dir string) {
+func printUsage(out io.Writer, c *cluster.Cluster, front *edge, dir string) {
 	last := c.Size() - 1
 	fmt.Fprintf(out, "Weir is ready. Data and logs are in %s.\n\n", dir)
 	for i := range c.Size() {
 		fmt.Fprintf(out, "    %-4s %s   gRPC %s   pid %d\n", c.Name(i), c.URL(i), c.GRPCAddrs()[i], c.PID(i))
+	}
+	if front != nil {
+		fmt.Fprintf(out, "    edge http://%s   gRPC %s   pid %d\n", front.http, front.grpc, front.PID())
 	}
 	commands := []string{
 		`weir write 'hello, weir'`,

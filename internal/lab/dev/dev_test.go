@@ -36,7 +36,7 @@ func begin(t *testing.T, o cluster.Options) *session {
 	reader, writer := io.Pipe()
 	result := make(chan error, 1)
 	go func() {
-		err := Run(ctx, o, writer)
+		err := Run(ctx, o, true, writer)
 		writer.CloseWithError(err)
 		result <- err
 	}()
@@ -115,7 +115,7 @@ func TestWritesSurviveAKillAndASecondRun(t *testing.T) {
 	}
 
 	o.Validators = 5
-	if err := Run(t.Context(), o, io.Discard); err == nil || !strings.Contains(err.Error(), "holds a cluster of 3 validators, not 5") {
+	if err := Run(t.Context(), o, false, io.Discard); err == nil || !strings.Contains(err.Error(), "holds a cluster of 3 validators, not 5") {
 		t.Errorf("another size: %v", err)
 	}
 }
@@ -127,7 +127,7 @@ func TestBusyPortIsNamedAndNothingIsWritten(t *testing.T) {
 	}
 	defer listener.Close()
 	o := cluster.Options{Binary: "weir", Dir: filepath.Join(t.TempDir(), "new"), Validators: 1, HTTPPort: listener.Addr().(*net.TCPAddr).Port}
-	if err := Run(t.Context(), o, io.Discard); err == nil || !strings.Contains(err.Error(), strconv.Itoa(o.HTTPPort)) {
+	if err := Run(t.Context(), o, false, io.Discard); err == nil || !strings.Contains(err.Error(), strconv.Itoa(o.HTTPPort)) {
 		t.Errorf("got %v", err)
 	}
 	if _, err := os.Stat(o.Dir); err == nil {

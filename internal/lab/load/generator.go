@@ -99,15 +99,18 @@ func (g *Generator) layRoutes() {
 	open, g.stopProbes = context.WithCancel(context.Background())
 	given, laid := map[string]Route{"": g.options.Main, scenario.ThroughEdges: g.options.Edges}, map[string]*route{}
 	for i := range p.groups {
-		through := p.groups[i].Through
-		if laid[through] == nil {
-			laid[through] = &route{
+		through, key := p.groups[i].Through, p.groups[i].Through
+		if p.groups[i].BadSignatures == 1 && given[through].Protocol == HTTP { // an edge judges each connection
+			key += " by forgers"
+		}
+		if laid[key] == nil {
+			laid[key] = &route{
 				Route: given[through], index: len(g.routes), health: make([]health, len(given[through].Endpoints)),
 				regional: len(p.scenario.Cluster.Regions) > 1, open: open,
 			}
-			g.routes = append(g.routes, laid[through])
+			g.routes = append(g.routes, laid[key])
 		}
-		p.groups[i].way = newWay(laid[through], p.groups[i].Via, p.scenario.Cluster.Regions.Count())
+		p.groups[i].way = newWay(laid[key], p.groups[i].Via, p.scenario.Cluster.Regions.Count())
 	}
 }
 

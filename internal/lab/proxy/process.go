@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/ports"
 )
@@ -25,6 +27,7 @@ const (
 	Builtin Kind = "builtin"
 	Nginx   Kind = "nginx"
 	HAProxy Kind = "haproxy"
+	Edge    Kind = "edge"
 )
 
 const startTimeout = 30 * time.Second
@@ -32,12 +35,15 @@ const startTimeout = 30 * time.Second
 // Options describes one proxy process.
 type Options struct {
 	Kind Kind // default Builtin
-	// Binary is the weir program, which holds the builtin proxy.
+	// Binary is the weir program, which holds the builtin proxy and the edge.
 	Binary string
 	// Dir is the proxy's own folder, for its configuration and output.
 	Dir string
 	// Upstreams are host:port addresses.
 	Upstreams []string
+	// Profile takes their place for an edge, which uses no other validators if OnlyListed is set.
+	Profile    config.Profile
+	OnlyListed bool
 	// Threads defaults to an eighth of the cores, from 1 to 3. One carries about
 	// 20,000 requests a second, and each one more makes every request dearer.
 	Threads int
@@ -48,6 +54,7 @@ type Options struct {
 // Process is a proxy that keeps its address when it is killed and restarted.
 type Process struct {
 	address string
+	trust   *tls.Config // nil for plain text
 	ports   ports.Set
 	workers []worker
 	// failed ends, with the reason as its cause, if the process exits unasked.
@@ -82,7 +89,7 @@ func Start(ctx context.Context, o Options) (*Process, error) {
 
 // prepare writes the proxy's configuration and sets up its workers.
 func (p *Process) prepare(o Options) error {
-	if len(o.Upstreams) == 0 {
+	if len(o.Upstreams)+len(o.Profile.Endpoints) == 0 {
 		return errNoUpstreams
 	}
 	dir, err := filepath.Abs(o.Dir)
@@ -104,6 +111,11 @@ func (p *Process) prepare(o Options) error {
 		spec.Path, spec.Env = o.Binary, []string{fmt.Sprint("GOMAXPROCS=", threads+1)} // one to accept and dial
 		add("", "proxy", "--threads", fmt.Sprint(threads), "--listen", p.address, "--upstreams", strings.Join(o.Upstreams, ","))
 		return nil
+	case Edge:
+		args, err := p.prepareEdge(dir, o)
+		spec.Path, spec.Env = o.Binary, []string{fmt.Sprint("GOMAXPROCS=", cmp.Or(o.Threads, threads+1)), "WEIR_LOG_ID="}
+		add("", args...)
+		return err
 	case Nginx:
 		config = nginxConfig(p.address, o.Upstreams)
 		for i := range threads {
@@ -114,7 +126,7 @@ func (p *Process) prepare(o Options) error {
 		config = haproxyConfig(p.address, o.Upstreams, threads)
 		add("", "-db", "-f", path)
 	default:
-		return fmt.Errorf("unknown proxy %q; want %s, %s or %s", kind, Builtin, Nginx, HAProxy)
+		return fmt.Errorf("unknown proxy %q; want %s, %s, %s or %s", kind, Builtin, Nginx, HAProxy, Edge)
 	}
 	if _, err := exec.LookPath(spec.Path); err != nil {
 		return fmt.Errorf("install %s, or use the builtin proxy: %w", kind, err)

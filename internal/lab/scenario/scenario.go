@@ -21,6 +21,7 @@ type Scenario struct {
 	Cluster        Cluster   `yaml:"cluster"`
 	Proxies        int       `yaml:"proxies"`
 	Proxy          string    `yaml:"proxy"`
+	ProxyThreads   int       `yaml:"proxy_threads"`
 	Edges          int       `yaml:"edges"`
 	Interface      Interface `yaml:"interface"`
 	Readers        int       `yaml:"readers"`
@@ -51,6 +52,7 @@ type Cluster struct {
 	Disk       config.Disk   `yaml:"disk"`
 	RoundTrip  time.Duration `yaml:"round_trip"`
 	RetainMiB  float64       `yaml:"retain_mib"`
+	TLS        bool          `yaml:"tls"`
 	// RememberIDs is nil for the product's default.
 	RememberIDs *Age `yaml:"remember_ids"`
 
@@ -89,6 +91,9 @@ type Group struct {
 
 	payloads payloads
 }
+
+// HasEdges reports whether any writes go through `weir edge`.
+func (s *Scenario) HasEdges() bool { return s.Edges > 0 || s.Proxies > 0 && s.Proxy == "edge" }
 
 // ThroughEdges is the one value of a group's Through.
 const ThroughEdges = "edges"

@@ -1,0 +1,63 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/submit"
+	"github.com/weirlog/weir/internal/network/writepb"
+)
+
+// message is one request to a validator, with the writes of any number of clients' requests.
+type message struct {
+	head writepb.Head
+	// encoded has the writes. It is the transport's once the message is sent.
+	encoded  *[]byte
+	writes   int
+	shares   []share
+	queuedAt time.Time
+}
+
+// share is consecutive writes of one client's request: nearly always all of them.
+type share struct {
+	batch        *submit.Batch // nil once it is answered
+	first, count int
+	// then holds the request's next writes, which wait for the answer to these.
+	then *message
+}
+
+func newMessage(head writepb.Head, room int) *message {
+	m := &message{head: head, encoded: writepb.Messages.Get(room)}
+	*m.encoded = (*m.encoded)[:0]
+	return m
+}
+
+func (m *message) add(s share) {
+	for i := range s.count {
+		*m.encoded = writepb.AppendWrite(*m.encoded, &s.batch.Writes[s.first+i])
+	}
+	m.shares, m.writes = append(m.shares, s), m.writes+s.count
+}
+
+func (s *share) results() []api.Result { return s.batch.Results[s.first:][:s.count] }
+
+// sizeOf is at least the length of the writes in a message, with its head.
+func sizeOf(writes []api.Write) int {
+	const framing = 80
+	size := framing
+	for i := range writes {
+		size += framing + len(writes[i].Gateway) + len(writes[i].Payload) + len(writes[i].Signature)
+	}
+	return size
+}
+
+func headOf(b *submit.Batch) writepb.Head {
+	head := writepb.Head{Ordered: b.Order != nil}
+	if head.Ordered {
+		head.Order = *b.Order
+	}
+	if head.Epoch == 0 {
+		head.Epoch = b.Writes[0].Epoch
+	}
+	return head
+}

@@ -1,0 +1,78 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+// Validators is where an edge passes on the calls that are no writes.
+type Validators interface {
+	// Call runs call with a validator's connection, and with another's if that fails before it has called heard.
+	Call(ctx context.Context, call func(ctx context.Context, to *grpc.ClientConn, heard func()) error) error
+}
+
+// reading is handler for a method that an edge passes on.
+func (s *Server) reading(method func(*call) error) grpc.StreamHandler {
+	if s.validators != nil {
+		method = (*call).relay
+	}
+	return s.handler(method)
+}
+
+// relay has a validator answer the call, and judge its token.
+func (c *call) relay() error {
+	if !c.Budget.Readers.Take(1) {
+		return limits.ErrReaders
+	}
+	defer c.Budget.Readers.Give(1)
+	var request rawMessage
+	if err := c.stream.RecvMsg(&request); err != nil {
+		return err
+	} else if len(*request.bytes) > maxQueryBytes {
+		return api.Errorf(api.TooLarge, "only a request with writes may be over %d bytes", maxQueryBytes)
+	}
+	method, _ := grpc.MethodFromServerStream(c.stream)
+	return c.watch(limits.SendTimeout, func() error {
+		ctx, cancel := c.context()
+		defer cancel()
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", c.authorization(), api.HeaderLog, cmp.Or(string(c.log), c.target.Info().LogID.String()))
+		err := c.validators.Call(ctx, func(ctx context.Context, to *grpc.ClientConn, heard func()) error {
+			answers, err := to.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method, grpc.ForceCodecV2(newCodec()))
+			if err != nil {
+				return err
+			}
+			_ = answers.SendMsg(mem.BufferSlice{mem.SliceBuffer(*request.bytes)}) // receiving tells why it failed
+			return c.relayAnswers(answers, heard)
+		})
+		if err != nil && c.running.Err() != nil {
+			return feed.ErrStopping
+		}
+		return err
+	})
+}
+
+func (c *call) relayAnswers(answers grpc.ClientStream, heard func()) error {
+	for {
+		var answer rawMessage
+		if err := answers.RecvMsg(&answer); err != nil {
+			if c.stream.SetTrailer(metadata.MD{"weir-epoch": answers.Trailer().Get(api.HeaderEpoch)}); errors.Is(err, io.EOF) {
+				return nil
+			}
+			return err
+		}
+		heard()
+		if err := c.send(answer.bytes); err != nil {
+			return err
+		}
+	}
+}

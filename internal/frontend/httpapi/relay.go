@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+var (
+	// These are all the headers that mean anything to a validator, and to its client.
+	relayedUp   = []string{fasthttp.HeaderAuthorization, api.HeaderLog, api.HeaderEpoch, api.HeaderVersion, api.HeaderProxy}
+	relayedDown = []string{fasthttp.HeaderContentType, fasthttp.HeaderRetryAfter, fasthttp.HeaderWWWAuthenticate, api.HeaderEpoch, "X-Accel-Buffering"}
+
+	errBrokenOff = hint.Errorf(api.TimedOut, hint.Moment, "the validator's answer to this edge broke off")
+)
+
+// relayAllButWrites turns a validator's routes into an edge's.
+func (s *Server) relayAllButWrites() {
+	s.prefixed = nil
+	for path, r := range s.routes {
+		switch {
+		case r.writes, path == api.PathHealth, path == api.PathReady, path == api.PathMetrics:
+		case strings.HasPrefix(path, "/v1/") && path != api.PathLab:
+			r.role, r.handle = "", s.relay
+		default: // it speaks of one validator
+			delete(s.routes, path)
+		}
+	}
+}
+
+// relay has a validator answer the request, and judge its token.
+func (s *Server) relay(ctx *fasthttp.RequestCtx) error {
+	if !s.Budget.Readers.Take(1) {
+		return limits.ErrReaders
+	}
+	response, err := s.askValidator(ctx)
+	if err != nil {
+		s.Budget.Readers.Give(1)
+		return err
+	}
+	answer := &relayedBody{stream: stream{running: s.running, conn: conn(ctx).Conn}, body: response.Body, budget: s.Budget}
+	if size := response.ContentLength; size >= 0 && size <= copiedBytes {
+		defer answer.Close()
+		body := make([]byte, size)
+		if _, err := io.ReadFull(response.Body, body); err != nil {
+			return errBrokenOff
+		}
+		ctx.Response.SetBodyRaw(body)
+	} else {
+		answer.produce = answer.copyTo
+		ctx.SetBodyStream(answer, chunked)
+	}
+	ctx.SetStatusCode(response.StatusCode)
+	for _, name := range relayedDown {
+		if value := response.Header.Get(name); value != "" {
+			ctx.Response.Header.Set(name, value)
+		}
+	}
+	return nil
+}
+
+func (s *Server) askValidator(ctx *fasthttp.RequestCtx) (*http.Response, error) {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
+	method, body := http.MethodGet, []byte(nil)
+	if ctx.IsPost() {
+		// The buffer is not recycled, as the transport may read it after it has returned.
+		posted, err := readBody(ctx, &lease)
+		if err != nil {
+			return nil, err
+		}
+		method, body = http.MethodPost, *posted.bytes
+	}
+	target := string(slices.Concat(ctx.Path(), []byte("?"), ctx.URI().QueryString()))
+	request, err := http.NewRequestWithContext(s.running, method, target, bytes.NewReader(body))
+	if err != nil {
+		return nil, api.Errorf(api.Malformed, "the request's query is not valid in a URL")
+	}
+	for _, name := range relayedUp {
+		if value := ctx.Request.Header.Peek(name); len(value) > 0 {
+			request.Header.Set(name, string(value))
+		}
+	}
+	return s.validators.RoundTrip(request)
+}
+
+type relayedBody struct {
+	stream
+	body   io.ReadCloser
+	budget *limits.Budget
+}
+
+func (b *relayedBody) copyTo(w io.Writer) error {
+	_, err := io.Copy(w, b.body)
+	return err
+}
+
+func (b *relayedBody) Close() error {
+	b.budget.Readers.Give(1)
+	return b.body.Close()
+}
