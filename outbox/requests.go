@@ -21,58 +21,6 @@ const (
 // errAskLog ends a step that has stored nothing, and leaves the answer to the log.
 var errAskLog = errors.New("only the log can tell")
 
-// Put returns once the transfer is on disk. Repeating it is harmless, here or at another outbox of the
-// gateway, and returns the transfer's present state. Another payload or time under a known reference is an
-// api.Conflict. A transfer that is too old to be sent safely is api.TooOld, unless the log holds it.
-func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
-	name, err := name.complete()
-	if err := cmp.Or(err, checkPayload(payload)); err != nil {
-		return Transfer{}, err
-	}
-	given, aged := digestOf(payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge)
-	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
-		if old.digest == given || old.State != Lost {
-			old = t.name(old, name)
-		}
-		next := old.in(Waiting)
-		switch {
-		case old.State == "" && (aged || t.Upgrade.bars(name)):
-			return old, errAskLog
-		case old.State == "":
-			next = t.newRow(name, Waiting)
-		case old.digest != given && old.digest != digest{} && old.State != Cancelled:
-			return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
-		case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
-			next = t.newRow(name, Cancelling)
-		case old.State == Cancelling && old.payloadBytes == 0 && !old.key.inherited():
-			next = old
-		case old.State != Lost && !old.uncompared:
-			return old, nil
-		}
-		if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), len(payload))); err != nil {
-			return old, err
-		}
-		if next.digest = given; old.State != "" && old.key != next.key { // a row's digest cannot change
-			t.replace(old, row{})
-			old = row{}
-		}
-		t.keep(&next, payload)
-		if t.replace(old, next); old.State != "" {
-			o.sender.revive()
-		}
-		return next, nil
-	})
-	if pause.Wake(o.sender.newTransfer); transfer.State == Cancelling {
-		pause.Wake(o.sender.newVoid)
-	}
-	if errors.Is(err, errAskLog) {
-		if transfer, err = o.askLog(name, payload); client.HasReason(err, api.NotFound) || transfer.State == TooOld {
-			transfer.State, err = TooOld, o.tooOld(name, aged)
-		}
-	}
-	return transfer, cmp.Or(err, transfer.Refusal())
-}
-
 func (o *Outbox) tooOld(name Name, aged bool) error {
 	if aged {
 		return api.Errorf(api.TooOld, "reference %q was created over %s ago, so the log may have forgotten whether it was paid; nothing was stored", name.Reference, o.cfg.MaxAge)
@@ -178,17 +126,24 @@ func (o *Outbox) ask(name Name, run func(*tx, row) (row, error)) (Transfer, erro
 		refusal error
 	)
 	err := o.store.do(func(t *tx) {
-		if r, _ = t.find(name.Reference); r.Created.IsZero() || r.Created.Equal(name.Created) {
+		if r, refusal = t.rowOf(name); refusal == nil {
 			r, refusal = run(t, r)
-		} else {
-			refusal = api.FieldErrorf(api.Conflict, "created", "reference %q was created at %s; give that same time in every request",
-				name.Reference, r.Created.Format(time.RFC3339Nano))
 		}
 	})
 	if err != nil {
 		return Transfer{}, err
 	}
 	return r.transfer(), refusal
+}
+
+// rowOf returns the zero row if the reference has none, and an error if it has another time.
+func (t *tx) rowOf(name Name) (row, error) {
+	r, _ := t.find(name.Reference)
+	if r.Created.IsZero() || r.Created.Equal(name.Created) {
+		return r, nil
+	}
+	return r, api.FieldErrorf(api.Conflict, "created", "reference %q was created at %s; give that same time in every request",
+		name.Reference, r.Created.Format(time.RFC3339Nano))
 }
 
 // askLog answers for a name that has no row. It compares the payload too, if it is given one.

@@ -72,7 +72,7 @@ func newHandler(box *outbox.Outbox, token string) *handler {
 			http.MethodGet:    {serve: h.get, parameters: []string{"wait"}},
 			http.MethodDelete: {serve: h.cancel, parameters: []string{"wait"}},
 		},
-		"/v1/outbox":    {http.MethodGet: {serve: h.list, parameters: []string{"state", "after"}}},
+		"/v1/outbox":    {http.MethodGet: {serve: h.list, parameters: []string{"state", "after"}}, http.MethodPost: {serve: h.putAll, parameters: []string{"wait"}}},
 		"/v1/prune":     {http.MethodPost: {serve: h.prune, parameters: []string{"before", "lost"}}},
 		"/v1/status":    {http.MethodGet: {serve: h.status}},
 		"/metrics":      {http.MethodGet: {serve: serveWith(metrics(box))}},
@@ -165,12 +165,21 @@ func nameOf(r *http.Request) (name outbox.Name, err error) {
 // parse returns the transfer that a request is about, and how long it may wait for the log.
 func parse(r *http.Request, query url.Values, wait time.Duration) (outbox.Name, time.Duration, error) {
 	name, err := nameOf(r)
-	if err == nil && query.Has("wait") {
-		if wait, err = time.ParseDuration(query.Get("wait")); err != nil || wait < 0 || wait > MaxWait {
-			err = api.FieldErrorf(api.Malformed, "wait", "want a time with its unit, such as 500ms or 30s, of at most %.0fs", MaxWait.Seconds())
-		}
+	if err == nil {
+		wait, err = waitOf(query, wait)
 	}
 	return name, wait, err
+}
+
+func waitOf(query url.Values, otherwise time.Duration) (time.Duration, error) {
+	if !query.Has("wait") {
+		return otherwise, nil
+	}
+	wait, err := time.ParseDuration(query.Get("wait"))
+	if err != nil || wait < 0 || wait > MaxWait {
+		return 0, api.FieldErrorf(api.Malformed, "wait", "want a time with its unit, such as 500ms or 30s, of at most %.0fs", MaxWait.Seconds())
+	}
+	return wait, nil
 }
 
 func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) error {
@@ -192,7 +201,7 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 func conclude(w http.ResponseWriter, transfer outbox.Transfer, err error) error {
 	switch {
 	case err != nil && transfer.Position != 0:
-		refuseWith(w, err, transfer)
+		refuseWith(w, err, details{Transfer: transfer})
 		return nil
 	case err != nil:
 		return err
@@ -202,22 +211,27 @@ func conclude(w http.ResponseWriter, transfer outbox.Transfer, err error) error 
 	return answer(w, http.StatusOK, transfer)
 }
 
-// store reads just enough of a body that is too large for Put to refuse it.
 func (h *handler) store(r *http.Request, name outbox.Name) (outbox.Transfer, error) {
 	lease := h.budget.Bytes.Lease()
 	defer lease.Release()
-	payload, err := io.ReadAll(leasedBody{io.LimitReader(r.Body, api.MaxPayloadBytes+1), &lease})
-	if len(payload) > api.MaxPayloadBytes || errors.Is(err, errBytes) {
+	payload, err := readBody(r, api.MaxPayloadBytes, &lease)
+	if err != nil {
+		return outbox.Transfer{}, err
+	}
+	return h.box.Put(name, payload)
+}
+
+// readBody reads just one byte past the limit.
+func readBody(r *http.Request, limit int, lease *limits.Lease) ([]byte, error) {
+	body, err := io.ReadAll(leasedBody{io.LimitReader(r.Body, int64(limit)+1), lease})
+	if len(body) > limit || errors.Is(err, errBytes) {
 		// Many libraries send a whole body before they read. One that is cut off sees no answer, and so asks again.
 		_, _ = io.CopyN(io.Discard, r.Body, maxDiscarded)
 	}
-	switch {
-	case errors.Is(err, errBytes):
-		return outbox.Transfer{}, err
-	case err != nil:
-		return outbox.Transfer{}, api.FieldErrorf(api.Malformed, "payload", "the body did not arrive whole: %v", err)
+	if err != nil && !errors.Is(err, errBytes) {
+		err = api.FieldErrorf(api.Malformed, "payload", "the body did not arrive whole: %v", err)
 	}
-	return h.box.Put(name, payload)
+	return body, err
 }
 
 func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) error {
@@ -324,9 +338,15 @@ func answer(w http.ResponseWriter, status int, body any) error {
 	return nil
 }
 
-func refuse(w http.ResponseWriter, err error) { refuseWith(w, err, outbox.Transfer{}) }
+func refuse(w http.ResponseWriter, err error) { refuseWith(w, err, details{}) }
 
-func refuseWith(w http.ResponseWriter, err error, transfer outbox.Transfer) {
+// details is what a refusal may have beside its error.
+type details struct {
+	Transfer outbox.Transfer `json:"transfer,omitzero"`
+	Taken    *int            `json:"taken,omitempty"`
+}
+
+func refuseWith(w http.ResponseWriter, err error, more details) {
 	refusal, ok := errors.AsType[*api.Error](err)
 	if !ok { // the request's context has ended
 		refusal = api.Errorf(outbox.Stopped, "the outbox is stopping: %v", err)
@@ -343,9 +363,9 @@ func refuseWith(w http.ResponseWriter, err error, transfer outbox.Transfer) {
 	}
 	body := struct {
 		api.Error
-		Transfer outbox.Transfer `json:"transfer,omitzero"`
-	}{*refusal, transfer}
-	if body.Field == "created" {
+		details
+	}{*refusal, more}
+	if body.Field == "created" && more.Taken == nil {
 		body.Field = HeaderCreated
 	}
 	_ = answer(w, status, body)

@@ -86,6 +86,39 @@ paths:
         "410": {$ref: "#/components/responses/TooOld"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/outbox:
+    post:
+      operationId: putAll
+      summary: PUT up to 4,096 transfers, in order, in at most 4 MiB. It stops at the first that is turned down, and answers as that PUT would.
+      parameters: [{$ref: "#/components/parameters/Wait"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [transfers]
+              properties:
+                transfers:
+                  type: array
+                  minItems: 1
+                  maxItems: 4096
+                  items:
+                    type: object
+                    required: [reference, payload]
+                    properties:
+                      reference: {type: string}
+                      created: {type: string, format: date-time, description: As Weir-Created.}
+                      payload: {type: string, format: byte}
+      responses:
+        "200":
+          description: All have committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transfers"}}}
+        "202":
+          description: All are on the local disk.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transfers"}}}
+        default:
+          description: The request is wrong, or the transfer after those taken was turned down.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     get:
       operationId: list
       summary: List up to 1,000 transfers in one state, in the order of their acceptance.
@@ -95,13 +128,7 @@ paths:
       responses:
         "200":
           description: One page, which is empty after the last.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [transfers]
-                properties:
-                  transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transfers"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -209,6 +236,11 @@ components:
         position: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
         committed_at: {type: string, format: date-time}
+    Transfers:
+      type: object
+      required: [transfers]
+      properties:
+        transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
     Status:
       type: object
       required: [gateway, waiting, committed, cancelling, cancelled, conflict, lost, too_old, oldest_waiting_ms, bytes, max_bytes, full, pace, problems]
@@ -242,3 +274,4 @@ components:
         message: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         transfer: {$ref: "#/components/schemas/Transfer"}
+        taken: {type: integer, description: How many transfers of a POST came before the one that was turned down.}

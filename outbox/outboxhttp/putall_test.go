@@ -1,0 +1,45 @@
+package outboxhttp
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/outbox"
+)
+
+func TestManyTransfersAreTakenInOrderUpToTheFirstThatIsTurnedDown(t *testing.T) {
+	s := newSite(t, 0)
+	created, err := time.Parse(time.RFC3339, s.header.Get(HeaderCreated))
+	must(t, err)
+	body := func(references ...string) string {
+		var items []outbox.Item
+		for _, reference := range references {
+			items = append(items, outbox.Item{Name: outbox.Name{Reference: strings.ToLower(reference), Created: created}, Payload: []byte(reference)})
+		}
+		text, _ := json.Marshal(listOf[outbox.Item]{items})
+		return string(text) + "\n"
+	}
+	const post = "POST /v1/outbox"
+	s.want("DELETE /v1/outbox/x?wait=60s", "", 200, "")
+	s.log.SetDown(true)
+	s.want(post, body("a", "b", "a"), 202, `"reference":"b"`)
+	s.want(post+"?wait=10ms", body("b", "c"), 202, `"state":"waiting"`)
+	s.want(post, body("d", "A", "never"), 409, `"taken":1`)
+	s.want(post, body("d", "e", "x", "never"), 409, `"taken":2`)
+	s.want(post, body("f", "", "never"), 400, `"taken":1`)
+	s.want(post, `{"transfers": [{"reference": "never", "payload": "aGk="}]}`, 400, `"field":"created"`)
+	for _, wrong := range []string{"", "{}", "[]", body("never") + "{}", `{"transfers": [{"ref": "never"}]}`, `{"transfers": [{"payload": "pay 12.50"}]}`} {
+		s.want(post, wrong, 400, `"field":"transfers"`)
+	}
+	s.want(post, body(slices.Repeat([]string{"never"}, api.MaxRequestWrites+1)...), 413, "")
+	s.want(post, body(strings.Repeat("n", api.MaxRequestBytes)), 413, "")
+	s.log.SetDown(false)
+	s.want(post+"?wait=60s", body("g", "a"), 200, `"position":8`)
+	if got := strings.Join(s.log.Payloads(), ""); got != "abcdefg" {
+		t.Errorf("the log holds %s", got)
+	}
+}

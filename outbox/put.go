@@ -1,0 +1,135 @@
+package outbox
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
+)
+
+// putRows is the most transfers that one step of PutAll stores.
+const putRows = 1024
+
+// Item is the arguments of one Put.
+type Item struct {
+	Name
+	Payload []byte `json:"payload"`
+}
+
+// checkedItem has what can be worked out before the store's turn.
+type checkedItem struct {
+	Item
+	digest digest
+	aged   bool
+}
+
+// Put returns once the transfer is on disk. Repeating it is harmless, here or at another outbox of the
+// gateway, and returns the transfer's present state. Another payload or time under a known reference is an
+// api.Conflict. A transfer that is too old to be sent safely is api.TooOld, unless the log holds it.
+func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
+	taken, refused, err := o.putSome(nil, []Item{{name, payload}})
+	if err != nil {
+		return refused, err
+	}
+	return taken[0], nil
+}
+
+// PutAll is Put for each item in turn, but with one sync for thousands. It stops at the
+// first error, so that no later transfer overtakes that one, and returns those before it.
+func (o *Outbox) PutAll(items []Item) (taken []Transfer, err error) {
+	for taken = make([]Transfer, 0, len(items)); err == nil && len(taken) < len(items); {
+		taken, _, err = o.putSome(taken, items[len(taken):])
+	}
+	return taken, err
+}
+
+// putSome appends at least one transfer to those taken, unless it fails.
+func (o *Outbox) putSome(taken []Transfer, items []Item) ([]Transfer, Transfer, error) {
+	var refusal error
+	checked, err := o.check(items)
+	if len(checked) == 0 {
+		return taken, Transfer{}, err
+	}
+	rows := make([]row, 0, len(checked))
+	err = o.store.do(func(t *tx) {
+		for i := 0; i < len(checked) && refusal == nil; i++ {
+			r, err := t.rowOf(checked[i].Name)
+			if err == nil {
+				r, err = o.put(t, r, &checked[i])
+			}
+			if rows, refusal = append(rows, r), err; !r.State.Pending() && r.Refusal() != nil {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return taken, Transfer{}, err
+	}
+	pause.Wake(o.sender.newTransfer)
+	for i := range rows {
+		if taken = append(taken, rows[i].transfer()); rows[i].State == Cancelling {
+			pause.Wake(o.sender.newVoid)
+		}
+	}
+	last := len(taken) - 1
+	if item := &checked[len(rows)-1]; errors.Is(refusal, errAskLog) {
+		if taken[last], refusal = o.askLog(item.Name, item.Payload); client.HasReason(refusal, api.NotFound) || taken[last].State == TooOld {
+			taken[last].State, refusal = TooOld, o.tooOld(item.Name, item.aged)
+		}
+	}
+	if refusal = cmp.Or(refusal, taken[last].Refusal()); refusal != nil {
+		return taken[:last], taken[last], refusal
+	}
+	return taken, Transfer{}, nil
+}
+
+// check returns as many of the first items as one step may take, and the error of the next if it is malformed.
+func (o *Outbox) check(items []Item) ([]checkedItem, error) {
+	checked := make([]checkedItem, 0, min(len(items), putRows))
+	for bytes := 0; len(checked) < cap(checked) && bytes < groupBytes; {
+		item := &items[len(checked)]
+		name, err := item.complete()
+		if err := cmp.Or(err, checkPayload(item.Payload)); err != nil {
+			return checked, err
+		}
+		checked = append(checked, checkedItem{Item{name, item.Payload}, digestOf(item.Payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge)})
+		bytes += len(item.Payload)
+	}
+	return checked, nil
+}
+
+func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
+	name, payload, given, aged := item.Name, item.Payload, item.digest, item.aged
+	if old.digest == given || old.State != Lost {
+		old = t.name(old, name)
+	}
+	next := old.in(Waiting)
+	switch {
+	case old.State == "" && (aged || t.Upgrade.bars(name)):
+		return old, errAskLog
+	case old.State == "":
+		next = t.newRow(name, Waiting)
+	case old.digest != given && old.digest != digest{} && old.State != Cancelled:
+		return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
+	case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
+		next = t.newRow(name, Cancelling)
+	case old.State == Cancelling && old.payloadBytes == 0 && !old.key.inherited():
+		next = old
+	case old.State != Lost && !old.uncompared:
+		return old, nil
+	}
+	if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), len(payload))); err != nil {
+		return old, err
+	}
+	if next.digest = given; old.State != "" && old.key != next.key { // a row's digest cannot change
+		t.replace(old, row{})
+		old = row{}
+	}
+	t.keep(&next, payload)
+	if t.replace(old, next); old.State != "" {
+		o.sender.revive()
+	}
+	return next, nil
+}
