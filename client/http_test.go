@@ -158,7 +158,8 @@ func TestTheClientLinksNoServerCode(t *testing.T) {
 		}
 	}
 	for _, pkg := range dependencies("./grpctransport") {
-		if strings.HasPrefix(pkg, module+"internal/") && !allowed.MatchString(pkg) || strings.Contains(pkg, "raft") {
+		readsBatches := pkg == module+"internal/storage/record" || pkg == module+"internal/storage/packedtail"
+		if strings.HasPrefix(pkg, module+"internal/") && !allowed.MatchString(pkg) && !readsBatches || strings.Contains(pkg, "raft") {
 			t.Errorf("package grpctransport depends on %s", pkg)
 		}
 	}

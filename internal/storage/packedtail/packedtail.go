@@ -9,8 +9,6 @@ import (
 	"strings"
 	"sync"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -37,7 +35,7 @@ type Batch interface {
 func Unpack[B Batch](records []api.Record, packed []B) ([]api.Record, error) {
 	opened, count := make([]*record.Batch, len(packed)), 0
 	for i, p := range packed {
-		batch, err := record.Open(&raftpb.Entry{Data: p.GetEntry()})
+		batch, err := record.Open(record.Data(p.GetEntry()))
 		if err == nil && (batch.Count == 0 || p.GetFrom() < batch.First || p.GetFrom() > batch.Last()) {
 			err = record.ErrMalformed
 		}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/weirlog/weir/api"
 )
 
@@ -38,7 +36,7 @@ type Batch struct {
 }
 
 // Open reads an entry as far as its heads. The batch shares the entry's data.
-func Open(e *raftpb.Entry) (*Batch, error) {
+func Open[T ~int32](e Entry[T]) (*Batch, error) {
 	d, err := Describe(e)
 	if err != nil {
 		return nil, err
@@ -47,12 +45,12 @@ func Open(e *raftpb.Entry) (*Batch, error) {
 	if d.Kind != KindBatch {
 		return b, nil
 	}
-	if int64(d.Count) > int64(len(e.Data)/api.SignatureBytes) {
+	if int64(d.Count) > int64(len(e.GetData())/api.SignatureBytes) {
 		return nil, d.explain(ErrMalformed)
 	}
-	b.data, b.Heads = e.Data, make([]Head, d.Count)
+	b.data, b.Heads = e.GetData(), make([]Head, d.Count)
 	read := b.readRows
-	if e.Data[0] == tagPacked {
+	if e.GetData()[0] == tagPacked {
 		read = b.readPacked
 	}
 	if err := read(); err != nil {

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // The first byte of a normal Raft entry says what it holds, and in which format.
@@ -55,19 +53,19 @@ type Description struct {
 }
 
 // Describe reads the header of an entry, and none of its records.
-func Describe(e *raftpb.Entry) (Description, error) {
+func Describe[T ~int32](e Entry[T]) (Description, error) {
 	d, err := describe(e)
 	d.Index = e.GetIndex()
 	return d, d.explain(err)
 }
 
-func describe(e *raftpb.Entry) (Description, error) {
+func describe[T ~int32](e Entry[T]) (Description, error) {
 	data := e.GetData()
 	d := Description{StoredBytes: len(data)}
 	switch kind := e.GetType(); {
-	case kind == raftpb.EntryConfChange || kind == raftpb.EntryConfChangeV2:
+	case kind == entryConfChange || kind == entryConfChangeV2:
 		d.Kind = KindConfChange
-	case kind != raftpb.EntryNormal:
+	case kind != entryNormal:
 		return Description{}, ErrUnknownKind
 	case len(data) == 0:
 	case data[0] == tagCommand:
@@ -122,11 +120,11 @@ func PutRowsHeader(data []byte, first uint64, count uint32) {
 func CommandData(command []byte) []byte { return append([]byte{tagCommand}, command...) }
 
 // CommandOf returns the encoded command of e, if it holds one.
-func CommandOf(e *raftpb.Entry) ([]byte, bool) {
+func CommandOf[T ~int32](e Entry[T]) ([]byte, bool) {
 	if d, err := describe(e); err != nil || d.Kind != KindCommand {
 		return nil, false
 	}
-	return e.Data[1:], true
+	return e.GetData()[1:], true
 }
 
 // Mark is a place in the log: an entry, and the last position at or before it.

@@ -1,8 +1,6 @@
 package record
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/weirlog/weir/api"
 )
 
@@ -17,7 +15,7 @@ func OpenRows(rows []byte) (*Batch, error) {
 
 // OpenDraft opens the Bytes of a Draft. Both results share the data.
 func OpenDraft(data []byte) (*Batch, *Draft, error) {
-	b, err := Open(&raftpb.Entry{Data: data})
+	b, err := Open(Data(data))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -3,15 +3,13 @@ package record
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/weirlog/weir/api"
 )
 
 // OpenFor is Open for a reader of one gateway's records. A packed batch that holds
 // none of them comes back with no Heads, for the price of reading one column.
-func OpenFor(e *raftpb.Entry, gateway uint32) (*Batch, error) {
-	if d, err := Describe(e); err == nil && d.Level >= Level2 && lacksGateway(e.Data, d.Count, gateway) {
+func OpenFor[T ~int32](e Entry[T], gateway uint32) (*Batch, error) {
+	if d, err := Describe(e); err == nil && d.Level >= Level2 && lacksGateway(e.GetData(), d.Count, gateway) {
 		return &Batch{Description: d}, nil
 	}
 	return Open(e)
