@@ -37,7 +37,7 @@ var mustReach = []string{
 	"lookup of an ID that was only in memory",
 	"late command answered as before", "late command refused", "twin kept out", "twin let in", "new twin of an old release",
 	"trim by age beside a wrong clock", "dates went back", "trimmed the log",
-	"level raised", "compressed batch", "dated batch",
+	"level raised", "compressed batch", "packed Forward", "dated batch",
 	"failed read", "retiring this validator's Raft ID: its log has lost its oldest records, which it must copy again",
 	"data destroyed", traceless, madeUpFor, "won a unanimous election", "too few were proved", "a bare majority was healed",
 	"this data folder has since run on another host, so this one's marker is void", "exit on a disk failure", "graceful stop",

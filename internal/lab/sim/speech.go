@@ -79,7 +79,10 @@ type session struct {
 }
 
 func (p *process) checkForward(f *wire.Forward) {
-	for _, c := range p.ledger.contentsIn(f.Records) {
+	if len(f.Packed) > 0 {
+		p.reach("packed Forward")
+	}
+	for _, c := range append(p.ledger.contentsIn(f.Records), p.ledger.contentsStoredIn(f.Packed)...) {
 		if p.unforwarded[c]--; p.unforwarded[c] < 0 {
 			p.failf("%s forwarded ID %s more often than it accepted it", p, c.id)
 		}

@@ -44,6 +44,6 @@ type Host interface {
 	// SetPeers says whom to keep links to, by name and address.
 	SetPeers(addresses map[string]string)
 	// Go runs work off the loop, and then done on it, unless that is nil.
-	// Callers keep few jobs outstanding.
+	// Callers keep few jobs outstanding. The ingress calls it too, with no done.
 	Go(worker Worker, work, done func())
 }

@@ -15,24 +15,46 @@ const WriteTimeout = 5 * time.Second
 
 // candidate is a write that nothing has yet ruled out.
 type candidate struct {
-	at      int // its place in the request
-	gateway *state.Gateway
-	record  record.Record
-	size    int
+	at      int32 // its place in the request
+	gateway uint32
+	size    int32 // as a record
 	// charge is its size over its gateway's weight.
-	charge float32
-	offer  flow.Offer
+	weight, charge float32
+	offer          flow.Offer
 }
 
 // scratch is the working memory of one request.
 type scratch struct {
 	Request
-	// identified and screened count the candidates after those steps.
-	identified, screened int
-	waiting              bool       // for a receipt
-	order                *api.Order // nil unless the request is ordered
-	candidates           []candidate
-	refused              []refusedOffer
+	place    *place
+	gateways *state.Registry
+	// names has the gateway of each run of its writes, and numbers theirs.
+	names      []string
+	numbers    []uint32
+	candidates []candidate
+	// screened counts the candidates that were worth a signature check.
+	screened, accepted int
+	refused            []refusedOffer
+}
+
+// keep leaves the candidates that pass a test.
+func (s *scratch) keep(passes func(*candidate) bool) {
+	kept := 0
+	for i := range s.candidates {
+		if c := &s.candidates[i]; passes(c) {
+			s.candidates[kept] = *c
+			kept++
+		}
+	}
+	s.candidates = s.candidates[:kept]
+}
+
+// ruleOutAll gives every candidate the same result.
+func (s *scratch) ruleOutAll(result api.Result) {
+	for _, c := range s.candidates {
+		s.Results[c.at] = result
+	}
+	s.candidates = s.candidates[:0]
 }
 
 // ahead is the earlier writes of a request, which have passed but hold nothing yet.
@@ -41,104 +63,125 @@ type ahead struct {
 	own float64 // the charge of the present run of one gateway's writes
 }
 
-// screen refuses the candidates that would not be admitted now.
-func (in *Ingress) screen(s *scratch, results []api.Result) {
-	now := in.Now()
-	in.gate.Advance(now)
-	if in.session != nil {
-		in.session.reserved.expire(now)
-		in.session.considerRequest(len(s.candidates))
-	}
-	var passed ahead
-	kept := s.candidates[:0]
-	for _, c := range s.candidates {
-		if len(kept) > 0 && kept[len(kept)-1].gateway.Number != c.gateway.Number {
-			passed.own = 0
-		}
-		if in.admits(&c, passed, results, s) {
-			kept = append(kept, c)
-			passed.all = passed.all.Plus(record.OneWrite(c.size))
-			passed.own += float64(c.charge)
+// screenService refuses the candidates that no credit would let in. If any are left, there is a session.
+func (in *Ingress) screenService(s *scratch) {
+	switch {
+	case in.session == nil || in.refusing:
+		in.refuseAll(s, in.refusalReason, in.refusalScope)
+	case in.session.grant.Stop != "":
+		in.refuseAll(s, api.Reason(in.session.grant.Stop), "")
+	default:
+		if in.screenEpochs(s); in.State.Cluster().GetKeysSuspended() { // by an epoch that began after the keys were found
+			s.ruleOutAll(keysSuspended)
 		}
 	}
-	s.candidates = kept
 }
 
-// admits applies the session, the fair share, the credit and the ceiling to one
-// write, and fills in its refusal if it fails any.
-func (in *Ingress) admits(c *candidate, passed ahead, results []api.Result, s *scratch) bool {
-	switch session := in.session; {
-	case session == nil || in.refusing:
-		in.refuse(c, in.refusalReason, results)
-		results[c.at].Scope = in.refusalScope
-	case session.grant.Stop != "":
-		in.refuse(c, api.Reason(session.grant.Stop), results)
-	case !in.inEpoch(c, s):
-		in.refuseForEpoch(c, s)
-	case in.State.Cluster().GetKeysSuspended(): // by an epoch that began after the key was found
-		results[c.at] = keysSuspended
-	default:
-		room := session.room(passed.all)
-		room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1
-		in.gate.SetWeight(c.gateway.Number, float32(c.gateway.Weight))
-		c.offer = in.gate.Judge(c.gateway.Number, passed.own, float64(c.charge), room)
-		reason := api.OverCapacity
-		switch {
-		case c.offer.Verdict == flow.OverShare:
-			reason = api.OverShare
-		case c.offer.Verdict != flow.Admit:
-		case session.underCeiling(passed.all, c.size):
-			return true
-		case !session.needsMostOfCeiling(c.size) || in.Now().Before(session.reserved.next):
-		case !room.Checked:
-			return true // only a genuine write may reserve room
-		default:
-			session.reserve(c.size, in.Now())
-		}
-		in.refuse(c, reason, results)
-		s.noteRefused(c)
+// screen refuses the candidates that would not be admitted now.
+func (in *Ingress) screen(s *scratch, now time.Time) {
+	if in.screenService(s); len(s.candidates) == 0 {
+		return
 	}
+	in.session.reserved.expire(now)
+	in.session.considerRequest(len(s.candidates))
+	in.gate.Prefetch(s.numbers)
+	var passed ahead
+	var last uint32
+	s.keep(func(c *candidate) bool {
+		if c.gateway != last {
+			passed.own = 0
+		}
+		if !in.admits(c, passed, s) {
+			return false
+		}
+		last, passed = c.gateway, ahead{passed.all.Plus(record.OneWrite(int(c.size))), passed.own + float64(c.charge)}
+		return true
+	})
+}
+
+// admits applies the fair share, the credit and the ceiling to one write, and fills in its refusal if it fails any.
+func (in *Ingress) admits(c *candidate, passed ahead, s *scratch) bool {
+	session, size := in.session, int(c.size)
+	room := session.room(passed.all)
+	room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1
+	in.gate.SetWeight(c.gateway, c.weight)
+	c.offer = in.gate.Judge(c.gateway, passed.own, float64(c.charge), room)
+	reason := api.OverCapacity
+	switch {
+	case c.offer.Verdict == flow.OverShare:
+		reason = api.OverShare
+	case c.offer.Verdict != flow.Admit:
+	case session.underCeiling(passed.all, size):
+		return true
+	case !session.needsMostOfCeiling(size) || in.Now().Before(session.reserved.next):
+	case !room.Checked:
+		return true // only a genuine write may reserve room
+	default:
+		session.reserve(size, in.Now())
+	}
+	in.refuse(c, reason, s.Results)
+	s.noteRefused(c)
 	return false
 }
 
-func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result) {
-	results[c.at] = in.gate.Refuse(reason, c.gateway.Number, c.charge)
-	in.tally.refused.note(c.gateway.Number)
+func (in *Ingress) refuseAll(s *scratch, reason api.Reason, scope api.Scope) {
+	s.keep(func(c *candidate) bool {
+		in.refuse(c, reason, s.Results)
+		s.Results[c.at].Scope = scope
+		return false
+	})
 }
 
-// accept takes credit for the candidates that still fit, and reports whether any did.
-func (in *Ingress) accept(s *scratch, writes []api.Write, results []api.Result, done func(), level record.Level) bool {
-	now := in.Now()
+func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result) {
+	results[c.at] = in.gate.Refuse(reason, c.gateway, c.charge)
+	in.tally.refused.note(c.gateway)
+}
+
+// accept takes credit for the candidates that still fit. They have been judged by a level's rules.
+func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
+	session := in.session
+	full, apart := in.forwardBytes(s)
+	if apart {
+		session.closeForward()
+	}
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		if !in.admits(c, ahead{}, results, s) {
-			if s.order != nil {
-				refuseOutOfOrder(s.candidates[i+1:], results)
+		if !in.admits(c, ahead{}, s) {
+			if s.Order != nil {
+				refuseOutOfOrder(s.candidates[i+1:], s.Results)
 				break
 			}
 			continue
 		}
 		if r == nil {
-			r = &request{results: results, deadline: now.Add(WriteTimeout), done: done}
+			r = &request{results: s.Results, deadline: now.Add(WriteTimeout), done: s.Done}
 		}
+		w := &s.Writes[c.at]
 		r.unanswered++
-		if api.IsRawHash(c.record.ID) { // at level 4 the leader judges it, since it may be a retry
-			in.State.Tolerates(api.OutdatedID, c.gateway.Name)
+		s.accepted++
+		if level < record.Level4 && api.IsRawHash(w.ID) { // from then on the leader judges it, since it may be a retry
+			in.State.Tolerates(api.OutdatedID, w.Gateway)
 		}
-		r.holdOutboxReport(c, writes[c.at].Outbox)
-		in.session.demand.Accept(c.offer, c.size)
-		in.gate.Hold(c.gateway.Number, c.charge)
-		if in.session.take(&c.record, slot{request: r, at: int32(c.at), gateway: c.gateway.Number, size: int32(c.size), charge: c.charge, offer: c.offer}, level) {
-			in.Wake()
+		r.holdOutboxReport(c, &w.Outbox)
+		session.demand.Accept(c.offer, int(c.size))
+		in.gate.Hold(c.gateway, c.charge)
+		f := session.take(
+			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: keyVersion(w), Void: w.Void, Signature: w.Signature, Payload: w.Payload},
+			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer}, level, full)
+		if s.Order != nil {
+			in.chain(f, s.Order, c.at)
 		}
-		if s.order != nil {
-			in.chain(s.order, c.at)
-		}
-		in.tally.accepted++
-		in.tally.peak = max(in.tally.peak, in.session.backlog().Writes)
 	}
-	return r != nil
+	if apart {
+		session.closeForward()
+	}
+	in.tally.accepted += uint64(s.accepted)
+	in.tally.peak = max(in.tally.peak, session.backlog().Writes)
+	if session.due {
+		session.due = false
+		in.Wake()
+	}
 }
 
 func invalid(reason api.Reason, field, message string) api.Result {

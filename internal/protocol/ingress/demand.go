@@ -9,7 +9,7 @@ type refusedOffer struct {
 }
 
 func (s *scratch) noteRefused(c *candidate) {
-	s.refused = append(s.refused, refusedOffer{c.offer, c.size})
+	s.refused = append(s.refused, refusedOffer{c.offer, int(c.size)})
 }
 
 // reportRefused counts a request's refused writes as demand. They may not have
@@ -19,7 +19,7 @@ func (in *Ingress) reportRefused(s *scratch, genuine float64) {
 	if in.session == nil {
 		return
 	}
-	if !s.waiting {
+	if s.accepted == 0 {
 		in.session.demand.RefusedRequests++
 	}
 	for _, r := range s.refused {

@@ -12,8 +12,8 @@ import (
 
 // namedEpoch is zero if a write's request names none.
 func (s *scratch) namedEpoch(c *candidate) uint64 {
-	if s.order != nil && s.order.Epoch != 0 {
-		return s.order.Epoch
+	if s.Order != nil && s.Order.Epoch != 0 {
+		return s.Order.Epoch
 	}
 	return s.Writes[c.at].Epoch
 }
@@ -26,6 +26,20 @@ func (in *Ingress) sessionEpoch() uint64 {
 	return 0
 }
 
+// screenEpochs decides once for a request, unless an edge has made it of several.
+func (in *Ingress) screenEpochs(s *scratch) {
+	var last uint64
+	passed := false
+	s.keep(func(c *candidate) bool {
+		if named := s.namedEpoch(c); !passed || named != last {
+			if last, passed = named, in.inEpoch(c, s); !passed {
+				in.refuseForEpoch(c, s)
+			}
+		}
+		return passed
+	})
+}
+
 func (in *Ingress) inEpoch(c *candidate, s *scratch) bool {
 	switch named := s.namedEpoch(c); {
 	case cmp.Or(named, api.FirstEpoch) == in.sessionEpoch():
@@ -35,7 +49,7 @@ func (in *Ingress) inEpoch(c *candidate, s *scratch) bool {
 	case s.screened == 0: // a forgery must not hold the level back
 		return in.level() < record.Level4
 	}
-	return in.tolerates(api.OutdatedEpoch, c.gateway.Name)
+	return in.tolerates(api.OutdatedEpoch, s.Writes[c.at].Gateway)
 }
 
 // level is the log's, which the leader may know before this validator has applied it.

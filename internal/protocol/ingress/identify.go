@@ -2,6 +2,8 @@ package ingress
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/flow"
@@ -17,57 +19,91 @@ var keysSuspended = api.Result{
 	Outcome: api.Refused, Reason: state.ErrKeysSuspended.Reason, RetryAfterMS: state.ErrKeysSuspended.RetryAfterMS, Message: state.ErrKeysSuspended.Message,
 }
 
-// identify checks each write's form and finds its gateway and key.
-func (in *Ingress) identify(s *scratch, writes []api.Write, results []api.Result) {
-	refreshed, current := false, false
-	for i := range writes {
-		w := &writes[i]
-		if !wellFormed(w, &results[i]) {
-			continue
-		}
-		version := max(w.KeyVersion, 1)
-		g := in.State.Gateways.ByName(w.Gateway)
-		if (g == nil || g.Key(version) == nil) && !refreshed && !in.State.Cluster().GetKeysSuspended() {
-			refreshed, current = true, in.Refresh()
-			g = in.State.Gateways.ByName(w.Gateway)
-		}
-		switch {
-		case in.State.Cluster().GetKeysSuspended():
-			results[i] = keysSuspended
-		case g != nil && version <= g.Retired:
-			results[i] = retiredKey
-		case w.Void && in.State.Level() < record.Level4:
-			results[i] = flow.Refusal(api.UpgradeNeeded)
-			results[i].Message = "the log takes no voids until its upgrade to release 0.5.0 is complete"
-		case g != nil && g.Key(version) != nil:
-			r := record.Record{
-				Key: record.Key{Gateway: g.Number, ID: w.ID}, KeyVersion: version, Void: w.Void,
-				Signature: w.Signature, Payload: w.Payload,
-			}
-			s.candidates = append(s.candidates, candidate{at: i, gateway: g, record: r, size: r.Size(), charge: weighted(r.Size(), g)})
-		case !current:
-			results[i] = flow.Refusal(api.CatchingUp)
-			in.mu.Lock()
-			results[i].Scope = in.refusalScope
-			in.mu.Unlock()
-		case g == nil:
-			results[i] = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered")
-		default:
-			results[i] = invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions()))
+// identify checks each write's form and finds its gateway and key. It calls
+// one unknown only once the state has been shown to be current.
+func (in *Ingress) identify(s *scratch) {
+	if in.find(s) {
+		return
+	}
+	if current := in.Refresh(); in.find(s) || current {
+		return
+	}
+	doubt := flow.Refusal(api.CatchingUp)
+	in.mu.Lock()
+	doubt.Scope = in.refusalScope
+	in.mu.Unlock()
+	for i := range s.Results {
+		if reason := s.Results[i].Reason; reason == api.UnknownGateway || reason == api.UnknownKey {
+			s.Results[i] = doubt
 		}
 	}
 }
 
+// find is identify by the state as it is. It reports whether that knows every gateway and key.
+func (in *Ingress) find(s *scratch) (allKnown bool) {
+	s.findNames(in.State.Gateways.View())
+	cluster := in.State.Cluster()
+	suspended, takesVoids := cluster.GetKeysSuspended(), cluster.Level() >= record.Level4
+	clear(s.Results)
+	s.candidates, allKnown = s.candidates[:0], true
+	run := 0
+	for i := range s.Writes {
+		w, result := &s.Writes[i], &s.Results[i]
+		if w.Gateway != s.names[run] {
+			run++
+		}
+		number, version := s.numbers[run], keyVersion(w)
+		switch g := s.gateways.Brief(number); {
+		case number == 0 && !api.ValidName(w.Gateway):
+			*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
+		case !wellFormed(w, result):
+		case suspended:
+			*result = keysSuspended
+		case version <= uint32(g.Retired):
+			*result = retiredKey
+		case w.Void && !takesVoids:
+			*result = flow.Refusal(api.UpgradeNeeded)
+			result.Message = "the log takes no voids until its upgrade to release 0.5.0 is complete"
+		case version <= uint32(g.Versions):
+			head := record.Head{Key: record.Key{Gateway: number}, KeyVersion: version, PayloadBytes: uint32(len(w.Payload)), Void: w.Void}
+			size := head.Size()
+			s.candidates = append(s.candidates, candidate{at: int32(i), gateway: number, size: int32(size), weight: g.Weight, charge: float32(size) / g.Weight})
+		case number == 0:
+			*result, allKnown = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered"), false
+		default:
+			*result, allKnown = invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions)), false
+		}
+	}
+	return allKnown
+}
+
+// findNames looks all the names up together, and so waits for memory only a few times.
+func (s *scratch) findNames(gateways *state.Registry) {
+	s.gateways, s.names = gateways, s.names[:0]
+	for i := range s.Writes {
+		if name := s.Writes[i].Gateway; i == 0 || name != s.names[len(s.names)-1] {
+			s.names = append(s.names, name)
+		}
+	}
+	s.numbers = slices.Grow(s.numbers[:0], len(s.names))[:len(s.names)]
+	gateways.Numbers(s.names, s.numbers)
+	var fetched uint16
+	for _, number := range s.numbers {
+		fetched += gateways.Brief(number).Versions
+	}
+	runtime.KeepAlive(fetched)
+}
+
+func keyVersion(w *api.Write) uint32 { return max(w.KeyVersion, 1) }
+
 // Registered is service.Service's.
 func (in *Ingress) Registered(w *api.Write) bool {
-	g := in.State.Gateways.ByName(w.Gateway)
-	return g != nil && g.Key(max(w.KeyVersion, 1)) != nil
+	gateways := in.State.Gateways.View()
+	return keyVersion(w) <= uint32(gateways.Brief(gateways.Number(w.Gateway)).Versions)
 }
 
 func wellFormed(w *api.Write, result *api.Result) bool {
 	switch {
-	case !api.ValidName(w.Gateway):
-		*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
 	case w.ID == api.ID{}:
 		*result = invalid(api.Malformed, "id", "must be a UUID other than all zeros")
 	case w.Void && len(w.Payload) > 0:

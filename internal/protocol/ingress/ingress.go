@@ -4,6 +4,7 @@
 package ingress
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -25,6 +26,10 @@ type Options struct {
 	Send func(peer string, lane wire.Lane, m *wire.Message)
 	// Wake asks for a call of Advance soon. It must not block.
 	Wake func()
+	// Go packs a Forward on a worker.
+	Go func(work func())
+	// PackBytes is the least that is packed here. Zero means the default.
+	PackBytes int
 	// Refresh waits briefly until the state is known to be current, and reports
 	// whether it is. Submit calls it before it says that a gateway or key is unknown.
 	Refresh func() bool
@@ -62,6 +67,7 @@ type Ingress struct {
 	tally       tally
 	finished    []*request    // to call once mu is released
 	charges     []flow.Charge // Committed's
+	numbers     []uint32      // of gateways to prefetch
 	// sendsUnmarkedIDs holds, by gateway, the last source of reports that screenOldOutbox has cleared.
 	sendsUnmarkedIDs map[uint32]uint32
 }
@@ -79,9 +85,10 @@ type request struct {
 
 // New returns an Ingress that refuses everything until it has a session.
 func New(o Options) *Ingress {
+	o.PackBytes = cmp.Or(o.PackBytes, defaultPackBytes)
 	return &Ingress{
 		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
-		tally: tally{failed: map[api.Reason]uint64{}}, sendsUnmarkedIDs: map[uint32]uint32{},
+		sendsUnmarkedIDs: map[uint32]uint32{},
 	}
 }
 
@@ -114,5 +121,3 @@ func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 		in.gate.ChargeAll(in.charges)
 	}
 }
-
-func weighted(bytes int, g *state.Gateway) float32 { return float32(float64(bytes) / g.Weight) }

@@ -1,17 +1,13 @@
 package ingress
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/storage/record"
-)
-
-const (
-	// maxSettledSlots bounds the slots kept behind one write that the leader never settles.
-	maxSettledSlots = 1 << 20
 )
 
 // Leader is the validator that leads a term. The zero value is none.
@@ -52,7 +48,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	in.tally.refused.age(now)
 
 	s := in.session
-	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout || s.clogged()) {
+	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout) {
 		in.abandon()
 		s = nil
 	}
@@ -65,24 +61,9 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 		coreWait = in.CoreWait()
 	}
 	in.gate.SetCoreWait(now, coreWait)
-	for !now.Before(s.sendAt()) {
-		message, writes := s.forward(now)
-		checks := in.checks.at(now)
-		message.Fullness = max(message.Fullness, float32(checks.used()))
-		in.gate.SetFullness(now, float64(message.Fullness))
-		// Forgers obey no pace, so their part of the wait would only drive the others off the cores.
-		message.CoreWaitMicros = int64(checks.genuinePart() * float64(in.gate.CoreWait().Microseconds()))
-		in.tally.forwarded += uint64(writes)
-		in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: message})
-	}
 	in.expire(now)
-	if s.expecting = s.forwarded > 0 && now.Before(s.lingerUntil()); s.expecting {
-		return s.lingerUntil()
-	}
-	return time.Time{}
+	return in.advanceForwards(now)
 }
-
-func (s *session) clogged() bool { return int64(len(s.slots))-s.held.Writes > maxSettledSlots }
 
 func (in *Ingress) askForSession(now time.Time, situation Situation) {
 	if situation.Leader == (Leader{}) {
@@ -102,7 +83,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	in.mu.Lock()
 	defer in.unlock()
 	if in.session == nil && grant.Number == 1 && grant.Session == in.opening.id && from == in.opening.leader.Name {
-		in.session = &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now}
+		in.session = &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now, gatheringSince: now}
 		in.opening, in.unresolved = opening{}, record.Amount{}
 		in.tally.sessions++
 	}
@@ -116,13 +97,13 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	}
 	in.gate.Set(now, flow.FiguresOf(grant), flow.CreditOf(grant))
 	for _, receipt := range grant.Receipts {
-		if at := receipt.First - s.first; at > uint64(s.forwarded) || uint64(receipt.Count) > uint64(s.forwarded)-at {
+		if receipt.First > s.next || uint64(receipt.Count) > s.next-receipt.First {
 			in.abandon()
 			return
 		}
 		in.settle(receipt)
 	}
-	s.forget()
+	s.forgetSettled()
 	s.grant, s.heard = grant, now
 	if grant.Stop == "" {
 		in.gate.OnService()
@@ -160,23 +141,28 @@ func (in *Ingress) abandon() {
 // commit; the rest never will.
 func (in *Ingress) end() {
 	s := in.session
+	s.closeForward()
 	in.session, in.unresolved = nil, s.grant.Carried.Value()
-	for i := range s.slots {
-		w := &s.slots[i]
-		if w.settled {
-			continue
+	for nth, f := range slices.Concat(s.sent, s.closed) {
+		for i := range f.slots {
+			if w := &f.slots[i]; !w.settled {
+				in.giveUp(w, nth < len(s.sent))
+			}
 		}
-		in.gate.Release(w.gateway, w.charge)
-		var result api.Result
-		if i < s.forwarded {
-			in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))
-			result = in.gate.Unknown(api.LeaderLost)
-		} else {
-			result = in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
-		}
-		result.Scope = in.refusalScope
-		in.answer(w, result)
 	}
+}
+
+func (in *Ingress) giveUp(w *slot, sent bool) {
+	in.gate.Release(w.gateway, w.charge)
+	var result api.Result
+	if sent {
+		in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))
+		result = in.gate.Unknown(api.LeaderLost)
+	} else {
+		result = in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
+	}
+	result.Scope = in.refusalScope
+	in.answer(w, result)
 }
 
 // Close answers what is waiting, when the validator stops.

@@ -18,20 +18,19 @@ func (in *Ingress) screenOldOutbox(s *scratch) {
 	if len(s.candidates) == 0 {
 		return
 	}
-	g, report := s.candidates[0].gateway, s.Writes[s.candidates[0].at].Outbox
-	if report.Source == 0 || report.TimeUS != 0 || in.sendsUnmarkedIDs[g.Number] == report.Source {
+	gateway, first := s.candidates[0].gateway, &s.Writes[s.candidates[0].at]
+	report := &first.Outbox
+	if report.Source == 0 || report.TimeUS != 0 || in.sendsUnmarkedIDs[gateway] == report.Source {
 		return
 	}
-	if slices.ContainsFunc(s.candidates, func(c candidate) bool { return !oldids.Marked(c.record.ID) }) {
-		in.sendsUnmarkedIDs[g.Number] = report.Source
+	if slices.ContainsFunc(s.candidates, func(c candidate) bool { return !oldids.Marked(s.Writes[c.at].ID) }) {
+		in.sendsUnmarkedIDs[gateway] = report.Source
 		return
 	}
-	if in.tolerates(api.OutdatedOutbox, g.Name) {
+	if in.tolerates(api.OutdatedOutbox, first.Gateway) {
 		return
 	}
-	for _, c := range s.candidates {
-		s.Results[c.at] = flow.Refusal(api.UpgradeNeeded)
-		s.Results[c.at].Message = "the log takes no more transfers from outboxes of release 0.4.0; upgrade this one, and it will send what waits"
-	}
-	s.candidates = s.candidates[:0]
+	refusal := flow.Refusal(api.UpgradeNeeded)
+	refusal.Message = "the log takes no more transfers from outboxes of release 0.4.0; upgrade this one, and it will send what waits"
+	s.ruleOutAll(refusal)
 }

@@ -1,8 +1,6 @@
 package ingress
 
 import (
-	"slices"
-
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
@@ -17,58 +15,84 @@ func (in *Ingress) SubmitOrdered(order api.Order, writes []api.Write, results []
 }
 
 // screenOrder rules out the candidates that could not keep their order here.
-func (in *Ingress) screenOrder(s *scratch, results []api.Result) {
-	if s.order == nil || len(s.candidates) == 0 {
+func (s *scratch) screenOrder() {
+	if s.Order == nil || len(s.candidates) == 0 {
 		return
 	}
-	var whole api.Result
-	if s.order.Offset > 0 && s.order.Sequence == uuid.Nil {
-		whole = invalid(api.Malformed, "order.sequence", "is needed with an offset")
+	if gateway := s.candidates[0].gateway; len(s.numbers) > 1 {
+		s.keep(func(c *candidate) bool {
+			if c.gateway != gateway {
+				s.Results[c.at] = invalid(api.Malformed, "gateway", "must be the same for every write of an ordered request")
+			}
+			return c.gateway == gateway
+		})
 	}
-	gateway := s.candidates[0].gateway.Number
-	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool {
-		if results[c.at] = whole; c.gateway.Number != gateway {
-			results[c.at] = invalid(api.Malformed, "gateway", "must be the same for every write of an ordered request")
-		}
-		return results[c.at].Outcome != ""
-	})
+	if s.Order.Offset > 0 && s.Order.Sequence == uuid.Nil {
+		s.ruleOutAll(invalid(api.Malformed, "order.sequence", "is needed with an offset"))
+	}
+}
+
+// forwardBytes is the size at which to close the Forwards of a request's candidates. A large ordered request goes apart,
+// in Forwards of one size. If it has to wait at the leader, no packed Forward need then be taken apart for that.
+func (in *Ingress) forwardBytes(s *scratch) (full int, apart bool) {
+	bytes := 0
+	for i := 0; s.Order != nil && i < len(s.candidates); i++ {
+		bytes += int(s.candidates[i].size)
+	}
+	if !in.packs(bytes) {
+		return fullForward, false
+	}
+	return bytes/(bytes/fullForward+1) + 1, true
+}
+
+// maxBreaks bounds those of one Forward. Without its Break, a request only waits longer for its refusal.
+const maxBreaks = 16
+
+// noteBreak tells the leader where a sequence of batches has ended, unless an earlier request has done so.
+func (in *Ingress) noteBreak(s *scratch) {
+	if s.Order == nil || s.accepted == len(s.Writes) || len(s.Writes) == 1 || s.Order.Sequence == uuid.Nil || s.Results[s.accepted].Reason == api.OutOfOrder {
+		return
+	}
+	if session := in.session; session != nil && len(session.breaks) < maxBreaks {
+		session.breaks = append(session.breaks, &wire.Break{Gateway: s.numbers[0], Sequence: s.Order.Sequence[:], Offset: uint64(s.Order.Offset) + uint64(s.accepted)})
+	}
 }
 
 // keepPrefix refuses the candidates of an ordered request that follow a write
 // which has been ruled out.
-func (s *scratch) keepPrefix(results []api.Result) {
-	if s.order == nil {
+func (s *scratch) keepPrefix() {
+	if s.Order == nil {
 		return
 	}
 	whole := 0
-	for whole < len(s.candidates) && s.candidates[whole].at == whole {
+	for whole < len(s.candidates) && int(s.candidates[whole].at) == whole {
 		whole++
 	}
-	refuseOutOfOrder(s.candidates[whole:], results)
+	refuseOutOfOrder(s.candidates[whole:], s.Results)
 	s.candidates = s.candidates[:whole]
 }
 
 func refuseOutOfOrder(candidates []candidate, results []api.Result) {
+	refusal := flow.Refusal(api.OutOfOrder)
 	for i := range candidates {
-		results[candidates[i].at] = flow.Refusal(api.OutOfOrder)
+		results[candidates[i].at] = refusal
 	}
 }
 
-// chain adds the write that the session has just taken to the chain of its
+// chain adds a Forward's last write to the chain of its
 // request. A request that spans Forwards is a chain in each, joined by its sequence.
-func (in *Ingress) chain(order *api.Order, at int) {
+func (in *Ingress) chain(f *forward, order *api.Order, at int32) {
 	if order.Sequence == uuid.Nil {
 		for i := range order.Sequence {
 			order.Sequence[i] = byte(in.Random.Uint32())
 		}
 	}
-	open := &in.session.unsent[len(in.session.unsent)-1]
-	if at == 0 || open.count == 1 {
-		open.chains = append(open.chains, &wire.Chain{
-			At: uint32(open.count - 1), Sequence: order.Sequence[:], Offset: uint64(order.Offset) + uint64(at),
+	if at == 0 || len(f.slots) == 1 {
+		f.chains = append(f.chains, &wire.Chain{
+			At: uint32(len(f.slots) - 1), Sequence: order.Sequence[:], Offset: uint64(order.Offset) + uint64(at),
 		})
 	}
-	open.chains[len(open.chains)-1].Count++
+	f.chains[len(f.chains)-1].Count++
 }
 
 // hideLaterCommits makes the committed results a prefix. One that follows a failure is usually

@@ -10,14 +10,14 @@ type outboxReport struct {
 }
 
 // holdOutboxReport keeps a write's report, if it has one, until the write is answered.
-func (r *request) holdOutboxReport(c *candidate, outbox api.OutboxReport) {
+func (r *request) holdOutboxReport(c *candidate, outbox *api.OutboxReport) {
 	if !outbox.Given {
 		return
 	}
 	if r.outboxReports == nil {
 		r.outboxReports = r.firstOutboxReport[:0]
 	}
-	r.outboxReports = append(r.outboxReports, outboxReport{int32(c.at), c.gateway.Number, outbox})
+	r.outboxReports = append(r.outboxReports, outboxReport{c.at, c.gateway, *outbox})
 }
 
 // passOutboxReports passes on the reports of the writes that are new. A signature does not

@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -8,24 +10,52 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+// settle takes a receipt, which may span Forwards.
 func (in *Ingress) settle(receipt *wire.Receipt) {
-	s := in.session
-	for i := range uint64(receipt.Count) {
-		w := &s.slots[receipt.First-s.first+i]
-		if w.settled {
-			continue
+	sent, end := in.session.sent, receipt.First+uint64(receipt.Count)
+	for _, f := range sent[sort.Search(len(sent), func(i int) bool { return sent[i].first+uint64(len(sent[i].slots)) > receipt.First }):] {
+		if f.first >= end {
+			return
 		}
-		w.settled = true
-		s.held = s.held.Minus(record.OneWrite(int(w.size)))
-		in.gate.Release(w.gateway, w.charge)
-		if receipt.Verdict != wire.Receipt_COMMITTED || in.behind {
-			in.gate.Charge(w.gateway, w.charge) // the log will not show it, or not in time
+		first := max(receipt.First, f.first)
+		slots := f.slots[first-f.first : min(end-f.first, uint64(len(f.slots)))]
+		in.numbers = in.numbers[:0]
+		for i := range slots {
+			in.numbers = append(in.numbers, slots[i].gateway)
 		}
-		if in.isNoDemand(receipt.Verdict) {
-			s.demand.Withdraw(w.offer, int(w.size)) // or it would lower the pace of new writes
+		in.gate.Prefetch(in.numbers)
+		for i := range slots {
+			if w := &slots[i]; !w.settled {
+				f.unsettled--
+				in.settleWrite(w, receipt.Verdict, receipt.Position+first-receipt.First+uint64(i))
+			}
 		}
-		in.answer(w, in.result(receipt.Verdict, receipt.Position+i, w))
 	}
+}
+
+func (in *Ingress) settleWrite(w *slot, verdict wire.Receipt_Verdict, position uint64) {
+	s := in.session
+	w.settled, s.held = true, s.held.Minus(record.OneWrite(int(w.size)))
+	in.gate.Release(w.gateway, w.charge)
+	// The log will not show it, or not in time. But one that is out of order is so only because another was refused.
+	if (verdict != wire.Receipt_COMMITTED || in.behind) && verdict != wire.Receipt_OUT_OF_ORDER {
+		in.gate.Charge(w.gateway, w.charge)
+	}
+	if in.isNoDemand(verdict) {
+		s.demand.Withdraw(w.offer, int(w.size)) // or it would lower the pace of new writes
+	}
+	in.answer(w, in.result(verdict, position, w))
+}
+
+func (s *session) forgetSettled() {
+	s.sent = slices.DeleteFunc(s.sent, func(f *forward) bool {
+		settled := f.unsettled == 0
+		if settled {
+			spareForwards.Put(f)
+		}
+		return settled
+	})
+	s.expecting = s.expecting && s.inFlight()
 }
 
 // isNoDemand reports whether a write has proved to need nothing of which the cluster is short.
@@ -75,13 +105,16 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, w *slot
 // expire answers the writes that have waited too long. That settles nothing: they
 // keep their credit, as they may still commit.
 func (in *Ingress) expire(now time.Time) {
-	s := in.session
-	for s.expired = max(s.expired, s.first); s.expired < s.first+uint64(s.forwarded); s.expired++ {
-		w := &s.slots[s.expired-s.first]
-		if w.request != nil && now.Before(w.request.deadline) {
-			return
+	for _, f := range in.session.sent {
+		for ; f.expired < len(f.slots); f.expired++ {
+			switch w := &f.slots[f.expired]; {
+			case w.request == nil:
+			case now.Before(w.request.deadline):
+				return
+			default:
+				in.answer(w, in.gate.Unknown(api.TimedOut))
+			}
 		}
-		in.answer(w, in.gate.Unknown(api.TimedOut))
 	}
 }
 

@@ -57,7 +57,8 @@ func (q *sequences) awaitEarlier(p *place) {
 	}
 }
 
-func (q *sequences) refuseBehindRefusal(p *place, s *scratch) {
+func (q *sequences) refuseBehindRefusal(s *scratch) {
+	p := s.place
 	if p == nil {
 		return
 	}
@@ -69,15 +70,15 @@ func (q *sequences) refuseBehindRefusal(p *place, s *scratch) {
 	}
 }
 
-// leave takes the indexes of the writes that were not accepted.
-func (q *sequences) leave(p *place, settled []int32) {
+func (q *sequences) leave(s *scratch) {
+	p := s.place
 	if p == nil {
 		return
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if r := &q.refused[p.Sequence[0]]; len(settled) > 0 && (r.Sequence != p.Sequence || p.Offset < r.Offset) {
-		*r = api.Order{Sequence: p.Sequence, Offset: p.Offset + uint32(settled[0])}
+	if r := &q.refused[p.Sequence[0]]; s.accepted < len(s.Writes) && (r.Sequence != p.Sequence || p.Offset < r.Offset) {
+		*r = api.Order{Sequence: p.Sequence, Offset: p.Offset + uint32(s.accepted)}
 	}
 	if rest := slices.DeleteFunc(q.checking[p.Sequence], func(other *place) bool { return other == p }); len(rest) > 0 {
 		q.checking[p.Sequence] = rest

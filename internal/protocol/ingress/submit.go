@@ -3,6 +3,7 @@ package ingress
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/weirlog/weir/api"
 )
@@ -30,7 +31,7 @@ func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func())
 }
 
 // SubmitGroup is service.Service's.
-func (in *Ingress) SubmitGroup(requests []Request) { in.admit(requests, true, nil, nil) }
+func (in *Ingress) SubmitGroup(requests []Request) { in.admit(requests, true, nil) }
 
 // SubmitRequest is service.Service's.
 func (in *Ingress) SubmitRequest(r Request, settled []int32) []int32 {
@@ -40,39 +41,40 @@ func (in *Ingress) SubmitRequest(r Request, settled []int32) []int32 {
 			done()
 		}
 	}
-	place, before := in.sequences.enter(r.Order), len(settled)
-	in.admit([]Request{r}, false, place, &settled)
-	in.sequences.leave(place, settled[before:])
+	in.admit([]Request{r}, false, &settled)
 	return settled
 }
 
 // admit tries admission twice: before the signature check, so that a refusal is cheap,
 // and after it, so that an unverified write holds no credit and charges no gateway.
-func (in *Ingress) admit(requests []Request, hasTurn bool, place *place, settled *[]int32) {
+func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
 	g := groups.Get().(*group)
 	g.requests = slices.Grow(g.requests[:0], len(requests))[:len(requests)]
 	for i, r := range requests {
 		s := &g.requests[i]
-		s.Request, s.order = r, r.Order
-		clear(s.Results)
-		in.identify(s, s.Writes, s.Results)
-		s.identified = len(s.candidates)
-		in.sequences.refuseBehindRefusal(place, s)
+		s.Request = r
+		in.identify(s)
+		if !hasTurn { // it is alone, and may wait
+			s.place = in.sequences.enter(r.Order) // only now, so that nothing waits for its refresh
+		}
+		in.sequences.refuseBehindRefusal(s)
 	}
 
 	in.mu.Lock()
-	screened, fullness := 0, 0.0
+	screened, fullness, now := 0, 0.0, in.Now()
+	in.gate.Advance(now)
 	for i := range g.requests {
-		screened += in.beforeCheck(&g.requests[i])
+		screened += in.beforeCheck(&g.requests[i], now)
 	}
 	if screened > 0 {
 		in.mu.Unlock()
 		fullness = in.verify(g, hasTurn)
-		in.sequences.awaitEarlier(place)
+		in.sequences.awaitEarlier(g.requests[0].place)
 		in.mu.Lock()
+		now = in.Now()
 	}
 	for i := range g.requests {
-		in.afterCheck(&g.requests[i], place, fullness)
+		in.afterCheck(&g.requests[i], fullness, now)
 	}
 	for i := 0; settled != nil && i < len(requests[0].Results); i++ {
 		if requests[0].Results[i].Outcome != "" {
@@ -83,34 +85,38 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, place *place, settled
 
 	for i := range g.requests {
 		s := &g.requests[i]
-		if !s.waiting {
+		in.sequences.leave(s)
+		if s.accepted == 0 {
 			s.Done()
 		}
-		clear(s.candidates[:s.identified])
-		*s = scratch{candidates: s.candidates[:0], refused: s.refused[:0]}
+		clear(s.names)
+		*s = scratch{names: s.names, numbers: s.numbers, candidates: s.candidates[:0], refused: s.refused[:0]}
 	}
 	groups.Put(g)
 }
 
 // beforeCheck returns how many of the request's writes are worth a signature check.
-func (in *Ingress) beforeCheck(s *scratch) int {
-	in.screenOrder(s, s.Results)
-	in.screen(s, s.Results)
-	s.keepPrefix(s.Results)
+func (in *Ingress) beforeCheck(s *scratch, now time.Time) int {
+	s.screenOrder()
+	in.screen(s, now)
+	s.keepPrefix()
 	s.screened = len(s.candidates)
 	return s.screened
 }
 
-func (in *Ingress) afterCheck(s *scratch, place *place, fullness float64) {
+func (in *Ingress) afterCheck(s *scratch, fullness float64, now time.Time) {
 	genuine := in.checks.genuinePart()
 	if s.screened > 0 {
-		genuine = in.onVerified(s, s.Results, s.screened, fullness)
+		genuine = in.onVerified(s, fullness, now)
 		level := in.level() // it may rise after the next step has gone by it
 		in.screenOldOutbox(s)
-		in.sequences.refuseBehindRefusal(place, s)
-		s.keepPrefix(s.Results)
-		s.waiting = in.accept(s, s.Writes, s.Results, s.Done, level)
+		in.screenService(s)
+		in.sequences.refuseBehindRefusal(s)
+		if s.keepPrefix(); len(s.candidates) > 0 {
+			in.accept(s, level, now)
+		}
 	}
+	in.noteBreak(s)
 	in.reportRefused(s, genuine)
 	in.tally.countFailures(s.Results)
 }

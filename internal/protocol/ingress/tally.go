@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ type tally struct {
 	accepted, forwarded, committed, duplicates, sessions uint64
 
 	peak    int64
-	failed  map[api.Reason]uint64
+	failed  []failures // so few that a search is quicker than a map
 	refused mostRefused
 }
 
@@ -26,8 +25,23 @@ func (t *tally) count(r *api.Result) {
 	case r.Outcome == api.Committed:
 		t.committed++
 	default:
-		t.failed[r.Reason]++
+		t.fail(r.Reason)
 	}
+}
+
+type failures struct {
+	reason api.Reason
+	count  uint64
+}
+
+func (t *tally) fail(reason api.Reason) {
+	for i := range t.failed {
+		if t.failed[i].reason == reason {
+			t.failed[i].count++
+			return
+		}
+	}
+	t.failed = append(t.failed, failures{reason, 1})
 }
 
 // countFailures counts the results of a request that are known so far.
@@ -83,11 +97,14 @@ func (in *Ingress) Status() api.IngressStatus {
 	status := api.IngressStatus{
 		Unresolved: in.unresolved.Writes, BacklogPeak: t.peak, Sessions: t.sessions,
 		Accepted: t.accepted, Forwarded: t.forwarded, Committed: t.committed, Duplicates: t.duplicates,
-		Failed: maps.Clone(t.failed),
+		Failed: map[api.Reason]uint64{},
+	}
+	for _, f := range t.failed {
+		status.Failed[f.reason] = f.count
 	}
 	for _, cell := range t.refused.last {
 		status.MostRefused = append(status.MostRefused, api.RefusedGateway{
-			Name: in.State.Gateways.ByNumber(cell.gateway).Name, PerSecond: float64(cell.count) / refusedPeriod.Seconds(),
+			Name: in.State.Gateways.View().Name(cell.gateway), PerSecond: float64(cell.count) / refusedPeriod.Seconds(),
 		})
 	}
 	s := in.session

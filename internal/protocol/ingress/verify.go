@@ -2,10 +2,12 @@ package ingress
 
 import (
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/signature"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // checksFade is how long a check counts toward the load on the cores.
@@ -13,32 +15,20 @@ const checksFade = 100 * time.Millisecond
 
 // claims is the signatures of one call's candidates.
 type claims struct {
-	each     []signature.Claim
-	pointers []*signature.Claim
-	heads    []byte
+	each          []signature.Claim
+	pointers      []*signature.Claim
+	heads, signed []byte
 }
 
 // verify drops the candidates whose signatures are wrong, and reports how full
 // the queue of checks was. At 1 or more it has checked none. It runs without mu.
 func (in *Ingress) verify(g *group, hasTurn bool) (fullness float64) {
 	cluster := in.State.Cluster()
-	log, scheme := api.LogID(cluster.LogId), api.Scheme(cluster.Signatures)
-	for i := range g.requests {
-		for j := range g.requests[i].candidates {
-			c, from := &g.requests[i].candidates[j], len(g.heads)
-			claim := signature.Claim{Key: c.gateway.Key(c.record.KeyVersion), Body: c.record.Payload, Signature: c.record.Signature}
-			g.heads = c.record.AppendSignedHead(g.heads, log, c.gateway.Name)
-			if scheme == api.Synthetic { // too cheap to be worth a turn
-				g.heads = append(g.heads, claim.Body...)
-				claim.Genuine, g.heads = api.Verify(scheme, claim.Key, g.heads, claim.Signature), g.heads[:0]
-			} else {
-				claim.Head = g.heads[from:]
-			}
-			g.each = append(g.each, claim)
-		}
-	}
+	g.makeClaims(api.LogID(cluster.LogId))
 	defer g.forgetClaims()
-	if scheme != api.Synthetic {
+	if api.Scheme(cluster.Signatures) == api.Synthetic { // too cheap to be worth a turn
+		g.checkSynthetic()
+	} else {
 		for i := range g.each {
 			g.pointers = append(g.pointers, &g.each[i])
 		}
@@ -46,21 +36,44 @@ func (in *Ingress) verify(g *group, hasTurn bool) (fullness float64) {
 			return fullness
 		}
 	}
-	verdicts := g.each
+	next := 0
 	for i := range g.requests {
 		s := &g.requests[i]
-		kept := s.candidates[:0]
-		for j, c := range s.candidates {
-			if verdicts[j].Genuine {
-				kept = append(kept, c)
-			} else {
+		s.keep(func(c *candidate) bool {
+			genuine := g.each[next].Genuine
+			if next++; !genuine {
 				s.Results[c.at] = invalid(api.BadSignature, "signature",
 					"does not match this log's identity, the gateway, the ID and the payload under that key version")
 			}
-		}
-		s.candidates, verdicts = kept, verdicts[len(s.candidates):]
+			return genuine
+		})
 	}
 	return fullness
+}
+
+func (g *group) makeClaims(log api.LogID) {
+	for i := range g.requests {
+		s := &g.requests[i]
+		for _, c := range s.candidates {
+			w, from := &s.Writes[c.at], len(g.heads)
+			head := record.Record{Key: record.Key{ID: w.ID}, Void: w.Void}
+			g.heads = head.AppendSignedHead(g.heads, log, w.Gateway)
+			g.each = append(g.each, signature.Claim{Key: s.gateways.Key(c.gateway, keyVersion(w)), Head: g.heads[from:], Body: w.Payload, Signature: w.Signature})
+		}
+	}
+	var fetched byte
+	for i := range g.each {
+		fetched += g.each[i].Key[0]
+	}
+	runtime.KeepAlive(fetched)
+}
+
+func (c *claims) checkSynthetic() {
+	for i := range c.each {
+		claim := &c.each[i]
+		c.signed = append(append(c.signed[:0], claim.Head...), claim.Body...)
+		claim.Genuine = api.Verify(api.Synthetic, claim.Key, c.signed, claim.Signature)
+	}
 }
 
 func (c *claims) forgetClaims() {
@@ -68,11 +81,11 @@ func (c *claims) forgetClaims() {
 	c.each, c.pointers, c.heads = c.each[:0], c.pointers[:0], c.heads[:0]
 }
 
-// onVerified takes the outcome of verify for so many screened writes, and refuses
+// onVerified takes the outcome of verify for the screened writes, and refuses
 // them if they went unchecked. It returns the part of the request's starved
 // writes that should count as demand.
-func (in *Ingress) onVerified(s *scratch, results []api.Result, screened int, fullness float64) (genuine float64) {
-	load := in.checks.at(in.Now())
+func (in *Ingress) onVerified(s *scratch, fullness float64, now time.Time) (genuine float64) {
+	load, screened := in.checks.at(now), s.screened
 	load.offered += float64(screened)
 	load.fullness += float64(screened) * min(fullness, 1)
 	if fullness < 1 {
@@ -82,7 +95,7 @@ func (in *Ingress) onVerified(s *scratch, results []api.Result, screened int, fu
 	}
 	for i := range s.candidates {
 		c := &s.candidates[i]
-		in.refuse(c, api.OverCapacity, results)
+		in.refuse(c, api.OverCapacity, s.Results)
 		s.noteRefused(c)
 	}
 	s.candidates = s.candidates[:0]

@@ -97,6 +97,8 @@ type Options struct {
 	BatchCacheBytes int
 	// AheadBytes is the least that is appended to the log during a sync.
 	AheadBytes int
+	// PackBytes is the ingress's, and WorkerBytes the sequencer's.
+	PackBytes, WorkerBytes int
 	// Reads is the level that the validator says it reads. Tests lower it to play an older release.
 	Reads record.Level
 	// WatchClients is how long it must have run before the log's level may rise.
@@ -210,6 +212,7 @@ func Open(o Options) (*Node, error) {
 	n.transfers.KnowTrim(n.retention.Trimmed)
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.sendForIngress, Wake: o.WakeIngress, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
+		Go: func(work func()) { o.Host.Go(host.Packers, work, nil) }, PackBytes: o.PackBytes,
 		OnOutboxReport: n.takeOutboxReport,
 		Random:         rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})

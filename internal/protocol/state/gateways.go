@@ -102,6 +102,3 @@ func (t *Gateways) raiseIDLimits(index uint64, limits []*wire.IDLimit) {
 	}
 	t.publish(r, pages)
 }
-
-// OnLoop is ByNumber.
-func (t *Gateways) OnLoop(number uint32) *Gateway { return t.ByNumber(number) }

@@ -1,0 +1,189 @@
+package ingress
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+const (
+	// A Forward goes at once when it is this large, or when nothing is in flight.
+	// Otherwise it gathers for a small part of the commit delay, which keeps the
+	// leader's message rate down.
+	fullForward          = 256 << 10
+	forwardCost          = 100 * time.Microsecond
+	minLinger, maxLinger = 250 * time.Microsecond, 2500 * time.Microsecond
+
+	// A Forward of defaultPackBytes is worth an entry of its own. The ingress packs it,
+	// which spreads that work over the validators, and spares the leader's link.
+	defaultPackBytes = 64 << 10
+	maxPacking       = 16
+	// With more than this many being packed, the cores are too busy to be thorough.
+	mostThorough = 3
+
+	busyReport = 10 * time.Millisecond
+	idleReport = 50 * time.Millisecond
+)
+
+// forward is the accepted writes that go to the leader in one message, until all are settled.
+type forward struct {
+	slots     []slot
+	unsettled int
+	expired   int    // so many slots need no timeout
+	first     uint64 // the number of the first write, once it is sent
+
+	rows   *[]byte // nil once it is sent
+	chains []*wire.Chain
+	level  record.Level
+
+	// While packing is set, a worker has rows and packed.
+	packing atomic.Bool
+	packed  []byte
+}
+
+// slot is an accepted write.
+type slot struct {
+	request *request // nil once answered, which a timeout does without settling it
+	at      int32
+	gateway uint32 // its account at the gate
+	size    int32
+	charge  float32
+	settled bool
+	offer   flow.Offer
+}
+
+var (
+	spareForwards = sync.Pool{New: func() any { return new(forward) }}
+	spareRows     = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+func newForward(level record.Level) *forward {
+	f := spareForwards.Get().(*forward)
+	*f = forward{slots: f.slots[:0], rows: spareRows.Get().(*[]byte), level: level}
+	*f.rows = (*f.rows)[:0]
+	return f
+}
+
+// take accepts a write into the open Forward, which it closes at so many bytes.
+func (s *session) take(r *record.Record, accepted slot, level record.Level, full int) *forward {
+	if s.open == nil {
+		s.open, s.due = newForward(level), s.due || !s.expecting
+	}
+	if s.reserved.bytes > 0 && s.needsMostOfCeiling(int(accepted.size)) {
+		s.reserved.bytes = 0
+	}
+	f := s.open
+	*f.rows = r.Append(*f.rows)
+	f.slots = append(f.slots, accepted)
+	s.held = s.held.Plus(record.OneWrite(int(accepted.size)))
+	if len(*f.rows) >= full {
+		s.closeForward()
+	}
+	return f
+}
+
+func (s *session) closeForward() {
+	if s.open != nil {
+		s.open, s.closed, s.due = nil, append(s.closed, s.open), true
+	}
+}
+
+func (s *session) inFlight() bool { return len(s.closed)+len(s.sent) > 0 }
+
+func (s *session) commitDelay() time.Duration {
+	return time.Duration(s.grant.CommitDelayMicros) * time.Microsecond
+}
+
+func (s *session) lingerUntil() time.Time {
+	return s.gatheringSince.Add(min(max(flow.Gather(forwardCost, s.commitDelay()), minLinger), maxLinger))
+}
+
+// reportAt is when a Forward is due even if it has no writes.
+func (s *session) reportAt() time.Time {
+	if s.demand.Wanted > 0 || s.held.Writes > 0 || len(s.breaks) > 0 {
+		return s.sentAt.Add(busyReport)
+	}
+	return s.sentAt.Add(idleReport)
+}
+
+// advanceForwards returns when it must next be called, or the zero time.
+func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
+	s := in.session
+	if !s.inFlight() || s.begun == len(s.closed) && !now.Before(s.lingerUntil()) {
+		s.closeForward()
+	}
+	for len(s.closed) > 0 {
+		for ; s.begun < min(len(s.closed), maxPacking); s.begun++ {
+			s.gatheringSince, s.idleCredit = now, 0
+			in.pack(s.closed[s.begun])
+		}
+		f := s.closed[0]
+		if f.packing.Load() {
+			break
+		}
+		s.closed, s.begun = slices.Delete(s.closed, 0, 1), s.begun-1
+		in.report(now, in.messageOf(f))
+	}
+	if !now.Before(s.reportAt()) {
+		s.gatheringSince = now
+		in.report(now, &wire.Forward{First: s.next})
+	}
+	if s.expecting = s.inFlight() && now.Before(s.lingerUntil()); s.expecting {
+		return s.lingerUntil()
+	}
+	return time.Time{}
+}
+
+// packs reports whether a Forward of so many bytes would be packed here.
+func (in *Ingress) packs(bytes int) bool { return in.session.grant.Pack && bytes >= in.PackBytes }
+
+func (in *Ingress) pack(f *forward) {
+	if !in.packs(len(*f.rows)) {
+		return
+	}
+	level, effort := record.Level(in.session.grant.Level), record.Quick
+	if in.session.begun < mostThorough {
+		effort = record.EffortFor(len(*f.rows), in.session.commitDelay())
+	}
+	f.packing.Store(true)
+	in.Go(func() {
+		if draft, err := record.Pack(level, [][]byte{*f.rows}, effort); err == nil { // or else the rows go
+			f.packed = draft.Bytes()
+		}
+		f.packing.Store(false)
+		in.Wake()
+	})
+}
+
+// messageOf numbers the writes, which from now on may commit.
+func (in *Ingress) messageOf(f *forward) *wire.Forward {
+	s, count := in.session, len(f.slots)
+	m := &wire.Forward{First: s.next, Packed: f.packed, Chains: f.chains, Level: uint32(f.level)}
+	if f.packed == nil {
+		m.Records = bytes.Clone(*f.rows)
+	}
+	spareRows.Put(f.rows)
+	*f = forward{slots: f.slots, unsettled: count, first: s.next}
+	s.sent, s.next = append(s.sent, f), s.next+uint64(count)
+	in.tally.forwarded += uint64(count)
+	return m
+}
+
+// report adds the demand and the load to a Forward, and sends it.
+func (in *Ingress) report(now time.Time, m *wire.Forward) {
+	s, checks := in.session, in.checks.at(now)
+	m.Session, m.GrantSeen, m.Held, m.Breaks = s.id, s.grant.Number, wire.AmountOf(s.held), s.breaks
+	s.sentAt, s.breaks = now, nil
+	s.demand.Report(m)
+	m.Fullness = float32(max(s.fullness(record.Amount{}), checks.used()))
+	in.gate.SetFullness(now, float64(m.Fullness))
+	// Forgers obey no pace, so their part of the wait would only drive the others off the cores.
+	m.CoreWaitMicros = int64(checks.genuinePart() * float64(in.gate.CoreWait().Microseconds()))
+	in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: m})
+}
