@@ -48,6 +48,13 @@ func (w *world) blackOutAtCommit(through *machine, victims ...*machine) (end int
 	return end
 }
 
+// blackOutAtRest cuts all power once every disk has a new write. Bytes that were added to a half-written one would be damage inside it.
+func (w *world) blackOutAtRest(through *machine) {
+	w.write(through, 1)
+	w.pass(50 * ms)
+	w.blackOut(never)
+}
+
 func (m *machine) flipLastRecord(badBytes int64) {
 	for i := range badBytes {
 		m.flipAt(m.lastSegment(), m.sizeOf(m.lastSegment())-45-i)
@@ -200,7 +207,7 @@ func TestGarbledTailsBesideTwoWipedFoldersElectNobody(t *testing.T) {
 
 func TestTornTailsBesideTwoWipedFoldersHealUnaided(t *testing.T) {
 	schedule(t, 5, func(w *world, leader *machine, followers []*machine) {
-		w.blackOutAtCommit(leader, leader)
+		w.blackOutAtRest(leader)
 		for _, m := range w.machines {
 			m.extendLog(make([]byte, 2*memdisk.TearBytes))
 		}
@@ -243,7 +250,7 @@ func TestNoDiskIsSparedWhileAPowerCutCouldBringBackAnothersDoubt(t *testing.T) {
 
 func TestGarbledTailsEverywhereStopTheCluster(t *testing.T) {
 	schedule(t, 5, func(w *world, leader *machine, _ []*machine) {
-		w.blackOutAtCommit(leader, leader)
+		w.blackOutAtRest(leader)
 		for _, m := range w.machines {
 			m.garbleTail()
 		}
