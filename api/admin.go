@@ -124,7 +124,7 @@ type Bound struct {
 
 // The bound of a log founded without one.
 const (
-	DefaultMaxBacklog      = 100_000
+	DefaultMaxBacklog      = 1_000_000
 	DefaultMaxBacklogBytes = 128 << 20
 )
 

@@ -136,7 +136,7 @@ func must(t *testing.T, err error) {
 func (c *cluster) advance(i int) {
 	var next time.Time
 	if i < c.validators {
-		next = c.ingresses[i].Advance(c.time(), ingress.Situation{Leader: c.leader, Reason: api.NoLeader, Timeout: sessionTimeout})
+		next = c.ingresses[i].Advance(c.time(), ingress.Situation{Leader: c.leader, Reason: api.NoLeader, Timeout: sessionTimeout, Senders: c.reports.Senders(c.time())})
 	} else {
 		next = c.sequencer.Advance(c.time(), sequencer.Situation{
 			Commit: uint64(c.commit), Applied: uint64(c.commit), Timeout: sessionTimeout,

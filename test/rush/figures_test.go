@@ -13,9 +13,12 @@ type figures struct {
 	committed, bytes, refused   int
 	rogueCommitted              int
 	light, lightFirstTry        int
+	rogue, rogueFirstTry        int
 	returns, acceptedOnReturn   int
 	waits                       []time.Duration
 	settledAfter, lastRefusalAt time.Duration
+	// farWaits is those at the last third of the validators.
+	farWaits []time.Duration
 	// attempts counts the writes sent in each tenth of a second.
 	attempts []int
 
@@ -27,6 +30,9 @@ func (f *figures) goodput() float64       { return float64(f.committed) / f.seco
 func (f *figures) byteRate() float64      { return float64(f.bytes) / f.seconds }
 func (f *figures) lightFraction() float64 { return float64(f.lightFirstTry) / float64(f.light) }
 func (f *figures) onReturn() float64      { return float64(f.acceptedOnReturn) / float64(f.returns) }
+
+func (f *figures) rogueFraction() float64 { return float64(f.rogueFirstTry) / float64(f.rogue) }
+func (f *figures) far() *figures          { return &figures{waits: f.farWaits} }
 
 func (f *figures) wait(quantile float64) time.Duration {
 	if len(f.waits) == 0 {
@@ -66,7 +72,7 @@ func together(phases ...*figures) *figures {
 }
 
 func (f *figures) String() string {
-	return fmt.Sprintf("goodput %5.0f (%5.2f MiB/s) refused/s %5.0f p50 %3d p99 %3d light %.4f return %.3f settled %.0fs last refusal %.1fs",
-		f.goodput(), f.byteRate()/(1<<20), float64(f.refused)/f.seconds, f.wait(0.5).Milliseconds(), f.wait(0.99).Milliseconds(),
+	return fmt.Sprintf("goodput %5.0f (%5.2f MiB/s) refused/s %5.0f p50 %3d p99 %3d (far %3d) light %.4f return %.3f settled %.0fs last refusal %.1fs",
+		f.goodput(), f.byteRate()/(1<<20), float64(f.refused)/f.seconds, f.wait(0.5).Milliseconds(), f.wait(0.99).Milliseconds(), f.far().wait(0.99).Milliseconds(),
 		f.lightFraction(), f.onReturn(), f.settledAfter.Seconds(), f.lastRefusalAt.Seconds())
 }

@@ -43,6 +43,7 @@ type scenario struct {
 	// rogues are gateways of equal rates beside the merchants.
 	rogues, rogueBytes int
 	roguesObey         bool
+	wallets            wallets
 
 	phases []phase
 	// watch is called as the first phase begins.
@@ -50,8 +51,8 @@ type scenario struct {
 }
 
 type phase struct {
-	length          time.Duration
-	rate, rogueRate float64 // writes a second
+	length                      time.Duration
+	rate, rogueRate, walletRate float64 // writes a second
 	// change alters the machines as the phase begins.
 	change func(machines []machine)
 	// stall stops every disk for this long as the phase begins.

@@ -66,6 +66,7 @@ func play(t *testing.T, s scenario) []*figures {
 		tr.cumulative = append(tr.cumulative, sum)
 	}
 	tr.runUntil(time.Second)
+	tr.startWallets()
 	if s.watch != nil {
 		s.watch(tr)
 	}
@@ -97,7 +98,7 @@ func (tr *traffic) runPhase(p phase) *figures {
 		}
 	}
 	requests := p.rate/float64(tr.batch) + p.rogueRate
-	for offset := 0.0; offset < p.length.Seconds(); offset += tr.draw.ExpFloat64() / requests {
+	for offset := 0.0; requests > 0 && offset < p.length.Seconds(); offset += tr.draw.ExpFloat64() / requests {
 		tr.runUntil(tr.started + seconds(offset))
 		if tr.draw.Float64()*requests < p.rogueRate {
 			tr.arrive(tr.merchants + tr.draw.IntN(tr.rogues))
@@ -149,6 +150,9 @@ func (tr *traffic) countLight(f *figures, p phase) {
 		left -= demand
 	}
 	for g, demand := range demands {
+		if g >= tr.merchants {
+			f.rogue, f.rogueFirstTry = f.rogue+int(f.arose[g]), f.rogueFirstTry+int(f.firstTry[g])
+		}
 		if demand < share/2 {
 			f.light, f.lightFirstTry = f.light+int(f.arose[g]), f.lightFirstTry+int(f.firstTry[g])
 		}
@@ -241,7 +245,7 @@ func (tr *traffic) attempt(g int, w write, count int) {
 		for i := range results {
 			if results[i].Outcome == api.Committed {
 				gw.checkIns.Counted(tr.now, writes[0].Outbox.Waiting)
-				tr.onCommitted(g, w, len(writes[i].Payload)+recordOverhead, tr.now-sent)
+				tr.onCommitted(g, w, via, len(writes[i].Payload)+recordOverhead, tr.now-sent)
 			} else {
 				tr.figures.refused++
 				tr.figures.lastRefusalAt = tr.now - tr.started
@@ -253,8 +257,11 @@ func (tr *traffic) attempt(g int, w write, count int) {
 	})
 }
 
-func (tr *traffic) onCommitted(g int, w write, bytes int, wait time.Duration) {
+func (tr *traffic) onCommitted(g int, w write, via, bytes int, wait time.Duration) {
 	tr.figures.acknowledged(bytes, wait)
+	if 3*via >= 2*tr.validators {
+		tr.figures.farWaits = append(tr.figures.farWaits, wait)
+	}
 	if w.phase != nil && tr.now-w.arose <= timeout {
 		w.phase.firstTry[g]++
 	}

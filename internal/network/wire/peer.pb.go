@@ -1339,8 +1339,9 @@ type Forward struct {
 	First           uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Records         []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	GrantSeen       uint64                 `protobuf:"varint,4,opt,name=grant_seen,json=grantSeen,proto3" json:"grant_seen,omitempty"`
-	WantedBytes     int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`    // passed the fairness gate since the last report
-	StarvedBytes    int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"` // the part of those that found no credit
+	WantedBytes     int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`             // passed the fairness gate since the last report
+	OverShareBytes  int64                  `protobuf:"varint,90,opt,name=over_share_bytes,json=overShareBytes,proto3" json:"over_share_bytes,omitempty"` // did not pass it
+	StarvedBytes    int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"`          // the part of those that found no credit
 	Held            *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	Fullness        float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
 	FollowingBytes  int64                  `protobuf:"varint,9,opt,name=following_bytes,json=followingBytes,proto3" json:"following_bytes,omitempty"`     // the part of wanted_bytes from gateways that write at about the fair rate
@@ -1418,6 +1419,13 @@ func (x *Forward) GetGrantSeen() uint64 {
 func (x *Forward) GetWantedBytes() int64 {
 	if x != nil {
 		return x.WantedBytes
+	}
+	return 0
+}
+
+func (x *Forward) GetOverShareBytes() int64 {
+	if x != nil {
+		return x.OverShareBytes
 	}
 	return 0
 }
@@ -2925,14 +2933,15 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xc6\x04\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\xf0\x04\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x1d\n" +
 	"\n" +
 	"grant_seen\x18\x04 \x01(\x04R\tgrantSeen\x12!\n" +
-	"\fwanted_bytes\x18\x05 \x01(\x03R\vwantedBytes\x12#\n" +
+	"\fwanted_bytes\x18\x05 \x01(\x03R\vwantedBytes\x12(\n" +
+	"\x10over_share_bytes\x18Z \x01(\x03R\x0eoverShareBytes\x12#\n" +
 	"\rstarved_bytes\x18\x06 \x01(\x03R\fstarvedBytes\x12%\n" +
 	"\x04held\x18\a \x01(\v2\x11.weir.wire.AmountR\x04held\x12\x1a\n" +
 	"\bfullness\x18\b \x01(\x02R\bfullness\x12'\n" +

@@ -169,7 +169,7 @@ func TestTokens(t *testing.T) {
 func TestSettingsAndTrim(t *testing.T) {
 	u := newOperator(t, cluster.Options{})
 	u.ok("bound", "--max-backlog-bytes", "64MiB")
-	u.eventually("at most 100,000 writes and 64 MiB", "bound")
+	u.eventually("at most 1,000,000 writes and 64 MiB", "bound")
 	u.prints("every record is kept", "retention")
 	u.ok("retention", "--max-age", "30d")
 	u.prints("beyond 2.0 TiB or 30d", "retention", "--max-bytes", "2TiB")

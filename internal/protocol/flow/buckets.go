@@ -20,10 +20,10 @@ type bucket struct {
 	inFlight  float32
 	last      float32 // the latest charge and the excess of large ones before it, which may exceed the depth
 
-	weight  float32
-	perByte float32 // the inverse of the weight
+	perByte float32 // the inverse of the weight, or zero until that is set
 	use     float32 // faded over useMemory
-	fadedAt uint32
+	// These are steps. At aheadAt it last offered a write ahead of its pace.
+	fadedAt, aheadAt uint32
 }
 
 // fading is the part of a gateway's use that is left after so many steps. The last is zero.
@@ -67,7 +67,7 @@ func (g *Gate) touch(gateway uint32) uint32 {
 
 // SetWeight takes a gateway's weight, which is 1 until then.
 func (g *Gate) SetWeight(gateway uint32, weight float32) {
-	if b := g.bucket(gateway); b.weight != weight {
+	if b := g.bucket(gateway); b.perByte != 1/weight {
 		g.reweigh(b, weight)
 	}
 }
@@ -75,14 +75,14 @@ func (g *Gate) SetWeight(gateway uint32, weight float32) {
 // reweigh lets a raised weight lighten the earlier writes too, or the
 // gateway would be refused until it had paid for them at the old one.
 func (g *Gate) reweigh(b *bucket, weight float32) {
-	if b.weight > 0 && weight > b.weight {
-		part := b.weight / weight
+	if 1/weight < b.perByte {
+		part := 1 / weight / b.perByte
 		lighten := func(at float64) float64 { return min(at, g.clock+float64(part)*(at-g.clock)) }
 		g.capDebt(b)
 		b.emptyAt, b.paidAt, b.chargedAt = lighten(b.emptyAt), lighten(b.paidAt), g.clock
 		b.last, b.use = part*b.last, part*b.use
 	}
-	b.weight, b.perByte = weight, 1/weight
+	b.perByte = 1 / weight
 }
 
 // usualWrite is the amount that a gateway is charged for a write of the mean size.

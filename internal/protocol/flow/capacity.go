@@ -20,8 +20,12 @@ type capacity struct {
 	spaced float64 // what a sync takes of that gap, unless it stalls
 	rate   float64 // bytes a second, at the wait that is worth having
 	packed float64 // the part of that rate that the disks are known to store, if nothing compresses
-	cores  cores
-	slack  bool
+	// farthest is the longest round trip to an ingress in use, and writeBytes the size of the write that a typical byte is in.
+	farthest, writeBytes float64
+	limiting             bool
+	cores                cores
+	// slack is the part of the usual rate to give up, so that a validator can catch up.
+	slack float64
 	// bursting is set while a burst counts as demand. The load between bursts is thin, so only a very slow commit shows a limit.
 	bursting bool
 	// usual is the mean rate over the last queuedFor seconds with a queue, before any slack.
@@ -44,14 +48,30 @@ type capacity struct {
 // A longer wait spreads each sync's fixed cost over more bytes, so slow syncs are
 // worth a longer one.
 func (c *capacity) wait() float64 {
+	// The slowest writes wait most of a gap besides, and the target is for them.
+	return max(waitOfTarget*(c.target-gapOfTarget*c.gap), c.forSyncs())
+}
+
+// forSyncs is the wait that the syncs call for, whatever the target.
+func (c *capacity) forSyncs() float64 {
 	// With no queue at all, a write waits for half a gap and then for its sync. A wait too close
 	// to that would pass for a queue at any load. The writer knows at once, and a dip only later.
 	least := c.gap/2 + leastSyncs*max(c.spaced, c.fixed)
 	// A sync that leaves the disk free for part of the gap costs no goodput.
 	worth := max(least, syncsOfWait*(c.fixed-c.gap/2-hostNoise))
-	// The slowest writes wait most of a gap besides, and the target is for them.
 	// The slowest syncs get no more than they need, since gateways stop waiting at last.
-	return max(waitOfTarget*(c.target-gapOfTarget*c.gap), min(worth, slowSyncWait+2*c.fixed))
+	return min(worth, slowSyncWait+2*c.fixed)
+}
+
+// aim is the wait that a rush is held to. It is shorter where little goodput is lost by that, or where
+// distance takes much of the target. A load that fits may have the whole wait, so a pause refuses nothing.
+func (c *capacity) aim() float64 {
+	if !c.limiting {
+		return c.wait()
+	}
+	distance := c.trip + c.farthest
+	short := min(max(leastAim, syncsOfAim*c.fixed), waitOfTarget*(c.target-max(distance-timerNoise, 0)))
+	return min(c.wait(), max(short, c.forSyncs(), 2*c.gap, aimOfDistance*distance, aimWrites*c.writeBytes/c.usable()))
 }
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
@@ -66,14 +86,14 @@ func (c *capacity) quick() float64 { return quickWaits * c.wait() }
 // rate, since the catch-up that it is for has slowed the cluster already.
 func (c *capacity) usable() float64 {
 	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate))
-	if c.slack {
-		return min(rate, slackRate*cmp.Or(c.usual, c.rate))
+	if c.slack > 0 {
+		return min(rate, (1-c.slack)*cmp.Or(c.usual, c.rate))
 	}
 	return rate
 }
 
 // work is the bytes that commit in so many waits.
-func (c *capacity) work(waits float64) float64 { return c.usable() * waits * c.wait() }
+func (c *capacity) work(waits float64) float64 { return c.usable() * waits * c.aim() }
 
 // queue is the bytes in flight when that much is at the disks.
 func (c *capacity) queue(waits float64) float64 { return c.usable()*c.trip + c.work(waits) }
@@ -98,7 +118,7 @@ func (c *capacity) forgetSlowSyncs(now time.Time, delay float64) {
 }
 
 func (c *capacity) learn(s sample) {
-	wait := c.wait()
+	wait := c.aim()
 	c.earned += earnedRoom * s.bytes
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, c.quick()))
@@ -128,12 +148,12 @@ func (c *capacity) learn(s sample) {
 		c.packed = min(c.packed, packed)
 	}
 	c.packed = max(c.packed, packed*min(least/c.rate, 1))
-	if !c.slack {
+	if c.slack == 0 {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
 	}
 	switch {
-	case c.slack && delay < wait:
+	case c.slack > 0 && delay < wait:
 		// The leader is holding back, so commits cannot show that a fall, as from a checkpoint, is over.
 		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
 	case least > c.rate:

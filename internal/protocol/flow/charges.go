@@ -23,7 +23,7 @@ func (g *Gate) ChargeAll(charges []Charge) {
 	for i := 0; i < len(charges); {
 		c := charges[i]
 		b := g.bucket(c.Gateway)
-		if b.weight != c.Weight {
+		if b.perByte != 1/c.Weight {
 			g.reweigh(b, c.Weight)
 		}
 		total, last, large := c.Amount, c.Amount, float32(largeWrite*g.usualWrite(b))

@@ -20,6 +20,12 @@ const (
 	hostNoise    = 0.003  // seconds of fixed delay that are worth no longer wait
 	slowSyncWait = 0.185  // seconds beyond two fixed delays, at most
 
+	// The aim.
+	leastAim      = 0.030 // seconds, which outlast the usual pauses of a busy process
+	syncsOfAim    = 35.0  // fixed delays, at which syncs take under a twentieth of the disks' time
+	aimOfDistance = 0.75  // of the round trips, at least: credit is that old when its writes commit
+	aimWrites     = 2000  // that it holds at least, or chance would empty it
+
 	// Capacity.
 	startRate    = 6291456.0 // bytes a second, until commits say otherwise
 	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
@@ -50,7 +56,6 @@ const (
 	slowedHorizons = 2.0      // of delay that no burst explains, which show that the disks have slowed
 	targetFullness = 0.75     // of a validator's ceiling, or of its queue of signature checks
 	leastPart      = 0.015625 // of the demand, that a quiet validator has credit for
-	slackRate      = 0.8      // of capacity, while a validator needs room to catch up
 	worsePacking   = 4.0      // times the usual queue, that writes may take on disk if they stop compressing
 
 	guessedQueue = startRate * firstBurst // bytes that may queue on disks of which nothing is known
@@ -62,6 +67,17 @@ const (
 	leastTaken   = 0.5   // of capacity, however long the queue
 	overloadFits = 0.5   // of the demand; once less fits, the cluster is over capacity
 	lightFits    = 0.9   // of what fits; gateways at half the use of the heaviest in it are never cut
+	pacedLoad    = 1.3   // times capacity, up to which the load is taken to keep the pace
+	floodLoad    = 1.8   // the same, from which it is not
+
+	// Gateways whose shares are large.
+	dominantPart   = 0.05 // of capacity, from which a share is one
+	aheadPart      = 0.7  // of the way from a short queue to a long one, that they may fill when ahead of their pace
+	overPart       = 0.28 // the same when over their share
+	aheadMemory    = 32   // steps of their use, for which they are then taken not to keep the pace
+	dominatedWaits = 0.5  // waits, by which the cut applies later while they keep it
+	gentleMending  = 0.3  // of the usual, with which the pace then mends the queue
+	quickFollowing = 1.5  // times as fast as usual, that it then moves
 
 	// Bursts.
 	burstSpike  = 3.0   // times capacity, at least, that a burst arrives at

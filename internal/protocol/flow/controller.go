@@ -115,7 +115,7 @@ func (c *Controller) Room() int {
 		return 0
 	case c.dip.running():
 		return int(c.dip.limit) - c.pipeline.bytes
-	case c.capacity.slack:
+	case c.capacity.slack > 0:
 		return int(c.paced)
 	}
 	return math.MaxInt
@@ -189,7 +189,11 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 
 // OnReport takes an ingress's report.
 func (c *Controller) OnReport(from *Claim, f *wire.Forward) {
-	from.demand, from.fullness = from.demand+float64(f.WantedBytes), float64(f.Fullness)
+	var ranked int64 // which includes what was taken beyond a share
+	for _, bytes := range f.WantedByRank {
+		ranked += int64(bytes)
+	}
+	from.demand, from.fullness = from.demand+float64(max(f.WantedBytes, ranked)), float64(f.Fullness)
 	from.coreWait = (time.Duration(f.CoreWaitMicros) * time.Microsecond).Seconds()
 	c.load.onReport(f)
 }
@@ -206,8 +210,10 @@ type Situation struct {
 	Oldest time.Duration
 	// Weight is that of all the gateways together.
 	Weight float64
-	// Stopped is set while no credit is given at all, and Slack while a validator needs room to catch up.
-	Stopped, Slack bool
+	// Stopped is set while no credit is given at all.
+	Stopped bool
+	// Slack is the part of the usual rate to give up, so that a validator can catch up.
+	Slack float64
 }
 
 // Advance takes the situation, and a step if one is due. It reports whether it took one.
@@ -221,6 +227,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
 	c.steppedAt, c.writes = now, 0
 	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
+	c.capacity.limiting = c.pace.limiting()
 	c.load.measure(elapsed, &c.capacity, c.claims)
 	c.capacity.bursting = c.load.burst.bytes > 0
 	if c.load.queue == 0 {

@@ -132,10 +132,10 @@ func TestWithNoCommitsThereIsSoonNoCredit(t *testing.T) {
 func TestSlackGivesUpAFifthAndTakesItBack(t *testing.T) {
 	s := inARush(t)
 	full := s.offer(20*mib, 3*second)
-	s.slack = true
+	s.slack = 0.2
 	s.offer(20*mib, 2*second)
 	between(s, "goodput with slack", s.offer(20*mib, 20*second), 0.76*full, 0.86*full)
-	s.slack = false
+	s.slack = 0
 	s.offer(20*mib, second)
 	between(s, "goodput afterwards", s.offer(20*mib, 2*second), 0.97*full, 1.03*full)
 }

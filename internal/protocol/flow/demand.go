@@ -17,6 +17,8 @@ type Demand struct {
 	Wanted int64
 	// Starved is the part that was refused, and Following the part from gateways that write at about the fair rate.
 	Starved, Following int64
+	// OverShare is what gateways offered beyond their shares.
+	OverShare int64
 	// ByRank also has what idle disks took beyond a share, or the leader would not see its heaviest gateway.
 	ByRank, below []uint32
 	// RefusedRequests had nothing accepted, whatever the reason, and took the cores' time all the same.
@@ -29,7 +31,7 @@ type Demand struct {
 func (d *Demand) Accept(o Offer, bytes int) {
 	if o.withinShare {
 		d.Wanted += int64(bytes)
-	} else if o.Verdict != Admit {
+	} else if d.OverShare += int64(bytes); o.Verdict != Admit {
 		return
 	}
 	if o.following {
@@ -73,6 +75,6 @@ func (d *Demand) Report(f *wire.Forward) {
 		d.Wanted, d.withdrawn = d.Wanted-less, d.withdrawn-less
 	}
 	f.WantedBytes, f.StarvedBytes, f.FollowingBytes, f.WantedByRank = d.Wanted, d.Starved, d.Following, d.ByRank
-	f.WantedBelow, f.RefusedRequests = d.below, d.RefusedRequests
+	f.WantedBelow, f.RefusedRequests, f.OverShareBytes = d.below, d.RefusedRequests, d.OverShare
 	*d = Demand{withdrawn: d.withdrawn}
 }

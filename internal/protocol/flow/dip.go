@@ -33,7 +33,7 @@ func (d *dip) running() bool { return d.limit > 0 }
 func (d *dip) timesEmpty() bool { return d.running() && d.timing }
 
 func (d *dip) startIfDue(now time.Time, c *capacity) {
-	short := c.recent.delay() < shortWaits*c.wait()
+	short := c.recent.delay() < shortWaits*c.aim()
 	if short || d.longSince.IsZero() {
 		d.longSince = now
 	}

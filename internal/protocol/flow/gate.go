@@ -24,7 +24,8 @@ type Gate struct {
 	clockAt time.Time
 	step    uint32 // of useStep
 	// pages hold the buckets, by gateway number.
-	pages []*[pageBuckets]bucket
+	pages   []*[pageBuckets]bucket
+	senders Senders
 
 	// coreWait is in horizons. It was last short at coresClearAt.
 	coreWait     float64
@@ -32,6 +33,8 @@ type Gate struct {
 	coresShortAt time.Time
 	strainedAt   time.Time
 	swamped      bool
+
+	draw draw
 
 	forCredit, forService returns
 	outageBegan           time.Time // zero while there is none
@@ -94,67 +97,3 @@ func (g *Gate) Strained() bool { return g.clockAt.Sub(g.strainedAt).Seconds() < 
 
 // Limiting reports whether any gateway is being held to a share.
 func (g *Gate) Limiting() bool { return g.limiting }
-
-// Verdict is what a Gate makes of a write.
-type Verdict uint8
-
-// The verdicts.
-const (
-	Admit Verdict = iota
-	OverShare
-	NoCredit
-)
-
-// Room is how full an ingress is.
-type Room struct {
-	// Held is the bytes that count against the credit, and Fullness the part of the ceiling that is in use.
-	Held, Fullness float64
-	// Idle is the bytes that it may hold whatever its credit, since the cluster was idle.
-	Idle float64
-	// Checked is set once the write's signature has been checked, and so it has had most of its time on a core.
-	Checked bool
-	// Batch is set if its request holds other writes.
-	Batch bool
-}
-
-// Judge decides on a gateway's write. ahead is what the gateway is about to be
-// charged for earlier writes of the same request.
-func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
-	b, fullness := g.bucket(gateway), r.Fullness
-	g.fade(b)
-	if !r.Checked && g.coreWait > fullness {
-		fullness = g.coreWait
-	}
-	fill, open := g.fill(b)+ahead, g.credit.Open
-	use := float64(b.use+b.inFlight) + ahead
-	if r.Batch && g.Limiting() && float64(b.inFlight)+ahead+amount <= g.savings(b) {
-		// It is light, however its writes are bunched.
-		fill, use = 0, min(use, lightRate*g.figures.FairRate*useMemory)
-	}
-	rank := wholeRank(use + amount)
-	if g.Limiting() && fill > g.depth(b) {
-		// The debt must keep room for a write at each other ingress, or a flooder that tries them all is forgiven those.
-		if fill < mostDebt*g.depth(b)-bucketWrites*g.usualWrite(b) && r.Held < g.credit.Short && fullness < shortWaits*targetFullness {
-			return Offer{Verdict: Admit, rank: rank} // the disks would be idle, and its gateway repays it later
-		}
-		return Offer{Verdict: OverShare}
-	}
-	if g.Limiting() && fill > g.depth(b)/2 {
-		open = g.credit.Short // it is ahead of its pace, and must not fill the queue for which others would be cut
-	}
-	o := Offer{
-		rank: rank, withinShare: true,
-		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
-	}
-	switch {
-	case g.swamped && !r.Checked && g.random.Float64() > swampedPart:
-		o.Verdict = NoCredit
-	case r.Held < max(open, r.Idle) && (fullness < targetFullness || !g.Limiting()):
-	case r.Held < g.credit.Most && float64(o.rank)+g.random.Float64() < g.credit.Cut: // chance splits the rank that the cut falls in
-	case g.Limiting() && use > lightRate*g.figures.FairRate*useMemory:
-		o.Verdict = OverShare
-	default:
-		o.Verdict = NoCredit
-	}
-	return o
-}

@@ -62,8 +62,8 @@ func TestNobodyIsOverItsShareInALull(t *testing.T) {
 	figures := g.figures
 	figures.Lull = true
 	g.Set(now, figures, g.credit)
-	if got := verdict(g, flooder, 0); got != Admit || g.Pace(TypicalWrite) != 10 {
-		t.Errorf("the verdict is %d, and the pace %v", got, g.Pace(TypicalWrite))
+	if got := verdict(g, flooder, 0); got != Admit || g.Pace(flooder, TypicalWrite) != 10 {
+		t.Errorf("the verdict is %d, and the pace %v", got, g.Pace(flooder, TypicalWrite))
 	}
 }
 

@@ -15,7 +15,7 @@ func (c *Controller) Fill(grant *wire.Grant, claim *Claim) {
 	grant.WindowBytes, grant.HorizonMicros, grant.FixedMicros = int64(f.Window), f.Horizon.Microseconds(), f.Fixed.Microseconds()
 	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
 	grant.Weight, grant.Packed = float32(f.Weight), float32(f.Packed)
-	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack
+	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack > 0
 }
 
 // CreditOf returns the credit that a grant gives.

@@ -40,7 +40,7 @@ func (g *Gate) Refuse(reason api.Reason, gateway uint32, amount float32) api.Res
 	default:
 		wait = g.jitter(usualHint(reason))
 	}
-	return refusal(reason, wait, g.Pace(amount))
+	return refusal(reason, wait, g.Pace(gateway, amount))
 }
 
 // Unknown answers a write that may yet commit.
@@ -48,12 +48,22 @@ func (g *Gate) Unknown(reason api.Reason) api.Result {
 	return api.Result{Outcome: api.Unknown, Reason: reason, RetryAfterMS: g.jitter(usualHint(reason)).Milliseconds()}
 }
 
-// Pace is how many writes of this amount a gateway may send in a second. Zero is no limit.
-func (g *Gate) Pace(amount float32) float64 {
+// Pace is how many writes of this amount each of a gateway's senders may send in a second. Zero is no limit.
+func (g *Gate) Pace(gateway uint32, amount float32) float64 {
 	if amount == 0 {
 		return 0
 	}
-	return g.figures.FairRate / float64(amount)
+	return g.figures.FairRate / (float64(amount) * float64(max(g.senders[gateway], 1)))
+}
+
+// Senders is, by gateway, how many outboxes divide its pace. It leaves out gateways with only one.
+type Senders = map[uint32]int
+
+// SetSenders keeps the map, which must not change afterwards. Nil is none.
+func (g *Gate) SetSenders(senders *Senders) {
+	if g.senders = nil; senders != nil {
+		g.senders = *senders
+	}
 }
 
 // hintForShare lasts until a gateway's bucket is half empty, and until its use has faded to near
@@ -66,6 +76,9 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 		drain := clamp((g.fill(b)-g.depth(b)/2)/rate, 0, trusted)
 		// The cut is low only while a queue is mended. A longer pause would idle the disks, or pass for a lull.
 		fade := min(useMemory*math.Ln2*((rankOf(float64(b.use))-g.credit.Cut)/ranksToDouble-1), g.horizon, lullAfter)
+		if g.dominates(b) {
+			fade = 0
+		}
 		wait, spread = max(drain, fade), spread/4+min((float64(amount)+g.usualWrite(b))/rate, trusted)
 	}
 	return duration(min(wait+g.random.Float64()*spread, longestHint))

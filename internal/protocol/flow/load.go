@@ -14,6 +14,10 @@ type load struct {
 	wanted, starved float64
 	// heard also counts what idle disks took from gateways beyond their share.
 	heard float64
+	// offered also counts what was refused as over a share.
+	offered float64
+	// paused is the demand as gateways were last refused, which fades as they have time to return.
+	paused float64
 	// following is the part of it that follows the fair rate.
 	following float64
 	byRank    histogram
@@ -42,6 +46,7 @@ func (l *load) usualWeight() float64 { return math.Exp(l.recentLogs / l.recentBy
 func (l *load) onReport(f *wire.Forward) {
 	l.reported.Wanted += f.WantedBytes
 	l.reported.Starved += f.StarvedBytes
+	l.reported.OverShare += f.OverShareBytes
 	l.reported.Following += f.FollowingBytes
 	l.reported.RefusedRequests += f.RefusedRequests
 	l.byRank.add(f.WantedByRank, f.WantedBelow)
@@ -60,6 +65,12 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 		coreWait += (claim.demand + 1) * math.Pow(min(claim.coreWait, slowedHorizons*c.horizon()), 2)
 		claim.demand *= kept(elapsed, c.wait())
 	}
+	c.farthest, c.writeBytes = 0, l.heavyBytes
+	for _, claim := range claims {
+		if claim.demand > leastPart*demand {
+			c.farthest = max(c.farthest, claim.RoundTrip.Seconds())
+		}
+	}
 	// A rate needs enough writes to be more than chance.
 	quick := c.quick()
 	memory := clamp(sampleWrites*l.heavyBytes/c.rate, quick, c.horizon())
@@ -71,7 +82,11 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	c.cores.learn(elapsed, wanted-starved+refusals, math.Sqrt(coreWait/max(demand+float64(len(claims)), 1)), c)
 	l.burst.watch(elapsed, memory, c, wanted, wanted-starved)
 	l.wanted = toward(l.wanted, l.burst.spread(elapsed, c, wanted, l.wanted, l.queue), elapsed, memory)
+	l.offered = toward(l.offered, float64(r.Wanted+r.OverShare)/elapsed, elapsed, standingMemory*c.horizon())
 	l.starved = toward(l.starved, starved, elapsed, memory)
+	if l.paused *= kept(elapsed, standingMemory*c.horizon()); r.Starved > 0 {
+		l.paused = min(max(l.paused, l.wanted), pacedLoad*c.usable())
+	}
 	if r.Wanted > 0 {
 		l.following = toward(l.following, float64(r.Following)/float64(r.Wanted), elapsed, memory)
 	}
@@ -108,6 +123,11 @@ func (l *load) fits(c *capacity, waits float64) float64 {
 		fits = min(fits, taken*targetFullness/l.fullness)
 	}
 	return fits
+}
+
+// obedience is 1 while the pace holds the load to about what commits, and falls to 0 in a flood.
+func (l *load) obedience(c *capacity) float64 {
+	return clamp((floodLoad-l.offered/c.usable())/(floodLoad-pacedLoad), 0, 1)
 }
 
 // cut is the rank from which writes must be refused for the rest to fit. Mending a queue is

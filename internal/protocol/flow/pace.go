@@ -12,6 +12,8 @@ type pace struct {
 	following float64
 	// heaviest is the most that gateways have been writing lately, over the age seconds of limiting.
 	heaviest, age float64
+	// heavy is the same for those that make up the heaviest quarter of the demand.
+	heavy float64
 	// idleFor is the seconds since the cluster was last busy.
 	idleFor float64
 	hold    hold
@@ -23,13 +25,18 @@ func (p *pace) lull() bool { return p.idleFor > lullAfter }
 // limiting reports whether gateways are held to the rate.
 func (p *pace) limiting() bool { return p.rate > 0 && !p.lull() }
 
+// dominated reports whether a few gateways make up much of the load.
+func (p *pace) dominated(c *capacity, l *load) bool {
+	return p.limiting() && p.heavy*l.weight() > dominantPart*max(c.usable(), c.usual)
+}
+
 // start begins a rush, or resumes one. The cut says roughly where the rate should be.
 func (p *pace) start(c *capacity, l *load) {
 	waits := l.waits
 	if c.steady {
 		waits = 1 // the queue has crept up, so the load nearly fits
 	}
-	rate := min(startAbove*l.rateAt(l.fits(c, waits)), c.usable()/l.weight())
+	rate := min(max(startAbove*l.rateAt(l.fits(c, waits)), l.rateAt(min(l.fits(c, 1), nearlyAll))), c.usable()/min(l.weight(), 1))
 	if p.rate > 0 {
 		// Gateways may still be draining their outboxes at the rate that was kept, and would all follow a higher one.
 		rate = min(max(rate, p.inUse()), p.rate)
@@ -50,15 +57,21 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	// A gateway learns of a new rate as its next write commits, and shows it with the one after.
 	// Disks with hardly a queue need not wait for that. The queue is surer than capacity, which errs low.
 	fits, care := l.fits(c, l.waits), math.Pow(min(l.waits/shortWaits, 1), 2)
-	lag := lagRounds * (c.horizon() + care*l.heavyBytes/l.usualWeight()/p.rate)
+	if p.dominated(c, l) {
+		// A few gateways follow a rise all at once, and the pause of one leaves a hole that is no room.
+		gentle := l.fits(c, 1+gentleMending*(l.waits-1)) * max(l.wanted, 1) / max(l.wanted, l.paused, 1)
+		fits = math.Pow(gentle, quickFollowing*l.obedience(c)) * math.Pow(fits, 1-l.obedience(c))
+	}
+	lag := lagRounds * (c.horizon() + care*l.heavyBytes/min(l.usualWeight(), max(l.weight(), 1))/p.rate)
 	if c.cores.rate > 0 && fits > 1 {
 		p.following = 1 // the gentlest rise, since refusals cost the cores their goodput
 	}
 	// No fair share is under an even share among all gateways, however slowly their buckets fill.
-	least, highest := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, l.weight()), mostFairRate*c.usable()/l.weight()
+	least, highest := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, l.weight()), mostFairRate*c.usable()/min(l.weight(), 1)
 	most := highest
 	if !p.lull() {
 		p.heaviest, p.age = max(p.heaviest*kept(step, useMemory), l.rateAt(nearlyAll)), p.age+step
+		p.heavy = max(p.heavy*kept(step, useMemory), min(l.rateAt(1-leastFollowing), p.rate))
 		most = clamp(p.inUse(), least, most)
 	}
 	p.rate *= math.Exp(clamp(math.Log(fits), -1, 1) * step / lag / max(p.following, leastFollowing))

@@ -29,7 +29,8 @@ type script struct {
 	trip, knownTrip    time.Duration
 	returning          []synced
 	uncommitted        []time.Time // when each entry was proposed
-	slack, stopped     bool
+	slack              float64
+	stopped            bool
 	claim              Claim
 	door               door
 	waiting            int // at the leader

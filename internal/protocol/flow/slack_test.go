@@ -5,7 +5,7 @@ import "testing"
 func TestCapacityRecoversFromSlowMomentsDuringSlack(t *testing.T) {
 	s := inARush(t)
 	full, rate := s.offer(20*mib, 3*second), s.rate
-	s.slack = true
+	s.slack = 0.2
 	for range 5 {
 		s.rate = rate / 3
 		s.offer(20*mib, second/2)

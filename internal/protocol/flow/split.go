@@ -41,21 +41,32 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	if c.overdue {
 		longest = guessedQueue
 	}
-	limit := func(queue float64) float64 {
+	limit := func(queue, part float64) float64 {
 		queue = min(queue, longest)
 		return max(float64(claim.Held)+rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
 	}
 	// The less of the demand fits, the more closely the queue keeps to its limit, and so the lower that is.
 	open := 1 + (openWaits-1)*min(c.load.fits(&c.capacity, c.load.waits), 1)
 	// Spaced syncs make the queue swing about its mean, and a cut at each peak would pause obedient gateways.
-	open += c.capacity.gap / 2 / c.capacity.wait()
+	open += c.capacity.gap / 2 / c.capacity.aim()
+	// A refusal pauses an obedient gateway, which leaves a hole in the queue. So only a flood is cut at the aim.
+	paced := open * c.capacity.wait() / c.capacity.aim()
+	if c.pace.dominated(&c.capacity, &c.load) {
+		paced += dominatedWaits
+	}
+	open += c.load.obedience(&c.capacity) * (paced - open)
 	return Credit{
-		Short: limit(c.capacity.queue(shortWaits)), Open: limit(c.capacity.queue(open) + c.load.heavyBytes + c.load.burst.bytes),
-		Most: limit(c.mostQueue()), Cut: c.cut, Rate: rate,
+		Short: limit(c.capacity.queue(shortWaits), part), Open: limit(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, part),
+		// A heavy sender may turn to a quiet ingress at any time, and must not be refused there while the disks have room.
+		Most: limit(c.mostQueue(), max(part, 1/float64(max(len(c.claims), 1)))), Cut: c.cut, Rate: rate,
 	}
 }
 
 // mostQueue's last wait is reached only after a burst has overflowed, when the cut keeps it for light gateways.
 func (c *Controller) mostQueue() float64 {
-	return c.capacity.queue(longestWaits+1) + c.load.burst.room(&c.capacity)
+	most := c.capacity.queue(longestWaits+1) + c.load.burst.room(&c.capacity)
+	if c.pace.limiting() { // a fall in capacity must not take their room while the old queue drains
+		most += clamp(c.capacity.usual-c.capacity.usable(), 0, 2*c.capacity.usable()) * c.capacity.wait()
+	}
+	return most
 }

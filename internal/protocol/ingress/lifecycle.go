@@ -29,6 +29,8 @@ type Situation struct {
 	// Timeout is the election timeout, which suits the nearest majority. RoundTrip is the
 	// distance to the leader, which may be far greater.
 	Timeout, RoundTrip time.Duration
+	// Senders is a pointer so that situations can be compared.
+	Senders *flow.Senders
 }
 
 // opening is a request for a session. Each has a new ID, so a late answer to an
@@ -46,6 +48,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	defer in.unlock()
 	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
 	in.tally.refused.age(now)
+	in.gate.SetSenders(situation.Senders)
 
 	s := in.session
 	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout) {

@@ -71,7 +71,7 @@ func (in *Ingress) isNoDemand(verdict wire.Receipt_Verdict) bool {
 func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, w *slot) api.Result {
 	switch verdict {
 	case wire.Receipt_COMMITTED, wire.Receipt_DUPLICATE:
-		return api.Result{Outcome: api.Committed, Position: position, Duplicate: verdict == wire.Receipt_DUPLICATE, Pace: in.gate.Pace(w.charge)}
+		return api.Result{Outcome: api.Committed, Position: position, Duplicate: verdict == wire.Receipt_DUPLICATE, Pace: in.gate.Pace(w.gateway, w.charge)}
 	case wire.Receipt_CONFLICT:
 		result := invalid(api.Conflict, "id", "this gateway has committed another payload under the same ID")
 		result.Position = position

@@ -82,7 +82,7 @@ type Leader struct {
 
 	decidedAt time.Time
 	stop      api.Reason
-	slack     bool
+	slack     float64
 
 	handover     handover
 	review       review

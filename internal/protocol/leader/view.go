@@ -37,8 +37,8 @@ type View struct {
 	MembersUnsaved bool
 	// Backlogged is set if followers commit faster than its disk or index can follow.
 	Backlogged bool
-	// WantsSlack is set if a voter that is behind would gain by a lower rate.
-	WantsSlack bool
+	// WantsSlack is the part of the rate to give up for a voter that is behind.
+	WantsSlack float64
 	// Links counts its steady links to voters.
 	Links int
 	// HandedOver is set if the last leader gave it the lead. Moved is set if an operator asked for that, and has stated no preference since.

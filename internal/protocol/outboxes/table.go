@@ -2,7 +2,7 @@
 //
 // A report carries the time at which its outbox made it, and every validator keeps each
 // outbox's latest. So the order in which reports arrive does not matter, and validators that
-// have seen the same ones agree. Admission reads none of this. None of it is stored either, so
+// have seen the same ones agree. Only the pace reads any of this. None of it is stored either, so
 // validators copy each other's tables, and every answer says how far back their memory goes.
 package outboxes
 
@@ -66,6 +66,7 @@ type Table struct {
 
 	gossip
 	copying
+	senders
 	summary  summary
 	coverage coverage
 }
@@ -74,7 +75,7 @@ type Table struct {
 func New(now time.Time, timeOfDay func(now time.Time) time.Time) *Table {
 	// A peer's report may be older than this process.
 	origin := now.Add(-math.MaxUint32*time.Millisecond - 1)
-	return &Table{origin: origin, timeOfDay: timeOfDay, others: map[uint32][]row{}, copying: copying{since: now}}
+	return &Table{origin: origin, timeOfDay: timeOfDay, others: map[uint32][]row{}, copying: copying{since: now}, senders: senders{shared: map[uint32]struct{}{}}}
 }
 
 // first makes room for a gateway if there is none.
@@ -161,6 +162,7 @@ func (t *Table) drop(r *row) {
 func (t *Table) set(gateway uint32, r *row, next row) {
 	next.counted, next.queued, next.queuedIdle = r.counted, r.queued, r.queuedIdle
 	*r = next
+	t.noteSender(gateway, r)
 	if first := t.first(gateway); next.waiting > 0 && !first.counted {
 		first.counted, t.counted = true, append(t.counted, gateway)
 	}

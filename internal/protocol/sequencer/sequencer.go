@@ -120,8 +120,8 @@ type Situation struct {
 	Stop api.Reason
 	// Pause lets writes gather, and proposes none.
 	Pause bool
-	// Slack asks for room in which a lagging validator can catch up.
-	Slack bool
+	// Slack is the part of the usual rate to give up, so that a lagging validator can catch up.
+	Slack float64
 	// Timeout is the election timeout.
 	Timeout time.Duration
 }

@@ -1,0 +1,103 @@
+//go:build extras
+
+package rush
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/lab/figure"
+)
+
+// The peak's random payloads, at a fifth of its size.
+const (
+	peakDisk  = 25 << 20
+	peakLimit = peakDisk / float64(typicalRecord)
+)
+
+func threeRegions(m []machine) {
+	for i := 3; i < len(m); i++ {
+		m[i].roundTrip = []time.Duration{10, 30}[i/6] * time.Millisecond
+	}
+}
+
+// peak offers so many times what the disks can take, after a 25th of 2.25 times.
+func peak(seed uint64, times float64, w wallets) scenario {
+	at := func(length time.Duration, times float64) phase {
+		light := 0.15 * min(times, 2.25) * peakLimit
+		return phase{length: length, rate: light, walletRate: times*peakLimit - light, change: threeRegions}
+	}
+	return scenario{
+		seed: seed, machine: machine{rate: peakDisk, jitter: 300 * time.Microsecond}, obeysHints: w.ordered, rogues: 2, wallets: w,
+		phases: []phase{at(2*second, 0.09), at(second, times), at(second, times), at(4*second, times)},
+	}
+}
+
+func TestThePeakFillsTheDisksWithinTheTargetFromEveryRegion(t *testing.T) {
+	for name, s := range map[string]scenario{
+		"ordered":         peak(60, 2.25, wallets{outboxes: 24, batch: 1000, ordered: true}),
+		"one outbox each": peak(61, 2.25, wallets{outboxes: 1, batch: 1000, ordered: true}),
+		"a flood":         peak(62, 2.25, wallets{outboxes: 24, batch: 200}),
+		"a tenfold flood": peak(63, 10, wallets{outboxes: 24, batch: 1000}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := run(t, s)
+			figure.AtLeast(t, "the disks' use in the second second", f[2].byteRate()/peakDisk, 0.85)
+			figure.AtLeast(t, "their use after that", f[3].byteRate()/peakDisk, 0.89)
+			figure.AtMost(t, "p99 from the far region", f[3].far().wait(0.99), 100*time.Millisecond)
+			figure.AtLeast(t, "light first tries", f[3].lightFraction(), 0.99)
+		})
+	}
+}
+
+func TestOneOrTwoSendersFillTheDisks(t *testing.T) {
+	for i, c := range []struct {
+		senders, bytes int
+		wallets
+	}{
+		{1, 250, wallets{outboxes: 4, batch: 1000, ordered: true, via: []int{6, 7, 8}}},
+		{1, 250, wallets{outboxes: 1, batch: 4000, via: []int{8}}},
+		{1, 1000, wallets{outboxes: 1, batch: 64, ordered: true, via: []int{8}}},
+		{1, 16_000, wallets{outboxes: 1, batch: 100, via: []int{0}}},
+		{2, 4000, wallets{outboxes: 3, batch: 1000, ordered: true}},
+		{2, 4000, wallets{outboxes: 3, batch: 1}},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			rush := phase{length: 3 * second, walletRate: 2.25 * peakDisk / float64(c.bytes), change: threeRegions}
+			f := run(t, scenario{
+				seed: uint64(70 + i), machine: machine{rate: peakDisk}, merchants: 1, rogues: c.senders, rogueBytes: c.bytes, wallets: c.wallets,
+				phases: []phase{rush, rush},
+			})
+			figure.AtLeast(t, "the disks' use", f[1].byteRate()/peakDisk, 0.87)
+			figure.AtMost(t, "p99", f[1].wait(0.99), 135*time.Millisecond)
+		})
+	}
+}
+
+// A weight protects a gateway while it asks for under half of its share, or 1,600 times a flooder's here.
+// As a flood begins the flooders have written nothing yet, so it takes a far greater one to outrank them.
+func TestWeightsProtectUrgentSenders(t *testing.T) {
+	for _, weight := range []float64{4000, 1e6} {
+		for _, obey := range []bool{false, true} {
+			t.Run(fmt.Sprint(weight, obey), func(t *testing.T) {
+				t.Parallel()
+				const urgent = 2 * diskLimit / 3
+				calm, flood := phase{length: 2 * second, rate: 1000, rogueRate: urgent}, phase{length: 3 * second, rate: 2 * diskLimit, rogueRate: urgent}
+				before := phase{length: 3 * second, rate: 2 * diskLimit}
+				f := run(t, scenario{
+					seed: 80, merchants: 4000, even: true, obeysHints: obey, rogues: 5, rogueWeight: weight,
+					phases: []phase{calm, flood, flood, before, flood},
+				})
+				if weight == 1e6 {
+					figure.AtLeast(t, "urgent first tries as the flood begins", f[1].rogueFraction(), 0.99)
+				}
+				figure.AtLeast(t, "urgent first tries in the flood", f[2].rogueFraction(), 0.99)
+				figure.AtLeast(t, "urgent first tries as they begin in a flood", f[4].rogueFraction(), 0.99)
+				figure.AtLeast(t, "goodput", f[2].goodput(), 0.92*diskLimit)
+			})
+		}
+	}
+}
