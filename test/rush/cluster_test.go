@@ -91,7 +91,7 @@ func (c *cluster) boot() {
 	for i := range c.ingresses {
 		c.ingresses[i] = ingress.New(ingress.Options{
 			State: &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
-			OnOutboxReport: c.reports.Take,
+			OnOutboxReports: c.reports.TakeAll,
 			// Signatures are no part of the model.
 			RunChecks: func(claims []*signature.Claim, _ bool) float64 {
 				for _, claim := range claims {

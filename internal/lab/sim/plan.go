@@ -17,6 +17,8 @@ type plan struct {
 	retention    api.Retention
 	segmentBytes int64
 	indexSpan    int
+	// These are so few in most runs that ingresses pack Forwards, and workers open them.
+	packBytes, workerBytes int
 	// trustOwnDisk is never drawn, since it is not safe beside rollbacks.
 	trustOwnDisk bool
 
@@ -91,6 +93,7 @@ func drawPlan(random *rand.Rand) plan {
 		}
 	}
 	p.allDated = random.IntN(3) == 0
+	p.packBytes, p.workerBytes = pick(random, 1, 400, 0), pick(random, 1, 400, 0)
 	return p
 }
 

@@ -163,10 +163,10 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		if level < record.Level4 && api.IsRawHash(w.ID) { // from then on the leader judges it, since it may be a retry
 			in.State.Tolerates(api.OutdatedID, w.Gateway)
 		}
-		r.holdOutboxReport(c, &w.Outbox)
+		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
 		in.gate.Hold(c.gateway, c.charge)
-		f := session.take(
+		f := in.take(
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: keyVersion(w), Void: w.Void, Signature: w.Signature, Payload: w.Payload},
 			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer}, level, full)
 		if s.Order != nil {

@@ -3,7 +3,6 @@ package ingress
 import (
 	"bytes"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +37,7 @@ type forward struct {
 	expired   int    // so many slots need no timeout
 	first     uint64 // the number of the first write, once it is sent
 
-	rows   *[]byte // nil once it is sent
+	rows   []byte // nil once it is sent
 	chains []*wire.Chain
 	level  record.Level
 
@@ -58,31 +57,42 @@ type slot struct {
 	offer   flow.Offer
 }
 
-var (
-	spareForwards = sync.Pool{New: func() any { return new(forward) }}
-	spareRows     = sync.Pool{New: func() any { return new([]byte) }}
-)
+// spares is the buffers of Forwards that are done with. A sync.Pool would lose them at each collection, and to other cores.
+type spares struct {
+	rows  [][]byte
+	slots [][]slot
+}
 
-func newForward(level record.Level) *forward {
-	f := spareForwards.Get().(*forward)
-	*f = forward{slots: f.slots[:0], rows: spareRows.Get().(*[]byte), level: level}
-	*f.rows = (*f.rows)[:0]
-	return f
+const maxSpareRows, maxSpareSlots = 2 * maxPacking, 256
+
+func takeSpare[T any](spare *[][]T) (buffer []T) {
+	if last := len(*spare) - 1; last >= 0 {
+		buffer, *spare = (*spare)[last], (*spare)[:last]
+	}
+	return buffer
+}
+
+func keepSpare[T any](spare *[][]T, buffer []T, most int) {
+	if len(*spare) < most {
+		*spare = append(*spare, buffer[:0])
+	}
 }
 
 // take accepts a write into the open Forward, which it closes at so many bytes.
-func (s *session) take(r *record.Record, accepted slot, level record.Level, full int) *forward {
+func (in *Ingress) take(r *record.Record, accepted slot, level record.Level, full int) *forward {
+	s := in.session
 	if s.open == nil {
-		s.open, s.due = newForward(level), s.due || !s.expecting
+		s.open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level}
+		s.due = s.due || !s.expecting
 	}
 	if s.reserved.bytes > 0 && s.needsMostOfCeiling(int(accepted.size)) {
 		s.reserved.bytes = 0
 	}
 	f := s.open
-	*f.rows = r.Append(*f.rows)
+	f.rows = r.Append(f.rows)
 	f.slots = append(f.slots, accepted)
 	s.held = s.held.Plus(record.OneWrite(int(accepted.size)))
-	if len(*f.rows) >= full {
+	if len(f.rows) >= full {
 		s.closeForward()
 	}
 	return f
@@ -144,16 +154,16 @@ func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 func (in *Ingress) packs(bytes int) bool { return in.session.grant.Pack && bytes >= in.PackBytes }
 
 func (in *Ingress) pack(f *forward) {
-	if !in.packs(len(*f.rows)) {
+	if !in.packs(len(f.rows)) {
 		return
 	}
 	level, effort := record.Level(in.session.grant.Level), record.Quick
 	if in.session.begun < mostThorough {
-		effort = record.EffortFor(len(*f.rows), in.session.commitDelay())
+		effort = record.EffortFor(len(f.rows), in.session.commitDelay())
 	}
 	f.packing.Store(true)
 	in.Go(func() {
-		if draft, err := record.Pack(level, [][]byte{*f.rows}, effort); err == nil { // or else the rows go
+		if draft, err := record.Pack(level, [][]byte{f.rows}, effort); err == nil { // or else the rows go
 			f.packed = draft.Bytes()
 		}
 		f.packing.Store(false)
@@ -166,9 +176,9 @@ func (in *Ingress) messageOf(f *forward) *wire.Forward {
 	s, count := in.session, len(f.slots)
 	m := &wire.Forward{First: s.next, Packed: f.packed, Chains: f.chains, Level: uint32(f.level)}
 	if f.packed == nil {
-		m.Records = bytes.Clone(*f.rows)
+		m.Records = bytes.Clone(f.rows)
 	}
-	spareRows.Put(f.rows)
+	keepSpare(&in.spares.rows, f.rows, maxSpareRows)
 	*f = forward{slots: f.slots, unsettled: count, first: s.next}
 	s.sent, s.next = append(s.sent, f), s.next+uint64(count)
 	in.tally.forwarded += uint64(count)

@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -35,8 +36,8 @@ type Options struct {
 	Refresh func() bool
 	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
 	RunChecks func(claims []*signature.Claim, hasTurn bool) (fullness float64)
-	// OnOutboxReport must not block. It is given the time at which the report came.
-	OnOutboxReport func(at time.Time, gateway uint32, report api.OutboxReport)
+	// OnOutboxReports must not block. It is given the time at which their request came.
+	OnOutboxReports func(at time.Time, reports []outboxes.Report)
 	// CoreWait is how long requests are waiting for a core before Submit. Nil means never.
 	CoreWait func() time.Duration
 }
@@ -68,6 +69,7 @@ type Ingress struct {
 	finished    []*request    // to call once mu is released
 	charges     []flow.Charge // Committed's
 	numbers     []uint32      // of gateways to prefetch
+	spares      spares
 	// sendsUnmarkedIDs holds, by gateway, the last source of reports that screenOldOutbox has cleared.
 	sendsUnmarkedIDs map[uint32]uint32
 }
@@ -78,9 +80,7 @@ type request struct {
 	unanswered    int
 	deadline      time.Time
 	done          func()
-	outboxReports []outboxReport
-	// firstOutboxReport spares most requests an allocation.
-	firstOutboxReport [1]outboxReport
+	outboxReports []outboxes.Report
 }
 
 // New returns an Ingress that refuses everything until it has a session.

@@ -106,7 +106,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 		}
 		in.settle(receipt)
 	}
-	s.forgetSettled()
+	in.forgetSettled()
 	s.grant, s.heard = grant, now
 	if grant.Stop == "" {
 		in.gate.OnService()

@@ -1,33 +1,33 @@
 package ingress
 
-import "github.com/weirlog/weir/api"
+import (
+	"slices"
 
-// outboxReport is a report that came with an accepted write.
-type outboxReport struct {
-	at      int32 // the write's place in its request
-	gateway uint32
-	api.OutboxReport
-}
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
+)
 
 // holdOutboxReport keeps a write's report, if it has one, until the write is answered.
-func (r *request) holdOutboxReport(c *candidate, outbox *api.OutboxReport) {
-	if !outbox.Given {
+func (r *request) holdOutboxReport(s *scratch, c *candidate) {
+	report := &s.Writes[c.at].Outbox
+	if !report.Given {
 		return
 	}
-	if r.outboxReports == nil {
-		r.outboxReports = r.firstOutboxReport[:0]
+	if r.outboxReports == nil { // a gateway's run of writes usually has one
+		r.outboxReports = make([]outboxes.Report, 0, min(len(s.numbers), len(s.candidates)))
 	}
-	r.outboxReports = append(r.outboxReports, outboxReport{c.at, c.gateway, *outbox})
+	r.outboxReports = append(r.outboxReports, outboxes.Report{Gateway: c.gateway, Write: c.at, OutboxReport: *report})
 }
 
 // passOutboxReports passes on the reports of the writes that are new. A signature does not
 // cover the report, and whoever can read the log can send a record again, so only a new
 // write shows that the report is the gateway's own.
 func (in *Ingress) passOutboxReports(r *request) {
-	for _, held := range r.outboxReports {
-		result := &r.results[held.at]
-		if result.Outcome == api.Committed && !result.Duplicate {
-			in.OnOutboxReport(r.deadline.Add(-WriteTimeout), held.gateway, held.OutboxReport)
-		}
+	vouched := slices.DeleteFunc(r.outboxReports, func(held outboxes.Report) bool {
+		result := &r.results[held.Write]
+		return result.Outcome != api.Committed || result.Duplicate
+	})
+	if len(vouched) > 0 {
+		in.OnOutboxReports(r.deadline.Add(-WriteTimeout), vouched)
 	}
 }

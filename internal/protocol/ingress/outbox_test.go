@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
 func reporting(waiting int64) func(*api.Write) {
@@ -16,7 +17,7 @@ func reporting(waiting int64) func(*api.Write) {
 func TestOnlyANewWriteVouchesForItsReport(t *testing.T) {
 	r := newRig(t, 4)
 	var heard []uint32
-	r.OnOutboxReport = func(_ time.Time, _ uint32, report api.OutboxReport) { heard = append(heard, report.Waiting) }
+	r.OnOutboxReports = func(_ time.Time, reports []outboxes.Report) { heard = append(heard, reports[0].Waiting) }
 
 	forged := r.write(func(w *api.Write) {
 		reporting(1)(w)

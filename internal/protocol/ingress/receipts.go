@@ -47,11 +47,12 @@ func (in *Ingress) settleWrite(w *slot, verdict wire.Receipt_Verdict, position u
 	in.answer(w, in.result(verdict, position, w))
 }
 
-func (s *session) forgetSettled() {
+func (in *Ingress) forgetSettled() {
+	s := in.session
 	s.sent = slices.DeleteFunc(s.sent, func(f *forward) bool {
 		settled := f.unsettled == 0
 		if settled {
-			spareForwards.Put(f)
+			keepSpare(&in.spares.slots, f.slots, maxSpareSlots)
 		}
 		return settled
 	})

@@ -4,10 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/mailbox"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/ingress"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
 // exchange is all that passes between the loop and the ingress, so that the loop never waits
@@ -60,6 +60,6 @@ func (n *Node) sendForIngress(peer string, lane wire.Lane, m *wire.Message) {
 	n.options.Wake()
 }
 
-func (n *Node) takeOutboxReport(at time.Time, gateway uint32, report api.OutboxReport) {
-	n.exchange.toLoop.Post(func() { n.outboxes.Take(at, gateway, report) })
+func (n *Node) takeOutboxReports(at time.Time, reports []outboxes.Report) {
+	n.exchange.toLoop.Post(func() { n.outboxes.TakeAll(at, reports) })
 }

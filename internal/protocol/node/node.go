@@ -213,8 +213,8 @@ func Open(o Options) (*Node, error) {
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.sendForIngress, Wake: o.WakeIngress, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
 		Go: func(work func()) { o.Host.Go(host.Packers, work, nil) }, PackBytes: o.PackBytes,
-		OnOutboxReport: n.takeOutboxReport,
-		Random:         rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
+		OnOutboxReports: n.takeOutboxReports,
+		Random:          rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})
 	n.exchange.view.Store(&ingress.View{})
 	n.exchange.heard = ingress.Situation{Reason: api.CatchingUp, Scope: api.ScopeValidator}
