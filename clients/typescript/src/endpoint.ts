@@ -19,6 +19,7 @@ const DIAL_TIMEOUT_MS = 3000;
 const IDLE_TIMEOUT_MS = 20_000;
 /** Holds the largest page in base64, with its field names. */
 const MAX_ANSWER_BYTES = 16 << 20;
+const TYPE_PARTS = "application/x-ndjson";
 const MAX_ERROR_BYTES = 16 << 10;
 /** How much of an answer earns more time, so that a trickle does not. */
 const PROGRESS_BYTES = 4 << 10;
@@ -101,6 +102,24 @@ export class Endpoint {
     }
   }
 
+  /** Is call for an answer that may come in parts, with one to a line. */
+  async *parts<T>(request: Request): AsyncGenerator<T> {
+    const response = await this.#open(request);
+    const inLines = response.headers["content-type"]?.startsWith(TYPE_PARTS);
+    try {
+      let rest = "";
+      for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
+        const lines = inLines ? (rest + chunk).split("\n") : [rest + chunk];
+        rest = lines.pop()!;
+        if (rest.length > MAX_ANSWER_BYTES) throw new Error(`more than ${MAX_ANSWER_BYTES} bytes`);
+        for (const line of lines) yield JSON.parse(line) as T;
+      }
+      if (rest) yield JSON.parse(rest) as T;
+    } catch (cause) {
+      throw new Error(`${this.#base}: unreadable answer`, { cause });
+    }
+  }
+
   /**
    * Yields the whole, non-empty lines of a 200. It reads only as fast as they are taken.
    * onProgress hears whenever more of a long line has arrived.
@@ -150,6 +169,7 @@ export class Endpoint {
     if (logId) headers["Weir-Log"] = logId;
     if (epoch) headers["Weir-Epoch"] = epoch;
     if (outbox) headers["Weir-Outbox"] = outbox;
+    if (path === "/v1/writes") headers["Accept"] = `${TYPE_PARTS}, application/json`;
     if (body) headers["Content-Type"] = "application/json";
 
     return new Promise((resolve, reject) => {

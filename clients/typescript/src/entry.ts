@@ -25,6 +25,7 @@ export class Entry {
   readonly id: string;
   /** Leave its bytes alone until the entry is committed. */
   readonly payload: Buffer;
+  readonly #onRefusal: ((result: Result) => void) | undefined;
   #void = false;
   #inDoubt: boolean;
   #epoch = 0;
@@ -37,9 +38,11 @@ export class Entry {
    * A gateway that must survive its own crash chooses the ID first and stores it
    * with the payload. An entry that comes with its ID starts in doubt, unless
    * inDoubt is false: the caller's promise that no program has sent that ID before.
-   * A string payload is sent as UTF-8.
+   * A string payload is sent as UTF-8. onRefusal hears of each attempt of write or tryWrite
+   * that is refused, without waiting for the other writes of its request.
    */
-  constructor(payload: Uint8Array | string, options: { id?: string; inDoubt?: boolean } = {}) {
+  constructor(payload: Uint8Array | string, options: { id?: string; inDoubt?: boolean; onRefusal?: (result: Result) => void } = {}) {
+    this.#onRefusal = options.onRefusal;
     this.id = options.id === undefined ? newId() : parseUuid(options.id);
     // Buffer.from would quietly replace half of a surrogate pair.
     if (typeof payload === "string" && /\p{Surrogate}/u.test(payload)) {
@@ -109,6 +112,11 @@ export class Entry {
   /** @internal Counts a call that begins or ends. */
   countCall(change: 1 | -1): void {
     this.#calls += change;
+  }
+
+  /** @internal Keeps what the listener throws out of the request. */
+  refused(result: Result): void {
+    if (this.#onRefusal) queueMicrotask(() => this.#onRefusal!(result));
   }
 
   /** @internal Raises the wait before the next attempt. */

@@ -1,11 +1,11 @@
-import type { OrderJson, Result, WriteJson } from "./api.js";
+import type { Result, WriteJson } from "./api.js";
 import type { CheckIns, Reporter } from "./checkins.js";
 import type { Entry } from "./entry.js";
 import { ApiError, EpochError } from "./errors.js";
 import type { Key } from "./key.js";
 import { waitAloneMs } from "./pacer.js";
 import { MAX_REQUEST_WRITES, wireSize, within } from "./sizes.js";
-import { type Attempt, submit } from "./submit.js";
+import { type Attempt, submit, type Way } from "./submit.js";
 import type { Permit } from "./throttle.js";
 
 // What one call may have in flight.
@@ -43,14 +43,14 @@ export async function send(
   epoch: number,
   permit: Permit,
   group: Outgoing[],
-  order: OrderJson | undefined,
+  way: Way,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, cluster.logId, outgoing.entry)));
   const began = performance.now();
   const report = outbox.report(throttle.inFlight, writes.length);
   const header = report && `waiting=${report.waiting}, oldest_ms=${report.oldestMs}, time_us=${report.timeUs}`;
-  const attempt = await submit(cluster, { writes, bytes: permit.bytes, epoch, order, outbox: header }, signal);
+  const attempt = await submit(cluster, { writes, bytes: permit.bytes, epoch, outbox: header, ...way }, signal);
   const [first] = attempt.results;
   if (report && first?.outcome === "committed") checkIns.committed(performance.now() - began, report, Boolean(first.duplicate));
   throttle.land(permit, performance.now() - began, attempt.error === undefined || attempt.error instanceof ApiError);
@@ -177,8 +177,21 @@ export class Flight {
   }
 
   async #attempt(permit: Permit, group: Outgoing[]): Promise<void> {
-    const { results, epoch, error } = await send(this.sender, this.epoch, permit, group, undefined, this.signal);
-    group.forEach((outgoing, i) => take(this.sender, outgoing, results[i]!, epoch));
+    const heard = new Set<number>();
+    // It returns the results that are news. A first part is checked against no epoch, so only its refusals count.
+    const hear = (all: (Result | undefined)[], last: boolean, epoch?: number) =>
+      all.filter((result, i) => {
+        if (!result || heard.has(i) || (!last && result.outcome !== "refused")) return false;
+        take(this.sender, group[i]!, result, epoch);
+        if (result.outcome === "refused") group[i]!.entry.refused(result);
+        return heard.add(i);
+      });
+    const way: Way = {
+      turns: this.sender.cluster.endpoints.round(group.length === MAX_REQUEST_WRITES),
+      onFirstPart: (results) => this.sender.throttle.answer(hear(results, false)),
+    };
+    const { error, ...attempt } = await send(this.sender, this.epoch, permit, group, way, this.signal);
+    const results = hear(attempt.results, true, attempt.epoch);
     this.#unsettled.push(...group.filter(({ entry }) => !entry.settled));
     // One caller's giving up is no reason to pause the others.
     this.sender.throttle.answer(error && this.signal?.aborted ? results.map(() => undefined) : results);

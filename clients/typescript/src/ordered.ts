@@ -2,6 +2,8 @@
 
 import { randomUUID } from "node:crypto";
 import type { OrderJson, Result } from "./api.js";
+import type { Endpoint } from "./endpoint.js";
+import type { Endpoints } from "./endpoints.js";
 import type { Entry } from "./entry.js";
 import { EpochError } from "./errors.js";
 import {
@@ -14,6 +16,7 @@ import {
   take,
   weightOf,
 } from "./flight.js";
+import type { Turn } from "./nearest.js";
 import { MAX_REQUEST_WRITES } from "./sizes.js";
 import type { Attempt } from "./submit.js";
 import { onAbort, sleep } from "./wait.js";
@@ -24,6 +27,17 @@ const UNANSWERED: Result = Object.freeze({ outcome: "unknown", reason: "no_answe
 /** Leaves "too_old" alone, which is final, and may be said of many in one answer. */
 function refuseAll(group: Outgoing[], result: Result): void {
   for (const { entry } of group) if (entry.result.reason !== "too_old") entry.record(result);
+}
+
+/** Keeps a sequence to one validator, which can then refuse at once whatever follows a refusal. */
+function route(endpoints: Endpoints, spread: boolean): Iterable<Turn<Endpoint>> {
+  let [turn] = endpoints.round(spread);
+  return {
+    *[Symbol.iterator]() {
+      yield turn!;
+      for (turn of endpoints.round()) yield turn; // the first could not be reached
+    },
+  };
 }
 
 /** One call of writeOrdered or tryWriteOrdered. */
@@ -63,6 +77,7 @@ export class OrderedCall {
     const forget = onAbort(this.signal, () => stop.abort());
     const order = { sequence: "", offset: 0, epoch: this.epoch } satisfies OrderJson;
     const sent: { collected: Promise<void>; weight: number }[] = [];
+    let turns: Iterable<Turn<Endpoint>> = [];
     let weight = 0;
     let behind: Result | undefined;
     let error: unknown;
@@ -94,9 +109,12 @@ export class OrderedCall {
       if (!permit) break;
       const n = permit.writes;
       // With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
-      if (this.#committed === at) Object.assign(order, { sequence: randomUUID(), offset: 0 });
+      if (this.#committed === at) {
+        Object.assign(order, { sequence: randomUUID(), offset: 0 });
+        turns = route(this.sender.cluster.endpoints, next.length === MAX_REQUEST_WRITES);
+      }
       const group = next.slice(0, n);
-      const answer = send(this.sender, this.epoch, permit, group, { ...order }, this.signal);
+      const answer = send(this.sender, this.epoch, permit, group, { order: { ...order }, turns, onFirstPart: () => stop.abort() }, this.signal);
       last = last.then(() => collect(group, answer));
       sent.push({ collected: last, weight: weightOf(group) });
       weight += weightOf(group);

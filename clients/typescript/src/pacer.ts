@@ -7,8 +7,8 @@
 
 import type { Result } from "./api.js";
 
-/** The shortest gap worth a timer. Faster paces send in groups. */
-const QUANTUM_MS = 1;
+/** How much of its pace a gateway with a backlog sends at once. A request costs as much as dozens of writes. */
+const QUANTUM_MS = 8;
 /** How much of a late timer's delay the next gaps make up for. */
 const LATENESS_MS = 5;
 /** How long unanswered writes can hold up a ramp. */
@@ -25,6 +25,8 @@ const LONGEST_BACKOFF_MS = 4000;
 const STEEP_UNTIL = 64;
 const GENTLE_GROWTH = 1 / 16;
 const KEPT_ON_SETBACK = 0.75;
+/** A gateway that has met no failure yet grows its window by this instead, so that a far one is soon at full speed. */
+const FIRST_GROWTH = 0.5;
 
 // Hints are held to these, so that a wrong one cannot stop a gateway for good.
 const LONGEST_PAUSE_MS = 60_000;
@@ -62,6 +64,7 @@ export class Pacer {
   #resume = 0; // the end of the last pause
   #sent = 0; // when the last group was due
   #gap = 0; // after that group, in writes: a new pace rescales it
+  #unbroken = false; // no failure has ended its ramp
   #pace = 0;
   #window = 0; // the most in flight while there is no pace
   #inFlight = 0;
@@ -128,6 +131,7 @@ export class Pacer {
   /** Has a free gateway with a large outbox ramp up from a window of at least n, as it would after a failure. */
   ramp(n: number): void {
     if (this.#phase !== "free") return;
+    this.#unbroken = true;
     this.#phase = "flowing";
     this.#window = Math.max(this.#window, n);
     this.#gap = 0;
@@ -153,7 +157,7 @@ export class Pacer {
     // Only a window that is in use grows. Writes answered together leave it one
     // by one, so "in use" has to be generous.
     if (this.#phase !== "flowing" || this.#window > Math.max(8 * this.#inFlight, 2)) return;
-    this.#window += this.#window < STEEP_UNTIL ? 1 : GENTLE_GROWTH;
+    this.#window += this.#window < STEEP_UNTIL ? 1 : this.#unbroken && this.#pace === 0 ? FIRST_GROWTH : GENTLE_GROWTH;
   }
 
   /** Writes that were in flight together fail together, so only the first counts as a new setback. */
@@ -164,6 +168,7 @@ export class Pacer {
       if (this.#phase !== "probing") this.#window = this.#inFlight;
       this.#window = Math.max(this.#window * KEPT_ON_SETBACK, 1);
       this.#phase = "paused";
+      this.#unbroken = false;
     }
     let wait = Math.min(hintMs, LONGEST_PAUSE_MS);
     if (wait <= 0 && first) {

@@ -1,22 +1,30 @@
 // One attempt at a group of writes.
 
-import { type OrderJson, type Result, type ResultJson, toResult } from "./api.js";
+import { type OrderJson, type Result } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { EpochError, messageOf, outcomeOf, permanent, ProxyLimitError, UnreachableError } from "./errors.js";
-import { MAX_REQUEST_WRITES } from "./sizes.js";
+import type { Turn } from "./nearest.js";
+import { Answer, type OnFirstPart } from "./parts.js";
 import { allowForUpload, LARGE_WRITE_BYTES } from "./upload.js";
 
 const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy", "out_of_order"]);
 
-export interface Batch {
+/** How a request travels. */
+export interface Way {
+  order?: OrderJson;
+  /** The endpoints to try. */
+  turns: Iterable<Turn<Endpoint>>;
+  onFirstPart: OnFirstPart;
+}
+
+export interface Batch extends Way {
   /** Each as JSON text. */
   writes: string[];
   /** Their size, as wireSize counts it. */
   bytes: number;
   /** The call's, and the only one in which they may commit. */
   epoch: number;
-  order: OrderJson | undefined;
   /** The value of Weir-Outbox. */
   outbox: string | undefined;
 }
@@ -32,8 +40,7 @@ export interface Attempt {
 /** Gives a batch to the first validator that can be reached. */
 export async function submit(cluster: Cluster, batch: Batch, signal: AbortSignal | undefined): Promise<Attempt> {
   let attempt: Attempt = { results: [] };
-  // Full requests take turns among the near validators, so that no one of them checks all their signatures.
-  for (const turn of cluster.endpoints.round(batch.writes.length === MAX_REQUEST_WRITES)) {
+  for (const turn of batch.turns) {
     const request = turn.begin(signal);
     attempt = await submitTo(cluster, turn.endpoint, batch, request.signal);
     request.end(!(attempt.error && request.signal.aborted));
@@ -57,7 +64,7 @@ function validatorFault({ results, error }: Attempt): Result | undefined {
 async function submitTo(
   cluster: Cluster,
   endpoint: Endpoint,
-  { writes, bytes, epoch: call, order, outbox }: Batch,
+  { writes, bytes, epoch: call, order, outbox, onFirstPart }: Batch,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
   const failed = (error: unknown, more?: Partial<Result>): Attempt => ({ results: writes.map(() => ({ ...outcomeOf(error), ...more })), error });
@@ -66,7 +73,8 @@ async function submitTo(
   let attempt: Attempt;
   const upload = writes.length === 1 && bytes >= LARGE_WRITE_BYTES ? allowForUpload(endpoint, bytes, cluster.endpoints.timeoutMs) : undefined;
   try {
-    const { results } = await endpoint.call<{ results: ResultJson[] }>({
+    const answer = new Answer(writes.length, onFirstPart);
+    const parts = endpoint.parts<object>({
       path: "/v1/writes",
       body: `{${order ? `"order":${JSON.stringify(order)},` : ""}"writes":[${writes.join(",")}]}`,
       logId: cluster.logId,
@@ -77,10 +85,8 @@ async function submitTo(
       signal,
       onEpoch: (stated) => void (epoch = stated),
     });
-    if (results.length !== writes.length) {
-      throw new Error(`the answer has ${results.length} results for ${writes.length} writes`);
-    }
-    attempt = { results: results.map(toResult) };
+    for await (const part of parts) answer.take(part);
+    attempt = { results: answer.results };
   } catch (error) {
     if (error instanceof ProxyLimitError) {
       // Only a change to the proxy can help a write that came alone.

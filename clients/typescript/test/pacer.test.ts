@@ -34,7 +34,7 @@ test("it keeps the pace with late timers and no answers", () => {
     let now = 1;
     for (let i = 0; i < 5000; i++) {
       const n = pacer.take(now, OUTBOX, (i * 0.618) % 1);
-      assert.ok(n >= 1 && n <= Math.ceil(pace / 1000), `a group of ${n} at pace ${pace}`);
+      assert.ok(n >= 1 && n <= Math.ceil(pace / 125), `a group of ${n} at pace ${pace}`);
       sent += n;
       if (pacer.next() > now) now = pacer.next() + 1;
     }
