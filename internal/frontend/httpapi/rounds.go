@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/base/threads"
@@ -49,6 +50,7 @@ type rounds struct {
 	cores    int
 	gather   gathering
 	finished chan struct{}
+	behindAt atomic.Pointer[time.Time]
 
 	wake chan struct{}
 	mu   sync.Mutex
@@ -231,6 +233,9 @@ func (r *rounds) read(now time.Time) {
 	}
 	if r.server.Cores != nil {
 		r.server.Cores.Behind(now.Sub(r.queue[0].since))
+	}
+	if now.Sub(r.queue[0].since) > behindAfter {
+		r.behindAt.Store(new(now))
 	}
 	r.taken = r.queue.take(r.taken[:0], groupSize*r.coresFor(len(r.queue)), now)
 	r.share(r.taken, (*desk).submit)

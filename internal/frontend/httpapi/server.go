@@ -171,7 +171,9 @@ func newServer(target submit.Target, o Options) *Server {
 // Serve answers the connections of l. It returns nil once Shutdown has been called.
 func (s *Server) Serve(l net.Listener) error {
 	if s.rounds != nil {
-		l = sockets.Listen(l)
+		if l = sockets.Listen(l); s.TLS != nil && s.validators != nil {
+			l = pacedListener{l, s.rounds}
+		}
 	}
 	if s.TLS != nil {
 		l = tls.NewListener(l, s.TLS)
