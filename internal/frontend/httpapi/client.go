@@ -98,7 +98,7 @@ func (s *Server) toRounds(c *client) {
 	c.single = false
 	switch {
 	case c.socket.Detach() == nil:
-		s.rounds.add(c)
+		s.rounds[s.dealt.Add(1)%uint64(len(s.rounds))].add(c)
 	case len(c.unread) > 0: // the process is out of descriptors
 		_ = s.http.ServeConn(c)
 	default:

@@ -16,12 +16,12 @@ const (
 // again, which costs as much as fifteen writes, so an overload would otherwise feed itself.
 type pacedListener struct {
 	net.Listener
-	rounds *rounds
+	server *Server
 }
 
 func (l pacedListener) Accept() (net.Conn, error) {
-	if at := l.rounds.behindAt.Load(); at != nil && time.Since(*at) < behindAfter {
-		time.Sleep(handshakeEvery / time.Duration(l.rounds.cores))
+	if at := l.server.behindAt.Load(); at != nil && time.Since(*at) < behindAfter {
+		time.Sleep(handshakeEvery / time.Duration(len(l.server.rounds)))
 	}
 	return l.Listener.Accept()
 }

@@ -20,7 +20,7 @@ func TestOnceRequestsAreStaleTheNewestGoFirstAndAbandonedOnesTakeNoTurn(t *testi
 	check(t, err)
 	defer listener.Close()
 	accepting := clientListener{limits.New(config.Limits{Connections: crowd}).Listen(sockets.Listen(listener), 0), nil}
-	r, err := newRounds(&Server{})
+	r, err := newRounds(&Server{}, 2)
 	check(t, err)
 	defer r.set.Close()
 
@@ -64,7 +64,7 @@ func TestAClientThatShutsDownItsSendingSideIsAnsweredAfterALongWait(t *testing.T
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer listener.Close()
-	r, err := newRounds(d.Server)
+	r, err := newRounds(d.Server, 2)
 	check(t, err)
 	defer r.set.Close()
 

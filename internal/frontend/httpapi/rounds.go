@@ -3,10 +3,8 @@ package httpapi
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/weirlog/weir/internal/base/threads"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/sockets"
 )
@@ -50,7 +48,6 @@ type rounds struct {
 	cores    int
 	gather   gathering
 	finished chan struct{}
-	behindAt atomic.Pointer[time.Time]
 
 	wake chan struct{}
 	mu   sync.Mutex
@@ -82,8 +79,8 @@ const (
 	ended
 )
 
-func newRounds(s *Server) (r *rounds, err error) {
-	r = &rounds{server: s, cores: threads.Most(), wake: make(chan struct{}, 1), finished: make(chan struct{})}
+func newRounds(s *Server, cores int) (r *rounds, err error) {
+	r = &rounds{server: s, cores: cores, wake: make(chan struct{}, 1), finished: make(chan struct{})}
 	if r.set, err = sockets.NewSet[*client](r.ring); err != nil {
 		return nil, err
 	}
@@ -99,9 +96,7 @@ func (r *rounds) ring() {
 
 // add takes a connection whose socket is detached.
 func (r *rounds) add(c *client) {
-	if c.onResult == nil {
-		c.onResult = func() { r.hand(&r.answered, c) }
-	}
+	c.onResult = func() { r.hand(&r.answered, c) }
 	if !r.hand(&r.added, c) {
 		c.Close()
 	}
@@ -235,7 +230,7 @@ func (r *rounds) read(now time.Time) {
 		r.server.Cores.Behind(now.Sub(r.queue[0].since))
 	}
 	if now.Sub(r.queue[0].since) > behindAfter {
-		r.behindAt.Store(new(now))
+		r.server.behindAt.Store(new(now))
 	}
 	r.taken = r.queue.take(r.taken[:0], groupSize*r.coresFor(len(r.queue)), now)
 	r.share(r.taken, (*desk).submit)

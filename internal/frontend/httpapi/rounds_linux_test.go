@@ -253,7 +253,7 @@ func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
 	defer listener.Close()
 	budget := limits.New(config.Limits{Connections: 3})
 	accepting := clientListener{budget.Listen(sockets.Listen(listener), 0), nil}
-	r, err := newRounds(&Server{})
+	r, err := newRounds(&Server{}, 2)
 	check(t, err)
 	defer r.set.Close()
 

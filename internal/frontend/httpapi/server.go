@@ -14,12 +14,14 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/threads"
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
@@ -64,8 +66,10 @@ type Server struct {
 	routes map[string]*route
 	// prefixed serves the paths that routes does not list.
 	prefixed []*route
-	// rounds is nil where the system does not support it.
-	rounds *rounds
+	// rounds is empty where the system does not support it. Connections are dealt to them by turns.
+	rounds   []*rounds
+	dealt    atomic.Uint64
+	behindAt atomic.Pointer[time.Time]
 
 	// running ends at Shutdown, and with it every read that waits.
 	running context.Context
@@ -90,6 +94,7 @@ type route struct {
 func New(svc service.Service, o Options) *Server {
 	s := newServer(submit.ToValidator(svc), o)
 	s.svc = svc
+	s.startRounds(1, threads.Most())
 	s.routePage()
 	return s
 }
@@ -101,6 +106,7 @@ func NewEdge(writes submit.Forwarder, validators http.RoundTripper, withMetrics 
 		delete(s.routes, api.PathMetrics)
 	}
 	s.relayAllButWrites()
+	s.startRounds(threads.Most(), 1) // they share no signature checks, so none need wait for another
 	s.routePage()
 	return s
 }
@@ -159,20 +165,25 @@ func newServer(target submit.Target, o Options) *Server {
 		CloseOnShutdown:              true,
 		LazyRequestTime:              true,
 	}
-	var err error
-	if s.rounds, err = newRounds(s); err == nil {
-		go s.rounds.run(s.running)
-	} else if !errors.Is(err, errors.ErrUnsupported) {
-		o.Log.Warn("single writes will take more of the CPU, with a goroutine for each connection", "cause", err)
-	}
 	return s
+}
+
+func (s *Server) startRounds(count, coresEach int) {
+	for range count {
+		if r, err := newRounds(s, coresEach); err == nil {
+			s.rounds = append(s.rounds, r)
+			go r.run(s.running)
+		} else if !errors.Is(err, errors.ErrUnsupported) {
+			s.Log.Warn("single writes will take more of the CPU, with a goroutine for each connection", "cause", err)
+		}
+	}
 }
 
 // Serve answers the connections of l. It returns nil once Shutdown has been called.
 func (s *Server) Serve(l net.Listener) error {
-	if s.rounds != nil {
+	if len(s.rounds) > 0 {
 		if l = sockets.Listen(l); s.TLS != nil && s.validators != nil {
-			l = pacedListener{l, s.rounds}
+			l = pacedListener{l, s}
 		}
 	}
 	if s.TLS != nil {
@@ -188,9 +199,9 @@ func (s *Server) Serve(l net.Listener) error {
 // progress to be answered, or for ctx to end.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
-	if s.rounds != nil {
+	for _, r := range s.rounds {
 		select { // first, since it may still pass requests to fasthttp
-		case <-s.rounds.finished:
+		case <-r.finished:
 		case <-ctx.Done():
 		}
 	}
