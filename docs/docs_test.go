@@ -32,7 +32,7 @@ func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
 var (
 	markedBlock  = regexp.MustCompile("(?s)<!-- test -->\n```sh\n(.*?)```\n(?:\n?```text\n(.*?)```)?")
 	fromSource   = strings.NewReplacer("go run ./cmd/weir ", "weir ", "./weir ", "weir ")
-	devLine      = regexp.MustCompile(`(?m)^weir dev *(&? *#.*|&)?$`)
+	devLine      = regexp.MustCompile(`(?m)^weir dev( --edge)? *(&? *#.*|&)?$`)
 	validatorRow = regexp.MustCompile(`http://(\S+) .* pid (\d+)`)
 )
 
@@ -114,8 +114,8 @@ func (term *terminal) command(name string, args ...string) *exec.Cmd {
 
 func (term *terminal) run(blocks ...block) {
 	for _, b := range blocks {
-		if devLine.MatchString(b.script) {
-			term.startDev()
+		if line := devLine.FindStringSubmatch(b.script); line != nil {
+			term.startDev(strings.Fields(line[1])...)
 		}
 		script := devLine.ReplaceAllString(b.script, "")
 		// Whatever listens on a default port is not this test's cluster.
@@ -133,8 +133,8 @@ func (term *terminal) run(blocks ...block) {
 	}
 }
 
-func (term *terminal) startDev() {
-	dev := term.command(term.weir, "dev", "--port", strconv.Itoa(term.port))
+func (term *terminal) startDev(flags ...string) {
+	dev := term.command(term.weir, append([]string{"dev", "--port", strconv.Itoa(term.port)}, flags...)...)
 	output, err := dev.StdoutPipe()
 	if err == nil {
 		dev.Stderr = dev.Stdout
@@ -158,7 +158,9 @@ func (term *terminal) startDev() {
 		if !lines.Scan() {
 			term.t.Fatalf("weir dev ended early:\n%s", &printed)
 		}
-		if row := validatorRow.FindStringSubmatch(lines.Text()); row != nil {
+		if row := validatorRow.FindStringSubmatch(lines.Text()); row != nil && strings.Contains(lines.Text(), " edge ") {
+			pairs = append(pairs, fmt.Sprint("127.0.0.1:", layout.DefaultPort-1), row[1])
+		} else if row != nil {
 			pairs = append(pairs, fmt.Sprint("127.0.0.1:", layout.DefaultPort+len(term.validators)), row[1])
 			pid, _ := strconv.Atoi(row[2])
 			term.validators = append(term.validators, pid)
