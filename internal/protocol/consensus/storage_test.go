@@ -22,7 +22,7 @@ type heldJobs struct {
 
 func (h *heldJobs) Go(_ host.Worker, work, done func()) { h.jobs = append(h.jobs, work, done) }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

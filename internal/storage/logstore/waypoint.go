@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 )
@@ -22,6 +23,9 @@ const (
 	// A waypoint grows with the entries before it, and is left out if it would be more than
 	// a part of a stride. The first of each quarter may take a part of that quarter.
 	stridePart, quarterPart = 128, 32
+	// The disk idles while an append with a waypoint is made, and a fast one fills a stride with each sync.
+	// So a waypoint may be put off for this long, and a start then reads that much more of the disk's time.
+	waypointPatience = 500 * time.Millisecond
 )
 
 func (o *Options) quarterBytes() int64 { return max(o.SegmentBytes/4, 1) }
@@ -53,6 +57,14 @@ func (l *Log) stride() stride {
 func (l *Log) waypointDue() bool {
 	current := l.stride()
 	return current != l.writer.waypointed && current.number > 0
+}
+
+func (l *Log) waypointOverdue() bool {
+	w, now := &l.writer, l.options.Now()
+	if !l.waypointDue() || w.putOff != w.waypointed || w.putOffAt.IsZero() {
+		w.putOff, w.putOffAt = w.waypointed, now
+	}
+	return now.Sub(w.putOffAt).Abs() > waypointPatience
 }
 
 // dueWaypoint returns the encoded frame that the next append should start with, if

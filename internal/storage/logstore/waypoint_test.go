@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -53,6 +54,19 @@ func TestAWaypointGivesWhatAWholeScanDoes(t *testing.T) {
 	}
 	if shortened < 40 {
 		t.Fatalf("only %d starts used a waypoint", shortened)
+	}
+}
+
+func TestAWaypointIsPutOffOnlyBriefly(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	options := Options{SegmentBytes: waypointSegmentBytes, SectorBytes: memdisk.TearBytes, Now: func() time.Time { return now }}
+	l, _ := openOrFail(t, func() (*Log, Recovery, error) { return Open(memdisk.New(), options) })
+	l.lend(true)
+	for index, want := range []bool{true, true, false} {
+		if got := l.AppendDuringSync([]*raftpb.Entry{commandOf(uint64(index+1), 1, int(options.strideBytes()))}, State{}); got != want {
+			t.Errorf("append %d during one sync: got %t", index+1, got)
+		}
+		now = now.Add(waypointPatience * 3 / 4)
 	}
 }
 

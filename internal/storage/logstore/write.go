@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -27,6 +28,9 @@ type writer struct {
 	hasFooter bool
 	// waypointed is the last stride that needs no more waypoints.
 	waypointed stride
+	// putOffAt is when an append first passed over the waypoint after putOff.
+	putOff   stride
+	putOffAt time.Time
 
 	state        State
 	localChanged bool
@@ -61,11 +65,11 @@ func (l *Log) AppendCommit(index uint64) error {
 
 // AppendDuringSync is an Append for the next Sync, made while another waits for the disk,
 // so that the disk need not then wait for it. It reports false, and changes nothing, at any
-// other time, and for what can only follow a sync: an override, a new segment or a waypoint.
+// other time, and for what can only follow a sync: an override, a new segment or an overdue waypoint.
 func (l *Log) AppendDuringSync(entries []*raftpb.Entry, s State) bool {
 	l.lending.Lock()
 	defer l.lending.Unlock()
-	if !l.lent || l.writer.hasFooter || l.waypointDue() || len(entries) > 0 && entries[0].GetIndex() <= l.Last().Index {
+	if !l.lent || l.writer.hasFooter || l.waypointOverdue() || len(entries) > 0 && entries[0].GetIndex() <= l.Last().Index {
 		return false
 	}
 	return l.append(entries, s) == nil // an Append will meet the same error
