@@ -5,6 +5,7 @@ name: peak-region-loss
 cluster:
   validators: 9
   signatures: ed25519
+  tls: true
   disk: {sync: 2ms, mib_per_s: 125}
   retain_mib: 3072
   remember_ids: 0

@@ -72,9 +72,9 @@ func Run(ctx context.Context, cfg Config, ports Ports) error {
 		return err
 	}
 	defer cores.Close()
-	cfg.Limits.Readers = min(cfg.Limits.Readers, room.Outbound()) // each holds a connection to a validator
+	cfg.Limits.Readers = min(cfg.Limits.Readers, room.Outbound()/3) // readers, questions and idle connections share it
 	budget, counts := limits.New(cfg.Limits), new(metrics.Edge)
-	budget.CapConnections(room.Clients-cfg.Limits.Readers, room.Visitors)
+	budget.CapConnections(room.Clients-3*cfg.Limits.Readers, room.Visitors)
 
 	forwarding, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopForwarding()

@@ -295,6 +295,12 @@ func TestReadsPassThroughWithTheirTokens(t *testing.T) {
 	tail := c.begin(api.PathTail+"?from=501&epoch="+theEpoch, nil, token...)
 	defer tail.Body.Close()
 	defer e.stop() // which must end both tails
+	for range testLimits.Readers {
+		e.dial().begin(api.PathTail, nil, token...) //nolint:bodyclose // its connection is closed
+	}
+	if page, info := e.dial().status(api.PathRecords), e.dial().status(api.PathInfo); page != http.StatusTooManyRequests || info != http.StatusOK {
+		t.Errorf("beside the most tails, a page got %d and a writer's first question %d", page, info)
+	}
 	v.Append(newWrite("late"))
 	for lines, line := bufio.NewReader(tail.Body), ""; !strings.Contains(line, `"position":501`); check(t, err) {
 		line, err = lines.ReadString('\n')

@@ -139,7 +139,7 @@ func (m *members) update(now time.Time, listed []api.Member) {
 }
 
 func (m *members) add(url, grpcAddress string) error {
-	endpoints, err := endpoint.New([]string{url}, endpoint.Options{TLS: m.cfg.ValidatorTLS, HandshakeTimeout: openWait, IdleConnections: m.cfg.Limits.Readers})
+	endpoints, err := endpoint.New([]string{url}, endpoint.Options{TLS: m.cfg.ValidatorTLS, HandshakeTimeout: openWait, IdleConnections: 1 + m.cfg.Limits.Readers/16})
 	if err != nil {
 		return err
 	}

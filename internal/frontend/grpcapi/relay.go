@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -31,17 +32,21 @@ func (s *Server) reading(method func(*call) error) grpc.StreamHandler {
 
 // relay has a validator answer the call, and judge its token.
 func (c *call) relay() error {
-	if !c.Budget.Readers.Take(1) {
-		return limits.ErrReaders
-	}
-	defer c.Budget.Readers.Give(1)
 	var request rawMessage
 	if err := c.stream.RecvMsg(&request); err != nil {
 		return err
 	} else if len(*request.bytes) > maxQueryBytes {
 		return api.Errorf(api.TooLarge, "only a request with writes may be over %d bytes", maxQueryBytes)
 	}
+	quota := &c.Budget.Questions
 	method, _ := grpc.MethodFromServerStream(c.stream)
+	if strings.Contains(method, "/Tail") || strings.Contains(method, "/Read") {
+		quota = &c.Budget.Readers
+	}
+	if !quota.Take(1) {
+		return limits.ErrRelays
+	}
+	defer quota.Give(1)
 	return c.watch(limits.SendTimeout, func() error {
 		ctx, cancel := c.context()
 		defer cancel()

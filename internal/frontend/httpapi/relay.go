@@ -29,7 +29,11 @@ func (s *Server) relayAllButWrites() {
 		switch {
 		case r.writes, path == api.PathHealth, path == api.PathReady, path == api.PathMetrics:
 		case strings.HasPrefix(path, "/v1/") && path != api.PathLab:
-			r.role, r.handle = "", s.relay
+			quota := &s.Budget.Readers
+			if r.role == "" {
+				quota = &s.Budget.Questions
+			}
+			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.relay(ctx, quota) }
 		default: // it speaks of one validator
 			delete(s.routes, path)
 		}
@@ -37,16 +41,22 @@ func (s *Server) relayAllButWrites() {
 }
 
 // relay has a validator answer the request, and judge its token.
-func (s *Server) relay(ctx *fasthttp.RequestCtx) error {
-	if !s.Budget.Readers.Take(1) {
-		return limits.ErrReaders
-	}
-	response, err := s.askValidator(ctx)
+func (s *Server) relay(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
+	lease := s.Budget.Bytes.Lease()
+	defer lease.Release()
+	request, err := s.copyRequest(ctx, &lease)
 	if err != nil {
-		s.Budget.Readers.Give(1)
 		return err
 	}
-	answer := &relayedBody{stream: stream{running: s.running, conn: conn(ctx).Conn}, body: response.Body, budget: s.Budget}
+	if !quota.Take(1) {
+		return limits.ErrRelays
+	}
+	response, err := s.validators.RoundTrip(request)
+	if err != nil {
+		quota.Give(1)
+		return err
+	}
+	answer := &relayedBody{stream: stream{running: s.running, conn: conn(ctx).Conn}, body: response.Body, quota: quota}
 	if size := response.ContentLength; size >= 0 && size <= copiedBytes {
 		defer answer.Close()
 		body := make([]byte, size)
@@ -67,13 +77,11 @@ func (s *Server) relay(ctx *fasthttp.RequestCtx) error {
 	return nil
 }
 
-func (s *Server) askValidator(ctx *fasthttp.RequestCtx) (*http.Response, error) {
-	lease := s.Budget.Bytes.Lease()
-	defer lease.Release()
+func (s *Server) copyRequest(ctx *fasthttp.RequestCtx, lease *limits.Lease) (*http.Request, error) {
 	method, body := http.MethodGet, []byte(nil)
 	if ctx.IsPost() {
 		// The buffer is not recycled, as the transport may read it after it has returned.
-		posted, err := readBody(ctx, &lease)
+		posted, err := readBody(ctx, lease)
 		if err != nil {
 			return nil, err
 		}
@@ -89,13 +97,13 @@ func (s *Server) askValidator(ctx *fasthttp.RequestCtx) (*http.Response, error) 
 			request.Header.Set(name, string(value))
 		}
 	}
-	return s.validators.RoundTrip(request)
+	return request, nil
 }
 
 type relayedBody struct {
 	stream
-	body   io.ReadCloser
-	budget *limits.Budget
+	body  io.ReadCloser
+	quota *limits.Quota
 }
 
 func (b *relayedBody) copyTo(w io.Writer) error {
@@ -104,6 +112,6 @@ func (b *relayedBody) copyTo(w io.Writer) error {
 }
 
 func (b *relayedBody) Close() error {
-	b.budget.Readers.Give(1)
+	b.quota.Give(1)
 	return b.body.Close()
 }

@@ -25,6 +25,8 @@ type Budget struct {
 	// disconnected, so it is kept apart from Bytes, with the same limit.
 	Transit Quota
 	Readers Quota
+	// Questions counts the requests that an edge is passing on and that need no token. Writers need those, so tails must not use them up.
+	Questions Quota
 	// Listings and Profiles count the lists of gateways and the profiles that are being
 	// made. Their sizes are known only afterwards, too late to charge.
 	Listings, Profiles Quota
@@ -60,6 +62,7 @@ func NewFor(cores int, l config.Limits) *Budget {
 		Bytes:       Quota{limit: l.BufferedBytes},
 		Transit:     Quota{limit: l.BufferedBytes},
 		Readers:     Quota{limit: int64(l.Readers)},
+		Questions:   Quota{limit: int64(l.Readers)},
 		Listings:    Quota{limit: 16},
 		Profiles:    Quota{limit: 4},
 		Live:        newLane(slots, 0),
@@ -77,11 +80,12 @@ func (b *Budget) CapConnections(admitted, surplus int) {
 
 // What a client is told when a quota is spent.
 var (
-	ErrConnections = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the connections that limits.connections and its limit on open files allow")
+	ErrConnections = hint.Errorf(api.OverCapacity, hint.Vacancy, "this server has all the connections that its limit on open files allows, or limits.connections, or an edge's --max-connections")
 	ErrCalls       = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the calls in progress that limits.connections allows")
 	ErrBytes       = hint.Errorf(api.OverCapacity, hint.Moment, "this validator holds all the request bytes that limits.buffered_bytes allows")
 	ErrListings    = hint.Errorf(api.OverCapacity, hint.Moment, "this validator is making all the lists of gateways that it can at once")
 	ErrProfiles    = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator is making all the profiles that it can at once")
+	ErrRelays      = hint.Errorf(api.OverCapacity, hint.Vacancy, "this edge is passing on all the requests that --max-readers allows")
 	ErrReaders     = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the readers that limits.readers allows")
 )
 

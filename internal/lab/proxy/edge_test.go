@@ -28,7 +28,7 @@ import (
 //
 //	go test -tags extras ./internal/lab/proxy -run '^$' -bench Edge -benchtime 1x
 func BenchmarkEdge(b *testing.B) {
-	for _, c := range []struct{ edges, cores, connections int }{{1, 1, 2000}, {4, 1, 2000}, {1, 2, 4000}, {1, 4, 8000}, {1, 1, 17_000}} {
+	for _, c := range []struct{ edges, cores, connections int }{{1, 1, 2000}, {4, 1, 2000}, {1, 2, 4000}, {1, 4, 8000}, {1, 1, 16_000}} {
 		b.Run(fmt.Sprintf("edges=%d,cores=%d,connections=%d", c.edges, c.cores, c.connections), func(b *testing.B) {
 			profile, load := instantValidator(b), newSingleWrites(b)
 			var edges []*Process
