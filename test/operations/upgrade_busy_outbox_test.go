@@ -129,10 +129,9 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 	s.upgradeValidators(current)
 	closeTills()
 	open.Wait()
-	for left := o.status().Waiting; left > 1000; left -= 1000 { // the longer the upgrade took, the more the tills have sold
-		o.await("a thousand more to commit", func(status outbox.Status) bool { return status.Waiting <= left-1000 })
-	}
+	left, began := o.status().Waiting, time.Now()
 	end := o.await("an empty outbox", func(status outbox.Status) bool { return status.Waiting+status.Cancelling == 0 })
+	t.Logf("its last %d drained in %v", left, time.Since(began))
 	o.repeatElsewhere(slices.Concat(earliest, tills[0].names, tills[len(tills)-1].names))
 
 	paidAt, voids := map[string]uint64{}, int64(0)

@@ -84,3 +84,25 @@ func BenchmarkReadPage(b *testing.B) {
 	}
 	reportRate(b, api.MaxPageRecords, "records/s")
 }
+
+// BenchmarkRefuse is all that the front end does to refuse a write in a batch, and the client's part of the sockets.
+// With -cpu 1, that is CPU time.
+func BenchmarkRefuse(b *testing.B) {
+	for _, writes := range []int{100, 500} {
+		b.Run(fmt.Sprint(writes), func(b *testing.B) {
+			d := open(b, setup{})
+			d.fake.Answer.Store(&api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 50, Pace: 1000})
+			stream, err := d.client(raw).WriteInParts(b.Context())
+			check(b, err)
+			request, response := mem.BufferSlice{mem.SliceBuffer(encodedRequest(b, writes))}, new(rawMessage)
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := errors.Join(stream.SendMsg(request), stream.RecvMsg(response)); err != nil {
+					b.Fatal(err)
+				}
+				limits.PutBuffer(response.bytes)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*writes), "ns/write")
+		})
+	}
+}

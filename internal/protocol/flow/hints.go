@@ -7,6 +7,9 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
+// crowdSpread is over how many lengths of the queue for credit its gateways return, while the cluster has room.
+const crowdSpread = 8
+
 // usualHint is the hint for a reason, where the load has no bearing on it.
 func usualHint(reason api.Reason) time.Duration {
 	switch reason {
@@ -34,7 +37,11 @@ func (g *Gate) Refuse(reason api.Reason, gateway uint32, amount float32) api.Res
 	case api.OverShare:
 		wait = g.hintForShare(gateway, amount)
 	case api.OverCapacity:
-		wait = max(g.hintForShare(gateway, amount), g.hintForCredit(gateway, amount))
+		share, turn := g.hintForShare(gateway, amount), g.hintForCredit(gateway, amount)
+		if !g.Limiting() { // the share's hint then only spreads a crowd, and a short queue shows that there is none
+			share = min(share, crowdSpread*turn)
+		}
+		wait = max(share, turn)
 	case api.NoLeader, api.CatchingUp:
 		wait = g.jitter(g.hintForService(gateway))
 	default:
