@@ -7,8 +7,8 @@ type Laggard struct {
 	Name string
 	// Run tells its restarts apart, since each begins a new catch-up.
 	Run uint64
-	// LinkedAt is when it last came in reach.
-	LinkedAt time.Time
+	// LinkedAt is when it last came in reach, and CurrentAt when it was last seen to be current, if ever.
+	LinkedAt, CurrentAt time.Time
 	// Position is how far it has applied, and Lag how many writes the front is ahead of that.
 	Position, Lag uint64
 	// Stored is set while its log is current, so that only applying is behind. It waits for the ID

@@ -74,7 +74,9 @@ func (s *Slack) measureOut(now time.Time) {
 	}
 	intake, gain := c.rates(now)
 	s.usual = max(s.usual, intake-gain, 1)
-	left := catchUpAbsences*float64(c.first.lag)/s.usual - now.Sub(c.first.at).Seconds()
+	// Its first lag is more than it missed, if it had to replay its own log.
+	absence := min(c.first.at.Sub(c.CurrentAt).Seconds(), float64(c.first.lag)/s.usual)
+	left := catchUpAbsences*absence - now.Sub(c.first.at).Seconds()
 	if s.part = mostSlack; left > 0 && !c.Stored {
 		s.part = clamp(1-(intake-float64(c.latest.lag)/left)/s.usual, leastSlack, mostSlack)
 	}

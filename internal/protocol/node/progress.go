@@ -27,8 +27,10 @@ type progress struct {
 	// movedAt is when the front last moved, or the leader had nothing beyond it.
 	movedAt time.Time
 
-	slack flow.Slack
-	held  held
+	// currentAt is when each member was last seen to be current.
+	currentAt map[string]time.Time
+	slack     flow.Slack
+	held      held
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
@@ -107,12 +109,18 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 		switch applied := peer.Pulse.Applied.Value(); {
 		case p.behind(applied.Index):
 			behind = append(behind, flow.Laggard{
-				Name: peer.Name, Run: peer.Pulse.Run, LinkedAt: peer.LinkedAt, Position: applied.Position, Lag: p.lag(applied),
+				Name: peer.Name, Run: peer.Pulse.Run, LinkedAt: peer.LinkedAt, CurrentAt: p.currentAt[peer.Name], Position: applied.Position, Lag: p.lag(applied),
 				Stored: !p.behind(matches[peer.Pulse.RaftId]), Helpable: !n.peers.Roster().Member(peer.Name).Replica,
 			})
 		case n.peers.Votes(peer.Name, peer.Pulse.RaftId):
 			current = append(current, peer.Name)
 		}
+	}
+	if p.currentAt == nil {
+		p.currentAt = map[string]time.Time{}
+	}
+	for _, name := range current {
+		p.currentAt[name] = now
 	}
 	p.slack.Observe(now, behind, len(current)-n.mostLostTogether(current) >= state.Copies(n.State.Cluster(), n.peers.Roster(), nil))
 }
