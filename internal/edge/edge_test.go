@@ -59,7 +59,8 @@ func TestEachWriteKeepsItsAnswerOrderReportAndEpoch(t *testing.T) {
 					w.Epoch = named
 					all.Store(w.ID, sent{w, batch.Order, len(batch.Writes)})
 				}
-				answer, epoch := api.BatchResult{Results: make([]api.Result, 1)}, ""
+				var epoch string
+				answer := api.BatchResult{Results: make([]api.Result, 1)}
 				if len(batch.Writes) == 1 && batch.Order == nil {
 					answer.Results[0], epoch = decode[api.Result](c, api.PathWrite, batch.Writes[0], headers...)
 				} else {

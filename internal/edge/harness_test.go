@@ -221,9 +221,9 @@ func decode[T any](c *caller, path string, body any, headers ...string) (value T
 	return value, response.Header.Get(api.HeaderEpoch)
 }
 
-func (c *caller) write(w api.Write, headers ...string) api.Result {
+func (c *caller) write(w api.Write) api.Result {
 	c.t.Helper()
-	result, _ := decode[api.Result](c, api.PathWrite, w, headers...)
+	result, _ := decode[api.Result](c, api.PathWrite, w)
 	return result
 }
 

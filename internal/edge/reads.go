@@ -69,7 +69,7 @@ func (r reads) RoundTrip(request *http.Request) (*http.Response, error) {
 	began, asked := time.Now(), 0
 	repeatable := request.Method == http.MethodGet || request.URL.Path == api.PathOwnLookup || request.URL.Path == api.PathCheckIn
 	for turn := range r.validators.Round(request.Context(), true) {
-		if next, err := ask(turn, request); err == nil {
+		if next, err := ask(turn, request); err == nil { //nolint:bodyclose // the caller closes the last
 			if response != nil {
 				response.Body.Close()
 			}

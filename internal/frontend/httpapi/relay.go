@@ -51,7 +51,7 @@ func (s *Server) relay(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
 	if !quota.Take(1) {
 		return limits.ErrRelays
 	}
-	response, err := s.validators.RoundTrip(request)
+	response, err := s.validators.RoundTrip(request) //nolint:bodyclose // relayedBody does
 	if err != nil {
 		quota.Give(1)
 		return err
