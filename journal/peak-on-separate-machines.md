@@ -17,3 +17,7 @@ Each step sent frames of 128 KiB over plain TCP for 6 s, once. The machines are 
 | All to all, 330 each way | 264 to 321 | 47 to 385 | 2.0 to 2.2 |
 
 The hosts withheld another 0.1 to 2.1 cores of the busy machines. So the ingress must pack, the leader cannot send a copy to each region, and no one connection to a far region can carry the log. A tail that is not packed, at about 310 MB/s, fits no connection.
+
+## Which stage is full at the whole peak?
+
+**Question.** Nine validators and their load need over 50 cores at the whole peak, so one machine runs only a quarter of it. At that rate no serial stage and no link is near its limit. Which is full first at the whole rate? It takes nine validators and six load machines, with a profile of each validator.
