@@ -21,3 +21,14 @@ The hosts withheld another 0.1 to 2.1 cores of the busy machines. So the ingress
 ## Which stage is full at the whole peak?
 
 **Question.** Nine validators and their load need over 50 cores at the whole peak, so one machine runs only a quarter of it. At that rate no serial stage and no link is near its limit. Which is full first at the whole rate? It takes nine validators and six load machines, with a profile of each validator.
+
+At `dae8463a`, with a bound of 400,000, rushes of 30 s, and real disks capped at 125 MiB/s, one run each:
+
+| Scenario | Goodput | p50 and p99, ms | Refusal p99, ms | The leader's cores, and MB/s in and out |
+| --- | --- | --- | --- | --- |
+| `peak-flood` | 887,598 | 135 and 365 | 73 | 4.0, 207 and 314 |
+| `peak` | 420,194 | 121 and 565 | 582 | 2.6, 123 and 291 |
+
+A run of `peak-json` was not valid, and one of its parts was stopped before it had checked the log.
+
+No cores were full. The leader sent nearly all that its machine can, since it served the load machines' tails beside its copy of the log, while some followers sent under 100 MB/s. Commits took 60 to 100 ms where most syncs took 3 to 10. Tails got at most 110 MB/s each, and fell 14 s behind. In each run some validator lost about two cores to its host.
