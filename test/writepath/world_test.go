@@ -101,7 +101,7 @@ func newWorld(t *testing.T, seed uint64, reached map[string]int) *world {
 		w.ingresses[i] = ingress.New(ingress.Options{
 			State: &w.state, Random: rand.New(rand.NewPCG(seed, uint64(1+i))), Now: func() time.Time { return w.now },
 			Go: func(work func()) { w.start(host.Packers, work, nil) }, PackBytes: pick(w.random, 1, 1000, 0),
-			Wake: func() {}, Refresh: func() bool { return false },
+			AreNew: w.AreNew, Wake: func() {}, Refresh: func() bool { return false },
 			Send: func(_ string, _ wire.Lane, m *wire.Message) { w.toLeader[i] = append(w.toLeader[i], m) },
 		})
 	}

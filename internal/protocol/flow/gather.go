@@ -11,3 +11,11 @@ import (
 func Gather(cost, commitDelay time.Duration) time.Duration {
 	return time.Duration(math.Sqrt(float64(cost) * float64(commitDelay)))
 }
+
+// GatherEntry is how long writes gather for one entry, which costs messages to every validator and a frame on every disk.
+func GatherEntry(commitDelay time.Duration) time.Duration {
+	const cost, shortest, longest = 250 * time.Microsecond, 500 * time.Microsecond, 8 * time.Millisecond
+	// Where syncs are long, this many entries in a commit's time keep every one of them full.
+	const parts = 8
+	return min(max(Gather(cost, commitDelay), commitDelay/parts, shortest), longest)
+}

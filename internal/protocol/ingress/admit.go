@@ -21,6 +21,7 @@ type candidate struct {
 	// charge is its size over its gateway's weight.
 	weight, charge float32
 	offer          flow.Offer
+	doubted        bool
 }
 
 // scratch is the working memory of one request.
@@ -140,10 +141,7 @@ func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result)
 // accept takes credit for the candidates that still fit. They have been judged by a level's rules.
 func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 	session := in.session
-	full, apart := in.forwardBytes(s)
-	if apart {
-		session.closeForward()
-	}
+	allDoubted := s.Order != nil && in.packsLately.Load() && (s.candidates[0].doubted || in.chainEnds.mayBeEarly(s.Order))
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]
@@ -166,15 +164,16 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
 		in.gate.Hold(c.gateway, c.charge)
-		f := in.take(
+		f := in.openForward(allDoubted || c.doubted, level, now)
+		session.take(f,
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: keyVersion(w), Void: w.Void, Signature: w.Signature, Payload: w.Payload},
-			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer}, level, full)
+			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer})
 		if s.Order != nil {
 			in.chain(f, s.Order, c.at)
 		}
 	}
-	if apart {
-		session.closeForward()
+	if s.Order != nil && s.accepted > 0 {
+		in.chainEnds.note(s.Order, s.accepted)
 	}
 	in.tally.accepted += uint64(s.accepted)
 	in.tally.peak = max(in.tally.peak, session.backlog().Writes)

@@ -37,9 +37,11 @@ type forward struct {
 	expired   int    // so many slots need no timeout
 	first     uint64 // the number of the first write, once it is sent
 
-	rows   []byte // nil once it is sent
-	chains []*wire.Chain
-	level  record.Level
+	rows     []byte // nil once it is sent
+	chains   []*wire.Chain
+	level    record.Level
+	doubted  bool // see doubts.go
+	openedAt time.Time
 
 	// While packing is set, a worker has rows and packed.
 	packing atomic.Bool
@@ -78,30 +80,51 @@ func keepSpare[T any](spare *[][]T, buffer []T, most int) {
 	}
 }
 
-// take accepts a write into the open Forward, which it closes at so many bytes.
-func (in *Ingress) take(r *record.Record, accepted slot, level record.Level, full int) *forward {
+func (in *Ingress) openForward(doubted bool, level record.Level, now time.Time) *forward {
 	s := in.session
-	if s.open == nil {
-		s.open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level}
+	open := &s.open
+	if doubted {
+		open = &s.openDoubted
+	}
+	if *open == nil {
+		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, doubted: doubted, openedAt: now}
 		s.due = s.due || !s.expecting
 	}
+	return *open
+}
+
+// take accepts a write into an open Forward.
+func (s *session) take(f *forward, r *record.Record, accepted slot) {
 	if s.reserved.bytes > 0 && s.needsMostOfCeiling(int(accepted.size)) {
 		s.reserved.bytes = 0
 	}
-	f := s.open
 	f.rows = r.Append(f.rows)
 	f.slots = append(f.slots, accepted)
 	s.held = s.held.Plus(record.OneWrite(int(accepted.size)))
-	if len(f.rows) >= full {
-		s.closeForward()
+	if len(f.rows) >= fullForward {
+		if s.close(&s.openDoubted); !f.doubted { // a doubted request may be followed by one that is not
+			s.close(&s.open)
+		}
 	}
-	return f
 }
 
-func (s *session) closeForward() {
-	if s.open != nil {
-		s.open, s.closed, s.due = nil, append(s.closed, s.open), true
+func (s *session) close(open **forward) {
+	if *open != nil {
+		*open, s.closed, s.due = nil, append(s.closed, *open), true
 	}
+}
+
+// growsUntil lets the open Forward gather for longer if it is on its way to being packed. That
+// costs its writes nothing, since they then need not wait while the leader gathers an entry.
+func (in *Ingress) growsUntil(now time.Time) (until time.Time) {
+	s := in.session
+	if f := s.open; f != nil && s.inFlight() {
+		age, longest := max(now.Sub(f.openedAt), s.linger()), s.linger()+flow.GatherEntry(s.commitDelay())
+		if age < longest && in.packs(int(time.Duration(len(f.rows))*longest/age)) {
+			return f.openedAt.Add(longest)
+		}
+	}
+	return time.Time{}
 }
 
 func (s *session) inFlight() bool { return len(s.closed)+len(s.sent) > 0 }
@@ -110,9 +133,11 @@ func (s *session) commitDelay() time.Duration {
 	return time.Duration(s.grant.CommitDelayMicros) * time.Microsecond
 }
 
-func (s *session) lingerUntil() time.Time {
-	return s.gatheringSince.Add(min(max(flow.Gather(forwardCost, s.commitDelay()), minLinger), maxLinger))
+func (s *session) linger() time.Duration {
+	return min(max(flow.Gather(forwardCost, s.commitDelay()), minLinger), maxLinger)
 }
+
+func (s *session) lingerUntil() time.Time { return s.gatheringSince.Add(s.linger()) }
 
 // reportAt is when a Forward is due even if it has no writes.
 func (s *session) reportAt() time.Time {
@@ -125,13 +150,17 @@ func (s *session) reportAt() time.Time {
 // advanceForwards returns when it must next be called, or the zero time.
 func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 	s := in.session
+	in.packsLately.Store(now.Sub(s.packedAt) < time.Second)
+	growsUntil := in.growsUntil(now)
 	if !s.inFlight() || s.begun == len(s.closed) && !now.Before(s.lingerUntil()) {
-		s.closeForward()
+		if s.close(&s.openDoubted); growsUntil.IsZero() {
+			s.close(&s.open)
+		}
 	}
 	for len(s.closed) > 0 {
 		for ; s.begun < min(len(s.closed), maxPacking); s.begun++ {
 			s.gatheringSince, s.idleCredit = now, 0
-			in.pack(s.closed[s.begun])
+			in.pack(now, s.closed[s.begun])
 		}
 		f := s.closed[0]
 		if f.packing.Load() {
@@ -144,19 +173,23 @@ func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 		s.gatheringSince = now
 		in.report(now, &wire.Forward{First: s.next})
 	}
+	s.due = false
 	if s.expecting = s.inFlight() && now.Before(s.lingerUntil()); s.expecting {
-		return s.lingerUntil()
+		if growsUntil.IsZero() || s.lingerUntil().Before(growsUntil) {
+			return s.lingerUntil()
+		}
 	}
-	return time.Time{}
+	return growsUntil
 }
 
 // packs reports whether a Forward of so many bytes would be packed here.
 func (in *Ingress) packs(bytes int) bool { return in.session.grant.Pack && bytes >= in.PackBytes }
 
-func (in *Ingress) pack(f *forward) {
-	if !in.packs(len(f.rows)) {
+func (in *Ingress) pack(now time.Time, f *forward) {
+	if f.doubted || !in.packs(len(f.rows)) {
 		return
 	}
+	in.session.packedAt = now
 	level, effort := record.Level(in.session.grant.Level), record.Quick
 	if in.session.begun < mostThorough {
 		effort = record.EffortFor(len(f.rows), in.session.commitDelay())

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -29,6 +30,8 @@ type Options struct {
 	Wake func()
 	// Go packs a Forward on a worker.
 	Go func(work func())
+	// AreNew is the local ID index's. Submit calls it only while Forwards are being packed.
+	AreNew func(heads []record.Head, isNew []bool)
 	// PackBytes is the least that is packed here. Zero means the default.
 	PackBytes int
 	// Refresh waits briefly until the state is known to be current, and reports
@@ -46,6 +49,7 @@ type Options struct {
 // and one of its own, which calls the rest. They all take its lock, so the validator's loop calls none.
 type Ingress struct {
 	Options
+	packsLately atomic.Bool
 
 	mu      sync.Mutex
 	gate    *flow.Gate
@@ -53,6 +57,7 @@ type Ingress struct {
 	// refusalReason is why writes are refused while there is no session.
 	refusalReason api.Reason
 	refusalScope  api.Scope
+	chainEnds     chainEnds
 	sequences     sequences
 	// behind is set while the local log is too old to charge gateways from.
 	behind bool

@@ -144,7 +144,8 @@ func (in *Ingress) abandon() {
 // commit; the rest never will.
 func (in *Ingress) end() {
 	s := in.session
-	s.closeForward()
+	s.close(&s.openDoubted)
+	s.close(&s.open)
 	in.session, in.unresolved = nil, s.grant.Carried.Value()
 	for nth, f := range slices.Concat(s.sent, s.closed) {
 		for i := range f.slots {

@@ -32,19 +32,6 @@ func (s *scratch) screenOrder() {
 	}
 }
 
-// forwardBytes is the size at which to close the Forwards of a request's candidates. A large ordered request goes apart,
-// in Forwards of one size. If it has to wait at the leader, no packed Forward need then be taken apart for that.
-func (in *Ingress) forwardBytes(s *scratch) (full int, apart bool) {
-	bytes := 0
-	for i := 0; s.Order != nil && i < len(s.candidates); i++ {
-		bytes += int(s.candidates[i].size)
-	}
-	if !in.packs(bytes) {
-		return fullForward, false
-	}
-	return bytes/(bytes/fullForward+1) + 1, true
-}
-
 // maxBreaks bounds those of one Forward. Without its Break, a request only waits longer for its refusal.
 const maxBreaks = 16
 

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/signature"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // signed returns a write for each size of payload.
@@ -97,4 +99,34 @@ func TestADuplicateAfterAFailureIsNotCalledCommitted(t *testing.T) {
 	results, _ := r.order(api.Order{}, r.signed(1, 1))
 	r.give(&wire.Receipt{Count: 1, Verdict: wire.Receipt_LOOKUPS_BUSY}, &wire.Receipt{First: 1, Count: 1, Verdict: wire.Receipt_DUPLICATE, Position: 7})
 	wantReasons(t, results, api.LookupsBusy, api.OutOfOrder)
+}
+
+func TestAPackedForwardHoldsNothingThatIsForeseenToWait(t *testing.T) {
+	r := newRig(t, 100)
+	r.grant.Pack, r.grant.Level, r.PackBytes = true, uint32(record.Level4), 1
+	r.Go = func(work func()) { work() }
+	r.AreNew = func(heads []record.Head, isNew []bool) {
+		for i, h := range heads {
+			isNew[i] = h.ID != api.ID{2}
+		}
+	}
+	r.give()
+	r.order(api.Order{Sequence: uuid.UUID{1}}, r.signed(1))
+
+	r.write(nil)
+	r.write(nil)
+	r.SubmitOrdered(api.Order{Sequence: uuid.UUID{2}, Offset: 1}, r.signed(1), make([]api.Result, 1), func() {})
+	r.order(api.Order{Sequence: uuid.UUID{1}, Offset: 1}, r.signed(1))
+	rows, rowsErr := record.OpenRows(r.sent[0].Forward.Records)
+	packed, _, packedErr := record.OpenDraft(r.sent[1].Forward.Packed)
+	if err := errors.Join(rowsErr, packedErr); err != nil {
+		t.Fatal(err)
+	}
+	var ids []byte
+	for _, h := range slices.Concat(rows.Heads, packed.Heads) {
+		ids = append(ids, h.ID[0])
+	}
+	if rows.Count != 2 || !slices.Equal(ids, []byte{2, 4, 3, 5}) {
+		t.Errorf("the writes went in the order %v, the first %d as rows", ids, rows.Count)
+	}
 }

@@ -19,18 +19,18 @@ type session struct {
 	grant  *wire.Grant // the latest
 	heard  time.Time
 
-	// An accepted write is first in the open Forward, then in a closed one, and then in one that has been sent.
-	open         *forward // nil while there is none
-	closed, sent []*forward
-	begun        int           // how many of the closed ones are being packed, or need no more
-	next         uint64        // the number of the next write to be sent
-	held         record.Amount // accepted, and not settled
-	breaks       []*wire.Break
+	// An accepted write is first in an open Forward, then in a closed one, and then in one that has been sent.
+	open, openDoubted *forward // nil while there is none
+	closed, sent      []*forward
+	begun             int           // how many of the closed ones are being packed, or need no more
+	next              uint64        // the number of the next write to be sent
+	held              record.Amount // accepted, and not settled
+	breaks            []*wire.Break
 
 	idleCredit float64 // until the next Forward closes
 	reserved   reservation
 
-	gatheringSince time.Time
+	gatheringSince, packedAt time.Time
 	// expecting is set while Advance will be called for the open Forward unasked, and due when it must be asked for.
 	expecting, due bool
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // Request is the arguments of one Submit.
@@ -21,6 +22,8 @@ type Request struct {
 type group struct {
 	requests []scratch
 	claims
+	keys  []record.Head
+	isNew []bool
 }
 
 var groups = sync.Pool{New: func() any { return new(group) }}
@@ -69,6 +72,7 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
 	if screened > 0 {
 		in.mu.Unlock()
 		fullness = in.verify(g, hasTurn)
+		in.doubtIDs(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
 		in.mu.Lock()
 		now = in.Now()

@@ -212,7 +212,7 @@ func Open(o Options) (*Node, error) {
 	n.transfers.KnowTrim(n.retention.Trimmed)
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.sendForIngress, Wake: o.WakeIngress, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
-		Go: func(work func()) { o.Host.Go(host.Packers, work, nil) }, PackBytes: o.PackBytes,
+		Go: func(work func()) { o.Host.Go(host.Packers, work, nil) }, PackBytes: o.PackBytes, AreNew: n.Reader.AreNew,
 		OnOutboxReports: n.takeOutboxReports,
 		Random:          rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})

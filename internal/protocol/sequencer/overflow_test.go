@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
 // Credit counts records' own bytes, so writes that compress well earn far more of it than the disks could store of others.
@@ -31,7 +33,7 @@ func TestABurstThatNoLongerCompressesIsRefusedBeyondAShortQueue(t *testing.T) {
 				id++
 				s.forward("a", writeOf(1, id, payload))
 				s.turn(0)
-				s.turn(maxGather)
+				s.turn(flow.GatherEntry(time.Hour))
 				s.endLookups() // and the packing
 			}
 			for range 20 {

@@ -8,16 +8,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
-const (
-	fullEntry = 256 << 10
-
-	// Each entry costs some 32 messages and a frame on every disk, so while the
-	// disks are busy the leader gathers writes for the next.
-	entryCost            = 250 * time.Microsecond
-	minGather, maxGather = 500 * time.Microsecond, 8 * time.Millisecond
-	// Where syncs are long, this many entries in a commit's time keep every one of them full.
-	gatherParts = 8
-)
+const fullEntry = 256 << 10
 
 // entry is a proposed entry that has not been applied.
 type entry struct {
@@ -34,7 +25,7 @@ type entry struct {
 // propose turns what has gathered into entries, if it is time.
 func (s *Sequencer) propose(now time.Time) (next time.Time) {
 	for s.proposePacked(now); len(s.gathered) > 0 && len(s.packing) < maxPacking && s.room() > 0; s.proposePacked(now) {
-		until := s.gatherUntil()
+		until := s.cutAt.Add(flow.GatherEntry(s.credit.Delay()))
 		due := len(s.uncommitted)+len(s.packing) == 0 || !now.Before(until)
 		switch from, to := s.firstPacked(); {
 		case from < to && (from == 0 || !due && !mustFollow(s.gathered[from:to], s.gathered[:from])):
@@ -58,11 +49,6 @@ func (s *Sequencer) room() int {
 		room -= p.recordBytes
 	}
 	return room
-}
-
-func (s *Sequencer) gatherUntil() time.Time {
-	delay := s.credit.Delay()
-	return s.cutAt.Add(min(max(flow.Gather(entryCost, delay), delay/gatherParts, minGather), maxGather))
 }
 
 // proposePacked proposes the entries that are ready, in the order of their cutting.
