@@ -41,6 +41,7 @@ func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *valid
 		}
 	}
 	budget, measures := limits.New(cfg.Limits), metrics.New(core)
+	measures.Stages = &core.stages
 	measures.Certificates = func() map[string]time.Time { return pki.Expiries(cfg) }
 	budget.CapConnections(room.Clients, room.Visitors)
 	var served service.Service = core

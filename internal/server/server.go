@@ -91,7 +91,8 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		Name: cfg.Name, Seeds: cfg.Peers, Regions: cfg.Regions, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, CoreWait: door.Wait,
-		Marker: marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
+		Timings: v.stages.Note,
+		Marker:  marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
 		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC},
 	}
 	if cfg.Lab != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/protocol/reader"
@@ -17,6 +18,7 @@ type validator struct {
 	*loop
 	*reader.Reader
 	door          *cpu.Door
+	stages        metrics.Stages
 	foundingToken []byte
 	tokens        tokenList
 	finding       finding

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/weirlog/weir/internal/protocol/host"
 )
 
 const ms = time.Millisecond
@@ -38,4 +40,12 @@ func (h *Histogram) metric(desc *prometheus.Desc) prometheus.Metric {
 	}
 	count += h.counts[len(bounds)].Load()
 	return prometheus.MustNewConstHistogram(desc, count, float64(h.sumMicros.Load())/1e6, buckets)
+}
+
+// Stages is how long writes have spent in each stage.
+type Stages [host.Stages]Histogram
+
+// Note is a host.Timings.
+func (s *Stages) Note(stage host.Stage, took time.Duration, writes int) {
+	s[stage].Observe(max(took, 0), uint64(writes)) // its ends may have been read on two goroutines
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/protocol/host"
 )
 
 // maxScrapes bounds the work that callers without a token can ask for at once.
@@ -22,6 +23,8 @@ const maxScrapes = 4
 type Metrics struct {
 	// Acks is the time from a write's submission to its acknowledgement.
 	Acks Histogram
+	// Stages is nil in an edge.
+	Stages *Stages
 	// Certificates, if set, says when each of the validator's certificates expires.
 	Certificates func() map[string]time.Time
 
@@ -75,6 +78,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			s.gauge("certificate_expiry_timestamp_seconds", "When the certificate on disk expires; 0 if its files cannot be used.",
 				float64(max(expires.Unix(), 0)), "certificate", name)
 		}
+	}
+	for stage := host.Stage(0); c.Stages != nil && stage < host.Stages; stage++ {
+		out <- c.Stages[stage].metric(describe("stage_seconds", "Time that writes spent in each stage.", []string{"stage", stage.String()}))
 	}
 	out <- c.Acks.metric(describe("ack_seconds", "Time from a write's submission to its acknowledgement.", nil))
 }

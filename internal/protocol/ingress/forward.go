@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -37,11 +38,11 @@ type forward struct {
 	expired   int    // so many slots need no timeout
 	first     uint64 // the number of the first write, once it is sent
 
-	rows     []byte // nil once it is sent
-	chains   []*wire.Chain
-	level    record.Level
-	doubted  bool // see doubts.go
-	openedAt time.Time
+	rows    []byte // nil once it is sent
+	chains  []*wire.Chain
+	level   record.Level
+	doubted bool      // see doubts.go
+	since   time.Time // when it was opened, closed or sent
 
 	// While packing is set, a worker has rows and packed.
 	packing atomic.Bool
@@ -87,7 +88,7 @@ func (in *Ingress) openForward(doubted bool, level record.Level, now time.Time) 
 		open = &s.openDoubted
 	}
 	if *open == nil {
-		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, doubted: doubted, openedAt: now}
+		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, doubted: doubted, since: now}
 		s.due = s.due || !s.expecting
 	}
 	return *open
@@ -115,13 +116,13 @@ func (s *session) close(open **forward) {
 }
 
 // growsUntil lets the open Forward gather for longer if it is on its way to being packed. That
-// costs its writes nothing, since they then need not wait while the leader gathers an entry.
+// costs its writes little, since they then need not wait while the leader gathers an entry.
 func (in *Ingress) growsUntil(now time.Time) (until time.Time) {
 	s := in.session
-	if f := s.open; f != nil && s.inFlight() {
-		age, longest := max(now.Sub(f.openedAt), s.linger()), s.linger()+flow.GatherEntry(s.commitDelay())
+	if f := s.open; f != nil && s.inFlight() && len(f.rows) < 2*in.PackBytes {
+		age, longest := max(now.Sub(f.since), s.linger()), s.linger()+flow.GatherEntry(s.commitDelay())
 		if age < longest && in.packs(int(time.Duration(len(f.rows))*longest/age)) {
-			return f.openedAt.Add(longest)
+			return f.since.Add(longest)
 		}
 	}
 	return time.Time{}
@@ -160,6 +161,7 @@ func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 	for len(s.closed) > 0 {
 		for ; s.begun < min(len(s.closed), maxPacking); s.begun++ {
 			s.gatheringSince, s.idleCredit = now, 0
+			in.endStage(now, s.closed[s.begun], host.Gathering)
 			in.pack(now, s.closed[s.begun])
 		}
 		f := s.closed[0]
@@ -167,6 +169,7 @@ func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 			break
 		}
 		s.closed, s.begun = slices.Delete(s.closed, 0, 1), s.begun-1
+		in.endStage(now, f, host.Packing)
 		in.report(now, in.messageOf(f))
 	}
 	if !now.Before(s.reportAt()) {
@@ -180,6 +183,11 @@ func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 		}
 	}
 	return growsUntil
+}
+
+func (in *Ingress) endStage(now time.Time, f *forward, stage host.Stage) {
+	in.Timings.Note(stage, now.Sub(f.since), len(f.slots))
+	f.since = now
 }
 
 // packs reports whether a Forward of so many bytes would be packed here.
@@ -212,7 +220,7 @@ func (in *Ingress) messageOf(f *forward) *wire.Forward {
 		m.Records = bytes.Clone(f.rows)
 	}
 	keepSpare(&in.spares.rows, f.rows, maxSpareRows)
-	*f = forward{slots: f.slots, unsettled: count, first: s.next}
+	*f = forward{slots: f.slots, unsettled: count, first: s.next, since: f.since}
 	s.sent, s.next = append(s.sent, f), s.next+uint64(count)
 	in.tally.forwarded += uint64(count)
 	return m

@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/signature"
@@ -21,9 +22,10 @@ import (
 
 // Options connects an Ingress to its validator.
 type Options struct {
-	State  *state.State
-	Random *rand.Rand // the ingress's own
-	Now    func() time.Time
+	State   *state.State
+	Random  *rand.Rand // the ingress's own
+	Now     func() time.Time
+	Timings host.Timings
 	// Send must not block.
 	Send func(peer string, lane wire.Lane, m *wire.Message)
 	// Wake asks for a call of Advance soon. It must not block.

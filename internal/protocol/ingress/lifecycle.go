@@ -104,7 +104,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 			in.abandon()
 			return
 		}
-		in.settle(receipt)
+		in.settle(now, receipt)
 	}
 	in.forgetSettled()
 	s.grant, s.heard = grant, now

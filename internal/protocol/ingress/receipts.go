@@ -7,11 +7,12 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // settle takes a receipt, which may span Forwards.
-func (in *Ingress) settle(receipt *wire.Receipt) {
+func (in *Ingress) settle(now time.Time, receipt *wire.Receipt) {
 	sent, end := in.session.sent, receipt.First+uint64(receipt.Count)
 	for _, f := range sent[sort.Search(len(sent), func(i int) bool { return sent[i].first+uint64(len(sent[i].slots)) > receipt.First }):] {
 		if f.first >= end {
@@ -19,6 +20,7 @@ func (in *Ingress) settle(receipt *wire.Receipt) {
 		}
 		first := max(receipt.First, f.first)
 		slots := f.slots[first-f.first : min(end-f.first, uint64(len(f.slots)))]
+		in.Timings.Note(host.Awaiting, now.Sub(f.since), len(slots))
 		in.numbers = in.numbers[:0]
 		for i := range slots {
 			in.numbers = append(in.numbers, slots[i].gateway)

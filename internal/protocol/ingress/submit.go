@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -51,7 +52,7 @@ func (in *Ingress) SubmitRequest(r Request, settled []int32) []int32 {
 // admit tries admission twice: before the signature check, so that a refusal is cheap,
 // and after it, so that an unverified write holds no credit and charges no gateway.
 func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
-	g := groups.Get().(*group)
+	g, began := groups.Get().(*group), in.Now()
 	g.requests = slices.Grow(g.requests[:0], len(requests))[:len(requests)]
 	for i, r := range requests {
 		s := &g.requests[i]
@@ -90,6 +91,7 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
 	for i := range g.requests {
 		s := &g.requests[i]
 		in.sequences.leave(s)
+		in.Timings.Note(host.Checking, now.Sub(began), s.accepted)
 		if s.accepted == 0 {
 			s.Done()
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/internal/base/mailbox"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
@@ -56,7 +57,11 @@ func (n *Node) tellSituation() {
 func (n *Node) hearIngress() { n.exchange.toLoop.Drain(run) }
 
 func (n *Node) sendForIngress(peer string, lane wire.Lane, m *wire.Message) {
-	n.exchange.toLoop.Post(func() { n.send(peer, lane, m) })
+	posted := n.options.Now()
+	n.exchange.toLoop.Post(func() {
+		n.options.Timings.Note(host.Handing, n.options.Now().Sub(posted), 1)
+		n.send(peer, lane, m)
+	})
 	n.options.Wake()
 }
 

@@ -43,7 +43,8 @@ func (n *Node) stopLeading() {
 func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.Sequencer {
 	n.clock.compare(now, true) // the first batch may come before the next tick
 	return sequencer.New(now, sequencer.Options{
-		State: n.State, Index: n.index, Propose: n.raft.Propose, Send: n.send, Go: n.options.Host.Go, WorkerBytes: n.options.WorkerBytes,
+		State: n.State, Index: n.index, Propose: n.raft.Propose, Send: n.send, Go: n.options.Host.Go,
+		WorkerBytes: n.options.WorkerBytes, Timings: n.options.Timings,
 		TimeOfDay: func(now time.Time) (time.Time, bool) {
 			span, agreed := n.clock.Read(now)
 			return span.Earliest, agreed

@@ -72,8 +72,9 @@ type Options struct {
 	// may be wrong; nil means Now.
 	Now, TimeOfDay func() time.Time
 	// Random makes identities and keys too, so a server's must be unpredictable.
-	Random *rand.Rand
-	Log    *slog.Logger
+	Random  *rand.Rand
+	Log     *slog.Logger
+	Timings host.Timings
 	// Wake asks for a call of Advance soon, and WakeIngress for one of AdvanceIngress.
 	// Any goroutine may call them, and they must not block.
 	Wake, WakeIngress func()
@@ -212,7 +213,7 @@ func Open(o Options) (*Node, error) {
 	n.transfers.KnowTrim(n.retention.Trimmed)
 	n.Ingress = ingress.New(ingress.Options{
 		State: n.State, Now: o.Now, Send: n.sendForIngress, Wake: o.WakeIngress, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
-		Go: func(work func()) { o.Host.Go(host.Packers, work, nil) }, PackBytes: o.PackBytes, AreNew: n.Reader.AreNew,
+		Go: func(work func()) { o.Host.Go(host.Packers, work, nil) }, PackBytes: o.PackBytes, AreNew: n.Reader.AreNew, Timings: o.Timings,
 		OnOutboxReports: n.takeOutboxReports,
 		Random:          rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),
 	})

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"maps"
 	"time"
+
+	"github.com/weirlog/weir/internal/protocol/host"
 )
 
 // onCommit settles the writes of the entries that the commit index has passed.
@@ -16,6 +18,8 @@ func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 		s.uncommitted, s.unapplied = s.uncommitted[1:], append(s.unapplied, last)
 		for _, r := range last.runs {
 			r.settle()
+			s.Timings.Note(host.Ordering, last.proposedAt.Sub(r.arrived), r.count())
+			s.Timings.Note(host.Committing, now.Sub(last.proposedAt), r.count())
 		}
 		for _, w := range last.deferred {
 			w.settle()

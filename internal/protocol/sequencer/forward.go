@@ -21,6 +21,7 @@ const maxOpening = 32
 type forward struct {
 	session *session
 	message *wire.Forward
+	arrived time.Time
 	// The worker goes by these gateways, and by an index that has at least the entries through this one.
 	gateways *state.Registry
 	applied  uint64
@@ -46,7 +47,7 @@ type arrivals struct {
 func (s *Sequencer) OnForward(now time.Time, from string, m *wire.Forward) {
 	if session := s.sessionOf(from); session != nil && session.id == m.Session {
 		session.heard = now
-		s.arrivals.forwards = append(s.arrivals.forwards, &forward{session: session, message: m})
+		s.arrivals.forwards = append(s.arrivals.forwards, &forward{session: session, message: m, arrived: now})
 		s.advanceArrivals(now)
 	}
 }

@@ -41,6 +41,7 @@ type Options struct {
 	Propose func(data []byte) (index uint64, ok bool)
 	Send    func(peer string, lane wire.Lane, m *wire.Message)
 	Go      func(worker host.Worker, work, done func())
+	Timings host.Timings
 	// TimeOfDay is the time that a majority's clocks have reached, if they agree.
 	TimeOfDay func(now time.Time) (t time.Time, agreed bool)
 
