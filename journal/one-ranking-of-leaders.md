@@ -24,10 +24,12 @@ Rows with real processes are single runs on a shared machine.
 | Case | Before | After |
 | --- | --- | --- |
 | The leader's link slows to 4 Mbit/s in steps | 224 of 932 writes a second | 545 of 990 |
+| It is stopped for 90 ms in each 100 | It stayed | Replaced after 4.3 s; 948 of 994 |
 | Its disk hangs, beside syncs of 600 ms | Replaced after 12 s | 4.0 s |
 | The leader or its region is lost, 100 times in the simulation | | A gap of 0.8 s at most |
+| Its region is paused for 8 s, and 45 s after that the next loses power (`peak-region-loss` at a scale of 0.015) | | Gaps of 0.76 and 0.16 s, and nothing lost |
 
-The second gain comes only from calling a disk stalled at 1.5 times the median and a second, where it took four times.
+The gain for a hung disk comes only from calling a disk stalled at 1.5 times the median and a second, where it took four times.
 
 Over half of that gap is the wait for a silent leader. A follower that has just lost one waits the whole election timeout for the next.
 

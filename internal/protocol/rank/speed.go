@@ -46,9 +46,9 @@ func (s Speed) Tell(p *wire.Pulse) {
 type Meter struct {
 	Peers *peers.Table
 
-	speed     Speed
-	sampledAt time.Time
-	delays    [samples]time.Duration
+	speed             Speed
+	sampledAt, wokeAt time.Time
+	delays            [samples]time.Duration
 	// appended is the bytes that the log has gained since the last sample. Its rate is averaged over a short time and a long one.
 	appended       int
 	lately, mostly float64
@@ -73,7 +73,7 @@ func (m *Meter) OnAppend(bytes int) { m.appended += bytes }
 
 // Rest notes that the validator is losing the lead through a fault of its own.
 func (m *Meter) Rest(now time.Time, wasSlow bool) {
-	if now.Before(m.restUntil) {
+	if now.Before(m.restUntil) || now.Sub(m.wokeAt) < time.Second { // after a pause, any disk seems to have stalled
 		return
 	}
 	if now.Sub(m.restUntil) > longestRest {
@@ -106,6 +106,9 @@ func (m *Meter) Advance(now time.Time, leader *peers.Peer, leadersDelay time.Dur
 }
 
 func (m *Meter) sample(now time.Time) {
+	if now.Sub(m.sampledAt) > m.Peers.Timeout() {
+		m.wokeAt = now
+	}
 	elapsed := now.Sub(m.sampledAt).Seconds()
 	rate := float64(m.appended) / elapsed
 	m.lately, m.mostly = rate+(m.lately-rate)*math.Exp(-elapsed/0.2), rate+(m.mostly-rate)*math.Exp(-elapsed/3)
