@@ -107,3 +107,16 @@ func TestACheckpointOfALostBranchIsAFork(t *testing.T) {
 		w.branching = false
 	})
 }
+
+// Those that rejoin are sent the entry of an epoch that the recovery has ended.
+func TestValidatorsRejoinARecoveredLogThatWasOnceVouchedFor(t *testing.T) {
+	schedule(t, 3, func(w *world, founder *machine, others []*machine) {
+		w.blackOut(never)
+		w.isolate(founder, others[0])
+		w.pass(time.Second)
+		w.vouch(founder, others[1])
+		w.healAll()
+		w.pass(2 * time.Second)
+		w.recoverFrom(founder)
+	})
+}

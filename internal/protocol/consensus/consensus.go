@@ -63,8 +63,9 @@ type Options struct {
 	Tail []*raftpb.Entry
 	// Starts is those that the applied entries have admitted.
 	Starts []*wire.Start
-	// Recoveries is how each epoch of the state began.
+	// Recoveries is how each epoch began, through the entry at StateIndex.
 	Recoveries []*wire.Recovery
+	StateIndex uint64
 }
 
 // Raft is one life of a Raft node. It is driven by the validator's loop.

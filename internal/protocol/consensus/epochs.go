@@ -24,9 +24,7 @@ type epochs struct {
 }
 
 func (e *epochs) add(began *wire.Recovery) {
-	if !slices.Contains(e.ids, began.Epoch) {
-		e.ids, e.began = append(e.ids, began.Epoch), append(e.began, began)
-	}
+	e.ids, e.began = append(e.ids, began.Epoch), append(e.began, began)
 }
 
 // lastEntry is the one that began the last epoch, or zero.

@@ -50,7 +50,7 @@ func (r *Raft) noteEntries(entries []*raftpb.Entry) {
 		r.last = record.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
 		r.Meter.OnAppend(len(e.GetData()))
 		r.noteStarts(state.StartsIn(e))
-		if began := state.EpochIn(e); began != nil {
+		if began := state.EpochIn(e); began != nil && e.GetIndex() > r.StateIndex {
 			r.epochs.add(began)
 		}
 	}
