@@ -42,7 +42,10 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		source := archive.Source{
 			Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded,
 			Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, Busy: view.Limiting,
-			Pace: func(position uint64) { _ = v.AwaitDisk(ctx, position) },
+			Pace: func(position uint64, bytes int) {
+				_ = v.AwaitDisk(ctx, position)
+				v.Sent(position, bytes)
+			},
 		}
 		if more = duty.Due(time.Now(), &source, view.Current, view.Leader, more); !more {
 			continue

@@ -24,12 +24,15 @@ func (v *validator) Fetch(ctx context.Context, encoded []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
+	position := ^uint64(0) // the state is never old
 	if request.Piece == wire.Fetch_ENTRIES || request.Piece == wire.Fetch_IDS {
-		_ = v.AwaitDisk(ctx, v.PositionAt(request.At)) // retention may wait for the backup, so it is slowed and never refused
+		position = v.PositionAt(request.At)
+		_ = v.AwaitDisk(ctx, position) // retention may wait for the backup, so it is slowed and never refused
 	}
 	fetched, ok := ask(ctx, v.loop, func(answer func(*wire.Fetched)) { v.node.Serve(&request, answer) })
 	if !ok {
 		return nil, errStopping
 	}
+	v.Sent(position, proto.Size(fetched))
 	return proto.Marshal(fetched)
 }

@@ -15,7 +15,8 @@ var errDiskTaken = hint.Errorf(api.OverCapacity, hint.Election, "writes leave th
 func (v *validator) rationQuestions() {
 	v.spare = spare.NewDisk(func() spare.Usage {
 		records, bytes := v.Taken()
-		return spare.Usage{Rush: v.Rush(), Records: records, Bytes: bytes, Last: v.Committed()}
+		rush, linksFull := v.Rush()
+		return spare.Usage{Rush: rush, LinksFull: linksFull, Records: records, Bytes: bytes, Last: v.Committed()}
 	}, v.coldBytes)
 	v.SetRation(v.spare.Try)
 }
@@ -40,3 +41,6 @@ func (v *validator) AwaitDisk(ctx context.Context, position uint64) error {
 	}
 	return nil
 }
+
+// Sent is feed.Rationed's.
+func (v *validator) Sent(position uint64, bytes int) { v.spare.Sent(position, bytes) }

@@ -45,7 +45,7 @@ func TestAReadWaitsForTheReplayAndIsNotRefusedForIt(t *testing.T) {
 	for name, replay := range map[string]time.Duration{"it ends": time.Second, "it hangs": time.Hour} {
 		replayed := foundedAlone(t)
 		synctest.Test(t, func(t *testing.T) {
-			v := &validator{loop: &loop{node: replayed.node, recalled: make(chan struct{}), stopped: make(chan struct{})}}
+			v := &validator{Reader: replayed.node.Reader, loop: &loop{node: replayed.node, recalled: make(chan struct{}), stopped: make(chan struct{})}}
 			close(v.stopped) // so that the read ends where it would ask the loop
 			v.tokens.confirm(time.Now())
 			began, ends := time.Now(), time.AfterFunc(replay, func() { close(v.recalled) })

@@ -25,7 +25,7 @@ const (
 	pieceRecords = 512
 
 	// liveRecords is how far behind the end a reader still counts as live.
-	liveRecords = 8192
+	liveRecords = 1 << 16
 
 	// searchTime is how long a filtered page looks for records before it says how far it got.
 	searchTime = 200 * time.Millisecond
@@ -37,6 +37,7 @@ var ErrStopping = hint.Errorf(api.NoLeader, hint.Moment, "this validator is stop
 // Rationed is a service whose old records may have to wait for writes.
 type Rationed interface {
 	AwaitDisk(ctx context.Context, position uint64) error
+	Sent(position uint64, bytes int)
 }
 
 // Request says what to read.
@@ -182,6 +183,7 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 		if err := rationed.AwaitDisk(ctx, r.Next); err != nil {
 			return 0, err
 		}
+		defer func(from uint64, length int) { rationed.Sent(from, len(*dst)-length) }(r.Next, len(*dst))
 	}
 	length, from, undated, before := len(*dst), r.Next, r.undated, r.end
 	if lane.Run(ctx, r.Last, func() uint64 {

@@ -47,8 +47,8 @@ type Source struct {
 	TrimDue uint64
 	// Busy puts off the scrub.
 	Busy bool
-	// Pace, unless nil, returns once the log may be read at a position.
-	Pace func(position uint64)
+	// Pace, unless nil, returns once so many bytes may be read at a position.
+	Pace func(position uint64, bytes int)
 }
 
 // Uploader adds to an archive in rounds. All that it must remember is in the replicated state, so any other can take over.
@@ -200,7 +200,7 @@ func (r *round) readAfter(after Mark, through uint64) (*stretch, error) {
 	s := &stretch{after: after, through: after}
 	for s.through.Index < through && s.bytes < r.ObjectBytes {
 		if r.Pace != nil {
-			r.Pace(s.through.Position + 1)
+			r.Pace(s.through.Position+1, readBytes)
 		}
 		entries, err := r.Log.Entries(s.through.Index+1, through+1, min(readBytes, r.ObjectBytes-s.bytes))
 		if err != nil {

@@ -11,6 +11,9 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
 
+// fullLinkDelay is more than a busy link with room to spare adds to a round trip.
+const fullLinkDelay = 25 * time.Millisecond
+
 func (n *Node) newUpkeep(reserved *reserve.Reserve) *upkeep.Upkeep {
 	o := &n.options
 	return upkeep.New(upkeep.Options{
@@ -49,7 +52,7 @@ func (n *Node) keepUp(now time.Time) {
 	for _, p := range n.peers.Members(now) {
 		s.NeededByPeers = min(s.NeededByPeers, p.Pulse.Applied.GetIndex())
 	}
-	n.Reader.SetRush(s.Rush && !s.ShortOfSpace) // a trim may be waiting for a backup
+	n.Reader.SetRush(s.Rush && !s.ShortOfSpace, n.meter.Speed().Delay > fullLinkDelay) // a trim may be waiting for a backup
 	n.upkeep.Advance(now, s)
 }
 

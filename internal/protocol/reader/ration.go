@@ -4,16 +4,19 @@ import "sync/atomic"
 
 // ration is what a server needs in order to share the disk between writes and questions.
 type ration struct {
-	rush           atomic.Bool
-	records, bytes atomic.Uint64
-	try            atomic.Pointer[func(position uint64) (done func(), ok bool)]
+	rush, linksFull atomic.Bool
+	records, bytes  atomic.Uint64
+	try             atomic.Pointer[func(position uint64) (done func(), ok bool)]
 }
 
-// SetRush says whether writes need all of the disk.
-func (r *ration) SetRush(rush bool) { r.rush.Store(rush) }
+// SetRush says whether writes need all of the disk, and of the links.
+func (r *ration) SetRush(rush, linksFull bool) {
+	r.rush.Store(rush)
+	r.linksFull.Store(linksFull)
+}
 
 // Rush is what SetRush last said.
-func (r *ration) Rush() bool { return r.rush.Load() }
+func (r *ration) Rush() (rush, linksFull bool) { return r.rush.Load(), r.linksFull.Load() }
 
 // Taken counts what has been applied since the start, as it is stored.
 func (r *ration) Taken() (records, bytes uint64) { return r.records.Load(), r.bytes.Load() }

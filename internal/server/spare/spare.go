@@ -1,11 +1,13 @@
 // Package spare rations the disk among questions: lookups, resends of old writes, replays, backups
 // and the archive. It counts only bytes that came from the drive, so what memory answers is free.
+// While the links are full too, it also counts the old records that are sent.
 package spare
 
 import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
@@ -34,6 +36,8 @@ const (
 type Usage struct {
 	// Rush is true while writes are refused for lack of capacity.
 	Rush bool
+	// LinksFull is true while messages to the other validators queue.
+	LinksFull bool
 	// The log has taken so many Records and Bytes, and its last position is Last.
 	Records, Bytes, Last uint64
 }
@@ -44,9 +48,10 @@ type Disk struct {
 	coldBytes func() int64
 	// turn is held by the first of those who wait.
 	turn chan struct{}
+	sent atomic.Int64
 
 	mu                              sync.Mutex
-	balance, logRate                float64
+	balance, logRate, peakRate      float64
 	written                         uint64
 	read                            int64
 	measuredAt, rushedAt, allowedAt time.Time
@@ -99,6 +104,13 @@ func (d *Disk) Wait(ctx context.Context, position uint64) bool {
 	return true
 }
 
+// Sent takes the size of an answer that begins at a position.
+func (d *Disk) Sent(position uint64, bytes int) {
+	if !d.isRecent(position) && d.usage().LinksFull {
+		d.sent.Add(int64(bytes))
+	}
+}
+
 func (d *Disk) isRecent(position uint64) bool {
 	if d == nil {
 		return true
@@ -136,7 +148,7 @@ func (d *Disk) measure(now time.Time) {
 	if seconds < measureEvery.Seconds() {
 		return
 	}
-	u, read := d.usage(), d.coldBytes()
+	u, read := d.usage(), d.coldBytes()+d.sent.Load()
 	cold := float64(read - d.read)
 	d.logRate += (float64(u.Bytes-d.written)/seconds - d.logRate) * min(seconds, 1)
 	if d.measuredAt, d.written, d.read = now, u.Bytes, read; u.Rush {
@@ -147,6 +159,9 @@ func (d *Disk) measure(now time.Time) {
 	}
 	calm := min(now.Sub(d.rushedAt), freeAfter)
 	rate := max(d.logRate/rushPart, leastRate) * math.Exp2(calm.Seconds()/doublesIn.Seconds())
+	if d.peakRate = max(d.logRate, d.peakRate*math.Exp(-seconds/freeAfter.Seconds())); !u.Rush {
+		rate += (d.peakRate - d.logRate) / 2 // of what writes have given up
+	}
 	mostOwed := rate * owedSeconds
 	d.balance = min(max(d.balance+rate*seconds-cold, -mostOwed), rate*savedSeconds)
 	if d.ample = calm == freeAfter || d.balance > 0 && now.Sub(d.coldAt) > coldFor; !d.triedLast {

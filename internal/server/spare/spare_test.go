@@ -14,7 +14,7 @@ const logRate, recordBytes, old = 100 << 20, 100, 1
 // validator has been taking logRate for a minute.
 type validator struct {
 	*Disk
-	calm               atomic.Bool
+	calm, linksFull    atomic.Bool
 	lookedUp, replayed atomic.Int64
 }
 
@@ -22,7 +22,7 @@ func newValidator() *validator {
 	v, began := &validator{}, time.Now()
 	v.Disk = NewDisk(func() Usage {
 		bytes := uint64(time.Since(began).Seconds() * logRate)
-		return Usage{Rush: !v.calm.Load(), Bytes: bytes, Records: bytes / recordBytes, Last: bytes / recordBytes}
+		return Usage{Rush: !v.calm.Load(), LinksFull: v.linksFull.Load(), Bytes: bytes, Records: bytes / recordBytes, Last: bytes / recordBytes}
 	}, func() int64 { return v.lookedUp.Load() + v.replayed.Load() })
 	time.Sleep(time.Minute)
 	return v
@@ -99,6 +99,19 @@ func TestADebtHoldsUpOnlyOldRecordsAndOnlyInARush(t *testing.T) {
 		time.Sleep(freeAfter)
 		if lookedUp, _ := v.storm(0); lookedUp < 0.6 {
 			t.Errorf("after the rush, lookups took only %.3f of the log's rate", lookedUp)
+		}
+	})
+}
+
+func TestAReplayFromMemoryYieldsOnlyToFullLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newValidator()
+		for _, full := range []bool{false, true} {
+			v.linksFull.Store(full)
+			v.Sent(old, logRate)
+			if time.Sleep(time.Second); v.allows(old) == full {
+				t.Errorf("with full links %v, a replay may go on: %v", full, full)
+			}
 		}
 	})
 }
