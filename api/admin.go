@@ -37,6 +37,11 @@ type Command struct {
 	ReportBackup *BackupReport `json:"report_backup,omitempty"`
 	SetArchive   *SetArchive   `json:"set_archive,omitempty"`
 
+	AddConsumer    *AddConsumer    `json:"add_consumer,omitempty"`
+	SetConsumer    *SetConsumer    `json:"set_consumer,omitempty"`
+	ResumeConsumer *ResumeConsumer `json:"resume_consumer,omitempty"`
+	RemoveConsumer *Named          `json:"remove_consumer,omitempty"`
+
 	// RaiseLevel takes the log to a level that every validator reads, although clients hold it back.
 	RaiseLevel uint32 `json:"raise_level,omitempty"`
 }

@@ -101,6 +101,7 @@ type Filter struct {
 	// IncludeUndated picks a record that lacks a time which is tested. Otherwise it counts in Page.Undated.
 	IncludeUndated bool
 	Gateway        string
+	Shard          Shard
 
 	// undecided is set by ParseFilter for a range that does not say what to do with undated records.
 	undecided bool
@@ -133,7 +134,7 @@ func (f Filter) TestTimes(committed Time, id ID) (picked, undated bool) {
 const UndatedCount, UndatedInclude = "count", "include"
 
 // FilterParams names the parameters that ParseFilter reads.
-var FilterParams = []string{"since", "until", "created_since", "created_until", "undated", "gateway"}
+var FilterParams = []string{"since", "until", "created_since", "created_until", "undated", "gateway", "shard"}
 
 // ParseFilter reads and checks a filter's parameters, of which "" is absent.
 func ParseFilter(param func(name string) string) (f Filter, failure *Error) {
@@ -158,6 +159,10 @@ func ParseFilter(param func(name string) string) (f Filter, failure *Error) {
 	if f.Gateway = param("gateway"); f.Gateway != "" && !ValidName(f.Gateway) {
 		fail("gateway", "must be "+NameRule)
 	}
+	var ok bool
+	if f.Shard, ok = parseShard(param("shard")); !ok {
+		fail("shard", fmt.Sprintf("must be a shard's number and how many there are, such as 0/8, with at most %d", MaxShards))
+	}
 	switch undated := param("undated"); {
 	case undated != "" && !f.HasRange():
 		fail("undated", "goes only with a range of times")
@@ -174,7 +179,7 @@ func ParseFilter(param func(name string) string) (f Filter, failure *Error) {
 // Params is the inverse of ParseFilter. A parameter that is absent is "".
 func (f Filter) Params() map[string]string {
 	params := map[string]string{
-		"since": FormatTime(f.Since), "until": FormatTime(f.Until), "gateway": f.Gateway,
+		"since": FormatTime(f.Since), "until": FormatTime(f.Until), "gateway": f.Gateway, "shard": f.Shard.String(),
 		"created_since": FormatTime(f.CreatedSince), "created_until": FormatTime(f.CreatedUntil),
 	}
 	// Release 0.4.0 gives a range another meaning, so it must fail at this parameter.
@@ -208,7 +213,7 @@ func (f Filter) MayCount() error {
 func (f Filter) HasRange() bool { return !f.TimeRange().IsZero() || !f.CreatedRange().IsZero() }
 
 // IsZero reports whether the filter picks every record.
-func (f Filter) IsZero() bool { return !f.HasRange() && f.Gateway == "" }
+func (f Filter) IsZero() bool { return !f.HasRange() && f.Gateway == "" && f.Shard == Shard{} }
 
-// ErrOldRanges is a client's word for a validator of release 0.4.0 that was asked for a range.
-var ErrOldRanges = Errorf(UpgradeNeeded, "this validator must be upgraded to release 0.5.0 before this client can read from it by time")
+// ErrOldRanges is a client's word for a validator of release 0.4.0 that was asked for a range or a shard.
+var ErrOldRanges = Errorf(UpgradeNeeded, "this validator must be upgraded to release 0.5.0 before this client can read from it by time or by shard")

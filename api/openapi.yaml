@@ -71,6 +71,7 @@ paths:
         - $ref: "#/components/parameters/createdSince"
         - $ref: "#/components/parameters/createdUntil"
         - $ref: "#/components/parameters/undated"
+        - $ref: "#/components/parameters/shard"
         - $ref: "#/components/parameters/gateway"
         - $ref: "#/components/parameters/min_position"
       responses:
@@ -149,6 +150,7 @@ paths:
         - $ref: "#/components/parameters/createdSince"
         - $ref: "#/components/parameters/createdUntil"
         - $ref: "#/components/parameters/undated"
+        - $ref: "#/components/parameters/shard"
         - $ref: "#/components/parameters/gateway"
         - $ref: "#/components/parameters/min_position"
       responses:
@@ -213,6 +215,52 @@ paths:
           description: No gateway of this name is registered.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/Later"}
+  /v1/consumers:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    get:
+      operationId: consumers
+      summary: Each shard's cursor, worker and lag (read token)
+      parameters:
+        - {name: name, in: query, schema: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "200":
+          description: The named consumer, or all.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerList"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Later"}
+  /v1/consumers/claim:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    post:
+      operationId: claim
+      summary: Ask for one shard of a consumer (read token)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Claim"}}}
+      responses: &leaseResponses
+        "200":
+          description: The lease, which lasts for 5 seconds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409":
+          description: The reason is shard_held, fenced, consumer_stopped or wrong_epoch.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "410": {$ref: "#/components/responses/Trimmed"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        "504": {$ref: "#/components/responses/Later"}
+  /v1/consumers/save:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    post:
+      operationId: save
+      summary: Store a shard's cursor, and renew or end its lease (read token)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Save"}}}
+      responses: *leaseResponses
   /v1/check-in:
     parameters: [{$ref: "#/components/parameters/log"}]
     post:
@@ -456,6 +504,11 @@ components:
       in: query
       description: Like until, for the time in a record's ID.
       schema: {type: string}
+    shard:
+      name: shard
+      in: query
+      description: Only the records of one of so many parts of the gateways, such as 3/8.
+      schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}
     undated:
       name: undated
       in: query
@@ -728,6 +781,7 @@ components:
                   current: {type: integer, description: How many of its voters are current.}
                   spare: {type: boolean, description: "Commits would go on, were the whole region lost just now."}
             preferred_regions: {type: array, items: {type: string}, description: "Where the leader should be, best first."}
+            consumers: {type: array, items: {$ref: "#/components/schemas/ConsumerStatus"}}
             outboxes: {$ref: "#/components/schemas/OutboxStatus"}
             format: {$ref: "#/components/schemas/FormatStatus"}
     OutboxStatus:
@@ -937,6 +991,24 @@ components:
           type: object
           properties: {regions: {type: array, nullable: true, items: *name, description: "Best first. With none, round trips decide."}}
         move_leader: {$ref: "#/components/schemas/Named"}
+        add_consumer:
+          type: object
+          required: [name]
+          properties:
+            name: {$ref: "#/components/schemas/Name"}
+            shards: {type: integer, maximum: 1024, default: 8}
+            hold_retention: {type: boolean}
+            from: {type: integer, format: int64, description: The first position that it reads. The default is the oldest held.}
+        set_consumer: {type: object, required: [name, hold_retention], properties: {name: {$ref: "#/components/schemas/Name"}, hold_retention: {type: boolean}}}
+        resume_consumer:
+          type: object
+          required: [name]
+          properties:
+            name: {$ref: "#/components/schemas/Name"}
+            shard: {$ref: "#/components/schemas/Uint32"}
+            skip_trimmed: {type: boolean, description: Moves the shards that a trim has passed to the oldest record.}
+            from: {type: integer, format: int64, description: "Moves the shards to this position, stopped or not."}
+        remove_consumer: {$ref: "#/components/schemas/Named"}
         raise_level: {type: integer, description: "Takes the log to this level, although clients hold it back. It needs no ticket."}
         set_bound: {$ref: "#/components/schemas/Bound"}
         set_retention: {$ref: "#/components/schemas/Retention"}
@@ -961,6 +1033,62 @@ components:
             recipients: {type: array, maxItems: 16, items: {type: string}, description: "Public keys of age. Give one at least, or else no_encryption."}
             no_encryption: {type: boolean}
             replace: {type: boolean, description: Gives up an archive that has been written to.}
+    Claim:
+      type: object
+      required: [consumer, shard, worker]
+      properties:
+        consumer: {$ref: "#/components/schemas/Name"}
+        shard: {$ref: "#/components/schemas/Uint32"}
+        worker: {$ref: "#/components/schemas/Name"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        reads_archive: {type: boolean, description: "The worker gets trimmed records from the archive, so a trim need not stop it."}
+    Lease:
+      type: object
+      required: [consumer, shard, shards, epoch, fence, cursor]
+      properties:
+        consumer: {$ref: "#/components/schemas/Name"}
+        shard: {$ref: "#/components/schemas/Uint32"}
+        shards: {$ref: "#/components/schemas/Uint32"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        fence: {type: integer, format: int64, description: "Within an epoch, a later lease has a higher one. It is 0 after a release."}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+    Save:
+      type: object
+      required: [consumer, shard, epoch, fence, cursor]
+      properties:
+        consumer: {$ref: "#/components/schemas/Name"}
+        shard: {$ref: "#/components/schemas/Uint32"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        fence: {$ref: "#/components/schemas/Count"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
+        release: {type: boolean}
+    ConsumerList:
+      type: object
+      required: [consumers]
+      properties:
+        consumers: {type: array, items: {$ref: "#/components/schemas/ConsumerStatus"}}
+    ConsumerStatus:
+      type: object
+      required: [name, shards, hold_retention, states, lag, lag_seconds]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        shards: {$ref: "#/components/schemas/Uint32"}
+        hold_retention: {type: boolean}
+        states: {type: object, additionalProperties: {type: integer}, description: How many shards are in each state.}
+        lag: {type: integer, format: int64, description: The greatest of its shards'.}
+        lag_seconds: {type: number}
+        each:
+          type: array
+          description: Its shards, in order. The status leaves them out.
+          items:
+            type: object
+            required: [state, cursor, lag, lag_seconds]
+            properties:
+              state: {type: string, enum: [working, idle, stopped, trimmed]}
+              worker: {$ref: "#/components/schemas/Name"}
+              cursor: {$ref: "#/components/schemas/Cursor"}
+              lag: {type: integer, format: int64, description: "The records after the cursor, in all shards."}
+              lag_seconds: {type: number, description: The age of the first of them.}
     ArchiveStatus:
       type: object
       required: [location, encrypted, position, lag_seconds, scrubbed_position]

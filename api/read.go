@@ -60,7 +60,7 @@ type Error struct {
 	// write is at no position from this one on.
 	FirstPosition uint64 `json:"first_position,omitempty"`
 	// KeptThrough and Cursor come with WrongEpoch, for a read that named its start. The reader
-	// undoes what it has read after that position, and goes on from that cursor.
+	// undoes what it has read after that position, and goes on from that cursor. A Claim gets a Cursor with Trimmed too.
 	KeptThrough *uint64 `json:"kept_through,omitempty"`
 	Cursor      Cursor  `json:"cursor,omitzero"`
 	// Ticket comes with TicketNeeded.

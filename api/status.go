@@ -38,15 +38,16 @@ type Status struct {
 	// of all validators hold. That happens only while some have yet to rejoin after a recovery.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
-	Bound      Bound           `json:"bound"`
-	Retention  Retention       `json:"retention"`
-	Archive    *ArchiveStatus  `json:"archive,omitempty"`
-	Tokens     map[string]Role `json:"tokens,omitempty"`
-	Flow       FlowStatus      `json:"flow"`
-	Ingress    IngressStatus   `json:"ingress"`
-	Storage    StorageStatus   `json:"storage"`
-	Validators []PeerStatus    `json:"validators"`
-	Regions    []RegionStatus  `json:"regions,omitempty"`
+	Bound      Bound            `json:"bound"`
+	Retention  Retention        `json:"retention"`
+	Archive    *ArchiveStatus   `json:"archive,omitempty"`
+	Consumers  []ConsumerStatus `json:"consumers,omitempty"`
+	Tokens     map[string]Role  `json:"tokens,omitempty"`
+	Flow       FlowStatus       `json:"flow"`
+	Ingress    IngressStatus    `json:"ingress"`
+	Storage    StorageStatus    `json:"storage"`
+	Validators []PeerStatus     `json:"validators"`
+	Regions    []RegionStatus   `json:"regions,omitempty"`
 	// PreferredRegions is where the leader should be, best first.
 	PreferredRegions []string `json:"preferred_regions,omitempty"`
 	// A Short status has neither of these.

@@ -124,7 +124,7 @@ func (r Reason) HTTPStatus() int {
 		return http.StatusRequestEntityTooLarge
 	case UnknownGateway, UnknownKey, RetiredKey, BadSignature, Unauthorized:
 		return http.StatusUnauthorized
-	case Conflict, Rejected:
+	case Conflict, Rejected, ShardHeld, Fenced, ConsumerStopped:
 		return http.StatusConflict
 	case NotFound:
 		return http.StatusNotFound

@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -55,6 +56,9 @@ type Config struct {
 	// MaxConnections, if set, is shared evenly among the Endpoints, each of which gets at least
 	// one. A request that finds no connection within the Timeout has not left.
 	MaxConnections int
+	// Unzstd, if set to unzstd.Reader, has reads and tails over HTTP compressed to under half their size. That is
+	// off since it takes more of the validator's cores than the read does. Turn it on for a thin link. See journal/consumers.md.
+	Unzstd func(io.Reader) io.Reader
 	// OnFailure, if set, hears why the client left a validator. It may be called
 	// from several goroutines at once.
 	OnFailure func(error)

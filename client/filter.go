@@ -22,4 +22,4 @@ func unlessOldRanges(err error) error {
 	return err
 }
 
-var newFilterParams = []string{"created_since", "created_until", "undated"}
+var newFilterParams = []string{"created_since", "created_until", "undated", "shard"}

@@ -23,7 +23,7 @@ type httpTransport struct{ endpoint.Endpoint }
 
 func newHTTPTransports(cfg Config) ([]Transport, error) {
 	endpoints, err := endpoint.New(cfg.Endpoints, endpoint.Options{
-		Token: cfg.Token, TLS: cfg.TLS,
+		Token: cfg.Token, TLS: cfg.TLS, Unzstd: cfg.Unzstd,
 		HandshakeTimeout: cmp.Or(cfg.Timeout, DefaultTimeout), IdleConnections: maxRequestsInFlight, MaxConnections: cfg.MaxConnections,
 	})
 	transports := make([]Transport, len(endpoints))
@@ -95,6 +95,7 @@ func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.
 	defer body.Close()
 	lines := bufio.NewScanner(body)
 	lines.Buffer(make([]byte, 64<<10), maxRecordBytes)
+	var gathered []api.Record
 	for lines.Scan() {
 		if len(lines.Bytes()) == 0 {
 			continue
@@ -103,6 +104,13 @@ func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.
 		if !ok {
 			// The stream was cut, or ends in an error that a new request will repeat.
 			break
+		}
+		// A worker wants whole pages, and a line of progress ends each.
+		if query.Filter.Shard.Of != 0 {
+			if gathered = append(gathered, page.Records...); page.Next == 0 && len(gathered) < api.MaxPageRecords {
+				continue
+			}
+			page.Records, gathered = gathered, nil
 		}
 		if err := deliver(page, epoch); err != nil {
 			return err

@@ -208,6 +208,20 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.job }} is behind or has a problem, so retention waits and the disks fill."
 
+      - alert: WeirConsumerBehind
+        expr: max by (job, consumer) (weir_consumer_lag_seconds and on (job, instance) weir_ready == 1) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} of {{ $labels.job }} is over five minutes behind."
+
+      - alert: WeirConsumerStopped
+        expr: max by (job, consumer) (weir_consumer_shards{state=~"stopped|trimmed"} and on (job, instance) weir_ready == 1) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A new epoch or a trim has stopped consumer {{ $labels.consumer }} of {{ $labels.job }}."
+
       # It suits a daily backup. A log that has never had one stays quiet, and so does an idle one.
       # A restore sets the position to 0, and retention then waits for a new backup.
       # Positions of two epochs cannot be compared, but a backup of an epoch under 26 hours old is new enough.

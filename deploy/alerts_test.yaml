@@ -441,3 +441,23 @@ tests:
         exp_alerts:
           - exp_labels: {job: weir, instance: v1, severity: warning}
             exp_annotations: {summary: "v1 has not checked its whole log for three days."}
+
+  - name: a consumer falls behind, and a trim passes it
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 1x20}
+      - {series: 'weir_consumer_lag_seconds{job="weir", instance="v1", consumer="fraud"}', values: 0+60x20}
+      - {series: 'weir_consumer_shards{job="weir", instance="v1", consumer="fraud", state="trimmed"}', values: 0x14 1x5}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: WeirConsumerBehind, exp_alerts: []}
+      - {eval_time: 13m, alertname: WeirConsumerStopped, exp_alerts: []}
+      - eval_time: 13m
+        alertname: WeirConsumerBehind
+        exp_alerts:
+          - exp_labels: {job: weir, consumer: fraud, severity: warning}
+            exp_annotations: {summary: "Consumer fraud of weir is over five minutes behind."}
+      - eval_time: 19m
+        alertname: WeirConsumerStopped
+        exp_alerts:
+          - exp_labels: {job: weir, consumer: fraud, severity: critical}
+            exp_annotations: {summary: "A new epoch or a trim has stopped consumer fraud of weir."}

@@ -30,7 +30,10 @@ var (
 
 // A misspelt name raises no error in Prometheus: its alert just never fires.
 func TestEveryMetricNamedExists(t *testing.T) {
-	series := strings.Split(scrape(t, clustertest.Start(t, cluster.Options{Lab: true, Regions: cluster.RegionsInTurn("fra", "ams", "lon")}).URL(0))+outboxMetrics(t), "\n")
+	c := clustertest.Start(t, cluster.Options{Lab: true, Regions: cluster.RegionsInTurn("fra", "ams", "lon")})
+	_, err := c.Endpoint(0).Command(t.Context(), api.Command{AddConsumer: &api.AddConsumer{Name: "fraud"}}, new(api.NewTicket))
+	check(t, err)
+	series := strings.Split(scrape(t, c.URL(0))+outboxMetrics(t), "\n")
 	for _, file := range []string{"alerts.yaml", "dashboard.json", "../docs/monitoring.md"} {
 		selectors := selector.FindAllStringSubmatch(strings.ReplaceAll(read(t, file), `\"`, `"`), -1)
 		if len(selectors) == 0 {

@@ -349,6 +349,20 @@ func TestAlertsForAnArchiveOutOfReach(t *testing.T) {
 	s.silent("WeirArchiveBehind")
 }
 
+func TestAlertsForAConsumerThatATrimHasPassed(t *testing.T) {
+	s := healthy(t, cluster.Options{})
+	s.weir("consumer", "add", "fraud", "--profile", s.ProfilePath())
+	s.hold(10*time.Minute, func(now, _ sample) bool { return now.sum("weir_consumer_lag_records") > 0 })
+	s.silent("WeirConsumerBehind|WeirConsumerStopped") // its record is seconds old
+	s.weir("trim", "--through", "1", "--yes", "--profile", s.ProfilePath())
+	trimmed := func(now sample) float64 { return now.sum("weir_consumer_shards", `state="trimmed"`) }
+	s.hold(5*time.Minute, func(now, _ sample) bool { return trimmed(now) > 0 })
+	s.fires("WeirConsumerStopped")
+	s.weir("consumer", "resume", "fraud", "--skip-trimmed", "--profile", s.ProfilePath())
+	s.hold(2*time.Minute, func(now, _ sample) bool { return trimmed(now) == 0 })
+	s.silent("WeirConsumerStopped")
+}
+
 func TestAlertsForAnExpiringCertificate(t *testing.T) {
 	s := healthy(t, cluster.Options{})
 	dir := filepath.Dir(s.ProfilePath())

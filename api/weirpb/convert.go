@@ -144,7 +144,7 @@ func FromFilter(f api.Filter) *Filter {
 	p := f.Params()
 	return &Filter{
 		Since: p["since"], Until: p["until"], CreatedSince: p["created_since"], CreatedUntil: p["created_until"],
-		Undated: p["undated"], Gateway: p["gateway"],
+		Undated: p["undated"], Gateway: p["gateway"], Shard: p["shard"],
 	}
 }
 
@@ -158,7 +158,7 @@ func (x *Filter) API() (api.Filter, *api.Error) {
 
 // Answering is API for a page that was asked for with a filter.
 func (x *Page) Answering(f api.Filter) (api.Page, error) {
-	if f.HasRange() && x.Undated == nil {
+	if (f.HasRange() || f.Shard.Of != 0) && x.Undated == nil {
 		return api.Page{}, api.ErrOldRanges
 	}
 	return x.API()

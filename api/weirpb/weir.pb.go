@@ -1487,7 +1487,9 @@ type Filter struct {
 	CreatedSince string `protobuf:"bytes,4,opt,name=created_since,json=createdSince,proto3" json:"created_since,omitempty"`
 	CreatedUntil string `protobuf:"bytes,5,opt,name=created_until,json=createdUntil,proto3" json:"created_until,omitempty"`
 	// "include" or "count" the records that lack a time which is tested. With neither, the call fails at one.
-	Undated       string `protobuf:"bytes,6,opt,name=undated,proto3" json:"undated,omitempty"`
+	Undated string `protobuf:"bytes,6,opt,name=undated,proto3" json:"undated,omitempty"`
+	// A lease's shard and shards, such as "3/8".
+	Shard         string `protobuf:"bytes,140,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1566,264 @@ func (x *Filter) GetUndated() string {
 	return ""
 }
 
+func (x *Filter) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+type ClaimRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A claim under the holder's own name fences it at once.
+	Worker string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The worker's own, if it stores one. It replaces the saved one, and ends a stop.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The worker gets trimmed records from the archive, so a trim need not stop it.
+	ReadsArchive  bool `protobuf:"varint,5,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimRequest) Reset() {
+	*x = ClaimRequest{}
+	mi := &file_weir_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimRequest) ProtoMessage() {}
+
+func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
+func (*ClaimRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ClaimRequest) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *ClaimRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *ClaimRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ClaimRequest) GetReadsArchive() bool {
+	if x != nil {
+		return x.ReadsArchive
+	}
+	return false
+}
+
+type SaveRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Fence    uint64                 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Cursor   string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Ends the lease.
+	Release       bool `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveRequest) Reset() {
+	*x = SaveRequest{}
+	mi := &file_weir_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveRequest) ProtoMessage() {}
+
+func (x *SaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveRequest.ProtoReflect.Descriptor instead.
+func (*SaveRequest) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SaveRequest) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *SaveRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SaveRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SaveRequest) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *SaveRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SaveRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+// Lease lasts for 5 seconds after the last Claim or Save.
+type Lease struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shards   uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Within an epoch, a later lease has a higher fence.
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Fence uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Where the worker goes on.
+	Cursor        string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease) Reset() {
+	*x = Lease{}
+	mi := &file_weir_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease) ProtoMessage() {}
+
+func (x *Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
+func (*Lease) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Lease) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *Lease) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Lease) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *Lease) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Lease) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Lease) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type FilteredReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the start of the log: the call fails if a trimmed record may match.
@@ -1581,7 +1841,7 @@ type FilteredReadRequest struct {
 
 func (x *FilteredReadRequest) Reset() {
 	*x = FilteredReadRequest{}
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1853,7 @@ func (x *FilteredReadRequest) String() string {
 func (*FilteredReadRequest) ProtoMessage() {}
 
 func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1866,7 @@ func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredReadRequest.ProtoReflect.Descriptor instead.
 func (*FilteredReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{18}
+	return file_weir_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FilteredReadRequest) GetFrom() uint64 {
@@ -1669,7 +1929,7 @@ type FilteredTailRequest struct {
 
 func (x *FilteredTailRequest) Reset() {
 	*x = FilteredTailRequest{}
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1941,7 @@ func (x *FilteredTailRequest) String() string {
 func (*FilteredTailRequest) ProtoMessage() {}
 
 func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1954,7 @@ func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredTailRequest.ProtoReflect.Descriptor instead.
 func (*FilteredTailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{19}
+	return file_weir_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FilteredTailRequest) GetFrom() uint64 {
@@ -1763,7 +2023,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +2035,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +2048,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{20}
+	return file_weir_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -1885,7 +2145,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[21]
+	mi := &file_weir_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2157,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[21]
+	mi := &file_weir_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2170,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{21}
+	return file_weir_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -1984,7 +2244,7 @@ type PackedBatch struct {
 
 func (x *PackedBatch) Reset() {
 	*x = PackedBatch{}
-	mi := &file_weir_proto_msgTypes[22]
+	mi := &file_weir_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2256,7 @@ func (x *PackedBatch) String() string {
 func (*PackedBatch) ProtoMessage() {}
 
 func (x *PackedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[22]
+	mi := &file_weir_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2269,7 @@ func (x *PackedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedBatch.ProtoReflect.Descriptor instead.
 func (*PackedBatch) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{22}
+	return file_weir_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PackedBatch) GetEntry() []byte {
@@ -2051,7 +2311,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[23]
+	mi := &file_weir_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2323,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[23]
+	mi := &file_weir_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2336,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{23}
+	return file_weir_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Error) GetReason() string {
@@ -2250,14 +2510,35 @@ const file_weir_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x16\n" +
 	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xb2\x01\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xc9\x01\n" +
 	"\x06Filter\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\tR\x05until\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12#\n" +
 	"\rcreated_since\x18\x04 \x01(\tR\fcreatedSince\x12#\n" +
 	"\rcreated_until\x18\x05 \x01(\tR\fcreatedUntil\x12\x18\n" +
-	"\aundated\x18\x06 \x01(\tR\aundated\"\xb9\x01\n" +
+	"\aundated\x18\x06 \x01(\tR\aundated\x12\x15\n" +
+	"\x05shard\x18\x8c\x01 \x01(\tR\x05shard\"\x95\x01\n" +
+	"\fClaimRequest\x12\x1a\n" +
+	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12#\n" +
+	"\rreads_archive\x18\x05 \x01(\bR\freadsArchive\"\x9d\x01\n" +
+	"\vSaveRequest\x12\x1a\n" +
+	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x18\n" +
+	"\arelease\x18\x06 \x01(\bR\arelease\"\x95\x01\n" +
+	"\x05Lease\x12\x1a\n" +
+	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x16\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\"\xb9\x01\n" +
 	"\x13FilteredReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
@@ -2315,7 +2596,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_INVALID\x10\x042\xc4\x05\n" +
+	"\x0fOUTCOME_INVALID\x10\x042\xa2\x06\n" +
 	"\x04Weir\x123\n" +
 	"\x04Info\x12\x14.weir.v1.InfoRequest\x1a\x15.weir.v1.InfoResponse\x126\n" +
 	"\x05Write\x12\x15.weir.v1.WriteRequest\x1a\x16.weir.v1.WriteResponse\x12@\n" +
@@ -2328,7 +2609,9 @@ const file_weir_proto_rawDesc = "" +
 	"\aCheckIn\x12\x17.weir.v1.CheckInRequest\x1a\x18.weir.v1.CheckInResponse\x12-\n" +
 	"\x04Tail\x12\x14.weir.v1.TailRequest\x1a\r.weir.v1.Page0\x01\x12;\n" +
 	"\fReadFiltered\x12\x1c.weir.v1.FilteredReadRequest\x1a\r.weir.v1.Page\x12=\n" +
-	"\fTailFiltered\x12\x1c.weir.v1.FilteredTailRequest\x1a\r.weir.v1.Page0\x01BL\n" +
+	"\fTailFiltered\x12\x1c.weir.v1.FilteredTailRequest\x1a\r.weir.v1.Page0\x01\x12.\n" +
+	"\x05Claim\x12\x15.weir.v1.ClaimRequest\x1a\x0e.weir.v1.Lease\x12,\n" +
+	"\x04Save\x12\x14.weir.v1.SaveRequest\x1a\x0e.weir.v1.LeaseBL\n" +
 	"\x19io.github.weirlog.weir.v1B\tWeirProtoP\x01Z\"github.com/weirlog/weir/api/weirpbb\x06proto3"
 
 var (
@@ -2344,7 +2627,7 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_weir_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: weir.v1.Outcome
 	(*InfoRequest)(nil),          // 1: weir.v1.InfoRequest
@@ -2365,12 +2648,15 @@ var file_weir_proto_goTypes = []any{
 	(*CheckInResponse)(nil),      // 16: weir.v1.CheckInResponse
 	(*TailRequest)(nil),          // 17: weir.v1.TailRequest
 	(*Filter)(nil),               // 18: weir.v1.Filter
-	(*FilteredReadRequest)(nil),  // 19: weir.v1.FilteredReadRequest
-	(*FilteredTailRequest)(nil),  // 20: weir.v1.FilteredTailRequest
-	(*Record)(nil),               // 21: weir.v1.Record
-	(*Page)(nil),                 // 22: weir.v1.Page
-	(*PackedBatch)(nil),          // 23: weir.v1.PackedBatch
-	(*Error)(nil),                // 24: weir.v1.Error
+	(*ClaimRequest)(nil),         // 19: weir.v1.ClaimRequest
+	(*SaveRequest)(nil),          // 20: weir.v1.SaveRequest
+	(*Lease)(nil),                // 21: weir.v1.Lease
+	(*FilteredReadRequest)(nil),  // 22: weir.v1.FilteredReadRequest
+	(*FilteredTailRequest)(nil),  // 23: weir.v1.FilteredTailRequest
+	(*Record)(nil),               // 24: weir.v1.Record
+	(*Page)(nil),                 // 25: weir.v1.Page
+	(*PackedBatch)(nil),          // 26: weir.v1.PackedBatch
+	(*Error)(nil),                // 27: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
 	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
@@ -2383,8 +2669,8 @@ var file_weir_proto_depIdxs = []int32{
 	0,  // 7: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
 	18, // 8: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
 	18, // 9: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
-	21, // 10: weir.v1.Page.records:type_name -> weir.v1.Record
-	23, // 11: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
+	24, // 10: weir.v1.Page.records:type_name -> weir.v1.Record
+	26, // 11: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
 	1,  // 12: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
 	5,  // 13: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
 	5,  // 14: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
@@ -2395,22 +2681,26 @@ var file_weir_proto_depIdxs = []int32{
 	14, // 19: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
 	15, // 20: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
 	17, // 21: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	19, // 22: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
-	20, // 23: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
-	2,  // 24: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	7,  // 25: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	7,  // 26: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	9,  // 27: weir.v1.Weir.WriteInParts:output_type -> weir.v1.WritePart
-	7,  // 28: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
-	22, // 29: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	21, // 30: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	21, // 31: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
-	16, // 32: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
-	22, // 33: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	22, // 34: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
-	22, // 35: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
-	24, // [24:36] is the sub-list for method output_type
-	12, // [12:24] is the sub-list for method input_type
+	22, // 22: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
+	23, // 23: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
+	19, // 24: weir.v1.Weir.Claim:input_type -> weir.v1.ClaimRequest
+	20, // 25: weir.v1.Weir.Save:input_type -> weir.v1.SaveRequest
+	2,  // 26: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	7,  // 27: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	7,  // 28: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	9,  // 29: weir.v1.Weir.WriteInParts:output_type -> weir.v1.WritePart
+	7,  // 30: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	25, // 31: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	24, // 32: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	24, // 33: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	16, // 34: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
+	25, // 35: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	25, // 36: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
+	25, // 37: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
+	21, // 38: weir.v1.Weir.Claim:output_type -> weir.v1.Lease
+	21, // 39: weir.v1.Weir.Save:output_type -> weir.v1.Lease
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -2422,15 +2712,15 @@ func file_weir_proto_init() {
 		return
 	}
 	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
-	file_weir_proto_msgTypes[20].OneofWrappers = []any{}
-	file_weir_proto_msgTypes[21].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[23].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,8 @@ const (
 	Weir_Tail_FullMethodName         = "/weir.v1.Weir/Tail"
 	Weir_ReadFiltered_FullMethodName = "/weir.v1.Weir/ReadFiltered"
 	Weir_TailFiltered_FullMethodName = "/weir.v1.Weir/TailFiltered"
+	Weir_Claim_FullMethodName        = "/weir.v1.Weir/Claim"
+	Weir_Save_FullMethodName         = "/weir.v1.Weir/Save"
 )
 
 // WeirClient is the client API for Weir service.
@@ -74,6 +76,10 @@ type WeirClient interface {
 	// may have none, and its next says how far the validator has looked.
 	ReadFiltered(ctx context.Context, in *FilteredReadRequest, opts ...grpc.CallOption) (*Page, error)
 	TailFiltered(ctx context.Context, in *FilteredTailRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Page], error)
+	// Claim asks for one shard of a consumer, and Save stores its cursor and renews
+	// the lease. Both need a read token. docs/consumers.md describes them.
+	Claim(ctx context.Context, in *ClaimRequest, opts ...grpc.CallOption) (*Lease, error)
+	Save(ctx context.Context, in *SaveRequest, opts ...grpc.CallOption) (*Lease, error)
 }
 
 type weirClient struct {
@@ -228,6 +234,26 @@ func (c *weirClient) TailFiltered(ctx context.Context, in *FilteredTailRequest, 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_TailFilteredClient = grpc.ServerStreamingClient[Page]
 
+func (c *weirClient) Claim(ctx context.Context, in *ClaimRequest, opts ...grpc.CallOption) (*Lease, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Lease)
+	err := c.cc.Invoke(ctx, Weir_Claim_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *weirClient) Save(ctx context.Context, in *SaveRequest, opts ...grpc.CallOption) (*Lease, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Lease)
+	err := c.cc.Invoke(ctx, Weir_Save_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // WeirServer is the server API for Weir service.
 // All implementations must embed UnimplementedWeirServer
 // for forward compatibility.
@@ -266,6 +292,10 @@ type WeirServer interface {
 	// may have none, and its next says how far the validator has looked.
 	ReadFiltered(context.Context, *FilteredReadRequest) (*Page, error)
 	TailFiltered(*FilteredTailRequest, grpc.ServerStreamingServer[Page]) error
+	// Claim asks for one shard of a consumer, and Save stores its cursor and renews
+	// the lease. Both need a read token. docs/consumers.md describes them.
+	Claim(context.Context, *ClaimRequest) (*Lease, error)
+	Save(context.Context, *SaveRequest) (*Lease, error)
 	mustEmbedUnimplementedWeirServer()
 }
 
@@ -311,6 +341,12 @@ func (UnimplementedWeirServer) ReadFiltered(context.Context, *FilteredReadReques
 }
 func (UnimplementedWeirServer) TailFiltered(*FilteredTailRequest, grpc.ServerStreamingServer[Page]) error {
 	return status.Error(codes.Unimplemented, "method TailFiltered not implemented")
+}
+func (UnimplementedWeirServer) Claim(context.Context, *ClaimRequest) (*Lease, error) {
+	return nil, status.Error(codes.Unimplemented, "method Claim not implemented")
+}
+func (UnimplementedWeirServer) Save(context.Context, *SaveRequest) (*Lease, error) {
+	return nil, status.Error(codes.Unimplemented, "method Save not implemented")
 }
 func (UnimplementedWeirServer) mustEmbedUnimplementedWeirServer() {}
 func (UnimplementedWeirServer) testEmbeddedByValue()              {}
@@ -513,6 +549,42 @@ func _Weir_TailFiltered_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Weir_TailFilteredServer = grpc.ServerStreamingServer[Page]
 
+func _Weir_Claim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WeirServer).Claim(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Weir_Claim_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WeirServer).Claim(ctx, req.(*ClaimRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Weir_Save_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WeirServer).Save(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Weir_Save_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WeirServer).Save(ctx, req.(*SaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Weir_ServiceDesc is the grpc.ServiceDesc for Weir service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -551,6 +623,14 @@ var Weir_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadFiltered",
 			Handler:    _Weir_ReadFiltered_Handler,
+		},
+		{
+			MethodName: "Claim",
+			Handler:    _Weir_Claim_Handler,
+		},
+		{
+			MethodName: "Save",
+			Handler:    _Weir_Save_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

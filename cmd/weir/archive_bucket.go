@@ -139,18 +139,28 @@ func (s *archiveSource) names(argument string) (bool, error) {
 	return bucket.IsLocation(argument), nil
 }
 
+func (s *archiveSource) identities() ([]age.Identity, error) {
+	path := cmp.Or(s.identity, os.Getenv("WEIR_ARCHIVE_IDENTITY"))
+	if path == "" {
+		return nil, nil
+	}
+	// Neither error is quoted, since it may hold the key.
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, cli.Usagef("--identity must name a file that can be read")
+	}
+	defer file.Close()
+	identities, err := age.ParseIdentities(file)
+	if err != nil {
+		return nil, cli.Usagef("%s holds something other than secret keys of age", path)
+	}
+	return identities, nil
+}
+
 func (s *archiveSource) open(ctx context.Context, location string) (*archive.Archive, error) {
-	var identities []age.Identity
-	if path := cmp.Or(s.identity, os.Getenv("WEIR_ARCHIVE_IDENTITY")); path != "" {
-		// Neither error is quoted, since it may hold the key.
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, cli.Usagef("--identity must name a file that can be read")
-		}
-		defer file.Close()
-		if identities, err = age.ParseIdentities(file); err != nil {
-			return nil, cli.Usagef("%s holds something other than secret keys of age", path)
-		}
+	identities, err := s.identities()
+	if err != nil {
+		return nil, err
 	}
 	b, err := bucket.Open(location)
 	if err != nil {

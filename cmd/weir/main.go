@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newGatewayCommand(),
 		newTokenCommand(),
+		newConsumerCommand(),
 		newValidatorCommand(),
 		newLeaderCommand(),
 		newUpgradeCommand(),

@@ -14,6 +14,7 @@ import (
 
 func newTailCommand() *cobra.Command {
 	var reader readerFlags
+	var worker workerFlags
 	cmd := &cobra.Command{
 		Use:   "tail",
 		Short: "Print records as they commit",
@@ -23,11 +24,15 @@ at another from the same position, so no record is missed or repeated.
 To resume later, give --cursor the cursor that --json printed with the last record.
 The tail stops if a new epoch, as after a restore, has undone a record that was read.
 
+With --consumer, the cluster keeps the tail's place. The tail waits until no other worker
+holds its shard, and after a crash may print the last second's records again.
+
 ` + cli.TimesHelp + `
 With a range, the tail starts at its first record. It takes no --until, since a record of
 any time may yet commit.`,
 		Example: `  weir tail
   weir tail --last 10
+  weir tail --consumer settlement --shard 3
   weir tail --gateway shop-17 --since 2030-01-31
   weir tail --json --cursor "$(tail -1 read.ndjson | jq -r .cursor)"`,
 		Args: cobra.NoArgs,
@@ -35,12 +40,18 @@ any time may yet commit.`,
 			if !reader.filter.Until.IsZero() {
 				return cli.Usagef("a tail never ends, so it takes no --until; `weir read` prints a range as far as the log reaches")
 			}
+			if err := worker.check(cmd); err != nil {
+				return err
+			}
 			ctx := cmd.Context()
 			warning := rate.Sometimes{Interval: 5 * time.Second}
 			reader.connection.OnFailure = func(err error) {
 				warning.Do(func() { cmd.PrintErrln("trying another validator:", cli.Printable(err.Error())) })
 			}
 			err := reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) (err error) {
+				if worker.worker.Consumer != "" {
+					return worker.consume(cmd, c, printer)
+				}
 				query := reader.start
 				if !cmd.Flags().Changed("from") && query.Cursor.IsZero() && !reader.filter.HasRange() {
 					if query, err = cli.BeforeEnd(ctx, c.Read, reader.last); err != nil {
@@ -59,5 +70,6 @@ any time may yet commit.`,
 	reader.declare(cmd, "the next to commit")
 	cmd.Flags().Lookup("until").Hidden = true
 	cmd.Flags().String("gateway", "", "print only the records of the gateway of this `name`")
+	worker.declare(cmd)
 	return cmd
 }

@@ -44,6 +44,7 @@ var (
 // Endpoint is a validator, or a proxy in front of some. It never retries, and
 // follows no redirect, so the token goes only where the caller sent it.
 type Endpoint struct {
+	Unzstd func(io.Reader) io.Reader // may be nil
 	// URL has no final slash.
 	URL       string
 	Token     string
@@ -63,8 +64,9 @@ func ParseURL(text string) (base string, ok bool) {
 
 // Options is what the endpoints of one cluster share.
 type Options struct {
-	Token string
-	TLS   *tls.Config
+	Unzstd func(io.Reader) io.Reader // may be nil
+	Token  string
+	TLS    *tls.Config
 	// HandshakeTimeout ends a TLS handshake, which outlives its request.
 	HandshakeTimeout time.Duration
 	// IdleConnections is how many are kept for each endpoint.
@@ -93,7 +95,7 @@ func New(urls []string, o Options) ([]Endpoint, error) {
 		if !ok {
 			return nil, fmt.Errorf("endpoint %q is not a URL such as https://host:7401", text)
 		}
-		endpoints[i] = Endpoint{URL: base, Token: o.Token, Transport: shared, statesEpoch: new(atomic.Bool)}
+		endpoints[i] = Endpoint{URL: base, Token: o.Token, Unzstd: o.Unzstd, Transport: shared, statesEpoch: new(atomic.Bool)}
 		if !strings.HasPrefix(strings.ToLower(base), "https:") {
 			endpoints[i].servesPlain = new(atomic.Bool)
 		}
@@ -174,7 +176,13 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 		if e.statesEpoch != nil {
 			e.statesEpoch.Store(epoch != 0)
 		}
-		return watched(ctx, response.Body), epoch, nil
+		if body = watched(ctx, response.Body); e.Unzstd != nil && response.Header.Get("Content-Encoding") == api.EncodingZstd {
+			body = struct {
+				io.Reader
+				io.Closer
+			}{e.Unzstd(body), body}
+		}
+		return body, epoch, nil
 	}
 	defer response.Body.Close()
 	return nil, epoch, e.failure(response, target, epoch)
@@ -211,6 +219,9 @@ func (e Endpoint) newRequest(ctx context.Context, target string, post *Post) (*h
 	}
 	if post != nil && post.Accept != "" {
 		request.Header.Set("Accept", post.Accept)
+	}
+	if e.Unzstd != nil && post == nil {
+		request.Header.Set("Accept-Encoding", api.EncodingZstd)
 	}
 	if log := LogOf(ctx); log != "" {
 		request.Header.Set(api.HeaderLog, log)

@@ -46,7 +46,8 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	if s.Level() < record.OldestLevelInService { // those levels read some commands differently
 		return nil, hint.Errorf(api.CatchingUp, hint.Moment, "the log has yet to leave the format of an old release")
 	}
-	if command.Trim != nil || command.SetArchive != nil || command.ReportBackup != nil || command.PreviewRetention != nil || command.RaiseLevel != 0 {
+	if command.Trim != nil || command.SetArchive != nil || command.ReportBackup != nil || command.PreviewRetention != nil || command.RaiseLevel != 0 ||
+		command.AddConsumer != nil || command.ResumeConsumer != nil {
 		if err := v.mayRead(); err != nil {
 			return nil, err
 		}
@@ -62,7 +63,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	if command.ConfirmKeys && !s.Cluster().GetKeysSuspended() && s.Level() < record.Level4 { // some validator may not know the command
 		return nil, api.Errorf(api.Rejected, "the keys are not suspended")
 	}
-	if err := cmp.Or(state.CheckRegions(command, s.Level()), state.CheckKeys(command, v.Info().Signatures)); err != nil {
+	if err := cmp.Or(state.CheckRegions(command, s.Level()), state.CheckConsumer(command, s.Level(), v.Committed()), state.CheckKeys(command, v.Info().Signatures)); err != nil {
 		return nil, err
 	}
 	var trim *wire.Mark

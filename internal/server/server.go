@@ -114,6 +114,7 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limit
 	defer cancel()
 	go v.tokens.keepStamped(ctx, stampPath(cfg))
 	go v.confirmTokens(ctx)
+	v.workers.Go(func() { v.timeLags(ctx) })
 	if !cfg.Drill { // which must not take over the live cluster's archive
 		v.workers.Go(func() { v.keepArchive(ctx, cfg.Name, log) })
 	}

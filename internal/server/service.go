@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
@@ -27,6 +28,7 @@ type validator struct {
 	ownLookups    lookupBudget
 	checks        *cpu.Checks
 	archiveLag    archive.Lag
+	lagTimes      atomic.Pointer[lagTimes]
 	setFaults     func(api.Faults) // nil outside a lab
 }
 
@@ -42,6 +44,7 @@ func (v *validator) Status() api.Status {
 	}
 	status.Ingress = v.node.Ingress.Status()
 	status.Archive, status.KeysSuspended = v.archiveStatus(), v.node.State.Cluster().GetKeysSuspended()
+	status.Consumers = v.describeConsumers(v.node.State.Consumers(), v.End(), false)
 	return status
 }
 

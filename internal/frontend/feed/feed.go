@@ -131,10 +131,10 @@ func (r *Reader) CursorAfter(record *api.Record) api.Cursor {
 func (r *Reader) Filtered() bool { return !r.request.Filter.IsZero() }
 
 // TakeUndated returns api.Page's Undated and UndatedUnknown for what has been
-// read since the last call, and whether the filter has a range at all.
+// read since the last call, and whether the filter has a range or a shard, which release 0.4.0 would misread.
 func (r *Reader) TakeUndated() (count uint64, unknown, ranged bool) {
 	count, unknown, r.undated, r.undatedUnknown = r.undated, r.undatedUnknown, 0, false
-	return count, unknown, r.request.Filter.HasRange()
+	return count, unknown, r.request.Filter.HasRange() || r.request.Filter.Shard.Of != 0
 }
 
 // Close frees the reader's place.

@@ -110,6 +110,8 @@ func newServer(s *Server) *Server {
 			{StreamName: "Lookup", Handler: s.reading((*call).lookup)},
 			{StreamName: "LookupOwn", Handler: s.reading((*call).lookupOwn)},
 			{StreamName: "CheckIn", Handler: s.reading((*call).checkIn)},
+			{StreamName: "Claim", Handler: s.reading((*call).claim)},
+			{StreamName: "Save", Handler: s.reading((*call).save)},
 			{StreamName: "Tail", Handler: s.reading((*call).tail), ServerStreams: true},
 			{StreamName: "ReadFiltered", Handler: s.reading((*call).read)},
 			{StreamName: "TailFiltered", Handler: s.reading((*call).tail), ServerStreams: true},

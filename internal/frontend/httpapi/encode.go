@@ -53,8 +53,8 @@ func appendError(dst []byte, e *api.Error) []byte {
 	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, e.RetryAfterMS)))
 	dst = appendText(dst, `,"scope":`, string(e.Scope))
 	dst = appendNumber(dst, `,"first_position":`, e.FirstPosition)
-	if e.KeptThrough != nil {
-		dst = strconv.AppendUint(append(appendCursor(dst, e.Cursor), `,"kept_through":`...), *e.KeptThrough, 10)
+	if dst = appendCursor(dst, e.Cursor); e.KeptThrough != nil {
+		dst = strconv.AppendUint(append(dst, `,"kept_through":`...), *e.KeptThrough, 10)
 	}
 	dst = appendText(dst, `,"ticket":`, e.Ticket)
 	return append(dst, '}')

@@ -74,7 +74,7 @@ func TestSpecHasEveryField(t *testing.T) {
 	for _, value := range []any{
 		api.Batch{}, api.BatchResult{}, api.Page{}, api.Error{}, api.Status{},
 		api.Command{}, api.CommandResult{}, api.GatewayPage{}, api.Faults{}, api.OwnLookup{}, api.GatewayMatch{},
-		api.CheckIn{}, api.CheckInResult{}, api.ForgetOutbox{},
+		api.CheckIn{}, api.CheckInResult{}, api.ForgetOutbox{}, api.Claim{}, api.Save{}, api.Lease{}, api.ConsumerList{},
 	} {
 		typ := reflect.TypeOf(value)
 		compareFields(t, typ.Name(), typ, spec(t).Components.Schemas[typ.Name()].Value)

@@ -87,6 +87,10 @@ func (s *Server) records(ctx *fasthttp.RequestCtx) error {
 	}
 	if !more {
 		*piece = appendPageEnd(*piece, reader)
+		if agreeToCompress(ctx) {
+			defer limits.PutBuffer(piece)
+			piece = compressed(*piece)
+		}
 		answerBuffer(ctx, piece, reader.Close)
 		return nil
 	}
@@ -177,6 +181,9 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 // then closes reader.
 func (s *Server) answerStream(ctx *fasthttp.RequestCtx, contentType string, reader *feed.Reader, produce func(io.Writer) error) {
 	ctx.SetContentType(contentType)
+	if plain := produce; agreeToCompress(ctx) {
+		produce = func(w io.Writer) error { return plain(compressing{w}) }
+	}
 	ctx.SetBodyStream(&stream{running: s.running, conn: conn(ctx).Conn, reader: reader, produce: produce}, chunked)
 }
 

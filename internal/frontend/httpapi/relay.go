@@ -16,8 +16,8 @@ import (
 
 var (
 	// These are all the headers that mean anything to a validator, and to its client.
-	relayedUp   = []string{fasthttp.HeaderAuthorization, api.HeaderLog, api.HeaderEpoch, api.HeaderVersion, api.HeaderProxy}
-	relayedDown = []string{fasthttp.HeaderContentType, fasthttp.HeaderRetryAfter, fasthttp.HeaderWWWAuthenticate, api.HeaderEpoch, "X-Accel-Buffering"}
+	relayedUp   = []string{fasthttp.HeaderAuthorization, api.HeaderLog, api.HeaderEpoch, api.HeaderVersion, api.HeaderProxy, fasthttp.HeaderAcceptEncoding}
+	relayedDown = []string{fasthttp.HeaderContentType, fasthttp.HeaderContentEncoding, fasthttp.HeaderRetryAfter, fasthttp.HeaderWWWAuthenticate, api.HeaderEpoch, "X-Accel-Buffering"}
 
 	errBrokenOff = hint.Errorf(api.TimedOut, hint.Moment, "the validator's answer to this edge broke off")
 )

@@ -1,5 +1,5 @@
 // Package metrics presents a validator's status to Prometheus. No label names a
-// gateway, so the number of series depends only on the number of validators.
+// gateway, so the number of series depends only on the number of validators and consumers.
 package metrics
 
 import (
@@ -63,6 +63,7 @@ func (s sink) status(status api.Status) {
 	s.ingress(&status.Ingress)
 	s.outboxes(status.Outboxes)
 	s.archive(status.Archive)
+	s.consumers(status.Consumers)
 	s.storage(coarse(status.Storage))
 	for i := range status.Validators {
 		s.peer(&status.Validators[i])

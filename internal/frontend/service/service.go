@@ -21,6 +21,7 @@ type Identity interface {
 // concurrent use, and every error is an *api.Error.
 type Service interface {
 	Identity
+	Consumers
 	Status() api.Status
 	// ShortStatus reports whether nobody may have more than a Short status, and if so returns that.
 	ShortStatus() (short api.Status, only bool)

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25, 0}
+	return file_stored_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Mark is a record.Mark.
@@ -1531,6 +1531,7 @@ type Checkpoint struct {
 	DateUnixMilli int64                  `protobuf:"varint,15,opt,name=date_unix_milli,json=dateUnixMilli,proto3" json:"date_unix_milli,omitempty"` // of the last batch
 	DateDisorder  *DateDisorder          `protobuf:"bytes,65,opt,name=date_disorder,json=dateDisorder,proto3" json:"date_disorder,omitempty"`
 	TrimmedTimes  *TrimmedTimes          `protobuf:"bytes,66,opt,name=trimmed_times,json=trimmedTimes,proto3" json:"trimmed_times,omitempty"`
+	Consumers     []*Consumer            `protobuf:"bytes,140,rep,name=consumers,proto3" json:"consumers,omitempty"` // sorted by name; from level 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1622,383 @@ func (x *Checkpoint) GetTrimmedTimes() *TrimmedTimes {
 	return nil
 }
 
+func (x *Checkpoint) GetConsumers() []*Consumer {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+// Consumer is a named reader.
+type Consumer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	HoldRetention bool                   `protobuf:"varint,2,opt,name=hold_retention,json=holdRetention,proto3" json:"hold_retention,omitempty"`
+	Shards        []*Shard               `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consumer) Reset() {
+	*x = Consumer{}
+	mi := &file_stored_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consumer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consumer) ProtoMessage() {}
+
+func (x *Consumer) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
+func (*Consumer) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Consumer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Consumer) GetHoldRetention() bool {
+	if x != nil {
+		return x.HoldRetention
+	}
+	return false
+}
+
+func (x *Consumer) GetShards() []*Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// Shard is a consumer's place in one part of the gateways.
+type Shard struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // the last that it has read, in the present epoch
+	Passed   uint64                 `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`     // see api.ShardStatus
+	Stopped  bool                   `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`   // by the beginning of this epoch
+	// The lease, if a worker holds one. Its fence is the index of the claim's entry.
+	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Worker        string `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	Nonce         uint32 `protobuf:"fixed32,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shard) Reset() {
+	*x = Shard{}
+	mi := &file_stored_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shard) ProtoMessage() {}
+
+func (x *Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shard.ProtoReflect.Descriptor instead.
+func (*Shard) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Shard) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Shard) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
+func (x *Shard) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *Shard) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Shard) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *Shard) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// ShardUpdates change nothing in another epoch.
+type ShardUpdates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Updates       []*ShardUpdate         `protobuf:"bytes,2,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardUpdates) Reset() {
+	*x = ShardUpdates{}
+	mi := &file_stored_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardUpdates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardUpdates) ProtoMessage() {}
+
+func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardUpdates.ProtoReflect.Descriptor instead.
+func (*ShardUpdates) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ShardUpdates) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ShardUpdates) GetUpdates() []*ShardUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+// ShardUpdate is a claim, or else a save under a fence.
+type ShardUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumer      string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Fence         uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Passed        uint64                 `protobuf:"varint,5,opt,name=passed,proto3" json:"passed,omitempty"`
+	Release       bool                   `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
+	Claim         *ShardClaim            `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardUpdate) Reset() {
+	*x = ShardUpdate{}
+	mi := &file_stored_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardUpdate) ProtoMessage() {}
+
+func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
+func (*ShardUpdate) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ShardUpdate) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+func (x *ShardUpdate) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardUpdate) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *ShardUpdate) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ShardUpdate) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
+func (x *ShardUpdate) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+func (x *ShardUpdate) GetClaim() *ShardClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// ShardClaim is the rest of an api.Claim.
+type ShardClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Nonce         uint32                 `protobuf:"fixed32,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                               // tells two claims under one name apart
+	OwnPosition   bool                   `protobuf:"varint,3,opt,name=own_position,json=ownPosition,proto3" json:"own_position,omitempty"` // the update's position replaces the saved one
+	ReadsArchive  bool                   `protobuf:"varint,4,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`
+	CreateShards  uint32                 `protobuf:"varint,5,opt,name=create_shards,json=createShards,proto3" json:"create_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardClaim) Reset() {
+	*x = ShardClaim{}
+	mi := &file_stored_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardClaim) ProtoMessage() {}
+
+func (x *ShardClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardClaim.ProtoReflect.Descriptor instead.
+func (*ShardClaim) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ShardClaim) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *ShardClaim) GetNonce() uint32 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ShardClaim) GetOwnPosition() bool {
+	if x != nil {
+		return x.OwnPosition
+	}
+	return false
+}
+
+func (x *ShardClaim) GetReadsArchive() bool {
+	if x != nil {
+		return x.ReadsArchive
+	}
+	return false
+}
+
+func (x *ShardClaim) GetCreateShards() uint32 {
+	if x != nil {
+		return x.CreateShards
+	}
+	return 0
+}
+
 // DateDisorder says that the batches' dates have gone back. After a position they only rise.
 type DateDisorder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1632,7 +2010,7 @@ type DateDisorder struct {
 
 func (x *DateDisorder) Reset() {
 	*x = DateDisorder{}
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +2022,7 @@ func (x *DateDisorder) String() string {
 func (*DateDisorder) ProtoMessage() {}
 
 func (x *DateDisorder) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +2035,7 @@ func (x *DateDisorder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
 func (*DateDisorder) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{17}
+	return file_stored_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DateDisorder) GetThrough() uint64 {
@@ -1686,7 +2064,7 @@ type TrimmedTimes struct {
 
 func (x *TrimmedTimes) Reset() {
 	*x = TrimmedTimes{}
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +2076,7 @@ func (x *TrimmedTimes) String() string {
 func (*TrimmedTimes) ProtoMessage() {}
 
 func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +2089,7 @@ func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
 func (*TrimmedTimes) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{18}
+	return file_stored_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrimmedTimes) GetThrough() uint64 {
@@ -1743,7 +2121,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +2133,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +2146,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{19}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -1821,13 +2199,14 @@ type Command struct {
 	ArchiveReport *ArchiveReport `protobuf:"bytes,70,opt,name=archive_report,json=archiveReport,proto3" json:"archive_report,omitempty"` // from level 4 on
 	Starts        []*Start       `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                    // that this entry admits; from level 4 on
 	Rights        *Rights        `protobuf:"bytes,54,opt,name=rights,proto3" json:"rights,omitempty"`                                    // with begin_epoch
+	ShardUpdates  *ShardUpdates  `protobuf:"bytes,140,opt,name=shard_updates,json=shardUpdates,proto3" json:"shard_updates,omitempty"`   // from level 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +2218,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +2231,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{20}
+	return file_stored_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Command) GetJson() []byte {
@@ -1932,6 +2311,13 @@ func (x *Command) GetRights() *Rights {
 	return nil
 }
 
+func (x *Command) GetShardUpdates() *ShardUpdates {
+	if x != nil {
+		return x.ShardUpdates
+	}
+	return nil
+}
+
 // Rights says who may use a new epoch. What it goes on from may lack a removal or a
 // revocation, so the old tokens and keys grant nothing.
 type Rights struct {
@@ -1945,7 +2331,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2343,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2356,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{21}
+	return file_stored_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rights) GetTokenSha256() []byte {
@@ -2008,7 +2394,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2406,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2419,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{22}
+	return file_stored_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -2083,7 +2469,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2481,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2494,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{23}
+	return file_stored_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -2147,7 +2533,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2545,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2558,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24}
+	return file_stored_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -2230,7 +2616,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2628,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2641,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25}
+	return file_stored_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -2299,7 +2685,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2697,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2710,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{19, 0}
+	return file_stored_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -2503,7 +2889,7 @@ const file_stored_proto_rawDesc = "" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
 	"\x06in_log\x189 \x01(\bR\x05inLog\x12%\n" +
-	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xd1\x02\n" +
+	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\x85\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -2513,7 +2899,37 @@ const file_stored_proto_rawDesc = "" +
 	"\rpage_versions\x18\x04 \x03(\x04R\fpageVersions\x12&\n" +
 	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x12<\n" +
 	"\rdate_disorder\x18A \x01(\v2\x17.weir.wire.DateDisorderR\fdateDisorder\x12<\n" +
-	"\rtrimmed_times\x18B \x01(\v2\x17.weir.wire.TrimmedTimesR\ftrimmedTimesJ\x04\b\x10\x10\x11J\x04\b(\x10)\"B\n" +
+	"\rtrimmed_times\x18B \x01(\v2\x17.weir.wire.TrimmedTimesR\ftrimmedTimes\x122\n" +
+	"\tconsumers\x18\x8c\x01 \x03(\v2\x13.weir.wire.ConsumerR\tconsumersJ\x04\b\x10\x10\x11J\x04\b(\x10)\"o\n" +
+	"\bConsumer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
+	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\"\x99\x01\n" +
+	"\x05Shard\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x16\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\aR\x05nonce\"V\n" +
+	"\fShardUpdates\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
+	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xd0\x01\n" +
+	"\vShardUpdate\x12\x1a\n" +
+	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06passed\x18\x05 \x01(\x04R\x06passed\x12\x18\n" +
+	"\arelease\x18\x06 \x01(\bR\arelease\x12+\n" +
+	"\x05claim\x18\a \x01(\v2\x15.weir.wire.ShardClaimR\x05claim\"\xa7\x01\n" +
+	"\n" +
+	"ShardClaim\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\aR\x05nonce\x12!\n" +
+	"\fown_position\x18\x03 \x01(\bR\vownPosition\x12#\n" +
+	"\rreads_archive\x18\x04 \x01(\bR\freadsArchive\x12#\n" +
+	"\rcreate_shards\x18\x05 \x01(\rR\fcreateShards\"B\n" +
 	"\fDateDisorder\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x03R\ahighest\"B\n" +
@@ -2531,7 +2947,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
-	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xdc\x03\n" +
+	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\x9b\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -2545,7 +2961,8 @@ const file_stored_proto_rawDesc = "" +
 	"beginEpoch\x12?\n" +
 	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x12)\n" +
-	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\"m\n" +
+	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12=\n" +
+	"\rshard_updates\x18\x8c\x01 \x01(\v2\x17.weir.wire.ShardUpdatesR\fshardUpdates\"m\n" +
 	"\x06Rights\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
 	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\x12\x19\n" +
@@ -2595,7 +3012,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -2615,29 +3032,34 @@ var file_stored_proto_goTypes = []any{
 	(*Backup)(nil),              // 15: weir.wire.Backup
 	(*Recovery)(nil),            // 16: weir.wire.Recovery
 	(*Checkpoint)(nil),          // 17: weir.wire.Checkpoint
-	(*DateDisorder)(nil),        // 18: weir.wire.DateDisorder
-	(*TrimmedTimes)(nil),        // 19: weir.wire.TrimmedTimes
-	(*GatewayPage)(nil),         // 20: weir.wire.GatewayPage
-	(*Command)(nil),             // 21: weir.wire.Command
-	(*Rights)(nil),              // 22: weir.wire.Rights
-	(*Guard)(nil),               // 23: weir.wire.Guard
-	(*Ticket)(nil),              // 24: weir.wire.Ticket
-	(*PastCommand)(nil),         // 25: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 26: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 27: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 28: raftpb.ConfState
+	(*Consumer)(nil),            // 18: weir.wire.Consumer
+	(*Shard)(nil),               // 19: weir.wire.Shard
+	(*ShardUpdates)(nil),        // 20: weir.wire.ShardUpdates
+	(*ShardUpdate)(nil),         // 21: weir.wire.ShardUpdate
+	(*ShardClaim)(nil),          // 22: weir.wire.ShardClaim
+	(*DateDisorder)(nil),        // 23: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 24: weir.wire.TrimmedTimes
+	(*GatewayPage)(nil),         // 25: weir.wire.GatewayPage
+	(*Command)(nil),             // 26: weir.wire.Command
+	(*Rights)(nil),              // 27: weir.wire.Rights
+	(*Guard)(nil),               // 28: weir.wire.Guard
+	(*Ticket)(nil),              // 29: weir.wire.Ticket
+	(*PastCommand)(nil),         // 30: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 31: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 32: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 33: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
 	1,  // 1: weir.wire.Start.entry:type_name -> weir.wire.Mark
 	4,  // 2: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 3: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	28, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	33, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 5: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 6: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
 	9,  // 7: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
 	9,  // 8: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	25, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	30, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
 	16, // 10: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
 	15, // 11: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
 	11, // 12: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
@@ -2650,24 +3072,29 @@ var file_stored_proto_depIdxs = []int32{
 	13, // 19: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
 	1,  // 20: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
 	7,  // 21: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	18, // 22: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	19, // 23: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	27, // 24: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 25: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	23, // 26: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	10, // 27: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	16, // 28: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	14, // 29: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 30: weir.wire.Command.starts:type_name -> weir.wire.Start
-	22, // 31: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	24, // 32: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	24, // 33: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 34: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	23, // 22: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	24, // 23: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	18, // 24: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
+	19, // 25: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	21, // 26: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	22, // 27: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	32, // 28: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 29: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	28, // 30: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	10, // 31: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	16, // 32: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	14, // 33: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 34: weir.wire.Command.starts:type_name -> weir.wire.Start
+	27, // 35: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	20, // 36: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	29, // 37: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	29, // 38: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 39: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -2681,7 +3108,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,7 +83,7 @@ func exitCode(err error) int {
 		return coded.code
 	case errors.Is(err, client.ErrNoLogID):
 		return ExitUsage
-	case errors.As(err, new(*client.EpochError)):
+	case errors.As(err, new(*client.EpochError)), client.HasReason(err, api.ConsumerStopped):
 		return ExitRecovered
 	case errors.As(err, &write):
 		return map[api.Outcome]int{api.Refused: ExitTryLater, api.Unknown: ExitUnknown, api.Invalid: ExitRejected}[write.Outcome]
@@ -165,7 +165,7 @@ func adviceFor(err error) string {
 		return ""
 	case answer.Reason == api.UnknownGateway:
 		return "Check the gateway's name against `weir gateway list`."
-	case answer.Reason == api.Trimmed:
+	case answer.Reason == api.Trimmed && answer.Cursor.IsZero(): // a consumer is told where to go on
 		return fmt.Sprintf("The oldest record still held is at --from %d. `weir read --backup DIR` reads what a backup holds.", answer.FirstPosition)
 	}
 	return advice[answer.Reason]

@@ -44,8 +44,11 @@ func ParseFilter(flags *pflag.FlagSet) (api.Filter, error) {
 		return api.Filter{}, Usagef("--undated must be include or skip")
 	}
 	filter, failure := api.ParseFilter(func(name string) string {
-		if name == "undated" {
+		switch name {
+		case "undated":
 			return undated
+		case "shard": // that flag is a consumer's
+			return ""
 		}
 		return flags.Lookup(flagOf(name)).Value.String()
 	})

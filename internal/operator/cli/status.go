@@ -128,6 +128,7 @@ func (o *Overview) Print(w io.Writer) error {
 	if o.Archive != nil {
 		row("Archive", DescribeArchive(o.Archive))
 	}
+	printConsumers(o.Consumers, row)
 	if o.Unconfirmed {
 		row("Settings", "unconfirmed: the bound, the retention and the gateways may show a command that no majority of all validators hold")
 	}

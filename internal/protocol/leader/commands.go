@@ -118,6 +118,7 @@ func (l *Leader) propose(stored *wire.Command) (index uint64, ok bool) {
 
 // OnApplied answers the command that an entry held, if this leader proposed it.
 func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
+	l.answerShardUpdates(entry)
 	if applied.Ran != nil && applied.Ran.PreferLeader != nil {
 		l.chosen = false
 	}

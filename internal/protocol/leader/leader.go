@@ -95,6 +95,7 @@ type Leader struct {
 	chosen       bool   // by an operator, while it led already
 	lastMove     pastMove
 	returns      returns
+	leases       leases
 	memberChange uint64 // the index of the latest proposed
 	levelChange  uint64 // likewise
 	trial        uint64 // the index of the empty entry that tries the disks for a removal, or zero
@@ -118,6 +119,8 @@ func (l *Leader) Term() uint64 { return l.term }
 // OnMessage takes a message from a member, or from the leader's own validator.
 func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
 	switch {
+	case m.CommandRequest.GetCommand().GetShardUpdates() != nil && l.options.State.Cluster().Roster.Member(from) != nil:
+		l.onShardUpdates(now, command{from: from, request: m.CommandRequest.Request, stored: m.CommandRequest.Command})
 	case m.CommandRequest != nil:
 		l.onRequest(now, from, m.CommandRequest)
 	case m.Open != nil && m.Open.Term == l.term:
@@ -170,6 +173,7 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	}
 	l.opens = nil
 	l.proposeCommands(now)
+	l.proposeShardUpdates(now)
 	stop := l.stop
 	if l.heldThrough < raft.FirstOfTerm() { // a retry would be answered from an older term's entry, which too few may hold
 		stop = api.CatchingUp

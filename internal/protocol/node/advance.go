@@ -60,6 +60,7 @@ func (n *Node) tick(now time.Time) {
 	n.tendIdentity(now)
 	n.learnMembers()
 	n.commands.Expire(now)
+	n.tendShards(now)
 	n.fetch(now)
 	n.noteStuck(now)
 	n.keepUp(now)

@@ -144,6 +144,7 @@ type Node struct {
 	congestion flow.Congestion
 	levelHold  levelHold
 	outboxes   *outboxes.Table
+	shards     shardRequests
 
 	// Decided at each tick.
 	candidacy consensus.Candidacy

@@ -75,7 +75,7 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 	case next > s.through || limit <= 0:
 	case only != 0:
 		err = r.batches.Sift(next, s.through, only, s.take)
-	case filter.HasRange():
+	case !filter.IsZero():
 		err = r.batches.Read(next, s.through, s.take)
 	default:
 		s.through = min(s.through, next+uint64(limit)-1)
@@ -117,12 +117,12 @@ func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint6
 	committed.Time, _ = batch.Date.Time()
 	ranged := s.filter.HasRange()
 	gateways := s.gateways.View()
-	if s.only == 0 && s.page.Next <= through {
+	if s.only == 0 && s.filter.Shard.Of <= 1 && s.page.Next <= through {
 		gateways.PrefetchNames(batch.Heads[s.page.Next-batch.First : through+1-batch.First])
 	}
 	for position := s.page.Next; position <= through; position++ {
 		head := &batch.Heads[position-batch.First]
-		if s.only != 0 && head.Gateway != s.only {
+		if s.only != 0 && head.Gateway != s.only || !state.InShard(head.Gateway, s.filter.Shard) {
 			continue
 		}
 		if ranged {

@@ -79,7 +79,7 @@ func (k *Keeper) Tend(now time.Time, applied record.Mark, durableCommit uint64, 
 // Due returns where the retention would have the log start, if that has moved.
 func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, due bool) {
 	cluster := k.State.Cluster()
-	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: k.expired(now), Needed: state.BackupLimit(cluster)}
+	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: k.expired(now), Needed: k.needed(cluster)}
 	through = limits.TrimPoint(k.Log.Segments(), applied)
 	if through.Position == limits.Needed && through.Position > cluster.Trim.GetPosition() {
 		// The file may end in later entries with no records, which the backup has yet to copy.
@@ -104,6 +104,12 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 	}
 	k.Logger.Info("retention asks for a trim", "why", why, "through", through.Position)
 	return through, true
+}
+
+// needed is the position that no trim may pass.
+func (k *Keeper) needed(c *wire.Cluster) uint64 {
+	hold, _ := k.State.Consumers().Hold()
+	return min(state.BackupLimit(c), hold)
 }
 
 // WaitingAnywhere is the highest Waiting of any validator, within the archive.
@@ -155,7 +161,7 @@ func (k *Keeper) expired(now time.Time) uint64 {
 func (k *Keeper) Preview(r *api.RetentionChange, applied record.Mark) api.CommandResult {
 	ages, segments := k.ages, k.Log.Segments()
 	trimPoint := func(c *wire.Cluster) uint64 {
-		limits := upkeep.Limits{MaxBytes: c.RetainBytes, Needed: state.BackupLimit(c)}
+		limits := upkeep.Limits{MaxBytes: c.RetainBytes, Needed: k.needed(c)}
 		if c.RetainSeconds > 0 {
 			limits.Expired = ages.Expired(segments, applied.Index, c.RetainSeconds)
 		}

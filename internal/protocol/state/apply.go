@@ -43,8 +43,8 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 		s.takeDate(&d)
 		return Applied{}, err
 	}
-	s.changed = s.index
 	if e.GetType() == raftpb.EntryConfChangeV2 {
+		s.changed = s.index
 		return s.applyConfChange(e.GetData())
 	}
 	data, isCommand := record.CommandOf(e)
@@ -52,6 +52,11 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if !isCommand || unmarshalWhole(data, &stored) != nil {
 		return Applied{}, fmt.Errorf("entry %d is of an unknown kind; a newer release may have written it", s.index)
 	}
+	if stored.ShardUpdates != nil {
+		s.updateShards(stored.ShardUpdates)
+		return Applied{}, nil
+	}
+	s.changed = s.index
 	if len(stored.Starts) > 0 || stored.BeginEpoch != nil {
 		if s.noteStarts(StartsIn(e)); stored.BeginEpoch != nil {
 			s.beginEpoch(EpochIn(e), stored.Rights)
@@ -140,6 +145,8 @@ func (s *State) run(c *api.Command) (api.CommandResult, error) {
 	switch {
 	case c.MoveLeader != nil: // the leader has acted on it, and the log only remembers it
 		return done("the leader was asked to hand over")
+	case isAboutConsumer(c):
+		return s.changeConsumer(c)
 	case len(c.AddGateways) > 0:
 		return s.addGateways(c.AddGateways)
 	case c.RotateGateway != nil:

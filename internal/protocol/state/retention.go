@@ -59,6 +59,10 @@ func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
 			"back up again, or give up those records with `weir retention --only-backed-up=false`", draft.BackedUp)
 	}
 	before := draft.Trim.GetPosition()
+	if hold, by := s.Consumers().Hold(); through.Position > max(hold, before) {
+		return reject("consumer %s has read only through position %d, and retention waits for it: "+
+			"let it catch up, or run `weir consumer set %[1]s --hold-retention=false`", by, hold)
+	}
 	if through.Index > draft.Trim.GetIndex() {
 		draft.Trim = through
 		MoveHorizon(draft, s.Date())

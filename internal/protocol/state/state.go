@@ -1,5 +1,5 @@
 // Package state is what the log says besides its records: the members, the
-// gateways and their keys, the tokens, the bound and the retention.
+// gateways and their keys, the tokens, the consumers, the bound and the retention.
 package state
 
 import (
@@ -30,6 +30,7 @@ type State struct {
 	disorder     atomic.Pointer[wire.DateDisorder]
 	trimmedTimes atomic.Pointer[wire.TrimmedTimes]
 	cluster      atomic.Pointer[wire.Cluster]
+	consumers    atomic.Pointer[Consumers]
 	tolerated    atomic.Pointer[api.OutdatedRequest] // is this validator's own, and not replicated
 	described    atomic.Pointer[described]
 }
@@ -40,7 +41,7 @@ func (s *State) Index() uint64 { return s.index }
 // Term is that entry's. It is zero if the state comes from a checkpoint that did not say.
 func (s *State) Term() uint64 { return s.term }
 
-// Changed is the last entry applied here that was more than records.
+// Changed is the last entry applied here that was more than records or cursors.
 func (s *State) Changed() uint64 { return s.changed }
 
 // Commanded is the last entry that may have changed the gateways, the tokens or a setting.
@@ -81,6 +82,7 @@ func (s *State) Snapshot() Snapshot {
 	checkpoint.DateUnixMilli, checkpoint.DateDisorder, checkpoint.TrimmedTimes = s.date.Load(), s.Disorder(), s.TrimmedTimes()
 	if s.Level() >= record.Level4 {
 		checkpoint.Term = s.term
+		checkpoint.Consumers = s.Consumers()
 	}
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
@@ -94,6 +96,7 @@ func (s *State) Restore(snapshot Snapshot) {
 	s.commanded = s.index // a checkpoint does not say
 	s.Gateways.restore(snapshot.Pages)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
+	s.setConsumers(snapshot.Checkpoint.Consumers)
 	s.disorder.Store(disorderOf(snapshot.Checkpoint))
 	s.trimmedTimes.Store(snapshot.Checkpoint.TrimmedTimes)
 	s.date.Store(snapshot.Checkpoint.DateUnixMilli)

@@ -111,6 +111,9 @@ func (s *State) undoesSafeguard(this *wire.PastCommand, c *api.Command) bool {
 
 // subject names what a command sets. It is empty for one that undoes no other.
 func subject(c *api.Command) string {
+	if name, _, ok := consumerIn(c); ok {
+		return "consumer " + name
+	}
 	switch {
 	case c.RotateGateway != nil:
 		return "gateway " + c.RotateGateway.Name

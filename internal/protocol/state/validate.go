@@ -36,6 +36,8 @@ func Validate(c *api.Command) error {
 			return malformed("add_validator.address", "must be host:port")
 		}
 		return cmp.Or(validateName("add_validator.name", c.AddValidator.Name), validateRegion("add_validator.region", c.AddValidator.Region))
+	case isAboutConsumer(c):
+		return validateConsumer(c)
 	case c.SetValidator != nil:
 		return validateRegion("set_validator.region", c.SetValidator.Region)
 	case c.PreferLeader != nil:

@@ -1,6 +1,7 @@
 // Puts a status on the page.
 
 import { drawChart } from "./chart.js";
+import { showConsumers } from "./consumers.js";
 import { byId, element, setChildren, setText } from "./dom.js";
 import { byteRate, bytes, count, millis, words } from "./format.js";
 import { showOutboxes } from "./outboxes.js";
@@ -26,6 +27,7 @@ export function showStatus(status, sample) {
   byId("figures").classList.toggle("no-session", !status.ready);
   showFlow(status.flow, status.bound);
   showOutboxes(status.outboxes);
+  showConsumers(status.consumers);
   showRefusals(sample);
   showValidators(status);
   showFacts(status);

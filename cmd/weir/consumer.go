@@ -1,0 +1,124 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/operator/cli"
+)
+
+const holdUsage = "trim no record until the consumer has read it; the disks fill if it stops"
+
+func newConsumerCommand() *cobra.Command {
+	return newParent("consumer", "Add, list, resume and remove the named readers of the log",
+		newConsumerAddCommand(), newConsumerListCommand(), newConsumerSetCommand(), newConsumerResumeCommand(),
+		naming(&cobra.Command{
+			Use:     "remove NAME",
+			Short:   "Forget a consumer and its cursors",
+			Example: `  weir consumer remove settlement`,
+		}, func(name *api.Named) api.Command { return api.Command{RemoveConsumer: name} }))
+}
+
+func newConsumerAddCommand() *cobra.Command {
+	var (
+		a   admin
+		add api.AddConsumer
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "add NAME",
+		Short: "Have the cluster keep a reader's place",
+		Long: `Add a consumer. Each of its shards is a fixed part of the gateways, with its own cursor
+and one worker at a time. The number of shards cannot be changed later.`,
+		Example: `  weir consumer add settlement --shards 8 --hold-retention`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if add.Name = args[0]; add.Shards == 0 {
+				return cli.Usagef("--shards must be from 1 to %d", api.MaxShards)
+			}
+			return a.do(cmd, api.Command{AddConsumer: &add})
+		},
+	})
+	cmd.Flags().Uint32Var(&add.Shards, "shards", api.DefaultShards, "how `many` workers can share it")
+	cmd.Flags().BoolVar(&add.HoldRetention, "hold-retention", false, holdUsage)
+	cmd.Flags().Uint64Var(&add.From, "from", 0, "the first `position` that it reads (default the oldest held)")
+	return cmd
+}
+
+func newConsumerSetCommand() *cobra.Command {
+	var (
+		a   admin
+		set api.SetConsumer
+	)
+	cmd := a.with(&cobra.Command{
+		Use:     "set NAME --hold-retention[=false]",
+		Short:   "Change whether retention waits for a consumer",
+		Example: `  weir consumer set fraud --hold-retention`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if set.Name = args[0]; !cmd.Flags().Changed("hold-retention") {
+				return cli.Usagef("give --hold-retention or --hold-retention=false")
+			}
+			return a.do(cmd, api.Command{SetConsumer: &set})
+		},
+	})
+	cmd.Flags().BoolVar(&set.HoldRetention, "hold-retention", false, holdUsage)
+	return cmd
+}
+
+func newConsumerResumeCommand() *cobra.Command {
+	var (
+		a      admin
+		resume api.ResumeConsumer
+		shard  uint32
+	)
+	cmd := a.with(&cobra.Command{
+		Use:   "resume NAME",
+		Short: "Let a consumer go on after a restore or a trim, or move it",
+		Long: `Let the shards that a new epoch has stopped go on from their saved cursors. First undo
+what their workers have applied after the positions that ` + "`weir consumer list`" + ` shows.`,
+		Example: `  weir consumer resume fraud
+  weir consumer resume fraud --skip-trimmed
+  weir consumer resume fraud --shard 3 --from 5000`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if resume.Name = args[0]; cmd.Flags().Changed("shard") {
+				resume.Shard = &shard
+			}
+			if cmd.Flags().Changed("from") && resume.From == 0 {
+				return cli.Usagef("--from must name a position, of which the first is 1")
+			}
+			return a.do(cmd, api.Command{ResumeConsumer: &resume})
+		},
+	})
+	cmd.Flags().Uint32Var(&shard, "shard", 0, "only the shard of this `number` (default all)")
+	cmd.Flags().BoolVar(&resume.SkipTrimmed, "skip-trimmed", false, "give up the records that were trimmed before a shard had read them")
+	cmd.Flags().Uint64Var(&resume.From, "from", 0, "go on at this `position`, whether stopped or not")
+	cli.Exclusive(cmd, "from", "skip-trimmed")
+	return cmd
+}
+
+func newConsumerListCommand() *cobra.Command {
+	var a admin
+	return a.with(&cobra.Command{
+		Use:     "list [NAME]",
+		Short:   "Show each shard's worker and lag",
+		Long:    "Show each shard's worker and lag. BEHIND counts the records of all shards after its cursor.",
+		Example: `  weir consumer list`,
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.connection.Use(func(c *client.Client) error {
+				consumers, err := c.Consumers(cmd.Context(), strings.Join(args, ""))
+				if err != nil {
+					return err
+				}
+				if a.json {
+					return cli.PrintJSON(cmd.OutOrStdout(), api.ConsumerList{Consumers: consumers})
+				}
+				return cli.PrintShards(cmd.OutOrStdout(), consumers)
+			})
+		},
+	})
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/fromarchive"
+	"github.com/weirlog/weir/internal/operator/cli"
+)
+
+// workerFlags make `weir tail` the worker of a consumer's shard.
+type workerFlags struct {
+	worker  client.Worker
+	archive string
+	source  archiveSource
+}
+
+func (w *workerFlags) declare(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&w.worker.Consumer, "consumer", "", "work for the consumer of this `name`, from its saved cursor")
+	flags.Uint32Var(&w.worker.Shard, "shard", 0, "the `number` of the consumer's shard, unless it has only one")
+	flags.StringVar(&w.worker.Name, "worker", "", "this worker's `name`, which no other may share (default a random one)")
+	flags.StringVar(&w.archive, "archive", "", "read the shard's trimmed records from the archive at this `location`")
+	flags.StringVar(&w.source.identity, "identity", "", "the `file` with that archive's secret key (default $WEIR_ARCHIVE_IDENTITY)")
+	for _, other := range append([]string{"cursor", "from", "last", "limit", "epoch", "rewind", "gateway"}, cli.RangeFlags...) {
+		cli.Exclusive(cmd, "consumer", other)
+	}
+}
+
+func (w *workerFlags) check(cmd *cobra.Command) error {
+	for _, name := range []string{"shard", "worker", "archive", "identity"} {
+		if cmd.Flags().Changed(name) && w.worker.Consumer == "" {
+			return cli.Usagef("--%s goes with --consumer", name)
+		}
+	}
+	if w.archive == "" {
+		return nil
+	}
+	identities, err := w.source.identities()
+	w.worker.Archive = fromarchive.At(w.archive, identities...)
+	return err
+}
+
+func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli.RecordPrinter) error {
+	// A worker outlasts any outage, so a wrong address has to show first.
+	consumers, err := c.Consumers(cmd.Context(), w.worker.Consumer)
+	if err != nil {
+		return err
+	}
+	if len(consumers) == 1 && consumers[0].Shards > 1 && !cmd.Flags().Changed("shard") {
+		return cli.Usagef("consumer %s has shards 0 to %d, so name one with --shard", w.worker.Consumer, consumers[0].Shards-1)
+	}
+	notice := rate.Sometimes{Interval: time.Minute}
+	w.worker.OnStandby = func(err error) { notice.Do(func() { cmd.PrintErrln("standing by:", cli.Printable(err.Error())) }) }
+	w.worker.Apply = func(_ context.Context, _ api.Lease, page api.Page) error {
+		for i := range page.Records {
+			if err := printer.Print(&page.Records[i]); err != nil {
+				return err
+			}
+		}
+		return printer.Flush() // before the cursor can be saved
+	}
+	return c.Consume(cmd.Context(), w.worker)
+}

@@ -1,0 +1,28 @@
+package grpcapi
+
+import (
+	"context"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+)
+
+func (c *call) claim() error { return answerLease(c, new(weirpb.ClaimRequest), c.svc.Claim) }
+func (c *call) save() error  { return answerLease(c, new(weirpb.SaveRequest), c.svc.Save) }
+
+func answerLease[R any](c *call, message interface{ API() (R, error) }, run func(context.Context, ...R) ([]api.Lease, error)) error {
+	if err := c.receiveRead(message); err != nil {
+		return err
+	}
+	request, err := message.API()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.context()
+	defer cancel()
+	leases, err := run(ctx, request)
+	if err != nil {
+		return err
+	}
+	return c.sendMessage(weirpb.FromLease(leases[0]))
+}

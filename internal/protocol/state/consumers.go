@@ -1,0 +1,209 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// Consumers is sorted by name, and nothing in it ever changes. It is apart from
+// the Cluster, so that saving a cursor copies little.
+type Consumers []*wire.Consumer
+
+// Consumers may be called from any goroutine.
+func (s *State) Consumers() Consumers {
+	if current := s.consumers.Load(); current != nil {
+		return *current
+	}
+	return nil
+}
+
+func (s *State) setConsumers(all Consumers) { s.consumers.Store(&all) }
+
+func (all Consumers) search(name string) (at int, found bool) {
+	return slices.BinarySearchFunc(all, name, func(c *wire.Consumer, name string) int { return strings.Compare(c.Name, name) })
+}
+
+// Named returns a consumer, or nil.
+func (all Consumers) Named(name string) *wire.Consumer {
+	if at, found := all.search(name); found {
+		return all[at]
+	}
+	return nil
+}
+
+// Shard returns a shard, or nil.
+func (all Consumers) Shard(consumer string, index uint32) *wire.Shard {
+	if shards := all.Named(consumer).GetShards(); index < uint32(len(shards)) {
+		return shards[index]
+	}
+	return nil
+}
+
+// Hold is the position that no trim may pass, and the consumer that needs the next.
+func (all Consumers) Hold() (position uint64, by string) {
+	position = math.MaxUint64
+	for _, c := range all {
+		for _, shard := range c.Shards {
+			if c.HoldRetention && shard.Position < position {
+				position, by = shard.Position, c.Name
+			}
+		}
+	}
+	return position, by
+}
+
+// with adds or replaces a consumer.
+func (all Consumers) with(c *wire.Consumer) Consumers {
+	at, found := all.search(c.Name)
+	if all = slices.Clone(all); !found {
+		return slices.Insert(all, at, c)
+	}
+	all[at] = c
+	return all
+}
+
+// fit reports whether one more consumer keeps within a part of the limits.
+func (all Consumers) fit(shards uint32, part int) bool {
+	total := int(shards)
+	for _, c := range all {
+		total += len(c.Shards)
+	}
+	return len(all) < api.MaxConsumers/part && total <= api.MaxTotalShards/part
+}
+
+// stopped is for a new epoch. A restore takes the cursors back with the log, so they
+// look valid although their workers may have applied records that are now undone.
+func (all Consumers) stopped(keptThrough uint64) (next Consumers) {
+	for _, c := range all {
+		c = copyOfConsumer(c)
+		for i, shard := range c.Shards {
+			c.Shards[i] = &wire.Shard{Position: min(shard.Position, keptThrough), Stopped: true}
+		}
+		next = append(next, c)
+	}
+	return next
+}
+
+// copyOfConsumer shares the shards, but not their list.
+func copyOfConsumer(c *wire.Consumer) *wire.Consumer {
+	return &wire.Consumer{Name: c.Name, HoldRetention: c.HoldRetention, Shards: slices.Clone(c.Shards)}
+}
+
+func newConsumer(name string, shards uint32, position uint64) *wire.Consumer {
+	return &wire.Consumer{Name: name, Shards: slices.Repeat([]*wire.Shard{{Position: position}}, int(shards))}
+}
+
+// consumerIn returns the consumer that a command is about, and the position from which it is to read.
+func consumerIn(c *api.Command) (name string, from uint64, ok bool) {
+	switch {
+	case c.AddConsumer != nil:
+		return c.AddConsumer.Name, c.AddConsumer.From, true
+	case c.SetConsumer != nil:
+		return c.SetConsumer.Name, 0, true
+	case c.ResumeConsumer != nil:
+		return c.ResumeConsumer.Name, c.ResumeConsumer.From, true
+	case c.RemoveConsumer != nil:
+		return c.RemoveConsumer.Name, 0, true
+	}
+	return "", 0, false
+}
+
+func validateConsumer(c *api.Command) error {
+	switch name, from, _ := consumerIn(c); {
+	case c.AddConsumer != nil && c.AddConsumer.Shards > api.MaxShards:
+		return malformed("add_consumer.shards", "must be from 1 to %d", api.MaxShards)
+	case c.ResumeConsumer != nil && c.ResumeConsumer.SkipTrimmed && from != 0:
+		return malformed("resume_consumer.from", "does not go with skip_trimmed")
+	default:
+		return validateName(Kind(c)+".name", name)
+	}
+}
+
+// CheckConsumer refuses a command that some validator could not apply, or that starts a consumer past the log's last position.
+func CheckConsumer(c *api.Command, level record.Level, last uint64) error {
+	switch _, from, ok := consumerIn(c); {
+	case ok && level < record.Level4:
+		return api.Errorf(api.Rejected, "consumers need the log at level 4, so finish the upgrade to release 0.5.0 first")
+	case from > last+1:
+		return api.Errorf(api.Rejected, "the log ends at position %d", last)
+	}
+	return nil
+}
+
+func isAboutConsumer(c *api.Command) bool {
+	_, _, ok := consumerIn(c)
+	return ok
+}
+
+func (s *State) changeConsumer(c *api.Command) (api.CommandResult, error) {
+	name, from, _ := consumerIn(c)
+	all, first := s.Consumers(), s.Cluster().Trim.GetPosition()+1
+	old := all.Named(name)
+	switch {
+	case from != 0 && from < first:
+		return reject("the log starts at position %d", first)
+	case c.AddConsumer != nil:
+		return s.addConsumer(c.AddConsumer, cmp.Or(from, first))
+	case old == nil:
+		return reject("no consumer is named %q", name)
+	case c.RemoveConsumer != nil:
+		s.setConsumers(slices.DeleteFunc(slices.Clone(all), func(c *wire.Consumer) bool { return c == old }))
+		return done("consumer %s is removed", name)
+	case c.ResumeConsumer != nil:
+		return s.resumeConsumer(copyOfConsumer(old), c.ResumeConsumer, first)
+	}
+	next := copyOfConsumer(old)
+	next.HoldRetention = c.SetConsumer.HoldRetention
+	s.setConsumers(all.with(next))
+	return describeConsumer(next)
+}
+
+func (s *State) addConsumer(r *api.AddConsumer, from uint64) (api.CommandResult, error) {
+	all, shards := s.Consumers(), cmp.Or(r.Shards, api.DefaultShards)
+	c := all.Named(r.Name)
+	switch {
+	case c != nil && (len(c.Shards) != int(shards) || c.HoldRetention != r.HoldRetention || r.From != 0):
+		return reject("a consumer with %d shards is already named %q; see `weir consumer set` and `weir consumer resume`", len(c.Shards), r.Name)
+	case c == nil && !all.fit(shards, 1):
+		return reject("a log can have %d consumers, with %d shards in all", api.MaxConsumers, api.MaxTotalShards)
+	case c == nil:
+		c = newConsumer(r.Name, shards, from-1)
+		c.HoldRetention = r.HoldRetention
+		s.setConsumers(all.with(c))
+	}
+	return describeConsumer(c)
+}
+
+func describeConsumer(c *wire.Consumer) (api.CommandResult, error) {
+	waits := "does not wait"
+	if c.HoldRetention {
+		waits = "waits"
+	}
+	return done("consumer %s has shards 0 to %d, and retention %s for it", c.Name, len(c.Shards)-1, waits)
+}
+
+// resumeConsumer fences the worker of each shard that it changes.
+func (s *State) resumeConsumer(c *wire.Consumer, r *api.ResumeConsumer, first uint64) (api.CommandResult, error) {
+	if valueOr(r.Shard, 0) >= uint32(len(c.Shards)) {
+		return reject("consumer %s has shards 0 to %d", c.Name, len(c.Shards)-1)
+	}
+	resumed := 0
+	for i, shard := range c.Shards {
+		switch trimmed := shard.Position+1 < first; {
+		case r.Shard != nil && *r.Shard != uint32(i):
+		case trimmed && r.From == 0 && !r.SkipTrimmed:
+			return reject("shard %d has read through position %d, and the log starts at %d; give --skip-trimmed to go on without the records between", i, shard.Position, first)
+		case trimmed || shard.Stopped || r.From != 0:
+			c.Shards[i] = &wire.Shard{Position: cmp.Or(r.From, max(shard.Position+1, first)) - 1}
+			resumed++
+		}
+	}
+	s.setConsumers(s.Consumers().with(c))
+	return done("shards of consumer %s that were resumed: %d", c.Name, resumed)
+}

@@ -1,0 +1,122 @@
+package state
+
+import (
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// selfMadePart leaves half of the limits to operators, however many consumers make themselves.
+const selfMadePart = 2
+
+// ErrFenced answers a save under a lease that has ended.
+var ErrFenced = api.Errorf(api.Fenced, "this lease has ended, and another worker may have the shard; claim it again")
+
+// InShard reports whether the gateway of a number is.
+func InShard(gateway uint32, shard api.Shard) bool {
+	return shard.Of == 0 || (gateway-1)%shard.Of == shard.Index
+}
+
+// CheckShardUpdate returns why an update of an epoch would change nothing, or nil. Any goroutine may call it.
+func (s *State) CheckShardUpdate(epoch uint64, u *wire.ShardUpdate) error {
+	return s.Consumers().check(s.Cluster(), epoch, u)
+}
+
+func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpdate) error {
+	c, shard := all.Named(u.Consumer), all.Shard(u.Consumer, u.Shard)
+	switch {
+	case u.Claim == nil && (epoch != cluster.GetEpoch() || u.Fence == 0 || u.Fence != shard.GetFence()):
+		return ErrFenced
+	case u.Claim == nil:
+		return nil
+	case epoch != cluster.GetEpoch():
+		return hint.Errorf(api.CatchingUp, hint.Moment, "a new epoch has just begun")
+	case c == nil && all.mayCreate(cluster, u):
+		return nil
+	case c == nil:
+		return api.Errorf(api.NotFound, "no consumer is named %q; an administrator makes one with `weir consumer add`", u.Consumer)
+	case shard == nil:
+		return api.Errorf(api.NotFound, "consumer %s has shards 0 to %d", c.Name, len(c.Shards)-1)
+	case shard.Fence != 0 && shard.Worker != u.Claim.Worker:
+		return errHeld(shard)
+	case shard.Stopped && !u.Claim.OwnPosition:
+		return api.Errorf(api.ConsumerStopped, "a new epoch may have undone records that shard %d has applied; claim it with the worker's own cursor, "+
+			"or undo what it applied after position %d and run `weir consumer resume %s`", u.Shard, shard.Position, c.Name)
+	}
+	position, trim := shard.Position, cluster.Trim.GetPosition()
+	if u.Claim.OwnPosition {
+		position = u.Position
+	}
+	if position >= trim || u.Claim.ReadsArchive {
+		return nil
+	}
+	failure := api.Errorf(api.Trimmed, "shard %d has read through position %d, and the log now starts at %d; read the records between from the archive, "+
+		"or give them up with `weir consumer resume %s --skip-trimmed`", u.Shard, position, trim+1, c.Name)
+	failure.FirstPosition, failure.Cursor = trim+1, api.Cursor{Log: api.LogID(cluster.LogId), Epoch: epoch, Position: trim}
+	return failure
+}
+
+// mayCreate holds only in the first epoch. Later, the name could be that of a consumer which was undone, and must stop.
+func (all Consumers) mayCreate(cluster *wire.Cluster, u *wire.ShardUpdate) bool {
+	shards := u.Claim.CreateShards
+	return u.Shard < shards && shards <= api.MaxShards && cluster.GetEpoch() == api.FirstEpoch && cluster.Level() >= record.Level4 && all.fit(shards, selfMadePart)
+}
+
+func errHeld(shard *wire.Shard) error {
+	return hint.Errorf(api.ShardHeld, hint.Election, "worker %q holds the shard", shard.GetWorker())
+}
+
+// ShardAfter returns what an update has made of its shard, or why it has not. The state
+// must include the update's entry, if it got one.
+func (s *State) ShardAfter(epoch uint64, u *wire.ShardUpdate) (*wire.Shard, error) {
+	shard := s.Consumers().Shard(u.Consumer, u.Shard)
+	if shard != nil && epoch == s.Cluster().Epoch {
+		claimed := u.Claim != nil && shard.Worker == u.Claim.Worker && shard.Nonce == u.Claim.Nonce
+		if claimed || u.Release && shard.Fence != u.Fence && shard.Position == u.Position {
+			return shard, nil
+		}
+	}
+	err := s.CheckShardUpdate(epoch, u)
+	if err == nil && u.Claim != nil { // a rival won, and has left since
+		err = errHeld(shard)
+	}
+	return shard, err
+}
+
+// OnlyRenews reports whether a valid update leaves its shard as it is, and so needs no entry.
+func (all Consumers) OnlyRenews(u *wire.ShardUpdate) bool {
+	return u.Claim == nil && !u.Release && u.Position == all.Shard(u.Consumer, u.Shard).GetPosition()
+}
+
+func (s *State) updateShards(batch *wire.ShardUpdates) {
+	cluster, before := s.Cluster(), s.Consumers()
+	all, trim := before, cluster.Trim.GetPosition()
+	for _, u := range batch.Updates {
+		if all.check(cluster, batch.Epoch, u) != nil {
+			continue
+		}
+		if c := all.Named(u.Consumer); c == nil {
+			all = all.with(newConsumer(u.Consumer, u.Claim.CreateShards, trim))
+		} else if c == before.Named(u.Consumer) {
+			all = all.with(copyOfConsumer(c))
+		}
+		shards := all.Named(u.Consumer).Shards
+		shards[u.Shard] = updated(shards[u.Shard], u, s.index, trim)
+	}
+	s.setConsumers(all)
+}
+
+func updated(old *wire.Shard, u *wire.ShardUpdate, index, trim uint64) *wire.Shard {
+	next := &wire.Shard{Position: old.Position, Passed: old.Passed}
+	// A save that comes late may take the cursor back, which only repeats records, but never behind a trim.
+	if u.Claim.GetOwnPosition() || u.Claim == nil && u.Position >= min(old.Position, trim) {
+		next.Position, next.Passed = u.Position, u.Passed
+	}
+	if u.Claim != nil {
+		next.Fence, next.Worker, next.Nonce = index, u.Claim.Worker, u.Claim.Nonce
+	} else if !u.Release {
+		next.Fence, next.Worker, next.Nonce = old.Fence, old.Worker, old.Nonce
+	}
+	return next
+}

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+const (
+	lagEvery = time.Second
+	// A shard within lagSamples of the log's end costs no read. Of the others, lagReads are looked up each time.
+	lagSamples, lagReads = 30, 8
+)
+
+// lagTimes says when the record after each shard's cursor came. It is made
+// in the background, so that a status never waits for the disk, and never changes.
+type lagTimes struct {
+	// ends is the log's last position at recent moments, oldest first.
+	ends   []timedPosition
+	behind map[shardName]timedPosition
+}
+
+type timedPosition struct {
+	position uint64
+	at       time.Time
+}
+
+type shardName struct {
+	consumer string
+	index    int
+}
+
+func (v *validator) timeLags(ctx context.Context) {
+	for old := new(lagTimes); pause.For(ctx, lagEvery); {
+		last, _ := v.Applied()
+		next := &lagTimes{behind: map[shardName]timedPosition{}}
+		next.ends = append(slices.Clone(old.ends[max(0, len(old.ends)-lagSamples):]), timedPosition{last, time.Now()})
+		var moved []shardName
+		all := v.node.State.Consumers()
+		for _, c := range all {
+			for i, shard := range c.Shards {
+				if name := (shardName{c.Name, i}); shard.Position < next.ends[0].position {
+					if next.behind[name] = old.behind[name]; old.behind[name].position != shard.Position+1 {
+						moved = append(moved, name)
+					}
+				}
+			}
+		}
+		for _, i := range rand.Perm(len(moved))[:min(len(moved), lagReads)] {
+			name := moved[i]
+			position := all.Named(name.consumer).Shards[name.index].Position + 1
+			// After a failure the older time stands, and the next round tries again.
+			_, _ = v.Scan(max(position, v.First()), 1, api.Filter{}, func(r *api.Record) { next.behind[name] = timedPosition{position, r.Time.Time} })
+		}
+		v.lagTimes.Store(next)
+		old = next
+	}
+}
+
+func (t *lagTimes) seconds(name shardName, position uint64) float64 {
+	first := slices.IndexFunc(t.ends, func(end timedPosition) bool { return end.position > position })
+	if first < 0 {
+		return 0
+	}
+	age := time.Since(t.ends[first].at)
+	if read := t.behind[name].at; first == 0 && !read.IsZero() {
+		age = max(age, time.Since(read))
+	}
+	return age.Round(time.Second).Seconds()
+}
+
+func (v *validator) describeConsumers(all state.Consumers, end api.Cursor, each bool) []api.ConsumerStatus {
+	times, trim := cmp.Or(v.lagTimes.Load(), new(lagTimes)), v.node.State.Cluster().GetTrim().GetPosition()
+	described := make([]api.ConsumerStatus, 0, len(all))
+	for _, c := range all {
+		sum := api.ConsumerStatus{Name: c.Name, Shards: uint32(len(c.Shards)), HoldRetention: c.HoldRetention, States: map[api.ShardState]int{}}
+		for i, shard := range c.Shards {
+			one := describeShard(shard, end, trim)
+			one.LagSeconds = times.seconds(shardName{c.Name, i}, shard.Position)
+			sum.States[one.State]++
+			if sum.Lag, sum.LagSeconds = max(sum.Lag, one.Lag), max(sum.LagSeconds, one.LagSeconds); each {
+				sum.Each = append(sum.Each, one)
+			}
+		}
+		described = append(described, sum)
+	}
+	return described
+}
+
+func describeShard(shard *wire.Shard, end api.Cursor, trim uint64) api.ShardStatus {
+	status := api.ShardStatus{
+		State: api.ShardWorking, Worker: shard.Worker, Cursor: end.At(shard.Position),
+		Lag: end.Position - min(end.Position, shard.Position), Passed: shard.Passed,
+	}
+	switch {
+	case shard.Stopped:
+		status.State = api.ShardStopped
+	case shard.Position < trim:
+		status.State = api.ShardTrimmed
+	case shard.Fence == 0:
+		status.State = api.ShardIdle
+	}
+	return status
+}
