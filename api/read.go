@@ -39,8 +39,7 @@ type Page struct {
 	// Undated counts the records before Next that a range passed over only because they lack the time
 	// which it tests. Each page of a read or a tail counts its own.
 	Undated uint64 `json:"undated,omitempty"`
-	// UndatedUnknown says that the range also passed over deleted records of which only the latest time
-	// is known, such as those that release 0.4.0 trimmed. Nobody can tell how many of them had no time.
+	// UndatedUnknown says that the range also passed over deleted records, and cannot count those that had no time.
 	UndatedUnknown bool `json:"undated_unknown,omitempty"`
 	// Cursor is where a reader goes on after this page. Store it, and not Next, which names no history.
 	Cursor Cursor `json:"cursor,omitzero"`

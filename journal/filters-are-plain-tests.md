@@ -53,7 +53,7 @@ The count of undated records had three holes, and the model of ranges had been t
 | Hole | Fix | Cost |
 | --- | --- | --- |
 | Files with no index were bisected by time, which guessed that the records skipped were all dated. | Bisection is deleted. | A range of `time` reads such files whole, and not the 2.5 MB above, until they are indexed. |
-| Trimmed records with no time were passed over. | Their summary now meets the same rule as a block of the index: it gives the exact count, or the read fails. | A search by gateway and time may need `from`, once such records are trimmed. |
+| Trimmed records with no time were passed over. | Their summary now meets the same rule as a block of the index: it gives the exact count, or says that it cannot. | A summary has no count by gateway. Failing there was tried first, and in a black-box run that refused 31 searches. |
 | Over HTTP, a record's cursor could reach a tail's client before the count of what it had passed. | A scan that has counted stops before its next record. | More and shorter scans where the two kinds alternate. |
 
 Of records that 0.4.0 trimmed, no count exists. Failing there would have broken every range by time on an upgraded log or a pruned backup for good, so the page says `undated_unknown`.

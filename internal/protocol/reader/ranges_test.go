@@ -186,7 +186,7 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 			want, wantUndated := q.fullRead(log, from)
 			_, held := q.fullRead(log, max(from, s.First()))
 			if page, _ := s.Scan(max(from, 1), 1, q.filter(), func(*api.Record) {}); page.UndatedUnknown {
-				if unknown, wantUndated = unknown+1, held; seed%8 != 0 {
+				if unknown, wantUndated = unknown+1, held; seed%8 != 0 && q.gateway == 0 && from <= 1 && q.created == [2]int64{} {
 					t.Fatalf("seed %d: %+v has no count, though every trim was noted", seed, q)
 				}
 			}

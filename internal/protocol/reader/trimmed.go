@@ -33,12 +33,15 @@ func (r *Reader) passTrimmed(s *scan, first uint64) bool {
 		undated, ok = trimmed.Skippable(&s.filter, s.only)
 	}
 	// A count is of no use for only some of the summary's records.
-	if !ok || undated > 0 && (s.page.Next > 1 || r.state.TrimmedTimes().GetThrough() >= first) {
-		return false
+	if ok && (undated == 0 || s.page.Next == 1 && r.state.TrimmedTimes().GetThrough() < first) {
+		s.page.Next, s.page.Undated, s.page.UndatedUnknown = first, undated, trimmed.PartlyUnknown()
+		return true
 	}
-	s.page.Next, s.page.Undated = first, undated
-	s.page.UndatedUnknown = trimmed.PartlyUnknown()
-	return true
+	// A reader that looks at the count can be told that there is none. But an ID with no time may be of any month.
+	wider := s.filter
+	wider.IncludeUndated = wider.IncludeUndated || !wider.CreatedRange().IsZero()
+	s.page.Next, s.page.UndatedUnknown = first, true
+	return s.filter.MayCount() == nil && !trimmed.MayMatch(&wider, s.only)
 }
 
 // TrimmedTimes returns what the state should remember of the records through a position,

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// New records are still in memory, so a step over them takes a few milliseconds.
-	newTimesStep = 32 << 20
+	// New records are still in memory, so a step over them is short. It must keep up with any log.
+	newTimesStep = 128 << 20
 	// refillAfter is the least time between two passes over the log for blocks that the index lacks.
 	refillAfter = time.Minute
 )

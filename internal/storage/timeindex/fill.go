@@ -55,8 +55,12 @@ func (x *Index) Lacking() bool { return x.lacking.Swap(false) }
 
 func (x *Index) scan(into *Summary, from, through uint64) (bytes int, err error) {
 	err = x.log.Walk(from, through, func(batch *record.Batch) (uint64, error) {
-		into.Add(batch.Heads[max(from, batch.First)-batch.First:min(through, batch.Last())+1-batch.First], batch.Date)
-		bytes += batch.StoredBytes
+		heads := batch.Heads[max(from, batch.First)-batch.First : min(through, batch.Last())+1-batch.First]
+		into.Add(heads, batch.Date)
+		bytes += batch.StoredBytes * len(heads) / len(batch.Heads)
+		if through < batch.Last() {
+			return through, nil // which keeps the batch for the next block
+		}
 		return batches.GoOn, nil
 	})
 	return bytes, err
