@@ -66,6 +66,8 @@ type Info struct {
 	EpochUnconfirmed bool `json:"epoch_unconfirmed,omitempty"`
 	// Behind says that it has a leader but is not current, so a client does better at another.
 	Behind bool `json:"behind,omitempty"`
+	// Leads says that it is the leader, so a heavy tail does better at another.
+	Leads bool `json:"leads,omitempty"`
 	// Recoveries say how this epoch and its ancestors began, oldest first. See KeptSince.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
 }

@@ -717,6 +717,7 @@ components:
         log_id: {$ref: "#/components/schemas/UUID"}
         epoch: {type: integer, format: int64, description: "Changes only when an operator does something that may lose writes. Compare it only for equality."}
         behind: {type: boolean, description: "The validator has a leader but is not current, so a client does better at another."}
+        leads: {type: boolean, description: "The validator is the leader, so a heavy tail does better at another."}
         epoch_unconfirmed: {type: boolean, description: "The validator is in no cluster that takes writes just now, so no client should move to its epoch."}
         signatures: {type: string, enum: [ed25519, synthetic, ""], description: Empty until there is a log.}
         validator: {type: string}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -62,12 +63,13 @@ func (c *Client) Follow(ctx context.Context, query Query) iter.Seq2[api.Page, er
 func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) bool) error {
 	// These have the endpoints that have skipped a position, and count rounds with only strangers, since the last record.
 	gaps, onlyStrangers := map[string]bool{}, 0
+	load := tailLoad{since: time.Now()}
 	for {
 		var err error
 		served, ours, strangers := false, false, map[string]bool{}
 		for turn := range c.data.Round(ctx, false) {
 			before := query.next()
-			err = asStranger(c.follow(ctx, turn, &query, yield))
+			err = asStranger(c.follow(ctx, turn, &query, &load, yield))
 			if query.next() != before {
 				served = true
 				clear(gaps)
@@ -78,7 +80,7 @@ func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) boo
 				strangers[turn.Key] = true
 			}
 			switch ours = ours || !errors.Is(err, ErrUnreachable); {
-			case errors.Is(err, errStopped), permanent(err), len(gaps) == c.data.count:
+			case errors.Is(err, errStopped), permanent(err) && !load.moved, len(gaps) == c.data.count:
 				return err
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
@@ -86,6 +88,9 @@ func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) boo
 				served = true
 			case c.onFailure != nil:
 				c.onFailure(err)
+			}
+			if load.moved { // the failure may not be this endpoint's
+				break
 			}
 			if errors.Is(err, errQuiet) && !turn.Best && rand.IntN(2) == 0 { // most likely the log is idle, which must not drive a tail far away
 				break
@@ -102,37 +107,68 @@ func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) boo
 	}
 }
 
-// follow yields one validator's records for as long as it has any.
-func (c *Client) follow(caller context.Context, turn turn, query *Query, yield func(api.Page) bool) error {
-	t, from := turn.Endpoint, query.next()
-	watched, end := turn.Begin(caller)
-	defer func() {
-		end(!errors.Is(context.Cause(watched), nearest.ErrSilent) && (caller.Err() == nil || query.next() != from))
-	}()
-	ctx, cancel := context.WithCancelCause(watched)
+// follow yields one validator's records for as long as it has any. A heavy tail may move on to others.
+func (c *Client) follow(ctx context.Context, first turn, query *Query, load *tailLoad, yield func(api.Page) bool) error {
+	sources := []turn{first}
+	for load.moved = false; ; load.moved = true {
+		err := c.followFrom(ctx, sources, query, load, yield)
+		move, ok := errors.AsType[moveError](err)
+		if !ok {
+			return err
+		}
+		sources = move.to
+	}
+}
+
+func (c *Client) followFrom(caller context.Context, sources []turn, query *Query, load *tailLoad, yield func(api.Page) bool) (err error) {
+	var reviews sync.WaitGroup
+	defer reviews.Wait()
+	ctx, cancel := context.WithCancelCause(caller)
 	defer cancel(nil)
+	from := query.next()
+	for _, source := range sources {
+		watched, end := source.Begin(caller)
+		context.AfterFunc(watched, func() { cancel(context.Cause(watched)) })
+		defer func() {
+			end(!errors.Is(context.Cause(watched), nearest.ErrSilent) && (caller.Err() == nil || query.next() != from))
+		}()
+	}
 	quiet := time.AfterFunc(c.timeout, func() { cancel(errQuiet) })
 	defer quiet.Stop()
 
 	// Positions mean nothing in another log, such as one founded at the same address.
-	info, err := c.meet(ctx, t)
-	if err != nil {
-		return err
+	info := api.Info{Epoch: query.Cursor.Epoch}
+	if !load.moved { // or else it has just asked
+		if info, err = c.meet(ctx, sources[0].Endpoint); err != nil {
+			return err
+		}
 	}
-	arriving := endpoint.WithProgress(c.naming(ctx), func() { // one record may take longer
-		quiet.Reset(c.timeout)
-		turn.Heard()
-	})
-	err = t.Tail(arriving, query.plain(c.log), func(page api.Page, stated uint64) (err error) {
+	watch := func(ctx context.Context, source turn) context.Context {
+		return endpoint.WithProgress(c.naming(ctx), func() { // one record may take longer
+			quiet.Reset(c.timeout)
+			source.Heard()
+		})
+	}
+	err = tailFrom(ctx, sources, query.plain(c.log), watch, func(page api.Page, stated uint64) (err error) {
 		if page.Next, err = positionAfter(&page, query.next(), query.Filter); err != nil || page.Next == query.next() && page.Undated == 0 {
 			return err // a keep-alive does not show that the validator is current
 		}
 		if err := c.stamp(&page, *query, cmp.Or(stated, info.Epoch)); err != nil {
 			return err
 		}
-		turn.Heard()
+		for _, source := range sources {
+			source.Heard()
+		}
 		quiet.Stop() // a slow reader is not a quiet validator
-		*query = Query{Cursor: page.Cursor, Filter: query.Filter}
+		rest := Query{Cursor: page.Cursor, Filter: query.Filter}
+		if load.add(&page, query.next()) {
+			reviews.Go(func() {
+				if better := c.betterSources(ctx, rest, sources); better != nil {
+					cancel(moveError{better})
+				}
+			})
+		}
+		*query = rest
 		if !yield(page) {
 			return errStopped
 		}

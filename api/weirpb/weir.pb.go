@@ -140,7 +140,9 @@ type InfoResponse struct {
 	// The validator is in no cluster that takes writes just now, so no client should move to its epoch.
 	EpochUnconfirmed bool `protobuf:"varint,55,opt,name=epoch_unconfirmed,json=epochUnconfirmed,proto3" json:"epoch_unconfirmed,omitempty"`
 	// It has a leader but is not current, so a client does better at another.
-	Behind        bool `protobuf:"varint,130,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,130,opt,name=behind,proto3" json:"behind,omitempty"`
+	// It is the leader, so a heavy tail does better at another.
+	Leads         bool `protobuf:"varint,105,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *InfoResponse) GetEpochUnconfirmed() bool {
 func (x *InfoResponse) GetBehind() bool {
 	if x != nil {
 		return x.Behind
+	}
+	return false
+}
+
+func (x *InfoResponse) GetLeads() bool {
+	if x != nil {
+		return x.Leads
 	}
 	return false
 }
@@ -1922,7 +1931,13 @@ type FilteredTailRequest struct {
 	// That of from and min_position. Zero means 1, the first.
 	Epoch uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With no filter, lets pages hold stored batches of up to this level, which is 4 at most.
-	PackedLevel   uint32 `protobuf:"varint,105,opt,name=packed_level,json=packedLevel,proto3" json:"packed_level,omitempty"`
+	PackedLevel uint32 `protobuf:"varint,105,opt,name=packed_level,json=packedLevel,proto3" json:"packed_level,omitempty"`
+	// With packed_level, lets the validator leave out batches that belong to the other stripes, which are
+	// numbered from 0. Merge all stripes by position, from validators of one epoch, and drop the repeats.
+	Stripe  uint32 `protobuf:"varint,106,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	Stripes uint32 `protobuf:"varint,107,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	// With packed_level, lets a batch come as its IDs alone.
+	IdsOnly       bool `protobuf:"varint,108,opt,name=ids_only,json=idsOnly,proto3" json:"ids_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1997,6 +2012,27 @@ func (x *FilteredTailRequest) GetPackedLevel() uint32 {
 		return x.PackedLevel
 	}
 	return 0
+}
+
+func (x *FilteredTailRequest) GetStripe() uint32 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
+}
+
+func (x *FilteredTailRequest) GetStripes() uint32 {
+	if x != nil {
+		return x.Stripes
+	}
+	return 0
+}
+
+func (x *FilteredTailRequest) GetIdsOnly() bool {
+	if x != nil {
+		return x.IdsOnly
+	}
+	return false
 }
 
 // Record is a committed write.
@@ -2237,7 +2273,10 @@ type PackedBatch struct {
 	// From the position below on, a name and a comma for each run of one gateway's records.
 	Gateways string `protobuf:"bytes,2,opt,name=gateways,proto3" json:"gateways,omitempty"`
 	// The first position that belongs to the page.
-	From          uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	From uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	// In place of the entry, 16 bytes for each record from that position on. Each record
+	// then has its own comma in gateways, and an empty name stands for the one before.
+	Ids           []byte `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2291,6 +2330,13 @@ func (x *PackedBatch) GetFrom() uint64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *PackedBatch) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
 }
 
 // Error is the detail of a failed call.
@@ -2394,7 +2440,7 @@ const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"weir.proto\x12\aweir.v1\"\r\n" +
-	"\vInfoRequest\"\xcc\x02\n" +
+	"\vInfoRequest\"\xe2\x02\n" +
 	"\fInfoResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -2409,7 +2455,8 @@ const file_weir_proto_rawDesc = "" +
 	"\x05level\x18( \x01(\rR\x05level\x12(\n" +
 	"\x10upgraded_unix_ms\x18) \x01(\x03R\x0eupgradedUnixMs\x12+\n" +
 	"\x11epoch_unconfirmed\x187 \x01(\bR\x10epochUnconfirmed\x12\x17\n" +
-	"\x06behind\x18\x82\x01 \x01(\bR\x06behind\"\xcd\x01\n" +
+	"\x06behind\x18\x82\x01 \x01(\bR\x06behind\x12\x14\n" +
+	"\x05leads\x18i \x01(\bR\x05leads\"\xcd\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2545,14 +2592,17 @@ const file_weir_proto_rawDesc = "" +
 	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12'\n" +
 	"\x06filter\x18\x04 \x01(\v2\x0f.weir.v1.FilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xc6\x01\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\x93\x02\n" +
 	"\x13FilteredTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12'\n" +
 	"\x06filter\x18\x03 \x01(\v2\x0f.weir.v1.FilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05epoch\x188 \x01(\x04R\x05epoch\x12!\n" +
-	"\fpacked_level\x18i \x01(\rR\vpackedLevel\"\xa7\x02\n" +
+	"\fpacked_level\x18i \x01(\rR\vpackedLevel\x12\x16\n" +
+	"\x06stripe\x18j \x01(\rR\x06stripe\x12\x18\n" +
+	"\astripes\x18k \x01(\rR\astripes\x12\x19\n" +
+	"\bids_only\x18l \x01(\bR\aidsOnly\"\xa7\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x0e\n" +
@@ -2578,11 +2628,12 @@ const file_weir_proto_rawDesc = "" +
 	"\x06packed\x18j \x03(\v2\x14.weir.v1.PackedBatchR\x06packed\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\tR\x06cursorB\n" +
 	"\n" +
-	"\b_undatedJ\x04\b\x05\x10\x06\"S\n" +
+	"\b_undatedJ\x04\b\x05\x10\x06\"e\n" +
 	"\vPackedBatch\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x1a\n" +
 	"\bgateways\x18\x02 \x01(\tR\bgateways\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\"\xd7\x01\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x10\n" +
+	"\x03ids\x18\x04 \x01(\fR\x03ids\"\xd7\x01\n" +
 	"\x05Error\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +

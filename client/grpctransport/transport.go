@@ -206,10 +206,15 @@ func (t *transport) lookUp(ctx context.Context, method string, request any) (api
 }
 
 func (t *transport) Tail(ctx context.Context, query client.Query, deliver func(api.Page, uint64) error) error {
+	return t.TailStripe(ctx, query, packedtail.Stripe{}, deliver)
+}
+
+func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pages, err := weirpb.NewWeirClient(t.tails).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{
-		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter), PackedLevel: packedtail.Level,
+		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter),
+		PackedLevel: packedtail.Level, Stripe: stripe.Index, Stripes: stripe.Of,
 	})
 	if err != nil {
 		return weirpb.APIError(err)

@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
 const (
@@ -124,9 +125,9 @@ func (v *validator) Scan(from uint64, limit int, filter api.Filter, visit func(*
 	return v.Reader.Scan(from, limit, filter, visit)
 }
 
-func (v *validator) ScanPacked(from uint64, level uint32, take func(*reader.Packed) bool) uint64 {
+func (v *validator) ScanPacked(from uint64, form packedtail.Form, take func(*reader.Packed) bool) uint64 {
 	if v.mayRead() != nil {
 		return 0
 	}
-	return v.Reader.ScanPacked(from, level, take)
+	return v.Reader.ScanPacked(from, form, take)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
 const (
@@ -49,8 +50,8 @@ type Request struct {
 	Filter api.Filter
 	// Encode appends one record to a piece.
 	Encode func(piece []byte, r *api.Record) []byte
-	// PackedLevel, unless zero, lets a tail get stored batches of up to that level, through EncodePacked.
-	PackedLevel  uint32
+	// Packed may let a tail get stored batches, through EncodePacked.
+	Packed       packedtail.Form
 	EncodePacked func(piece []byte, p *Packed) []byte
 }
 
@@ -187,7 +188,7 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 	}
 	length, from, undated, before := len(*dst), r.Next, r.undated, r.end
 	if lane.Run(ctx, r.Last, func() uint64 {
-		if n = r.scanPacked(dst); n == 0 {
+		if n = r.scanPacked(dst); r.Next == from {
 			n, err = r.scan(dst, end, min(limit, r.step))
 		}
 		return max(r.Next, from) - from

@@ -3,6 +3,7 @@ package feed
 import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
 const (
@@ -17,12 +18,12 @@ type Packed = reader.Packed
 
 // PackedScanner is a service that holds the log itself.
 type PackedScanner interface {
-	ScanPacked(from uint64, level uint32, take func(*Packed) bool) (next uint64)
+	ScanPacked(from uint64, form packedtail.Form, take func(*Packed) bool) (next uint64)
 }
 
 // packer is nil unless the reader may have stored batches now. They make larger pieces, which need room to wait.
 func (r *Reader) packer() PackedScanner {
-	if transit := &r.budget.Transit; r.request.PackedLevel == 0 || r.Filtered() || transit.Used() > transit.Limit()/4 {
+	if transit := &r.budget.Transit; r.request.Packed.Level == 0 || r.Filtered() || transit.Used() > transit.Limit()/4 {
 		return nil
 	}
 	scanner, _ := r.svc.(PackedScanner)
@@ -41,17 +42,14 @@ func (r *Reader) scanPacked(piece *[]byte) (n int) {
 		*piece, *other = *other, *piece
 		limits.PutBuffer(other)
 	}
-	var from uint64
-	next := scanner.ScanPacked(r.Next, r.request.PackedLevel, func(p *Packed) bool {
-		size := len(*piece) + len(p.Entry) + len(p.Gateways) + packedSlack
-		if size > 2*packedPieceBytes || from != 0 && size > cap(*piece) {
+	next := scanner.ScanPacked(r.Next, r.request.Packed, func(p *Packed) bool {
+		size := len(*piece) + len(p.Entry) + len(p.Gateways) + len(p.IDs) + packedSlack
+		if size > 2*packedPieceBytes || n > 0 && size > cap(*piece) {
 			return false
 		}
-		if *piece = r.request.EncodePacked(*piece, p); from == 0 {
-			from = p.From
-		}
+		*piece, n = r.request.EncodePacked(*piece, p), n+p.Count
 		return true
 	})
 	r.Next = max(r.Next, next)
-	return int(next - from)
+	return n
 }

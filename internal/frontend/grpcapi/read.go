@@ -14,6 +14,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
 func (c *call) info() error {
@@ -92,7 +93,7 @@ func (c *call) read() error {
 	}
 	ctx, cancel := c.context()
 	defer cancel()
-	reader, err := c.open(ctx, &request, 0)
+	reader, err := c.open(ctx, &request, packedtail.Form{})
 	if err != nil {
 		return err
 	}
@@ -131,10 +132,15 @@ func (c *call) tail() error {
 	if err := c.receiveRead(&request); err != nil {
 		return err
 	}
+	stripe := packedtail.Stripe{Index: request.GetStripe(), Of: request.GetStripes()}
+	if stripe.Index >= max(stripe.Of, 1) {
+		return &api.Error{Reason: api.Malformed, Field: "stripe", Message: "must be less than stripes"}
+	}
+	form := packedtail.Form{Level: request.GetPackedLevel(), Stripe: stripe, IDsOnly: request.GetIdsOnly()}
 	return c.watch(limits.SendTimeout, func() error {
 		ctx, cancel := c.context()
 		defer cancel()
-		reader, err := c.open(ctx, &request, request.GetPackedLevel())
+		reader, err := c.open(ctx, &request, form)
 		if err != nil {
 			return err
 		}
@@ -164,7 +170,7 @@ type feedRequest interface {
 	GetFilter() *weirpb.Filter
 }
 
-func (c *call) open(ctx context.Context, request feedRequest, packedLevel uint32) (*feed.Reader, error) {
+func (c *call) open(ctx context.Context, request feedRequest, form packedtail.Form) (*feed.Reader, error) {
 	filter, cause := request.GetFilter().API()
 	if cause != nil {
 		return nil, cause
@@ -174,7 +180,7 @@ func (c *call) open(ctx context.Context, request feedRequest, packedLevel uint32
 		return nil, err
 	}
 	return feed.Open(ctx, c.svc, c.Budget, feed.Request{
-		Token: bearer.Token(c.authorization()), Filter: filter, Encode: appendRecord, PackedLevel: packedLevel, EncodePacked: appendPacked,
+		Token: bearer.Token(c.authorization()), Filter: filter, Encode: appendRecord, Packed: form, EncodePacked: appendPacked,
 		Start: service.Start{Cursor: cursor, From: request.GetFrom(), MinPosition: request.GetMinPosition(), Epoch: request.GetEpoch()},
 	})
 }

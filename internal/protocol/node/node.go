@@ -164,6 +164,7 @@ type Node struct {
 	current    atomic.Bool
 	// confirmed is the opposite of api.Info.EpochUnconfirmed.
 	confirmed   atomic.Bool
+	isLeader    atomic.Bool
 	committedBy atomic.Uint64
 	bypassed    atomic.Bool
 	unproved    atomic.Bool

@@ -30,6 +30,7 @@ func (n *Node) publish() {
 	n.committedBy.Store(term)
 	// An epoch may begin with a leader's first entry.
 	n.confirmed.Store(n.takesWrites() && n.applied.Term == n.knownLeader().Term)
+	n.isLeader.Store(n.knownLeader().Name == n.options.Name)
 	n.Reader.PublishPart(n.applied, shown)
 }
 

@@ -21,6 +21,7 @@ func (n *Node) Info() api.Info {
 	info.Region = n.State.Cluster().GetRoster().Member(n.options.Name).GetRegion()
 	info.EpochUnconfirmed = !n.confirmed.Load()
 	info.Behind = !info.EpochUnconfirmed && !n.Current()
+	info.Leads = n.isLeader.Load()
 	return info
 }
 

@@ -10,37 +10,54 @@ import (
 
 // Packed is weirpb.PackedBatch.
 type Packed struct {
-	Entry, Gateways []byte
-	From            uint64
+	Entry, Gateways, IDs []byte
+	From                 uint64
+	Count                int
 }
 
-// ScanPacked offers stored batches, from the one that holds a position or from the oldest, until take refuses
-// one. It returns the position after those taken, or zero if none was. It also stops at a batch above
-// a level, and at any trouble, which a Scan from there will explain.
-func (r *Reader) ScanPacked(from uint64, level uint32, take func(*Packed) bool) (next uint64) {
+// ScanPacked offers a stripe's next stored batches in a row, from the one that holds a position or from the oldest, until
+// take refuses one. It returns the position after those that were taken or are of other stripes, or zero if there
+// are none. It also stops at a batch above the form's level, and at any trouble, which a Scan from there will explain.
+func (r *Reader) ScanPacked(from uint64, form packedtail.Form, take func(*Packed) bool) (next uint64) {
 	last, first := r.applied.Load().shown, r.First()
-	packed, gateways := Packed{From: cmp.Or(from, first)}, r.state.Gateways.View()
+	packed := Packed{From: cmp.Or(from, first)}
 	if r.checkStart(from) != nil || packed.From < first || packed.From > last {
 		return 0
 	}
 	_ = r.batches.Walk(packed.From, last, func(batch *record.Batch) (uint64, error) {
-		if uint32(batch.Level) > level || batch.Last() > last {
+		if uint32(batch.Level) > form.Level || batch.Last() > last {
 			return batch.First, nil
 		}
-		heads := batch.Heads[packed.From-batch.First:]
-		gateways.PrefetchNames(heads)
-		packed.Entry, packed.Gateways = batch.Stored(), packed.Gateways[:0]
-		for i := range heads {
-			if i == 0 || heads[i].Gateway != heads[i-1].Gateway {
-				packed.Gateways = append(append(packed.Gateways, gateways.Name(heads[i].Gateway)...), packedtail.NameEnd...)
-			}
+		if own := form.Stripe.From(batch.Index); own != batch.Index {
+			next = min(max(batch.Last(), r.PositionAt(own-1)), last) + 1
+			return batch.Last(), nil
 		}
-		if !take(&packed) {
+		if r.pack(&packed, batch, form.IDsOnly); !take(&packed) {
 			return batch.First, nil
 		}
 		next = batch.Last() + 1
-		packed.From = next
+		if packed.From = next; form.Stripe.From(batch.Index+1) != batch.Index+1 {
+			return batch.Last(), nil
+		}
 		return batches.GoOn, nil
 	})
 	return next
+}
+
+func (r *Reader) pack(p *Packed, batch *record.Batch, idsOnly bool) {
+	heads, gateways := batch.Heads[p.From-batch.First:], r.state.Gateways.View()
+	gateways.PrefetchNames(heads)
+	if p.Count, p.Gateways, p.IDs = len(heads), p.Gateways[:0], p.IDs[:0]; !idsOnly {
+		p.Entry = batch.Stored()
+	}
+	for i := range heads {
+		if i == 0 || heads[i].Gateway != heads[i-1].Gateway {
+			p.Gateways = append(append(p.Gateways, gateways.Name(heads[i].Gateway)...), packedtail.NameEnd...)
+		} else if idsOnly {
+			p.Gateways = append(p.Gateways, packedtail.NameEnd...)
+		}
+		if idsOnly {
+			p.IDs = append(p.IDs, heads[i].ID[:]...)
+		}
+	}
 }

@@ -1,6 +1,9 @@
 package reader
 
 import (
+	"context"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -11,7 +14,7 @@ import (
 )
 
 func (s *script) packed(from uint64, level uint32) (all []*weirpb.PackedBatch, next uint64) {
-	next = s.ScanPacked(from, level, func(p *Packed) bool {
+	next = s.ScanPacked(from, packedtail.Form{Level: level}, func(p *Packed) bool {
 		all = append(all, &weirpb.PackedBatch{Entry: p.Entry, Gateways: string(p.Gateways), From: p.From})
 		return true
 	})
@@ -51,5 +54,64 @@ func TestABatchIsSentPackedOnlyIfAllOfItMayBeRead(t *testing.T) {
 	s.PublishPart(last, last.Position-1)
 	if _, next := s.packed(1, packedtail.Level); next == 0 || next > last.Position {
 		t.Errorf("it reached %d, with %d not yet shown", next, last.Position)
+	}
+}
+
+func TestStripesBringEachRecordOnceAndMergeToTheLog(t *testing.T) {
+	for seed := range uint64(30) {
+		random, s := rand.New(rand.NewPCG(seed, 2)), newScript(t)
+		last := uint64(len(s.history(random, false, false)))
+		from, stripes := 1+random.Uint64N(last), make([][]api.Page, 2+random.IntN(3))
+		var want, got []api.Record
+		_, _ = s.Scan(from, int(last), api.Filter{}, func(r *api.Record) { want = append(want, *r) })
+		sent := 0
+		for i := range stripes {
+			form := packedtail.Form{Level: packedtail.Level, Stripe: packedtail.Stripe{Index: uint32(i), Of: uint32(len(stripes))}}
+			for next := from; next <= last; {
+				var page api.Page
+				if seed%2 == 1 && random.IntN(4) == 0 { // as when a validator is short of memory
+					page.Records = want[next-from:][:1+random.Uint64N(min(last+1-next, 30))]
+					next += uint64(len(page.Records))
+				} else {
+					next = s.ScanPacked(next, form, func(p *Packed) bool {
+						page.Records, _ = packedtail.Unpack(page.Records, []*weirpb.PackedBatch{{Entry: p.Entry, Gateways: string(p.Gateways), From: p.From}})
+						return true
+					})
+				}
+				stripes[i], sent = append(stripes[i], page), sent+len(page.Records)
+			}
+		}
+		err := packedtail.Merge(t.Context(), from, len(stripes), func(ctx context.Context, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
+			for _, page := range stripes[stripe.Index] {
+				_ = deliver(page, 1)
+			}
+			<-ctx.Done()
+			return ctx.Err()
+		}, func(page api.Page, _ uint64) error {
+			if got = append(got, page.Records...); got[len(got)-1].Position == last {
+				return io.EOF
+			}
+			return nil
+		})
+		if !errors.Is(err, io.EOF) || !reflect.DeepEqual(got, want) || seed%2 == 0 && sent != len(want) {
+			t.Fatalf("seed %d: %d records were sent and %d merged, of %d: %v", seed, sent, len(got), len(want), err)
+		}
+	}
+}
+
+func TestStripesOfTwoEpochsAreNotMerged(t *testing.T) {
+	err := packedtail.Merge(t.Context(), 1, 2, func(ctx context.Context, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
+		number := uint64(stripe.Index + 1)
+		_ = deliver(api.Page{Records: []api.Record{{Position: number}}}, number)
+		<-ctx.Done()
+		return ctx.Err()
+	}, func(page api.Page, _ uint64) error {
+		if page.Records[0].Position == 2 {
+			return io.EOF
+		}
+		return nil
+	})
+	if errors.Is(err, io.EOF) {
+		t.Error("a record of the second epoch followed one of the first")
 	}
 }

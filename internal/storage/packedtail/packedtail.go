@@ -24,6 +24,14 @@ const leastParallelBytes = 16 << 10
 
 var errNames = errors.New("its names do not match its records")
 
+// Form is what a tail has asked for.
+type Form struct {
+	// Level is that of the newest batches that it reads, or zero if it reads none.
+	Level   uint32
+	Stripe  Stripe
+	IDsOnly bool
+}
+
 // Batch is weirpb.PackedBatch.
 type Batch interface {
 	GetEntry() []byte

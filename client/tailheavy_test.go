@@ -1,0 +1,100 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/storage/packedtail"
+)
+
+// tailed is a validator whose log grows by a record each millisecond.
+type tailed struct {
+	client.Transport
+	began       time.Time
+	trip        time.Duration
+	payload     []byte
+	leads, down atomic.Bool
+	open        atomic.Int32
+}
+
+func (v *tailed) Close() error { return nil }
+
+func (v *tailed) Info(ctx context.Context) (api.Info, error) {
+	if !pause.For(ctx, v.trip) || v.down.Load() {
+		return api.Info{}, client.ErrUnreachable
+	}
+	return api.Info{LogID: testLog, Epoch: 1, Level: 4, Leads: v.leads.Load()}, nil
+}
+
+func (v *tailed) Tail(ctx context.Context, query client.Query, deliver packedtail.Deliver) error {
+	return v.TailStripe(ctx, query, packedtail.Stripe{}, deliver)
+}
+
+func (v *tailed) TailStripe(ctx context.Context, query client.Query, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
+	v.open.Add(1)
+	defer v.open.Add(-1)
+	for at := stripe.From(query.From); !v.down.Load(); at = stripe.From(at + 1) {
+		if !pause.For(ctx, time.Duration(at)*time.Millisecond-time.Since(v.began)) {
+			return ctx.Err()
+		}
+		if err := deliver(api.Page{Records: []api.Record{{Position: at, Payload: v.payload}}}, 1); err != nil {
+			return err
+		}
+	}
+	return client.ErrUnreachable
+}
+
+// tailFour tails three near validators and a far one. After every 3 s, it tells step how many streams each has.
+func tailFour(t *testing.T, payloadBytes int, steps ...func(all []*tailed, open [4]int32)) {
+	synctest.Test(t, func(t *testing.T) {
+		var all []*tailed
+		var cfg client.Config
+		for _, trip := range []time.Duration{time.Millisecond, time.Millisecond, time.Millisecond, 30 * time.Millisecond} {
+			v := &tailed{began: time.Now(), trip: trip, payload: make([]byte, payloadBytes)}
+			all, cfg.Transports = append(all, v), append(cfg.Transports, v)
+		}
+		all[0].leads.Store(true)
+		c, _ := connect(t, cfg)
+		var last uint64
+		for record, err := range c.Tail(t.Context(), 1) {
+			if last++; err != nil || record.Position != last {
+				t.Fatalf("got position %d and %v, where %d was due", record.Position, err, last)
+			}
+			if last%3000 == 0 {
+				steps[0](all, [4]int32{all[0].open.Load(), all[1].open.Load(), all[2].open.Load(), all[3].open.Load()})
+				if steps = steps[1:]; len(steps) == 0 {
+					return
+				}
+			}
+		}
+	})
+}
+
+func TestAHeavyTailIsSharedByNearFollowers(t *testing.T) {
+	want := func(streams [4]int32, then func([]*tailed)) func([]*tailed, [4]int32) {
+		return func(all []*tailed, open [4]int32) {
+			if then(all); open != streams {
+				t.Errorf("the validators have %v streams, want %v", open, streams)
+			}
+		}
+	}
+	tailFour(t, 64<<10,
+		want([4]int32{0, 1, 1, 0}, func(v []*tailed) { v[0].leads.Store(false); v[1].leads.Store(true) }),
+		want([4]int32{1, 0, 1, 0}, func(v []*tailed) { v[2].down.Store(true) }),
+		want([4]int32{1, 0, 0, 0}, func(v []*tailed) { v[0].down.Store(true); v[1].down.Store(true) }),
+		want([4]int32{0, 0, 0, 1}, func([]*tailed) {}))
+}
+
+func TestALightTailKeepsToOneValidator(t *testing.T) {
+	tailFour(t, 200, func(_ []*tailed, open [4]int32) {
+		if open[0]+open[1]+open[2] != 1 {
+			t.Errorf("the validators have %v streams", open)
+		}
+	})
+}
