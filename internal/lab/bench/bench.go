@@ -76,6 +76,12 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	}
 	ledger := population.NewLedger(&r.violations)
 	r.log = check.NewLog(ledger, last+1, r.Remote != nil)
+	if r.site.part.Of > 1 {
+		ledger.KeepSums()
+	}
+	if r.readsOnlyIDs() {
+		r.log.OnlyIDs()
+	}
 	r.readers = newReaders(r, last+1)
 	r.questions = newQuestions(r.site, ledger)
 	generation := load.Options{
@@ -200,6 +206,7 @@ func (r *run) measurements(faults *faults) *report.Run {
 		m.DiskLimit, m.DiskRate = &limit, s.Cluster.Disk.BytesPerSecond()
 	}
 	m.Faults, m.Activity, m.Chunks = faults.events(), r.generator.Activity(), r.log.Chunks()
+	m.Sums = r.questions.ledger.Sums()
 	r.monitor.fill(m)
 	m.Cluster.LastPosition = r.log.Next() - 1
 	r.readers.fill(m)

@@ -306,13 +306,9 @@ func TestADeadEndpointCostsNoWrite(t *testing.T) {
 	}
 }
 
-func TestPartsAddUpToTheWhole(t *testing.T) {
-	t.Parallel()
-	text := fmt.Sprintf(steady, "zipf: 1, outboxes: 4")
-	whole := run(t, options(t, text, newFakeLog().start(t)))
-
-	log := newFakeLog()
-	remote := log.start(t)
+// runParts merges the reports of three parts.
+func runParts(t *testing.T, text string, remote *bench.Remote) *report.Report {
+	t.Helper()
 	remote.StartAt = time.Now().Add(5 * time.Second)
 	parts := make([]*report.Run, 3)
 	var machines sync.WaitGroup
@@ -334,7 +330,7 @@ func TestPartsAddUpToTheWhole(t *testing.T) {
 		})
 	}
 	if machines.Wait(); t.Failed() {
-		return
+		t.FailNow()
 	}
 	merged, err := report.Merge(parts)
 	if err != nil {
@@ -342,6 +338,17 @@ func TestPartsAddUpToTheWhole(t *testing.T) {
 	}
 	r := report.Build(merged)
 	wantClean(t, r)
+	return r
+}
+
+func TestPartsAddUpToTheWhole(t *testing.T) {
+	t.Parallel()
+	text := fmt.Sprintf(steady, "zipf: 1, outboxes: 4")
+	whole := run(t, options(t, text, newFakeLog().start(t)))
+
+	log := newFakeLog()
+	remote := log.start(t)
+	r := runParts(t, text, remote)
 	if got, want := r.Phases["load"].Offered, whole.Phases["load"].Offered; got != want || r.Acknowledged != int64(len(log.Records())) {
 		t.Errorf("parts offered %v a second, and the whole %v; %d of %d acknowledged", got, want, r.Acknowledged, len(log.Records()))
 	}

@@ -4,9 +4,15 @@ package bench_test
 
 import (
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/lab/bench"
+	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/load"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
@@ -36,5 +42,22 @@ faults:
 	}
 	if left, err := os.ReadDir(o.Cluster.Dir); err != nil || len(left) > 0 {
 		t.Errorf("left behind %v, %v", left, err)
+	}
+}
+
+func TestPartsWithNoReaderHaveTheirBytesChecked(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Validators: 3, Lab: true, GRPC: true})
+	r := runParts(t, `
+name: parts
+cluster: {regions: {home: 3}}
+interface: grpc
+readers: 1
+gateways: [{count: 5, outboxes: 3, batch: 20, payload: json, timeout: 1m}]
+phases: [{name: load, for: 2s, rate: 3000}]
+`, &bench.Remote{Config: client.Config{Endpoints: c.URLs(), Token: c.Token(), LogID: c.LogID()}, GRPC: c.GRPCAddrs(), Part: load.Whole})
+	if slices.ContainsFunc(r.Notes, func(note string) bool {
+		return strings.Contains(note, "checked their bytes") || strings.Contains(note, "compared")
+	}) {
+		t.Errorf("notes: %q", r.Notes)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
 const (
@@ -86,9 +87,17 @@ func (r *readers) start(ctx context.Context) {
 		t := &tailReader{checker: r.log.Reader(fmt.Sprintf("reader %d", i+1), r.first)}
 		t.next.Store(r.first)
 		r.tails = append(r.tails, t)
-		turn := r.firstTurn(i)
+		turn, from := r.firstTurn(i), source(r.oneValidator)
+		var info api.Info
+		if r.readsOnlyIDs() {
+			if r.site.validators.at(turn).get(ctx, api.PathInfo, &info) == nil && info.Leads {
+				turn++
+			}
+		} else if r.scenario.Interface == scenario.GRPC && len(r.scenario.Cluster.Regions) > 0 {
+			from = r.goClient
+		}
 		r.workers.Go(func() {
-			r.read(ctx, t.checker, turn, math.MaxUint64, func(records []api.Record) { r.delivered(t, records) })
+			r.read(ctx, from, t.checker, turn, math.MaxUint64, func(records []api.Record) { r.delivered(t, records) })
 			t.checker.Flush()
 		})
 	}
@@ -117,6 +126,9 @@ func (r *readers) firstTurn(reader int) int {
 
 func (r *readers) delivered(t *tailReader, records []api.Record) {
 	t.next.Store(t.checker.Next())
+	if r.readsOnlyIDs() {
+		return // it is not one of the scenario's readers
+	}
 	for i := range records {
 		if records[i].Position%timedEvery == 0 {
 			r.time(t, records[i].Position)
@@ -136,9 +148,9 @@ func (r *readers) time(t *tailReader, position uint64) {
 
 // read takes a checker through a position, from the validator whose turn it is
 // and then from others, as each fails or falls behind.
-func (r *readers) read(ctx context.Context, checker *check.Reader, turn int, through uint64, seen func([]api.Record)) {
+func (r *readers) read(ctx context.Context, from source, checker *check.Reader, turn int, through uint64, seen func([]api.Record)) {
 	for checker.Next() <= through {
-		err := r.readFrom(ctx, r.site.validators.at(turn), checker, through, seen)
+		err := r.readFrom(ctx, from, turn, checker, through, seen)
 		if failure, ok := errors.AsType[*api.Error](err); ok && failure.Reason == api.Trimmed {
 			if r.Remote == nil && r.scenario.Cluster.RetainMiB == 0 {
 				r.violations.Add(check.LostWrite, "the log starts at %d, though it has no retention", failure.FirstPosition)
@@ -153,7 +165,7 @@ func (r *readers) read(ctx context.Context, checker *check.Reader, turn int, thr
 	}
 }
 
-func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Reader, through uint64, seen func([]api.Record)) error {
+func (r *readers) readFrom(ctx context.Context, from source, turn int, checker *check.Reader, through uint64, seen func([]api.Record)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var next atomic.Uint64
@@ -171,7 +183,7 @@ func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Rea
 			}
 		}
 	}()
-	return v.tail(ctx, checker.Next(), func(records []api.Record) bool {
+	return from(ctx, turn, checker.Next(), func(records []api.Record) bool {
 		records = records[:min(uint64(len(records)-1), through-checker.Next())+1]
 		checker.VisitAll(records)
 		next.Store(checker.Next())
@@ -183,7 +195,7 @@ func (r *readers) readFrom(ctx context.Context, v *validator, checker *check.Rea
 func (r *readers) replay(ctx context.Context, i int) {
 	for pause.For(ctx, resumeAfter) {
 		checker := r.log.Reader(fmt.Sprintf("replay reader %d", i+1), 1)
-		r.read(ctx, checker, r.firstTurn(len(r.tails)+i), r.log.Next()-1, func(records []api.Record) { r.replayed.Add(int64(len(records))) })
+		r.read(ctx, r.oneValidator, checker, r.firstTurn(len(r.tails)+i), r.log.Next()-1, func(records []api.Record) { r.replayed.Add(int64(len(records))) })
 	}
 }
 

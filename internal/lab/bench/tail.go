@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"github.com/google/uuid"
@@ -31,11 +32,10 @@ var errNoRecord = errors.New("the tail holds something that is no record")
 
 func tailPath(from uint64) string { return api.PathTail + "?from=" + strconv.FormatUint(from, 10) }
 
-// tail visits records from a position until visit returns false, which is no
-// error. A record is valid only during its visit.
-func (v *validator) tail(ctx context.Context, from uint64, visit func([]api.Record) bool) error {
+// tail is a source for one validator. With idsOnly, records may lack their payloads and signatures.
+func (v *validator) tail(ctx context.Context, from uint64, idsOnly bool, visit func([]api.Record) bool) error {
 	if v.conn != nil {
-		return v.tailGRPC(ctx, from, visit)
+		return v.tailGRPC(ctx, from, idsOnly, visit)
 	}
 	body, _, err := v.Open(ctx, tailPath(from), nil)
 	if err != nil {
@@ -106,6 +106,7 @@ const (
 	packedEntry     = 1
 	packedGateways  = 2
 	packedFrom      = 3
+	packedIDs       = 4
 	pageRecords     = 1
 	recordPosition  = 1
 	recordGateway   = 2
@@ -114,10 +115,11 @@ const (
 	recordSignature = 6
 )
 
-func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func([]api.Record) bool) error {
+func (v *validator) tailGRPC(ctx context.Context, from uint64, idsOnly bool, visit func([]api.Record) bool) error {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.Token))
 	defer cancel()
-	stream, err := weirpb.NewWeirClient(v.conn).TailFiltered(ctx, &weirpb.FilteredTailRequest{From: from, PackedLevel: packedtail.Level}, grpc.ForceCodecV2(writepb.RawCodec{}))
+	request := &weirpb.FilteredTailRequest{From: from, PackedLevel: packedtail.Level, IdsOnly: idsOnly}
+	stream, err := weirpb.NewWeirClient(v.conn).TailFiltered(ctx, request, grpc.ForceCodecV2(writepb.RawCodec{}))
 	if err != nil {
 		return err
 	}
@@ -131,7 +133,11 @@ func (v *validator) tailGRPC(ctx context.Context, from uint64, visit func([]api.
 		var packed []*weirpb.PackedBatch
 		for records = records[:0]; f.Next(); {
 			if f.IsBytes(pagePacked) {
-				packed = append(packed, decodePacked(f.Bytes))
+				if p := decodePacked(f.Bytes); p.Ids == nil {
+					packed = append(packed, p)
+				} else {
+					records = appendIDs(records, p)
+				}
 			} else if f.IsBytes(pageRecords) {
 				records = append(records, api.Record{})
 				if err := decodeMessage(f.Bytes, &records[len(records)-1]); err != nil {
@@ -160,11 +166,26 @@ func decodePacked(message []byte) *weirpb.PackedBatch {
 			p.Entry = f.Bytes
 		case f.IsBytes(packedGateways):
 			p.Gateways = string(f.Bytes)
+		case f.IsBytes(packedIDs):
+			p.Ids = f.Bytes
 		case f.IsVarint(packedFrom):
 			p.From = f.Varint
 		}
 	}
 	return p
+}
+
+func appendIDs(records []api.Record, p *weirpb.PackedBatch) []api.Record {
+	r, names := api.Record{Position: p.From}, p.Gateways
+	for id := range slices.Chunk(p.Ids, len(r.ID)) {
+		var name string
+		name, names, _ = strings.Cut(names, packedtail.NameEnd)
+		r.Gateway = cmp.Or(name, r.Gateway)
+		copy(r.ID[:], id)
+		records = append(records, r)
+		r.Position++
+	}
+	return records
 }
 
 // decodeMessage leaves the record pointing into the message, for its gateway's name too.

@@ -18,6 +18,11 @@ func Digest(gateway string, id *api.ID, payload, signature []byte) uint64 {
 	return xxh3.HashStringSeed(gateway, digest)
 }
 
+// noDigest is that of a record whose bytes were not read.
+const noDigest = 0
+
+func differ(a, b uint64) bool { return a != b && a != noDigest && b != noDigest }
+
 // Names connects keys with what is in the log.
 type Names interface {
 	// Key finds the write that a gateway and an ID would be, if the gateway is

@@ -113,7 +113,10 @@ func (l *Ledger) compare(key Key, q question) {
 	if q.barredFrom != 0 && q.foundAt >= q.barredFrom {
 		l.report(BadTooOld, key, "was too old for any position after %d, but is at %d", q.barredFrom-1, q.foundAt)
 	}
-	if q.sentDigest != q.foundDigest {
+	if q.toldAt == 0 {
+		l.sums.add(q.foundAt, q.sentDigest)
+	}
+	if differ(q.sentDigest, q.foundDigest) {
 		l.report(ChangedBytes, key, "is at %d with another ID, payload or signature than was sent", q.foundAt)
 	}
 }

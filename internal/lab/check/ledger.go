@@ -24,6 +24,7 @@ type Ledger struct {
 	violations *Violations
 	pairs      pairs
 	histories  []history
+	sums       *sums
 	// due is, for a sender that keeps an order, one more than the lowest sequence number that
 	// the log may show next. It is zero for the others.
 	due        []uint32
@@ -111,6 +112,7 @@ func (l *Ledger) acknowledged(a *Attempt, r *api.Result) {
 		l.report(WrongPosition, a.Key, "was acknowledged with no position")
 		return
 	}
+	l.sums.add(r.Position, a.Digest)
 	h := l.lock(a.Key)
 	h.markPlaced(a.Seq, l.generation.Load())
 	q, open := h.questions[a.Seq]

@@ -25,9 +25,13 @@ func (c *Chunk) add(position, digest uint64) {
 		c.First = position
 	}
 	c.Last = position
-	// The product ties the record to its position. The sum lets chunks be joined.
+	c.Digest += digestAt(position, digest) // a sum lets chunks be joined
+}
+
+// digestAt ties a record to its position.
+func digestAt(position, digest uint64) uint64 {
 	high, low := bits.Mul64(digest, position*0x9e3779b97f4a7c15|1)
-	c.Digest += high ^ low
+	return high ^ low
 }
 
 // JoinChunks returns fewer chunks for the same records, each within a stretch of so many
@@ -54,10 +58,10 @@ type span struct{ first, end uint64 }
 // position settles what it holds, and the others are compared with that, a
 // chunk at a time. It is safe for concurrent use.
 type Log struct {
-	ledger *Ledger
-	first  uint64
-	shared bool
-	next   atomic.Uint64 // the first position that nobody has read
+	ledger          *Ledger
+	first           uint64
+	shared, onlyIDs bool
+	next            atomic.Uint64 // the first position that nobody has read
 
 	mu     sync.Mutex
 	chunks []Chunk // from the one that holds first
@@ -71,6 +75,9 @@ func NewLog(ledger *Ledger, first uint64, shared bool) *Log {
 	l.next.Store(first)
 	return l
 }
+
+// OnlyIDs says that readers get no payloads or signatures. Call it before any starts.
+func (l *Log) OnlyIDs() { l.onlyIDs = true }
 
 // Next returns the first position that nobody has read.
 func (l *Log) Next() uint64 { return l.next.Load() }
@@ -125,7 +132,9 @@ func (l *Log) extend(records []api.Record, digests []uint64) {
 			continue
 		}
 		next = r.Position + 1
-		l.chunk(r.Position).add(r.Position, digests[i])
+		if !l.onlyIDs {
+			l.chunk(r.Position).add(r.Position, digests[i])
+		}
 		if key, ours := l.ledger.names.Key(r.Gateway, &r.ID); ours {
 			l.ledger.Logged(key, r.Position, digests[i])
 		} else if !l.shared {
@@ -180,6 +189,11 @@ func (r *Reader) VisitAll(records []api.Record) {
 
 // visitRow takes records whose positions follow each other.
 func (r *Reader) visitRow(records []api.Record) {
+	if r.log.onlyIDs {
+		r.digests = slices.Grow(r.digests[:0], len(records))[:len(records)] // each is noDigest
+		r.log.extend(records, r.digests)
+		return
+	}
 	r.digests = r.digests[:0]
 	for i := range records {
 		record := &records[i]

@@ -55,7 +55,7 @@ func (p *pairs) add(by side, c claim, unpaired func(side, claim)) {
 	other, earlier := side(pg.waiting[found]>>slot&1), claim{pg.keys[slot], c.position, pg.digests[slot]}
 	pg.waiting[other] &^= bit
 	s.release(number, pg)
-	if other == by || earlier != c {
+	if other == by || earlier.key != c.key || differ(earlier.digest, c.digest) {
 		unpaired(other, earlier)
 		unpaired(by, c)
 	}

@@ -38,7 +38,7 @@ func ReadPart(path string) (*Run, error) {
 	return run, nil
 }
 
-// Merge joins all the parts of one run, and checks that they read the same log.
+// Merge joins all the parts of one run, and checks that they read the same log, with the bytes that they sent.
 // It takes the parts over.
 func Merge(parts []*Run) (*Run, error) {
 	if len(parts) == 0 {
@@ -63,7 +63,18 @@ func Merge(parts []*Run) (*Run, error) {
 	if len(whole.Parts) != whole.PartCount {
 		return nil, fmt.Errorf("the run has %d parts, and only %v are here", whole.PartCount, whole.Parts)
 	}
+	whole.compareSums()
 	return whole, nil
+}
+
+// compareSums checks the bytes of the parts that read only IDs.
+func (r *Run) compareSums() {
+	var violations check.Violations
+	r.joinChunks(r.ChunkPositions)
+	if unchecked := check.CompareSums(r.Chunks, r.Sums, r.ChunkPositions, &violations); unchecked > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d writes lay beside strangers' or unread records, so only parts with readers checked their bytes", unchecked))
+	}
+	r.Violations = append(r.Violations, violations.List()...)
 }
 
 func (r *Run) matches(other *Run) error {
@@ -91,6 +102,10 @@ func (r *Run) align(other *Run) {
 }
 
 func (r *Run) compareLogs(other *Run) {
+	if len(r.Chunks) == 0 || len(other.Chunks) == 0 {
+		r.Chunks = append(r.Chunks, other.Chunks...)
+		return
+	}
 	mine := make(map[uint64]check.Chunk, len(r.Chunks))
 	for _, chunk := range r.Chunks {
 		mine[chunk.First] = chunk
@@ -102,17 +117,18 @@ func (r *Run) compareLogs(other *Run) {
 			compared += chunk.Last - chunk.First + 1
 		}
 		if chunk.Contradicts(mine[chunk.First]) {
-			violations.Add(check.ReadersDisagree, "parts %v and %v read other records at %d to %d", r.Parts[:1], other.Parts, chunk.First, chunk.Last)
+			violations.Add(check.ReadersDisagree, "part %v read other records than the parts before it at %d to %d", other.Parts, chunk.First, chunk.Last)
 		}
 	}
 	r.Violations = append(r.Violations, violations.List()...)
-	r.Notes = append(r.Notes, fmt.Sprintf("compared %d records between parts %v and %v", compared, r.Parts[:1], other.Parts))
+	r.Notes = append(r.Notes, fmt.Sprintf("compared %d records between part %v and those before it", compared, other.Parts))
 }
 
 // add sums what gateways counted. Every part watched the same cluster, so of
 // its figures the worst stands.
 func (r *Run) add(other *Run) {
 	r.Parts = append(r.Parts, other.Parts...)
+	r.Sums = append(r.Sums, other.Sums...)
 	r.ByPhase.merge(&other.ByPhase)
 	r.BySecond.merge(&other.BySecond)
 	r.Violations = append(r.Violations, other.Violations...)

@@ -31,7 +31,7 @@ func (r *Run) pack() ([]byte, error) {
 	defer encoder.Close()
 	lean := *r
 	lean.joinChunks(r.ChunkPositions)
-	for len(lean.Chunks) > mostChunks && lean.ChunkPositions <= r.Cluster.LastPosition {
+	for max(len(lean.Chunks), len(lean.Sums)) > mostChunks && lean.ChunkPositions <= r.Cluster.LastPosition {
 		lean.joinChunks(2 * lean.ChunkPositions)
 	}
 	for blurred := false; ; blurred = true {
@@ -68,7 +68,7 @@ func unpack(packed []byte) (*Run, error) {
 
 func (r *Run) joinChunks(positions uint64) {
 	r.ChunkPositions = max(r.ChunkPositions, positions, check.ChunkRecords)
-	r.Chunks = check.JoinChunks(r.Chunks, r.ChunkPositions)
+	r.Chunks, r.Sums = check.JoinChunks(r.Chunks, r.ChunkPositions), check.JoinSums(r.Sums, r.ChunkPositions)
 }
 
 // blurred returns a copy with so many bits less precision in the waits for answers, and in the other histograms.

@@ -31,6 +31,7 @@ type Run struct {
 	Costs    []Cost        `json:"costs"`    // at the same moments
 	Samples  []Sample      `json:"samples"`  // one for each second
 	Chunks   []check.Chunk `json:"chunks"`
+	Sums     []check.Sum   `json:"sums"` // of a part's own writes
 
 	// A part's report may have less detail. Each of its Chunks then covers up to ChunkPositions,
 	// and each "second" has been doubled Widened times.
