@@ -210,6 +210,29 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 	}
 }
 
+func TestARangeAfterAllTrimmedTimesNeverReportsATrim(t *testing.T) {
+	outcomes := map[api.Reason]int{}
+	for seed := range uint64(40) {
+		random, s := rand.New(rand.NewPCG(seed, 3)), newScript(t)
+		log, latest := s.history(random, true, true), int64(origin-3*hour)
+		for _, r := range log[:s.First()-1] {
+			latest = max(latest, r.time)
+		}
+		for range 20 {
+			params := query{time: [2]int64{latest + 1}, gateway: random.Uint32N(3)}.filter().Params()
+			params["undated"] = []string{"", api.UndatedCount}[random.IntN(2)]
+			filter, _ := api.ParseFilter(func(name string) string { return params[name] })
+			_, err := s.Scan(1+random.Uint64N(2)*random.Uint64N(s.First()), 1, filter, func(*api.Record) {})
+			if outcomes[api.ReasonOf(err)]++; err != nil && (api.ReasonOf(err) != api.Malformed || params["undated"] != "") {
+				t.Fatalf("seed %d: %v gave %v", seed, params, err)
+			}
+		}
+	}
+	if outcomes[api.Malformed] == 0 || outcomes[""] == 0 {
+		t.Errorf("the outcomes were %v", outcomes)
+	}
+}
+
 func TestNoRecordGetsAheadOfTheCountOfUndatedOnes(t *testing.T) {
 	s := newScript(t)
 	s.addShops()

@@ -64,8 +64,13 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 		gateways: &r.state.Gateways, filter: filter, only: only, through: last, visit: visit,
 		page: api.Page{Next: from, Last: last}, recordsLeft: limit,
 	}
-	if from < first && (!filter.HasRange() || !r.passTrimmed(&s, first)) {
-		return api.Page{}, r.explain(logstore.ErrTrimmed)
+	if from < first {
+		if !filter.HasRange() {
+			return api.Page{}, r.explain(logstore.ErrTrimmed)
+		}
+		if err := r.passTrimmed(&s, first); err != nil {
+			return api.Page{}, err
+		}
 	}
 	if from = s.page.Next; filter.HasRange() && from <= last && limit > 0 {
 		next := r.times.Next(from, last, &s.filter, only)

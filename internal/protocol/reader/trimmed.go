@@ -7,6 +7,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/batches"
+	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 	"github.com/weirlog/weir/internal/storage/timeindex"
 )
@@ -24,7 +25,7 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 
 // passTrimmed moves a scan on to the first position that may be read. Trimmed records are held to the
 // same rule as a block of the index: their summary must show what reading them would have given.
-func (r *Reader) passTrimmed(s *scan, first uint64) bool {
+func (r *Reader) passTrimmed(s *scan, first uint64) error {
 	trimmed := r.timesThrough(first-1, seekBytes)
 	undated, ok := trimmed.Skippable(&s.filter, s.only)
 	if r.archive && r.state.TrimmedTimes().GetThrough() >= first && (!ok || undated > 0) {
@@ -35,13 +36,16 @@ func (r *Reader) passTrimmed(s *scan, first uint64) bool {
 	// A count is of no use for only some of the summary's records.
 	if ok && (undated == 0 || s.page.Next == 1 && r.state.TrimmedTimes().GetThrough() < first) {
 		s.page.Next, s.page.Undated, s.page.UndatedUnknown = first, undated, trimmed.PartlyUnknown()
-		return true
+		return nil
 	}
 	// A reader that looks at the count can be told that there is none. But an ID with no time may be of any month.
 	wider := s.filter
 	wider.IncludeUndated = wider.IncludeUndated || !wider.CreatedRange().IsZero()
+	if trimmed.MayMatch(&wider, s.only) {
+		return r.explain(logstore.ErrTrimmed)
+	}
 	s.page.Next, s.page.UndatedUnknown = first, true
-	return s.filter.MayCount() == nil && !trimmed.MayMatch(&wider, s.only)
+	return s.filter.MayCount()
 }
 
 // TrimmedTimes returns what the state should remember of the records through a position,
