@@ -32,3 +32,7 @@ At `dae8463a`, with a bound of 400,000, rushes of 30 s, and real disks capped at
 A run of `peak-json` was not valid, and one of its parts was stopped before it had checked the log.
 
 No cores were full. The leader sent nearly all that its machine can, since it served the load machines' tails beside its copy of the log, while some followers sent under 100 MB/s. Commits took 60 to 100 ms where most syncs took 3 to 10. Tails got at most 110 MB/s each, and fell 14 s behind. In each run some validator lost about two cores to its host.
+
+## Where do writes wait, once tails are off the leader?
+
+**Question.** Commits took 60 to 100 ms with idle cores, and loopback does not show that. Was it the leader's full link, or is it the relays' hops on a real network? The validators now time each stage. It takes the same fifteen machines, since the waits appear only at the whole rate.
