@@ -14,6 +14,9 @@ import (
 	"github.com/weirlog/weir/internal/signature"
 )
 
+// longestCheckWait is how long a signed question may wait for its check. Light writes may wait longer.
+const longestCheckWait = 50 * time.Millisecond
+
 var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator is spending all the time that it can spare on lookups")
 
 var errNoSearch = api.FieldErrorf(api.UpgradeNeeded, "later_from", "validators of release 0.5.0 do not search for later IDs; upgrade this outbox or client")
@@ -66,16 +69,17 @@ func (v *validator) checkProof(g *state.Gateway, keyVersion uint32, signed func(
 	if key == nil {
 		return &api.Error{Reason: api.UnknownKey, Field: "key_version", Message: fmt.Sprintf("the gateway's newest key is version %d", g.Versions())}
 	}
-	info, fullness := v.Info(), 0.0
+	info := v.Info()
 	claim := signature.Claim{Key: key, Head: signed(info.LogID), Signature: proof}
-	if info.Signatures == api.Synthetic {
+	switch {
+	case info.Signatures == api.Synthetic:
 		claim.Genuine = api.Verify(api.Synthetic, key, claim.Head, claim.Signature)
-	} else {
-		fullness = v.checks.Run([]*signature.Claim{&claim}, false)
+	case v.checks.Wait(1) > longestCheckWait:
+		return errLookupsBusy
+	default:
+		v.checks.Run([]*signature.Claim{&claim}, false)
 	}
 	switch {
-	case fullness >= 1:
-		return errLookupsBusy
 	case !claim.Genuine:
 		return &api.Error{Reason: api.BadSignature, Field: "signature",
 			Message: "is not that of this request, by this gateway in this log, under that key version"}

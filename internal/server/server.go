@@ -90,7 +90,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, Regions: cfg.Regions, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
-		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, CoreWait: door.Wait,
+		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: door.Wait,
 		Timings: v.stages.Note,
 		Marker:  marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
 		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC},

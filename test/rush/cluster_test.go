@@ -44,7 +44,8 @@ type cluster struct {
 	// reports stands for every validator's table of the gateways' outboxes.
 	reports *outboxes.Table
 
-	uncommitted [][]byte
+	uncommitted     [][]byte
+	intakeBusyUntil time.Duration
 }
 
 // newIndex stands for an ID index that is only ever asked about new IDs.
@@ -93,14 +94,13 @@ func (c *cluster) boot() {
 			State: &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
 			OnOutboxReports: c.reports.TakeAll,
 			// Signatures are no part of the model.
-			RunChecks: func(claims []*signature.Claim, _ bool) float64 {
+			RunChecks: func(claims []*signature.Claim, _ bool) {
 				for _, claim := range claims {
 					claim.Genuine = true
 				}
-				return 0
 			},
 			Wake: func() { c.after(0, func() { c.advance(i) }) },
-			Send: func(_ string, _ wire.Lane, m *wire.Message) { c.toLeader(i, func() { c.onMessage(name(i), m) }) },
+			Send: func(_ string, _ wire.Lane, m *wire.Message) { c.toLeader(i, func() { c.takeIn(name(i), m) }) },
 		})
 	}
 }
@@ -136,7 +136,10 @@ func must(t *testing.T, err error) {
 func (c *cluster) advance(i int) {
 	var next time.Time
 	if i < c.validators {
-		next = c.ingresses[i].Advance(c.time(), ingress.Situation{Leader: c.leader, Reason: api.NoLeader, Timeout: sessionTimeout, Senders: c.reports.Senders(c.time())})
+		next = c.ingresses[i].Advance(c.time(), ingress.Situation{
+			Leader: c.leader, Reason: api.NoLeader, Timeout: sessionTimeout,
+			RoundTrip: c.RoundTripTo(name(i)), Senders: c.reports.Senders(c.time()),
+		})
 	} else {
 		next = c.sequencer.Advance(c.time(), sequencer.Situation{
 			Commit: uint64(c.commit), Applied: uint64(c.commit), Timeout: sessionTimeout,
@@ -146,6 +149,15 @@ func (c *cluster) advance(i int) {
 		c.due[i] = due
 		c.after(due-c.now, func() { c.advance(i) })
 	}
+}
+
+func (c *cluster) takeIn(from string, m *wire.Message) {
+	if c.leaderIntake == 0 {
+		c.onMessage(from, m)
+		return
+	}
+	c.intakeBusyUntil = max(c.intakeBusyUntil, c.now) + seconds(float64(len(m.Forward.GetRecords()))/c.leaderIntake)
+	c.after(c.intakeBusyUntil-c.now, func() { c.onMessage(from, m) })
 }
 
 func (c *cluster) onMessage(from string, m *wire.Message) {

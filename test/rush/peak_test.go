@@ -101,3 +101,30 @@ func TestWeightsProtectUrgentSenders(t *testing.T) {
 		}
 	}
 }
+
+func TestCreditFollowsAStageThatIsSlowerThanTheDisks(t *testing.T) {
+	const intake = 8 << 20
+	for name, s := range map[string]scenario{
+		"obedient gateways": {seed: 90, obeysHints: true},
+		"a flood":           {seed: 91, batch: 20},
+		"ordered wallets":   {seed: 92, rogues: 2, wallets: wallets{outboxes: 12, batch: 1000, ordered: true}},
+		"flooding wallets":  {seed: 93, rogues: 2, wallets: wallets{outboxes: 12, batch: 100}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.rate = 125 << 20
+			for _, times := range []float64{0.5, 2.25, 2.25, 10} {
+				p := phase{length: 3 * second, rate: times * intake / typicalRecord}
+				if s.wallets.outboxes > 0 {
+					p.rate, p.walletRate = 0.2*intake/typicalRecord, p.rate
+				}
+				s.phases = append(s.phases, p)
+			}
+			s.leaderIntake = intake
+			for _, f := range run(t, s)[2:] {
+				figure.AtLeast(t, "the stage's use", f.byteRate()/intake, 0.9)
+				figure.AtMost(t, "p99", f.wait(0.99), 150*time.Millisecond)
+			}
+		})
+	}
+}

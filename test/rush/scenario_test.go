@@ -23,6 +23,8 @@ type scenario struct {
 	validators int
 	machine    // of every validator, unless a change says otherwise
 	bound      int64
+	// leaderIntake is the bytes of records a second that the leader's link or loop can take. Zero is no limit.
+	leaderIntake float64
 
 	merchants int
 	// weight is every merchant's, and the rogues' too unless they have their own.

@@ -133,11 +133,10 @@ func newPipe(b *testing.B, gateways int, starved bool) *pipe {
 		State: &p.state, Random: rand.New(rand.NewPCG(1, 2)), Now: func() time.Time { return p.now }, Wake: func() {}, AreNew: p.AreNew,
 		Send: func(_ string, _ wire.Lane, m *wire.Message) { p.toLeader = append(p.toLeader, m) },
 		Go:   func(work func()) { p.timed("pack", work) },
-		RunChecks: func(claims []*signature.Claim, _ bool) float64 {
+		RunChecks: func(claims []*signature.Claim, _ bool) {
 			for _, claim := range claims {
 				claim.Genuine = true
 			}
-			return 0
 		},
 	})
 	p.turn()

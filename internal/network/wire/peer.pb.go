@@ -1339,9 +1339,10 @@ type Forward struct {
 	First           uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Records         []byte                 `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	GrantSeen       uint64                 `protobuf:"varint,4,opt,name=grant_seen,json=grantSeen,proto3" json:"grant_seen,omitempty"`
-	WantedBytes     int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`             // passed the fairness gate since the last report
-	OverShareBytes  int64                  `protobuf:"varint,90,opt,name=over_share_bytes,json=overShareBytes,proto3" json:"over_share_bytes,omitempty"` // did not pass it
-	StarvedBytes    int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"`          // the part of those that found no credit
+	WantedBytes     int64                  `protobuf:"varint,5,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`                // passed the fairness gate since the last report
+	OverShareBytes  int64                  `protobuf:"varint,90,opt,name=over_share_bytes,json=overShareBytes,proto3" json:"over_share_bytes,omitempty"`    // did not pass it
+	StageWaitMicros int64                  `protobuf:"varint,91,opt,name=stage_wait_micros,json=stageWaitMicros,proto3" json:"stage_wait_micros,omitempty"` // how long accepted writes are waiting anywhere but at the disks
+	StarvedBytes    int64                  `protobuf:"varint,6,opt,name=starved_bytes,json=starvedBytes,proto3" json:"starved_bytes,omitempty"`             // the part of those that found no credit
 	Held            *Amount                `protobuf:"bytes,7,opt,name=held,proto3" json:"held,omitempty"`
 	Fullness        float32                `protobuf:"fixed32,8,opt,name=fullness,proto3" json:"fullness,omitempty"`
 	FollowingBytes  int64                  `protobuf:"varint,9,opt,name=following_bytes,json=followingBytes,proto3" json:"following_bytes,omitempty"`     // the part of wanted_bytes from gateways that write at about the fair rate
@@ -1426,6 +1427,13 @@ func (x *Forward) GetWantedBytes() int64 {
 func (x *Forward) GetOverShareBytes() int64 {
 	if x != nil {
 		return x.OverShareBytes
+	}
+	return 0
+}
+
+func (x *Forward) GetStageWaitMicros() int64 {
+	if x != nil {
+		return x.StageWaitMicros
 	}
 	return 0
 }
@@ -1704,15 +1712,17 @@ type Grant struct {
 	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Receipts []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// A flow.Credit: what may be held once these receipts are counted.
-	CreditBytes int64   `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
-	ShortBytes  int64   `protobuf:"varint,24,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // the bottom of the credit, which goes to anybody
-	BeyondBytes int64   `protobuf:"varint,21,opt,name=beyond_bytes,json=beyondBytes,proto3" json:"beyond_bytes,omitempty"` // beyond the credit, for writes under the cut
-	CutUse      float32 `protobuf:"fixed32,23,opt,name=cut_use,json=cutUse,proto3" json:"cut_use,omitempty"`               // the most that their gateways have written lately
-	ShareBytes  int64   `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`     // the ingress's part of the window
-	Ceiling     *Amount `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Carried     *Amount `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                              // uncommitted from this validator's earlier sessions
-	Stop        string  `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                                    // an api.Reason, while no credit is given at all
-	LookupBytes int64   `protobuf:"varint,17,opt,name=lookup_bytes,json=lookupBytes,proto3" json:"lookup_bytes,omitempty"` // held, but waiting for lookups of IDs, and so using no credit
+	CreditBytes       int64   `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
+	ShortBytes        int64   `protobuf:"varint,24,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // the bottom of the credit, which goes to anybody
+	BeyondBytes       int64   `protobuf:"varint,21,opt,name=beyond_bytes,json=beyondBytes,proto3" json:"beyond_bytes,omitempty"` // beyond the credit, for writes under the cut
+	CutUse            float32 `protobuf:"fixed32,23,opt,name=cut_use,json=cutUse,proto3" json:"cut_use,omitempty"`               // the most that their gateways have written lately
+	ShareBytes        int64   `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`     // the ingress's part of the window
+	Ceiling           *Amount `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Carried           *Amount `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                                                  // uncommitted from this validator's earlier sessions
+	Stop              string  `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                                                        // an api.Reason, while no credit is given at all
+	LookupBytes       int64   `protobuf:"varint,17,opt,name=lookup_bytes,json=lookupBytes,proto3" json:"lookup_bytes,omitempty"`                     // held, but waiting for lookups of IDs, and so using no credit
+	Taken             *uint64 `protobuf:"varint,90,opt,name=taken,proto3,oneof" json:"taken,omitempty"`                                              // how many of the session's writes the leader has taken in
+	ApplierWaitMicros int64   `protobuf:"varint,91,opt,name=applier_wait_micros,json=applierWaitMicros,proto3" json:"applier_wait_micros,omitempty"` // how long committed entries are waiting for its applier
 	// The flow.Figures.
 	WindowBytes   int64   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	HorizonMicros int64   `protobuf:"varint,10,opt,name=horizon_micros,json=horizonMicros,proto3" json:"horizon_micros,omitempty"`
@@ -1844,6 +1854,20 @@ func (x *Grant) GetStop() string {
 func (x *Grant) GetLookupBytes() int64 {
 	if x != nil {
 		return x.LookupBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetTaken() uint64 {
+	if x != nil && x.Taken != nil {
+		return *x.Taken
+	}
+	return 0
+}
+
+func (x *Grant) GetApplierWaitMicros() int64 {
+	if x != nil {
+		return x.ApplierWaitMicros
 	}
 	return 0
 }
@@ -2933,7 +2957,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\xf0\x04\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\x9c\x05\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -2941,7 +2965,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"grant_seen\x18\x04 \x01(\x04R\tgrantSeen\x12!\n" +
 	"\fwanted_bytes\x18\x05 \x01(\x03R\vwantedBytes\x12(\n" +
-	"\x10over_share_bytes\x18Z \x01(\x03R\x0eoverShareBytes\x12#\n" +
+	"\x10over_share_bytes\x18Z \x01(\x03R\x0eoverShareBytes\x12*\n" +
+	"\x11stage_wait_micros\x18[ \x01(\x03R\x0fstageWaitMicros\x12#\n" +
 	"\rstarved_bytes\x18\x06 \x01(\x03R\fstarvedBytes\x12%\n" +
 	"\x04held\x18\a \x01(\v2\x11.weir.wire.AmountR\x04held\x12\x1a\n" +
 	"\bfullness\x18\b \x01(\x02R\bfullness\x12'\n" +
@@ -2966,7 +2991,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xe4\x06\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xb9\a\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -2981,7 +3006,9 @@ const file_peer_proto_rawDesc = "" +
 	"\aceiling\x18\x06 \x01(\v2\x11.weir.wire.AmountR\aceiling\x12+\n" +
 	"\acarried\x18\a \x01(\v2\x11.weir.wire.AmountR\acarried\x12\x12\n" +
 	"\x04stop\x18\b \x01(\tR\x04stop\x12!\n" +
-	"\flookup_bytes\x18\x11 \x01(\x03R\vlookupBytes\x12!\n" +
+	"\flookup_bytes\x18\x11 \x01(\x03R\vlookupBytes\x12\x19\n" +
+	"\x05taken\x18Z \x01(\x04H\x00R\x05taken\x88\x01\x01\x12.\n" +
+	"\x13applier_wait_micros\x18[ \x01(\x03R\x11applierWaitMicros\x12!\n" +
 	"\fwindow_bytes\x18\v \x01(\x03R\vwindowBytes\x12%\n" +
 	"\x0ehorizon_micros\x18\n" +
 	" \x01(\x03R\rhorizonMicros\x12!\n" +
@@ -2999,7 +3026,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05slack\x18\x0f \x01(\bR\x05slack\x12\x14\n" +
 	"\x05epoch\x187 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05level\x18U \x01(\rR\x05level\x12\x12\n" +
-	"\x04pack\x18V \x01(\bR\x04packJ\x04\b\x14\x10\x15\"\xca\x02\n" +
+	"\x04pack\x18V \x01(\bR\x04packB\b\n" +
+	"\x06_takenJ\x04\b\x14\x10\x15\"\xca\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
@@ -3205,6 +3233,7 @@ func file_peer_proto_init() {
 		return
 	}
 	file_stored_proto_init()
+	file_peer_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

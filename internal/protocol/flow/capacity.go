@@ -24,6 +24,7 @@ type capacity struct {
 	farthest, writeBytes float64
 	limiting             bool
 	cores                cores
+	stage                stage
 	// slack is the part of the usual rate to give up, so that a validator can catch up.
 	slack float64
 	// bursting is set while a burst counts as demand. The load between bursts is thin, so only a very slow commit shows a limit.
@@ -82,10 +83,10 @@ func (c *capacity) horizon() float64 { return c.trip + longestWaits*c.wait() }
 // quick is the shortest time over which anything is averaged.
 func (c *capacity) quick() float64 { return quickWaits * c.wait() }
 
-// usable is the rate, or less if the cores or slack allow no more. Slack is a part of the usual
+// usable is the rate, or less if the cores, another stage or slack allow no more. Slack is a part of the usual
 // rate, since the catch-up that it is for has slowed the cluster already.
 func (c *capacity) usable() float64 {
-	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate))
+	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate), cmp.Or(c.stage.rate, c.rate))
 	if c.slack > 0 {
 		return min(rate, (1-c.slack)*cmp.Or(c.usual, c.rate))
 	}

@@ -23,7 +23,7 @@ const (
 	// The aim.
 	leastAim      = 0.030 // seconds, which outlast the usual pauses of a busy process
 	syncsOfAim    = 35.0  // fixed delays, at which syncs take under a twentieth of the disks' time
-	aimOfDistance = 0.75  // of the round trips, at least: credit is that old when its writes commit
+	aimOfDistance = 0.6   // of the round trips, at least: credit is that old when its writes commit
 	aimWrites     = 2000  // that it holds at least, or chance would empty it
 
 	// Capacity.

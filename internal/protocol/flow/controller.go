@@ -45,7 +45,7 @@ type Controller struct {
 
 	steppedAt time.Time
 	// Since that step.
-	writes int
+	writes, bytes int
 }
 
 // Figures is what a Controller has found. Every grant carries them, so the next leader can start from them.
@@ -153,7 +153,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 	for _, e := range commits {
 		c.pipeline.change(now, -1, -e.Bytes, -e.Stored)
 		c.load.measureSizes(e, &c.capacity)
-		c.lastDelay, c.writes = now.Sub(e.ProposedAt), c.writes+e.Writes
+		c.lastDelay, c.writes, c.bytes = now.Sub(e.ProposedAt), c.writes+e.Writes, c.bytes+e.Bytes
 		s.bytes, s.stored = s.bytes+float64(e.Bytes), s.stored+float64(e.Stored)
 		s.byteDelay += float64(e.Bytes) * max(c.lastDelay.Seconds()-c.capacity.trip, 0)
 	}
@@ -177,6 +177,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 		c.dip.conclude(now, c.lastDelay.Seconds()-c.capacity.trip, 0, &c.capacity)
 	case s.bytes == 0 || commits[0].ProposedAt.Before(c.stalledAt):
 	case c.dip.running():
+		c.dip.quickest = min(c.dip.quickest, max(c.lastDelay.Seconds()-c.capacity.trip, 0))
 		c.dip.learn(now, commits[0].ProposedAt, s, &c.capacity)
 	default:
 		if c.dip.found == 0 { // the first entry may have met a disk that was busy with other work
@@ -195,6 +196,7 @@ func (c *Controller) OnReport(from *Claim, f *wire.Forward) {
 	}
 	from.demand, from.fullness = from.demand+float64(max(f.WantedBytes, ranked)), float64(f.Fullness)
 	from.coreWait = (time.Duration(f.CoreWaitMicros) * time.Microsecond).Seconds()
+	from.stageWait = (time.Duration(f.StageWaitMicros) * time.Microsecond).Seconds()
 	c.load.onReport(f)
 }
 
@@ -225,7 +227,8 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	}
 	elapsed := now.Sub(c.steppedAt).Seconds()
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
-	c.steppedAt, c.writes = now, 0
+	c.capacity.stage.learn(elapsed, float64(c.bytes), commonWait(c.claims), &c.capacity)
+	c.steppedAt, c.writes, c.bytes = now, 0, 0
 	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
 	c.capacity.limiting = c.pace.limiting()
 	c.load.measure(elapsed, &c.capacity, c.claims)
@@ -243,6 +246,10 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	if c.cut = ranks; c.pace.limiting() || c.overdue {
 		c.cut = c.load.cut(&c.capacity)
 	}
+	if c.capacity.stage.rate > 0 {
+		// Reports wait in that stage's queue too, and so show no more demand than it takes. Only credit can hold the heavy gateways.
+		c.cut = min(c.load.cut(&c.capacity), c.load.byRank.cut(1-leastFollowing)-ranksToDouble)
+	}
 	if c.pace.limiting() && c.overdue {
 		// The cut goes by a capacity that may be gone, and heavy gateways would fill the room that is kept for light ones.
 		c.cut = min(c.cut, rankOf(lightRate*c.pace.rate*useMemory+c.load.heavyBytes/c.load.usualWeight()))
@@ -254,7 +261,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 func (c *Controller) steer(step float64, s Situation) {
 	capacity, load := &c.capacity, &c.load
 	// Where commits are quick, a long queue only shows that capacity is more than was thought. The gap is no slowness.
-	slow := max(s.Oldest, c.lastDelay).Seconds() > capacity.trip+capacity.gap+shortWaits*capacity.wait()
+	slow := max(s.Oldest, c.lastDelay).Seconds()+capacity.stage.queue() > capacity.trip+capacity.gap+shortWaits*capacity.wait()
 	overloaded := slow && load.waits > 1 && (load.standing > 1 || load.fits(capacity, load.waits) < overloadFits) || load.fullness > targetFullness ||
 		capacity.cores.standing() && capacity.cores.waits > 1
 	switch {

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // dip measures the fixed delay. Under a steady load a fixed delay looks just like
 // a queue, so the leader briefly lets fewer bytes at the disks, and sees how much
@@ -10,6 +13,8 @@ type dip struct {
 	limit          float64 // bytes in flight; zero between dips
 	began          time.Time
 	before, during sample
+	// quickest is the least delay at the disks of any entry during it. Jitter adds to the mean, and is not worth a longer queue.
+	quickest float64
 	// drained is set once an entry that was proposed under the limit has committed.
 	drained bool
 	// timing is set while it lets nothing at the disks but an empty entry.
@@ -61,6 +66,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 	}
 	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > every {
 		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
+		d.quickest = math.Inf(1)
 		d.timing = dipDepth*c.recent.delay() > c.wait()+c.gap // a shorter queue would still be long
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}
@@ -86,7 +92,7 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 		// Even so short a queue passes for a long one. It is slow syncs or large writes, and only a bare sync can tell which.
 		d.timing = true
 	case left < 0.5:
-		d.conclude(now, (delay-left*d.before.delay())/(1-left), (dipChange-1)*delay, c)
+		d.conclude(now, min((delay-left*d.before.delay())/(1-left), dipChange*d.quickest+c.gap), (dipChange-1)*delay, c)
 	default: // one write is much of the queue, so the dip shows little
 		d.end(now, c)
 	}

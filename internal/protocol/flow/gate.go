@@ -35,6 +35,8 @@ type Gate struct {
 	swamped      bool
 
 	draw draw
+	// meanRank is that of the writes that were accepted lately.
+	meanRank float32
 
 	forCredit, forService returns
 	outageBegan           time.Time // zero while there is none

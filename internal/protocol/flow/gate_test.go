@@ -216,3 +216,23 @@ func TestAGatewayWithLargeWritesWaitsOnlyForWhatItTook(t *testing.T) {
 		}
 	}
 }
+
+func TestALongQueueOfChecksTakesTheLightestGatewaysLongest(t *testing.T) {
+	g, _ := limitingGate()
+	for _, c := range []struct {
+		wait    time.Duration
+		genuine float64
+		wants   [4]Verdict
+	}{
+		{25 * ms, 1, [4]Verdict{Admit, Admit, Admit, OverShare}},
+		{50 * ms, 1, [4]Verdict{Admit, Admit, OverShare, OverShare}},
+		{50 * ms, 0.1, [4]Verdict{Admit, Admit, Admit, OverShare}},
+		{80 * ms, 1, [4]Verdict{NoCredit, NoCredit, OverShare, OverShare}},
+	} {
+		for gateway, want := range c.wants {
+			if got := g.Judge(uint32(gateway), 0, TypicalWrite, Room{Checks: NewCheckQueue(c.wait, c.genuine)}).Verdict; got != want {
+				t.Errorf("at %v with %v genuine, gateway %d got verdict %d, want %d", c.wait, c.genuine, gateway, got, want)
+			}
+		}
+	}
+}

@@ -19,6 +19,10 @@ const (
 type Room struct {
 	// Held is the bytes that count against the credit, and Fullness the part of the ceiling that is in use.
 	Held, Fullness float64
+	// Coming is the bytes that will soon be held besides. It counts against all but the last of the credit.
+	Coming float64
+	// Checks is the queue for the signature check, until that is done.
+	Checks CheckQueue
 	// Idle is the bytes that it may hold whatever its credit, since the cluster was idle.
 	Idle float64
 	// Checked is set once the write's signature has been checked, and so it has had most of its time on a core.
@@ -54,7 +58,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	}
 	if g.limiting && fill > depth {
 		// The debt must keep room for a write at each other ingress, or a flooder that tries them all is forgiven those.
-		if fill < mostDebt*depth-bucketWrites*g.usualWrite(b) && r.Held < openOver && fullness < shortWaits*targetFullness {
+		if fill < mostDebt*depth-bucketWrites*g.usualWrite(b) && r.Held+r.Coming < openOver && max(fullness, r.Checks.genuine) < shortWaits*targetFullness {
 			return Offer{Verdict: Admit, rank: rank} // the disks would be idle, and its gateway repays it later
 		}
 		return Offer{Verdict: OverShare}
@@ -66,7 +70,12 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	switch {
 	case g.swamped && !r.Checked && g.luck(gateway, r) > swampedPart:
 		o.Verdict = NoCredit
-	case r.Held < max(open, r.Idle) && (fullness < targetFullness || !g.limiting):
+	case r.Checks.all > targetFullness && !g.worthACheck(r.Checks, rank, use <= lightUse, fill <= paced):
+		o.Verdict, o.withinShare = NoCredit, r.Checks.mostlyGenuine() // what forgers crowd out must not lower the pace
+		if g.limiting && use > lightUse {
+			o.Verdict, o.withinShare = OverShare, !dominant || fill <= paced
+		}
+	case r.Held+r.Coming < max(open, r.Idle) && (fullness < targetFullness || !g.limiting):
 	case dominant && g.step-b.aheadAt < aheadMemory && use > lightUse/4:
 		o.Verdict, o.withinShare = OverShare, fill <= paced
 	case r.Held < g.credit.Most && float64(o.rank)+g.luck(gateway, r) < g.credit.Cut:
@@ -74,6 +83,9 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		o.Verdict = OverShare
 	default:
 		o.Verdict = NoCredit
+	}
+	if o.Verdict == Admit && r.Checked {
+		g.meanRank += (float32(rank) - g.meanRank) / rankMemory
 	}
 	return o
 }

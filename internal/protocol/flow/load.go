@@ -94,7 +94,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	l.heard = max(l.wanted, l.byRank.total()/memory)
 	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
 	// One write is no queue, however large it is.
-	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1), elapsed, quick)
+	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1)+c.stage.queue()/c.aim(), elapsed, quick)
 	l.standing = toward(l.standing, min(l.waits, longestWaits), elapsed, standingMemory*c.horizon())
 	if c.cores.nearlyFull() {
 		// Cores have hardly a queue until they are full, so a short one is no sign of room.

@@ -74,6 +74,10 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 		p.heavy = max(p.heavy*kept(step, useMemory), min(l.rateAt(1-leastFollowing), p.rate))
 		most = clamp(p.inUse(), least, most)
 	}
+	if l.obedience(c) == 0 && fits < 1 && !p.dominated(c, l) {
+		// Flooders feel a rate only once their buckets are full, and by then it would be far under the share that the cut has found.
+		least = clamp(min(p.rate, l.rateAt(fits)/mostFairRate), least, most)
+	}
 	p.rate *= math.Exp(clamp(math.Log(fits), -1, 1) * step / lag / max(p.following, leastFollowing))
 	p.rate = clamp(p.rate, least, most)
 

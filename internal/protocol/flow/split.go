@@ -12,9 +12,9 @@ type Claim struct {
 	// RoundTrip is between it and the leader.
 	RoundTrip time.Duration
 
-	demand   float64 // faded bytes
-	fullness float64
-	coreWait float64 // seconds
+	demand              float64 // faded bytes
+	fullness            float64
+	coreWait, stageWait float64 // seconds
 }
 
 // Credit is the bytes that an ingress may hold.
@@ -51,7 +51,7 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	open += c.capacity.gap / 2 / c.capacity.aim()
 	// A refusal pauses an obedient gateway, which leaves a hole in the queue. So only a flood is cut at the aim.
 	paced := open * c.capacity.wait() / c.capacity.aim()
-	if c.pace.dominated(&c.capacity, &c.load) {
+	if c.pace.dominated(&c.capacity, &c.load) && c.capacity.stage.rate == 0 {
 		paced += dominatedWaits
 	}
 	open += c.load.obedience(&c.capacity) * (paced - open)

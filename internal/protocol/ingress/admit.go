@@ -35,7 +35,11 @@ type scratch struct {
 	candidates []candidate
 	// screened counts the candidates that were worth a signature check.
 	screened, accepted int
-	refused            []refusedOffer
+	screenedBytes      int64
+	// room is what its next write meets, but for the bytes held. spare was the credit that was left before the check.
+	room    flow.Room
+	spare   int64
+	refused []refusedOffer
 }
 
 // keep leaves the candidates that pass a test.
@@ -88,11 +92,23 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 	in.gate.Prefetch(s.numbers)
 	var passed ahead
 	var last uint32
+	var refused candidate // the last write, if the gate refused it
+	s.room = flow.Room{Batch: len(s.Writes) > 1, Checks: in.checkQueue(len(s.candidates)), Coming: in.checks.genuinePart() * float64(in.checks.bytes)}
+	s.spare = in.session.spareCredit()
 	s.keep(func(c *candidate) bool {
+		if c.gateway == refused.gateway {
+			c.offer, s.Results[c.at] = refused.offer, s.Results[refused.at]
+			in.tally.refused.note(c.gateway)
+			s.noteRefused(c)
+			return false
+		}
 		if c.gateway != last {
 			passed.own = 0
 		}
 		if !in.admits(c, passed, s) {
+			if c.offer.Verdict != flow.Admit {
+				refused = *c
+			}
 			return false
 		}
 		last, passed = c.gateway, ahead{passed.all.Plus(record.OneWrite(int(c.size))), passed.own + float64(c.charge)}
@@ -103,10 +119,10 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 // admits applies the fair share, the credit and the ceiling to one write, and fills in its refusal if it fails any.
 func (in *Ingress) admits(c *candidate, passed ahead, s *scratch) bool {
 	session, size := in.session, int(c.size)
-	room := session.room(passed.all)
-	room.Checked, room.Batch = s.screened > 0, len(s.Writes) > 1
+	room := &s.room
+	session.measure(room, passed.all)
 	in.gate.SetWeight(c.gateway, c.weight)
-	c.offer = in.gate.Judge(c.gateway, passed.own, float64(c.charge), room)
+	c.offer = in.gate.Judge(c.gateway, passed.own, float64(c.charge), *room)
 	reason := api.OverCapacity
 	switch {
 	case c.offer.Verdict == flow.OverShare:
@@ -142,6 +158,8 @@ func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result)
 func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 	session := in.session
 	allDoubted := s.Order != nil && in.packsLately.Load() && (s.candidates[0].doubted || in.chainEnds.mayBeEarly(s.Order))
+	// The check has been paid for, so the credit that has gone meanwhile is not held against them.
+	s.room = flow.Room{Batch: s.room.Batch, Checked: true, Coming: float64(min(session.spareCredit()-s.spare, 0))}
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]

@@ -9,6 +9,10 @@ type refusedOffer struct {
 }
 
 func (s *scratch) noteRefused(c *candidate) {
+	if last := len(s.refused) - 1; last >= 0 && s.refused[last].offer == c.offer {
+		s.refused[last].size += int(c.size)
+		return
+	}
 	s.refused = append(s.refused, refusedOffer{c.offer, int(c.size)})
 }
 

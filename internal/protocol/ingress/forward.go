@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
@@ -38,11 +39,12 @@ type forward struct {
 	expired   int    // so many slots need no timeout
 	first     uint64 // the number of the first write, once it is sent
 
-	rows    []byte // nil once it is sent
-	chains  []*wire.Chain
-	level   record.Level
-	doubted bool      // see doubts.go
-	since   time.Time // when it was opened, closed or sent
+	rows     []byte // nil once it is sent
+	chains   []*wire.Chain
+	level    record.Level
+	doubted  bool      // see doubts.go
+	since    time.Time // when it was opened, closed or sent
+	openedAt time.Time
 
 	// While packing is set, a worker has rows and packed.
 	packing atomic.Bool
@@ -88,7 +90,7 @@ func (in *Ingress) openForward(doubted bool, level record.Level, now time.Time) 
 		open = &s.openDoubted
 	}
 	if *open == nil {
-		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, doubted: doubted, since: now}
+		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, doubted: doubted, since: now, openedAt: now}
 		s.due = s.due || !s.expecting
 	}
 	return *open
@@ -220,7 +222,7 @@ func (in *Ingress) messageOf(f *forward) *wire.Forward {
 		m.Records = bytes.Clone(f.rows)
 	}
 	keepSpare(&in.spares.rows, f.rows, maxSpareRows)
-	*f = forward{slots: f.slots, unsettled: count, first: s.next, since: f.since}
+	*f = forward{slots: f.slots, unsettled: count, first: s.next, since: f.since, openedAt: f.openedAt}
 	s.sent, s.next = append(s.sent, f), s.next+uint64(count)
 	in.tally.forwarded += uint64(count)
 	return m
@@ -228,13 +230,14 @@ func (in *Ingress) messageOf(f *forward) *wire.Forward {
 
 // report adds the demand and the load to a Forward, and sends it.
 func (in *Ingress) report(now time.Time, m *wire.Forward) {
-	s, checks := in.session, in.checks.at(now)
+	s, checks := in.session, &in.checks
 	m.Session, m.GrantSeen, m.Held, m.Breaks = s.id, s.grant.Number, wire.AmountOf(s.held), s.breaks
 	s.sentAt, s.breaks = now, nil
 	s.demand.Report(m)
-	m.Fullness = float32(max(s.fullness(record.Amount{}), checks.used()))
+	m.Fullness = float32(max(s.fullness(record.Amount{}), in.checkQueue(api.MaxRequestWrites).Fullness()))
 	in.gate.SetFullness(now, float64(m.Fullness))
 	// Forgers obey no pace, so their part of the wait would only drive the others off the cores.
 	m.CoreWaitMicros = int64(checks.genuinePart() * float64(in.gate.CoreWait().Microseconds()))
+	m.StageWaitMicros = s.waited.Microseconds()
 	in.Send(s.leader.Name, wire.Bulk, &wire.Message{Forward: m})
 }

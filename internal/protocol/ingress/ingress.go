@@ -40,7 +40,10 @@ type Options struct {
 	// whether it is. Submit calls it before it says that a gateway or key is unknown.
 	Refresh func() bool
 	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
-	RunChecks func(claims []*signature.Claim, hasTurn bool) (fullness float64)
+	RunChecks func(claims []*signature.Claim, hasTurn bool)
+	// AwaitTurn and CheckWait are those of cpu.Checks. Nil means that checks never wait.
+	AwaitTurn func(claims int)
+	CheckWait func(claims int) time.Duration
 	// OnOutboxReports must not block. It is given the time at which their request came.
 	OnOutboxReports func(at time.Time, reports []outboxes.Report)
 	// CoreWait is how long requests are waiting for a core before Submit. Nil means never.

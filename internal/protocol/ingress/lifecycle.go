@@ -63,6 +63,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 	if in.CoreWait != nil {
 		coreWait = in.CoreWait()
 	}
+	s.roundTrip = situation.RoundTrip
 	in.gate.SetCoreWait(now, coreWait)
 	in.expire(now)
 	return in.advanceForwards(now)
@@ -108,6 +109,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 	}
 	in.forgetSettled()
 	s.grant, s.heard = grant, now
+	s.waited = s.stageWait(now)
 	if grant.Stop == "" {
 		in.gate.OnService()
 	}

@@ -62,11 +62,10 @@ func TestOnlyAPrefixOfAnOrderedRequestIsForwarded(t *testing.T) {
 
 func TestRoomThatGoesDuringTheChecksCutsAnOrderedRequest(t *testing.T) {
 	r := newRigWith(t, api.Ed25519, 100)
-	r.RunChecks = func(claims []*signature.Claim, _ bool) float64 {
+	r.RunChecks = func(claims []*signature.Claim, _ bool) {
 		signature.Check(claims)
 		r.grant.Ceiling.Bytes = 1000
 		r.give()
-		return 0
 	}
 	results, _ := r.order(api.Order{}, r.signed(1, 2000, 1))
 	wantReasons(t, results, "", api.OverCapacity, api.OutOfOrder)

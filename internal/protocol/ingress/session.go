@@ -18,6 +18,8 @@ type session struct {
 	leader Leader
 	grant  *wire.Grant // the latest
 	heard  time.Time
+	// waited is the stageWait as of that grant.
+	roundTrip, waited time.Duration
 
 	// An accepted write is first in an open Forward, then in a closed one, and then in one that has been sent.
 	open, openDoubted *forward // nil while there is none
@@ -53,11 +55,13 @@ func (s *session) considerRequest(writes int) {
 	}
 }
 
-// room is how full the ingress is, counting those ahead. The credit may be passed by
+// measure says how full the ingress is, counting those ahead. The credit may be passed by
 // one write, so that the largest fits the smallest credit.
-func (s *session) room(ahead record.Amount) flow.Room {
-	return flow.Room{Held: float64(s.creditUsed() + ahead.Bytes), Fullness: s.fullness(ahead), Idle: s.idleCredit}
+func (s *session) measure(r *flow.Room, ahead record.Amount) {
+	r.Held, r.Fullness, r.Idle = float64(s.creditUsed()+ahead.Bytes), s.fullness(ahead), s.idleCredit
 }
+
+func (s *session) spareCredit() int64 { return s.grant.CreditBytes - s.creditUsed() }
 
 // underCeiling reports whether one more write may be accepted after those ahead.
 func (s *session) underCeiling(ahead record.Amount, size int) bool {

@@ -65,21 +65,21 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
 	}
 
 	in.mu.Lock()
-	screened, fullness, now := 0, 0.0, in.Now()
+	screened, now := 0, in.Now()
 	in.gate.Advance(now)
 	for i := range g.requests {
 		screened += in.beforeCheck(&g.requests[i], now)
 	}
 	if screened > 0 {
 		in.mu.Unlock()
-		fullness = in.verify(g, hasTurn)
+		in.verify(g, hasTurn)
 		in.doubtIDs(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
 		in.mu.Lock()
 		now = in.Now()
 	}
 	for i := range g.requests {
-		in.afterCheck(&g.requests[i], fullness, now)
+		in.afterCheck(&g.requests[i], now)
 	}
 	for i := 0; settled != nil && i < len(requests[0].Results); i++ {
 		if requests[0].Results[i].Outcome != "" {
@@ -107,13 +107,19 @@ func (in *Ingress) beforeCheck(s *scratch, now time.Time) int {
 	in.screen(s, now)
 	s.keepPrefix()
 	s.screened = len(s.candidates)
+	for i := range s.candidates {
+		s.screenedBytes += int64(s.candidates[i].size)
+	}
+	in.checks.bytes += s.screenedBytes
 	return s.screened
 }
 
-func (in *Ingress) afterCheck(s *scratch, fullness float64, now time.Time) {
+func (in *Ingress) afterCheck(s *scratch, now time.Time) {
 	genuine := in.checks.genuinePart()
 	if s.screened > 0 {
-		genuine = in.onVerified(s, fullness, now)
+		genuine = float64(len(s.candidates)) / float64(s.screened)
+		in.checks.note(now, s.screened, len(s.candidates))
+		in.checks.bytes -= s.screenedBytes
 		level := in.level() // it may rise after the next step has gone by it
 		in.screenOldOutbox(s)
 		in.screenService(s)

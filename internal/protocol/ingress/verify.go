@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// checksFade is how long a check counts toward the load on the cores.
+// checksFade is how long a check counts toward the genuine part.
 const checksFade = 100 * time.Millisecond
 
 // claims is the signatures of one call's candidates.
@@ -20,21 +21,21 @@ type claims struct {
 	heads, signed []byte
 }
 
-// verify drops the candidates whose signatures are wrong, and reports how full
-// the queue of checks was. At 1 or more it has checked none. It runs without mu.
-func (in *Ingress) verify(g *group, hasTurn bool) (fullness float64) {
+// verify drops the candidates whose signatures are wrong. It runs without mu.
+func (in *Ingress) verify(g *group, hasTurn bool) {
 	cluster := in.State.Cluster()
 	g.makeClaims(api.LogID(cluster.LogId))
 	defer g.forgetClaims()
-	if api.Scheme(cluster.Signatures) == api.Synthetic { // too cheap to be worth a turn
+	if api.Scheme(cluster.Signatures) == api.Synthetic {
+		if !hasTurn && in.AwaitTurn != nil {
+			in.AwaitTurn(len(g.each))
+		}
 		g.checkSynthetic()
 	} else {
 		for i := range g.each {
 			g.pointers = append(g.pointers, &g.each[i])
 		}
-		if fullness = in.RunChecks(g.pointers, hasTurn); fullness >= 1 {
-			return fullness
-		}
+		in.RunChecks(g.pointers, hasTurn)
 	}
 	next := 0
 	for i := range g.requests {
@@ -48,7 +49,6 @@ func (in *Ingress) verify(g *group, hasTurn bool) (fullness float64) {
 			return genuine
 		})
 	}
-	return fullness
 }
 
 func (g *group) makeClaims(log api.LogID) {
@@ -81,52 +81,31 @@ func (c *claims) forgetClaims() {
 	c.each, c.pointers, c.heads = c.each[:0], c.pointers[:0], c.heads[:0]
 }
 
-// onVerified takes the outcome of verify for the screened writes, and refuses
-// them if they went unchecked. It returns the part of the request's starved
-// writes that should count as demand.
-func (in *Ingress) onVerified(s *scratch, fullness float64, now time.Time) (genuine float64) {
-	load, screened := in.checks.at(now), s.screened
-	load.offered += float64(screened)
-	load.fullness += float64(screened) * min(fullness, 1)
-	if fullness < 1 {
-		load.checked += float64(screened)
-		load.genuine += float64(len(s.candidates))
-		return float64(len(s.candidates)) / float64(screened)
-	}
-	for i := range s.candidates {
-		c := &s.candidates[i]
-		in.refuse(c, api.OverCapacity, s.Results)
-		s.noteRefused(c)
-	}
-	s.candidates = s.candidates[:0]
-	return load.excess()
-}
-
-// checkLoad counts recent writes, so that cores which cannot keep up lower the
-// fair rate as a full window does. Forgeries must not lower it: forgers obey no
-// pace, and would have the cores to themselves.
+// checkLoad follows the signature checks. Forgeries must not lower the fair rate, or take
+// credit: forgers obey no pace, and would have the cores to themselves.
 type checkLoad struct {
-	offered, checked, genuine float64
-	fullness                  float64 // of the queue, summed over the offered
-	fadedAt                   time.Time
+	// These count recent writes.
+	checked, genuine float64
+	fadedAt          time.Time
+	// bytes are being checked.
+	bytes int64
 }
 
-func (l *checkLoad) at(now time.Time) *checkLoad {
+func (l *checkLoad) note(now time.Time, checked, genuine int) {
 	if age := now.Sub(l.fadedAt); age > checksFade/16 {
 		left := math.Exp(-float64(age) / float64(checksFade))
-		*l = checkLoad{l.offered * left, l.checked * left, l.genuine * left, l.fullness * left, now}
+		l.checked, l.genuine, l.fadedAt = l.checked*left, l.genuine*left, now
 	}
-	return l
+	l.checked, l.genuine = l.checked+float64(checked), l.genuine+float64(genuine)
 }
 
 // genuinePart is the part of writes that pass. With none checked lately, it is 1.
 func (l *checkLoad) genuinePart() float64 { return (l.genuine + 1) / (l.checked + 1) }
 
-// used is how full the genuine writes alone would keep the queue of checks.
-func (l *checkLoad) used() float64 { return min(1, l.genuinePart()*l.fullness/(l.checked+1)) }
-
-// excess is the part of the unchecked writes that the cores would have had no
-// time for even with no forgeries.
-func (l *checkLoad) excess() float64 {
-	return max(0, l.genuinePart()*l.offered-l.checked) / max(1, l.offered-l.checked)
+// checkQueue is what a request of so many writes would meet.
+func (in *Ingress) checkQueue(writes int) flow.CheckQueue {
+	if in.CheckWait == nil {
+		return flow.CheckQueue{}
+	}
+	return flow.NewCheckQueue(in.CheckWait(writes), in.checks.genuinePart())
 }

@@ -12,12 +12,12 @@ import (
 // overrun sends writes to cores that can check one in four, and returns the report on them.
 func overrun(t *testing.T, forged func(n int) bool) *wire.Forward {
 	r, busy := newRigWith(t, api.Ed25519, 1000), false
-	r.RunChecks = func(claims []*signature.Claim, _ bool) float64 {
+	r.RunChecks = func(claims []*signature.Claim, _ bool) { signature.Check(claims) }
+	r.CheckWait = func(int) time.Duration {
 		if busy {
-			return 1
+			return 100 * time.Millisecond
 		}
-		signature.Check(claims)
-		return 0.9
+		return 0
 	}
 	for n := range 250 {
 		busy = n%4 != 0
@@ -56,10 +56,7 @@ func TestForgeriesThatOutrunTheCoresDoNot(t *testing.T) {
 func TestOnlyTheGenuinePartOfAWaitForTheCoresIsReported(t *testing.T) {
 	r := newRigWith(t, api.Ed25519, 1000)
 	r.CoreWait = func() time.Duration { return time.Second }
-	r.RunChecks = func(claims []*signature.Claim, _ bool) float64 {
-		signature.Check(claims)
-		return 0
-	}
+	r.RunChecks = func(claims []*signature.Claim, _ bool) { signature.Check(claims) }
 	for n := range 200 {
 		r.write(func(w *api.Write) { w.Signature[0] += byte(n % 10) })
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"iter"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,7 +15,8 @@ import (
 // entry for readers, adds its IDs to the index and charges its gateways. The loop applies the entry only
 // afterwards. So the index is never behind what has been applied, on which the sequencer and lookups rely.
 type applier struct {
-	busy bool
+	busy    bool
+	beganAt time.Time
 	// prepared is the last entry that it has done.
 	prepared record.Mark
 	// err is why it cannot do the next.
@@ -46,7 +48,7 @@ func (n *Node) prepare(committed iter.Seq[*raftpb.Entry]) {
 	}
 	var err error
 	a.beganBehind = n.indexPastLog()
-	a.busy = true
+	a.busy, a.beganAt = true, n.options.Now()
 	n.options.Host.Go(host.Applier, func() {
 		for _, e := range entries {
 			if at, err = n.prepareEntry(index, at, e); err != nil || index.Full() {
@@ -54,6 +56,13 @@ func (n *Node) prepare(committed iter.Seq[*raftpb.Entry]) {
 			}
 		}
 	}, func() { *a = applier{prepared: at, err: err} })
+}
+
+func (n *Node) applierWait(now time.Time) time.Duration {
+	if !n.applier.busy {
+		return 0
+	}
+	return now.Sub(n.applier.beganAt)
 }
 
 // prepareEntry runs on the worker. It needs no payload.

@@ -78,9 +78,11 @@ type Options struct {
 	// Wake asks for a call of Advance soon, and WakeIngress for one of AdvanceIngress.
 	// Any goroutine may call them, and they must not block.
 	Wake, WakeIngress func()
-	// Refresh, RunChecks and CoreWait are the ingress's.
+	// Refresh, RunChecks and the waits are the ingress's.
 	Refresh   func() bool
-	RunChecks func(claims []*signature.Claim, hasTurn bool) (fullness float64)
+	RunChecks func(claims []*signature.Claim, hasTurn bool)
+	AwaitTurn func(claims int)
+	CheckWait func(claims int) time.Duration
 	CoreWait  func() time.Duration
 
 	// Zero means the default for each of these.
@@ -214,7 +216,8 @@ func Open(o Options) (*Node, error) {
 	n.retention.Trimmed = min(found.Trimmed, log.Base().Index)
 	n.transfers.KnowTrim(n.retention.Trimmed)
 	n.Ingress = ingress.New(ingress.Options{
-		State: n.State, Now: o.Now, Send: n.sendForIngress, Wake: o.WakeIngress, Refresh: o.Refresh, RunChecks: o.RunChecks, CoreWait: o.CoreWait,
+		State: n.State, Now: o.Now, Send: n.sendForIngress, Wake: o.WakeIngress, Refresh: o.Refresh,
+		RunChecks: o.RunChecks, AwaitTurn: o.AwaitTurn, CheckWait: o.CheckWait, CoreWait: o.CoreWait,
 		Go: func(work func()) { o.Host.Go(host.Packers, work, nil) }, PackBytes: o.PackBytes, AreNew: n.Reader.AreNew, Timings: o.Timings,
 		OnOutboxReports: n.takeOutboxReports,
 		Random:          rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())),

@@ -103,6 +103,9 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		Ceiling: wire.AmountOf(session.ceiling), Carried: wire.AmountOf(session.carried()), Stop: c.stop,
 		LookupBytes: session.aside.Bytes, Backlog: wire.AmountOf(s.backlog()),
 	}
+	if grant.Taken = new(session.next); s.ApplierWait != nil {
+		grant.ApplierWaitMicros = s.ApplierWait(now).Microseconds()
+	}
 	c.Fill(grant, &session.claim)
 	session.receipts = nil
 	return grant

@@ -9,7 +9,7 @@ package cpu
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/weirlog/weir/internal/base/threads"
 	"github.com/weirlog/weir/internal/signature"
@@ -19,15 +19,14 @@ import (
 const (
 	// passesPerMillisecond is about what one core does.
 	passesPerMillisecond = 16
-	// waitingMilliseconds bounds each queue, as work for all the cores.
-	waitingMilliseconds = 40
 	// piece is the most passes that one turn covers.
 	piece = 8
+	// cheapClaimsInPass is how many synthetic signatures take as long as a pass.
+	cheapClaimsInPass = 128
 )
 
-// Checks runs signature checks in turns, and refuses those that would wait long.
+// Checks runs signature checks in turns. Its callers bound its queues, by asking for the Wait first.
 type Checks struct {
-	limit int
 	// Requests of one piece have their own queue, so that no number of batches
 	// shuts out a single write.
 	small, large queue
@@ -38,8 +37,8 @@ type Checks struct {
 }
 
 type queue struct {
-	turns   *turns
-	waiting atomic.Int64
+	turns *turns
+	gauge
 }
 
 // sharedPass is the claims of callers who have too few to fill a pass.
@@ -55,7 +54,7 @@ func passes(claims int) int64 {
 // NewChecks returns Checks for all the process's cores.
 func NewChecks() (*Checks, error) {
 	cores := threads.Most()
-	c := &Checks{limit: cores * waitingMilliseconds * passesPerMillisecond}
+	c := new(Checks)
 	// Rounds follow one another, so on many cores each must be longer.
 	round := passesPerMillisecond * max(1, cores/2)
 	var err error
@@ -69,21 +68,27 @@ func NewChecks() (*Checks, error) {
 	return c, nil
 }
 
-// Run checks the claims, on several cores if there are many, and waits for that. It reports
-// how full their queue was, and at 1 or more it checks none. A caller that has a turn of
-// its own does not wait: its queue is at the Door.
-func (c *Checks) Run(claims []*signature.Claim, hasTurn bool) (fullness float64) {
+// Wait is how long so many claims would wait for their turn. Batches also make way for the smaller requests.
+func (c *Checks) Wait(claims int) time.Duration {
+	now := time.Now()
+	if passes(claims) > piece {
+		return max(c.small.wait(now), c.large.wait(now))
+	}
+	return c.small.wait(now)
+}
+
+// Run checks the claims, on several cores if there are many, and waits for that.
+// A caller that has a turn of its own does not wait: its queue is at the Door.
+func (c *Checks) Run(claims []*signature.Claim, hasTurn bool) {
 	if hasTurn {
 		signature.Check(claims)
-		return 0
+		return
 	}
 	q, work := &c.small, passes(len(claims))
 	if work > piece {
 		q = &c.large
 	}
-	switch fullness = float64(q.waiting.Add(work)-work) / float64(c.limit); {
-	case fullness >= 1:
-		q.waiting.Add(-work)
+	switch q.join(time.Now(), len(claims)); {
 	case len(claims) < signature.Together():
 		c.share(claims)
 	case work <= piece:
@@ -97,13 +102,22 @@ func (c *Checks) Run(claims []*signature.Claim, hasTurn bool) (fullness float64)
 		}
 		pieces.Wait()
 	}
-	return fullness
+}
+
+// AwaitTurn is Run for claims that the caller checks, at far less cost. Accepting them still takes the cores' time.
+func (c *Checks) AwaitTurn(claims int) {
+	if passes(claims) <= piece {
+		return
+	}
+	c.large.join(time.Now(), claims)
+	c.large.turns.take(min(int64(claims/cheapClaimsInPass+1), piece))
+	c.large.leave(time.Now(), claims)
 }
 
 func (q *queue) run(claims []*signature.Claim) {
 	q.turns.take(passes(len(claims)))
 	signature.Check(claims)
-	q.waiting.Add(-passes(len(claims)))
+	q.leave(time.Now(), len(claims))
 }
 
 // share joins a pass that is waiting for its turn, or else begins one.
@@ -112,7 +126,6 @@ func (c *Checks) share(claims []*signature.Claim) {
 	if p := c.open; p != nil && len(p.claims)+len(claims) <= signature.Together() {
 		p.claims = append(p.claims, claims...)
 		c.mu.Unlock()
-		c.small.waiting.Add(-1)
 		p.done.Wait()
 		return
 	}
@@ -128,7 +141,7 @@ func (c *Checks) share(claims []*signature.Claim) {
 	}
 	c.mu.Unlock()
 	signature.Check(p.claims)
-	c.small.waiting.Add(-1)
+	c.small.leave(time.Now(), len(p.claims))
 	p.done.Done()
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,64 +32,80 @@ var (
 	signedZero = ed25519.Sign(key, []byte{0})
 )
 
-// run returns the fullness, having made sure that it tells whether the claims were checked.
-func run(t *testing.T, c *Checks, count int, hasTurn bool) (fullness float64) {
+func run(t *testing.T, c *Checks, count int) {
 	claims := someClaims(count)
-	fullness = c.Run(claims, hasTurn)
+	c.Run(claims, false)
 	for i, claim := range claims {
-		if checked := claim.Genuine == (i%2 == 0); checked != (fullness < 1) {
-			t.Errorf("at a fullness of %v, whether claim %d of %d was checked is %t", fullness, i, count, checked)
+		if claim.Genuine != (i%2 == 0) {
+			t.Errorf("claim %d of %d was not checked", i, count)
 			break
 		}
 	}
-	return fullness
 }
 
 // A round that nobody asked for would leave some caller waiting for ever.
-func TestEachCheckRunsOrItsRequestIsRefused(t *testing.T) {
+func TestEachCheckRuns(t *testing.T) {
 	c := open(t)
 	var callers sync.WaitGroup
 	for seed := range uint64(64) {
 		callers.Go(func() {
 			random := rand.New(rand.NewPCG(seed, 1))
 			for range 20 {
-				run(t, c, 1+random.IntN(1<<random.IntN(8)), false)
+				run(t, c, 1+random.IntN(1<<random.IntN(8)))
 			}
 		})
 	}
 	callers.Wait()
-	if small, large := c.small.waiting.Load(), c.large.waiting.Load(); small != 0 || large != 0 {
-		t.Errorf("%d and %d passes still count as waiting", small, large)
+	if small, large := c.small.waiting, c.large.waiting; small != 0 || large != 0 {
+		t.Errorf("%d and %d claims still count as waiting", small, large)
 	}
 }
 
-func TestAFullQueueRefusesOnlyItsOwnKind(t *testing.T) {
+func TestBatchesDoNotLengthenTheWaitOfSingleWrites(t *testing.T) {
 	c := open(t)
-	batch := piece*signature.Together() + 1
-	for full, gauge := range []*atomic.Int64{&c.large.waiting, &c.small.waiting} {
-		gauge.Store(int64(c.limit * signature.Together()))
-		for kind, fullness := range []float64{run(t, c, batch, false), run(t, c, 1, false), run(t, c, batch, true)} {
-			if (fullness >= 1) != (kind == full) {
-				t.Errorf("with queue %d full, kind %d met a fullness of %v", full, kind, fullness)
-			}
+	c.large.join(time.Now().Add(-time.Second), 1000)
+	if single, batch := c.Wait(1), c.Wait(1000); single != 0 || batch < 100*time.Millisecond {
+		t.Errorf("a single write would wait %v, and a batch %v", single, batch)
+	}
+}
+
+func TestTheForecastFollowsTheRateOfTheChecks(t *testing.T) {
+	var g gauge
+	now := time.Unix(1_800_000_000, 0)
+	g.join(now, 2000)
+	for _, perMillisecond := range []int{100, 10, 400} {
+		for range 400 {
+			g.join(now, perMillisecond)
+			now = now.Add(time.Millisecond)
+			g.leave(now, perMillisecond)
 		}
-		gauge.Store(0)
+		if got, want := g.wait(now), 2*time.Second/time.Duration(perMillisecond); (got - want).Abs() > want/20 {
+			t.Errorf("at %d checks a millisecond the forecast is %v, want %v", perMillisecond, got, want)
+		}
 	}
 }
 
 func TestSingleChecksThatWaitShareTheirPasses(t *testing.T) {
-	const callers = 24
+	callers := signature.Together() - 1
 	c := open(t)
 	if err := c.small.turns.free.Acquire(t.Context(), c.small.turns.round); err != nil {
 		t.Fatal(err)
 	}
 	var done sync.WaitGroup
 	for range callers {
-		done.Go(func() { run(t, c, 1, false) })
+		done.Go(func() { run(t, c, 1) })
 	}
-	for deadline := time.Now().Add(time.Minute); c.small.waiting.Load() != passes(callers); time.Sleep(time.Millisecond) {
+	shared := func() int {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.open == nil {
+			return 0
+		}
+		return len(c.open.claims)
+	}
+	for deadline := time.Now().Add(time.Minute); shared() != callers; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Errorf("%d passes wait", c.small.waiting.Load())
+			t.Errorf("%d claims share a pass", shared())
 			break
 		}
 	}
@@ -101,7 +116,5 @@ func TestSingleChecksThatWaitShareTheirPasses(t *testing.T) {
 func TestChecksStillRunAfterClose(t *testing.T) {
 	c := open(t)
 	c.Close()
-	if fullness := run(t, c, c.limit/8, false); fullness != 0 {
-		t.Errorf("an empty queue was %v full", fullness)
-	}
+	run(t, c, 1000)
 }

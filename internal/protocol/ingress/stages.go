@@ -1,0 +1,24 @@
+package ingress
+
+import "time"
+
+// stageWait is how long writes are waiting anywhere between here and the disks, as of the grant
+// that has just come: to be packed, on the link, or for the leader's loop, workers or applier.
+func (s *session) stageWait(now time.Time) time.Duration {
+	wait := time.Duration(s.grant.ApplierWaitMicros) * time.Microsecond
+	if s.grant.Taken == nil {
+		return wait
+	}
+	count := func(f *forward) {
+		if f != nil && len(f.slots) > 0 {
+			wait = max(wait, now.Sub(f.openedAt)-s.roundTrip)
+		}
+	}
+	if count(s.open); len(s.closed) > 0 {
+		count(s.closed[0])
+	}
+	for i := len(s.sent) - 1; i >= 0 && s.sent[i].first >= *s.grant.Taken; i-- {
+		count(s.sent[i])
+	}
+	return wait
+}
