@@ -220,7 +220,7 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 			return snapshot, err
 		}
 		had := f.Log.Last()
-		if err := r.checkJoin(ctx, f.Log.Base(), had, end); err != nil {
+		if err := r.checkJoin(ctx, f.Log, end); err != nil {
 			return snapshot, err
 		}
 		if f.Label.Epoch != r.cluster.epoch { // before any entry of that epoch
@@ -251,7 +251,8 @@ func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
 const wentBack = "so the cluster's disks have gone back in time; keep this backup as it is"
 
 // checkJoin fails unless the cluster's log goes on from the backup's last entry.
-func (r *run) checkJoin(ctx context.Context, base, had record.Mark, end *wire.Mark) error {
+func (r *run) checkJoin(ctx context.Context, log *logstore.Log, end *wire.Mark) error {
+	base, had := log.Base(), log.Last()
 	if had.Index > end.Index {
 		return fmt.Errorf("the backup reaches entry %d, but the cluster only entry %d, %s", had.Index, end.Index, wentBack)
 	}
@@ -261,18 +262,18 @@ func (r *run) checkJoin(ctx context.Context, base, had record.Mark, end *wire.Ma
 	// A voter whose old disk is trusted can win a term twice, and two logs can then even have one command
 	// at one index. Their last batches still differ, since a batch holds its time and position.
 	if had.Position > base.Position {
-		index, err := r.folder.Log.IndexOf(had.Position)
+		index, err := log.IndexOf(had.Position)
 		if err == nil && index != had.Index {
-			if err := r.compareEntry(ctx, index, had); err != nil {
+			if err := r.compareEntry(ctx, log, index, had); err != nil {
 				return err
 			}
 		}
 	}
-	return r.compareEntry(ctx, had.Index, had)
+	return r.compareEntry(ctx, log, had.Index, had)
 }
 
 // compareEntry fails if the cluster has another entry at an index than the backup, which ends at had.
-func (r *run) compareEntry(ctx context.Context, index uint64, had record.Mark) error {
+func (r *run) compareEntry(ctx context.Context, log *logstore.Log, index uint64, had record.Mark) error {
 	differs := fmt.Errorf("the backup's entry %d is not the cluster's, %s", index, wentBack)
 	theirs, err := r.cluster.Entries(ctx, index)
 	switch {
@@ -286,7 +287,7 @@ func (r *run) compareEntry(ctx context.Context, index uint64, had record.Mark) e
 		return differs
 	}
 	// An entry that cannot be read is mended later in the run.
-	if own, err := r.folder.Log.Entries(index, index+1, 0); err == nil && !bytes.Equal(own[0].GetData(), theirs[0].GetData()) {
+	if own, err := log.Entries(index, index+1, 0); err == nil && !bytes.Equal(own[0].GetData(), theirs[0].GetData()) {
 		return differs
 	}
 	return nil

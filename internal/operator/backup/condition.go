@@ -16,8 +16,8 @@ const startAnew = "Keep this backup, whose intact part `weir restore --salvage` 
 
 // condition is what a run finds in its folder. An empty folder has the zero one.
 type condition struct {
-	label      folder.Label
-	base, last record.Mark
+	label folder.Label
+	last  record.Mark
 	// reached is the entry at which the last finished run ended.
 	reached uint64
 	// broken says why the log ends too early, if it does.
@@ -42,7 +42,7 @@ func examine(dir disk.FS) (condition, error) {
 	if err != nil {
 		return condition{}, err
 	}
-	found := condition{label: f.Label, base: f.Log.Base(), last: f.Log.Last(), reached: f.Snapshot.Checkpoint.GetIndex(), broken: f.NeedsMending()}
+	found := condition{label: f.Label, last: f.Log.Last(), reached: f.Snapshot.Checkpoint.GetIndex(), broken: f.NeedsMending()}
 	found.copied, err = f.Copied()
 	lostStart := f.LostStart()
 	if err := errors.Join(err, f.Close()); err != nil {
@@ -62,7 +62,10 @@ func (r *run) mend(ctx context.Context, found condition, end *wire.Mark) (condit
 	if found.reached > end.Index {
 		return found, fmt.Errorf("the backup reached entry %d, but the cluster only entry %d, %s", found.reached, end.Index, wentBack)
 	}
-	err := r.checkJoin(ctx, found.base, found.last, end)
+	f, err := folder.Inspect(r.dir)
+	if err == nil {
+		err = errors.Join(r.checkJoin(ctx, f.Log, end), f.Close())
+	}
 	if err == nil {
 		err = folder.MendFiles(ctx, r.dir, r.cluster, r.SegmentBytes, r.Simulated, r.progress)
 	}
