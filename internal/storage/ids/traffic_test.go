@@ -24,8 +24,6 @@ const (
 	writesPerMilli = 43
 )
 
-func inOrder(uint32, uint64, uint64) uint64 { return 0 }
-
 func upToSecondsLate(_ uint32, _, random uint64) uint64 { return random % 3000 }
 
 func allRandom(uint32, uint64, uint64) uint64 { return notTimed }
