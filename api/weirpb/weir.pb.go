@@ -684,13 +684,16 @@ func (x *WriteResponse) GetEpoch() uint64 {
 
 // StreamedWriteRequest is an OrderedWriteRequest if ordered is set, and otherwise a WriteRequest.
 type StreamedWriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Writes        []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	Sequence      []byte                 `protobuf:"bytes,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Offset        uint32                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Ordered       bool                   `protobuf:"varint,6,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tag      uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Writes   []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Sequence []byte                 `protobuf:"bytes,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Offset   uint32                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Ordered  bool                   `protobuf:"varint,6,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// Allows parts between the first and the last, so that a slow write, such as a late
+	// resend, holds up no other's result. It does nothing for an ordered request.
+	MoreParts     bool `protobuf:"varint,135,opt,name=more_parts,json=moreParts,proto3" json:"more_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +766,13 @@ func (x *StreamedWriteRequest) GetEpoch() uint64 {
 func (x *StreamedWriteRequest) GetOrdered() bool {
 	if x != nil {
 		return x.Ordered
+	}
+	return false
+}
+
+func (x *StreamedWriteRequest) GetMoreParts() bool {
+	if x != nil {
+		return x.MoreParts
 	}
 	return false
 }
@@ -2492,14 +2502,16 @@ const file_weir_proto_rawDesc = "" +
 	"\rWriteResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12)\n" +
 	"\aresults\x18\x02 \x03(\v2\x0f.weir.v1.ResultR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb4\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xd4\x01\n" +
 	"\x14StreamedWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\fR\bsequence\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\rR\x06offset\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aordered\x18\x06 \x01(\bR\aordered\"i\n" +
+	"\aordered\x18\x06 \x01(\bR\aordered\x12\x1e\n" +
+	"\n" +
+	"more_parts\x18\x87\x01 \x01(\bR\tmoreParts\"i\n" +
 	"\tWritePart\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12 \n" +

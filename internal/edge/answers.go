@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -9,7 +10,7 @@ import (
 )
 
 // answer takes a part of a validator's answer, as one result for each of the message's writes. The
-// outcome is empty for those that are in the other part. Only one goroutine at a time may have a message.
+// outcome is empty for those that are in another part. Only one goroutine at a time may have a message.
 func (f *forwarder) answer(m *message, epoch uint64, part []api.Result) {
 	now := time.Now()
 	for i := range m.shares {
@@ -27,7 +28,7 @@ func (f *forwarder) answer(m *message, epoch uint64, part []api.Result) {
 				missing++
 			}
 		}
-		if missing == s.count {
+		if !slices.ContainsFunc(given, func(r api.Result) bool { return r.Outcome != "" }) {
 			continue
 		}
 		// Positions of earlier steps keep their epoch. A later step in another epoch commits nothing.

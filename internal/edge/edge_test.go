@@ -21,6 +21,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 	"github.com/weirlog/weir/internal/frontend/submit"
 )
@@ -137,6 +138,29 @@ func TestARefusalDoesNotWaitForAnotherGatewaysCommit(t *testing.T) {
 	if f.answer(f.gathering[0], 1, []api.Result{{}, clogged}); !slices.Equal(answered, []int{1}) {
 		t.Errorf("the first part answered %v", answered)
 	}
+}
+
+func TestACommitDoesNotWaitForAnotherGatewaysSlowWrite(t *testing.T) {
+	t.Parallel()
+	v := startValidator(t)
+	e := startEdge(t, v)
+	var slow sync.WaitGroup
+	quick := e.dial()
+	eventually(t, "a slow write shares a message", func() bool {
+		c := e.dial()
+		slow.Go(func() {
+			if got := c.write(newWrite("slow")); got.Outcome == api.Refused {
+				t.Errorf("the slow write got %+v", got)
+			}
+		})
+		answer, _ := decode[api.BatchResult](quick, api.PathWrites, api.Batch{Writes: []api.Write{newWrite("a"), newWrite("refused")}})
+		if got := answer.Results; got[0].Outcome != api.Committed || got[1].Outcome != api.Refused {
+			t.Fatalf("the quick writes got %+v", got)
+		}
+		return slices.ContainsFunc(v.seen(), func(r service.Request) bool { return len(r.Writes) > 2 })
+	})
+	close(v.lookedUp)
+	slow.Wait()
 }
 
 func TestOnlyAValidatorJudgesTheEpoch(t *testing.T) {

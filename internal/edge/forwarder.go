@@ -105,6 +105,7 @@ func inSteps(b *submit.Batch, first, count int) *message {
 
 func (f *forwarder) gather(b *submit.Batch) (taken bool) {
 	head := headOf(b)
+	head.MoreParts = true // or one gateway's slow resend would hold up every other's answer
 	f.mu.Lock()
 	i := slices.IndexFunc(f.gathering, func(m *message) bool { return m.head.Epoch == head.Epoch })
 	if i < 0 {

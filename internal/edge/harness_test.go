@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -64,6 +65,7 @@ type validator struct {
 	frozen sync.RWMutex
 	// forgeries counts those that have reached it.
 	forgeries atomic.Int64
+	lookedUp  chan struct{}
 
 	mu       sync.Mutex
 	requests []service.Request
@@ -82,7 +84,30 @@ func (v *validator) SubmitRequest(r service.Request, settled []int32) []int32 {
 	v.mu.Lock()
 	v.requests = append(v.requests, seen)
 	v.mu.Unlock()
+	if slices.ContainsFunc(r.Writes, isSlow) {
+		return v.submitSlow(r, settled)
+	}
 	return v.Fake.SubmitRequest(r, settled)
+}
+
+func isSlow(w api.Write) bool { return string(w.Payload) == "slow" }
+
+// submitSlow finishes a request only once lookedUp is closed.
+func (v *validator) submitSlow(r service.Request, settled []int32) []int32 {
+	done := r.Done
+	r.Done = func() {}
+	settled = v.Fake.SubmitRequest(r, settled)
+	var known []int32
+	for i, w := range r.Writes {
+		if !isSlow(w) && r.Results[i].Outcome == api.Committed {
+			known = append(known, int32(i))
+		}
+	}
+	if r.OnPart != nil && len(known) > 0 {
+		r.OnPart(known)
+	}
+	go func() { <-v.lookedUp; done() }()
+	return settled
 }
 
 func (v *validator) seen() []service.Request {
@@ -115,7 +140,7 @@ func (c freezingConn) Read(p []byte) (int, error) {
 
 func startValidator(t testing.TB) *validator {
 	web, rpc, budget := listen(t), listen(t), limits.New(testLimits)
-	v := &validator{Fake: servicetest.New(), Member: api.Member{HTTP: web.Addr().String(), GRPC: rpc.Addr().String()}}
+	v := &validator{Fake: servicetest.New(), lookedUp: make(chan struct{}), Member: api.Member{HTTP: web.Addr().String(), GRPC: rpc.Addr().String()}}
 	v.listed.Store(&[]api.Member{v.Member})
 	v.Judge(func(w api.Write) api.Result {
 		switch {

@@ -172,7 +172,7 @@ func (s *stream) deliver(answer *writepb.Answer, results []api.Result) ([]api.Re
 		s.mu.Lock()
 		delete(s.sent, answer.Tag)
 		s.mu.Unlock()
-		s.answers.fail(m, unanswered) // any that both parts have left out
+		s.answers.fail(m, unanswered) // any that all parts have left out
 	}
 	return results, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
+	"github.com/weirlog/weir/internal/network/writepb"
 )
 
 const (
@@ -49,7 +50,7 @@ type writeStream struct {
 	// waiting and ready hold at most maxUnanswered jobs between them.
 	waiting       jobQueue
 	ready         jobQueue
-	firstParts    []*[]byte // of an edge's unanswered jobs
+	earlyParts    []*[]byte // of unanswered jobs
 	waitingWrites int
 	workers       int
 	starting      int // workers that have yet to run
@@ -167,7 +168,9 @@ func (w *writeStream) work() {
 func (w *writeStream) submit(j *job) error {
 	j.batch = j.parse(w.link.Conn)
 	if w.validators != nil && w.inParts {
-		j.batch.OnFirstPart = func() { w.queueFirstPart(j) }
+		j.batch.OnFirstPart = func() { w.queuePart(firstPart(&j.request, j.batch)) }
+	} else if w.inParts && j.MoreParts {
+		j.batch.OnMiddlePart = func(known []int32) { w.queuePart(middlePart(j, known)) }
 	}
 	j.batch.SetEpoch(w.target, j.Epoch)
 	if j.batch.Submit(w.target, &w.Metrics.Acks, j.finishFunc); w.validators != nil {
@@ -176,11 +179,16 @@ func (w *writeStream) submit(j *job) error {
 	return w.answerFirst(&j.request, j.batch)
 }
 
-func (w *writeStream) queueFirstPart(j *job) {
-	part := firstPart(&j.request, j.batch)
+func middlePart(j *job, known []int32) *[]byte {
+	part := limits.GetBuffer(resultBytes * len(known))
+	*part = j.batch.AppendMiddlePart(writepb.AppendAnswerHead(*part, j.Tag, j.batch.Epoch), known, writepb.AppendRun)
+	return part
+}
+
+func (w *writeStream) queuePart(part *[]byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.firstParts = append(w.firstParts, part)
+	w.earlyParts = append(w.earlyParts, part)
 	pause.Wake(w.wake)
 }
 
@@ -199,10 +207,10 @@ func (w *writeStream) answerAll() error {
 	for {
 		<-w.wake
 		w.mu.Lock()
-		ready, firstParts := w.ready, w.firstParts
-		w.ready, w.firstParts = jobQueue{}, nil
+		ready, earlyParts := w.ready, w.earlyParts
+		w.ready, w.earlyParts = jobQueue{}, nil
 		w.mu.Unlock()
-		for _, part := range firstParts {
+		for _, part := range earlyParts {
 			if err := w.send(part); err != nil {
 				w.close(err)
 			}

@@ -30,14 +30,18 @@ type Batch struct {
 	From *limits.Conn
 	// OnFirstPart, unless nil, is called when an edge gets a first part. It must not block.
 	OnFirstPart func()
+	// OnMiddlePart is service.Request's OnPart.
+	OnMiddlePart func(known []int32)
 
 	// settled has the indexes of the results that were known when Submit returned.
-	settled  []int32
-	run      api.Run // of the part that is being encoded
-	rejected []rejection
-	acks     *metrics.Histogram
-	started  time.Time
-	done     func()
+	settled []int32
+	told    []int32 // in middle parts
+	// A middle part may be encoded at the same time as the first.
+	runs, middleRuns runs
+	rejected         []rejection
+	acks             *metrics.Histogram
+	started          time.Time
+	done             func()
 	// finishFunc is b.Finish, bound once because binding allocates.
 	finishFunc func()
 }
@@ -146,6 +150,7 @@ func (b *Batch) Release() {
 	clear(b.Results)
 	clear(b.rejected)
 	b.Writes, b.Results, b.rejected, b.done = b.Writes[:0], b.Results[:0], b.rejected[:0], nil
+	b.told, b.OnMiddlePart = b.told[:0], nil
 	b.Order, b.settled, b.From, b.OnFirstPart = nil, b.settled[:0], nil, nil
 	pools[classOf(cap(b.Writes))].Put(b)
 }

@@ -36,7 +36,7 @@ func (v validator) submitGroup(g *Group) {
 }
 
 func (b *Batch) request() service.Request {
-	return service.Request{Writes: b.Writes, Results: b.Results, Order: b.Order, Done: b.finishFunc}
+	return service.Request{Writes: b.Writes, Results: b.Results, Order: b.Order, Done: b.finishFunc, OnPart: b.OnMiddlePart}
 }
 
 // Forwarder passes writes on to validators.

@@ -16,6 +16,8 @@ import (
 const (
 	requestTag, requestWrites, requestSequence, requestOffset, requestEpoch, requestOrdered = 1, 2, 3, 4, 5, 6
 
+	requestMoreParts = 135
+
 	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion      = 1, 2, 3, 4, 5
 	writeOutboxWaiting, writeOutboxOldest, writeOutboxSource, writeOutboxTime = 6, 7, 8, 9
 
@@ -31,12 +33,15 @@ type Head struct {
 	Tag uint64
 	// Order holds the epoch of any request, or zero if it names none. Its other fields count only if the request is Ordered.
 	api.Order
-	Ordered bool
+	Ordered, MoreParts bool
 }
 
 // AppendHead begins a StreamedWriteRequest, which also reads as a WriteRequest or an OrderedWriteRequest.
 func AppendHead(dst []byte, h Head) []byte {
 	dst = pf.AppendVarint(pf.AppendVarint(dst, requestTag, h.Tag), requestEpoch, h.Epoch)
+	if h.MoreParts {
+		dst = append(protowire.AppendTag(dst, requestMoreParts, protowire.VarintType), 1)
+	}
 	if !h.Ordered {
 		return dst
 	}
@@ -96,6 +101,8 @@ func SurveyRequest(message []byte) (s Survey, err error) {
 			s.Offset = uint32(f.Varint)
 		case f.IsVarint(requestOrdered):
 			s.Ordered = f.Varint != 0
+		case f.IsVarint(requestMoreParts):
+			s.MoreParts = f.Varint != 0
 		}
 	}
 	if f.Broken {

@@ -172,6 +172,9 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		}
 		if r == nil {
 			r = &request{results: s.Results, deadline: now.Add(WriteTimeout), done: s.Done}
+			if s.Order == nil { // or a later write's commit may have to be hidden
+				r.onPart = s.OnPart
+			}
 		}
 		w := &s.Writes[c.at]
 		r.unanswered++

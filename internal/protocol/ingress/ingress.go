@@ -77,6 +77,7 @@ type Ingress struct {
 	checks      checkLoad
 	tally       tally
 	finished    []*request    // to call once mu is released
+	advanced    []*request    // with results for their onPart
 	charges     []flow.Charge // Committed's
 	numbers     []uint32      // of gateways to prefetch
 	spares      spares
@@ -90,6 +91,8 @@ type request struct {
 	unanswered    int
 	deadline      time.Time
 	done          func()
+	onPart        func([]int32)
+	known         []int32 // since the last onPart
 	outboxReports []outboxes.Report
 }
 
@@ -104,6 +107,13 @@ func New(o Options) *Ingress {
 
 // unlock releases mu, and then completes the requests that were finished under it.
 func (in *Ingress) unlock() {
+	for _, r := range in.advanced {
+		if r.unanswered > 0 {
+			r.onPart(r.known)
+		}
+		r.known = r.known[:0]
+	}
+	in.advanced = nil
 	finished := in.finished
 	in.finished = nil
 	in.mu.Unlock()

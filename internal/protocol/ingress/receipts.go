@@ -130,5 +130,9 @@ func (in *Ingress) answer(w *slot, result api.Result) {
 	in.tally.count(&result)
 	if r.unanswered--; r.unanswered == 0 {
 		in.finished = append(in.finished, r)
+	} else if r.onPart != nil {
+		if r.known = append(r.known, w.at); len(r.known) == 1 {
+			in.advanced = append(in.advanced, r)
+		}
 	}
 }

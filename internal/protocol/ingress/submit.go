@@ -17,6 +17,9 @@ type Request struct {
 	Done    func()
 	// Order is nil unless the request is ordered.
 	Order *api.Order
+	// OnPart, unless nil, gets the indexes of accepted writes that have their results while others still wait.
+	// It comes before Done, under the ingress's lock, and never for an ordered request.
+	OnPart func(known []int32)
 }
 
 // group is requests that take each step together. They share nothing else.
