@@ -3,6 +3,8 @@ package limits
 import (
 	"math"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -38,3 +40,15 @@ func (d Descriptors) Outbound() int { return d.OpenFiles / 8 }
 
 // Callers is Clients for an outbox, which has Outbound connections in place of a peer port.
 func (d Descriptors) Callers() int { return d.Clients + d.Visitors - d.Outbound() }
+
+// GrowTable has the kernel make room for so many descriptors now. Linux doubles the
+// table on demand, and each doubling stalls a threaded process for milliseconds.
+func GrowTable(most int) {
+	room, err := ShareDescriptors()
+	if err != nil {
+		return
+	}
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, min(room.OpenFiles, most)-1); err == nil {
+		unix.Close(fd)
+	}
+}

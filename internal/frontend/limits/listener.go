@@ -31,7 +31,7 @@ const (
 
 const (
 	surplusLife = 2 * time.Second
-	// surplusTurn is how long a surplus connection is safe from newer ones. Without it, a flood would leave none the time to be answered.
+	// surplusTurn is how long a surplus connection that has spoken is safe from newer ones. Without it, a flood would leave none the time to be answered.
 	surplusTurn   = 100 * time.Millisecond
 	lingerTime    = time.Second
 	acceptBackoff = 50 * time.Millisecond
@@ -52,8 +52,9 @@ type Listener struct {
 
 // Listen wraps l. Past the limit it still accepts up to surplus connections,
 // for a moment each, so that the server can tell them why it is turning them
-// away. Any more take the place of the oldest, or are closed at once if that has just come.
+// away. Any more take the place of one that is old, silent or of a host with many, or are closed at once.
 func (b *Budget) Listen(l net.Listener, surplus int) *Listener {
+	GrowTable(int(b.Connections.Limit()))
 	return &Listener{
 		Listener: l, admitted: &b.Connections,
 		surplus: Quota{limit: int64(min(surplus, b.maxSurplus))}, close: sync.OnceValue(l.Close),
@@ -76,8 +77,10 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case l.admitted.Take(1):
 			limitUnsent(c)
 			return &Conn{Conn: c, quota: l.admitted}, nil
-		case l.takeSurplus():
-			conn := &Conn{Conn: c, quota: &l.surplus, came: time.Now(), expiry: time.AfterFunc(surplusLife, func() { c.Close() })}
+		case l.takeSurplus(hostOf(c)):
+			conn := &Conn{Conn: c, quota: &l.surplus, visit: &visit{
+				host: hostOf(c), came: time.Now(), expiry: time.AfterFunc(surplusLife, func() { c.Close() }),
+			}}
 			l.latest = append(l.latest, conn)
 			return conn, nil
 		default:
@@ -87,16 +90,50 @@ func (l *Listener) Accept() (net.Conn, error) {
 }
 
 // takeSurplus keeps clients that say nothing from holding every place, which the probes need too.
-func (l *Listener) takeSurplus() bool {
+func (l *Listener) takeSurplus(host string) bool {
 	l.latest = slices.DeleteFunc(l.latest, func(c *Conn) bool { return c.freed.Load() })
 	if l.surplus.Take(1) {
 		return true
 	}
-	if len(l.latest) > 0 && time.Since(l.latest[0].came) >= surplusTurn {
-		l.latest[0].Socket().Close() // closing its TLS could wait for the client
-		l.latest[0].free()
+	if c := l.leastDeserving(host); c != nil {
+		c.Socket().Close() // closing its TLS could wait for the client
+		c.free()
 	}
 	return l.surplus.Take(1)
+}
+
+// leastDeserving returns the surplus connection that makes way for one from a host, or nil.
+func (l *Listener) leastDeserving(host string) *Conn {
+	if len(l.latest) == 0 {
+		return nil
+	}
+	oldest, lead := l.latest[0], 0
+	if time.Since(oldest.visit.came) >= surplusTurn {
+		return oldest
+	}
+	for i, c := range l.latest {
+		// A probe's first bytes come just behind its connection, so the newer half may be about to speak.
+		if v := c.visit; !v.spoke && i < len(l.latest)/2 {
+			if v.spoke = hasSpoken(c.Conn); !v.spoke {
+				return c
+			}
+		}
+		switch c.visit.host {
+		case host:
+			lead--
+		case oldest.visit.host:
+			lead++
+		}
+	}
+	if lead > 1 {
+		return oldest
+	}
+	return nil
+}
+
+func hostOf(c net.Conn) string {
+	host, _, _ := net.SplitHostPort(c.RemoteAddr().String()) // those with no port count as one
+	return host
 }
 
 // limitUnsent is an economy, so a socket that lacks the option is left alone.
@@ -126,14 +163,20 @@ func withSocket(c net.Conn, use func(fd int)) {
 // Conn is a client's connection. Closing it frees its place.
 type Conn struct {
 	net.Conn
-	// Standing is used only by an edge.
 	Standing shield.Standing
 
 	quota                 *Quota
-	expiry                *time.Timer // nil unless it is surplus
-	came                  time.Time   // zero unless it is surplus
+	visit                 *visit // nil unless it is surplus
 	heard                 bool
 	linger, closed, freed atomic.Bool
+}
+
+// visit is the short stay of a surplus connection.
+type visit struct {
+	host   string
+	came   time.Time
+	expiry *time.Timer
+	spoke  bool // as far as Accept knows
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -150,7 +193,7 @@ func (c *Conn) Socket() net.Conn { return socketOf(c.Conn) }
 func (c *Conn) Heard() bool { return c.heard }
 
 // Surplus reports whether c came past the limit, and is to be turned away.
-func (c *Conn) Surplus() bool { return c.expiry != nil }
+func (c *Conn) Surplus() bool { return c.visit != nil }
 
 // Linger makes Close first discard what the client is still sending. Closing a
 // socket with unread bytes resets it, which can destroy the last answer.
@@ -166,7 +209,7 @@ func (c *Conn) Close() error {
 		_, _ = io.Copy(io.Discard, c.Conn) // ends when the client closes, or at the deadline
 	}
 	if c.Surplus() {
-		c.expiry.Stop()
+		c.visit.expiry.Stop()
 	}
 	return c.Conn.Close()
 }

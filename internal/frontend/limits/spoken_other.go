@@ -1,0 +1,7 @@
+//go:build !linux
+
+package limits
+
+import "net"
+
+func hasSpoken(net.Conn) bool { return true }

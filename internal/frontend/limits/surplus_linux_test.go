@@ -1,0 +1,56 @@
+package limits
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/config"
+)
+
+func TestNoFloodOfSilentOrStalledClientsShutsAProbeOut(t *testing.T) {
+	for name, c := range map[string]struct{ said, probeFrom string }{
+		"silent, from its own host":  {"", "127.0.0.1"},
+		"stalled, from another host": {"G", "127.0.0.2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			must := func(err error) {
+				if t.Helper(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+			must(err)
+			listener := New(config.Limits{}).Listen(tcp, 4)
+			defer listener.Close()
+			var probe net.Conn
+			for i := range 21 {
+				from, text := "127.0.0.1", c.said
+				if i == 10 {
+					from, text = c.probeFrom, "GET"
+				}
+				conn, err := net.DialTCP("tcp", &net.TCPAddr{IP: net.ParseIP(from)}, tcp.Addr().(*net.TCPAddr))
+				must(err)
+				defer conn.Close()
+				if _, err = conn.Write([]byte(text)); i == 10 {
+					probe = conn
+				}
+				must(err)
+			}
+			must(tcp.SetDeadline(time.Now().Add(surplusLife / 2)))
+			outcome := errors.New("the probe was not accepted")
+			var served net.Conn
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				defer conn.Close()
+				if conn.RemoteAddr().String() == probe.LocalAddr().String() {
+					served = conn
+				}
+				if served != nil {
+					outcome = served.SetDeadline(time.Time{}) // which fails once it is closed
+				}
+			}
+			must(outcome)
+		})
+	}
+}
