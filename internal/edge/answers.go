@@ -35,7 +35,7 @@ func (f *forwarder) answer(m *message, epoch uint64, part []api.Result) {
 		if b.Epoch == 0 {
 			b.Epoch = epoch
 		}
-		if f.shield.Learn(now, &b.From.Standing, b.From.RemoteAddr(), given); missing == 0 {
+		if f.shield.Learn(now, &b.From.Standing, b.From, given); missing == 0 {
 			f.conclude(s)
 		} else if s.count == len(b.Results) {
 			b.TellFirstPart()
@@ -58,25 +58,27 @@ func (f *forwarder) conclude(s *share) {
 	b, results := s.batch, s.results()
 	if s.batch = nil; s.then == nil {
 		f.finish(b)
-	} else if refusal, stop := stopAfter(results, b.Order != nil); stop {
+	} else if refusal, stop := stopAfter(b, results); stop {
+		f.bytes.Give(s.thenBytes)
 		f.finishWith(b, refusal)
 	} else {
+		f.bytes.Give(s.thenBytes - s.then.shares[0].thenBytes)
 		f.send(s.then)
 	}
 }
 
 // stopAfter decides whether the rest of a request is refused, after the results of one step.
-func stopAfter(results []api.Result, ordered bool) (refusal api.Result, stop bool) {
+func stopAfter(b *submit.Batch, results []api.Result) (refusal api.Result, stop bool) {
 	for i := range results {
 		switch r := &results[i]; {
 		case r.Outcome == api.Committed:
-		case r.Outcome == api.Refused:
+		case b.Order != nil && r.Outcome == api.Refused:
 			return *r, true
-		case ordered:
+		case b.Order != nil:
 			return api.Result{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: notSent.RetryAfterMS}, true
 		case r.Outcome == api.Unknown:
 			return notSent, true
-		case shield.IsForgery(r):
+		case shield.IsForgery(r) && b.From.Standing.Suspect():
 			return submit.Failure(errHeld), true
 		}
 	}

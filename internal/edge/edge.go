@@ -78,7 +78,7 @@ func Run(ctx context.Context, cfg Config, ports Ports) error {
 
 	forwarding, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopForwarding()
-	e := edge{newForwarder(counts), cfg.LogID}
+	e := edge{newForwarder(counts, &budget.Bytes), cfg.LogID}
 	cluster := newMembers(forwarding, cfg, e.forwarder)
 	defer cluster.close()
 	if err := cluster.addSeeds(); err != nil {

@@ -128,7 +128,7 @@ func TestRefusalsDoNotWaitForCommitsAndAStopAnswersThose(t *testing.T) {
 }
 
 func TestARefusalDoesNotWaitForAnotherGatewaysCommit(t *testing.T) {
-	f := newForwarder(new(metrics.Edge))
+	f := newForwarder(new(metrics.Edge), nil)
 	var answered []int
 	for i := range 2 {
 		b := submit.New(1)
@@ -264,6 +264,9 @@ func TestAForgerIsHeldBackAndAGatewayWithItsNameAndAddressIsNot(t *testing.T) {
 		return passed
 	}
 	earlier := e.dialFrom(address)
+	for i := range 10 { // a flood from elsewhere
+		decode[api.BatchResult](e.dialFrom(fmt.Sprint("198.51.100.", i)), api.PathWrites, api.Batch{Writes: newWrites(1000, "forged")})
+	}
 	first, second, elsewhere := untilHeld(e.dialFrom(address)), untilHeld(e.dialFrom(address)), untilHeld(e.dialFrom("203.0.113.8"))
 	if second >= first || elsewhere != first {
 		t.Errorf("it passed %d forgeries, then %d from the same address, and %d from another", first, second, elsewhere)
@@ -273,6 +276,10 @@ func TestAForgerIsHeldBackAndAGatewayWithItsNameAndAddressIsNot(t *testing.T) {
 	decode[api.BatchResult](e.dialFrom(address), api.PathWrites, api.Batch{Writes: newWrites(1000, "forged")})
 	if got := v.forgeries.Load() - before; got != sampleWrites {
 		t.Errorf("a new connection's batch cost %d checks", got)
+	}
+	mixed, _ := decode[api.BatchResult](e.dialFrom(address), api.PathWrites, api.Batch{Writes: append(newWrites(sampleWrites, "refused"), newWrite("a"))})
+	if got := mixed.Results[sampleWrites]; got.Outcome != api.Committed {
+		t.Errorf("after a sample that was refused, a genuine write got %+v", got)
 	}
 	for _, c := range []*caller{earlier, e.dialFrom(address)} {
 		batch := api.Batch{Writes: newWrites(100, "a"), Order: &api.Order{Sequence: api.ID{1}, Offset: 5}}

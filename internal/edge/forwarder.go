@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/shield"
 	"github.com/weirlog/weir/internal/frontend/submit"
@@ -19,8 +20,8 @@ const (
 	gatherFor = 2 * time.Millisecond
 	// A message this large leaves at once, since its fixed cost is already small beside that of its writes.
 	fullWrites, fullBytes = 512, 128 << 10
-	// mostEpochs is how many epochs' writes gather at once. Clients name at most three: none, the last and the present.
-	mostEpochs = 4
+	// mostGathering allows two messages for each epoch. Clients name at most three: none, the last and the present.
+	mostGathering = 8
 	// sampleWrites go ahead of the rest of a request that may be forged.
 	sampleWrites = 16
 )
@@ -36,14 +37,16 @@ type forwarder struct {
 	send   func(*message)
 	shield *shield.Shield
 	counts *metrics.Edge
+	// bytes is charged for the writes that wait for an earlier step.
+	bytes *limits.Quota
 
 	mu        sync.Mutex
-	gathering []*message // one for each epoch
+	gathering []*message // by epoch, and by whether they are suspect
 	wake      chan struct{}
 }
 
-func newForwarder(counts *metrics.Edge) *forwarder {
-	return &forwarder{shield: shield.New(), counts: counts, wake: make(chan struct{}, 1)}
+func newForwarder(counts *metrics.Edge, bytes *limits.Quota) *forwarder {
+	return &forwarder{shield: shield.New(), counts: counts, bytes: bytes, wake: make(chan struct{}, 1)}
 }
 
 // Forward is submit.Forwarder's.
@@ -51,7 +54,7 @@ func (f *forwarder) Forward(batches ...*submit.Batch) {
 	now := time.Now()
 	for _, b := range batches {
 		named, size := b.Writes[0].Epoch, sizeOf(b.Writes)
-		switch verdict := f.shield.Judge(now, &b.From.Standing, b.From.RemoteAddr()); {
+		switch verdict := f.shield.Judge(now, &b.From.Standing, b.From); {
 		case verdict == shield.Hold:
 			f.counts.HeldBack.Add(uint64(len(b.Writes)))
 			f.finishWith(b, submit.Failure(errHeld))
@@ -77,7 +80,11 @@ func mayShareMessage(b *submit.Batch) bool {
 }
 
 func (f *forwarder) sendAlone(b *submit.Batch, firstAtMost int) {
-	f.send(inSteps(b, 0, firstAtMost))
+	if m := inSteps(b, 0, firstAtMost); f.bytes.Take(m.shares[0].thenBytes) {
+		f.send(m)
+	} else {
+		f.finishWith(b, clogged)
+	}
 }
 
 // inSteps encodes a request's writes from one on. Any that do not fit the first message wait for its answer.
@@ -93,7 +100,7 @@ func inSteps(b *submit.Batch, first, count int) *message {
 	}
 	s, head := share{batch: b, first: first, count: count}, headOf(b)
 	if next := first + count; next < len(b.Writes) {
-		s.then = inSteps(b, next, len(b.Writes)-next)
+		s.then, s.thenBytes = inSteps(b, next, len(b.Writes)-next), int64(sizeOf(b.Writes[next:]))
 	}
 	if head.Sequence != (api.ID{}) {
 		head.Offset += uint32(first)
@@ -104,16 +111,17 @@ func inSteps(b *submit.Batch, first, count int) *message {
 }
 
 func (f *forwarder) gather(b *submit.Batch) (taken bool) {
-	head := headOf(b)
+	head, suspect := headOf(b), b.From.Standing.Suspect()
 	head.MoreParts = true // or one gateway's slow resend would hold up every other's answer
 	f.mu.Lock()
-	i := slices.IndexFunc(f.gathering, func(m *message) bool { return m.head.Epoch == head.Epoch })
+	i := slices.IndexFunc(f.gathering, func(m *message) bool { return m.head.Epoch == head.Epoch && m.suspect == suspect })
 	if i < 0 {
-		if i = len(f.gathering); i == mostEpochs {
+		if i = len(f.gathering); i == mostGathering {
 			f.mu.Unlock()
 			return false
 		}
 		f.gathering = append(f.gathering, newMessage(head, fullBytes/4))
+		f.gathering[i].suspect = suspect
 		pause.Wake(f.wake)
 	}
 	m := f.gathering[i]

@@ -16,6 +16,8 @@ type message struct {
 	writes   int
 	shares   []share
 	queuedAt time.Time
+	// suspect keeps likely forgeries apart. Until they are checked, they take the room of the writes behind them.
+	suspect bool
 }
 
 // share is consecutive writes of one client's request: nearly always all of them.
@@ -23,7 +25,8 @@ type share struct {
 	batch        *submit.Batch // nil once it is answered
 	first, count int
 	// then holds the request's next writes, which wait for the answer to these.
-	then *message
+	then      *message
+	thenBytes int64 // of all the later steps
 }
 
 func newMessage(head writepb.Head, room int) *message {

@@ -29,9 +29,9 @@ func (s *Server) relayAllButWrites() {
 		switch {
 		case r.writes, path == api.PathHealth, path == api.PathReady, path == api.PathMetrics:
 		case strings.HasPrefix(path, "/v1/") && path != api.PathLab:
-			quota := &s.Budget.Readers
-			if r.role == "" {
-				quota = &s.Budget.Questions
+			quota := &s.Budget.Questions
+			if path == api.PathTail || path == api.PathRecords {
+				quota = &s.Budget.Readers
 			}
 			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.relay(ctx, quota) }
 		default: // it speaks of one validator

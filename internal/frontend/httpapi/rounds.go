@@ -36,10 +36,11 @@ type Cores interface {
 // signature checks. Each connection has one request at a time, so the limit on
 // connections bounds every queue here.
 type rounds struct {
-	server *Server
-	set    *sockets.Set[*client]
-	queue  queue
-	// taken is the part of it that the present round reads.
+	server   *Server
+	set      *sockets.Set[*client]
+	queue    queue
+	suspects suspects
+	// taken is what the present round reads.
 	taken []*client
 	// seated is how many connections have come from fasthttp with a request since the last poll.
 	seated int
@@ -150,6 +151,7 @@ func (r *rounds) run(ctx context.Context) {
 				r.set.Arm()
 			}
 		}
+		r.readSuspects(stopping)
 		if stopping || now.Sub(swept) >= sweepEvery {
 			swept = now
 			r.sweep(now, stopping)
@@ -157,9 +159,14 @@ func (r *rounds) run(ctx context.Context) {
 
 		switch {
 		case (len(r.queue) == 0 || pollAt.After(now)) && len(r.wake) == 0 && (!stopping || r.set.Len() > 0):
-			if timer.Reset(sweepEvery); pollAt.After(now) {
-				timer.Reset(time.Until(pollAt))
+			rest := sweepEvery
+			if pollAt.After(now) {
+				rest = time.Until(pollAt)
 			}
+			if len(r.suspects.queue) > 0 {
+				rest = min(rest, time.Until(r.suspects.readAt))
+			}
+			timer.Reset(rest)
 			select {
 			case <-r.wake:
 			case <-timer.C:
@@ -191,7 +198,11 @@ func (r *rounds) seat(added []*client, now time.Time) {
 
 func (r *rounds) enqueue(c *client, now time.Time) {
 	c.stage, c.since, c.abandoned = queued, now, false
-	r.queue = append(r.queue, c)
+	if c.Standing.Suspect() {
+		r.suspects.queue = append(r.suspects.queue, c)
+	} else {
+		r.queue = append(r.queue, c)
+	}
 }
 
 func (r *rounds) poll(now time.Time) (arrivals int) {
@@ -232,7 +243,11 @@ func (r *rounds) read(now time.Time) {
 	if now.Sub(r.queue[0].since) > behindAfter {
 		r.server.behindAt.Store(new(now))
 	}
-	r.taken = r.queue.take(r.taken[:0], groupSize*r.coresFor(len(r.queue)), now)
+	r.readFrom(&r.queue, now)
+}
+
+func (r *rounds) readFrom(q *queue, now time.Time) {
+	r.taken = q.take(r.taken[:0], groupSize*r.coresFor(len(*q)), now)
 	r.share(r.taken, (*desk).submit)
 	r.settle(r.taken, now)
 	clear(r.taken)

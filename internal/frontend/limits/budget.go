@@ -25,7 +25,7 @@ type Budget struct {
 	// disconnected, so it is kept apart from Bytes, with the same limit.
 	Transit Quota
 	Readers Quota
-	// Questions counts the requests that an edge is passing on and that need no token. Writers need those, so tails must not use them up.
+	// Questions counts what an edge is passing on beside writes, pages and tails. Writers and consumers need those, so tails must not use them up.
 	Questions Quota
 	// Listings and Profiles count the lists of gateways and the profiles that are being
 	// made. Their sizes are known only afterwards, too late to charge.

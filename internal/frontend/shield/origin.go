@@ -69,7 +69,6 @@ func (c *balanced) Read(p []byte) (int, error) {
 		return 0, c.err
 	}
 	if len(c.unread) == 0 {
-		c.unread = nil
 		return c.TCPConn.Read(p)
 	}
 	n := copy(p, c.unread)
@@ -85,6 +84,7 @@ func (c *balanced) readHeader() error {
 	} else if err != nil && !errors.Is(err, proxyproto.ErrNoProxyProtocol) {
 		return err
 	}
-	c.unread, err = reader.Peek(reader.Buffered())
+	rest, err := reader.Peek(reader.Buffered())
+	c.unread = slices.Concat(rest) // so that the reader's buffer is freed
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,12 +24,20 @@ var (
 // sender offers a thousand requests a second, and counts those that pass.
 type sender struct {
 	*Shield
-	now time.Time
+	now     time.Time
+	flooded bool // by others
 }
 
-func (s *sender) send(c *Standing, from net.Addr, seconds int, kinds ...api.Result) (passed int) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 1000 * seconds {
+type peer struct{ net.Addr }
+
+func (p peer) RemoteAddr() net.Addr { return p.Addr }
+
+func (s *sender) send(c *Standing, address net.Addr, seconds int, kinds ...api.Result) (passed int) {
+	random, from := rand.New(rand.NewPCG(1, 2)), peer{address}
+	for i := range 1000 * seconds {
+		if s.flooded && i%1000 == 0 {
+			s.Learn(s.now, new(Standing), peer{}, slices.Repeat([]api.Result{forged}, 3000))
+		}
 		if s.now = s.now.Add(time.Millisecond); s.Judge(s.now, c, from) != Hold {
 			passed++
 			s.Learn(s.now, c, from, []api.Result{kinds[random.IntN(len(kinds))]})
@@ -38,7 +47,7 @@ func (s *sender) send(c *Standing, from net.Addr, seconds int, kinds ...api.Resu
 }
 
 func TestAConnectionIsHeldOnlyWhileItsOwnSignaturesFail(t *testing.T) {
-	s, forger := &sender{New(), time.Now()}, new(Standing)
+	s, forger := &sender{New(), time.Now(), true}, new(Standing)
 	if passed := s.send(forger, given, 10, forged, replayed, refused); passed > 4*usualPatience {
 		t.Errorf("%d requests of a forger passed", passed)
 	}
@@ -52,8 +61,18 @@ func TestAConnectionIsHeldOnlyWhileItsOwnSignaturesFail(t *testing.T) {
 	if passed := s.send(new(Standing), socket, 10, fresh, forged, forged, forged, forged); passed != 10_000 {
 		t.Errorf("%d requests of a proxy's shared connection passed", passed)
 	}
-	if got := s.Judge(s.now.Add(mostDebt), new(Standing), socket); got != Pass {
+	if got := s.Judge(s.now.Add(mostDebt), new(Standing), peer{socket}); got != Pass {
 		t.Errorf("a minute later the address gets verdict %d", got)
+	}
+}
+
+func TestAFewForgeriesGetNobodyRefusedWhoSharesTheirConnection(t *testing.T) {
+	s, proxy := &sender{Shield: New(), now: time.Now()}, new(Standing)
+	if passed := s.send(proxy, given, 10, forged, refused); passed != 10_000 || !proxy.Suspect() {
+		t.Errorf("%d requests passed, and suspect is %t", passed, proxy.Suspect())
+	}
+	if s.send(proxy, given, 1, forged, fresh); proxy.Suspect() {
+		t.Error("it is suspect after a commit")
 	}
 }
 
