@@ -53,6 +53,7 @@ type validator struct {
 	match                     uint64
 	diskRate, queued, written int
 	linkRate, sentBytes       int
+	wait                      time.Duration
 	stalledUntil, linkFreeAt  time.Time
 }
 
@@ -190,7 +191,7 @@ func (v *validator) Send(peer string, lane wire.Lane, m *wire.Message) {
 	if v.lost(v, to, m) {
 		return
 	}
-	v.after(max(delay, to.stalledUntil.Sub(v.now)), func() {
+	v.after(max(delay+v.wait, to.stalledUntil.Sub(v.now)), func() {
 		from := to.table.OnMessage(v.now, v.name, lane, m)
 		if m.Raft != nil {
 			v.onAcknowledged(v, m.Raft.GetIndex())

@@ -114,7 +114,7 @@ func (p *passer) patience() time.Duration { return receiptPatience + 2*p.usual }
 // lateness is past all patience once the link has closed.
 func (p *passer) lateness(now time.Time, relay string, run sentRun) time.Duration {
 	if peer := p.links.Named(relay); peer != nil {
-		return now.Sub(run.at) - peer.LeastTrip()
+		return now.Sub(run.at) - peer.Floor()
 	}
 	return now.Sub(run.at) + p.patience()
 }

@@ -34,17 +34,19 @@ type sender struct {
 	// The bytes of the term's entries so far, and of those that were sent.
 	totalBytes, sentBytes int
 
-	followers []*follower
-	tree      tree
+	followers  []*follower
+	tree       tree
+	advancedAt time.Time
 }
 
 // batch is the entries that were appended together.
 type batch struct {
 	run *wire.Run
 	// offset is the bytes of the term's entries before it.
-	offset int
-	sentAt time.Time
-	routes []*wire.Route
+	offset  int
+	sentAt  time.Time
+	routes  []*wire.Route
+	askedBy []string
 }
 
 type follower struct {
@@ -94,8 +96,10 @@ func (s *sender) advance(now time.Time) {
 			}
 			f.peer, f.match, f.matching = p, match, matching
 			f.noteProgress(now, match, s.commit)
+			f.noteDelay(s.links.BulkDelay(now, p)+p.Floor()-p.LeastTrip(), now.Sub(s.advancedAt))
 		}
 	})
+	s.advancedAt = now
 	s.sendMore(now)
 	for _, f := range s.followers {
 		s.tell(now, f)
@@ -139,24 +143,35 @@ func (s *sender) tell(now time.Time, f *follower) {
 	}
 }
 
-// onMissing answers a request for entries that are still kept, and notes which relays should have brought them.
+// onMissing answers a request for entries that are still kept, and notes which relay should have brought them.
 func (s *sender) onMissing(now time.Time, from string, missing *wire.Missing) (answered bool) {
 	batches := s.after(missing.Index - 1)
 	if missing.Term != s.term || len(batches) == 0 || batches[0].run.AfterIndex >= missing.Index {
 		return false
-	}
-	relays, _ := relaysTo(from, batches[0].routes)
-	for _, name := range relays {
-		s.follower(name).noteFailure(now, from)
 	}
 	answer := &wire.Run{Term: s.term, AfterIndex: missing.Index - 1, AfterTerm: s.term, Commit: s.commit, Answer: true}
 	for _, b := range batches {
 		if b.run.AfterIndex >= missing.Through || b.offset-batches[0].offset >= answerBytes {
 			break
 		}
+		s.blame(now, from, b)
 		answer.Entries = append(answer.Entries, b.run.Entries[endOf(answer)-b.run.AfterIndex:]...)
 	}
 	s.tree.leader.load += float64(size(answer.Entries))
 	s.links.send(from, &wire.Message{Run: answer})
 	return true
+}
+
+// blame notes that a follower's relay has failed it, unless that relay lacks the batch too.
+func (s *sender) blame(now time.Time, from string, b *batch) {
+	if slices.Contains(b.askedBy, from) {
+		return
+	}
+	if f := s.follower(from); f.failedWith == endOf(b.run) {
+		f.failed, f.failedAt = nil, time.Time{}
+	}
+	b.askedBy = append(b.askedBy, from)
+	if name, _ := relayOf(from, &wire.Route{PassTo: b.routes}); name != "" && !slices.Contains(b.askedBy, name) {
+		s.follower(name).noteFailure(now, from, b)
+	}
 }

@@ -13,6 +13,8 @@ const (
 	// A source is passed over for so long after it has had nothing to give, or has been too slow.
 	refusalPause    = 100 * time.Millisecond
 	slowSourcePause = 30 * time.Second
+	// busyDelay is how much longer than others' a source's queues may be. Commits may be waiting in them.
+	busyDelay = 50 * time.Millisecond
 
 	// A follower stops waiting for its neighbours, for alonePeriod, once it has not gained
 	// in a trialPeriod for a part of which its disk had nothing to do.
@@ -52,17 +54,23 @@ func (c *sources) avoid(now time.Time, name string, period time.Duration) bool {
 func (c *sources) choose(now time.Time, s Standing, index, backlog uint64) (source *peers.Peer, holds uint64) {
 	l := c.links
 	others := slices.DeleteFunc(l.Members(now), func(p *peers.Peer) bool {
-		return p == s.Leader || !Serves(p) || p.Pulse.Term != s.Term || p.Pulse.Unproved || p.In(api.PhaseRecovering) ||
+		return p == s.Leader || !Serves(p) || p.Pulse.Term != s.Term || p.In(api.PhaseRecovering) ||
 			p.Pulse.Base.GetIndex() >= index || now.Before(c.notUntil[p.Name]) || l.Lagging(now, p)
 	})
 	holders := slices.DeleteFunc(slices.Clone(others), func(p *peers.Peer) bool { return p.Pulse.Applied.GetIndex() < index })
+	all := append(slices.Clone(holders), s.Leader)
+	leastDelay := time.Duration(math.MaxInt64)
+	for _, p := range all {
+		leastDelay = min(leastDelay, l.BulkDelay(now, p))
+	}
+	busy := func(p *peers.Peer) bool { return l.BulkDelay(now, p) > 2*leastDelay+busyDelay }
+	all, holders = slices.DeleteFunc(all, busy), slices.DeleteFunc(holders, busy)
 	switch {
-	case slices.ContainsFunc(holders, l.near) || l.near(s.Leader):
+	case slices.ContainsFunc(all, l.near):
 		holders = slices.DeleteFunc(holders, func(p *peers.Peer) bool { return !l.near(p) })
 	case backlog > 0 && slices.ContainsFunc(others, c.fetchesFirst) && c.waitingPays(now, s, backlog):
 		return nil, 0
 	default:
-		all := append(slices.Clone(holders), s.Leader)
 		holders = slices.DeleteFunc(holders, func(p *peers.Peer) bool {
 			return slices.ContainsFunc(all, func(other *peers.Peer) bool { return farther(p, other) })
 		})

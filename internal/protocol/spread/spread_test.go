@@ -80,6 +80,27 @@ func TestAStalledRelayCostsNextToNothing(t *testing.T) {
 	}
 }
 
+// A validator's link may carry tails too, and its host may withhold its cores.
+func TestABusyRelayGetsASmallerShare(t *testing.T) {
+	for name, burden := range map[string]func(*validator){
+		"little room on its link": func(v *validator) { v.linkRate = rushRate * 6 / 10 },
+		"a wait at each step":     func(v *validator) { v.wait = 8 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "aaabbbccc", true)
+			burden(c.validators[1])
+			burden(c.validators[4])
+			c.run(3*time.Second, rushRate)
+			c.reset()
+			c.run(10*time.Second, rushRate)
+			c.atMost("median commit", c.wait(0.5), 22)
+			c.atMost("p99 of commits", c.wait(0.99), 34)
+			c.atMost("copies from the busy one", c.copies(c.validators[1].sentBytes), 0.6)
+			c.atMost("copies from the busiest", c.mostCopies(), 2.5)
+		})
+	}
+}
+
 func TestAFarRegionDelaysNoCommit(t *testing.T) {
 	c := newCluster(t, "aaabbbccc", true)
 	c.cutOff(c.validators[6:]...)

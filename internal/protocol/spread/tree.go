@@ -14,20 +14,26 @@ const (
 	fairCopies, mostCopies = 2, 3
 	// loadMemory is how many batches those are counted over.
 	loadMemory = 32
+	// A validator counts as sending one more copy for each copyDelay that its queues and cores add beyond twice its quickest neighbour's.
+	// That is averaged over delayMemory, and a stall counts for no more than longestDelay.
+	copyDelay, delayMemory, longestDelay = 3 * time.Millisecond, time.Second, 50 * time.Millisecond
 
 	// A follower makes a poor relay if it takes behindAfter to store what a majority has.
 	behindAfter = 100 * time.Millisecond
-	// A relay is blamed for leastBlame when a follower has had to ask for its entry, and longer if it fails again at once.
+	// A relay is blamed for leastBlame when a follower has had to ask for its entry, and longer if it fails again soon.
 	leastBlame, mostBlame = time.Second, time.Minute
+	relapseWithin         = 5 * time.Second
 )
 
 // relay is what the leader knows of a validator as a sender of entries.
 type relay struct {
 	name string
 	// load is the bytes that it has lately been given to send.
-	load float64
-	// failed is the followers that it has failed since failedAt.
+	load  float64
+	delay time.Duration
+	// failed is the followers that it has failed since failedAt, when it failed with an entry.
 	failed     []string
+	failedWith uint64
 	failedAt   time.Time
 	blameLasts time.Duration
 	// awaited has been committed since awaitedAt, and it has not yet stored that.
@@ -44,10 +50,17 @@ func (r *relay) noteProgress(now time.Time, match, commit uint64) {
 	}
 }
 
-func (r *relay) noteFailure(now time.Time, follower string) {
+func (r *relay) noteDelay(delay, elapsed time.Duration) {
+	if delay > r.delay {
+		elapsed *= 4 // a queue must be met before followers ask
+	}
+	r.delay += time.Duration(float64(min(delay, longestDelay)-r.delay) * min(float64(elapsed)/float64(delayMemory), 1))
+}
+
+func (r *relay) noteFailure(now time.Time, follower string, at *batch) {
 	if len(r.failed) == 0 {
-		relapse := now.Sub(r.failedAt) < r.blameLasts+leastBlame
-		if r.failedAt, r.blameLasts = now, min(8*r.blameLasts, mostBlame); !relapse {
+		relapse := now.Sub(r.failedAt) < r.blameLasts+relapseWithin
+		if r.failedAt, r.failedWith, r.blameLasts = now, endOf(at.run), min(16*r.blameLasts, mostBlame); !relapse {
 			r.blameLasts = leastBlame
 		}
 	}
@@ -127,6 +140,8 @@ func (t *tree) charge(audience []*follower, feeders []branch, bytes float64) {
 
 func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *follower) {
 	const overloaded, unusable = 1 << 8, 1 << 9 // each outweighs any count of failures
+	usual := 2 * slices.MinFunc(region, func(a, b *follower) int { return cmp.Compare(a.delay, b.delay) }).delay
+	burden := func(f *follower) float64 { return f.load + t.load*float64(max(f.delay-usual, 0))/float64(copyDelay) }
 	least := 0
 	for _, f := range region {
 		faults := len(f.failed)
@@ -136,7 +151,7 @@ func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *fol
 		if unfit(f) {
 			faults += unusable
 		}
-		if head == nil || cmp.Or(cmp.Compare(faults, least), cmp.Compare(f.load, head.load)) < 0 {
+		if head == nil || cmp.Or(cmp.Compare(faults, least), cmp.Compare(burden(f), burden(head))) < 0 {
 			head, least = f, faults
 		}
 	}
@@ -181,15 +196,15 @@ func votersIn(l links, region []*follower) (voters int) {
 	return voters
 }
 
-// relaysTo names those through which some routes reach a follower.
-func relaysTo(name string, routes []*wire.Route) (relays []string, reached bool) {
-	for _, route := range routes {
+// relayOf names the one that passes a run to a follower. For the leader it is empty.
+func relayOf(name string, from *wire.Route) (relay string, reached bool) {
+	for _, route := range from.PassTo {
 		if route.Name == name {
-			return nil, true
+			return from.Name, true
 		}
-		if relays, reached := relaysTo(name, route.PassTo); reached {
-			return append(relays, route.Name), true
+		if relay, reached := relayOf(name, route); reached {
+			return relay, true
 		}
 	}
-	return nil, false
+	return "", false
 }
