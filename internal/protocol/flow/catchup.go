@@ -16,7 +16,12 @@ type Laggard struct {
 	Stored bool
 	// Helpable is set if it may be given slack at all.
 	Helpable bool
+	// Exposed is set if, without those that are behind, the loss of a region would stop the cluster.
+	Exposed bool
 }
+
+// returned reports whether it has been away, and has not just been slow. A slow minority must not set the pace.
+func (l *Laggard) returned() bool { return l.CurrentAt.Sub(l.LinkedAt) < catchUpWindow }
 
 // catchUp measures a validator that is behind. Its position rises in steps, one for
 // each sync, and on a slow disk those are many seconds apart. So it is measured

@@ -66,6 +66,21 @@ func TestSlackIsTheLeastThatBringsAValidatorBackInTime(t *testing.T) {
 	}
 }
 
+func TestOnlyAVoterThatHasBeenAwayGetsSlackWhileOneIsToSpare(t *testing.T) {
+	for linkedFor, want := range map[time.Duration]bool{-8 * time.Second: true, 20 * time.Second: false} {
+		var s Slack
+		now := time.Unix(1e9, 0)
+		l := Laggard{Name: "v2", CurrentAt: now, LinkedAt: now.Add(-linkedFor), Lag: 5000, Helpable: true, Exposed: true}
+		for range 12 {
+			now, l.Position = now.Add(time.Second), l.Position+1000
+			s.Observe(now, []Laggard{l}, true)
+		}
+		if s.Wanted() != want {
+			t.Errorf("for one that was last current %v after its link was made, slack is %v", linkedFor, s.Wanted())
+		}
+	}
+}
+
 func TestTheLastOfARegionKeepsItsSlack(t *testing.T) {
 	r := runRace(10*time.Second, sampleEvery, steady(1000))
 	if r.Observe(r.now, []Laggard{r.laggard}, true); !r.Wanted() {

@@ -45,7 +45,7 @@ func (s *Slack) catchUpOf(name string) *catchUp {
 	return &catchUp{}
 }
 
-// Observe takes all the validators that are behind, and whether the cluster would survive a further fault without them.
+// Observe takes all the validators that are behind, and whether a current voter is to spare.
 func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 	var all, needed []*catchUp
 	for _, l := range behind {
@@ -54,7 +54,7 @@ func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 			c = &catchUp{first: step{at: now, lag: l.Lag}, latest: step{position: l.Position}}
 		}
 		c.observe(now, l)
-		c.needed = c.needed || !spare // so the last of a region is not left behind
+		c.needed = c.needed || !spare || l.Exposed && l.returned() // so the last of a region is not left behind
 		if all = append(all, c); l.Helpable && (c.needed || s.straggles(now, c)) {
 			needed = append(needed, c)
 		}
@@ -92,7 +92,7 @@ func (s *Slack) straggles(now time.Time, c *catchUp) bool {
 	allBack, isBack := now.Sub(s.RestartedAt) <= afterRestart, now.Sub(c.LinkedAt) <= afterRestart
 	// One that came back alone is first left to catch up by itself, which costs the cluster nothing.
 	stuck := isBack && now.Sub(c.LinkedAt) > catchUpWindow && float64(c.latest.lag) > gain*unaidedCatchUp.Seconds()
-	c.straggler = near && (allBack || stuck) || c.straggler && c == s.helped && (allBack || isBack)
+	c.straggler = c.returned() && near && (allBack || stuck) || c.straggler && c == s.helped && (allBack || isBack)
 	return c.straggler
 }
 

@@ -122,7 +122,11 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	for _, name := range current {
 		p.currentAt[name] = now
 	}
-	p.slack.Observe(now, behind, len(current)-n.mostLostTogether(current) >= state.Copies(n.State.Cluster(), n.peers.Roster(), nil))
+	spare := len(current) - state.Copies(n.State.Cluster(), n.peers.Roster(), nil)
+	for i := range behind {
+		behind[i].Exposed = spare < n.mostLostTogether(current)
+	}
+	p.slack.Observe(now, behind, spare > 0)
 }
 
 // mostLostTogether is how many of some voters one fault can take, of those faults that a whole cluster would survive.
