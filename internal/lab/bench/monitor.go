@@ -130,6 +130,15 @@ func voters(status *api.Status) (count int) {
 	return count
 }
 
+func currentVoters(status *api.Status) (count int) {
+	for _, peer := range status.Validators {
+		if peer.Voter && peer.Current {
+			count++
+		}
+	}
+	return count
+}
+
 func (m *monitor) sample(before, s *sighting, backlog int64) {
 	second := int(s.asked.Sub(m.start) / time.Second)
 	for len(m.samples) <= second {
@@ -145,6 +154,7 @@ func (m *monitor) sample(before, s *sighting, backlog int64) {
 	if before.Term == s.Term && before.Phase == s.Phase && before.FirstPosition == s.FirstPosition && before.Storage.LogBytes <= s.Storage.LogBytes {
 		sample.Growth.Add(report.Growth{Bytes: s.Storage.LogBytes - before.Storage.LogBytes, Records: s.logEnd() - before.logEnd()})
 	}
+	sample.VotersBehind = max(sample.VotersBehind, voters(&s.Status)-currentVoters(&s.Status))
 	for _, peer := range s.Validators {
 		if peer.Reachable {
 			sample.FollowerLag = max(sample.FollowerLag, peer.Lag)
@@ -208,12 +218,7 @@ func (m *monitor) allCurrent(after time.Time) bool {
 		if s.Phase != api.PhaseLeader || s.Term < m.term || s.asked.Before(after) {
 			continue
 		}
-		c.Voters, c.CurrentVoters = voters(&s.Status), 0
-		for _, peer := range s.Validators {
-			if peer.Voter && peer.Current {
-				c.CurrentVoters++
-			}
-		}
+		c.Voters, c.CurrentVoters = voters(&s.Status), currentVoters(&s.Status)
 		return c.CurrentVoters == c.Voters
 	}
 	return false

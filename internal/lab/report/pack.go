@@ -98,6 +98,7 @@ func (r *Run) widen() {
 	r.Outboxes, r.Reported, r.Costs = joinPairs(r.Outboxes, later), joinPairs(r.Reported, later), joinPairs(r.Costs, later)
 	r.Samples = joinPairs(r.Samples, func(a, b Sample) Sample {
 		b.Backlog, b.FollowerLag = max(a.Backlog, b.Backlog), max(a.FollowerLag, b.FollowerLag)
+		b.VotersBehind = max(a.VotersBehind, b.VotersBehind)
 		b.Growth.Add(a.Growth)
 		return b
 	})

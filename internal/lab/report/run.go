@@ -97,6 +97,7 @@ func (e Event) String() string { return strings.TrimSpace(e.Do + " " + strings.J
 type Sample struct {
 	Backlog            int64   `json:"backlog"`
 	FollowerLag        uint64  `json:"follower_lag"`
+	VotersBehind       int     `json:"voters_behind"` // or out of reach
 	Leader             string  `json:"leader"`
 	WindowBytes        int64   `json:"window_bytes"`
 	FairBytesPerSecond float64 `json:"fair_bytes_per_s"`
