@@ -281,8 +281,9 @@ func TestASalvageUndoesNoTrimmedRecord(t *testing.T) {
 func TestARecoveryDropsNothingUnasked(t *testing.T) {
 	t.Parallel()
 	s := start(t, cluster.Options{Validators: 1})
+	h := s.extend(nil, 200, client.NewID) // which fills the first file, before an age can close it at any moment
 	s.weir("retention", "--max-age", "30d", "--remember-ids", "forever", "--yes")
-	h := s.extend(nil, 1200, client.NewID)
+	h = s.extend(h, 1000, client.NewID)
 	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
 		if sealed, _ := filepath.Glob(filepath.Join(s.DataDir(0), "ids-sealed-*")); len(sealed) > 0 {
 			break
