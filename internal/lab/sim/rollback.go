@@ -78,9 +78,12 @@ func (m *machine) leaveAndReturn(until time.Duration) {
 	if m.ledger.foundedAt < record.Level4 || m.process == nil || m.process.said == nil {
 		return
 	}
+	// An old disk must be a minority of the voters at the time of its snapshot too.
+	_, commit := m.identity()
+	alone := len(m.ledger.configsFrom(commit)[0].Voters) == 1
 	comeBack := m.leaveHost()
 	m.at(min(until+m.around(500*ms), m.faultsEnd), func() {
-		if m.canRollBack() {
+		if !alone && m.canRollBack() {
 			comeBack()
 		}
 	})
