@@ -51,7 +51,7 @@ func (l *Leader) watch(v *View) {
 	case h.lagged && v.Now.Before(h.waitUntil):
 		l.askToTransfer(v)
 	case h.asked():
-		if v.Now.Sub(h.askedAt) > 2*v.Timeout+h.step { // Raft has given up by now, and the successor would have campaigned
+		if v.Now.Sub(h.askedAt) > 2*(v.Timeout+h.step) { // Raft has given up by now, and the successor would have stored its term and campaigned
 			*h = handover{notUntil: v.Now.Add(handoverPause)}
 		}
 	case v.Drained && v.Now.After(h.began) || v.Now.Sub(h.began) > handoverDrain+2*v.RoundTrip:

@@ -146,7 +146,8 @@ func (n *Node) tendIdentity(now time.Time) {
 		me.doubt = false
 		n.writer.Alone(n.log.ClearDoubt, nil)
 	}
-	if now.Sub(me.savedAt) >= saveEvery {
+	handingOver := n.progress.electing() && n.knownLeader().Name != ""
+	if now.Sub(me.savedAt) >= saveEvery && !handingOver {
 		me.savedAt = now
 		if n.retention.Clock.Unsaved(now) && n.log.Last().Position > n.log.Base().Position {
 			n.writer.SetLocal(n.local(id))

@@ -17,6 +17,8 @@ const (
 	sampleEvery = 100 * time.Millisecond
 	// A validator is current if it has applied what the front had a second ago.
 	currentSamples = 10
+	// longestElection is how long other work leaves the disk to one.
+	longestElection = 5 * time.Second
 )
 
 // progress follows how far each validator has applied, from their pulses.
@@ -26,6 +28,8 @@ type progress struct {
 	links     int                         // steady ones, to voters
 	// movedAt is when the front last moved, or the leader had nothing beyond it.
 	movedAt time.Time
+	// ledAt is when there was last a leader that was not handing over.
+	ledAt time.Time
 
 	// currentAt is when each member was last seen to be current.
 	currentAt map[string]time.Time
@@ -34,6 +38,10 @@ type progress struct {
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
+
+func (p *progress) electing() bool {
+	return p.sampledAt.After(p.ledAt) && p.sampledAt.Sub(p.ledAt) < longestElection
+}
 
 // close allows a peer two samples, and the time that its word takes to come.
 func (p *progress) close(peer *peers.Peer) bool {
@@ -74,6 +82,9 @@ func (n *Node) measureProgress(now time.Time) {
 		p.slack.RestartedAt = now
 	}
 	p.sampledAt = now
+	if n.knownLeader().Name != "" && n.ingressView().RecentGrant(now).GetStop() != string(api.NoLeader) {
+		p.ledAt = now
+	}
 	members := n.peers.Members(now)
 	front := n.applied
 	for _, peer := range members {

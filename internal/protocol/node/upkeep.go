@@ -38,7 +38,7 @@ func (n *Node) keepUp(now time.Time) {
 		Rush: n.ingressView().Limiting, Replaying: n.replay.reading, Replacing: n.changingFolder(), Running: n.running(),
 		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(), IndexPastLog: n.indexPastLog(),
-		Applied: n.applied, NeededByPeers: n.applied.Index, HasLeader: n.knownLeader().Name != "",
+		Applied: n.applied, NeededByPeers: n.applied.Index, HasLeader: n.knownLeader().Name != "", Electing: n.progress.electing(),
 	}
 	s.TrimPoint, s.Horizon = n.retention.TrimPoint()
 	inPlace := n.votes() || n.reportedPhase() == api.PhaseReplica

@@ -68,6 +68,8 @@ type Situation struct {
 	Stalled, ShortOfSpace bool
 	// HasLeader is false while an election may need the disk.
 	HasLeader bool
+	// Electing is true for the first seconds of a handover or an election, whose syncs would queue behind any others.
+	Electing bool
 	// Behind is true while the validator needs its disk to catch up with the others.
 	Behind bool
 	// IndexPastLog is true while the ID index covers records that cannot be read yet.
@@ -191,7 +193,8 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 
 // mayWork reports whether the budget allows any step but an inspection.
 func (u *Upkeep) mayWork(now time.Time, s *Situation) bool {
-	return u.index != nil && !s.Replacing && !now.Before(u.restUntil) && !u.waitsForTurn(now)
+	return u.index != nil && !s.Replacing && !now.Before(u.restUntil) && !u.waitsForTurn(now) &&
+		(!s.Electing || u.index.Urgency() == ids.Pressing)
 }
 
 // calm reports whether the disk has time to spare.
