@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/endpoint/congestion"
 )
 
 // pings close a connection that has fallen silent, as when a firewall has forgotten it. A request that
@@ -33,6 +34,7 @@ func (w watchful) ClientHandshake(ctx context.Context, authority string, conn ne
 			return nil, nil, err
 		}
 	}
+	congestion.AvoidPauses(conn)
 	return w.TransportCredentials.ClientHandshake(ctx, authority, countedConn{conn, w.arrivals})
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/endpoint/congestion"
 	"github.com/weirlog/weir/internal/endpoint/nearest"
 )
 
@@ -185,7 +186,7 @@ func dial(address string, at netip.Addr, secure *tls.Config) (*grpc.ClientConn, 
 		security = credentials.NewTLS(secure)
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(security),
+		grpc.WithTransportCredentials(congestion.Credentials{TransportCredentials: security}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: checkEvery, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second}, MinConnectTimeout: openWait,
 		}),

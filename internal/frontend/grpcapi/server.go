@@ -23,6 +23,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/endpoint/congestion"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
@@ -125,6 +126,7 @@ func newServer(s *Server) *Server {
 // Serve answers the connections of l, which must not be a TLS listener. It
 // returns nil once Shutdown has been called.
 func (s *Server) Serve(l net.Listener) error {
+	l = congestion.Listener{Listener: l}
 	// TLS goes beneath the links rather than into gRPC, as they read its frames.
 	if s.TLS != nil {
 		config := s.TLS.Clone()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/endpoint/congestion"
 	"github.com/weirlog/weir/internal/network/writepb"
 )
 
@@ -29,7 +30,7 @@ func DialGRPC(to Endpoint) (*grpc.ClientConn, error) {
 		security = credentials.NewTLS(to.TLS)
 	}
 	return grpc.NewClient("passthrough:///"+to.Address,
-		grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(congestion.Credentials{TransportCredentials: security}), grpc.WithNoProxy(),
 		grpc.WithInitialWindowSize(windowBytes), grpc.WithInitialConnWindowSize(windowBytes),
 		grpc.WithWriteBufferSize(bufferBytes), grpc.WithReadBufferSize(bufferBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)),

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/endpoint/congestion"
 	"github.com/weirlog/weir/internal/network/pki"
 	"github.com/weirlog/weir/internal/network/rawconn"
 )
@@ -58,6 +59,7 @@ func (t *Transport[M]) secure(ctx context.Context, p *pending, side func(net.Con
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return nil, "", err
 	}
+	congestion.AvoidPauses(p.tcp)
 	name, err := pki.PeerName(c.tls.ConnectionState().PeerCertificates[0])
 	return c, name, err
 }
