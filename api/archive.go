@@ -18,6 +18,8 @@ type ArchiveStatus struct {
 	// Manifest is the last that was read back in this epoch, and Position is its last record. No trim passes that.
 	Manifest string `json:"manifest,omitempty"`
 	Position uint64 `json:"position"`
+	// FirstPosition is the oldest that a validator with the key can serve.
+	FirstPosition uint64 `json:"first_position"`
 	// Uploader is the validator that last added to it.
 	Uploader string `json:"uploader,omitempty"`
 	// LagSeconds is how long this validator has known of a record that is not archived.

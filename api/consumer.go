@@ -93,8 +93,6 @@ type Claim struct {
 	Worker string `json:"worker"`
 	// Cursor is the worker's own, if it stores one with its work. It replaces the saved one, and ends a stop.
 	Cursor Cursor `json:"cursor,omitzero"`
-	// ReadsArchive says that the worker gets trimmed records from the archive, so a trim need not stop it.
-	ReadsArchive bool `json:"reads_archive,omitempty"`
 	// CreateShards, inside a validator, makes the consumer with so many if it is new.
 	CreateShards uint32 `json:"-"`
 }

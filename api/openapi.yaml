@@ -1042,7 +1042,6 @@ components:
         shard: {$ref: "#/components/schemas/Uint32"}
         worker: {$ref: "#/components/schemas/Name"}
         cursor: {$ref: "#/components/schemas/Cursor"}
-        reads_archive: {type: boolean, description: "The worker gets trimmed records from the archive, so a trim need not stop it."}
     Lease:
       type: object
       required: [consumer, shard, shards, epoch, fence, cursor]
@@ -1092,12 +1091,13 @@ components:
               lag_seconds: {type: number, description: The age of the first of them.}
     ArchiveStatus:
       type: object
-      required: [location, encrypted, position, lag_seconds, scrubbed_position]
+      required: [location, encrypted, first_position, position, lag_seconds, scrubbed_position]
       properties:
         location: {type: string}
         encrypted: {type: boolean}
         manifest: {type: string, description: The last that was read back in this epoch.}
         position: {type: integer, format: int64, description: Its last record. No trim passes that.}
+        first_position: {type: integer, format: int64, description: The oldest record that a validator with the key can serve.}
         uploader: {type: string, description: The validator that last added to the archive.}
         lag_seconds: {type: number, description: How long this validator has known of a record that is not archived.}
         scrubbed_position: {type: integer, format: int64, description: How far the scrub has come in its present pass.}

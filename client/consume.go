@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"iter"
 	"os"
 	"time"
 
@@ -42,8 +41,6 @@ type Worker struct {
 	// Without it, Consume returns an *EpochError when an epoch has undone records that were applied.
 	Undo func(ctx context.Context, kept api.Cursor) error
 
-	// Archive, if set, yields pages of the records that the cluster has trimmed, in order, from a query's cursor.
-	Archive func(ctx context.Context, query Query) iter.Seq2[api.Page, error]
 	// OnStandby, if set, hears each time that another worker holds the shard.
 	OnStandby func(error)
 }
@@ -55,7 +52,7 @@ func (c *Client) Consume(ctx context.Context, w Worker) error {
 	if w.Apply == nil {
 		return errors.New("the worker has no Apply")
 	}
-	claim := api.Claim{Consumer: w.Consumer, Shard: w.Shard, Worker: cmp.Or(w.Name, randomWorkerName()), ReadsArchive: w.Archive != nil}
+	claim := api.Claim{Consumer: w.Consumer, Shard: w.Shard, Worker: cmp.Or(w.Name, randomWorkerName())}
 	for {
 		if w.Cursor != nil {
 			stored, err := w.Cursor(ctx)

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"iter"
 	"sync"
 	"time"
 
@@ -89,35 +88,19 @@ func fencedByEpoch(err error) error {
 
 // read always ends with an error.
 func (h *heldShard) read(ctx context.Context, lease api.Lease, pages chan<- api.Page) error {
-	query := Query{Cursor: lease.Cursor, Filter: lease.Filter()}
-	pass := func(source iter.Seq2[api.Page, error]) error {
-		for page, err := range source {
-			if err != nil {
-				return fencedByEpoch(err)
-			} else if page.Cursor.Epoch != lease.Epoch {
-				return ErrFenced
-			}
-			select {
-			case pages <- page:
-				query.Cursor = page.Cursor
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
+	for page, err := range h.client.Follow(ctx, Query{Cursor: lease.Cursor, Filter: lease.Filter()}) {
+		if err != nil {
+			return fencedByEpoch(err)
+		} else if page.Cursor.Epoch != lease.Epoch {
+			return ErrFenced
 		}
-		return nil
-	}
-	for {
-		failure := pass(h.client.Follow(ctx, query))
-		if !HasReason(failure, api.Trimmed) || h.worker.Archive == nil {
-			return failure
-		}
-		before := query.Cursor.Position
-		if err := pass(h.worker.Archive(ctx, query)); err != nil {
-			return err
-		} else if query.Cursor.Position == before {
-			return failure
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
+	return context.Cause(ctx)
 }
 
 // apply returns nil once the pages have ended. It joins those that wait, so that a slow store gets larger transactions.

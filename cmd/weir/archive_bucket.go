@@ -140,19 +140,9 @@ func (s *archiveSource) names(argument string) (bool, error) {
 }
 
 func (s *archiveSource) identities() ([]age.Identity, error) {
-	path := cmp.Or(s.identity, os.Getenv("WEIR_ARCHIVE_IDENTITY"))
-	if path == "" {
-		return nil, nil
-	}
-	// Neither error is quoted, since it may hold the key.
-	file, err := os.Open(path)
+	identities, err := archive.ReadIdentities(cmp.Or(s.identity, os.Getenv("WEIR_ARCHIVE_IDENTITY")))
 	if err != nil {
-		return nil, cli.Usagef("--identity must name a file that can be read")
-	}
-	defer file.Close()
-	identities, err := age.ParseIdentities(file)
-	if err != nil {
-		return nil, cli.Usagef("%s holds something other than secret keys of age", path)
+		return nil, cli.Usagef("--identity %v", err)
 	}
 	return identities, nil
 }

@@ -9,41 +9,29 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/client/fromarchive"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
 // workerFlags make `weir tail` the worker of a consumer's shard.
-type workerFlags struct {
-	worker  client.Worker
-	archive string
-	source  archiveSource
-}
+type workerFlags struct{ worker client.Worker }
 
 func (w *workerFlags) declare(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&w.worker.Consumer, "consumer", "", "work for the consumer of this `name`, from its saved cursor")
 	flags.Uint32Var(&w.worker.Shard, "shard", 0, "the `number` of the consumer's shard, unless it has only one")
 	flags.StringVar(&w.worker.Name, "worker", "", "this worker's `name`, which no other may share (default a random one)")
-	flags.StringVar(&w.archive, "archive", "", "read the shard's trimmed records from the archive at this `location`")
-	flags.StringVar(&w.source.identity, "identity", "", "the `file` with that archive's secret key (default $WEIR_ARCHIVE_IDENTITY)")
 	for _, other := range append([]string{"cursor", "from", "last", "limit", "epoch", "rewind", "gateway"}, cli.RangeFlags...) {
 		cli.Exclusive(cmd, "consumer", other)
 	}
 }
 
 func (w *workerFlags) check(cmd *cobra.Command) error {
-	for _, name := range []string{"shard", "worker", "archive", "identity"} {
+	for _, name := range []string{"shard", "worker"} {
 		if cmd.Flags().Changed(name) && w.worker.Consumer == "" {
 			return cli.Usagef("--%s goes with --consumer", name)
 		}
 	}
-	if w.archive == "" {
-		return nil
-	}
-	identities, err := w.source.identities()
-	w.worker.Archive = fromarchive.At(w.archive, identities...)
-	return err
+	return nil
 }
 
 func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli.RecordPrinter) error {

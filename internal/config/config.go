@@ -30,6 +30,8 @@ type Validator struct {
 	// JoinEpoch, as `weir restore` or `weir recover` printed it, is the only epoch that an empty folder may take up.
 	// It is needed only while that epoch takes no writes yet, and some of the Peers are away or in another.
 	JoinEpoch uint64 `yaml:"join_epoch,omitempty"`
+	// ArchiveIdentity is the file with an encrypted archive's secret key, with which the validator serves trimmed records.
+	ArchiveIdentity string `yaml:"archive_identity,omitempty"`
 
 	PeerTLS PeerTLS `yaml:"peer_tls"`
 	// ClientTLS may be left out when the client ports are on loopback.

@@ -52,7 +52,7 @@ func Load(path string) (*Validator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	paths := []*string{&v.Data, &v.RuntimeDir, &v.PeerTLS.CA, &v.PeerTLS.Cert, &v.PeerTLS.Key, &v.ClientTLS.Cert, &v.ClientTLS.Key}
+	paths := []*string{&v.Data, &v.RuntimeDir, &v.ArchiveIdentity, &v.PeerTLS.CA, &v.PeerTLS.Cert, &v.PeerTLS.Key, &v.ClientTLS.Cert, &v.ClientTLS.Key}
 	if v.Lab != nil {
 		paths = append(paths, &v.Lab.Journal)
 	}

@@ -41,7 +41,7 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		}
 		source := archive.Source{
 			Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded,
-			Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, Busy: view.Limiting,
+			Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, Busy: view.Limiting, TimesThrough: v.TimesOfExactly,
 			Pace: func(position uint64, bytes int) {
 				_ = v.AwaitDisk(ctx, position)
 				v.Sent(position, bytes)
@@ -89,7 +89,8 @@ func (v *validator) archiveStatus() *api.ArchiveStatus {
 	}
 	lag := v.archiveLag.Observe(time.Now(), v.Committed(), max(progress.GetPosition(), cluster.Trim.GetPosition()))
 	return &api.ArchiveStatus{
-		Location: a.Location, Encrypted: len(a.Recipients) > 0, Manifest: progress.GetManifest(), Position: progress.GetPosition(), Uploader: progress.GetUploader(),
+		Location: a.Location, Encrypted: len(a.Recipients) > 0, Manifest: progress.GetManifest(),
+		FirstPosition: state.OldestKept(cluster), Position: progress.GetPosition(), Uploader: progress.GetUploader(),
 		LagSeconds: lag.Round(time.Millisecond).Seconds(), ScrubbedPosition: progress.GetScrubbed().GetPosition(),
 		Problem: api.ArchiveProblem(a.Problem.GetReason()), Message: a.Problem.GetMessage(),
 	}

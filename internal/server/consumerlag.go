@@ -78,6 +78,9 @@ func (t *lagTimes) seconds(name shardName, position uint64) float64 {
 
 func (v *validator) describeConsumers(all state.Consumers, end api.Cursor, each bool) []api.ConsumerStatus {
 	times, trim := cmp.Or(v.lagTimes.Load(), new(lagTimes)), v.node.State.Cluster().GetTrim().GetPosition()
+	if v.readsArchive() {
+		trim = state.OldestKept(v.node.State.Cluster()) - 1
+	}
 	described := make([]api.ConsumerStatus, 0, len(all))
 	for _, c := range all {
 		sum := api.ConsumerStatus{Name: c.Name, Shards: uint32(len(c.Shards)), HoldRetention: c.HoldRetention, States: map[api.ShardState]int{}}

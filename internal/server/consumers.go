@@ -41,7 +41,7 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 			return nil, api.FieldErrorf(api.Malformed, "worker", "must be %s", api.NameRule)
 		}
 		updates[i] = &wire.ShardUpdate{Consumer: c.Consumer, Shard: c.Shard, Position: c.Cursor.Position, Claim: &wire.ShardClaim{
-			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), ReadsArchive: c.ReadsArchive, CreateShards: c.CreateShards,
+			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), ReadsArchive: v.readsArchive(), CreateShards: c.CreateShards,
 		}}
 		// Standbys ask all the time, and an answer that is out of date only makes one ask again.
 		if err := v.node.State.CheckShardUpdate(epoch, updates[i]); api.ReasonOf(err) == api.ShardHeld {

@@ -13,12 +13,14 @@ var errDiskTaken = hint.Errorf(api.OverCapacity, hint.Election, "writes leave th
 
 // rationQuestions must come before the validator serves.
 func (v *validator) rationQuestions() {
-	v.spare = spare.NewDisk(func() spare.Usage {
-		records, bytes := v.Taken()
-		rush, linksFull := v.Rush()
-		return spare.Usage{Rush: rush, LinksFull: linksFull, Records: records, Bytes: bytes, Last: v.Committed()}
-	}, v.coldBytes)
+	v.spare = spare.NewDisk(v.usage, v.coldBytes)
 	v.SetRation(v.spare.Try)
+}
+
+func (v *validator) usage() spare.Usage {
+	records, bytes := v.Taken()
+	rush, linksFull := v.Rush()
+	return spare.Usage{Rush: rush, LinksFull: linksFull, Records: records, Bytes: bytes, Last: v.Committed()}
 }
 
 // coldBytes counts what the process has read from outside the page cache.

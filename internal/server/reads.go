@@ -78,7 +78,7 @@ func (v *validator) awaitCurrent(ctx context.Context) error {
 		"this validator cannot confirm with a leader that it is current; ask another, or name a min_position")
 }
 
-func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {
+func (v *validator) lookupInLog(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {
 	if minPosition != 0 {
 		if err := v.Await(ctx, minPosition); err != nil {
 			return api.Record{}, err

@@ -6,6 +6,7 @@ import (
 	cryptorand "crypto/rand"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/server/cpu"
@@ -37,6 +39,10 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	foundingToken, err := hex.DecodeString(cfg.FoundingTokenSHA256)
 	if err != nil {
 		return err
+	}
+	identities, err := archive.ReadIdentities(cfg.ArchiveIdentity)
+	if err != nil {
+		return fmt.Errorf("archive_identity %w", err)
 	}
 	dir, err := disk.OpenDir(cfg.Data)
 	if err != nil {
@@ -105,6 +111,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	}
 	v.Reader = l.node.Reader
 	v.rationQuestions()
+	v.readHistory(ctx, identities)
 	go l.watchFolder(watched)
 	return v.serve(ctx, cfg, room, log)
 }

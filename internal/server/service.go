@@ -18,18 +18,20 @@ import (
 type validator struct {
 	*loop
 	*reader.Reader
-	door          *cpu.Door
-	stages        metrics.Stages
-	foundingToken []byte
-	tokens        tokenList
-	finding       finding
-	spare         *spare.Disk
-	labColdBytes  func() int64 // nil outside a lab
-	ownLookups    lookupBudget
-	checks        *cpu.Checks
-	archiveLag    archive.Lag
-	lagTimes      atomic.Pointer[lagTimes]
-	setFaults     func(api.Faults) // nil outside a lab
+	door            *cpu.Door
+	stages          metrics.Stages
+	foundingToken   []byte
+	tokens          tokenList
+	finding         finding
+	spare           *spare.Disk
+	labColdBytes    func() int64 // nil outside a lab
+	ownLookups      lookupBudget
+	checks          *cpu.Checks
+	history         *archive.History
+	findingArchived finding
+	archiveLag      archive.Lag
+	lagTimes        atomic.Pointer[lagTimes]
+	setFaults       func(api.Faults) // nil outside a lab
 }
 
 var errStopping = hint.Errorf(api.CatchingUp, hint.Election, "the validator is stopping, or the request was cancelled")

@@ -12,7 +12,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/client/fromarchive"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/client/unzstd"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -165,7 +164,9 @@ func TestAWorkerGoesOnFromTheArchive(t *testing.T) {
 	s.await(0, "the archive", func(status api.Status) bool { return status.Archive.Position == s.last() })
 	s.trim(4*batchWrites, 0)
 	s.write(batchWrites)
-	s.consumesExactly(client.Worker{Consumer: "books", Archive: fromarchive.At(vault)}, 4, s.last())
+	s.consumesExactly(client.Worker{Consumer: "books"}, 4, s.last())
+	s.weir("consumer", "add", "audit", "--shards", "1", "--from", "2")
+	s.consumesExactly(client.Worker{Consumer: "audit"}, 2, s.last())
 }
 
 func TestEachRestoreStopsEveryConsumer(t *testing.T) {

@@ -28,7 +28,7 @@ const (
 	// liveRecords is how far behind the end a reader still counts as live.
 	liveRecords = 1 << 16
 
-	// searchTime is how long a filtered page looks for records before it says how far it got.
+	// searchTime is how long a filtered or archived page looks for records before it says how far it got.
 	searchTime = 200 * time.Millisecond
 )
 
@@ -66,6 +66,8 @@ type Reader struct {
 	history service.History
 	// end is a cursor that is no older than the records that have been read.
 	end api.Cursor
+	// inArchive is set while it reads below the trim point.
+	inArchive bool
 	// step is how many records to ask for: about what fitted in the last piece.
 	step int
 	// These are api.Page's, and gather until TakeUndated.
@@ -161,7 +163,7 @@ func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err er
 		r.recordsLeft -= n
 		r.bytesLeft -= len(*dst) - before
 		more = err == nil && r.Next != from && r.recordsLeft > 0 && r.bytesLeft > 0 && r.Next <= r.Last
-		if !r.Filtered() {
+		if !r.Filtered() && !r.inArchive {
 			return more, err
 		}
 		if more = more && time.Now().Before(r.deadline); !more || len(*dst) >= end-pieceBytes/2 {
@@ -170,8 +172,7 @@ func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err er
 	}
 }
 
-// takeTurn appends up to limit records, and none once dst has reached the length end.
-func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n int, err error) {
+func (r *Reader) turnOn(ctx context.Context, source Scanner, dst *[]byte, end, limit int) (n int, err error) {
 	lane := r.budget.History
 	// Set now, as a page that a failure cuts short must not look like the end of the log.
 	r.Last, _ = r.svc.Applied()
@@ -188,8 +189,8 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 	}
 	length, from, undated, before := len(*dst), r.Next, r.undated, r.end
 	if lane.Run(ctx, r.Last, func() uint64 {
-		if n = r.scanPacked(dst); r.Next == from {
-			n, err = r.scan(dst, end, min(limit, r.step))
+		if n = r.scanPacked(source, dst); r.Next == from {
+			n, err = r.scan(source, dst, end, min(limit, r.step))
 		}
 		return max(r.Next, from) - from
 	}) != nil {
@@ -209,9 +210,9 @@ func (r *Reader) takeTurn(ctx context.Context, dst *[]byte, end, limit int) (n i
 
 // scan cannot stop the service early, so it passes over the records that do not
 // fit, and asks for fewer next time.
-func (r *Reader) scan(dst *[]byte, end, limit int) (n int, err error) {
+func (r *Reader) scan(source Scanner, dst *[]byte, end, limit int) (n int, err error) {
 	from, length, full := r.Next, len(*dst), false
-	page, err := r.svc.Scan(r.Next, limit, r.request.Filter, func(record *api.Record) {
+	page, err := source.Scan(r.Next, limit, r.request.Filter, func(record *api.Record) {
 		if full = len(*dst) >= end; !full {
 			*dst = r.request.Encode(*dst, record)
 			r.Next = record.Position + 1

@@ -22,17 +22,17 @@ type PackedScanner interface {
 }
 
 // packer is nil unless the reader may have stored batches now. They make larger pieces, which need room to wait.
-func (r *Reader) packer() PackedScanner {
+func (r *Reader) packer(source Scanner) PackedScanner {
 	if transit := &r.budget.Transit; r.request.Packed.Level == 0 || r.Filtered() || transit.Used() > transit.Limit()/4 {
 		return nil
 	}
-	scanner, _ := r.svc.(PackedScanner)
+	scanner, _ := source.(PackedScanner)
 	return scanner
 }
 
 // scanPacked fills an empty piece with stored batches, and returns how many records they bring.
-func (r *Reader) scanPacked(piece *[]byte) (n int) {
-	scanner := r.packer()
+func (r *Reader) scanPacked(source Scanner, piece *[]byte) (n int) {
+	scanner := r.packer(source)
 	if scanner == nil {
 		return 0
 	}

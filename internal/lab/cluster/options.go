@@ -46,6 +46,8 @@ type Options struct {
 	Limits       config.Limits
 	LogLevel     string
 	TrustOwnDisk bool
+	// ArchiveIdentity is the file with the secret key of any archive.
+	ArchiveIdentity string
 
 	GRPC bool
 	// TLS secures the client ports.

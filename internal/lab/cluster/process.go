@@ -59,7 +59,7 @@ func (c *Cluster) writeConfig(n *node) (config.Validator, error) {
 		return config.Validator{}, errors.New("the cluster is closed")
 	}
 	cfg := c.folder.Config(n.Member)
-	cfg.JoinEpoch = c.joinEpoch
+	cfg.JoinEpoch, cfg.ArchiveIdentity = c.joinEpoch, c.options.ArchiveIdentity
 	cfg.TargetDelay, cfg.Limits, cfg.LogLevel = c.options.TargetDelay, c.options.Limits, c.options.LogLevel
 	cfg.TrustOwnDisk = c.options.TrustOwnDisk
 	cfg.Listen.Peer = cmp.Or(n.behindCap, cfg.Listen.Peer)
@@ -67,6 +67,13 @@ func (c *Cluster) writeConfig(n *node) (config.Validator, error) {
 		cfg.Lab = c.labConfig(n)
 	}
 	return cfg, c.folder.WriteConfig(cfg)
+}
+
+// SetArchiveIdentity gives a secret key's file to every validator that starts from now on.
+func (c *Cluster) SetArchiveIdentity(path string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.options.ArchiveIdentity = path
 }
 
 // JoinEpoch puts an epoch in the configuration of every validator that starts from now on.

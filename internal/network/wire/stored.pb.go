@@ -1145,6 +1145,7 @@ type ArchiveProgress struct {
 	Scrubbed       *Mark  `protobuf:"bytes,6,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`
 	ScrubbedOthers uint64 `protobuf:"varint,7,opt,name=scrubbed_others,json=scrubbedOthers,proto3" json:"scrubbed_others,omitempty"`
 	Checked        uint64 `protobuf:"varint,8,opt,name=checked,proto3" json:"checked,omitempty"` // the last position that was read again because a trim was due
+	After          uint64 `protobuf:"varint,130,opt,name=after,proto3" json:"after,omitempty"`   // the position before its first record
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1231,6 +1232,13 @@ func (x *ArchiveProgress) GetScrubbedOthers() uint64 {
 func (x *ArchiveProgress) GetChecked() uint64 {
 	if x != nil {
 		return x.Checked
+	}
+	return 0
+}
+
+func (x *ArchiveProgress) GetAfter() uint64 {
+	if x != nil {
+		return x.After
 	}
 	return 0
 }
@@ -2858,7 +2866,7 @@ const file_stored_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x126\n" +
 	"\bprogress\x18\x04 \x01(\v2\x1a.weir.wire.ArchiveProgressR\bprogress\x123\n" +
 	"\aproblem\x18\x05 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\x12\x1c\n" +
-	"\twitnesses\x18\a \x03(\tR\twitnessesJ\x04\b\x06\x10\a\"\x81\x02\n" +
+	"\twitnesses\x18\a \x03(\tR\twitnessesJ\x04\b\x06\x10\a\"\x98\x02\n" +
 	"\x0fArchiveProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x14\n" +
@@ -2867,7 +2875,8 @@ const file_stored_proto_rawDesc = "" +
 	"\buploader\x18\x05 \x01(\tR\buploader\x12+\n" +
 	"\bscrubbed\x18\x06 \x01(\v2\x0f.weir.wire.MarkR\bscrubbed\x12'\n" +
 	"\x0fscrubbed_others\x18\a \x01(\x04R\x0escrubbedOthers\x12\x18\n" +
-	"\achecked\x18\b \x01(\x04R\achecked\"B\n" +
+	"\achecked\x18\b \x01(\x04R\achecked\x12\x15\n" +
+	"\x05after\x18\x82\x01 \x01(\x04R\x05after\"B\n" +
 	"\x0eArchiveProblem\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\x01\n" +

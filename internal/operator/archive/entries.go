@@ -18,6 +18,7 @@ type stretch struct {
 	after, through Mark
 	rows           []byte
 	entries        []*raftpb.Entry
+	ends           []uint64 // the last position at or before each entry
 	bytes          int
 }
 
@@ -33,7 +34,7 @@ func (s *stretch) add(e *raftpb.Entry) error {
 	s.through = Mark{e.GetIndex(), e.GetTerm(), position}
 	s.rows = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(s.rows, e.GetTerm()), position)
 	s.rows = append(binary.LittleEndian.AppendUint32(s.rows, uint32(len(e.Data))), byte(e.GetType()))
-	s.entries, s.bytes = append(s.entries, e), s.bytes+rowBytes+len(e.Data)
+	s.entries, s.ends, s.bytes = append(s.entries, e), append(s.ends, position), s.bytes+rowBytes+len(e.Data)
 	return nil
 }
 
@@ -46,7 +47,7 @@ func (s *stretch) encode() (parts [][]byte) {
 }
 
 // decodeEntries returns exactly the entries that ref stands for. They share data.
-func decodeEntries(ref Ref, data []byte) ([]*raftpb.Entry, error) {
+func decodeEntries(ref Ref, data []byte) (*stretch, error) {
 	if len(data) < countBytes {
 		return nil, errMalformed(ref.Object)
 	}
@@ -69,5 +70,5 @@ func decodeEntries(ref Ref, data []byte) ([]*raftpb.Entry, error) {
 	if s.through != ref.Through {
 		return nil, errMalformed(ref.Object)
 	}
-	return s.entries, nil
+	return &s, nil
 }

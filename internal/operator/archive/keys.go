@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -48,6 +49,23 @@ func parseRecipients(texts []string) (recipients []age.Recipient, err error) {
 		recipients = append(recipients, parsed...)
 	}
 	return recipients, nil
+}
+
+// ReadIdentities reads the secret keys in a file, or none if the path is empty. No error quotes the file or the path, which may be a key.
+func ReadIdentities(path string) ([]age.Identity, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, errors.New("must name a file that can be read")
+	}
+	defer file.Close()
+	identities, err := age.ParseIdentities(file)
+	if err != nil {
+		return nil, errors.New("names a file that holds something other than secret keys of age")
+	}
+	return identities, nil
 }
 
 // fingerprint tells sets of recipients apart, and does not give them away.

@@ -47,6 +47,8 @@ type Manifest struct {
 	Start   Mark  `json:"start"`
 	End     Mark  `json:"end"`
 	Records []Ref `json:"records"`
+	// TimesBefore is a timeindex.Summary of the records through Start.
+	TimesBefore []byte `json:"times_before,omitempty"`
 	// LastBatch is the SHA-256 of the entry that holds End's position, if the uploader had it.
 	LastBatch []byte `json:"last_batch,omitempty"`
 	// Trimmed is the last position that the cluster had trimmed.

@@ -87,6 +87,7 @@ type Part struct {
 	Ref
 	Entries []*raftpb.Entry
 	Err     error
+	ends    []uint64
 }
 
 // Read yields the entries of what Find does. It reads a few objects ahead.
@@ -118,8 +119,12 @@ func (a *Archive) fill(ctx context.Context, p Part) Part {
 	if p.Err == nil {
 		data, p.Err = a.getSecret(ctx, p.Object)
 	}
+	var s *stretch
 	if p.Err == nil {
-		p.Entries, p.Err = decodeEntries(p.Ref, data)
+		s, p.Err = decodeEntries(p.Ref, data)
+	}
+	if p.Err == nil {
+		p.Entries, p.ends = s.entries, s.ends
 	}
 	return p
 }

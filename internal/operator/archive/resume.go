@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
@@ -105,9 +106,11 @@ func (r *round) further(a, b *Manifest) bool {
 	return b.Epoch != r.cluster.Epoch && (a.Epoch == r.cluster.Epoch || r.shared(a) > r.shared(b))
 }
 
-// shared is the position through which a manifest lists this log's own records.
-func (r *round) shared(m *Manifest) uint64 {
-	info, at := state.InfoOf(r.cluster), api.Cursor{Epoch: m.Epoch, Term: m.End.Term, Position: m.End.Position}
+func (r *round) shared(m *Manifest) uint64 { return m.sharedWith(r.cluster) }
+
+// sharedWith is the position through which a manifest lists a log's own records.
+func (m *Manifest) sharedWith(cluster *wire.Cluster) uint64 {
+	info, at := state.InfoOf(cluster), api.Cursor{Epoch: m.Epoch, Term: m.End.Term, Position: m.End.Position}
 	for _, e := range slices.Backward(m.Earlier) {
 		if _, descends := info.KeptSince(at.Epoch); !descends {
 			at = api.Cursor{Epoch: e.Epoch, Position: min(at.Position, e.KeptThrough)}
@@ -159,7 +162,8 @@ func (r *round) continuing(old *Manifest) (*Manifest, error) {
 			return nil, r.unreadable(err)
 		}
 	}
-	m.Start, m.Records, m.FirstIDs, m.IDs = old.Start, clip(old.Records, m.End), old.FirstIDs, old.FirstIDs
+	m.Start, m.TimesBefore, m.Records = old.Start, old.TimesBefore, clip(old.Records, m.End)
+	m.FirstIDs, m.IDs = old.FirstIDs, old.FirstIDs
 	// The limit of an undone write would bar it from being sent again.
 	if old.IDs != nil && old.IDs.Reach <= shared && old.IDs.Through.Index <= min(r.Trim.Index, m.End.Index) {
 		m.IDs = old.IDs

@@ -15,6 +15,8 @@ type Ref struct {
 	Through Mark `json:"through"`
 	// Times is a timeindex.Summary of its records.
 	Times []byte `json:"times,omitempty"`
+	// Cut says that Times covers undone records too.
+	Cut bool `json:"cut,omitempty"`
 }
 
 func tiles(refs []Ref, after, through Mark) bool {
@@ -31,7 +33,7 @@ func tiles(refs []Ref, after, through Mark) bool {
 func clip(refs []Ref, through Mark) []Ref {
 	refs = slices.DeleteFunc(slices.Clone(refs), func(r Ref) bool { return r.After.Index >= through.Index })
 	if n := len(refs); n > 0 && refs[n-1].Through.Index > through.Index {
-		refs[n-1].Through = through
+		refs[n-1].Through, refs[n-1].Cut = through, true
 	}
 	return refs
 }
@@ -71,6 +73,7 @@ func (s store) fold(ctx context.Context, refs []Ref, sizes Sizes) ([]Ref, error)
 
 func (s store) putList(ctx context.Context, refs []Ref) (list Ref, err error) {
 	list = Ref{Height: refs[0].Height + 1, After: refs[0].After, Through: refs[len(refs)-1].Through}
+	list.Cut = slices.ContainsFunc(refs, func(r Ref) bool { return r.Cut })
 	if list.Times, err = mergeTimes(refs); err == nil {
 		list.Object, err = s.putJSON(ctx, listsFolder, list.Through.Index, refs)
 	}

@@ -43,6 +43,8 @@ type Source struct {
 	Commanded uint64
 	// Every entry after Start must be archived. Trim is where a restore may begin.
 	Start, Trim record.Mark
+	// TimesThrough, unless nil, returns a timeindex.Summary of exactly the records through a position.
+	TimesThrough func(position uint64) []byte
 	// TrimDue is the position through which a trim waits for its records to be read again.
 	TrimDue uint64
 	// Busy puts off the scrub.
@@ -107,7 +109,7 @@ func Failure(cluster *wire.Cluster, err error) *wire.ArchiveReport {
 
 func (r *round) progress() *wire.ArchiveProgress {
 	m := r.manifest
-	progress := &wire.ArchiveProgress{Epoch: m.Epoch, Manifest: m.Name, Uploader: r.Name, Checked: r.checked, Scrubbed: r.scrubbed, ScrubbedOthers: r.scrubbedOthers}
+	progress := &wire.ArchiveProgress{Epoch: m.Epoch, Manifest: m.Name, After: m.Start.Position, Uploader: r.Name, Checked: r.checked, Scrubbed: r.scrubbed, ScrubbedOthers: r.scrubbedOthers}
 	if m.restorable() {
 		progress.Index, progress.Position = m.End.Index, m.End.Position
 	}
@@ -123,6 +125,9 @@ func (r *round) open(ctx context.Context) (err error) {
 
 func (r *round) extend(ctx context.Context) error {
 	m := r.manifest
+	if m.TimesBefore == nil && m.Start.Position > 0 && r.TimesThrough != nil {
+		m.TimesBefore = r.TimesThrough(m.Start.Position)
+	}
 	newIDs, err := r.saveIDs(ctx)
 	if err != nil {
 		return err

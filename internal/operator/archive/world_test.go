@@ -22,6 +22,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 var (
@@ -73,6 +74,7 @@ func (w *world) open(dir *memdisk.Disk, snapshot state.Snapshot) {
 	w.must(err)
 	w.reader = reader.New(w.log, w.state, 1<<20)
 	w.reader.Publish(w.log.Last())
+	w.reader.IndexTimes(dir, timeindex.DefaultBlock)
 	w.index, err = ids.Open(dir, w.reader.Source(), ids.Options{Key: [32]byte(w.cluster().IndexKey), Span: 256})
 	w.must(err)
 }
@@ -148,6 +150,7 @@ func (w *world) trim() {
 	w.must(err)
 	w.must(w.send(&wire.Command{Trim: mark}))
 	c := w.cluster()
+	w.state.SetTrimmedTimes(w.reader.TrimmedTimes(w.trimmed()))
 	w.index.SetPlan(ids.Plan{Horizon: c.Horizon.GetPosition(), HorizonMilli: c.Horizon.GetUnixMilli()})
 	for w.index.Seal(w.trimmed()); w.index.Urgency() != ids.Idle; {
 		_, err := w.index.Work(1<<20, true)
@@ -159,7 +162,7 @@ func (w *world) trim() {
 func (w *world) source() archive.Source {
 	trim := w.cluster().Trim.Value()
 	source := archive.Source{Log: w.log, Index: w.index, State: w.state.Snapshot(), Applied: w.log.Last(), Commanded: w.state.Commanded(), Start: trim, Trim: trim}
-	if !w.keeps {
+	if source.TimesThrough = w.reader.TimesOfExactly; !w.keeps {
 		source.TrimDue = state.Witnessed(w.cluster()).GetPosition()
 	}
 	return source

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -97,6 +98,12 @@ func fetchStretch(ctx context.Context, read Pages, epoch, from, through uint64, 
 // BeforeEnd returns a query that starts n records before the end, or at the oldest held.
 func BeforeEnd(ctx context.Context, read Pages, n uint64) (client.Query, error) {
 	page, err := read(ctx, client.Query{Limit: 1})
-	oldest := page.Next - uint64(len(page.Records))
-	return client.Query{From: max(oldest, page.Last+1-min(n, page.Last)), Epoch: page.Epoch}, err
+	query := client.Query{From: page.Last + 1 - min(n, page.Last), Epoch: page.Epoch}
+	if oldest := page.Next - uint64(len(page.Records)); err == nil && query.From < oldest { // an archive may hold the rest
+		_, err = read(ctx, client.Query{From: query.From, Epoch: page.Epoch, Limit: 1})
+		if gone, ok := errors.AsType[*api.Error](err); ok && gone.Reason == api.Trimmed {
+			query.From, err = gone.FirstPosition, nil
+		}
+	}
+	return query, err
 }

@@ -33,10 +33,14 @@ func OpenArchive(ctx context.Context, dir disk.FS) (*Archive, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	a := &Archive{Folder: f, records: reader.NewArchive(f.Log, s)}
-	a.records.IndexTimes(dir, timeindex.DefaultBlock)
-	a.records.SetIndex(f.index)
-	return a, nil
+	return &Archive{Folder: f, records: f.readerOf(s)}, nil
+}
+
+func (f *Folder) readerOf(s *state.State) *reader.Reader {
+	records := reader.NewArchive(f.Log, s)
+	records.IndexTimes(f.dir, timeindex.DefaultBlock)
+	records.SetIndex(f.index)
+	return records
 }
 
 // lastState knows the gateways that a backup copied after its checkpoint, too.

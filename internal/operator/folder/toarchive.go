@@ -29,6 +29,7 @@ func Import(ctx context.Context, dir disk.FS, b bucket.Bucket, recipients []stri
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	source := archive.Source{Log: f.Log, Index: f.index, State: s.Snapshot(), Applied: f.Log.Last(), Commanded: s.Commanded(), Start: f.Log.Base()}
+	source.TimesThrough = f.readerOf(s).TimesOfExactly
 	if source.Trim, err = f.dispensable(); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package reader
 import (
 	"cmp"
 
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/packedtail"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -20,16 +21,27 @@ type Packed struct {
 // are none. It also stops at a batch above the form's level, and at any trouble, which a Scan from there will explain.
 func (r *Reader) ScanPacked(from uint64, form packedtail.Form, take func(*Packed) bool) (next uint64) {
 	last, first := r.applied.Load().shown, r.First()
-	packed := Packed{From: cmp.Or(from, first)}
-	if r.checkStart(from) != nil || packed.From < first || packed.From > last {
-		return 0
+	if start := cmp.Or(from, first); r.checkStart(from) == nil && first <= start && start <= last {
+		next = packer{r.batches, &r.state.Gateways, r.PositionAt}.scan(start, last, form, take)
 	}
+	return next
+}
+
+// packer is the log or an excerpt.
+type packer struct {
+	batches    *batches.Store
+	gateways   *state.Gateways
+	positionAt func(index uint64) uint64
+}
+
+func (r packer) scan(from, last uint64, form packedtail.Form, take func(*Packed) bool) (next uint64) {
+	packed := Packed{From: from}
 	_ = r.batches.Walk(packed.From, last, func(batch *record.Batch) (uint64, error) {
 		if uint32(batch.Level) > form.Level || batch.Last() > last {
 			return batch.First, nil
 		}
 		if own := form.Stripe.From(batch.Index); own != batch.Index {
-			next = min(max(batch.Last(), r.PositionAt(own-1)), last) + 1
+			next = min(max(batch.Last(), r.positionAt(own-1)), last) + 1
 			return batch.Last(), nil
 		}
 		if r.pack(&packed, batch, form.IDsOnly); !take(&packed) {
@@ -44,8 +56,8 @@ func (r *Reader) ScanPacked(from uint64, form packedtail.Form, take func(*Packed
 	return next
 }
 
-func (r *Reader) pack(p *Packed, batch *record.Batch, idsOnly bool) {
-	heads, gateways := batch.Heads[p.From-batch.First:], r.state.Gateways.View()
+func (r packer) pack(p *Packed, batch *record.Batch, idsOnly bool) {
+	heads, gateways := batch.Heads[p.From-batch.First:], r.gateways.View()
 	gateways.PrefetchNames(heads)
 	if p.Count, p.Gateways, p.IDs = len(heads), p.Gateways[:0], p.IDs[:0]; !idsOnly {
 		p.Entry = batch.Stored()

@@ -56,7 +56,7 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 	if from == 0 {
 		from = first
 	}
-	only, err := r.numberOf(filter.Gateway)
+	only, err := NumberOf(&r.state.Gateways, filter.Gateway)
 	if err != nil {
 		return api.Page{}, err
 	}
@@ -76,27 +76,31 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 		next := r.times.Next(from, last, &s.filter, only)
 		s.page.Next, s.page.Undated, s.through = next.From, s.page.Undated+next.Undated, next.Through
 	}
-	switch next := s.page.Next; {
-	case next > s.through || limit <= 0:
-	case only != 0:
-		err = r.batches.Sift(next, s.through, only, s.take)
-	case !filter.IsZero():
-		err = r.batches.Read(next, s.through, s.take)
-	default:
-		s.through = min(s.through, next+uint64(limit)-1)
-		err = r.batches.Read(next, s.through, s.take)
-	}
-	if err != nil && s.page.Next == from {
+	if err = s.read(r.batches); err != nil && s.page.Next == from {
 		return api.Page{}, r.explain(err)
 	}
 	return s.page, nil
 }
 
-func (r *Reader) numberOf(gateway string) (uint32, error) {
+func (s *scan) read(from *batches.Store) error {
+	next := s.page.Next
+	switch {
+	case next > s.through || s.recordsLeft <= 0:
+		return nil
+	case s.only != 0:
+		return from.Sift(next, s.through, s.only, s.take)
+	case s.filter.IsZero():
+		s.through = min(s.through, next+uint64(s.recordsLeft)-1)
+	}
+	return from.Read(next, s.through, s.take)
+}
+
+// NumberOf is that of a filter's gateway, or zero if it names none.
+func NumberOf(gateways *state.Gateways, gateway string) (uint32, error) {
 	if gateway == "" {
 		return 0, nil
 	}
-	if g := r.state.Gateways.ByName(gateway); g != nil {
+	if g := gateways.ByName(gateway); g != nil {
 		return g.Number, nil
 	}
 	return 0, ErrUnknownGateway

@@ -17,7 +17,7 @@ const seekBytes, trimBytes = 16 << 20, 128 << 20
 
 // Seek is service.Service's.
 func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) {
-	if _, err = r.numberOf(filter.Gateway); err == nil {
+	if _, err = NumberOf(&r.state.Gateways, filter.Gateway); err == nil {
 		err = r.checkStart(from)
 	}
 	return max(from, 1), err
@@ -31,27 +31,43 @@ func (r *Reader) passTrimmed(s *scan, first uint64) error {
 	if r.archive && r.state.TrimmedTimes().GetThrough() >= first && (!ok || undated > 0) {
 		// The summary reaches past the start of this backup, whose first time then says more.
 		trimmed = r.unreadTimesThrough(first - 1)
-		undated, ok = trimmed.Skippable(&s.filter, s.only)
 	}
+	if passed, err := PassGone(&s.page, first, &trimmed, r.state.TrimmedTimes().GetThrough() < first, s.filter, s.only); passed {
+		return err
+	}
+	return r.explain(logstore.ErrTrimmed)
+}
+
+// PassGone moves a page on to a position, if a summary of all before that allows it. An exact summary covers no later record.
+func PassGone(page *api.Page, first uint64, gone *timeindex.Summary, exact bool, filter api.Filter, gateway uint32) (passed bool, err error) {
 	// A count is of no use for only some of the summary's records.
-	if ok && (undated == 0 || s.page.Next == 1 && r.state.TrimmedTimes().GetThrough() < first) {
-		s.page.Next, s.page.Undated, s.page.UndatedUnknown = first, undated, trimmed.PartlyUnknown()
-		return nil
+	if undated, ok := gone.Skippable(&filter, gateway); ok && (undated == 0 || page.Next == 1 && exact) {
+		page.Next, page.Undated, page.UndatedUnknown = first, undated, gone.PartlyUnknown()
+		return true, nil
 	}
 	// A reader that looks at the count can be told that there is none. But an ID with no time may be of any month.
-	wider := s.filter
+	wider := filter
 	wider.IncludeUndated = wider.IncludeUndated || !wider.CreatedRange().IsZero()
-	if trimmed.MayMatch(&wider, s.only) {
-		return r.explain(logstore.ErrTrimmed)
+	if gone.MayMatch(&wider, gateway) {
+		return false, nil
 	}
-	s.page.Next, s.page.UndatedUnknown = first, true
-	return s.filter.MayCount()
+	page.Next, page.UndatedUnknown = first, true
+	return true, filter.MayCount()
 }
 
 // TrimmedTimes returns what the state should remember of the records through a position,
 // before they are deleted. It may read the disk.
 func (r *Reader) TrimmedTimes(through uint64) *wire.TrimmedTimes {
 	return &wire.TrimmedTimes{Through: through, Summary: new(r.timesThrough(through, trimBytes)).Append(nil)}
+}
+
+// TimesOfExactly returns an encoded summary of the records through a position, which counts no later one. It may read the disk.
+func (r *Reader) TimesOfExactly(through uint64) []byte {
+	times := r.timesThrough(through, trimBytes)
+	if r.state.TrimmedTimes().GetThrough() > through {
+		times = r.unreadTimesThrough(through)
+	}
+	return times.Append(nil)
 }
 
 // timesThrough covers all records through a position, and perhaps later ones.

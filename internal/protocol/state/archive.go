@@ -32,6 +32,14 @@ func Witnessed(c *wire.Cluster) *wire.ArchiveProgress {
 	return Archived(c)
 }
 
+// OldestKept is the first position that the validators or the archive hold.
+func OldestKept(c *wire.Cluster) uint64 {
+	if progress := c.GetArchive().GetProgress(); progress != nil {
+		return min(progress.After, c.Trim.GetPosition()) + 1
+	}
+	return c.GetTrim().GetPosition() + 1
+}
+
 // LacksWitness reports whether the log waits to hear that a validator finds the last manifest.
 func LacksWitness(c *wire.Cluster, name string) bool {
 	return Archived(c) != nil && Witnessed(c) == nil && !slices.Contains(c.Archive.Witnesses, name)

@@ -146,8 +146,8 @@ func (s *State) changeConsumer(c *api.Command) (api.CommandResult, error) {
 	all, first := s.Consumers(), s.Cluster().Trim.GetPosition()+1
 	old := all.Named(name)
 	switch {
-	case from != 0 && from < first:
-		return reject("the log starts at position %d", first)
+	case from != 0 && from < OldestKept(s.Cluster()):
+		return reject("the log starts at position %d", OldestKept(s.Cluster()))
 	case c.AddConsumer != nil:
 		return s.addConsumer(c.AddConsumer, cmp.Or(from, first))
 	case old == nil:
@@ -195,7 +195,7 @@ func (s *State) resumeConsumer(c *wire.Consumer, r *api.ResumeConsumer, first ui
 	}
 	resumed := 0
 	for i, shard := range c.Shards {
-		switch trimmed := shard.Position+1 < first; {
+		switch trimmed := shard.Position+1 < first && (r.SkipTrimmed || shard.Position+1 < OldestKept(s.Cluster())); {
 		case r.Shard != nil && *r.Shard != uint32(i):
 		case trimmed && r.From == 0 && !r.SkipTrimmed:
 			return reject("shard %d has read through position %d, and the log starts at %d; give --skip-trimmed to go on without the records between", i, shard.Position, first)

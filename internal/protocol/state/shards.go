@@ -48,10 +48,13 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 	if u.Claim.OwnPosition {
 		position = u.Position
 	}
-	if position >= trim || u.Claim.ReadsArchive {
+	if u.Claim.ReadsArchive {
+		trim = OldestKept(cluster) - 1
+	}
+	if position >= trim {
 		return nil
 	}
-	failure := api.Errorf(api.Trimmed, "shard %d has read through position %d, and the log now starts at %d; read the records between from the archive, "+
+	failure := api.Errorf(api.Trimmed, "shard %d has read through position %d, and the log now starts at %d; read the records between from a validator that has the archive's key, "+
 		"or give them up with `weir consumer resume %s --skip-trimmed`", u.Shard, position, trim+1, c.Name)
 	failure.FirstPosition, failure.Cursor = trim+1, api.Cursor{Log: api.LogID(cluster.LogId), Epoch: epoch, Position: trim}
 	return failure

@@ -1,0 +1,45 @@
+package archive
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/reader"
+)
+
+func TestMoreReadersThanFitTakeTurnsInBoundedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readers, pages = 40, 50
+		var c cache
+		var downloads atomic.Int64
+		var all sync.WaitGroup
+		for i := range readers {
+			all.Go(func() {
+				ref := Ref{Object: Object{fmt.Sprint(i), DefaultSizes.ObjectBytes}, Through: Mark{Position: pages}}
+				for page := range uint64(pages) {
+					o, err := c.get(t.Context(), 1, ref, func() (content, error) {
+						downloads.Add(1)
+						time.Sleep(200 * time.Millisecond)
+						return content{excerpt: new(reader.Excerpt)}, nil
+					})
+					c.mu.Lock()
+					if held := len(c.objects) * weight(ref.Object); err != nil || held > cacheBytes {
+						t.Errorf("with %d bytes held: %v", held, err)
+					}
+					c.mu.Unlock()
+					c.pass(o, page+1, page+2)
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		}
+		all.Wait()
+		time.Sleep(2 * dropAfter)
+		if synctest.Wait(); downloads.Load() != readers || len(c.objects) > 0 {
+			t.Fatalf("%d objects took %d downloads, and %d stay in memory", readers, downloads.Load(), len(c.objects))
+		}
+	})
+}

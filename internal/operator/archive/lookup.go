@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// At returns the record at a position.
+func (h *History) At(ctx context.Context, position uint64) (found api.Record, err error) {
+	p, err := h.seek(ctx, position, api.Filter{}, true)
+	if err == nil {
+		_, err = p.Scan(position, 1, api.Filter{}, func(r *api.Record) { found = Keep(r) })
+	}
+	return found, err
+}
+
+// Keep copies a record that is being visited.
+func Keep(r *api.Record) api.Record {
+	kept := *r
+	kept.Payload, kept.Signature = bytes.Clone(r.Payload), bytes.Clone(r.Signature)
+	return kept
+}
+
+// Search looks for a write in at most so many objects, before the position end. The time in a UUIDv7 says which may hold it.
+// A record with no position says that it is not there. The error is api.TooOld if it may lie where the search did not reach.
+func (h *History) Search(ctx context.Context, gateway string, id api.ID, end uint64, objects int) (found api.Record, err error) {
+	filter := api.Filter{Gateway: gateway}
+	if created, dated := api.IDTime(id); dated {
+		filter.CreatedSince, filter.CreatedUntil = created, created.Add(time.Millisecond)
+	}
+	var unreached error
+	var last *cached
+	for from := uint64(1); from < end && found.Position == 0; {
+		p, err := h.seek(ctx, from, filter, true)
+		if gone, ok := errors.AsType[*api.Error](err); ok && gone.Reason == api.Trimmed {
+			from = gone.FirstPosition
+			unreached = &api.Error{Reason: api.TooOld, FirstPosition: from, Message: fmt.Sprintf(
+				"the archive or backup holds no write with this gateway and ID; if it committed, it was before position %d, and may be in an older one", from)}
+			continue
+		} else if err != nil {
+			return found, err
+		}
+		if p.object != nil && p.object != last {
+			last, objects = p.object, objects-1
+		}
+		if objects < 0 && p.page.Next < end {
+			return found, &api.Error{Reason: api.TooOld, FirstPosition: end, Message: fmt.Sprintf("the log has forgotten this gateway's IDs of that age, and a lookup "+
+				"searches the archive only so far; a read of this gateway from position %d, with the ID's time as created_since and created_until, searches the rest", from)}
+		}
+		page, err := p.Scan(from, api.MaxPageRecords, filter, func(r *api.Record) {
+			if r.ID == id {
+				found = Keep(r)
+			}
+		})
+		if from = page.Next; err != nil {
+			return found, err
+		}
+	}
+	if found.Position != 0 {
+		return found, nil
+	}
+	return found, unreached
+}

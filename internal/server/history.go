@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/server/spare"
+	"github.com/weirlog/weir/internal/storage/bucket"
+)
+
+const (
+	// searchedObjects is few enough to stay in memory, so a lookup that runs out of time gets further when it is repeated.
+	searchedObjects  = 8
+	lookAtLinksEvery = 100 * time.Millisecond
+)
+
+var errStillFetching = hint.Errorf(api.OverCapacity, hint.Election, "those records are still on their way from the archive, which gets only what writes leave; ask again")
+
+// readHistory must come before the validator serves. Downloads have a ration of their own, by the disk's rules.
+func (v *validator) readHistory(ctx context.Context, identities []age.Identity) {
+	var downloaded atomic.Int64
+	ration := spare.NewDisk(v.usage, downloaded.Load)
+	v.history = archive.NewHistory(ctx, archive.HistoryOptions{
+		State: v.node.State, Identities: identities,
+		Manifest: func() string { return v.node.State.Cluster().GetArchive().GetProgress().GetManifest() },
+		Bucket:   func() (bucket.Bucket, error) { return bucket.Open(v.node.State.Cluster().GetArchive().GetLocation()) },
+		Last:     func() uint64 { last, _ := v.Applied(); return last },
+		Busy:     func() bool { return v.usage().Rush },
+		Pace: func(ctx context.Context, bytes int) error {
+			for v.usage().LinksFull {
+				if !pause.For(ctx, lookAtLinksEvery) {
+					return ctx.Err()
+				}
+			}
+			if ration.Wait(ctx, 0) {
+				downloaded.Add(int64(bytes))
+			}
+			return ctx.Err()
+		},
+	})
+}
+
+// readsArchive reports whether the log has an archive that holds something, or soon will, and that this validator can decrypt.
+func (v *validator) readsArchive() bool {
+	a := v.node.State.Cluster().GetArchive()
+	begun := a.GetProgress() != nil || a.GetProblem() == nil || a.Problem.Reason == string(api.ArchiveUnavailable)
+	return a != nil && begun && (len(a.Recipients) == 0 || len(v.history.Identities) > 0)
+}
+
+// FetchArchived is feed.Archived's.
+func (v *validator) FetchArchived(ctx context.Context, from uint64, filter api.Filter, trimmed error) (feed.Scanner, error) {
+	if !v.readsArchive() {
+		if failure, ok := errors.AsType[*api.Error](trimmed); ok && v.node.State.Cluster().GetArchive().GetProgress() != nil {
+			failure.Message += "; this validator has no archive_identity, with which it would read on in the archive"
+		}
+		return nil, trimmed
+	}
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	place, err := v.history.Seek(ctx, from, filter)
+	return place, explainFetch(ctx, err)
+}
+
+// Lookup goes on in the archive. LookupOwn does not, so that no payment waits for a bucket.
+func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {
+	found, err := v.lookupInLog(ctx, gateway, id, minPosition)
+	forgotten, _ := errors.AsType[*api.Error](err)
+	if !found.Trimmed && api.ReasonOf(err) != api.TooOld || !v.readsArchive() {
+		return found, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	var whole api.Record
+	if busy := v.findingArchived.inTurn(ctx, func() {
+		if found.Trimmed {
+			whole, err = v.history.At(ctx, found.Position)
+		} else {
+			whole, err = v.history.Search(ctx, gateway, id, forgotten.FirstPosition, searchedObjects)
+		}
+	}); busy != nil {
+		return api.Record{}, busy
+	}
+	switch {
+	case found.Trimmed && whole.Position == 0 && (err == nil || api.ReasonOf(err) == api.Trimmed):
+		return found, nil
+	case err == nil && whole.Position == 0:
+		return whole, api.Errorf(api.NotFound, "no write with this gateway and ID is in the log or its archive, and the ID is now too old to commit")
+	}
+	return whole, explainFetch(ctx, err)
+}
+
+// explainFetch lets no failure of the bucket pass for a trim, after which a reader might skip the records.
+func explainFetch(ctx context.Context, err error) error {
+	switch {
+	case err == nil || errors.As(err, new(*api.Error)):
+		return err
+	case ctx.Err() != nil:
+		return errStillFetching
+	}
+	return hint.Errorf(api.Repairing, hint.CatchUp, "this validator cannot read that part of the archive just now; ask another: %v", err)
+}
