@@ -22,6 +22,7 @@ type benchFlags struct {
 	remote     benchRemote
 	seed       uint64
 	proxies    int
+	archive    string
 	cpuProfile string
 }
 
@@ -48,6 +49,7 @@ gateways there for good. It asks first, unless that cluster is a lab.`,
 	flags.Float64Var(&f.options.Scale, "scale", 1, "`factor` for the rates, gateway counts, disk rates and retention")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed, in place of the file's")
 	flags.IntVar(&f.proxies, "proxies", 0, "how many proxies to start, in place of the file's number")
+	flags.StringVar(&f.archive, "archive", "", "archive the log under this `location`, or in the run's own \"folder\"")
 	flags.StringVar(&tuning.Dir, "dir", "", "`folder` in which to make the run's own (default: the system's temporary one)")
 	flags.BoolVar(&f.options.Keep, "keep", false, "keep the run's folder, with the validators' data and logs")
 	f.remote.declare(flags)
@@ -121,6 +123,10 @@ func (f *benchFlags) prepare(cmd *cobra.Command, args []string) (err error) {
 	if flags.Changed("proxies") || o.Remote != nil {
 		o.Scenario.Proxies = f.proxies
 	}
+	if f.archive != "" && o.Remote != nil {
+		return errors.New("--archive does not go with --profile; run `weir archive set` on that cluster")
+	}
+	o.Scenario.Cluster.Archive = cmp.Or(f.archive, o.Scenario.Cluster.Archive)
 	if err := o.Scenario.CheckOverrides(o.Scale); err != nil {
 		return err
 	}

@@ -100,6 +100,9 @@ func (m *monitor) observe(s sighting) {
 	}
 	c.BacklogBound = max(c.BacklogBound, s.Bound.MaxBacklog)
 	c.IndexBytesWritten = max(c.IndexBytesWritten, s.Storage.IndexBytesWritten)
+	if s.Archive != nil {
+		c.ArchiveLag = max(c.ArchiveLag, s.Archive.LagSeconds)
+	}
 
 	var backlog, unresolved int64
 	sinceLoad := 0

@@ -73,6 +73,11 @@ func (r *run) startCluster(ctx context.Context) error {
 	options.Disk, options.TLS, options.GRPC = spec.Disk, spec.TLS, r.scenario.Interface == scenario.GRPC || r.scenario.HasEdges()
 	options.Retention.RememberIDSeconds = (*int64)(spec.RememberIDs)
 	options.Regions = cluster.Regions{Names: spec.Regions.Names(), Of: spec.Regions.Of, RoundTrips: spec.RoundTrips(), MbitPerSecond: spec.RegionMbitPerSecond}
+	archive, identity, err := r.newArchive()
+	if err != nil {
+		return err
+	}
+	options.ArchiveIdentity = identity
 	r.say("Starting %d validators in %s.", spec.Validators, s.dir)
 	c, err := cluster.Start(ctx, options)
 	if err != nil {
@@ -90,6 +95,9 @@ func (r *run) startCluster(ctx context.Context) error {
 		if err := r.watch(i); err != nil {
 			return err
 		}
+	}
+	if err := r.beginArchive(ctx, archive); err != nil {
+		return err
 	}
 	return r.preferFirstRegion(ctx)
 }

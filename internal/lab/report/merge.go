@@ -160,6 +160,7 @@ func (r *Run) add(other *Run) {
 	c.LastPosition = max(c.LastPosition, o.LastPosition)
 	c.IndexBytesWritten = max(c.IndexBytesWritten, o.IndexBytesWritten)
 	c.IndexBytesOwed = max(c.IndexBytesOwed, o.IndexBytesOwed)
+	c.ArchiveLag = max(c.ArchiveLag, o.ArchiveLag)
 
 	r.Counts.ReadBacks += other.Counts.ReadBacks
 	r.Counts.ReadBacksUnavailable += other.Counts.ReadBacksUnavailable

@@ -127,6 +127,8 @@ type Cluster struct {
 	IndexBytesWritten int64 `json:"index_bytes_written"`
 	IndexBytesOwed    int64 `json:"index_bytes_owed"`
 
+	ArchiveLag float64 `json:"archive_lag_s,omitempty"`
+
 	PeakRSSMiB *float64 `json:"peak_rss_mib"`
 	LogBytes   *int64   `json:"log_bytes"`
 	CPU        *float64 `json:"cpu_s"`

@@ -71,6 +71,9 @@ func (r *Report) Summary(out io.Writer) error {
 	if r.CPU != nil {
 		line("validators  %.0f s of CPU; the worst used %s of memory and logged %s", *r.CPU, show("%.0f MiB", r.PeakRSSMiB), show("%d bytes", r.LogBytes))
 	}
+	if r.ArchiveLag > 0 {
+		line("archive     at most %.1f s behind", r.ArchiveLag)
+	}
 	if r.CrossRegionBytes != nil {
 		line("regions     %d MiB crossed between them", *r.CrossRegionBytes>>20)
 	}

@@ -55,6 +55,8 @@ type Cluster struct {
 	TLS        bool          `yaml:"tls"`
 	// RememberIDs is nil for the product's default.
 	RememberIDs *Age `yaml:"remember_ids"`
+	// Archive is empty, "folder" or a location.
+	Archive string `yaml:"archive"`
 
 	Regions             Regions                  `yaml:"regions"`
 	RegionRoundTrips    map[string]time.Duration `yaml:"region_round_trips"`
