@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -63,12 +64,11 @@ func (c *Client) Follow(ctx context.Context, query Query) iter.Seq2[api.Page, er
 func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) bool) error {
 	// These have the endpoints that have skipped a position, and count rounds with only strangers, since the last record.
 	gaps, onlyStrangers := map[string]bool{}, 0
-	load := tailLoad{since: time.Now()}
 	for {
 		var err error
 		served, ours, strangers := false, false, map[string]bool{}
 		for turn := range c.data.Round(ctx, false) {
-			before := query.next()
+			before, load := query.next(), tailLoad{since: time.Now()}
 			err = asStranger(c.follow(ctx, turn, &query, &load, yield))
 			if query.next() != before {
 				served = true
@@ -143,6 +143,19 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 			return err
 		}
 	}
+	var reviewing atomic.Bool
+	reviewIfHeavy := func() {
+		if load.heavyPace.Load() != 0 && !reviewing.Swap(true) {
+			r := review{c, *query, sources, load}
+			reviews.Go(func() {
+				defer reviewing.Store(false)
+				if better := r.await(ctx); better != nil {
+					cancel(moveError{better})
+				}
+			})
+		}
+	}
+	reviewIfHeavy()
 	watch := func(ctx context.Context, source turn) context.Context {
 		return endpoint.WithProgress(c.naming(ctx), func() { // one record may take longer
 			quiet.Reset(c.timeout)
@@ -160,15 +173,9 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 			source.Heard()
 		}
 		quiet.Stop() // a slow reader is not a quiet validator
-		rest := Query{Cursor: page.Cursor, Filter: query.Filter}
-		if load.add(&page, query.next()) {
-			reviews.Go(func() {
-				if better := c.betterSources(ctx, rest, sources); better != nil {
-					cancel(moveError{better})
-				}
-			})
-		}
-		*query = rest
+		load.add(&page, query.next())
+		*query = Query{Cursor: page.Cursor, Filter: query.Filter}
+		reviewIfHeavy()
 		if !yield(page) {
 			return errStopped
 		}

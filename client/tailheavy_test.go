@@ -21,6 +21,7 @@ type tailed struct {
 	payload     []byte
 	leads, down atomic.Bool
 	open        atomic.Int32
+	lag         atomic.Int64 // in records
 }
 
 func (v *tailed) Close() error { return nil }
@@ -32,6 +33,10 @@ func (v *tailed) Info(ctx context.Context) (api.Info, error) {
 	return api.Info{LogID: testLog, Epoch: 1, Level: 4, Leads: v.leads.Load()}, nil
 }
 
+func (v *tailed) Read(context.Context, client.Query) (api.Page, uint64, error) {
+	return api.Page{Last: uint64(time.Since(v.began).Milliseconds() - v.lag.Load())}, 1, nil
+}
+
 func (v *tailed) Tail(ctx context.Context, query client.Query, deliver packedtail.Deliver) error {
 	return v.TailStripe(ctx, query, packedtail.Stripe{}, deliver)
 }
@@ -40,7 +45,7 @@ func (v *tailed) TailStripe(ctx context.Context, query client.Query, stripe pack
 	v.open.Add(1)
 	defer v.open.Add(-1)
 	for at := stripe.From(query.From); !v.down.Load(); at = stripe.From(at + 1) {
-		if !pause.For(ctx, time.Duration(at)*time.Millisecond-time.Since(v.began)) {
+		if !pause.For(ctx, time.Duration(int64(at)+v.lag.Load())*time.Millisecond-time.Since(v.began)) {
 			return ctx.Err()
 		}
 		if err := deliver(api.Page{Records: []api.Record{{Position: at, Payload: v.payload}}}, 1); err != nil {
@@ -86,6 +91,8 @@ func TestAHeavyTailIsSharedByNearFollowers(t *testing.T) {
 	}
 	tailFour(t, 64<<10,
 		want([4]int32{0, 1, 1, 0}, func(v []*tailed) { v[0].leads.Store(false); v[1].leads.Store(true) }),
+		want([4]int32{1, 0, 1, 0}, func(v []*tailed) { v[0].lag.Store(100) }),
+		want([4]int32{0, 0, 1, 0}, func(v []*tailed) { v[0].lag.Store(20) }),
 		want([4]int32{1, 0, 1, 0}, func(v []*tailed) { v[2].down.Store(true) }),
 		want([4]int32{1, 0, 0, 0}, func(v []*tailed) { v[0].down.Store(true); v[1].down.Store(true) }),
 		want([4]int32{0, 0, 0, 1}, func([]*tailed) {}))
