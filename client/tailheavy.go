@@ -12,7 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
-	"github.com/weirlog/weir/internal/storage/packedtail"
+	"github.com/weirlog/weir/internal/endpoint/stripes"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 
 // stripedTransport can bring a part of an unfiltered tail.
 type stripedTransport interface {
-	TailStripe(ctx context.Context, query Query, stripe packedtail.Stripe, deliver packedtail.Deliver) error
+	TailStripe(ctx context.Context, query Query, stripe stripes.Stripe, deliver stripes.Deliver) error
 }
 
 // moveError ends a tail's streams because it has better sources.
@@ -78,7 +78,7 @@ type review struct {
 type candidate struct {
 	turn
 	last    uint64
-	stripes bool
+	striped bool
 }
 
 // await returns better sources, or nil once the tail is light or has ended.
@@ -128,8 +128,8 @@ func (r review) examine(ctx context.Context, turn turn) (_ candidate, fit bool) 
 	}
 	// A page beyond the end only says how far the validator has come.
 	page, _, err := turn.Endpoint.Read(ctx, Query{From: math.MaxInt64, Epoch: info.Epoch, MinPosition: 1}.plain(r.log))
-	_, stripes := turn.Endpoint.(stripedTransport)
-	return candidate{turn, page.Last, stripes && r.query.Filter.IsZero() && info.Level != 0}, err == nil // release 0.4.0 would send everything
+	_, striped := turn.Endpoint.(stripedTransport)
+	return candidate{turn, page.Last, striped && r.query.Filter.IsZero() && info.Level != 0}, err == nil // release 0.4.0 would send everything
 }
 
 // choose prefers the present sources, in their order.
@@ -141,10 +141,10 @@ func (r review) choose(all []candidate) (best []turn) {
 	place := func(c candidate) uint { return uint(slices.IndexFunc(r.sources, c.Same)) } // the highest, if it is not there
 	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Compare(place(a), place(b)) })
 	for _, c := range all {
-		if float64(newest-c.last) > float64(r.load.heavyPace.Load())*mostLag.Seconds() || !c.stripes && best != nil {
+		if float64(newest-c.last) > float64(r.load.heavyPace.Load())*mostLag.Seconds() || !c.striped && best != nil {
 			continue
 		}
-		if best = append(best, c.turn); !c.stripes || len(best) == mostStripes {
+		if best = append(best, c.turn); !c.striped || len(best) == mostStripes {
 			break
 		}
 	}
@@ -152,11 +152,11 @@ func (r review) choose(all []candidate) (best []turn) {
 }
 
 // tailFrom is Transport.Tail from one source or several. Each stream runs under what watch makes of its context.
-func tailFrom(ctx context.Context, sources []turn, query Query, watch func(context.Context, turn) context.Context, deliver packedtail.Deliver) error {
+func tailFrom(ctx context.Context, sources []turn, query Query, watch func(context.Context, turn) context.Context, deliver stripes.Deliver) error {
 	if len(sources) == 1 {
 		return sources[0].Endpoint.Tail(watch(ctx, sources[0]), query, deliver)
 	}
-	return packedtail.Merge(ctx, query.next(), len(sources), func(ctx context.Context, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
+	return stripes.Merge(ctx, query.next(), len(sources), func(ctx context.Context, stripe stripes.Stripe, deliver stripes.Deliver) error {
 		source := sources[stripe.Index]
 		return source.Endpoint.(stripedTransport).TailStripe(watch(ctx, source), query, stripe, deliver)
 	}, deliver)

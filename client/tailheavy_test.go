@@ -10,7 +10,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
-	"github.com/weirlog/weir/internal/storage/packedtail"
+	"github.com/weirlog/weir/internal/endpoint/stripes"
 )
 
 // tailed is a validator whose log grows by a record each millisecond.
@@ -37,11 +37,11 @@ func (v *tailed) Read(context.Context, client.Query) (api.Page, uint64, error) {
 	return api.Page{Last: uint64(time.Since(v.began).Milliseconds() - v.lag.Load())}, 1, nil
 }
 
-func (v *tailed) Tail(ctx context.Context, query client.Query, deliver packedtail.Deliver) error {
-	return v.TailStripe(ctx, query, packedtail.Stripe{}, deliver)
+func (v *tailed) Tail(ctx context.Context, query client.Query, deliver stripes.Deliver) error {
+	return v.TailStripe(ctx, query, stripes.Stripe{}, deliver)
 }
 
-func (v *tailed) TailStripe(ctx context.Context, query client.Query, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
+func (v *tailed) TailStripe(ctx context.Context, query client.Query, stripe stripes.Stripe, deliver stripes.Deliver) error {
 	v.open.Add(1)
 	defer v.open.Add(-1)
 	for at := stripe.From(query.From); !v.down.Load(); at = stripe.From(at + 1) {

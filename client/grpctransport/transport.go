@@ -24,6 +24,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint/stripes"
 	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
@@ -206,10 +207,10 @@ func (t *transport) lookUp(ctx context.Context, method string, request any) (api
 }
 
 func (t *transport) Tail(ctx context.Context, query client.Query, deliver func(api.Page, uint64) error) error {
-	return t.TailStripe(ctx, query, packedtail.Stripe{}, deliver)
+	return t.TailStripe(ctx, query, stripes.Stripe{}, deliver)
 }
 
-func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
+func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe stripes.Stripe, deliver stripes.Deliver) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pages, err := weirpb.NewWeirClient(t.tails).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{

@@ -10,6 +10,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/base/protofields"
+	"github.com/weirlog/weir/internal/endpoint/stripes"
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -132,7 +133,7 @@ func (c *call) tail() error {
 	if err := c.receiveRead(&request); err != nil {
 		return err
 	}
-	stripe := packedtail.Stripe{Index: request.GetStripe(), Of: request.GetStripes()}
+	stripe := stripes.Stripe{Index: request.GetStripe(), Of: request.GetStripes()}
 	if stripe.Index >= max(stripe.Of, 1) {
 		return &api.Error{Reason: api.Malformed, Field: "stripe", Message: "must be less than stripes"}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/endpoint/stripes"
 	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
@@ -61,12 +62,12 @@ func TestStripesBringEachRecordOnceAndMergeToTheLog(t *testing.T) {
 	for seed := range uint64(30) {
 		random, s := rand.New(rand.NewPCG(seed, 2)), newScript(t)
 		last := uint64(len(s.history(random, false, false)))
-		from, stripes := 1+random.Uint64N(last), make([][]api.Page, 2+random.IntN(3))
+		from, pages := 1+random.Uint64N(last), make([][]api.Page, 2+random.IntN(3))
 		var want, got []api.Record
 		_, _ = s.Scan(from, int(last), api.Filter{}, func(r *api.Record) { want = append(want, *r) })
 		sent := 0
-		for i := range stripes {
-			form := packedtail.Form{Level: packedtail.Level, Stripe: packedtail.Stripe{Index: uint32(i), Of: uint32(len(stripes))}}
+		for i := range pages {
+			form := packedtail.Form{Level: packedtail.Level, Stripe: stripes.Stripe{Index: uint32(i), Of: uint32(len(pages))}}
 			for next := from; next <= last; {
 				var page api.Page
 				if seed%2 == 1 && random.IntN(4) == 0 { // as when a validator is short of memory
@@ -78,11 +79,11 @@ func TestStripesBringEachRecordOnceAndMergeToTheLog(t *testing.T) {
 						return true
 					})
 				}
-				stripes[i], sent = append(stripes[i], page), sent+len(page.Records)
+				pages[i], sent = append(pages[i], page), sent+len(page.Records)
 			}
 		}
-		err := packedtail.Merge(t.Context(), from, len(stripes), func(ctx context.Context, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
-			for _, page := range stripes[stripe.Index] {
+		err := stripes.Merge(t.Context(), from, len(pages), func(ctx context.Context, stripe stripes.Stripe, deliver stripes.Deliver) error {
+			for _, page := range pages[stripe.Index] {
 				_ = deliver(page, 1)
 			}
 			<-ctx.Done()
@@ -100,7 +101,7 @@ func TestStripesBringEachRecordOnceAndMergeToTheLog(t *testing.T) {
 }
 
 func TestStripesOfTwoEpochsAreNotMerged(t *testing.T) {
-	err := packedtail.Merge(t.Context(), 1, 2, func(ctx context.Context, stripe packedtail.Stripe, deliver packedtail.Deliver) error {
+	err := stripes.Merge(t.Context(), 1, 2, func(ctx context.Context, stripe stripes.Stripe, deliver stripes.Deliver) error {
 		number := uint64(stripe.Index + 1)
 		_ = deliver(api.Page{Records: []api.Record{{Position: number}}}, number)
 		<-ctx.Done()

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint/stripes"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -28,7 +29,7 @@ var errNames = errors.New("its names do not match its records")
 type Form struct {
 	// Level is that of the newest batches that it reads, or zero if it reads none.
 	Level   uint32
-	Stripe  Stripe
+	Stripe  stripes.Stripe
 	IDsOnly bool
 }
 

@@ -1,4 +1,5 @@
-package packedtail
+// Package stripes splits a tail among several validators, and puts it together again.
+package stripes
 
 import (
 	"cmp"
