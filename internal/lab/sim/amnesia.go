@@ -24,6 +24,8 @@ type life struct {
 	// spoiled is set once its data has been destroyed, and traceless if the folder
 	// alone may not show that.
 	spoiled, traceless bool
+	// retiring is a process that has begun to give the ID up, which its folder may not yet show.
+	retiring *process
 }
 
 func (l *life) rolledBack() bool { return l.spoiled && l.traceless }

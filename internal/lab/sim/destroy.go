@@ -76,7 +76,7 @@ func (m *machine) identity() (id, commit uint64) {
 		return 0, 0
 	}
 	life := m.past.lives[local.RaftId]
-	if life == nil || life.spoiled || life.forgotten != nil {
+	if life == nil || life.spoiled || life.forgotten != nil || life.retiring != nil && life.retiring == m.process {
 		return 0, 0
 	}
 	if life.traceless && onDisk.Counter < life.promised.counter {

@@ -199,13 +199,7 @@ func (l *ledger) observe(p *process) {
 		if len(entries) == 0 {
 			break // its copy is damaged, so another will have to show it
 		}
-		for _, e := range entries {
-			l.append(e)
-			for _, check := range l.deferred[e.GetIndex()] {
-				check()
-			}
-			delete(l.deferred, e.GetIndex())
-		}
+		l.extend(entries)
 	}
 	if applied, _ := p.node.Reader.Applied(); applied != p.compared {
 		// What a process replays at its start is left to the readers.
@@ -213,6 +207,16 @@ func (l *ledger) observe(p *process) {
 			l.read(p, max(p.compared+1, p.node.Reader.First()), int(applied-p.compared))
 		}
 		p.compared = applied
+	}
+}
+
+func (l *ledger) extend(committed []*raftpb.Entry) {
+	for _, e := range committed {
+		l.append(e)
+		for _, check := range l.deferred[e.GetIndex()] {
+			check()
+		}
+		delete(l.deferred, e.GetIndex())
 	}
 }
 

@@ -33,6 +33,9 @@ func (l listener) Handle(_ context.Context, line slog.Record) error {
 	case line.Level >= slog.LevelError:
 		l.failf("%s logged an error: %s", l.name, text)
 	case line.Level >= slog.LevelInfo:
+		if life := l.past.lives[l.past.lastID]; life != nil && strings.HasPrefix(path, "retiring") {
+			life.retiring = l.process
+		}
 		l.reach(path)
 		l.ambush(l.machine)
 	}

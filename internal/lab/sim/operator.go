@@ -30,9 +30,13 @@ func (w *world) found() {
 	for _, m := range w.machines {
 		m.keepDown(w.between(0, 50*ms))
 	}
+	over := false
+	defer func() { over = true }()
 	for range w.plan.foundingFaults {
 		w.after(w.around(200*ms), func() {
-			w.inject(faultNamed(pick(w.random, "kill", "power loss", "partition")), w.victims(), w.now+w.around(100*ms))
+			if !over { // or else it would fall in the midst of a script
+				w.inject(faultNamed(pick(w.random, "kill", "power loss", "partition")), w.victims(), w.now+w.around(100*ms))
+			}
 		})
 	}
 	founded := false

@@ -202,6 +202,7 @@ func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit 
 			continue
 		}
 		_, commit = m.identity()
+		w.ledger.readUnapplied(m, commit)
 		if err := recovery.Carry(context.Background()); err != nil {
 			w.failf("recovering %s: %v", m, err)
 		}
@@ -217,6 +218,22 @@ func (w *world) forceRecovery(candidates []*machine) (survivor *machine, commit 
 	}
 	w.failf("none of %v can be recovered", candidates)
 	return nil, 0
+}
+
+// readUnapplied takes from a stopped validator the entries that have committed, and that none has yet applied.
+func (l *ledger) readUnapplied(m *machine, commit uint64) {
+	f, err := datafolder.Inspect(m.drive.disk.Clone())
+	if err != nil {
+		l.w.failf("reading %s's folder: %v", m, err)
+	}
+	defer f.Close()
+	for l.applied().Index < commit {
+		entries, err := f.Log.Entries(l.applied().Index+1, commit+1, math.MaxInt32)
+		if err != nil {
+			l.w.failf("reading %s's log: %v", m, err)
+		}
+		l.extend(entries)
+	}
 }
 
 // batchAt describes the batch that holds a position, or none if the folder has trimmed it.
