@@ -66,3 +66,9 @@ func (c *catchUp) rates(now time.Time) (intake, gain float64) {
 	}
 	return float64(c.latest.position-c.older.position) / span.Seconds(), (float64(c.older.lag) - float64(c.latest.lag)) / span.Seconds()
 }
+
+// worthSlack reports whether it would gain with slack.
+func (c *catchUp) worthSlack(now time.Time) bool {
+	intake, gain := c.rates(now)
+	return intake > 0 && (c.Stored || intake > worthSlack*(intake-gain))
+}

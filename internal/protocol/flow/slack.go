@@ -6,8 +6,11 @@ import (
 )
 
 const (
-	// A validator is to be current in catchUpAbsences times its absence, which leaves a margin to the promised five.
-	catchUpAbsences = 4.6
+	// A validator is to be current in catchUpAbsences times its absence. The margin to the promised
+	// five is for its restart, and for the ID index, whose writes it puts off while it catches up.
+	catchUpAbsences = 4
+	// frontMemory is the seconds over which the usual rate is averaged.
+	frontMemory = 3.0
 	// mostSlack keeps goodput at three quarters. leastSlack keeps slack from ending and beginning again by turns.
 	leastSlack, mostSlack = 0.01, 0.22
 )
@@ -23,8 +26,9 @@ type Slack struct {
 	helped             *catchUp // nil while there is no slack
 	leastLag           uint64
 	gainedAt, notUntil time.Time
-	// usual is the most writes a second that the cluster has been seen to commit, since just before the slack.
+	// usual is the writes a second that the cluster committed before the slack, or since if that is more.
 	usual, part float64
+	front       step
 }
 
 // Wanted reports whether the cluster should hold back.
@@ -45,6 +49,14 @@ func (s *Slack) catchUpOf(name string) *catchUp {
 	return &catchUp{}
 }
 
+// NoteFront takes the position of the most advanced validator.
+func (s *Slack) NoteFront(now time.Time, position uint64) {
+	if elapsed := now.Sub(s.front.at).Seconds(); s.helped == nil && s.front.position > 0 && position >= s.front.position {
+		s.usual = toward(s.usual, float64(position-s.front.position)/elapsed, elapsed, frontMemory)
+	}
+	s.front = step{at: now, position: position}
+}
+
 // Observe takes all the validators that are behind, and whether a current voter is to spare.
 func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 	var all, needed []*catchUp
@@ -61,25 +73,26 @@ func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 	}
 	s.catchUps = all
 	s.decide(now, needed)
-	s.measureOut(now)
+	s.part = 0
+	for _, c := range needed {
+		if c == s.helped || s.helped != nil && c.worthSlack(now) {
+			s.part = max(s.part, s.partFor(now, c))
+		}
+	}
 }
 
-// measureOut finds the least slack by which the helped validator is current in time. An error in
+// partFor is the least slack by which a validator is current in time. An error in
 // the rates shows in its lag, and is made up for in the time that is left.
-func (s *Slack) measureOut(now time.Time) {
-	c := s.helped
-	if c == nil {
-		s.usual, s.part = 0, 0
-		return
-	}
+func (s *Slack) partFor(now time.Time, c *catchUp) float64 {
 	intake, gain := c.rates(now)
 	s.usual = max(s.usual, intake-gain, 1)
 	// Its first lag is more than it missed, if it had to replay its own log.
 	absence := min(c.first.at.Sub(c.CurrentAt).Seconds(), float64(c.first.lag)/s.usual)
 	left := catchUpAbsences*absence - now.Sub(c.first.at).Seconds()
-	if s.part = mostSlack; left > 0 && !c.Stored {
-		s.part = clamp(1-(intake-float64(c.latest.lag)/left)/s.usual, leastSlack, mostSlack)
+	if left <= 0 || c.Stored {
+		return mostSlack
 	}
+	return clamp(1-(intake-float64(c.latest.lag)/left)/s.usual, leastSlack, mostSlack)
 }
 
 // straggles reports whether a validator is worth slack though the cluster can spare it.
@@ -110,8 +123,7 @@ func (s *Slack) decide(now time.Time, needed []*catchUp) {
 		return
 	}
 	for _, c := range needed {
-		intake, gain := c.rates(now)
-		if intake > 0 && (c.Stored || intake > worthSlack*(intake-gain)) && (s.helped == nil || c.latest.lag < s.leastLag) {
+		if c.worthSlack(now) && (s.helped == nil || c.latest.lag < s.leastLag) {
 			s.helped, s.leastLag, s.gainedAt = c, c.latest.lag, now
 		}
 	}

@@ -98,6 +98,7 @@ func (n *Node) measureProgress(now time.Time) {
 	copy(p.fronts[:], p.fronts[1:])
 	p.fronts[currentSamples-1] = front
 	p.links = n.peers.SteadyLinks(now)
+	p.slack.NoteFront(now, front.Position)
 	n.followCatchUps(now, members)
 }
 
