@@ -1,6 +1,7 @@
 import type { ConnectionOptions } from "node:tls";
 import { FIRST_EPOCH, type Info, type LogRecord, NO_LOG, type Page, type PageJson, parseUuid, type ReadRecord, toRecord } from "./api.js";
 import { Cluster } from "./cluster.js";
+import { Consumption, type Worker } from "./consume.js";
 import { Endpoint } from "./endpoint.js";
 import { absent } from "./errors.js";
 import { type Filter, toParameters } from "./filter.js";
@@ -170,6 +171,16 @@ export class Client {
    */
   tailFiltered(query: Omit<Query, "limit" | "minPosition">, { signal }: CallOptions = {}): AsyncIterableIterator<Page> {
     return tail(this.#cluster, startOf(query), toParameters(query), this.#token, signal);
+  }
+
+  /**
+   * Waits until the worker gets its shard, applies its records in order, and saves its cursor each second. If it loses the
+   * shard, it stands by again. It outlasts any outage, and throws only what needs the caller: the signal's reason,
+   * a callback's error, an EpochError, or an ApiError such as "trimmed" or "consumer_stopped".
+   */
+  consume(worker: Worker, { signal }: CallOptions = {}): Promise<never> {
+    checkWhole({ shard: worker.shard });
+    return new Consumption(this.#cluster, this.#token, worker).run(signal);
   }
 }
 

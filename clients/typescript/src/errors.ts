@@ -11,7 +11,7 @@ export class ApiError extends Error {
   readonly scope: string | undefined;
   /** With the reason "trimmed", the oldest record still held. */
   readonly firstPosition: number | undefined;
-  /** @internal With the reason "wrong_epoch", where a reader can go on. */
+  /** With the reason "wrong_epoch", or a consumer's "trimmed", where the reader can go on. */
   readonly cursor: string | undefined;
 
   constructor(

@@ -1,5 +1,6 @@
 export { type Info, type LogRecord, type Outcome, type Page, type ReadRecord, type Recovery, type Result, type Scheme, MAX_PAYLOAD_BYTES } from "./api.js";
 export { Client, type Config, type Query } from "./client.js";
+export { FencedError, type Lease, type Worker } from "./consume.js";
 export { deriveId } from "./derive.js";
 export { Entry, newId } from "./entry.js";
 export { ApiError, EpochError, GapError, UnreachableError, WriteError, WrongLogError } from "./errors.js";

@@ -7,6 +7,8 @@ import { asEpochError, type Start, startAfter, startParameters, toPage } from ".
 import { STRANGER_ROUNDS } from "./endpoints.js";
 import { onAbort, pauseAfterRound } from "./wait.js";
 
+const MAX_GATHERED = 10_000;
+
 export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<ReadRecord, void> {
   for await (const page of pages) for (const record of page.records) yield record;
 }
@@ -80,9 +82,15 @@ async function* follow(
   let quiet = setTimeout(stop, cluster.endpoints.timeoutMs);
   try {
     const request = { path: "/v1/tail", query: { ...startParameters(start), ...filter }, token, logId: info.logId, signal: stream.signal };
+    const gathered: RecordJson[] = [];
     for await (const line of endpoint.lines(request, () => (quiet.refresh(), onProgress()))) {
       caller?.throwIfAborted();
-      const page = toPage(parseLine(line), info.logId, start, filter);
+      const json = parseLine(line);
+      if (filter?.["shard"]) { // a worker wants whole pages, and a line of progress ends each
+        if (json.records && gathered.push(...json.records) < MAX_GATHERED) continue;
+        json.records = gathered.splice(0);
+      }
+      const page = toPage(json, info.logId, start, filter);
       const news = page.records.length + page.undated > 0 || (filter && page.next > start.from);
       if (!news) continue; // a keep-alive does not show that the validator is current
       start = startAfter(page.cursor);

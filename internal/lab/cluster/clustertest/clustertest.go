@@ -20,7 +20,10 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
-const program = "github.com/weirlog/weir/cmd/weir"
+const (
+	module  = "github.com/weirlog/weir"
+	program = module + "/cmd/weir"
+)
 
 // buildDir holds the program while Main runs.
 var buildDir string
@@ -48,21 +51,26 @@ func hideCloudCredentials() {
 }
 
 var build = sync.OnceValues(func() (string, error) {
-	path := filepath.Join(buildDir, "weir")
-	args := []string{"build", "-buildvcs=false", "-o", path}
+	// The test may be in a module of its own, which lacks the program's libraries.
+	listed, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+	if err != nil {
+		return "", fmt.Errorf("find %s: %w", module, err)
+	}
+	root, path := strings.TrimSuffix(string(listed), "\n"), filepath.Join(buildDir, "weir")
+	args := []string{"build", "-C", root, "-buildvcs=false", "-o", path}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")
 	}
 	if output, err := exec.Command("go", append(args, program)...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build weir: %w\n%s", err, output)
 	}
-	return path, noteSources()
+	return path, noteSources(root)
 })
 
 // noteSources lists the program's source folders. The go command watches what a
 // test opens, so it will not reuse a cached result once one of them has changed.
-func noteSources() error {
-	dirs, err := exec.Command("go", "list", "-deps", "-buildvcs=false", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", program).Output()
+func noteSources(root string) error {
+	dirs, err := exec.Command("go", "list", "-C", root, "-deps", "-buildvcs=false", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", program).Output()
 	for dir := range strings.Lines(string(dirs)) {
 		_, readErr := os.ReadDir(strings.TrimSuffix(dir, "\n"))
 		err = cmp.Or(err, readErr)

@@ -1,0 +1,164 @@
+// The worker of one shard of a named consumer.
+
+import { FIRST_EPOCH, type Page } from "./api.js";
+import type { Cluster } from "./cluster.js";
+import { ApiError, EpochError, permanent } from "./errors.js";
+import { asEpochError, startAfter } from "./pages.js";
+import { tail } from "./tail.js";
+import { onAbort, sleep } from "./wait.js";
+
+const LEASE_MS = 5000;
+const SAVE_EVERY_MS = 1000;
+const CLAIM_EVERY_MS = 500;
+/** How long a worker that leaves tries to spare the next one the rest of its lease. */
+const RELEASE_MS = 2000;
+
+/** A worker's hold on a shard. Within an epoch, a later lease has a higher fence. */
+export interface Lease {
+  consumer: string;
+  shard: number;
+  shards: number;
+  epoch: number;
+  fence: number;
+  /** How far the shard had been applied before the page. */
+  cursor: string;
+}
+
+/** For a worker to throw when its store shows the work of another. The shard is then claimed anew. */
+export class FencedError extends Error {
+  override readonly name = "FencedError";
+}
+
+export interface Worker {
+  consumer: string;
+  shard: number;
+  /** Shows in `weir consumer list`, and is by default random. Two running workers must not share one. */
+  name?: string;
+  /** Takes the next records, of which there may be none. The signal aborts when the lease ends. */
+  apply(page: Page, lease: Lease, signal: AbortSignal): void | Promise<void>;
+  /**
+   * Is for a worker that stores page.cursor in one transaction with its work, and so applies each record exactly once.
+   * It returns that cursor, or undefined for the start of the log. Without it, the last second's records may come again.
+   *
+   * No lease can stop a transaction that is under way. So apply and undo must throw a FencedError, and
+   * change nothing, unless the stored cursor is still the one that this worker last read or wrote.
+   */
+  cursor?(): string | undefined | Promise<string | undefined>;
+  /** Takes back the work after a position, and stores its cursor. Without it, consume throws the EpochError. */
+  undo?(kept: { position: number; cursor: string }): void | Promise<void>;
+}
+
+const hasReason = (error: unknown, reason: string) => error instanceof ApiError && error.reason === reason;
+const isFenced = (error: unknown) => error instanceof FencedError || hasReason(error, "fenced");
+/** The next claim says what a new epoch means for the worker. */
+const fencedByEpoch = (error: unknown) => (error instanceof EpochError ? new FencedError() : error);
+
+/** See Client.consume. */
+export class Consumption {
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly token: string | undefined,
+    private readonly worker: Worker,
+  ) {}
+
+  async run(signal: AbortSignal | undefined): Promise<never> {
+    const name = this.worker.name ?? `worker-${crypto.randomUUID().slice(0, 13)}`;
+    for (;;) {
+      try {
+        await this.#claimAndWork(name, signal);
+      } catch (error) {
+        if (!isFenced(error)) throw error;
+      }
+      await sleep(CLAIM_EVERY_MS, signal);
+    }
+  }
+
+  async #claimAndWork(name: string, signal: AbortSignal | undefined): Promise<void> {
+    const { worker } = this;
+    const cursor = worker.cursor && ((await worker.cursor()) || `0.0.${FIRST_EPOCH}.${this.cluster.logId.replaceAll("-", "")}`);
+    const asked = performance.now();
+    const answer = this.#ask("claim", { consumer: worker.consumer, shard: worker.shard, worker: name }, cursor, signal);
+    let lease: Lease;
+    try {
+      lease = await answer;
+    } catch (error) {
+      if (error instanceof EpochError && error.resume && worker.undo) return worker.undo(error.resume);
+      if (permanent(error) && !hasReason(error, "shard_held")) throw error;
+      return;
+    }
+    return this.#work({ lease, renewed: asked }, signal);
+  }
+
+  async #work(held: Held, caller: AbortSignal | undefined): Promise<void> {
+    const ended = new AbortController();
+    const { signal } = ended;
+    const forget = onAbort(caller, () => ended.abort(caller?.reason));
+    const saving = this.#keepSaving(held, signal).catch((error) => ended.abort(fencedByEpoch(error)));
+    try {
+      caller?.throwIfAborted();
+      for await (const page of this.#read(held.lease, signal)) {
+        // A worker that was paused or cut off must hear that the shard is still its own.
+        while (performance.now() - held.renewed >= LEASE_MS) await sleep(SAVE_EVERY_MS / 10, signal);
+        signal.throwIfAborted();
+        await this.worker.apply(page, held.lease, signal);
+        held.lease = { ...held.lease, cursor: page.cursor };
+      }
+    } catch (error) {
+      ended.abort(error);
+    }
+    forget();
+    await saving;
+    await this.#save(held.lease, true, AbortSignal.timeout(RELEASE_MS)).catch(() => {}); // the lease then runs out
+    throw signal.reason;
+  }
+
+  async *#read({ cursor, shard, shards, epoch }: Lease, signal: AbortSignal): AsyncGenerator<Page, void> {
+    try {
+      for await (const page of tail(this.cluster, startAfter(cursor), { shard: `${shard}/${shards}` }, this.token, signal)) {
+        if (page.epoch !== epoch) throw new FencedError();
+        yield page;
+      }
+    } catch (error) {
+      throw fencedByEpoch(error);
+    }
+  }
+
+  async #keepSaving(held: Held, signal: AbortSignal): Promise<never> {
+    for (let began = performance.now(); ; ) {
+      await sleep(Math.max(0, began + SAVE_EVERY_MS - performance.now()), signal);
+      began = performance.now();
+      try {
+        await this.#save(held.lease, false, signal);
+        held.renewed = began;
+      } catch (error) {
+        if (permanent(error)) throw error;
+      }
+    }
+  }
+
+  #save({ consumer, shard, epoch, fence, cursor }: Lease, release: boolean, signal: AbortSignal): Promise<Lease> {
+    return this.#ask("save", { consumer, shard, epoch, fence, release }, cursor, signal);
+  }
+
+  /** A cursor that is malformed throws at once. */
+  #ask(route: string, request: object, cursor: string | undefined, signal: AbortSignal | undefined): Promise<Lease> {
+    const start = cursor === undefined ? undefined : startAfter(cursor);
+    return this.cluster.ask({
+      path: `/v1/consumers/${route}`,
+      body: JSON.stringify({ ...request, cursor }),
+      token: this.token,
+      signal,
+      convert: (lease: Lease) => {
+        if (!(lease.epoch > 0)) throw new Error("the answer is not a lease");
+        return lease;
+      },
+      convertError: (error, epoch) => (start ? asEpochError(error, start, epoch) : error),
+    });
+  }
+}
+
+interface Held {
+  lease: Lease;
+  /** When the last claim or save that succeeded was begun. */
+  renewed: number;
+}
