@@ -6,7 +6,6 @@ package examples_test
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -172,48 +171,5 @@ func TestTheGatewayNeitherLosesNorDoublesWhenKilled(t *testing.T) {
 	}
 	if page.Last != transfers || len(references) != transfers {
 		t.Errorf("the log has %d records of %d transfers, want %d of each", page.Last, len(references), transfers)
-	}
-}
-
-func TestSettlementAppliesEachTransferOnceWhenKilled(t *testing.T) {
-	const rounds, perRound = 10, 200
-	s := newSite(t, cluster.Options{})
-	s.build("settlement")
-	gateway, err := s.client.Gateway(s.key)
-	must(t, err)
-	var books struct {
-		Cursor   api.Cursor
-		Skipped  uint64
-		Balances map[string]int64
-	}
-	savedThrough := func(position int) func() bool {
-		return func() bool {
-			text, err := os.ReadFile(filepath.Join(s.dir, "books.json"))
-			if err == nil {
-				must(t, json.Unmarshal(text, &books))
-			}
-			return books.Cursor.Position >= uint64(position)
-		}
-	}
-
-	random, want := rand.New(rand.NewPCG(3, 4)), map[string]int64{}
-	for round := range rounds {
-		s.restart("-save-every", "1ms")
-		entries := []*client.Entry{{Payload: []byte("not a transfer")}}
-		for len(entries) < perRound {
-			from, to, cents := fmt.Sprint("customer-", random.IntN(9)), fmt.Sprint("shop-", random.IntN(3)), 1+random.Int64N(10_000)
-			want[from] -= cents
-			want[to] += cents
-			entries = append(entries, &client.Entry{Payload: fmt.Appendf(nil, `{"from": %q, "to": %q, "cents": %d}`, from, to, cents)})
-		}
-		must(t, gateway.Write(t.Context(), entries...))
-		waitFor(t, "some of the round to be saved", savedThrough(round*perRound+1))
-		if round == rounds/2 {
-			s.killLeader()
-		}
-	}
-	waitFor(t, "the last save", savedThrough(rounds*perRound))
-	if !maps.Equal(books.Balances, want) || books.Skipped != rounds {
-		t.Errorf("the books skipped %d and have %v, want %d and %v", books.Skipped, books.Balances, rounds, want)
 	}
 }

@@ -1,75 +1,104 @@
 package main
 
 import (
-	"cmp"
+	"context"
+	_ "embed"
 	"encoding/json"
-	"errors"
-	"io/fs"
-	"math/big"
-	"os"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 )
 
-// books is the balances after exactly the records up to Cursor.
+//go:embed schema.sql
+var schema string
+
+const (
+	addToBalances = `
+		INSERT INTO balances SELECT account, $1, sum(cents) FROM changes GROUP BY account
+		ON CONFLICT (account, shard) DO UPDATE SET cents = balances.cents + excluded.cents`
+	post = `WITH changes AS (
+		INSERT INTO postings SELECT $1::integer, * FROM unnest($2::bigint[], $3::text[], $4::bigint[]) RETURNING account, cents)` + addToBalances
+	takeBack = `WITH changes AS (
+		DELETE FROM postings WHERE shard = $1 AND position > $2 RETURNING account, -cents AS cents)` + addToBalances
+)
+
+// books is one shard's part of the database.
 type books struct {
-	Cursor api.Cursor `json:"cursor"`
-	// Skipped counts the records that were not transfers. Weir checks who signed
-	// a payload, and not what it says.
-	Skipped uint64 `json:"skipped"`
-	// Balances have no limit, since any fixed width would wrap at some sum.
-	Balances map[string]*big.Int `json:"balances"`
+	db    *pgxpool.Pool
+	shard uint32
+	// stored is the cursor that this worker last read or wrote.
+	stored string
+	// shards is how many the books were begun with, or zero until that has been read.
+	shards uint32
 }
 
-func loadBooks(path string) (*books, error) {
-	b := &books{Balances: map[string]*big.Int{}}
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return b, nil
-	} else if err != nil {
-		return nil, err
+func (b *books) cursor(ctx context.Context) (api.Cursor, error) {
+	_, err := b.db.Exec(ctx, `INSERT INTO shards VALUES ($1) ON CONFLICT DO NOTHING`, b.shard)
+	if err == nil {
+		err = b.db.QueryRow(ctx, `SELECT cursor FROM shards WHERE shard = $1`, b.shard).Scan(&b.stored)
 	}
-	// Books from before there were cursors have its parts.
-	var old struct {
-		Log             api.LogID `json:"log_id"`
-		Epoch, Position uint64
-	}
-	err = errors.Join(json.Unmarshal(text, b), json.Unmarshal(text, &old))
-	b.Cursor = cmp.Or(b.Cursor, api.Cursor{Log: old.Log, Epoch: old.Epoch, Position: old.Position})
-	return b, err
-}
-
-func (b *books) apply(record api.Record) {
-	b.Cursor = record.Cursor
-	var transfer struct {
-		From, To string
-		Cents    int64
-	}
-	if json.Unmarshal(record.Payload, &transfer) != nil || transfer.From == "" || transfer.To == "" || transfer.Cents <= 0 {
-		b.Skipped++
-		return
-	}
-	b.add(transfer.From, -transfer.Cents)
-	b.add(transfer.To, transfer.Cents)
-}
-
-func (b *books) add(account string, cents int64) {
-	sum := big.NewInt(cents)
-	if balance := b.Balances[account]; balance != nil {
-		sum.Add(sum, balance)
-	}
-	b.Balances[account] = sum
-}
-
-// save replaces the file in one step. If a power cut undoes the rename, the
-// older books are just as consistent.
-func (b *books) save(path string) error {
-	draft, err := os.Create(path + ".draft")
 	if err != nil {
+		return api.Cursor{}, err
+	}
+	return api.ParseCursor(b.stored)
+}
+
+func (b *books) apply(ctx context.Context, lease api.Lease, page api.Page) error {
+	if err := b.checkShards(ctx, lease); err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(draft).Encode(b), draft.Sync(), draft.Close()); err != nil {
-		return err
+	var (
+		positions []uint64
+		accounts  []string
+		cents     []int64
+	)
+	for _, record := range page.Records {
+		var transfer struct {
+			From, To string
+			Cents    int64
+		}
+		// Weir checks who signed a payload, and not what it says. A void has none.
+		if json.Unmarshal(record.Payload, &transfer) == nil && api.ValidName(transfer.From) && api.ValidName(transfer.To) && transfer.Cents > 0 {
+			positions = append(positions, record.Position, record.Position)
+			accounts = append(accounts, transfer.From, transfer.To)
+			cents = append(cents, -transfer.Cents, transfer.Cents)
+		}
 	}
-	return os.Rename(draft.Name(), path)
+	return b.moveTo(ctx, page.Cursor, post, b.shard, positions, accounts, cents)
+}
+
+func (b *books) checkShards(ctx context.Context, lease api.Lease) (err error) {
+	if b.shards == 0 {
+		err = b.db.QueryRow(ctx, `INSERT INTO consumers VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET name = $1 RETURNING shards`,
+			lease.Consumer, lease.Shards).Scan(&b.shards)
+	}
+	if err == nil && b.shards != lease.Shards {
+		return api.Errorf(api.Rejected, "these books were begun with %d shards, and the consumer now has %d", b.shards, lease.Shards)
+	}
+	return err
+}
+
+func (b *books) undo(ctx context.Context, kept api.Cursor) error {
+	return b.moveTo(ctx, kept, takeBack, b.shard, kept.Position)
+}
+
+// moveTo changes the cursor and the books together, unless another worker has moved the cursor.
+func (b *books) moveTo(ctx context.Context, cursor api.Cursor, change string, arguments ...any) error {
+	err := pgx.BeginFunc(ctx, b.db, func(tx pgx.Tx) error {
+		moved, err := tx.Exec(ctx, `UPDATE shards SET cursor = $3 WHERE shard = $1 AND cursor = $2`, b.shard, b.stored, cursor.String())
+		if err != nil {
+			return err
+		} else if moved.RowsAffected() == 0 {
+			return client.ErrFenced
+		}
+		_, err = tx.Exec(ctx, change, arguments...)
+		return err
+	})
+	if err == nil {
+		b.stored = cursor.String()
+	}
+	return err
 }
