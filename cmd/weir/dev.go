@@ -36,6 +36,7 @@ on Ctrl-C. Run again with the same folder, it resumes with the same data.`,
 	flags := cmd.Flags()
 	flags.IntVarP(&options.Validators, "validators", "n", 9, "how many validators to run")
 	flags.StringVar(&options.Dir, "dir", layout.DevDir, "`folder` for the data, the logs and the profile")
+	flags.BoolVar(&options.Kafka, "kafka", false, "open Kafka ports too, from 300 above the first HTTP port")
 	flags.IntVar(&options.HTTPPort, "port", layout.DefaultPort, "the first HTTP port; gRPC starts 100 above it and peers 200 above; 0 picks free ports")
 	flags.BoolVar(&withEdge, "edge", false, "also run an edge, on the ports just below the first validator's")
 	return cmd

@@ -53,11 +53,12 @@ type Validator struct {
 	Lab *Lab `yaml:"lab,omitempty"`
 }
 
-// Listen holds the addresses to listen on. An empty GRPC turns gRPC off.
+// Listen holds the addresses to listen on. An empty GRPC or Kafka turns that port off.
 type Listen struct {
-	HTTP string `yaml:"http"`
-	GRPC string `yaml:"grpc,omitempty"`
-	Peer string `yaml:"peer"`
+	HTTP  string `yaml:"http"`
+	GRPC  string `yaml:"grpc,omitempty"`
+	Kafka string `yaml:"kafka,omitempty"`
+	Peer  string `yaml:"peer"`
 }
 
 // PeerTLS names PEM files, which are read again when they change.

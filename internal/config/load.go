@@ -118,7 +118,7 @@ func (v *Validator) checkRequired(lines keyLines) error {
 
 func (v *Validator) checkAddresses(lines keyLines) error {
 	taken := map[string]string{}
-	for _, listen := range [][2]string{{"listen.http", v.Listen.HTTP}, {"listen.grpc", v.Listen.GRPC}, {"listen.peer", v.Listen.Peer}} {
+	for _, listen := range [][2]string{{"listen.http", v.Listen.HTTP}, {"listen.grpc", v.Listen.GRPC}, {"listen.peer", v.Listen.Peer}, {"listen.kafka", v.Listen.Kafka}} {
 		key, address := listen[0], listen[1]
 		if address == "" {
 			continue
@@ -176,6 +176,9 @@ func (v *Validator) checkClientTLS(lines keyLines) error {
 	}
 	if v.Listen.GRPC != "" && !listensLocally(v.Listen.GRPC) {
 		return lines.errorf("listen.grpc", plain, v.Listen.GRPC)
+	}
+	if v.Listen.Kafka != "" && !listensLocally(v.Listen.Kafka) {
+		return lines.errorf("listen.kafka", plain, v.Listen.Kafka)
 	}
 	return nil
 }

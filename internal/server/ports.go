@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/grpcapi"
 	"github.com/weirlog/weir/internal/frontend/httpapi"
+	"github.com/weirlog/weir/internal/frontend/kafka"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
@@ -49,28 +50,34 @@ func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *valid
 		served = drill{core}
 	}
 	ports := &clientPorts{}
-	start := func(f frontEnd, listener net.Listener) {
+	start := func(address string, newFrontEnd func() frontEnd) {
+		var listener net.Listener
+		if err != nil || address == "" {
+			return
+		} else if listener, err = net.Listen("tcp", address); err != nil {
+			return
+		}
+		f := newFrontEnd()
 		ports.frontEnds = append(ports.frontEnds, f)
 		ports.serving.Go(func() error {
 			defer stopped()
 			return f.Serve(listener)
 		})
 	}
-
-	listener, err := net.Listen("tcp", cfg.Listen.HTTP)
+	start(cfg.Listen.HTTP, func() frontEnd {
+		return httpapi.New(served, httpapi.Options{
+			Budget: budget, Metrics: measures, Page: statuspage.Files, TLS: secure, AwaitTurn: core.door.Enter, Cores: core.door, Log: log,
+		})
+	})
+	start(cfg.Listen.GRPC, func() frontEnd {
+		return grpcapi.New(served, grpcapi.Options{Budget: budget, Metrics: measures, TLS: secure, Log: log})
+	})
+	if !cfg.Drill { // which gives no leases
+		start(cfg.Listen.Kafka, func() frontEnd { return kafka.New(core, kafka.Options{Budget: budget, TLS: secure, Log: log}) })
+	}
 	if err != nil {
-		return nil, err
-	}
-	start(httpapi.New(served, httpapi.Options{
-		Budget: budget, Metrics: measures, Page: statuspage.Files, TLS: secure, AwaitTurn: core.door.Enter, Cores: core.door, Log: log,
-	}), listener)
-	if cfg.Listen.GRPC == "" {
-		return ports, nil
-	}
-	if listener, err = net.Listen("tcp", cfg.Listen.GRPC); err != nil {
 		return nil, errors.Join(err, ports.close())
 	}
-	start(grpcapi.New(served, grpcapi.Options{Budget: budget, Metrics: measures, TLS: secure, Log: log}), listener)
 	return ports, nil
 }
 

@@ -99,7 +99,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: door.Wait,
 		Timings: v.stages.Note,
 		Marker:  marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
-		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC},
+		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka},
 	}
 	if cfg.Lab != nil {
 		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"encoding/hex"
 	"math"
 	"slices"
 	"strconv"
@@ -64,7 +63,7 @@ func appendRecord(dst []byte, r *api.Record) []byte {
 	dst = strconv.AppendUint(append(dst, `{"position":`...), r.Position, 10)
 	dst = r.Time.AppendJSON(append(dst, `,"time":`...))
 	dst = json.AppendEscape(append(dst, `,"gateway":`...), r.Gateway, json.EscapeHTML)
-	dst = append(appendUUID(append(dst, `,"id":"`...), &r.ID), '"')
+	dst = append(api.AppendID(append(dst, `,"id":"`...), &r.ID), '"')
 	dst = appendNumber(dst, `,"key_version":`, uint64(r.KeyVersion))
 	dst = appendBase64(append(dst, `,"payload":"`...), r.Payload)
 	dst = append(appendBase64(append(dst, `","signature":"`...), r.Signature), '"')
@@ -101,13 +100,6 @@ func appendText(dst []byte, prefix, text string) []byte {
 		return dst
 	}
 	return json.AppendEscape(append(dst, prefix...), text, json.EscapeHTML)
-}
-
-func appendUUID(dst []byte, id *api.ID) []byte {
-	for _, group := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
-		dst = append(hex.AppendEncode(dst, group), '-')
-	}
-	return hex.AppendEncode(dst, id[10:])
 }
 
 func appendBase64(dst, data []byte) []byte {

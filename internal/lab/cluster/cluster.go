@@ -61,6 +61,7 @@ type node struct {
 	region  int
 	// behindCap, if set, is where it listens for its peers.
 	behindCap string
+	kafka     string
 
 	// acting is held for each act on the process or its files, so that no fault
 	// is lost between a configuration file and the process that reads it.
@@ -224,6 +225,11 @@ func (c *Cluster) addNode(m layout.Member) (err error) {
 	if n.region = c.options.Regions.of(len(c.nodes)); c.cap != nil {
 		n.behindCap, err = c.cap.Front(n.region, m.PeerPort)
 	}
+	if err == nil && c.options.Kafka {
+		var port int
+		port, err = c.ports.Reserve(c.options.port(len(c.nodes), kafkaOffset))
+		n.kafka = ports.Address(port)
+	}
 	c.nodes = append(c.nodes, n)
 	return err
 }
@@ -327,6 +333,9 @@ func (c *Cluster) HTTPAddrs() []string { return c.list((*node).HTTPAddress) }
 
 // GRPCAddrs lists the host:port of each gRPC endpoint, if Options.GRPC was set.
 func (c *Cluster) GRPCAddrs() []string { return c.list((*node).GRPCAddress) }
+
+// KafkaAddrs lists the host:port of each Kafka port, if Options.Kafka was set.
+func (c *Cluster) KafkaAddrs() []string { return c.list(func(n *node) string { return n.kafka }) }
 
 // Token is the admin token.
 func (c *Cluster) Token() string { return c.token }

@@ -15,8 +15,9 @@ const MaxValidators = 32
 
 // With a fixed HTTPPort, the other ports lie this far above it.
 const (
-	grpcOffset = 100
-	peerOffset = 200
+	grpcOffset  = 100
+	peerOffset  = 200
+	kafkaOffset = 300
 )
 
 // Options describes a cluster. Zero values mean the product's defaults.
@@ -49,7 +50,7 @@ type Options struct {
 	// ArchiveIdentity is the file with the secret key of any archive.
 	ArchiveIdentity string
 
-	GRPC bool
+	GRPC, Kafka bool
 	// TLS secures the client ports.
 	TLS bool
 	// HTTPPort is the first validator's, and the others' follow it. Zero picks free ports.

@@ -63,6 +63,7 @@ func (c *Cluster) writeConfig(n *node) (config.Validator, error) {
 	cfg.TargetDelay, cfg.Limits, cfg.LogLevel = c.options.TargetDelay, c.options.Limits, c.options.LogLevel
 	cfg.TrustOwnDisk = c.options.TrustOwnDisk
 	cfg.Listen.Peer = cmp.Or(n.behindCap, cfg.Listen.Peer)
+	cfg.Listen.Kafka = n.kafka
 	if c.options.Lab {
 		cfg.Lab = c.labConfig(n)
 	}

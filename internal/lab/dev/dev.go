@@ -106,6 +106,9 @@ func printUsage(out io.Writer, c *cluster.Cluster, front *edge, dir string) {
 	for i := range c.Size() {
 		fmt.Fprintf(out, "    %-4s %s   gRPC %s   pid %d\n", c.Name(i), c.URL(i), c.GRPCAddrs()[i], c.PID(i))
 	}
+	if addresses := c.KafkaAddrs(); addresses[0] != "" {
+		fmt.Fprintf(out, "    Kafka %s\n", strings.Join(addresses, ","))
+	}
 	if front != nil {
 		fmt.Fprintf(out, "    edge http://%s   gRPC %s   pid %d\n", front.http, front.grpc, front.PID())
 	}

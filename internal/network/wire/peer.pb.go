@@ -2705,6 +2705,7 @@ type ClientPorts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Http          string                 `protobuf:"bytes,1,opt,name=http,proto3" json:"http,omitempty"`
 	Grpc          string                 `protobuf:"bytes,2,opt,name=grpc,proto3" json:"grpc,omitempty"`
+	Kafka         string                 `protobuf:"bytes,3,opt,name=kafka,proto3" json:"kafka,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2749,6 +2750,13 @@ func (x *ClientPorts) GetHttp() string {
 func (x *ClientPorts) GetGrpc() string {
 	if x != nil {
 		return x.Grpc
+	}
+	return ""
+}
+
+func (x *ClientPorts) GetKafka() string {
+	if x != nil {
+		return x.Kafka
 	}
 	return ""
 }
@@ -3108,10 +3116,11 @@ const file_peer_proto_rawDesc = "" +
 	"keyVersion\x12\x18\n" +
 	"\adeletes\x18( \x01(\x04R\adeletes\x12\x18\n" +
 	"\aforgets\x18) \x01(\x04R\aforgets\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"5\n" +
+	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"K\n" +
 	"\vClientPorts\x12\x12\n" +
 	"\x04http\x18\x01 \x01(\tR\x04http\x12\x12\n" +
-	"\x04grpc\x18\x02 \x01(\tR\x04grpcB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
+	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x14\n" +
+	"\x05kafka\x18\x03 \x01(\tR\x05kafkaB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

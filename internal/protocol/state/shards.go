@@ -15,8 +15,11 @@ var ErrFenced = api.Errorf(api.Fenced, "this lease has ended, and another worker
 
 // InShard reports whether the gateway of a number is.
 func InShard(gateway uint32, shard api.Shard) bool {
-	return shard.Of == 0 || (gateway-1)%shard.Of == shard.Index
+	return shard.Of == 0 || ShardOf(gateway, shard.Of) == shard.Index
 }
+
+// ShardOf says which of so many shards has the gateway of a number.
+func ShardOf(gateway, shards uint32) uint32 { return (gateway - 1) % shards }
 
 // CheckShardUpdate returns why an update of an epoch would change nothing, or nil. Any goroutine may call it.
 func (s *State) CheckShardUpdate(epoch uint64, u *wire.ShardUpdate) error {

@@ -1,0 +1,92 @@
+package kafka
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"strconv"
+
+	"github.com/segmentio/asm/base64"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+)
+
+// Places in a batch. Its length counts from lengthFrom, and its checksum covers all that follows that field.
+const lengthFrom, checksumAt, recordsAt = 12, 17, 61
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// batcher encodes records in version 2 of Kafka's batches. It allocates nothing for a record, unlike kmsg.Record.
+type batcher struct {
+	numbering numbering
+	// open is the header of the batch that starts at openAt, if that has any records.
+	open   kmsg.RecordBatch
+	openAt int
+	// last is the offset of the last record encoded.
+	last    int64
+	scratch []byte
+}
+
+// add is a feed.Request's Encode. It passes over a void, whose empty value a sink would take for a deletion.
+func (b *batcher) add(piece []byte, r *api.Record) []byte {
+	if r.Void {
+		return piece
+	}
+	offset, time := b.numbering.offset(r.Position), int64(-1)
+	if !r.Time.IsZero() {
+		time = r.Time.UnixMilli()
+	}
+	if offset-b.open.FirstOffset > math.MaxInt32 {
+		b.seal(piece)
+	}
+	if b.open.NumRecords == 0 {
+		b.openAt, piece = len(piece), append(piece, make([]byte, recordsAt)...)
+		b.open = kmsg.RecordBatch{
+			FirstOffset: offset, FirstTimestamp: time, MaxTimestamp: time,
+			Magic: 2, PartitionLeaderEpoch: -1, ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,
+		}
+	}
+	b.last, b.open.LastOffsetDelta, b.open.MaxTimestamp = offset, int32(offset-b.open.FirstOffset), max(b.open.MaxTimestamp, time)
+	b.open.NumRecords++
+
+	// The record's length comes first, so all but its value is laid out beforehand.
+	rest := append(b.scratch[:0], 0) // no attributes
+	rest = binary.AppendVarint(binary.AppendVarint(rest, time-b.open.FirstTimestamp), offset-b.open.FirstOffset)
+	rest = binary.AppendVarint(appendSized(rest, r.Gateway), int64(len(r.Payload)))
+	valueAt := len(rest)
+	b.scratch = appendHeaders(rest, r, b.numbering.epochOf(r.Position).epoch)
+
+	piece = binary.AppendVarint(piece, int64(len(b.scratch)+len(r.Payload)))
+	return append(append(append(piece, b.scratch[:valueAt]...), r.Payload...), b.scratch[valueAt:]...)
+}
+
+// seal completes the batch at the end of a piece, unless the feed has taken its records back.
+func (b *batcher) seal(piece []byte) {
+	if b.open.NumRecords > 0 && len(piece) > b.openAt {
+		batch := piece[b.openAt:]
+		b.open.Length = int32(len(batch) - lengthFrom)
+		b.open.AppendTo(batch[:0])
+		binary.BigEndian.PutUint32(batch[checksumAt:], crc32.Checksum(batch[checksumAt+4:], castagnoli))
+	}
+	b.open.NumRecords = 0
+}
+
+// appendHeaders gives each value as the text that it has in JSON.
+func appendHeaders(dst []byte, r *api.Record, epoch uint64) []byte {
+	const count = 5
+	var text [36]byte
+	dst = binary.AppendVarint(dst, count)
+	dst = appendSized(appendSized(dst, "id"), api.AppendID(text[:0], &r.ID))
+	dst = appendSized(appendSized(dst, "position"), strconv.AppendUint(text[:0], r.Position, 10))
+	dst = appendSized(appendSized(dst, "epoch"), strconv.AppendUint(text[:0], epoch, 10))
+	dst = appendSized(appendSized(dst, "key_version"), strconv.AppendUint(text[:0], uint64(r.KeyVersion), 10))
+	length := base64.StdEncoding.EncodedLen(len(r.Signature))
+	dst = append(binary.AppendVarint(appendSized(dst, "signature"), int64(length)), make([]byte, length)...)
+	base64.StdEncoding.Encode(dst[len(dst)-length:], r.Signature)
+	return dst
+}
+
+func appendSized[T string | []byte](dst []byte, value T) []byte {
+	return append(binary.AppendVarint(dst, int64(len(value))), value...)
+}

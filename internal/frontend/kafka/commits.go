@@ -1,0 +1,105 @@
+package kafka
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+)
+
+func (s *Server) commitOffsets(r *kmsg.OffsetCommitRequest) kmsg.Response {
+	response, failure := r.ResponseKind().(*kmsg.OffsetCommitResponse), s.commit(r)
+	for _, asked := range r.Topics {
+		topic := kmsg.OffsetCommitResponseTopic{Topic: asked.Topic}
+		for _, p := range asked.Partitions {
+			topic.Partitions = append(topic.Partitions, kmsg.OffsetCommitResponseTopicPartition{Partition: p.Partition, ErrorCode: failure})
+		}
+		response.Topics = append(response.Topics, topic)
+	}
+	return response
+}
+
+// commit saves all of the offsets, or refuses all.
+func (s *Server) commit(r *kmsg.OffsetCommitRequest) (failure code) {
+	if len(r.Topics) != 1 || shardsOf(r.Topics[0].Topic) == 0 {
+		return unknownTopicOrPartition
+	}
+	g, topic := s.group(r.Group), r.Topics[0]
+	if r.Generation < 0 { // from a client that picks its own partitions
+		if g, failure = s.openGroup(r.Group, shardsOf(topic.Topic)); g == nil {
+			return failure
+		}
+	}
+	// The client may have read at a validator that is further on.
+	if s.svc.Await(s.running, 0) != nil {
+		return notCoordinator
+	}
+	if failure = g.with(func(m *members, now time.Time) code { return m.mayCommit(now, r) }); failure != noError {
+		return failure
+	}
+	last, _ := s.svc.Applied()
+	numbering, done := numberingOf(s.svc.Info()), make(chan error, 1)
+	c := commit{numbering.epoch(), map[uint32]uint64{}, done}
+	for _, p := range topic.Partitions {
+		if shard, exists := shardOf(topic.Topic, p.Partition); !exists || shard.Of != g.shards {
+			return unknownTopicOrPartition
+		} else if position, ok := numbering.readThrough(p.Offset, last); ok || p.Offset == oldestOffset {
+			c.positions[shard.Index] = position
+		} else if p.Offset > oldestOffset {
+			s.warn("refused a Kafka group's commit", "group", r.Group, "cause", errUndone)
+			return offsetLost
+		}
+	}
+	select {
+	case g.commits <- c:
+		return s.codeOfGroup(r.Group, <-done)
+	case <-g.alive.Done():
+		return unknownMemberID
+	}
+}
+
+// fetchOffsets never says that a partition has none, since most clients would then start at the log's end.
+func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
+	response, topics := r.ResponseKind().(*kmsg.OffsetFetchResponse), r.Topics
+	consumer, failure := s.readableConsumer(r)
+	if topics == nil && consumer.Shards > 0 { // which asks for all
+		topics = []kmsg.OffsetFetchRequestTopic{{Topic: topicWith(consumer.Shards)}}
+		for i := range int32(consumer.Shards) {
+			topics[0].Partitions = append(topics[0].Partitions, i)
+		}
+	}
+	numbering := numberingOf(s.svc.Info())
+	response.ErrorCode = failure
+	for _, asked := range topics {
+		topic := kmsg.OffsetFetchResponseTopic{Topic: asked.Topic}
+		for _, partition := range asked.Partitions {
+			answer := kmsg.OffsetFetchResponseTopicPartition{Partition: partition, Offset: oldestOffset, LeaderEpoch: -1, Metadata: new(string)}
+			if shard, exists := shardOf(asked.Topic, partition); failure != noError || !exists {
+				answer.Offset, answer.ErrorCode = -1, cmp.Or(failure, unknownTopicOrPartition)
+			} else if consumer.Shards > 0 {
+				answer.Offset = numbering.after(consumer.Each[shard.Index].Cursor.Position)
+			}
+			topic.Partitions = append(topic.Partitions, answer)
+		}
+		response.Topics = append(response.Topics, topic)
+	}
+	return response
+}
+
+// readableConsumer fails for the whole group if a trim or an epoch has stopped any of its shards.
+func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest) (api.ConsumerStatus, code) {
+	if !api.ValidName(r.Group) {
+		return api.ConsumerStatus{}, invalidGroupID
+	}
+	consumer, err := s.consumer(r.Group)
+	isOther := func(t kmsg.OffsetFetchRequestTopic) bool { return shardsOf(t.Topic) != consumer.Shards }
+	if consumer.States[api.ShardStopped]+consumer.States[api.ShardTrimmed] > 0 {
+		err = api.Errorf(api.ConsumerStopped, "a trim or a new epoch has stopped it; see `weir consumer list`")
+	} else if consumer.Shards > 0 && slices.ContainsFunc(r.Topics, isOther) {
+		err = errOtherTopic(consumer.Shards)
+	}
+	return consumer, s.codeOfGroup(r.Group, err)
+}

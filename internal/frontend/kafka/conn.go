@@ -1,0 +1,192 @@
+package kafka
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+const (
+	// maxRequestBytes fits a commit or an assignment of api.MaxShards.
+	maxRequestBytes = 128 << 10
+	// maxLoginBytes is for a client that has shown no token yet. Those requests hold no lists.
+	maxLoginBytes = 1 << 10
+	loginTime     = 10 * time.Second
+
+	// For each byte of a request, kmsg may allocate parsingCost, since it believes a list's length
+	// up to the bytes that remain. A request that proves whole holds parsedCost, with its response.
+	parsingCost, parsedCost = 160, 64
+)
+
+var (
+	errTooLarge = fmt.Errorf("the request is over %d bytes, or %d before the login", maxRequestBytes, maxLoginBytes)
+	errNoLogin  = errors.New("the client must first log in by SASL PLAIN, with a read token as its password")
+)
+
+// conn is one client's connection. As in Kafka, its requests are answered one at a time.
+type conn struct {
+	*Server
+	socket net.Conn
+	in     *bufio.Reader
+	// memory is what the present request and its response hold, which is held bytes.
+	memory limits.Lease
+	held   int
+
+	login   loginStep
+	loginBy time.Time
+	token   string
+
+	partitions map[api.Shard]*partition
+	// confirmed is when the validator last proved to be current, and drained when a fetch last took all that there was.
+	confirmed, drained time.Time
+}
+
+func (s *Server) serve(socket net.Conn) {
+	c := &conn{Server: s, socket: socket, in: bufio.NewReader(socket), memory: s.options.Budget.Bytes.Lease(), loginBy: time.Now().Add(loginTime)}
+	defer socket.Close()
+	defer context.AfterFunc(s.running, func() { socket.Close() })()
+	defer c.keepOnly(nil)
+	var err error
+	for err == nil {
+		err = c.exchange()
+		c.memory.Release()
+		c.held = 0
+	}
+	if !errors.Is(err, io.EOF) && !errors.As(err, new(net.Error)) && s.running.Err() == nil {
+		s.warn("closed a Kafka client's connection", "client", socket.RemoteAddr(), "cause", err)
+	}
+}
+
+// exchange answers one request. After an error the connection must close.
+func (c *conn) exchange() error {
+	c.expect(limits.IdleTimeout)
+	length := fieldReader{from: c.in}
+	frame := &io.LimitedReader{R: c.in, N: int64(uint32(length.int32()))}
+	if length.err != nil {
+		return length.err
+	}
+	c.expect(limits.ReceiveTimeout)
+	if c.login != loggedIn && frame.N > maxLoginBytes {
+		return errTooLarge
+	} else if c.login == awaitsBareToken {
+		return c.takeBareToken(frame)
+	}
+	h, err := readHeader(frame)
+	if err != nil {
+		return err
+	}
+	response, err := c.answer(h, frame)
+	if response != nil {
+		out := limits.GetBuffer(c.held / fetchedCost)
+		defer limits.PutBuffer(out)
+		*out = h.appendFrame(*out, response)
+		c.recycleBatches()
+		err = errors.Join(err, c.send(*out))
+	}
+	return err
+}
+
+// expect sets the time for the next reads, which fail anyway if it cannot be set.
+func (c *conn) expect(patience time.Duration) {
+	deadline := c.loginBy
+	if c.login == loggedIn {
+		deadline = time.Now().Add(patience)
+	}
+	_ = c.socket.SetDeadline(deadline) // a TLS handshake writes too
+}
+
+func (c *conn) send(frame []byte) error {
+	err := c.socket.SetWriteDeadline(time.Now().Add(limits.SendTimeout))
+	if err == nil {
+		_, err = c.socket.Write(frame)
+	}
+	return err
+}
+
+func (c *conn) hold(bytes int) bool {
+	if c.held+bytes > limits.Allowance && !c.mayHold(bytes) || !c.memory.Grow(bytes) {
+		return false
+	}
+	c.held += bytes
+	return true
+}
+
+// answer may return a last response with its error.
+func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) {
+	switch {
+	case h.Key == kmsg.ApiVersions:
+		_, err := io.Copy(io.Discard, frame)
+		return listVersions(h), err
+	case !h.served():
+		return nil, fmt.Errorf("%v is not served", h)
+	case c.login == loggedIn:
+		if err := c.svc.Authorize(c.token, api.RoleRead); err != nil {
+			return nil, err
+		}
+	case h.Key != kmsg.SASLHandshake && h.Key != kmsg.SASLAuthenticate:
+		return nil, errNoLogin
+	}
+	if h.Key == kmsg.Produce {
+		return c.refuseProduce(h, frame)
+	}
+	request, err := c.readRequest(h, frame)
+	if err != nil {
+		return nil, err
+	}
+	switch r := request.(type) {
+	case *kmsg.SASLHandshakeRequest:
+		return c.handshake(r)
+	case *kmsg.SASLAuthenticateRequest:
+		return c.authenticate(r)
+	case *kmsg.MetadataRequest:
+		return c.metadata(r)
+	case *kmsg.FindCoordinatorRequest:
+		return c.findCoordinator(r), nil
+	case *kmsg.ListOffsetsRequest:
+		return c.listOffsets(r), nil
+	case *kmsg.FetchRequest:
+		return c.fetch(r)
+	case *kmsg.JoinGroupRequest:
+		return c.joinGroup(r), nil
+	case *kmsg.SyncGroupRequest:
+		return c.syncGroup(r), nil
+	case *kmsg.HeartbeatRequest:
+		return c.heartbeat(r), nil
+	case *kmsg.LeaveGroupRequest:
+		return c.leaveGroup(r), nil
+	case *kmsg.OffsetCommitRequest:
+		return c.commitOffsets(r), nil
+	default:
+		return c.fetchOffsets(r.(*kmsg.OffsetFetchRequest)), nil
+	}
+}
+
+func (c *conn) readRequest(h header, frame *io.LimitedReader) (kmsg.Request, error) {
+	size := int(frame.N)
+	if size > maxRequestBytes {
+		return nil, errTooLarge
+	}
+	if c.login == loggedIn && !c.hold(size*parsedCost) {
+		return nil, limits.ErrBytes
+	}
+	rest := make([]byte, size)
+	if _, err := io.ReadFull(frame, rest); err != nil {
+		return nil, err
+	}
+	if briefly := size * parsingCost; c.login == loggedIn && briefly > maxRequestBytes {
+		if !c.mayHold(briefly) || !c.memory.Grow(briefly) {
+			return nil, limits.ErrBytes
+		}
+		defer c.memory.Shrink(briefly)
+	}
+	return h.parse(rest)
+}

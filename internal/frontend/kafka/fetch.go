@@ -1,0 +1,172 @@
+package kafka
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
+)
+
+const (
+	longestFetch = 10 * time.Second
+	// searchTime is how long a fetch reads before it answers with what it has, if anything.
+	searchTime = 100 * time.Millisecond
+	// drainEvery bounds the system calls of a client that keeps up.
+	drainEvery = 20 * time.Millisecond
+	// confirmEvery keeps a validator that is cut off from holding its readers for ever.
+	confirmEvery = 3 * time.Second
+	// failurePause slows clients that repeat a failed fetch at once.
+	failurePause = 100 * time.Millisecond
+	// fetchedCost is the memory for each byte fetched, which is in two buffers that may be half empty.
+	fetchedCost = 4
+	// Partitions within so many records of each other go on together, so that each batch is unpacked once.
+	abreast = 1 << 14
+)
+
+// fetching is one partition's part in a fetch.
+type fetching struct {
+	*partition // nil if it could not be opened
+	shard      api.Shard
+	asked      *kmsg.FetchRequestTopicPartition
+	answer     *kmsg.FetchResponseTopicPartition
+	// end is the log's last position, as this fetch has seen it.
+	end uint64
+	err error
+}
+
+func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
+	deadline := time.Now().Add(min(longestFetch, time.Duration(r.MaxWaitMillis)*time.Millisecond))
+	response, parts, err := layOut(r)
+	if err != nil {
+		return nil, err
+	}
+	c.open(parts)
+	pause.For(c.running, min(time.Until(deadline), drainEvery-time.Since(c.drained)))
+	c.fill(parts, r, deadline)
+
+	kept, bytes := map[api.Shard]*partition{}, 0
+	for _, f := range parts {
+		if f.err == nil {
+			kept[f.shard] = f.partition
+		}
+		if bytes += len(f.fetched()); f.err != nil && len(f.fetched()) == 0 { // or the error comes again with the next fetch
+			f.answer.ErrorCode = c.codeOfRead(f.err)
+			continue
+		}
+		// A client knows that it has caught up only if the end is its own next offset.
+		end := f.offset
+		if f.reader.Next <= f.end {
+			end = f.batcher.numbering.after(f.end)
+		}
+		f.answer.ErrorCode, f.answer.RecordBatches = noError, f.fetched()
+		f.answer.HighWatermark, f.answer.LastStableOffset, f.answer.LogStartOffset = end, end, oldestOffset
+	}
+	if c.keepOnly(kept); bytes == 0 && len(kept) < len(parts) {
+		pause.For(c.running, failurePause)
+	}
+	return response, nil
+}
+
+// layOut returns a response in which every partition is unknown, and the parts of those that exist.
+func layOut(r *kmsg.FetchRequest) (response *kmsg.FetchResponse, parts []*fetching, err error) {
+	response = r.ResponseKind().(*kmsg.FetchResponse)
+	seen := map[api.Shard]bool{}
+	for _, topic := range r.Topics {
+		answers := make([]kmsg.FetchResponseTopicPartition, len(topic.Partitions))
+		for i := range answers {
+			asked, answer := &topic.Partitions[i], &answers[i]
+			answer.Default()
+			answer.Partition, answer.ErrorCode, answer.HighWatermark, answer.RecordBatches = asked.Partition, unknownTopicOrPartition, -1, []byte{}
+			if shard, exists := shardOf(topic.Topic, asked.Partition); seen[shard] {
+				return nil, nil, errMalformed
+			} else if exists {
+				seen[shard], parts = true, append(parts, &fetching{shard: shard, asked: asked, answer: answer})
+			}
+		}
+		response.Topics = append(response.Topics, kmsg.FetchResponseTopic{Topic: topic.Topic, Partitions: answers})
+	}
+	return response, parts, nil
+}
+
+// open goes on with each partition that is asked for from where the last fetch ended, and opens the rest anew.
+func (c *conn) open(parts []*fetching) {
+	var stale error
+	if time.Since(c.confirmed) > confirmEvery && len(c.partitions) > 0 {
+		stale, c.confirmed = c.svc.Await(c.running, 0), time.Now()
+	}
+	kept := map[api.Shard]*partition{}
+	for _, f := range parts {
+		if p := c.partitions[f.shard]; stale == nil && p != nil && p.offset == f.asked.FetchOffset {
+			f.partition, kept[f.shard] = p, p
+		}
+	}
+	c.keepOnly(kept)
+	list := sync.OnceValues(func() ([]api.ConsumerStatus, error) { return c.svc.ListConsumers(c.running, "") })
+	for _, f := range parts {
+		if f.err = stale; f.partition != nil || stale != nil {
+			continue
+		}
+		var consumers []api.ConsumerStatus
+		if consumers, f.err = list(); f.err == nil {
+			f.partition, f.err = c.openPartition(f.shard, f.asked.FetchOffset, consumers)
+		}
+	}
+}
+
+// fill reads until the client has as much as it wants to wait for, or a partition fails.
+func (c *conn) fill(parts []*fetching, r *kmsg.FetchRequest, deadline time.Time) {
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	for bytes := 0; ; {
+		last, more := c.svc.Applied()
+		if !c.readThrough(last, parts, &bytes, min(int(r.MaxBytes), api.MaxPageBytes)) {
+			return
+		}
+		if bytes > 0 {
+			c.drained = time.Now()
+		}
+		if bytes >= int(r.MinBytes) || slices.ContainsFunc(parts, func(f *fetching) bool { return f.err != nil }) {
+			return
+		}
+		if !pause.For(c.running, min(time.Until(deadline), drainEvery)) || time.Now().After(deadline) {
+			return
+		}
+		select {
+		case <-more:
+		case <-timer.C:
+			return
+		case <-c.running.Done():
+			return
+		}
+	}
+}
+
+// readThrough always reads on in the partition that is furthest behind. It counts the
+// response's bytes, and reports whether it has read all up to a position, but for failures.
+func (c *conn) readThrough(last uint64, parts []*fetching, bytes *int, maxBytes int) (whole bool) {
+	behind := slices.DeleteFunc(slices.Clone(parts), func(f *fetching) bool { return f.err != nil })
+	for _, f := range behind {
+		f.end = last
+	}
+	whole = true
+	for began := time.Now(); ; {
+		if behind = slices.DeleteFunc(behind, func(f *fetching) bool { return f.err != nil || f.reader.Next > last }); len(behind) == 0 {
+			return whole
+		}
+		f := slices.MinFunc(behind, func(a, b *fetching) int { return cmp.Compare(a.reader.Next, b.reader.Next) })
+		var n int
+		n, f.err = c.read(f.partition)
+		// The piece that finds no room is paid for by the reader's place, as a tail's is.
+		if *bytes += n; n > 0 && (*bytes >= maxBytes || !c.hold(n*fetchedCost)) || time.Since(began) > searchTime {
+			return false
+		}
+		if n > 0 && len(f.fetched())+n > int(f.asked.PartitionMaxBytes) {
+			whole, behind = false, slices.DeleteFunc(behind, func(other *fetching) bool { return other.reader.Next < f.reader.Next+abreast })
+		}
+	}
+}

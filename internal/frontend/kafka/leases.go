@@ -1,0 +1,169 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	renewEvery = time.Second
+	// passTime is how long each renewal may spend on moving the cursors of quiet shards.
+	passTime = 100 * time.Millisecond
+	// releaseWait is how long a coordinator that leaves tries to spare the next one the rest of its leases.
+	releaseWait = time.Second
+)
+
+var errBackPastTrim = api.Errorf(api.Trimmed, "a commit cannot take a cursor back behind the trim point; see `weir consumer resume --from`")
+
+// leases is a group's hold on its shards. One goroutine makes every save, so none overtakes another.
+type leases struct {
+	*Server
+	group *group
+	// These are by shard. One is stopped while its cursor is known to be at its next record.
+	saves   []api.Save
+	stopped []bool
+}
+
+// commit is the positions that a client has read through, by shard.
+type commit struct {
+	epoch     uint64
+	positions map[uint32]uint64
+	done      chan<- error // with room
+}
+
+func (s *Server) takeLeases(g *group) (*leases, error) {
+	self := s.svc.Info().Validator
+	switch coordinator, consumer, err := s.coordinatorOf(g.name); {
+	case err != nil:
+		return nil, err
+	case coordinator.name != self:
+		return nil, errOtherCoordinator
+	case consumer.Shards != 0 && consumer.Shards != g.shards:
+		return nil, errOtherTopic(consumer.Shards)
+	}
+	wanted := make([]api.Claim, g.shards)
+	for i := range g.shards {
+		wanted[i] = api.Claim{Consumer: g.name, Shard: i, Worker: workerName(self), CreateShards: g.shards}
+	}
+	given, err := s.svc.Claim(g.alive, wanted...)
+	if err != nil {
+		return nil, err
+	}
+	consumer, err := s.consumer(g.name)
+	if err != nil {
+		return nil, err
+	} else if consumer.Shards != g.shards { // an operator has just changed it
+		return nil, errOtherTopic(consumer.Shards)
+	}
+	l := &leases{Server: s, group: g, stopped: make([]bool, g.shards)}
+	for i, lease := range given {
+		save := lease.Save(lease.Cursor)
+		save.Passed = consumer.Each[i].Passed // only this lease can change that, and it saves nothing once fenced
+		l.saves = append(l.saves, save)
+	}
+	return l, nil
+}
+
+// keep saves commits and renews the leases, until the group ends or they are lost.
+func (l *leases) keep() {
+	defer l.release()
+	ticker := time.NewTicker(renewEvery)
+	defer ticker.Stop()
+	for renewed := time.Now(); time.Since(renewed) < api.LeaseTime; {
+		var err error
+		select {
+		case <-l.group.alive.Done():
+			return
+		case first := <-l.group.commits:
+			err = l.saveCommits(first)
+		case <-ticker.C:
+			l.passOthers()
+			began := time.Now()
+			if _, err = l.svc.Save(l.group.alive, l.saves...); err == nil {
+				renewed = began
+			}
+		}
+		if reason := api.ReasonOf(err); reason == api.Fenced || reason == api.WrongEpoch {
+			return
+		}
+	}
+}
+
+func (l *leases) release() {
+	l.group.end()
+	for i := range l.saves {
+		l.saves[i].Release = true
+	}
+	ctx, cancel := context.WithTimeout(l.running, releaseWait)
+	defer cancel()
+	_, _ = l.svc.Save(ctx, l.saves...) // or else they run out
+}
+
+// saveCommits takes all that are waiting.
+func (l *leases) saveCommits(first commit) error {
+	commits := []commit{first}
+	for waiting := true; waiting && len(commits) < maxMembers; {
+		select {
+		case next := <-l.group.commits:
+			commits = append(commits, next)
+		default:
+			waiting = false
+		}
+	}
+	changed, refusals := map[uint32]api.Save{}, make([]error, len(commits))
+	for i, c := range commits {
+		refusals[i] = l.take(c, changed)
+	}
+	_, err := l.svc.Save(l.group.alive, slices.Collect(maps.Values(changed))...)
+	for i, c := range commits {
+		c.done <- cmp.Or(refusals[i], err)
+	}
+	return err
+}
+
+// take moves the cursors of a commit, and adds their saves to changed.
+func (l *leases) take(c commit, changed map[uint32]api.Save) error {
+	for shard, position := range c.positions {
+		if save := l.saves[shard]; c.epoch != save.Epoch {
+			return errEpochUnsure
+		} else if position < min(save.Cursor.Position-save.Passed, l.svc.First()-1) {
+			return errBackPastTrim
+		}
+	}
+	for shard, position := range c.positions {
+		// A cursor that has only passed other shards' records since then stays where it is.
+		save := &l.saves[shard]
+		if position > save.Cursor.Position || position < save.Cursor.Position-save.Passed {
+			save.Cursor, save.Passed, l.stopped[shard] = save.Cursor.At(position), 0, false
+		}
+		changed[shard] = *save
+	}
+	return nil
+}
+
+// passOthers moves each cursor up to its shard's next record. A client commits only what it
+// has been sent, so a quiet shard would otherwise seem to lag, and hold retention or fall behind it.
+func (l *leases) passOthers() {
+	positions := make([]uint64, len(l.saves))
+	for i, save := range l.saves {
+		positions[i] = save.Cursor.Position
+	}
+	ctx, cancel := context.WithTimeout(l.group.alive, passTime)
+	defer cancel()
+	for more := true; more && ctx.Err() == nil; {
+		last, _ := l.svc.Applied()
+		_ = l.options.Budget.Search.Run(ctx, last, func() uint64 { // which fails only with the context
+			more = l.svc.PassOthers(positions, l.stopped)
+			return 0
+		})
+	}
+	for i, position := range positions {
+		save := &l.saves[i]
+		save.Cursor, save.Passed = save.Cursor.At(position), save.Passed+position-save.Cursor.Position
+	}
+}

@@ -1,0 +1,82 @@
+package kafka
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/frontend/limits"
+)
+
+const (
+	// The protocol asks for the ends of a partition by these times.
+	timeOfEnd, timeOfStart = -1, -2
+	// seekTime is for all of a request's searches by time.
+	seekTime = 5 * time.Second
+)
+
+// listOffsets gives every partition the same answer, as an offset need not be one of its own records'.
+func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest) kmsg.Response {
+	ctx, cancel := context.WithTimeout(c.running, seekTime)
+	defer cancel()
+	response, found := r.ResponseKind().(*kmsg.ListOffsetsResponse), map[int64]kmsg.ListOffsetsResponseTopicPartition{}
+	for _, asked := range r.Topics {
+		topic := kmsg.ListOffsetsResponseTopic{Topic: asked.Topic}
+		for _, p := range asked.Partitions {
+			answer, known := found[p.Timestamp]
+			if !known {
+				var err error
+				answer = kmsg.NewListOffsetsResponseTopicPartition()
+				answer.Offset, answer.Timestamp, err = c.offsetAt(ctx, p.Timestamp)
+				answer.ErrorCode = c.codeOfRead(err)
+				found[p.Timestamp] = answer
+			}
+			if _, exists := shardOf(asked.Topic, p.Partition); !exists {
+				answer.ErrorCode = unknownTopicOrPartition
+			}
+			answer.Partition = p.Partition
+			topic.Partitions = append(topic.Partitions, answer)
+		}
+		response.Topics = append(response.Topics, topic)
+	}
+	return response
+}
+
+// offsetAt finds the first record of a time or later. Either result is -1 if there is none.
+func (c *conn) offsetAt(ctx context.Context, unixMilli int64) (offset, itsTime int64, err error) {
+	offset, itsTime = -1, -1
+	if unixMilli <= timeOfStart {
+		return oldestOffset, itsTime, nil
+	}
+	if err = c.svc.Await(ctx, 0); err != nil {
+		return offset, itsTime, err
+	}
+	if last, _ := c.svc.Applied(); unixMilli == timeOfEnd {
+		return numberingOf(c.svc.Info()).after(last), itsTime, nil
+	}
+	reader, err := feed.Open(ctx, c.svc, c.options.Budget, feed.Request{
+		Token: c.token, Filter: api.Filter{Since: time.UnixMilli(unixMilli)},
+		Encode: func(piece []byte, r *api.Record) []byte {
+			if offset < 0 {
+				offset, itsTime = numberingOf(c.svc.Info()).offset(r.Position), r.Time.UnixMilli()
+			}
+			return piece
+		},
+	})
+	if err != nil {
+		return offset, itsTime, err
+	}
+	defer reader.Close()
+	for {
+		piece, err := reader.Piece(ctx)
+		if err != nil {
+			return -1, -1, err
+		}
+		if limits.PutBuffer(piece); offset >= 0 || reader.Next > reader.Last {
+			return offset, itsTime, nil
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package kafka
+
+import (
+	"errors"
+	"io"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+)
+
+const mechanism = "PLAIN"
+
+type loginStep int
+
+const (
+	awaitsHandshake loginStep = iota
+	awaitsBareToken           // after version 0 of the handshake, the token comes in a frame with no header
+	awaitsToken
+	loggedIn
+)
+
+var errLoginOrder = errors.New("the client's SASL requests are out of order")
+
+func (c *conn) handshake(r *kmsg.SASLHandshakeRequest) (kmsg.Response, error) {
+	response := &kmsg.SASLHandshakeResponse{Version: r.Version, SupportedMechanisms: []string{mechanism}}
+	switch {
+	case c.login != awaitsHandshake:
+		return nil, errLoginOrder
+	case r.Mechanism != mechanism:
+		response.ErrorCode = unsupportedSASLMechanism
+		return response, errNoLogin
+	case r.Version == 0:
+		c.login = awaitsBareToken
+	default:
+		c.login = awaitsToken
+	}
+	return response, nil
+}
+
+func (c *conn) authenticate(r *kmsg.SASLAuthenticateRequest) (kmsg.Response, error) {
+	if c.login != awaitsToken {
+		return nil, errLoginOrder
+	}
+	response := &kmsg.SASLAuthenticateResponse{Version: r.Version}
+	err := c.logIn(r.SASLAuthBytes)
+	if api.ReasonOf(err) == api.Unauthorized || api.ReasonOf(err) == api.Forbidden {
+		response.ErrorCode, response.ErrorMessage = saslAuthenticationFailed, new("the password must be a Weir token that may read")
+	} else if err != nil {
+		return nil, err // clients give up on a failed login, but try another validator after a closed connection
+	}
+	return response, err
+}
+
+func (c *conn) takeBareToken(frame io.Reader) error {
+	message, err := io.ReadAll(frame)
+	if err == nil {
+		err = c.logIn(message)
+	}
+	if err != nil {
+		return err
+	}
+	return c.send(make([]byte, 4)) // an empty frame
+}
+
+// logIn takes the message of RFC 4616, whose two names it ignores.
+func (c *conn) logIn(message []byte) error {
+	if parts := strings.Split(string(message), "\x00"); len(parts) == 3 {
+		c.token = parts[2]
+	}
+	err := c.svc.Authorize(c.token, api.RoleRead)
+	if err == nil {
+		c.login = loggedIn
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package kafka
+
+import (
+	"slices"
+
+	"github.com/weirlog/weir/api"
+)
+
+const (
+	// oldestOffset stands for the oldest record, whichever that is. As it is below every other,
+	// no client finds its offset out of range, and resets it unasked.
+	oldestOffset = 0
+
+	// Each epoch's offsets lie at least leastGap above its parent's, which is more records than one can undo.
+	// The rest of the gap comes from its random number, and keeps two restores of one backup apart.
+	leastGap, gapSpread = 1 << 46, 1 << 48
+)
+
+// numbering maps positions to offsets, none of which is ever used for two records. It lists the log's
+// epochs, oldest first. A record keeps its offset, which in the first epoch is its position.
+type numbering []numberedEpoch
+
+// numberedEpoch has the positions from first on, unless a later one has them.
+type numberedEpoch struct {
+	epoch, first, base uint64
+}
+
+func numberingOf(info api.Info) numbering {
+	n := numbering{{epoch: info.Epoch}}
+	for i, r := range info.Recoveries {
+		n[i].epoch = r.FromEpoch
+		n = append(n, numberedEpoch{r.Epoch, r.KeptThrough + 1, n[i].base + leastGap + r.Epoch%gapSpread})
+	}
+	return n
+}
+
+func (n numbering) epoch() uint64 { return n[len(n)-1].epoch }
+
+func (n numbering) epochOf(position uint64) numberedEpoch {
+	for _, e := range slices.Backward(n[1:]) {
+		if position >= e.first {
+			return e
+		}
+	}
+	return n[0]
+}
+
+func (n numbering) offset(position uint64) int64 { return int64(n.epochOf(position).base + position) }
+
+// after is the offset from which a client goes on once it has read through a position.
+func (n numbering) after(position uint64) int64 { return n.offset(position) + 1 }
+
+// readThrough is the inverse of after, and also takes a record's own offset. It fails for an
+// offset that follows an undone record, or one beyond the log's last position.
+func (n numbering) readThrough(offset int64, last uint64) (position uint64, ok bool) {
+	for _, e := range n {
+		if position = uint64(offset) - 1 - e.base; position <= last && (n.after(position) == offset || n.offset(position+1) == offset) {
+			return position, true
+		}
+	}
+	return 0, false
+}

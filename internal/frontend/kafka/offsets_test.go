@@ -1,0 +1,48 @@
+package kafka
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+// Each log is restored from a random earlier one. Its records are numbers that no other record has.
+func TestAnOffsetIsTakenOnlyByALogThatHoldsAllThatCameBeforeIt(t *testing.T) {
+	type log struct {
+		api.Info
+		records []int
+	}
+	random, logs := rand.New(rand.NewPCG(1, 2)), []log{{api.Info{Epoch: api.FirstEpoch}, []int{-1, -2, -3, -4, -5}}}
+	for i := range 60 {
+		parent, epoch := logs[random.IntN(len(logs))], state.NewEpoch(random.Uint64())
+		kept := random.IntN(len(parent.records) + 1)
+		recoveries := append(slices.Clip(parent.Recoveries), api.Recovery{Epoch: epoch, FromEpoch: parent.Epoch, KeptThrough: uint64(kept)})
+		logs = append(logs, log{api.Info{Epoch: epoch, Recoveries: recoveries}, append(parent.records[:kept:kept], 3*i, 3*i+1, 3*i+2)})
+	}
+	for _, old := range logs {
+		n := numberingOf(old.Info)
+		for read := range uint64(len(old.records)) + 1 {
+			if position, ok := n.readThrough(n.offset(read+1), read); n.offset(read+1) < n.after(read) || !ok || position != read {
+				t.Fatalf("offset %d follows %d, and comes after position %d", n.offset(read+1), n.offset(read), position)
+			}
+			for _, now := range logs {
+				last := uint64(len(now.records))
+				position, ok := numberingOf(now.Info).readThrough(n.after(read), last)
+				if holds := read <= last && slices.Equal(old.records[:read], now.records[:read]); ok != holds || ok && position != read {
+					t.Fatalf("a reader of %v goes on after %d in %v: %v", old.records[:read], position, now.records, ok)
+				}
+			}
+		}
+	}
+}
+
+func TestEachNumberOfShardsHasOneTopic(t *testing.T) {
+	for topic, want := range map[string]uint32{"weir": 8, "weir-1": 1, "weir-1024": 1024, "weir-8": 0, "weir-0": 0, "weir-01": 0, "weir-1025": 0, "3": 0, "": 0} {
+		if got := shardsOf(topic); got != want {
+			t.Errorf("%q has %d shards", topic, got)
+		}
+	}
+}

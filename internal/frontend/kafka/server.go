@@ -1,0 +1,121 @@
+// Package kafka lets Kafka's clients read the log. A topic's partitions are shards, and a group is a named consumer.
+//
+// It never answers OFFSET_OUT_OF_RANGE and gives no leader epochs, since most clients
+// respond to those by skipping records in silence. See journal/consumers.md.
+package kafka
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service"
+)
+
+// Service is what the port needs of a validator.
+type Service interface {
+	service.Service
+	// KafkaPorts maps the names of the validators that can serve readers to the host:port of their Kafka ports.
+	KafkaPorts(ctx context.Context) (map[string]string, error)
+	// First and PassOthers are reader.Reader's.
+	First() uint64
+	PassOthers(positions []uint64, stopped []bool) (more bool)
+}
+
+// Options configures a Server.
+type Options struct {
+	Budget *limits.Budget
+	// TLS is nil for plain text.
+	TLS *tls.Config
+	Log *slog.Logger
+}
+
+// Server is one validator's Kafka port.
+type Server struct {
+	svc     Service
+	options Options
+
+	running context.Context
+	stop    context.CancelFunc
+	// working counts the goroutines of connections and groups.
+	working  sync.WaitGroup
+	warnings rate.Sometimes
+
+	mu     sync.Mutex
+	groups map[string]*group
+}
+
+// New returns a Server that is yet to Serve.
+func New(svc Service, options Options) *Server {
+	s := &Server{svc: svc, options: options, groups: map[string]*group{}, warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	s.running, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Serve returns nil after a Shutdown.
+func (s *Server) Serve(l net.Listener) error {
+	if s.options.TLS != nil {
+		l = tls.NewListener(l, s.options.TLS)
+	}
+	l = s.options.Budget.Listen(l, 0) // the protocol has no way to say why a connection is turned away
+	defer l.Close()
+	defer context.AfterFunc(s.running, func() { l.Close() })()
+	for {
+		socket, err := l.Accept()
+		if err != nil && s.running.Err() == nil {
+			return err
+		}
+		if socket == nil {
+			return nil
+		}
+		if !s.start(func() { s.serve(socket) }) {
+			socket.Close()
+		}
+	}
+}
+
+// start runs work unless the server is shutting down.
+func (s *Server) start(work func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running.Err() != nil {
+		return false
+	}
+	s.working.Go(work)
+	return true
+}
+
+// Shutdown closes every connection, and ends every group.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	done := make(chan struct{})
+	go func() {
+		s.working.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// warn gives the operator the cause that an error code cannot carry.
+func (s *Server) warn(message string, args ...any) {
+	s.warnings.Do(func() { s.options.Log.Warn(message, args...) })
+}
+
+// mayHold leaves half of the buffered bytes to writes, whatever Kafka's clients do.
+func (s *Server) mayHold(bytes int) bool {
+	quota := &s.options.Budget.Bytes
+	return quota.Used()+int64(bytes) <= quota.Limit()/2
+}
