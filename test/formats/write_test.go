@@ -29,6 +29,7 @@ func TestWriteSamples(t *testing.T) {
 	writeRetiredPage(t, set)
 	writeHorizon(t, set)
 	writeVoids(t, set)
+	writeConsumers(t, set)
 	writeArchive(t, set)
 	writeOutlines(t, set)
 	writeSplitBatch(t, set)

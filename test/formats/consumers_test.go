@@ -1,0 +1,62 @@
+//go:build extras
+
+package formats
+
+import (
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+)
+
+// The sample "consumers" is a data folder at level 4. Shard 0 of "books" was saved before its trim, and shard 1 after it.
+const consumersSample = "consumers"
+
+var savedPositions = [...]uint64{trimmed + 7, records}
+
+func writeConsumers(t *testing.T, set string) {
+	c, hash := start(t), sha256.Sum256([]byte(readToken))
+	admin := func(command api.Command) {
+		_, err := c.Admin(t.Context(), command)
+		must(t, err)
+	}
+	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
+	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
+	admin(api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 2, HoldRetention: true}})
+	worker := connect(t, c, 0)
+	g := gatewayOf(t, worker, keyAt(1))
+	for position := 1; position <= records; position++ {
+		must(t, g.Write(t.Context(), entryAt(position)))
+	}
+	save := func(shard uint32, position uint64) {
+		lease, err := worker.Claim(t.Context(), api.Claim{Consumer: "books", Shard: shard, Worker: "clerk"})
+		must(t, err)
+		must(t, worker.Save(t.Context(), lease.Save(lease.Cursor.At(position))))
+	}
+	save(0, savedPositions[0])
+	save(1, trimmed)
+	admin(api.Command{Trim: &api.Through{Position: trimmed}})
+	awaitStatus(t, worker, func(status api.Status) bool { return status.FirstPosition > 1 })
+	save(1, savedPositions[1])
+	saveTrimmedFolder(t, c, filepath.Join(set, consumersSample))
+}
+
+func TestSampleConsumersKeepTheirCursors(t *testing.T) {
+	for _, set := range setsWith(t, consumersSample) {
+		c := start(t)
+		must(t, c.Wipe(0))
+		must(t, c.Reboot(0)) // the marker is another log's
+		must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, consumersSample))))
+		admit(t, c.DataDir(0), c.Token())
+		weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
+		must(t, c.Restart(0))
+		must(t, c.WaitReady(t.Context(), 0))
+		found, err := connect(t, c, 0).Consumers(t.Context(), "books")
+		must(t, err)
+		if books := found[0]; !books.HoldRetention || [...]uint64{books.Each[0].Cursor.Position, books.Each[1].Cursor.Position} != savedPositions {
+			t.Errorf("%s: got %+v", set, books)
+		}
+	}
+}
