@@ -38,12 +38,17 @@ func TestMain(m *testing.M) {
 	if os.Getenv("SELF") != os.Args[0] {
 		os.Exit(clustertest.Main(m))
 	}
-	roots, err := pki.LoadBundle(os.Getenv("CA"))
+	trust, err := trustOnly(os.Getenv("CA"))
 	if err != nil {
 		log.Fatal(err)
 	}
 	run := map[string]func(access, string) error{"franz-go": runFranz, "sarama": runSarama}[os.Getenv("GROUP")]
-	log.Fatal(run(access{strings.Split(os.Getenv("BROKERS"), ","), &tls.Config{RootCAs: roots}, os.Getenv("TOKEN")}, os.Getenv("GROUP")))
+	log.Fatal(run(access{strings.Split(os.Getenv("BROKERS"), ","), trust, os.Getenv("TOKEN")}, os.Getenv("GROUP")))
+}
+
+func trustOnly(caFile string) (*tls.Config, error) {
+	roots, err := pki.LoadBundle(caFile)
+	return &tls.Config{RootCAs: roots}, err
 }
 
 type access struct {
