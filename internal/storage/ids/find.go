@@ -161,7 +161,8 @@ func (l *lookup) inPiece(p piece) (match Match) {
 		return Match{}
 	}
 	// A write that has passed a sharp filter is all but surely a resend. Any other may be a payment.
-	if l.sectionRulesOut(p.run, l.probe) || (l.onlyAsks || l.filtered) && !p.run.held() && !l.mayRead(p.last) {
+	question := l.onlyAsks || l.filtered
+	if l.sectionRulesOut(p.run, l.probe, !question) || question && !p.run.held() && !l.mayRead(p.last) {
 		return Match{}
 	}
 	buffer := pagePool.Get().(*[pageBytes]byte)
@@ -191,10 +192,11 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	if c.err != nil {
 		l.failures = append(l.failures, c.err)
 	}
-	if !p.run.held() {
+	if !p.run.held() && !question { // which must force no merge in a rush
 		l.vainReads.Add(1)
 	}
-	if c.err == nil && l.probe.cell < untimed && !l.filtered {
+	// The newest runs are read with no turn, so without filters a storm of questions would search them all.
+	if c.err == nil && (question && l.endReads == nil || !question && l.probe.cell < untimed) {
 		l.noteVainRead(p.run, key, c.sought)
 	}
 	return Match{}

@@ -3,6 +3,9 @@ package ids
 import (
 	"errors"
 	"testing"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func TestALookupThatMayNotReadFailsAndNeverMissesItsKey(t *testing.T) {
@@ -19,4 +22,35 @@ func TestALookupThatMayNotReadFailsAndNeverMissesItsKey(t *testing.T) {
 			t.Fatalf("a lookup of position %d gave %+v and %v", position, match, err)
 		}
 	}
+}
+
+type openCounter struct {
+	disk.FS
+	opened int
+}
+
+func (c *openCounter) Open(name string) (disk.File, error) {
+	c.opened++
+	return c.FS.Open(name)
+}
+
+func TestAStormOfRefusedResendsReadsFewRunsAndForcesNoMerge(t *testing.T) {
+	const span, old = 16384, 4096
+	n, rng := newNode(t, newHistory(), Options{Span: span, maxTable: 512}), seeded(1)
+	for range span {
+		n.history.commit(record.Key{Gateway: 1, ID: randomID(rng.Uint64(), rng.Uint64())})
+		n.settle(Spare)
+	}
+	files := &openCounter{FS: n.fs}
+	n.fs, n.coldThrough = files, old
+	for position := uint64(1); position <= old; position++ {
+		if _, err := n.Find(n.history.key(position), payloadAt(position)); !errors.Is(err, ErrDiskTaken) {
+			t.Fatalf("a resend of position %d gave %v", position, err)
+		}
+	}
+	if files.opened > old/2 || n.Urgency() != Spare {
+		t.Errorf("%d resends opened %d files, and left the urgency at %d", old, files.opened, n.Urgency())
+	}
+	n.coldThrough = 0
+	n.checkEvery(7)
 }

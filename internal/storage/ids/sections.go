@@ -60,13 +60,13 @@ func (r *run) sectionOf(key sortKey) *section {
 	return nil
 }
 
-// sectionRulesOut reports that a run certainly lacks a key.
-func (x *Index) sectionRulesOut(r *run, p probe) bool {
+// sectionRulesOut reports that a run certainly lacks a key. Only a use that keeps the section makes it last longer.
+func (x *Index) sectionRulesOut(r *run, p probe, keeps bool) bool {
 	s := r.sectionOf(p.keyIn(r))
 	if s == nil {
 		return false
 	}
-	if now := x.added.Load(); s.usedAt.Load() != now {
+	if now := x.added.Load(); keeps && s.usedAt.Load() != now {
 		s.usedAt.Store(now)
 	}
 	return !s.filter.mayHold(remix(p.hash))
@@ -83,7 +83,7 @@ type sectionName struct {
 	low sortKey
 }
 
-// noteVainRead counts a read that did not find a timed key, and makes a filter if the count is full.
+// noteVainRead counts a read that did not find a key, and makes a filter if the count is full.
 func (x *Index) noteVainRead(r *run, key sortKey, read keyRange) {
 	if r.kind != derived && r.kind != sealed || r.sectionOf(key) != nil {
 		return
@@ -187,7 +187,7 @@ func (x *Index) runsRuleOut(v *view, g *group, p probe) bool {
 		place.Store(slot)
 	}
 	for _, piece := range slot.pieces.overlapping(g.extent) {
-		if !x.sectionRulesOut(piece.run, p) {
+		if !x.sectionRulesOut(piece.run, p, true) {
 			return false
 		}
 	}

@@ -168,7 +168,7 @@ func TestNoSectionHidesAKey(t *testing.T) {
 					for _, in := range n.view.Load().tiling.overlapping(extent{position, position}) {
 						key := p.keyIn(in.run)
 						// A section that a neighbour overlaps will answer alone once that is dropped.
-						hidden = hidden || n.sectionRulesOut(in.run, p) || slices.ContainsFunc(in.run.filtered(), func(s *section) bool {
+						hidden = hidden || n.sectionRulesOut(in.run, p, true) || slices.ContainsFunc(in.run.filtered(), func(s *section) bool {
 							return s.low.compare(key) <= 0 && key.compare(s.high) <= 0 && !s.filter.mayHold(remix(p.hash))
 						})
 					}
