@@ -36,9 +36,12 @@ func (v *validator) coldBytes() (bytes int64) {
 
 // AwaitDisk is feed.Rationed's.
 func (v *validator) AwaitDisk(ctx context.Context, position uint64) error {
+	if !v.Ready() { // it takes no writes, and what it knows of a rush is stale
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
-	if !v.spare.Wait(ctx, position) {
+	if !v.spare.Wait(ctx, position) && v.Ready() {
 		return errDiskTaken
 	}
 	return nil

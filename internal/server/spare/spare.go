@@ -7,7 +7,6 @@ import (
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
@@ -48,14 +47,13 @@ type Disk struct {
 	coldBytes func() int64
 	// turn is held by the first of those who wait.
 	turn chan struct{}
-	sent atomic.Int64
 
 	mu                              sync.Mutex
 	balance, logRate, peakRate      float64
 	written                         uint64
-	read                            int64
+	read, sent                      int64
 	measuredAt, rushedAt, allowedAt time.Time
-	coldAt                          time.Time
+	coldAt, replayedAt              time.Time
 	lookups                         int  // under way
 	ample                           bool // nothing needs rationing
 	// lead is how much more has been read after the turns of Try than after those of Wait.
@@ -106,8 +104,13 @@ func (d *Disk) Wait(ctx context.Context, position uint64) bool {
 
 // Sent takes the size of an answer that begins at a position.
 func (d *Disk) Sent(position uint64, bytes int) {
-	if !d.isRecent(position) && d.usage().LinksFull {
-		d.sent.Add(int64(bytes))
+	if d.isRecent(position) {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.replayedAt = time.Now(); d.usage().LinksFull {
+		d.sent += int64(bytes)
 	}
 }
 
@@ -125,9 +128,7 @@ func (d *Disk) take(trying bool) bool {
 	defer d.mu.Unlock()
 	now := time.Now()
 	if d.measure(now); d.ample {
-		if trying {
-			d.lookups++
-		}
+		d.allow(now, trying)
 		return true
 	}
 	ahead := d.lead < 0 && now.Sub(d.triedAt) < triesLast
@@ -137,10 +138,16 @@ func (d *Disk) take(trying bool) bool {
 	if ahead || d.balance <= 0 || now.Sub(d.allowedAt) < spacing {
 		return false
 	}
+	d.allow(now, trying)
+	return true
+}
+
+func (d *Disk) allow(now time.Time, trying bool) {
 	if d.allowedAt, d.triedLast = now, trying; trying {
 		d.lookups++
+	} else {
+		d.replayedAt = now
 	}
-	return true
 }
 
 func (d *Disk) measure(now time.Time) {
@@ -148,8 +155,11 @@ func (d *Disk) measure(now time.Time) {
 	if seconds < measureEvery.Seconds() {
 		return
 	}
-	u, read := d.usage(), d.coldBytes()+d.sent.Load()
-	cold := float64(read - d.read)
+	u, read := d.usage(), d.coldBytes()+d.sent
+	var cold float64
+	if d.lookups > 0 || !d.measuredAt.After(d.allowedAt) || d.measuredAt.Sub(d.replayedAt) < coldFor { // or else only upkeep or a peer can have read
+		cold = float64(read - d.read)
+	}
 	d.logRate += (float64(u.Bytes-d.written)/seconds - d.logRate) * min(seconds, 1)
 	if d.measuredAt, d.written, d.read = now, u.Bytes, read; u.Rush {
 		d.rushedAt = now

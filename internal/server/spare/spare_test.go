@@ -115,3 +115,18 @@ func TestAReplayFromMemoryYieldsOnlyToFullLinks(t *testing.T) {
 		}
 	})
 }
+
+func TestUpkeepsReadsDoNotStarveQuestions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, allowed := newValidator(), 0
+		for range 1000 {
+			v.replayed.Add(logRate / 400)
+			if time.Sleep(10 * time.Millisecond); v.allows(old) {
+				allowed++
+			}
+		}
+		if allowed < 50 {
+			t.Errorf("%d lookups were allowed in ten seconds", allowed)
+		}
+	})
+}
