@@ -51,13 +51,15 @@ type indexing struct {
 // logRate is what the log takes in a second.
 type logRate struct {
 	bytes, records       float64
-	newBytes, newRecords int // since measuredAt
+	steadyBytes          float64 // over about the last minute
+	newBytes, newRecords int     // since measuredAt
 	measuredAt           time.Time
 }
 
 func (r *logRate) measure(now time.Time) {
 	if seconds := now.Sub(r.measuredAt).Seconds(); seconds >= 0.5 {
-		*r = logRate{bytes: float64(r.newBytes) / seconds, records: float64(r.newRecords) / seconds, measuredAt: now}
+		steady := r.steadyBytes + (float64(r.newBytes)/seconds-r.steadyBytes)*min(seconds/60, 1)
+		*r = logRate{steadyBytes: steady, bytes: float64(r.newBytes) / seconds, records: float64(r.newRecords) / seconds, measuredAt: now}
 	}
 }
 

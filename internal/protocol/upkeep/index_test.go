@@ -79,6 +79,14 @@ func TestALongRetentionSealsNothingInALongRush(t *testing.T) {
 	}
 }
 
+func TestARetentionThatAFastLogSoonFillsIsNotLong(t *testing.T) {
+	r := newRig(t, referenceDisk, 2*longRetentionBytes)
+	r.writesPerTick, r.situation.Rush, r.indexing.rate = rushLoad, true, logRate{steadyBytes: 100 << 20, measuredAt: r.now}
+	if r.run(8 * time.Second); r.index.Sealed()+r.index.Gathered() == 0 {
+		t.Error("no ID was sealed from memory")
+	}
+}
+
 // A restart, or a retention that is set in a rush, leaves records that must be read back.
 func TestRecordsAreReadBackInSmallSteps(t *testing.T) {
 	const retained = 48 << 20

@@ -15,6 +15,8 @@ const (
 	leastRunBytes, largestTombstoneRun     = 1 << 20, 256 << 20
 	// A retention this long outlasts any rush, so sealing can wait for its end.
 	longRetentionBytes, longRetention = 128 << 30, 6 * time.Hour
+	// By size, it must also last so long at the log's rate. A rush that reaches its own trims reads everything back.
+	longestRush = 3 * time.Hour
 
 	// While whole IDs are written, each record earns sealingPace bytes, which is a little under what
 	// it needs for a flush and a sealed entry, and pacePerSpan more for each span that waits.
@@ -50,7 +52,8 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 	}
 
 	bytes, age := cluster.GetRetainBytes(), cluster.GetRetainSeconds()
-	short := bytes > 0 && bytes < longRetentionBytes || age > 0 && age < int64(longRetention.Seconds())
+	short := bytes > 0 && bytes < max(longRetentionBytes, int64(x.rate.steadyBytes*longestRush.Seconds())) ||
+		age > 0 && age < int64(longRetention.Seconds())
 	retained := max(u.inspections.logBytes, runsInARetention*leastRunBytes)
 	if bytes > 0 && (age == 0 || bytes < retained) {
 		retained = bytes
