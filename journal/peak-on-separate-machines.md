@@ -36,3 +36,9 @@ No cores were full. The leader sent nearly all that its machine can, since it se
 ## Where do writes wait, once tails are off the leader?
 
 **Question.** Commits took 60 to 100 ms with idle cores, and loopback does not show that. Was it the leader's full link, or is it the relays' hops on a real network? The validators now time each stage. It takes the same fifteen machines, since the waits appear only at the whole rate.
+
+At `18fe15b9`, `peak-flood` gave 595,556 a second, at a p50 of 87 and a p99 of 209 ms. No core or link was full. Committing took 36 ms at the median, against 12 to 16 at normal load. The sockets showed why: the kernel's BBR paced the leader's two relays at 81 and 167 MB/s, and their round trips were 5 to 20 ms where the least was 1. Credit took those waits for a slow disk, and backed off.
+
+## Does the peak hold without BBR's pacing?
+
+**Question.** Links now use Cubic. Pacing, loss and a host's pauses exist only between machines. With the pacing gone, what do the three scenarios give, and what is full?
