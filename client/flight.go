@@ -84,7 +84,7 @@ func (f *flight) count(group []outgoing, sign int) {
 }
 
 // launch sends a group that the throttle has let through.
-func (f *flight) launch(ctx context.Context, p permit, group []outgoing) {
+func (f *flight) launch(ctx context.Context, p pace.Permit, group []outgoing) {
 	f.count(group, 1)
 	go func() { f.landed <- landing{group, f.attempt(ctx, p, group)} }()
 }
@@ -157,7 +157,7 @@ func (f *flight) collect(l landing) error {
 }
 
 // attempt makes one request, and gives its results to the entries and the throttle.
-func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error {
+func (f *flight) attempt(ctx context.Context, p pace.Permit, group []outgoing) error {
 	g, heard := f.gateway, make([]bool, len(group))
 	// hear returns the results that are news. A first part states no epoch, so only its refusals count.
 	hear := func(results []api.Result, epoch uint64, last bool) []api.Result {
@@ -175,7 +175,7 @@ func (f *flight) attempt(ctx context.Context, p permit, group []outgoing) error 
 		return news
 	}
 	early := endpoint.WithFirstPart(ctx, func(results []api.Result) { g.throttle.answer(hear(results, 0, false)) })
-	results, epoch, err := g.send(early, g.client.data.Round(ctx, len(group) >= spreadFrom), p, f.epoch, nil, g.signAll(group))
+	results, epoch, err := g.send(early, g.client.data.Round(ctx, len(group) >= pace.SpreadFrom), p, f.epoch, nil, g.signAll(group))
 	if results = hear(results, epoch, true); err == nil && ctx.Err() != nil && !allSettled(group) {
 		// One caller's giving up is no reason to pause the others.
 		clear(results)

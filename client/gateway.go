@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client/pace"
 )
 
 // Gateway writes under one key. Hints pace a whole gateway, so a program should
@@ -82,10 +83,10 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 			err = flight.await(ctx)
 			continue
 		}
-		var p permit
-		if p, err = g.throttle.wait(ctx, g.fit(*source), false); err == nil {
-			flight.launch(ctx, p, (*source)[:p.writes])
-			*source = (*source)[p.writes:]
+		var p pace.Permit
+		if p, err = g.throttle.wait(ctx, g.fit(*source), pace.AnyOrder); err == nil {
+			flight.launch(ctx, p, (*source)[:p.Writes])
+			*source = (*source)[p.Writes:]
 			err = flight.landReady()
 		}
 	}
@@ -106,9 +107,9 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 			err = context.Cause(ctx)
 		} else if flight.full() {
 			err = flight.land()
-		} else if p := g.throttle.try(g.fit(fresh)); p.writes > 0 {
-			flight.launch(ctx, p, fresh[:p.writes])
-			fresh = fresh[p.writes:]
+		} else if p := g.throttle.try(g.fit(fresh), pace.NowOrNever); p.Writes > 0 {
+			flight.launch(ctx, p, fresh[:p.Writes])
+			fresh = fresh[p.Writes:]
 		} else {
 			g.throttle.heldBack(ctx)
 			break
@@ -132,18 +133,18 @@ type signature struct {
 	write api.Write
 }
 
-// signAll uses a core for each spreadFrom writes.
+// signAll uses a core for each pace.SpreadFrom writes.
 func (g *Gateway) signAll(group []outgoing) []api.Write {
 	writes := make([]api.Write, len(group))
 	sign := func(from int) {
-		for i := from; i < min(from+spreadFrom, len(group)); i++ {
+		for i := from; i < min(from+pace.SpreadFrom, len(group)); i++ {
 			s, e := group[i].signed, group[i].Entry
 			s.once.Do(func() { s.write = g.key.sign(g.signer, g.client.log, e) })
 			writes[i] = s.write
 		}
 	}
 	var others sync.WaitGroup
-	for from := spreadFrom; from < len(group); from += spreadFrom {
+	for from := pace.SpreadFrom; from < len(group); from += pace.SpreadFrom {
 		others.Go(func() { sign(from) })
 	}
 	sign(0)
@@ -152,7 +153,7 @@ func (g *Gateway) signAll(group []outgoing) []api.Write {
 }
 
 // send makes the request that a permit is for.
-func (g *Gateway) send(ctx context.Context, turns iter.Seq[turn], p permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+func (g *Gateway) send(ctx context.Context, turns iter.Seq[turn], p pace.Permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
 	if ctx.Err() != nil {
 		g.throttle.land(p, 0, false)
 		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil //nolint:nilerr // the results say it, and the caller reads its own context

@@ -178,7 +178,7 @@ func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
 		defer close(sent)
 		for l.awaitEntries(sending) && l.awaitRoom(sending) {
 			p := l.permit(sending)
-			if p.writes == 0 {
+			if p.Writes == 0 {
 				return
 			}
 			sent <- l.launch(ctx, p)

@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client/pace"
 	"github.com/weirlog/weir/internal/endpoint"
 )
 
@@ -75,28 +76,28 @@ func weight(group []outgoing) (bytes int) {
 	return bytes
 }
 
-func (l *launcher) permit(sending context.Context) (p permit) {
+func (l *launcher) permit(sending context.Context) (p pace.Permit) {
 	throttle, rest := l.gateway.throttle, l.gateway.fit(l.next.rest())
 	if l.patient {
-		p, _ = throttle.wait(sending, rest, true) // it fails only when sending ends
-	} else if p = throttle.try(rest); p.writes == 0 {
+		p, _ = throttle.wait(sending, rest, pace.InOrder) // it fails only when sending ends
+	} else if p = throttle.try(rest, pace.NowOrNever); p.Writes == 0 {
 		throttle.heldBack(sending)
 	}
 	return p
 }
 
-func (l *launcher) launch(ctx context.Context, p permit) *orderedRequest {
+func (l *launcher) launch(ctx context.Context, p pace.Permit) *orderedRequest {
 	g := l.gateway
 	var ahead <-chan struct{}
 	// With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
 	if l.uncommitted.Add(1) == 1 {
-		l.order, l.route = api.Order{Sequence: uuid.New(), Epoch: l.epoch}, &route{among: g.client.data, spread: len(l.next.rest()) >= spreadFrom}
+		l.order, l.route = api.Order{Sequence: uuid.New(), Epoch: l.epoch}, &route{among: g.client.data, spread: len(l.next.rest()) >= pace.SpreadFrom}
 	} else {
 		ahead = l.flying[len(l.flying)-1].left
 	}
-	order, route, group := l.order, l.route, l.next.rest()[:p.writes]
+	order, route, group := l.order, l.route, l.next.rest()[:p.Writes]
 	r := &orderedRequest{from: l.next, group: group, weight: weight(group), left: make(chan struct{}), answered: make(chan struct{})}
-	l.flying, l.bytes, l.next.at, l.order.Offset = append(l.flying, r), l.bytes+r.weight, l.next.at+p.writes, order.Offset+uint32(p.writes)
+	l.flying, l.bytes, l.next.at, l.order.Offset = append(l.flying, r), l.bytes+r.weight, l.next.at+p.Writes, order.Offset+uint32(p.Writes)
 	l.requests.Go(func() {
 		defer close(r.answered)
 		writes := g.signAll(group)

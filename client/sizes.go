@@ -10,8 +10,6 @@ const (
 	// A request stays under the 1 MiB that proxies commonly allow, and takes a validator only a few milliseconds to verify.
 	maxRequestWrites = 512
 	maxRequestBytes  = 1_000_000
-	// Requests of spreadFrom writes take turns among the near validators, so that no one of them checks all their signatures.
-	spreadFrom = 64
 	// envelopeBytes is the most JSON around one payload.
 	envelopeBytes = 300
 	// proxyLimitLasts is how long a proxy's limit is believed without being met again.
@@ -48,10 +46,8 @@ func (l *requestLimit) turnedDown(size int) {
 
 // fit returns the first entries that may go in one request, which are at least one.
 func (g *Gateway) fit(waiting []outgoing) []outgoing {
-	return within(waiting[:min(len(waiting), maxRequestWrites)], g.client.requestLimit.get())
-}
-
-func within(waiting []outgoing, bytes int) []outgoing {
+	waiting = waiting[:min(len(waiting), maxRequestWrites)]
+	bytes := g.client.requestLimit.get()
 	for i, o := range waiting {
 		if bytes -= o.size(); bytes < 0 {
 			return waiting[:max(i, 1)]

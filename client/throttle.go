@@ -12,17 +12,8 @@ import (
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
-// idleAfter is how long no write must have been held back before the gateway
-// counts as having nothing waiting. The client cannot see the caller's outbox,
-// and a caller that sends one write after another has none waiting in between.
-const idleAfter = 250 * time.Millisecond
-
 // measureEvery is how often a caller that is held back sees whether a check-in is due.
 const measureEvery = 100 * time.Millisecond
-
-// burst is how many writes of batches go at once before any is answered. Every
-// write that a full cluster refuses lengthens the pause that it asks for.
-const burst = 256
 
 // Stats counts a gateway's attempts by their outcome.
 type Stats struct {
@@ -39,98 +30,59 @@ type throttle struct {
 	// onStale is called, without mu, for a caller that is held back while the cluster's count of the outbox is old.
 	onStale func(context.Context)
 
-	mu        sync.Mutex
-	pacer     pace.Pacer
-	checkIns  pace.CheckIns
-	line      pace.Line
-	waiters   list.List // of waiter; the first watches the clock
-	heldUntil time.Duration
-	stats     Stats
+	mu       sync.Mutex
+	pacer    pace.Pacer
+	checkIns pace.CheckIns
+	requests pace.Requests
+	waiters  list.List // of waiter; the first watches the clock
+	stats    Stats
 }
 
 // waiter is a caller in line. The first hears on it that it is first, or of an answer.
 type waiter chan struct{}
 
-// permit is leave to send one request. The zero value is none.
-type permit struct{ writes, bytes, load int }
-
 func newThrottle(timeout time.Duration, onStale func(context.Context)) *throttle {
-	return &throttle{origin: time.Now(), onStale: onStale, line: pace.NewLine(timeout)}
+	t := &throttle{origin: time.Now(), onStale: onStale}
+	t.requests = pace.NewRequests(&t.pacer, timeout)
+	return t
 }
 
-// try lets as many of the waiting writes through as the pace allows now. It never
-// goes ahead of a caller that waits.
-func (t *throttle) try(waiting []outgoing) permit {
+// try lets as many of the waiting writes through as may go now. It never goes ahead of a caller that waits.
+func (t *throttle) try(waiting []outgoing, manner pace.Manner) (p pace.Permit) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.open() {
-		return permit{}
+	if t.waiters.Len() == 0 {
+		t.requests.Arrive(time.Since(t.origin))
+		p, _ = t.take(waiting, manner)
 	}
-	return t.take(time.Since(t.origin), waiting)
+	return p
 }
 
-// tryPatiently is try for a caller that will wait for the rest, and so can spare the cluster and the line.
-func (t *throttle) tryPatiently(waiting []outgoing, ordered bool) permit {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.open() {
-		return permit{}
-	}
-	if len(waiting) > 1 && t.pacer.InFlight()+len(waiting) > burst {
-		t.pacer.Ramp(burst)
-	}
-	return t.take(time.Since(t.origin), t.forLine(waiting, ordered))
-}
-
-// open reports whether no caller waits, and ends the pacing if none has for a while.
-func (t *throttle) open() bool {
-	if now := time.Since(t.origin); t.waiters.Len() == 0 && now > t.heldUntil+idleAfter {
-		t.pacer.Idle(now)
-	}
-	return t.waiters.Len() == 0
-}
-
-// forLine returns the writes that the line has room for.
-func (t *throttle) forLine(waiting []outgoing, ordered bool) []outgoing {
-	if waiting = within(waiting, t.line.RequestBytes(ordered)); !t.line.Fits(sizeOf(waiting), ordered) {
-		return nil
-	}
-	return waiting
-}
-
-func (t *throttle) take(now time.Duration, waiting []outgoing) permit {
-	n := t.pacer.Take(now, len(waiting), rand.Float64())
-	if n < len(waiting) {
-		t.heldUntil = max(now, t.pacer.Next())
-	}
-	bytes := sizeOf(waiting[:n])
-	return permit{n, bytes, t.line.Send(bytes)}
+func (t *throttle) take(waiting []outgoing, manner pace.Manner) (p pace.Permit, lineFull bool) {
+	return t.requests.Take(time.Since(t.origin), len(waiting), func(i int) int { return waiting[i].size() }, manner, rand.Float64())
 }
 
 // wait is try, but lets at least one through. Callers take turns.
-func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (permit, error) {
+func (t *throttle) wait(ctx context.Context, waiting []outgoing, manner pace.Manner) (p pace.Permit, err error) {
 	if ctx.Err() != nil {
-		return permit{}, context.Cause(ctx)
+		return p, context.Cause(ctx)
 	}
-	if p := t.tryPatiently(waiting, ordered); p.writes > 0 {
+	if p = t.try(waiting, manner); p.Writes > 0 {
 		return p, nil
 	}
 	me := make(waiter, 1)
 	place := t.join(me)
 	defer t.leave(place)
 	for {
-		var fitting []outgoing
-		t.mu.Lock()
-		if t.waiters.Front() == place {
-			fitting = t.forLine(waiting, ordered)
+		blocked := true // by the caller before it, or by the line
+		if t.mu.Lock(); t.waiters.Front() == place {
+			p, blocked = t.take(waiting, manner)
 		}
-		p := t.take(time.Since(t.origin), fitting)
-		t.mu.Unlock()
-		if p.writes > 0 {
+		if t.mu.Unlock(); p.Writes > 0 {
 			return p, nil
 		}
-		var due <-chan time.Time // only a landing makes room on the line
-		if len(fitting) > 0 {
+		var due <-chan time.Time
+		if !blocked {
 			t.heldBack(ctx)
 			due = time.After(min(t.delay(), measureEvery))
 		}
@@ -138,7 +90,7 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, ordered bool) (
 		case <-due:
 		case <-me:
 		case <-ctx.Done():
-			return permit{}, context.Cause(ctx)
+			return p, context.Cause(ctx)
 		}
 	}
 }
@@ -173,10 +125,10 @@ func (t *throttle) lastCheckInDue(stillCounted bool) bool {
 }
 
 // land frees a request's part of the line.
-func (t *throttle) land(p permit, took time.Duration, answered bool) {
+func (t *throttle) land(p pace.Permit, took time.Duration, answered bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.line.Land(p.bytes, p.load, took, answered)
+	t.requests.Land(p, took, answered)
 	t.wake()
 }
 
@@ -190,7 +142,7 @@ func (t *throttle) leave(place *list.Element) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.waiters.Remove(place)
-	t.heldUntil = max(t.heldUntil, time.Since(t.origin))
+	t.requests.Waited(time.Since(t.origin))
 	t.wake()
 }
 
@@ -217,7 +169,7 @@ func (t *throttle) answer(results []api.Result) {
 		if _, alone := pace.Alone(result, 0); alone {
 			t.pacer.Skip()
 		} else if t.pacer.Answer(now, result, rand.Float64()); result.Outcome == api.Refused || result.Outcome == api.Unknown {
-			t.heldUntil = t.pacer.Next()
+			t.requests.Held(now)
 		}
 		switch result.Outcome {
 		case api.Committed:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/pace"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
@@ -24,8 +25,6 @@ const (
 	fewWrites = 64
 	widening  = 8
 	noLimit   = 1 << 24
-	// gather is the least time between batches that are not full, so that a steady flow makes requests of some size.
-	gather = 4 * time.Millisecond
 	// lookForCancellations is how often a call that is held up looks whether it should leave a transfer out.
 	lookForCancellations = 250 * time.Millisecond
 )
@@ -87,7 +86,7 @@ func (p *pass) read(ctx context.Context) error {
 		select {
 		case batches <- next:
 			if !later(last, after) {
-				pause.For(ctx, gather)
+				pause.For(ctx, pace.Gather)
 			}
 		case <-news:
 		case <-retry:

@@ -10,18 +10,6 @@ import (
 	"github.com/weirlog/weir/client/pace"
 )
 
-// These are the figures of package outbox and of the client under it.
-const (
-	// gather is how long a sender collects writes for a request that is not full, while another is under way.
-	gather = 4 * time.Millisecond
-	// firstBurst is how many writes go before any is answered.
-	firstBurst = 256
-	// idleAfter is how long nothing must have been held back for the pacing to end.
-	idleAfter = 250 * time.Millisecond
-	// A sender with so many writes waiting takes each sequence to another validator.
-	spreadFrom = 64
-)
-
 var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
 
 // order is the state of a sender that keeps its writes in order, as an outbox does. Its requests form a sequence, which
@@ -37,11 +25,9 @@ type order struct {
 	lastSent time.Duration
 	next     api.Order
 	flying   []*request // of the sequence, in order
-	line     pace.Line
-	turn     int // picks its validator
-	// held is true while the pacer or the line keeps a write waiting, which it last did at heldUntil.
-	held      bool
-	heldUntil time.Duration
+	requests pace.Requests
+	turn     int  // picks its validator
+	held     bool // the pacer or the line keeps a write waiting
 }
 
 // link is what an ordered request has besides.
@@ -50,9 +36,9 @@ type link struct {
 	turn  int
 	first int // its place among its sender's writes
 	// The writes from failedFrom on were in a first part, which came at failedAt.
-	failedFrom  int
-	failedAt    time.Duration
-	bytes, load int // on the line
+	failedFrom int
+	failedAt   time.Duration
+	permit     pace.Permit
 	// assumed is the outcome that its writes were given, if the sender did not wait for its answer.
 	assumed  api.Outcome
 	answered time.Duration
@@ -88,12 +74,12 @@ func (s *shard) claim(g *sender, count int) {
 func (s *shard) sendInOrder(g *sender, now time.Duration) {
 	o := g.order
 	if o.held {
-		o.heldUntil = max(o.heldUntil, now)
-	} else if g.waitingInOrder() > 0 && now > o.heldUntil+idleAfter {
-		g.pacer.Idle(now)
+		o.requests.Waited(now)
+	} else if g.waitingInOrder() > 0 {
+		o.requests.Arrive(now)
 	}
 	for g.waitingInOrder() > 0 && !o.halted {
-		if due := o.lastSent + gather; due > now && len(o.flying) > 0 && g.waitingInOrder() < g.group.batchLimit {
+		if due := o.lastSent + pace.Gather; due > now && len(o.flying) > 0 && g.waitingInOrder() < g.group.batchLimit {
 			o.held = false
 			s.wakeAt(g, due)
 			return
@@ -114,29 +100,31 @@ func (s *shard) sendNext(g *sender, now time.Duration) bool {
 		s.wakeAt(g, due)
 		return false
 	}
-	count, size := min(g.waitingInOrder(), g.group.batchLimit), wireBytes(int(g.group.MeanPayloadBytes()))
-	if count > 1 && g.pacer.InFlight()+count > firstBurst {
-		g.pacer.Ramp(firstBurst)
-	}
-	if count = min(count, max(o.line.RequestBytes(true)/size, 1)); !o.line.Fits(count*size, true) {
+	wanted, allowed := s.withinRoom(g, min(g.waitingInOrder(), g.group.batchLimit)), g.allowedFrom()
+	if wanted == 0 {
 		return false
 	}
-	count, allowed := s.allow(g, count, now)
+	size := wireBytes(int(g.group.MeanPayloadBytes()))
+	permit, lineFull := o.requests.Take(now, wanted, func(int) int { return size }, pace.InOrder, s.random.Float64())
+	count := permit.Writes
 	if count == 0 {
+		if !lineFull {
+			s.wakeAt(g, g.pacer.Next())
+		}
 		return false
 	}
 	if len(o.flying) == 0 {
 		o.next = api.Order{Sequence: uuid.New(), Epoch: s.options.Epoch}
-		if g.waitingInOrder() >= spreadFrom {
+		if g.waitingInOrder() >= pace.SpreadFrom {
 			o.turn++
 		}
 	} else if count < g.group.batchLimit {
-		allowed = max(allowed, min(o.lastSent+gather, now))
+		allowed = max(allowed, min(o.lastSent+pace.Gather, now))
 	}
 	s.claim(g, count)
 	o.lastSent = now
 	r := s.newRequest(g)
-	r.link = link{Order: o.next, turn: o.turn, first: o.sent, bytes: count * size, load: o.line.Send(count * size)}
+	r.link = link{Order: o.next, turn: o.turn, first: o.sent, permit: permit}
 	r.writes = append(r.writes, o.unsent()[:count]...)
 	s.writesOut, o.sent, o.next.Offset = s.writesOut+count, o.sent+count, o.next.Offset+uint32(count)
 	left := g.waiting()
@@ -153,7 +141,7 @@ func (s *shard) sendNext(g *sender, now time.Duration) bool {
 func (s *shard) land(r *request) {
 	g := r.writes[0].sender
 	o := g.order
-	o.line.Land(r.link.bytes, r.link.load, r.link.answered-r.ready, !silent(&r.results[0]))
+	o.requests.Land(r.link.permit, r.link.answered-r.ready, !silent(&r.results[0]))
 	r.link.landed, g.answered = true, max(g.answered, r.link.answered)
 	if s.stir(g); r.results[len(r.results)-1].Outcome != api.Committed {
 		o.halt(r)
@@ -202,7 +190,7 @@ func (s *shard) giveUp(r *request, failed int, now time.Duration) {
 	if failure.Outcome == api.Unknown {
 		behind = timedOut
 	}
-	if o.heldUntil = g.pacer.Next(); failure.Scope == api.ScopeValidator || silent(failure) {
+	if o.requests.Held(now); failure.Scope == api.ScopeValidator || silent(failure) {
 		o.turn++
 	}
 	for i := failed + 1; i < len(r.writes); i++ {

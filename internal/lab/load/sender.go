@@ -109,21 +109,31 @@ func (w *write) leave(allowed time.Duration, left int, now time.Duration) {
 
 // allow returns how many of some writes may go now, and since when. If none may, the sender is pumped again later.
 func (s *shard) allow(g *sender, wanted int, now time.Duration) (count int, since time.Duration) {
-	if count = min(wanted, s.room(g.group.batchLimit)); count <= 0 {
-		s.stir(g)
-		return 0, 0
-	}
-	if g.group.Retry.Policy != scenario.Hint {
+	if count = s.withinRoom(g, wanted); count == 0 || g.group.Retry.Policy != scenario.Hint {
 		return count, 0
 	}
-	next := g.pacer.Next()
-	if g.pacer.Paced() {
-		since = max(next, g.answered)
-	}
+	since = g.allowedFrom()
 	if count = g.pacer.Take(now, count, s.random.Float64()); count == 0 {
-		s.wakeAt(g, next)
+		s.wakeAt(g, g.pacer.Next())
 	}
 	return count, since
+}
+
+// withinRoom returns how many of some writes the shard has room for. If none, the sender is pumped again at the next step.
+func (s *shard) withinRoom(g *sender, wanted int) int {
+	count := max(min(wanted, s.room(g.group.batchLimit)), 0)
+	if count == 0 {
+		s.stir(g)
+	}
+	return count
+}
+
+// allowedFrom is when the pacer first allowed what it gives next.
+func (g *sender) allowedFrom() time.Duration {
+	if !g.pacer.Paced() {
+		return 0
+	}
+	return max(g.pacer.Next(), g.answered)
 }
 
 func (s *shard) wakeAt(g *sender, at time.Duration) {

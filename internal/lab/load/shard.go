@@ -85,7 +85,7 @@ func newShard(generator *Generator, index, count int) *shard {
 			g.lane = &shared[int(g.region)*len(p.groups)+g.group.index]
 		}
 		if g.group.Ordered {
-			g.order = &order{line: pace.NewLine(*g.group.Timeout), turn: int(g.salt >> 32)}
+			g.order = &order{requests: pace.NewRequests(&g.pacer, *g.group.Timeout), turn: int(g.salt >> 32)}
 		}
 		g.unborn.mark = g.gap(0)
 		g.unsent = g.unborn
