@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client/pace"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
@@ -71,6 +72,7 @@ func (p place) rest() []outgoing { return p.waiting[p.at:] }
 
 // orderedRequest has its results once answered is closed.
 type orderedRequest struct {
+	permit         pace.Permit
 	from           place
 	group          []outgoing
 	weight         int
@@ -216,20 +218,23 @@ func (c *orderedCall) collect(ctx context.Context, r *orderedRequest) (committed
 		o := &r.group[i]
 		if o.take(r.results[i], c.epoch); committed == i && o.Committed() {
 			committed++
+		} else if i > committed { // it has not had its own turn, so its wait must not grow
+			o.attempts, o.due = 0, time.Time{}
 		}
 	}
 	for c.first.segment != r.from.segment {
 		c.nextSegment()
 	}
 	c.first.at, c.progressed = c.first.at+committed, c.progressed || committed > 0
+	throttle, rest := c.gateway.throttle, r.results[committed:]
 	// Only the first failure says anything of the cluster, and not if the caller gave up.
-	telling := min(committed+1, len(r.results))
-	if ctx.Err() != nil {
-		telling = committed
-	} else if hint := &r.results[telling-1].RetryAfterMS; !r.refusedAt.IsZero() && *hint > 0 {
-		*hint = max(*hint-time.Since(r.refusedAt).Milliseconds(), 1) // the call has sent nothing since
+	if throttle.answer(r.results[:committed]); len(rest) > 0 && ctx.Err() == nil {
+		if hint := &rest[0].RetryAfterMS; !r.refusedAt.IsZero() && *hint > 0 {
+			*hint = max(*hint-time.Since(r.refusedAt).Milliseconds(), 1) // the call has sent nothing since
+		}
+		throttle.breakSequence(r.permit, &rest[0])
+		rest = rest[1:]
 	}
-	c.gateway.throttle.answer(r.results[:telling])
-	c.gateway.throttle.skip(len(r.results) - telling)
+	throttle.skip(len(rest))
 	return committed
 }

@@ -96,7 +96,7 @@ func (l *launcher) launch(ctx context.Context, p pace.Permit) *orderedRequest {
 		ahead = l.flying[len(l.flying)-1].left
 	}
 	order, route, group := l.order, l.route, l.next.rest()[:p.Writes]
-	r := &orderedRequest{from: l.next, group: group, weight: weight(group), left: make(chan struct{}), answered: make(chan struct{})}
+	r := &orderedRequest{permit: p, from: l.next, group: group, weight: weight(group), left: make(chan struct{}), answered: make(chan struct{})}
 	l.flying, l.bytes, l.next.at, l.order.Offset = append(l.flying, r), l.bytes+r.weight, l.next.at+p.Writes, order.Offset+uint32(p.Writes)
 	l.requests.Go(func() {
 		defer close(r.answered)

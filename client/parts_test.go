@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,5 +119,46 @@ func TestAnInvalidEntryEndsAStream(t *testing.T) {
 			t.Fatalf("it ended in %v, with %d accepted", err, len(log.accepted))
 		}
 		wantResult(t, all[4], api.Refused, api.OutOfOrder)
+	})
+}
+
+// scriptedOrder answers each ordered request, after a millisecond, with one failure from some offset of its sequence on.
+type scriptedOrder struct {
+	*fake
+	commits uint32
+	failure api.Result
+	sent    atomic.Int64
+}
+
+func (v *scriptedOrder) WriteOrdered(_ context.Context, order api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+	time.Sleep(time.Millisecond)
+	v.sent.Add(int64(len(writes)))
+	results := slices.Repeat([]api.Result{v.failure}, len(writes))
+	for i := 0; i < len(writes) && order.Offset+uint32(i) < v.commits; i++ {
+		results[i] = api.Result{Outcome: api.Committed, Position: 1}
+	}
+	return results, 1, nil
+}
+
+func TestAnOrderedCallThatGetsOnBetweenBusyLookupsWaitsOnlyTheirHints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := &scriptedOrder{fake: newFake(), commits: 10, failure: api.Result{Outcome: api.Refused, Reason: api.LookupsBusy, RetryAfterMS: 100}}
+		_, gateway := connect(t, client.Config{Transports: []client.Transport{v}})
+		began := time.Now()
+		if err := gateway.WriteOrdered(t.Context(), entries(1000)...); err != nil || time.Since(began) > 11*time.Second || v.sent.Load() > 4000 {
+			t.Fatalf("it ended in %v after %v and %d attempts", err, time.Since(began), v.sent.Load())
+		}
+	})
+}
+
+func TestAnOrderedCallSoonPausesWhenEveryValidatorTurnsItAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := &scriptedOrder{fake: newFake(), failure: api.Result{Outcome: api.Refused, Reason: api.CatchingUp, Scope: api.ScopeValidator, RetryAfterMS: 150}}
+		_, gateway := connect(t, client.Config{Transports: []client.Transport{v}})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if err := gateway.WriteOrdered(ctx, entries(1000)...); err == nil || v.sent.Load() > 1500 {
+			t.Fatalf("it ended in %v after %d attempts", err, v.sent.Load())
+		}
 	})
 }

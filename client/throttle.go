@@ -24,6 +24,19 @@ type Stats struct {
 	LastSetback api.Result
 }
 
+func (s *Stats) count(result *api.Result) {
+	switch result.Outcome {
+	case api.Committed:
+		s.Committed++
+	case api.Invalid:
+		s.Invalid++
+	case api.Refused:
+		s.Refused, s.LastSetback = s.Refused+1, *result
+	case api.Unknown:
+		s.Unknown, s.LastSetback = s.Unknown+1, *result
+	}
+}
+
 // throttle shares one Pacer among the goroutines that write for a gateway.
 type throttle struct {
 	origin time.Time
@@ -171,20 +184,17 @@ func (t *throttle) answer(results []api.Result) {
 		} else if t.pacer.Answer(now, result, rand.Float64()); result.Outcome == api.Refused || result.Outcome == api.Unknown {
 			t.requests.Held(now)
 		}
-		switch result.Outcome {
-		case api.Committed:
-			t.stats.Committed++
-		case api.Invalid:
-			t.stats.Invalid++
-		case api.Refused:
-			t.stats.Refused++
-			t.stats.LastSetback = *result
-		case api.Unknown:
-			t.stats.Unknown++
-			t.stats.LastSetback = *result
-		}
+		t.stats.count(result)
 	}
 	t.wake()
+}
+
+// breakSequence takes an ordered request's first failure.
+func (t *throttle) breakSequence(p pace.Permit, result *api.Result) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.requests.Break(time.Since(t.origin), p, result, rand.Float64())
+	t.stats.count(result)
 }
 
 // skip ends the flight of writes whose results say nothing of the cluster.

@@ -144,6 +144,19 @@ func (p *Pacer) Answer(now time.Duration, result *api.Result, random float64) {
 	p.inFlight--
 }
 
+// Break is Answer for the failure that ends a sequence of ordered requests. It stands for all the writes that were
+// in flight as its request left, although those before it have been answered since. Those behind it get Skip.
+func (p *Pacer) Break(now time.Duration, result *api.Result, wereInFlight int, random float64) {
+	behind := p.inFlight - 1
+	p.inFlight = max(p.inFlight, int32(wereInFlight))
+	if _, alone := Alone(result, 0); alone { // there is no pause, but all behind it were sent in vain
+		p.window, p.unbroken = max(min(p.window, float32(p.inFlight))*keptOnSetback, 1), false
+	} else {
+		p.Answer(now, result, random)
+	}
+	p.detoursLeft, p.inFlight = max(p.detoursLeft-p.inFlight, 0), behind
+}
+
 // Idle says that the gateway has nothing waiting, which ends its pacing. A
 // pause still runs to its end.
 func (p *Pacer) Idle(now time.Duration) {

@@ -1,6 +1,10 @@
 package pace
 
-import "time"
+import (
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
 
 const (
 	// Gather is how long a steady sender collects writes for a request that is not full, while another is under way.
@@ -36,8 +40,9 @@ type Requests struct {
 
 // Permit is leave to send one request. The zero value is none.
 type Permit struct {
-	Writes      int
-	bytes, load int
+	Writes int
+	// As it left, load bytes and inFlight writes were under way.
+	bytes, load, inFlight int
 }
 
 // NewRequests takes the time after which a request is given up.
@@ -75,7 +80,7 @@ func (r *Requests) Take(now time.Duration, waiting int, size func(i int) int, ma
 	for i := range p.Writes {
 		p.bytes += size(i)
 	}
-	p.load = r.line.Send(p.bytes)
+	p.load, p.inFlight = r.line.Send(p.bytes), r.pacer.InFlight()
 	return p, waiting == 0
 }
 
@@ -93,6 +98,12 @@ func (r *Requests) forLine(waiting int, size func(i int) int, ordered bool) int 
 		return 0
 	}
 	return writes
+}
+
+// Break takes the first failure of a sequence, in place of Pacer.Answer.
+func (r *Requests) Break(now time.Duration, p Permit, result *api.Result, random float64) {
+	r.pacer.Break(now, result, p.inFlight, random)
+	r.Held(now)
 }
 
 // Land ends the flight of a request, which has been answered or has failed after so long.

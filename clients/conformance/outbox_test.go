@@ -49,7 +49,7 @@ func TestAReportReachesEveryValidator(t *testing.T) {
 	}
 
 	for name, want := range map[string]string{
-		gatewayName: gatewayName + " had 4,000 writes waiting", "shop-18": "no gateway of this name", "<b>": api.NameRule,
+		gatewayName: gatewayName + " add up to 4,000 writes waiting", "shop-18": "no gateway of this name", "<b>": api.NameRule,
 	} {
 		output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "status", "--profile", f.cluster.ProfilePath(), "--gateway", name).CombinedOutput()
 		if !strings.Contains(string(output), want) || (err == nil) != (name == gatewayName) {

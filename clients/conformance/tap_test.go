@@ -53,6 +53,7 @@ func (f *fixture) tap(validator int, edit edits) *tap {
 	quiet := log.New(io.Discard, "", 0)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		arrived := time.Now()
+		r.Header.Del("Accept") // cases edit whole answers, and not parts
 		if edit.request != nil {
 			edit.request(r)
 		}

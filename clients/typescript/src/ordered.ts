@@ -19,6 +19,7 @@ import {
 import type { Turn } from "./nearest.js";
 import { MAX_REQUEST_WRITES } from "./sizes.js";
 import type { Attempt } from "./submit.js";
+import type { Permit } from "./throttle.js";
 import { onAbort, sleep } from "./wait.js";
 
 export const OUT_OF_ORDER: Result = Object.freeze({ outcome: "refused", reason: "out_of_order" });
@@ -83,13 +84,14 @@ export class OrderedCall {
     let error: unknown;
 
     // The requests behind a failure share its fate, so nobody waits for their answers.
-    const collect = async (group: Outgoing[], answer: Promise<Attempt>) => {
+    const collect = async (permit: Permit, group: Outgoing[], answer: Promise<Attempt>) => {
       if (behind) {
         refuseAll(group, behind);
         return throttle.skip(group.length);
       }
       const attempt = await answer;
-      const failure = this.#collect(group, attempt);
+      if (attempt.results.at(-1)?.outcome !== "committed") stop.abort(); // before the commits make room for more
+      const failure = this.#collect(permit, group, attempt);
       if (attempt.error instanceof EpochError) error = attempt.error;
       if (!failure && !error) return;
       behind = failure && failure.outcome !== "unknown" ? OUT_OF_ORDER : UNANSWERED;
@@ -115,7 +117,7 @@ export class OrderedCall {
       }
       const group = next.slice(0, n);
       const answer = send(this.sender, this.epoch, permit, group, { order: { ...order }, turns, onFirstPart: () => stop.abort() }, this.signal);
-      last = last.then(() => collect(group, answer));
+      last = last.then(() => collect(permit, group, answer));
       sent.push({ collected: last, weight: weightOf(group) });
       weight += weightOf(group);
       order.offset += n;
@@ -126,15 +128,19 @@ export class OrderedCall {
   }
 
   /** Gives a request's results to its entries and the throttle, and returns its first failure. */
-  #collect(group: Outgoing[], { results, epoch }: Attempt): Result | undefined {
+  #collect(permit: Permit, group: Outgoing[], { results, epoch }: Attempt): Result | undefined {
     group.forEach((outgoing, i) => take(this.sender, outgoing, results[i]!, epoch));
     const failed = results.findIndex(({ outcome }) => outcome !== "committed");
     const committed = failed < 0 ? results.length : failed;
     this.#committed += committed;
+    // Those behind it have not had their own turn, so their waits must not grow.
+    for (const outgoing of group.slice(committed + 1)) Object.assign(outgoing, { attempts: 0, due: 0 });
     // Only the first failure says anything of the cluster, and not if the caller gave up.
-    const telling = results.slice(0, this.signal?.aborted ? committed : committed + 1);
-    this.sender.throttle.answer(telling);
-    this.sender.throttle.skip(results.length - telling.length);
+    const { throttle } = this.sender;
+    const telling = failed >= 0 && !this.signal?.aborted;
+    throttle.answer(results.slice(0, committed));
+    if (telling) throttle.breakSequence(permit, results[failed]!);
+    throttle.skip(results.length - committed - Number(telling));
     return results[committed];
   }
 }

@@ -123,6 +123,22 @@ export class Pacer {
     this.#inFlight--;
   }
 
+  /**
+   * As answer, for the failure that ends a sequence of ordered requests. It stands for all the writes that were
+   * in flight as its request left, although those before it have been answered since. Those behind it get skip.
+   */
+  break(now: number, result: Result, wereInFlight: number, random: number): void {
+    const behind = this.#inFlight - 1;
+    this.#inFlight = Math.max(this.#inFlight, wereInFlight);
+    if (waitAloneMs(result) > 0) {
+      // There is no pause, but all behind it were sent in vain.
+      this.#window = Math.max(Math.min(this.#window, this.#inFlight) * KEPT_ON_SETBACK, 1);
+      this.#unbroken = false;
+    } else this.answer(now, result, random);
+    this.#detoursLeft &&= Math.max(this.#detoursLeft - this.#inFlight, 0);
+    this.#inFlight = behind;
+  }
+
   /** Says that the gateway has nothing waiting, which ends its pacing. A pause still runs to its end. */
   idle(now: number): void {
     if (now >= this.#resume) this.#phase = "free";

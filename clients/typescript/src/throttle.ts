@@ -30,6 +30,8 @@ export interface Permit {
   writes: number;
   bytes: number;
   load: number;
+  /** The writes that were under way as it left. */
+  inFlight: number;
 }
 
 interface Waiter {
@@ -112,13 +114,23 @@ export class Throttle {
       const alone = result !== undefined && waitAloneMs(result) > 0;
       if (alone) this.#pacer.skip();
       else this.#pacer.answer(now, result, Math.random());
-      if (result) this.#counts[result.outcome]++;
-      if (result?.outcome === "refused" || result?.outcome === "unknown") {
-        this.#lastSetback = result;
-        if (!alone) this.#heldUntil = this.#pacer.next();
-      }
+      if (result && this.#count(result) && !alone) this.#heldUntil = this.#pacer.next();
     }
     this.#serve();
+  }
+
+  /** Takes an ordered request's first failure. */
+  breakSequence({ inFlight }: Permit, result: Result): void {
+    this.#pacer.break(performance.now(), result, inFlight, Math.random());
+    if (this.#count(result)) this.#heldUntil = Math.max(performance.now(), this.#pacer.next());
+  }
+
+  /** Returns whether the result is a setback. */
+  #count(result: Result): boolean {
+    this.#counts[result.outcome]++;
+    const setback = result.outcome === "refused" || result.outcome === "unknown";
+    if (setback) this.#lastSetback = result;
+    return setback;
   }
 
   /** Ends the flight of writes whose results say nothing of the cluster. */
@@ -145,7 +157,7 @@ export class Throttle {
     if (writes < waiting.length) this.#heldUntil = Math.max(now, this.#pacer.next());
     if (writes === 0 && waiting.length > 0 && this.#pacer.pace > 0) this.#onHeld();
     const bytes = sum(waiting.slice(0, writes));
-    return writes > 0 ? { writes, bytes, load: this.#line.send(bytes) } : undefined;
+    return writes > 0 ? { writes, bytes, load: this.#line.send(bytes), inFlight: this.#pacer.inFlight } : undefined;
   }
 
   /** Grants what is due, and sets the timer for the rest. */

@@ -165,16 +165,20 @@ func (s *shard) collect(r *request) {
 	for i := range r.writes {
 		w, result := &r.writes[i], r.results.at(i)
 		s.record(r, i, result)
-		heard := now
-		if r.link.failedAt != 0 && i == r.link.failedFrom { // its pause has begun already
-			heard = r.link.failedAt
+		if result.Outcome == api.Committed {
+			s.hear(w, result, now)
+		} else if heard := r.link.failedAt; heard != 0 && i == r.link.failedFrom { // its pause has begun already
+			o.requests.Break(heard, r.link.permit, result, s.random.Float64())
+		} else {
+			o.requests.Break(now, r.link.permit, result, s.random.Float64())
 		}
-		wait, _ := s.hear(w, result, heard)
 		if result.Outcome == api.Committed || result.Outcome == api.Invalid {
 			s.settle(r, w, result, now)
 			o.done++
 		} else {
+			wait, alone := pace.Alone(result, int(w.retries))
 			o.writes[o.done].failed(now + wait)
+			w.sender.told = !alone && result.Outcome == api.Refused && result.RetryAfterMS > 0
 		}
 		if result.Outcome != api.Committed {
 			s.giveUp(r, i, now)
@@ -190,7 +194,7 @@ func (s *shard) giveUp(r *request, failed int, now time.Duration) {
 	if failure.Outcome == api.Unknown {
 		behind = timedOut
 	}
-	if o.requests.Held(now); failure.Scope == api.ScopeValidator || silent(failure) {
+	if failure.Scope == api.ScopeValidator || silent(failure) {
 		o.turn++
 	}
 	for i := failed + 1; i < len(r.writes); i++ {
@@ -212,6 +216,7 @@ func (s *shard) giveUp(r *request, failed int, now time.Duration) {
 	}
 	for i := r.link.first + failed + 1; i < o.sent; i++ {
 		o.writes[i].failed(now)
+		o.writes[i].retries = 0 // it has not had its own turn
 		g.pacer.Skip()
 	}
 	o.flying, o.sent, o.halted = o.flying[:0], o.done, false

@@ -9,14 +9,6 @@ import (
 // told stands for a result that has left with its write.
 const told api.Outcome = "told"
 
-// finishWhole takes an answer that must have a result for each write.
-func (r *request) finishWhole(answer results) {
-	if len(answer) != len(r.writes) {
-		answer = results{proxyError}
-	}
-	r.finish(answer)
-}
-
 // takePart reports whether the part has finished the request.
 func (r *request) takePart(part *api.Part) (finished bool) {
 	if len(r.gathered) == 0 {

@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"slices"
+
 	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
@@ -97,5 +99,13 @@ func hideLaterCommits(results []api.Result) {
 		} else if failed {
 			results[i] = api.Result{Outcome: api.Unknown, Reason: api.TimedOut, Pace: results[i].Pace, Message: "another copy of this request overtook it"}
 		}
+	}
+}
+
+// shortenHint is for a request that has filled its gateway's room for lookups by itself. That room is free again by now.
+func shortenHint(results []api.Result) {
+	failed := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome != api.Committed })
+	if failed > 0 && results[failed].Reason == api.LookupsBusy {
+		results[failed].RetryAfterMS = flow.Refusal(api.OutOfOrder).RetryAfterMS
 	}
 }

@@ -129,3 +129,13 @@ func TestAPackedForwardHoldsNothingThatIsForeseenToWait(t *testing.T) {
 		t.Errorf("the writes went in the order %v, the first %d as rows", ids, rows.Count)
 	}
 }
+
+func TestOnlyARequestThatGotOnIsToldToComeBackSoonForItsLookups(t *testing.T) {
+	busy := api.Result{Outcome: api.Refused, Reason: api.LookupsBusy, RetryAfterMS: 100}
+	gotOn, stuck := []api.Result{{Outcome: api.Committed}, busy}, []api.Result{busy, busy}
+	shortenHint(gotOn)
+	shortenHint(stuck)
+	if gotOn[1].RetryAfterMS > 20 || stuck[0] != busy || stuck[1] != busy {
+		t.Errorf("got %+v and %+v", gotOn, stuck)
+	}
+}

@@ -45,6 +45,7 @@ func (in *Ingress) SubmitRequest(r Request, settled []int32) []int32 {
 	if results, done := r.Results, r.Done; r.Order != nil {
 		r.Order, r.Done = new(*r.Order), func() { // its Forward outlives the call, and points into the order
 			hideLaterCommits(results)
+			shortenHint(results)
 			done()
 		}
 	}
