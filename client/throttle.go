@@ -86,7 +86,7 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, manner pace.Man
 	me := make(waiter, 1)
 	place := t.join(me)
 	defer t.leave(place)
-	for {
+	for ctx.Err() == nil {
 		blocked := true // by the caller before it, or by the line
 		if t.mu.Lock(); t.waiters.Front() == place {
 			p, blocked = t.take(waiting, manner)
@@ -103,9 +103,9 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, manner pace.Man
 		case <-due:
 		case <-me:
 		case <-ctx.Done():
-			return p, context.Cause(ctx)
 		}
 	}
+	return p, context.Cause(ctx)
 }
 
 // heldBack takes a caller that may not send yet.
