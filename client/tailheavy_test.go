@@ -48,7 +48,8 @@ func (v *tailed) TailStripe(ctx context.Context, query client.Query, stripe stri
 		if !pause.For(ctx, time.Duration(int64(at)+v.lag.Load())*time.Millisecond-time.Since(v.began)) {
 			return ctx.Err()
 		}
-		if err := deliver(api.Page{Records: []api.Record{{Position: at, Payload: v.payload}}}, 1); err != nil {
+		end := api.Cursor{Log: testLog, Epoch: 1, Position: stripe.From(at+1) - 1} // a reader must not resume there
+		if err := deliver(api.Page{Records: []api.Record{{Position: at, Payload: v.payload}}, Cursor: end}, 1); err != nil {
 			return err
 		}
 	}

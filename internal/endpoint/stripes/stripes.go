@@ -79,6 +79,9 @@ func Merge(ctx context.Context, next uint64, stripes int, tail func(context.Cont
 			}
 			if count := len(page.Records); count > 0 {
 				next = page.Records[count-1].Position + 1
+				if !page.Cursor.IsZero() { // it vouches only for its own stripe
+					page.Cursor = page.Cursor.At(next - 1)
+				}
 				if err := deliver(*page, epoch); err != nil {
 					return err
 				}

@@ -17,8 +17,8 @@ type Packed struct {
 }
 
 // ScanPacked offers a stripe's next stored batches in a row, from the one that holds a position or from the oldest, until
-// take refuses one. It returns the position after those that were taken or are of other stripes, or zero if there
-// are none. It also stops at a batch above the form's level, and at any trouble, which a Scan from there will explain.
+// take refuses one. It returns the position after those that were taken, or else after those of other stripes, or
+// else zero. It also stops at a batch above the form's level, and at any trouble, which a Scan from there will explain.
 func (r *Reader) ScanPacked(from uint64, form packedtail.Form, take func(*Packed) bool) (next uint64) {
 	last, first := r.applied.Load().shown, r.First()
 	if start := cmp.Or(from, first); r.checkStart(from) == nil && first <= start && start <= last {
@@ -41,7 +41,9 @@ func (r packer) scan(from, last uint64, form packedtail.Form, take func(*Packed)
 			return batch.First, nil
 		}
 		if own := form.Stripe.From(batch.Index); own != batch.Index {
-			next = min(max(batch.Last(), r.positionAt(own-1)), last) + 1
+			if next == 0 { // a page with records ends at its last
+				next = min(max(batch.Last(), r.positionAt(own-1)), last) + 1
+			}
 			return batch.Last(), nil
 		}
 		if r.pack(&packed, batch, form.IDsOnly); !take(&packed) {

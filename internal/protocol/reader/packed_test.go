@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/endpoint/stripes"
 	"github.com/weirlog/weir/internal/storage/packedtail"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func (s *script) packed(from uint64, level uint32) (all []*weirpb.PackedBatch, next uint64) {
@@ -61,7 +62,15 @@ func TestABatchIsSentPackedOnlyIfAllOfItMayBeRead(t *testing.T) {
 func TestStripesBringEachRecordOnceAndMergeToTheLog(t *testing.T) {
 	for seed := range uint64(30) {
 		random, s := rand.New(rand.NewPCG(seed, 2)), newScript(t)
-		last := uint64(len(s.history(random, false, false)))
+		s.addShops()
+		for range 100 {
+			if s.commit(record.Level4, "a", "b", "c"); random.IntN(3) == 0 {
+				for range random.IntN(12) {
+					s.apply(nil) // an entry with no records
+				}
+			}
+		}
+		last := s.log.Last().Position
 		from, pages := 1+random.Uint64N(last), make([][]api.Page, 2+random.IntN(3))
 		var want, got []api.Record
 		_, _ = s.Scan(from, int(last), api.Filter{}, func(r *api.Record) { want = append(want, *r) })
@@ -78,6 +87,9 @@ func TestStripesBringEachRecordOnceAndMergeToTheLog(t *testing.T) {
 						page.Records, _ = packedtail.Unpack(page.Records, []*weirpb.PackedBatch{{Entry: p.Entry, Gateways: string(p.Gateways), From: p.From}})
 						return true
 					})
+				}
+				if n := uint64(len(page.Records)); n > 0 && next != page.Records[0].Position+n {
+					t.Fatalf("seed %d: a page of %d records from %d leads on to %d", seed, n, page.Records[0].Position, next)
 				}
 				pages[i], sent = append(pages[i], page), sent+len(page.Records)
 			}
