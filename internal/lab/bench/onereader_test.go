@@ -1,0 +1,52 @@
+//go:build extras
+
+package bench_test
+
+import (
+	"io"
+	"testing"
+
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/grpctransport"
+	"github.com/weirlog/weir/internal/lab/bench"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/load"
+	"github.com/weirlog/weir/internal/lab/scenario"
+)
+
+// BenchmarkOneReader has the Go client read a log of JSON transfers from its start, over gRPC and TLS.
+func BenchmarkOneReader(b *testing.B) {
+	must := func(err error) {
+		if b.Helper(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	c := clustertest.Start(b, cluster.Options{Validators: 3, Lab: true, GRPC: true, TLS: true, MaxProcs: 8})
+	trust, _ := c.TLS()
+	s, err := scenario.Parse([]byte(`
+name: fill
+interface: grpc
+gateways:
+  - {name: wallets, count: 2, share: 85, outboxes: 24, payload: json, batch: 1000, retry: none}
+  - {name: shops, count: 14000, share: 15, zipf: 0.9, payload: json, batch: 100, retry: none}
+phases: [{name: fill, for: 6s, rate: 800000}]
+`))
+	must(err)
+	remote := &bench.Remote{Config: client.Config{Endpoints: c.URLs(), Token: c.Token(), LogID: c.LogID(), TLS: trust}, GRPC: c.GRPCAddrs(), Part: load.Whole}
+	filled, err := bench.Run(b.Context(), bench.Options{Scenario: s, Scale: 1, Remote: remote, Progress: io.Discard, Cluster: cluster.Options{Dir: b.TempDir()}})
+	must(err)
+	transports, err := grpctransport.Dial(c.GRPCAddrs(), trust, c.Token())
+	must(err)
+	reader, err := client.New(client.Config{Transports: transports, LogID: c.LogID()})
+	must(err)
+	defer reader.Close()
+	for b.Loop() {
+		for page, err := range reader.Follow(b.Context(), client.Query{From: 1}) {
+			if must(err); page.Next > filled.LastPosition {
+				break
+			}
+		}
+	}
+	b.ReportMetric(float64(filled.LastPosition)*float64(b.N)/b.Elapsed().Seconds(), "records/s")
+}
