@@ -34,6 +34,9 @@ type Slack struct {
 // Wanted reports whether the cluster should hold back.
 func (s *Slack) Wanted() bool { return s.helped != nil }
 
+// Helps reports whether there is slack, and a validator is among those that it is for.
+func (s *Slack) Helps(name string) bool { return s.Wanted() && s.catchUpOf(name).needed }
+
 // Part is how much of its usual rate the cluster should give up. It is zero unless slack is Wanted.
 func (s *Slack) Part() float64 { return s.part }
 

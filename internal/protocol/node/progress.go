@@ -118,13 +118,15 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 		matches = n.raft.Matches()
 	}
 	for _, peer := range members {
-		switch applied := peer.Pulse.Applied.Value(); {
-		case p.behind(applied.Index):
+		// One that is nearly a second behind is current, and yet of no use to commits.
+		applied := peer.Pulse.Applied.Value()
+		if p.behind(applied.Index) || p.slack.Helps(peer.Name) && !p.close(peer) {
 			behind = append(behind, flow.Laggard{
 				Name: peer.Name, Run: peer.Pulse.Run, LinkedAt: peer.LinkedAt, CurrentAt: p.currentAt[peer.Name], Position: applied.Position, Lag: p.lag(applied),
 				Stored: !p.behind(matches[peer.Pulse.RaftId]), Helpable: !n.peers.Roster().Member(peer.Name).Replica,
 			})
-		case n.peers.Votes(peer.Name, peer.Pulse.RaftId):
+		}
+		if !p.behind(applied.Index) && n.peers.Votes(peer.Name, peer.Pulse.RaftId) {
 			current = append(current, peer.Name)
 		}
 	}
