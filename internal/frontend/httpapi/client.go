@@ -34,7 +34,7 @@ func conn(ctx *fasthttp.RequestCtx) *client { return ctx.Conn().(*client) }
 
 type clientListener struct {
 	*limits.Listener
-	cores Cores
+	server *Server
 }
 
 func (l clientListener) Accept() (net.Conn, error) {
@@ -43,8 +43,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &client{Conn: accepted.(*limits.Conn)}
-	if c.socket, _ = c.Socket().(*sockets.Socket); c.socket != nil && l.cores != nil {
-		l.cores.Accepted(c.socket.Silence())
+	if c.socket, _ = c.Socket().(*sockets.Socket); c.socket != nil && l.server.Cores != nil && !l.server.newcomers.suspect() {
+		l.server.Cores.Accepted(c.socket.Silence())
 	}
 	return c, nil
 }

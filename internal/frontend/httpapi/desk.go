@@ -137,6 +137,7 @@ func (d *desk) answer(clients []*client) {
 		if s.validators == nil { // an edge's shield has learned it
 			c.Standing.Learn(c.batch.Results)
 		}
+		s.newcomers.learn(c, &c.batch.Results[0])
 		response.Header.Reset()
 		setResult(response, c.proxy, &c.batch.Results[0])
 		setEpoch(response, c.batch.Epoch)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,16 +13,30 @@ const (
 	handshakeEvery = 6 * time.Millisecond
 )
 
-// pacedListener accepts few connections while the rounds are behind. A client that gives up connects
-// again, which costs as much as fifteen writes, so an overload would otherwise feed itself.
-type pacedListener struct {
-	net.Listener
-	server *Server
+// acceptPace lets few connections in while the rounds are behind. A client that gives up connects
+// again, which with TLS costs as much as fifteen writes, so an overload would otherwise feed itself.
+type acceptPace struct{ latest atomic.Pointer[slowdown] }
+
+type slowdown struct {
+	until time.Time
+	gap   time.Duration
 }
 
-func (l pacedListener) Accept() (net.Conn, error) {
-	if at := l.server.behindAt.Load(); at != nil && time.Since(*at) < behindAfter {
-		time.Sleep(handshakeEvery / time.Duration(len(l.server.rounds)))
+func (p *acceptPace) slow(now time.Time, lasts, gap time.Duration) {
+	p.latest.Store(&slowdown{now.Add(lasts), gap})
+}
+
+type pacedListener struct {
+	net.Listener
+	pace *acceptPace
+	// next may lag the clock by a little, since a sleep often lasts longer than a gap.
+	next time.Time
+}
+
+func (l *pacedListener) Accept() (net.Conn, error) {
+	if s := l.pace.latest.Load(); s != nil && time.Now().Before(s.until) {
+		l.next = time.Now().Add(max(time.Until(l.next), -shortestPause) + s.gap)
+		time.Sleep(time.Until(l.next))
 	}
 	return l.Listener.Accept()
 }

@@ -67,6 +67,8 @@ type seat struct {
 	// abandoned is set if its client has probably given up. It may only have shut down its
 	// sending side, so it is owed an answer, and gets the cheapest.
 	abandoned bool
+	// judged is whether any of its writes has proved genuine or forged.
+	judged bool
 	pending
 }
 
@@ -198,7 +200,7 @@ func (r *rounds) seat(added []*client, now time.Time) {
 
 func (r *rounds) enqueue(c *client, now time.Time) {
 	c.stage, c.since, c.abandoned = queued, now, false
-	if c.Standing.Suspect() {
+	if r.server.isSuspect(c) {
 		r.suspects.queue = append(r.suspects.queue, c)
 	} else {
 		r.queue = append(r.queue, c)
@@ -240,8 +242,8 @@ func (r *rounds) read(now time.Time) {
 	if r.server.Cores != nil {
 		r.server.Cores.Behind(now.Sub(r.queue[0].since))
 	}
-	if now.Sub(r.queue[0].since) > behindAfter {
-		r.server.behindAt.Store(new(now))
+	if now.Sub(r.queue[0].since) > behindAfter && r.server.TLS != nil && r.server.validators != nil {
+		r.server.accepts.slow(now, behindAfter, handshakeEvery/time.Duration(len(r.server.rounds)))
 	}
 	r.readFrom(&r.queue, now)
 }

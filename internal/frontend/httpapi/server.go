@@ -67,9 +67,10 @@ type Server struct {
 	// prefixed serves the paths that routes does not list.
 	prefixed []*route
 	// rounds is empty where the system does not support it. Connections are dealt to them by turns.
-	rounds   []*rounds
-	dealt    atomic.Uint64
-	behindAt atomic.Pointer[time.Time]
+	rounds    []*rounds
+	dealt     atomic.Uint64
+	accepts   acceptPace
+	newcomers newcomers
 
 	// running ends at Shutdown, and with it every read that waits.
 	running context.Context
@@ -185,14 +186,12 @@ func (s *Server) startRounds(count, coresEach int) {
 // Serve answers the connections of l. It returns nil once Shutdown has been called.
 func (s *Server) Serve(l net.Listener) error {
 	if len(s.rounds) > 0 {
-		if l = sockets.Listen(l); s.TLS != nil && s.validators != nil {
-			l = pacedListener{l, s}
-		}
+		l = &pacedListener{Listener: sockets.Listen(l), pace: &s.accepts}
 	}
 	if s.TLS != nil {
 		l = tls.NewListener(l, s.TLS)
 	}
-	limited := clientListener{s.Budget.Listen(l, surplusConnections), s.Cores}
+	limited := clientListener{s.Budget.Listen(l, surplusConnections), s}
 	// fasthttp forgets a Shutdown that comes before Serve.
 	defer context.AfterFunc(s.running, func() { limited.Close() })()
 	return s.http.Serve(limited)

@@ -1,10 +1,21 @@
 package httpapi
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
 
-// suspectRest is how many times as long as a round of suspects took the next must wait. With
-// their answers, they get about a third of the cores, and commits keep the rest.
-const suspectRest = 4
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/shield"
+)
+
+const (
+	// suspectRest is how many times as long as a round of suspects took the next must wait. With
+	// their answers, they get about a third of the cores, and commits keep the rest.
+	suspectRest = 4
+	// acceptCost is what a new connection takes of a core, in requests.
+	acceptCost     = 8
+	newcomerMemory = 128
+)
 
 // suspects is the connections whose writes have been forgeries. Even refusing a request costs
 // most of what checking it does, but a connection that is not read sends no more. Nobody is
@@ -21,7 +32,36 @@ func (r *rounds) readSuspects(stopping bool) {
 		return
 	}
 	if now := time.Now(); stopping || !now.Before(s.readAt) {
+		behind := now.Sub(s.queue[0].since) > behindAfter
 		r.readFrom(&s.queue, now)
-		s.readAt = time.Now().Add(min(suspectRest*time.Since(now), staleAfter))
+		if s.readAt = time.Now().Add(min(suspectRest*time.Since(now), staleAfter)); behind && r.server.newcomers.suspect() {
+			// A forger that gives up connects again.
+			r.server.accepts.slow(now, staleAfter, acceptCost*s.readAt.Sub(now)/time.Duration(max(len(r.taken), groupSize)*len(r.server.rounds)))
+		}
 	}
+}
+
+// newcomers follows the first verdicts of new connections. Two updates at once may count as one.
+type newcomers struct {
+	// lead is of forgeries over commits.
+	lead atomic.Int32
+}
+
+func (n *newcomers) suspect() bool { return n.lead.Load() > newcomerMemory/2 }
+
+func (n *newcomers) learn(c *client, result *api.Result) {
+	if c.judged {
+		return
+	}
+	if shield.IsForgery(result) {
+		c.judged = true
+		n.lead.Store(min(n.lead.Load()+1, newcomerMemory))
+	} else if result.Outcome == api.Committed {
+		c.judged = true
+		n.lead.Store(max(n.lead.Load()-1, 0))
+	}
+}
+
+func (s *Server) isSuspect(c *client) bool {
+	return c.Standing.Suspect() || !c.judged && s.newcomers.suspect()
 }

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -48,6 +50,56 @@ func BenchmarkEdge(b *testing.B) {
 			b.ReportMetric(writes/lasts.Seconds(), "writes/s")
 			b.ReportMetric(float64((cpu()-before).Microseconds())/writes, "cpu-µs/write")
 			b.ReportMetric(float64(edges[0].Usage().PeakRSSBytes>>20), "MiB")
+		})
+	}
+}
+
+// BenchmarkEdgeOnset takes an idle edge at once to 18,750 writes a second, a sixth of the peak's
+// single ones. Some of them need a new TLS connection, which is a part of their wait.
+func BenchmarkEdgeOnset(b *testing.B) {
+	const rate, seconds, open = 18_750, 2, 4000
+	for _, c := range []struct{ cores, newEvery int }{{2, 10}, {4, 10}, {4, 3}} {
+		b.Run(fmt.Sprintf("cores=%d,new=%d", c.cores, rate/c.newEvery), func(b *testing.B) {
+			edge, load := start(b, Options{Kind: Edge, Profile: instantValidator(b), OnlyListed: true, Threads: c.cores}), newSingleWrites(b)
+			load.connect(edge, open)
+			idle := make(chan net.Conn, open+rate*seconds)
+			for _, conn := range load.conns {
+				idle <- conn
+			}
+			limits.GrowTable(cap(idle))
+			defer debug.SetGCPercent(debug.SetGCPercent(400))
+			time.Sleep(time.Second)
+			var running sync.WaitGroup
+			waits, began, before := make([]time.Duration, rate*seconds), time.Now(), edge.Usage().CPU
+			for i := range waits {
+				due := began.Add(time.Duration(i) * time.Second / rate)
+				time.Sleep(time.Until(due))
+				running.Go(func() {
+					var conn net.Conn
+					var err error
+					if i%c.newEvery != 0 {
+						conn = <-idle
+					} else {
+						// One address has too few ports to find a free one quickly.
+						from := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(i%251))}}
+						conn, err = tls.DialWithDialer(from, "tcp", edge.Addr(), edge.TLS())
+					}
+					if err != nil || !load.exchange(conn, make([]byte, 512)) {
+						b.Error("a write did not commit:", err)
+						return
+					}
+					waits[i] = time.Since(due)
+					idle <- conn
+				})
+			}
+			running.Wait()
+			slices.Sort(waits)
+			b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
+			b.ReportMetric((edge.Usage().CPU-before).Seconds()/seconds, "cores")
+			for len(idle) > 0 {
+				(<-idle).Close()
+			}
 		})
 	}
 }
