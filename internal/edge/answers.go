@@ -31,7 +31,6 @@ func (f *forwarder) answer(m *message, epoch uint64, part []api.Result) {
 		if !slices.ContainsFunc(given, func(r api.Result) bool { return r.Outcome != "" }) {
 			continue
 		}
-		f.hints.learn(now, s.gateway, &given[0])
 		// Positions of earlier steps keep their epoch. A later step in another epoch commits nothing.
 		if b.Epoch == 0 {
 			b.Epoch = epoch

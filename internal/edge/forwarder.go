@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -38,7 +37,6 @@ type forwarder struct {
 	send   func(*message)
 	shield *shield.Shield
 	counts *metrics.Edge
-	hints  *hints
 	// bytes is charged for the writes that wait for an earlier step.
 	bytes *limits.Quota
 
@@ -48,17 +46,13 @@ type forwarder struct {
 }
 
 func newForwarder(counts *metrics.Edge, bytes *limits.Quota) *forwarder {
-	return &forwarder{shield: shield.New(), counts: counts, hints: &hints{seed: maphash.MakeSeed()}, bytes: bytes, wake: make(chan struct{}, 1)}
+	return &forwarder{shield: shield.New(), counts: counts, bytes: bytes, wake: make(chan struct{}, 1)}
 }
 
 // Forward is submit.Forwarder's.
 func (f *forwarder) Forward(batches ...*submit.Batch) {
 	now := time.Now()
 	for _, b := range batches {
-		if refusal, ok := f.hints.repeat(now, &b.Writes[0]); ok && len(b.Writes) == 1 {
-			f.finishWith(b, refusal)
-			continue
-		}
 		named, size := b.Writes[0].Epoch, sizeOf(b.Writes)
 		switch verdict := f.shield.Judge(now, &b.From.Standing, b.From); {
 		case verdict == shield.Hold:
@@ -131,7 +125,7 @@ func (f *forwarder) gather(b *submit.Batch) (taken bool) {
 		pause.Wake(f.wake)
 	}
 	m := f.gathering[i]
-	m.add(share{batch: b, count: len(b.Writes), gateway: f.hints.hash(&b.Writes[0])})
+	m.add(share{batch: b, count: len(b.Writes)})
 	full := m.writes >= fullWrites || len(*m.encoded) >= fullBytes
 	if full {
 		f.gathering = slices.Delete(f.gathering, i, i+1)

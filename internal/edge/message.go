@@ -24,7 +24,6 @@ type message struct {
 type share struct {
 	batch        *submit.Batch // nil once it is answered
 	first, count int
-	gateway      uint64
 	// then holds the request's next writes, which wait for the answer to these.
 	then      *message
 	thenBytes int64 // of all the later steps
