@@ -333,6 +333,10 @@ func TestReadsPassThroughWithTheirTokens(t *testing.T) {
 	if page, info := e.dial().status(api.PathRecords), e.dial().status(api.PathInfo); page != http.StatusTooManyRequests || info != http.StatusOK {
 		t.Errorf("beside the most tails, a page got %d and a writer's first question %d", page, info)
 	}
+	save := api.Save{Consumer: "books", Epoch: servicetest.Epoch, Fence: 1}
+	if failure, _ := decode[api.Error](e.dial(), api.PathSave, save, token...); failure.Reason != api.Fenced {
+		t.Errorf("beside the most tails, a consumer's save got %+v", failure)
+	}
 	v.Append(newWrite("late"))
 	for lines, line := bufio.NewReader(tail.Body), ""; !strings.Contains(line, `"position":501`); check(t, err) {
 		line, err = lines.ReadString('\n')

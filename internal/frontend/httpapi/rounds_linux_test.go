@@ -281,7 +281,7 @@ func TestAConnectionsWaitToBeAcceptedCountsAsLoad(t *testing.T) {
 	check(t, err)
 	defer listener.Close()
 	var cores watchedCores
-	accepting := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), &cores}
+	accepting := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), &Server{Options: Options{Cores: &cores}}}
 	(&door{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
 	time.Sleep(100 * time.Millisecond)
 	accepted, err := accepting.Accept()

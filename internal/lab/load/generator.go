@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/lab/check"
-	"github.com/weirlog/weir/internal/lab/poll"
 	"github.com/weirlog/weir/internal/lab/report"
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
@@ -133,7 +133,7 @@ func (g *Generator) newTransport(s *shard, r *route, shards int) (transport, err
 // Warm gets the connections and the memory that the busiest phase should need, so that neither
 // the first second nor the start of a rush measures handshakes or page faults.
 func (g *Generator) Warm() {
-	poll.GrowTable()
+	limits.GrowTable(g.options.Connections)
 	p := g.options.Population
 	var shards sync.WaitGroup
 	for _, r := range g.routes {

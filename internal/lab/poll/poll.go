@@ -39,18 +39,5 @@ func Detach(conn *net.TCPConn) (fd int, err error) {
 	return fd, errors.Join(err, dupErr)
 }
 
-// GrowTable has the kernel make room for many descriptors now. Linux doubles the
-// table on demand, and each doubling stalls a threaded process for milliseconds.
-func GrowTable() {
-	const most = 1 << 16
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return
-	}
-	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, most))-1); err == nil {
-		unix.Close(fd)
-	}
-}
-
 // Close frees the poller, but not its sockets.
 func (p *Poller) Close() error { return unix.Close(p.fd) }

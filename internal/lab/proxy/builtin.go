@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/lab/poll"
 )
 
@@ -31,7 +32,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, addresses []string, t
 	if len(addresses) == 0 {
 		return errNoUpstreams
 	}
-	poll.GrowTable()
+	limits.GrowTable(1 << 16)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
