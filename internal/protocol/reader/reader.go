@@ -143,7 +143,7 @@ func (s source) Scan(from, through uint64, visit func(uint64, *record.Record)) e
 }
 
 func (s source) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
-	return s.batches.Walk(from, through, func(batch *record.Batch) (uint64, error) {
+	return s.batches.Skim(from, through, func(batch *record.Batch) (uint64, error) {
 		for position := max(from, batch.First); position < batch.First+uint64(batch.Count); position++ {
 			if visit(position, &batch.Heads[position-batch.First], batch.Date.UnixMilli); position == through {
 				return position, nil

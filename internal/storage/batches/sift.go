@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -15,6 +17,18 @@ var siftBuffers = sync.Pool{New: func() any { return new([readAhead]byte) }}
 // Sift is Walk for a reader of one gateway's records. A batch that holds none of them
 // may have no Heads. Each is valid only during its visit, and none enters the cache.
 func (s *Store) Sift(from, through uint64, gateway uint32, visit Visitor) error {
+	return s.pass(from, through, func(e *raftpb.Entry) (*record.Batch, error) { return record.OpenFor(e, gateway) }, visit)
+}
+
+// Skim is Walk for a visitor that keeps nothing of a batch.
+func (s *Store) Skim(from, through uint64, visit Visitor) error {
+	if through-from < readAhead/guessedStoredBytes { // the next may well resume in the same batch
+		return s.Walk(from, through, visit)
+	}
+	return s.pass(from, through, func(e *raftpb.Entry) (*record.Batch, error) { return record.Open(e) }, visit)
+}
+
+func (s *Store) pass(from, through uint64, open func(*raftpb.Entry) (*record.Batch, error), visit Visitor) error {
 	index, err := s.log.IndexOf(from)
 	if err != nil {
 		return err
@@ -46,7 +60,7 @@ func (s *Store) Sift(from, through uint64, gateway uint32, visit Visitor) error 
 		}
 		for _, e := range entries {
 			var batch *record.Batch
-			if batch, err = record.OpenFor(e, gateway); err != nil || !goOn(batch) {
+			if batch, err = open(e); err != nil || !goOn(batch) {
 				return err
 			}
 		}
