@@ -85,7 +85,7 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	defer lines.Flush()
 	cfg.Log = slog.New(slog.NewTextHandler(lines, nil))
 	slog.SetDefault(cfg.Log)
-	aimCollector(validatorHeap)
+	aimCollector(edgeHeap)
 	go threads.FollowLoad(cmd.Context())
 	return edge.Run(cmd.Context(), cfg, ports)
 }

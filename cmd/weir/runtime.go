@@ -8,12 +8,10 @@ import (
 )
 
 // Left to its defaults, the collector lets the heap grow to twice what is live. That is too
-// often for an outbox, which keeps little and makes much garbage, and too seldom for a
-// validator, whose large buffers hold no pointers and cost a collection almost nothing.
-// See journal/outbox.md and journal/single-writes-in-rounds.md.
+// often for an outbox or an edge, which keep little and make much garbage. See journal/outbox.md.
 const (
 	// These are how large the heap may grow before it is collected, unless too much of it is live.
-	outboxHeap, validatorHeap = 104 << 20, 144 << 20
+	outboxHeap, edgeHeap = 104 << 20, 144 << 20
 	// The heap may always grow by the first part of what is live, and never by more than the second.
 	leastGCPercent, mostGCPercent = 40, 400
 	// outboxCores is more than an outbox can use. Each further one only makes a collection's pause longer.

@@ -46,7 +46,6 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 			}
 			slog.SetDefault(log)
 			go pki.WarnOfExpiry(cmd.Context(), log, cfg)
-			aimCollector(validatorHeap)
 			go threads.FollowLoad(cmd.Context())
 			return server.Run(cmd.Context(), cfg, log)
 		},
