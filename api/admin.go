@@ -99,9 +99,29 @@ type Role string
 
 // The roles.
 const (
-	RoleRead  Role = "read"
-	RoleAdmin Role = "admin"
+	RoleRead   Role = "read"
+	RoleBackup Role = "backup" // may also fetch the log, and send ReportBackup
+	RoleAdmin  Role = "admin"
 )
+
+// Check fails unless a token of this role may do what needs another.
+func (r Role) Check(need Role) error {
+	switch {
+	case r == need || r == RoleAdmin || need == RoleRead:
+		return nil
+	case need == RoleBackup:
+		return Errorf(Forbidden, "this needs an admin token, or for a backup one with the role backup")
+	}
+	return Errorf(Forbidden, "this needs an admin token")
+}
+
+// Needs is the role that a valid command takes.
+func (c *Command) Needs() Role {
+	if c.ReportBackup != nil {
+		return RoleBackup
+	}
+	return RoleAdmin
+}
 
 // AddToken registers a token by its hash, so the secret never reaches the log.
 type AddToken struct {

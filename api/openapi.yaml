@@ -362,7 +362,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/log"}]
     post:
       operationId: admin
-      summary: Run one command (admin token)
+      summary: Run one command (admin token, or a backup token for report_backup)
       description: A command needs a ticket, with which it takes effect at most once, and never after one that was begun later.
       parameters:
         - name: ticket
@@ -428,7 +428,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/log"}]
     post:
       operationId: fetch
-      summary: One step of a backup (admin token)
+      summary: One step of a backup (backup token)
       description: The bytes are private to the weir command.
       requestBody:
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
@@ -456,7 +456,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: An admin token may also read.}
+    token: {type: http, scheme: bearer, description: "Each of the roles read, backup and admin includes those before it."}
 
   parameters:
     log:
@@ -589,7 +589,7 @@ components:
     Count: {type: integer, format: int64, minimum: 0}
     Uint32: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Scheme: {type: string, enum: [ed25519, synthetic]}
-    Role: {type: string, enum: [read, admin]}
+    Role: {type: string, enum: [read, backup, admin]}
     Phase: {type: string, enum: [empty, recovering, unproved, joining, follower, leader, replica, removed]}
 
     Write:

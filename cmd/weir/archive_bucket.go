@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/bucket"
@@ -69,7 +70,7 @@ first, and then give the same location and keys to "weir archive set".`,
 				return cli.Usage(err)
 			}
 			m, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*archive.Manifest, error) {
-				return folder.Import(cmd.Context(), dir, b, target.Recipients, progress)
+				return backup.FolderAt(dir, args[0]).Import(cmd.Context(), b, target.Recipients, progress)
 			})
 			if err == nil {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), "the archive holds positions %d to %d\n", m.Start.Position+1, m.End.Position)
@@ -162,7 +163,7 @@ func (s *archiveSource) open(ctx context.Context, location string) (*archive.Arc
 func (s *archiveSource) restorer(ctx context.Context, location string) (restorer, error) {
 	advise := func(err error) error {
 		if archive.ReasonOf(err) == api.ArchiveDamaged {
-			return fmt.Errorf("%w; put it back, or give --manifest with an earlier one from `weir archive list`, which loses what came after", err)
+			return fmt.Errorf("%w; put it back, give --salvage to restore all that is intact, or give --manifest with an earlier one from `weir archive list`, which loses what came after", err)
 		}
 		return err
 	}

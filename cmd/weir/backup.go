@@ -9,14 +9,13 @@ import (
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
-	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
-const leastSegmentBytes = 4 << 10
+const leastFileBytes = 4 << 10
 
 func newBackupCommand() *cobra.Command {
 	var a admin
-	options := backup.Options{SegmentBytes: logstore.DefaultSegmentBytes}
+	options, fileBytes := backup.Options{Sizes: backup.DefaultSizes}, int64(backup.DefaultSizes.ObjectBytes)
 	cmd := a.with(&cobra.Command{
 		Use:   "backup DIR",
 		Short: "Copy a running cluster into a folder, or bring that copy up to date",
@@ -25,14 +24,16 @@ Each run copies only what is new, and goes on from where an interrupted one stop
 The folder keeps its records when the cluster trims them, unless you give --prune.
 Each run also reads back the next part of the folder, and mends what is damaged.
 
+It needs a token with the role backup or admin.
 Retention follows one backup: the log's first, or the last that was given --rely.`,
 		Example: `  weir backup /mnt/backup/weir
   weir backup /mnt/backup/weir --prune`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if options.SegmentBytes < leastSegmentBytes || options.SegmentBytes > logstore.MaxSegmentBytes {
-				return cli.Usagef("--file-size must be from 4KiB to 1GiB")
+			if fileBytes < leastFileBytes {
+				return cli.Usagef("--file-size must be 4KiB or more")
 			}
+			options.Sizes.ObjectBytes = min(options.Sizes.ObjectBytes, int(fileBytes))
 			cfg, err := a.connection.Config()
 			if err != nil {
 				return err
@@ -43,13 +44,13 @@ Retention follows one backup: the log's first, or the last that was given --rely
 			if options.Path, err = filepath.Abs(args[0]); err != nil {
 				return err
 			}
-			dir, err := cli.MakeFolder(args[0])
+			dir, err := cli.ShareFolder(args[0])
 			if err != nil {
 				return err
 			}
 			defer dir.Close()
 			result, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (backup.Result, error) {
-				return backup.Run(cmd.Context(), dir, cfg, options, progress)
+				return backup.Run(cmd.Context(), backup.PlaceAt(dir, options.Path), cfg, options, progress)
 			})
 			if err != nil {
 				return err
@@ -57,7 +58,7 @@ Retention follows one backup: the log's first, or the last that was given --rely
 			text := fmt.Sprintf("copied %s; the backup holds %s through position %d, in %s",
 				cli.Count(result.Copied, "record"), cli.Count(result.Last+1-result.First, "record"), result.Last, cli.Bytes(result.LogBytes))
 			if options.Repair || result.Repaired > 0 {
-				text += fmt.Sprintf("; entries repaired: %d", result.Repaired)
+				text += fmt.Sprintf("; files repaired: %d", result.Repaired)
 			}
 			if !result.Relied {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Retention follows %s, and not this one. If this one replaces it, run again with --rely.\n", cli.Printable(result.Follows))
@@ -69,6 +70,6 @@ Retention follows one backup: the log's first, or the last that was given --rely
 	flags.BoolVar(&options.Prune, "prune", false, "delete the records that the cluster has trimmed, and keep their IDs")
 	flags.BoolVar(&options.Repair, "repair", false, "check the whole backup, and not just the next part")
 	flags.BoolVar(&options.Rely, "rely", false, "have retention follow this backup, in place of any other")
-	flags.Var((*cli.Size)(&options.SegmentBytes), "file-size", "start a new file of records after about this much")
+	flags.Var((*cli.Size)(&fileBytes), "file-size", "start a new file of records after about this much, or the default if that is less")
 	return cmd
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/cli/bulk"
-	"github.com/weirlog/weir/internal/operator/folder"
 )
 
 // readBackup is `weir read --backup`.
@@ -21,34 +21,35 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 		return err
 	}
 	defer dir.Close()
-	archive, err := folder.OpenArchive(cmd.Context(), dir)
+	held, err := backup.FolderAt(dir, path).Reader(cmd.Context())
 	if err != nil {
 		return err
 	}
-	defer archive.Close()
+	defer held.Close()
+	first, last, whole := held.Span()
 	printer := r.format.Printer(cmd.OutOrStdout())
 	if id != "" {
-		return cmp.Or(r.lookUpInBackup(cmd.Context(), archive, printer, id), printer.Flush())
+		return cmp.Or(r.lookUpInBackup(cmd.Context(), held, printer, id), printer.Flush())
 	}
 	// A backup holds one history, so a position that names no epoch is one of that.
 	if r.start.Epoch != 0 && r.start.From > 1 {
-		r.start.Cursor = api.Cursor{Log: archive.Info().LogID, Epoch: r.start.Epoch, Position: r.start.From - 1}
+		r.start.Cursor = api.Cursor{Log: held.Info().LogID, Epoch: r.start.Epoch, Position: r.start.From - 1}
 	}
 	if cursor := r.start.Cursor; !cursor.IsZero() {
-		if info := archive.Info(); !info.Keeps(cursor) {
+		if info := held.Info(); !info.Keeps(cursor) {
 			return cli.WithCode(cli.ExitRecovered, fmt.Errorf("the backup is of log %s in epoch %d, which does not continue that history", info.LogID, info.Epoch))
 		}
-		if last := archive.Log.Last().Position; cursor.Position > last && archive.Broken() == nil {
+		if cursor.Position > last && whole {
 			return fmt.Errorf("the backup ends at position %d, before the cursor; run `weir backup` first", last)
 		}
 		r.start = client.Query{From: cursor.Position + 1}
 	}
-	pages := func(_ context.Context, query client.Query) (api.Page, error) {
-		return archive.Read(query.From, query.Limit, query.Filter)
+	pages := func(ctx context.Context, query client.Query) (api.Page, error) {
+		return held.Read(ctx, query.From, query.Limit, query.Filter)
 	}
 	// --last looks at the oldest page only to learn where the log ends.
 	query, limit, err := r.query(cmd.Context(), func(ctx context.Context, query client.Query) (api.Page, error) {
-		query.From = archive.Log.Base().Position + 1
+		query.From = cmp.Or(query.From, first)
 		return pages(ctx, query)
 	})
 	if err != nil {
@@ -57,7 +58,7 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 	return cmp.Or(cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(cmd.Context(), pages, query, limit, cmd.ErrOrStderr(), printer.Print)), printer.Flush())
 }
 
-func (r *readerFlags) lookUpInBackup(ctx context.Context, archive *folder.Archive, printer *cli.RecordPrinter, text string) error {
+func (r *readerFlags) lookUpInBackup(ctx context.Context, held backup.Reader, printer *cli.RecordPrinter, text string) error {
 	id, err := bulk.ParseID(text)
 	if err != nil {
 		return cli.Usage(err)
@@ -65,10 +66,10 @@ func (r *readerFlags) lookUpInBackup(ctx context.Context, archive *folder.Archiv
 	if r.filter.Gateway == "" {
 		return cli.Usagef("an ID belongs to one gateway; name it with --gateway")
 	}
-	record, err := archive.Lookup(ctx, r.filter.Gateway, id)
+	record, err := held.Lookup(ctx, r.filter.Gateway, id)
 	if err != nil {
 		return err
 	}
-	record.Epoch = archive.Info().Epoch
+	record.Epoch = held.Info().Epoch
 	return printer.Print(&record)
 }

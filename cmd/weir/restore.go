@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -36,14 +37,12 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
   weir restore /mnt/backup/weir --drill /tmp/drill`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var backup restorer
+			var fill restorer
 			switch isArchive, err := source.names(args[0]); {
 			case err != nil:
 				return err
-			case isArchive && (options.Salvage || options.AcceptDoubles):
-				return cli.Usagef("only a backup's folder can be salvaged; for a damaged archive there is --manifest")
 			case isArchive:
-				if backup, err = source.restorer(cmd.Context(), args[0]); err != nil {
+				if fill, err = source.restorer(cmd.Context(), args[0]); err != nil {
 					return err
 				}
 			default:
@@ -52,14 +51,12 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 					return err
 				}
 				defer from.Close()
-				backup = func(ctx context.Context, dir disk.FS, o folder.RestoreOptions, progress *folder.Progress) (*folder.Recovery, error) {
-					return folder.Restore(ctx, from, dir, o, progress)
-				}
+				fill = backup.FolderAt(from, args[0]).Restore
 			}
 			if cmd.Flags().Changed("drill") {
-				return advise(drill(cmd, backup, drillDir, options, o.acceptTooOld))
+				return advise(drill(cmd, fill, drillDir, options, o.acceptTooOld))
 			}
-			recovery, err := restore(cmd, backup, &o, options)
+			recovery, err := restore(cmd, fill, &o, options)
 			if err != nil {
 				return advise(err)
 			}
@@ -71,7 +68,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags := cmd.Flags()
 	flags.BoolVar(&o.newMembers, "new-members", false, "replace the backup's members by the configuration's peers")
 	flags.BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
-	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup, restore all that is intact and name what is lost")
+	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup or archive, restore all that is intact and name what is lost")
 	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
 	for _, other := range []string{"config", "new-members", "new-addresses", "token-sha256", "confirm-keys", "members", "confirm-members", "gone"} {
@@ -84,7 +81,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 // restorer fills a data folder from a backup or an archive.
 type restorer func(context.Context, disk.FS, folder.RestoreOptions, *folder.Progress) (*folder.Recovery, error)
 
-func restore(cmd *cobra.Command, backup restorer, o *offline, options folder.RestoreOptions) (*folder.Recovery, error) {
+func restore(cmd *cobra.Command, fill restorer, o *offline, options folder.RestoreOptions) (*folder.Recovery, error) {
 	cfg, founder, err := o.load()
 	if err != nil {
 		return nil, err
@@ -96,7 +93,7 @@ func restore(cmd *cobra.Command, backup restorer, o *offline, options folder.Res
 	defer dir.Close()
 	options.Founder = founder
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
-		return backup(cmd.Context(), dir, options, progress)
+		return fill(cmd.Context(), dir, options, progress)
 	})
 	if errors.Is(err, folder.ErrDamaged) {
 		return nil, fmt.Errorf("%w; use another backup, or give --salvage to restore all that is intact", err)

@@ -46,7 +46,7 @@ To rotate a token, add one under a new name, move its users over, and remove the
 			return a.print(cmd, map[string]string{"name": args[0], "role": string(role), "token": token}, token)
 		},
 	})
-	cmd.Flags().StringVar((*string)(&role), "role", string(role), "`role`: read, or admin, which may also read")
+	cmd.Flags().StringVar((*string)(&role), "role", string(role), "`role`: read, backup or admin, each of which includes those before it")
 	return cmd
 }
 

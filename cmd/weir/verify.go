@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/cli/crosscheck"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -68,7 +69,7 @@ func verifyStored(cmd *cobra.Command, a *admin, source *archiveSource, path stri
 			return verdict, err
 		}
 		defer dir.Close()
-		if verdict, err = folder.Verify(cmd.Context(), dir, progress); err != nil {
+		if verdict, err = backup.FolderAt(dir, path).Verify(cmd.Context(), progress); err != nil {
 			err = fmt.Errorf("%s: %w", path, err)
 		}
 		return verdict, err

@@ -63,7 +63,8 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	if command.ConfirmKeys && !s.Cluster().GetKeysSuspended() && s.Level() < record.Level4 { // some validator may not know the command
 		return nil, api.Errorf(api.Rejected, "the keys are not suspended")
 	}
-	if err := cmp.Or(state.CheckRegions(command, s.Level()), state.CheckConsumer(command, s.Level(), v.Committed()), state.CheckKeys(command, v.Info().Signatures)); err != nil {
+	if err := cmp.Or(state.CheckRegions(command, s.Level()), state.CheckRole(command, s.Level()),
+		state.CheckConsumer(command, s.Level(), v.Committed()), state.CheckKeys(command, v.Info().Signatures)); err != nil {
 		return nil, err
 	}
 	var trim *wire.Mark

@@ -86,13 +86,10 @@ func (v *validator) Authorize(token string, need api.Role) error {
 			return doubt
 		}
 	}
-	switch {
-	case !ok:
+	if !ok {
 		return api.Errorf(api.Unauthorized, "this needs a valid bearer token")
-	case need == api.RoleAdmin && role != api.RoleAdmin:
-		return api.Errorf(api.Forbidden, "this needs an admin token")
 	}
-	return nil
+	return role.Check(need)
 }
 
 // roleOf knows only the founding token until there is a log.

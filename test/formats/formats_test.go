@@ -68,6 +68,8 @@ func TestSamplesStillOpen(t *testing.T) {
 			check(t, c, trimmed+1, records)
 		})
 		t.Run(filepath.Base(set)+"/backup continued", func(t *testing.T) { continueBackup(t, set) })
+	}
+	for _, set := range setsWith(t, "backup") {
 		t.Run(filepath.Base(set)+"/backup", func(t *testing.T) { check(t, restored(t, set), trimmed+1, records) })
 	}
 }

@@ -3,13 +3,9 @@
 package formats
 
 import (
-	"context"
-	"math"
 	"os"
-	"slices"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -33,20 +29,10 @@ func inspect(t *testing.T, dir disk.FS) *folder.Folder {
 	return f
 }
 
-// entriesOf is a source of nothing but a folder's entries.
-type entriesOf struct {
-	folder.Source
-	whole *folder.Folder
-}
-
-func (e entriesOf) Entries(_ context.Context, from uint64) ([]*raftpb.Entry, error) {
-	return e.whole.Log.Entries(from, math.MaxUint64, 1<<20)
-}
-
 // This sample is a backup of ten records in four files, from a cluster of three that had been restored.
-func TestASampleBackupKnowsWhereItsFilesEnded(t *testing.T) {
-	whole, broken := inspect(t, openSample(t, "file-ends")), openSample(t, "file-ends")
-	if label := whole.Label; label.IDsBefore != 1 || label.NewestFile != 4 || !slices.Equal(label.FileEnds, []uint64{13, 17, 21}) {
+func TestASampleBackupOfARestoredClusterStillOpens(t *testing.T) {
+	whole := inspect(t, openSample(t, "file-ends"))
+	if label := whole.Label; label.IDsBefore != 1 || label.NewestFile != 4 {
 		t.Errorf("its label is %+v", label)
 	}
 	for _, m := range whole.Snapshot.Checkpoint.Cluster.Roster.Members {
@@ -54,20 +40,10 @@ func TestASampleBackupKnowsWhereItsFilesEnded(t *testing.T) {
 			t.Errorf("%s was listed when the epoch began, and is %v", m.Name, m)
 		}
 	}
-	for _, number := range []string{"2", "3", "4"} {
-		must(t, broken.Remove("log-segment-000000000000000"+number))
-	}
-	must(t, folder.MendFiles(t.Context(), broken, entriesOf{whole: whole}, 0, folder.Simulated{}, new(folder.Progress)))
-	mended := inspect(t, broken).Log.Segments()
-	for i, was := range whole.Log.Segments() {
-		if i >= len(mended) || mended[i].Last != was.Last {
-			t.Fatalf("file %d ended at %+v, and the files are now %+v", i+1, was.Last, mended)
-		}
-	}
 }
 
 func TestSampleLabelsOfInterruptedJobsStillOpen(t *testing.T) {
-	if label := inspect(t, openSample(t, "label-mending")).Label; label.Kind != folder.Backup || label.Checks.Mending != 7 {
+	if label := inspect(t, openSample(t, "label-mending")).Label; label.Kind != folder.Backup {
 		t.Errorf("that of a mend is %+v", label)
 	}
 	if label := inspect(t, openSample(t, "label-recovering")).Label; label.Kind != folder.Recovering || label.Committed != 42 {

@@ -3,13 +3,13 @@
 package formats
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/ports"
+	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -19,14 +19,19 @@ import (
 //
 // A restore asks at the port that the sample's validator once had, and would take any validator there for the
 // old cluster. So that port is reserved before the new one picks its own, once no other test has it.
-func restoreSample(t *testing.T, backup string) *cluster.Cluster {
+func restoreSample(t *testing.T, path string) *cluster.Cluster {
 	t.Helper()
-	dir, err := disk.OpenDirToRead(backup)
+	dir, err := disk.OpenDirToRead(path)
 	must(t, err)
+	defer dir.Close()
+	objects, err := backup.FolderAt(dir, path).Open(t.Context())
+	if must(t, err); objects != nil {
+		return restoreFrom(t, objects.Snapshot, path)
+	}
 	f, err := folder.Inspect(dir)
 	must(t, err)
-	must(t, errors.Join(f.Close(), dir.Close()))
-	return restoreFrom(t, f.Snapshot, backup)
+	must(t, f.Close())
+	return restoreFrom(t, f.Snapshot, path)
 }
 
 func restoreFrom(t *testing.T, held state.Snapshot, args ...string) *cluster.Cluster {

@@ -15,29 +15,29 @@ import (
 
 // After a restore of all history the log has no trim point, though it may start late.
 func TestASalvageUndoesNothingBeforeARestoredLogsStart(t *testing.T) {
-	t.Parallel()
-	s := start(t, cluster.Options{Validators: 1})
-	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
-	s.weir("retention", "--remember-ids", "forever", "--yes")
-	h := s.extend(nil, 600, client.NewID)
-	s.trim(500, 0)
-	s.backUp(first)
-	s.weir("restore", first, "--config", s.wiped(), "--all-history")
-	s.startAgain()
-	trimmed := s.status(0).FirstPosition - 1
-	for range 3 {
-		h = s.extend(h, 200, client.NewID)
-		s.backUp(second)
-	}
-	s.must(os.Remove(s.files(second, "log-segment-*")[0]))
+	inEachFormat(t, func(t *testing.T, s *site, first string) {
+		second := filepath.Join(t.TempDir(), "second")
+		s.weir("retention", "--remember-ids", "forever", "--yes")
+		h := s.extend(nil, 600, client.NewID)
+		s.trim(500, 0)
+		s.backUp(first)
+		s.weir("restore", first, "--config", s.wiped(), "--all-history")
+		s.startAgain()
+		trimmed := s.status(0).FirstPosition - 1
+		for range 3 {
+			h = s.extend(h, 200, client.NewID)
+			s.backUp(second)
+		}
+		s.must(os.Remove(s.recordFiles(second)[0]))
 
-	s.weir("restore", second, "--config", s.wiped(), "--salvage")
-	if kept := s.startAgain(); kept != trimmed || trimmed == 0 {
-		t.Fatalf("the log began after position %d, and the salvage undid all after %d", trimmed, kept)
-	}
-	if barred := s.checkEpoch(h[:trimmed], trimmed); barred > 0 {
-		t.Fatalf("%d writes are barred", barred)
-	}
+		s.weir("restore", second, "--config", s.wiped(), "--salvage")
+		if kept := s.startAgain(); kept != trimmed || trimmed == 0 {
+			t.Fatalf("the log began after position %d, and the salvage undid all after %d", trimmed, kept)
+		}
+		if barred := s.checkEpoch(h[:trimmed], trimmed); barred > 0 {
+			t.Fatalf("%d writes are barred", barred)
+		}
+	})
 }
 
 func TestALogThatIsRestoredWithALateStartIsReadWithNoLeader(t *testing.T) {

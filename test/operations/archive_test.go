@@ -3,7 +3,11 @@
 package operations
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -70,9 +74,9 @@ func (s *site) backUpInParts(dir string, parts int) {
 	}
 }
 
-func TestABackupThatLacksItsFirstFilesSaysSo(t *testing.T) {
+func TestAnOldBackupThatLacksItsFirstFilesSaysSo(t *testing.T) {
 	t.Parallel()
-	s, whole := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s, whole := startWithOldBackups(t)
 	s.backUpInParts(whole, 5)
 	s.trim(700, 0)
 	s.backUp(whole)
@@ -132,9 +136,9 @@ func (s *site) copyOver(from, to string) {
 	}
 }
 
-func TestTheCopiesOfAPrunedBackupAddUpToAWholeOne(t *testing.T) {
+func TestTheCopiesOfAnOldPrunedBackupAddUpToAWholeOne(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s, dir := startWithOldBackups(t)
 	bucket, gapped := t.TempDir(), t.TempDir()
 	for round := range 6 {
 		s.write(400)
@@ -166,6 +170,7 @@ func TestTheCopiesOfAPrunedBackupAddUpToAWholeOne(t *testing.T) {
 	s.refused("has lost records before position", "verify", expired)
 
 	resumed := s.copyOf(bucket)
+	s.oldBackups = false
 	s.write(100)
 	if result := s.backUp(resumed); result.First != 1 || result.Last != s.last() {
 		t.Fatalf("a backup into the copy gave %+v", result)
@@ -188,21 +193,22 @@ func TestTheCopiesOfAPrunedBackupAddUpToAWholeOne(t *testing.T) {
 	s.checkLog(0)
 }
 
-func TestAReadOnlyBackupServesManyReadersAtOnce(t *testing.T) {
+func TestAReadOnlyBackupServesManyReadersAndNoneHoldsUpARun(t *testing.T) {
 	t.Parallel()
 	// The folders of t.TempDir are closed to other users.
 	place, err := os.MkdirTemp("", "weir-read-only")
 	s := start(t, cluster.Options{Validators: 1})
 	s.must(err)
 	dir, program := filepath.Join(place, "backup"), filepath.Join(place, "weir")
-	t.Cleanup(func() { _, _ = os.Chmod(dir, 0o700), os.RemoveAll(place) })
-	s.backUpInParts(dir, 5)
-	s.trim(500, 0)
-	s.backUp(dir)
-	for _, path := range s.files(dir, "*") {
-		s.must(os.Chmod(path, 0o444))
+	chmod := func(mode fs.FileMode) error {
+		return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error { return cmp.Or(err, os.Chmod(path, mode)) })
 	}
-	s.must(os.Chmod(dir, 0o555))
+	t.Cleanup(func() { _, _ = chmod(0o700), os.RemoveAll(place) })
+	s.write(2000)
+	s.weir("backup", dir, "--file-size", "4KiB") // more files than a reader holds ahead
+	s.trim(1800, 0)
+	s.backUp(dir)
+	s.must(chmod(0o555))
 	s.must(os.Chmod(place, 0o777))
 	binary, err := os.ReadFile(clustertest.Binary(t))
 	s.must(err)
@@ -232,5 +238,19 @@ func TestAReadOnlyBackupServesManyReadersAtOnce(t *testing.T) {
 			t.Errorf("weir %v: %v:\n%s", args, err, output)
 		}
 	}
-	s.refused("in use", "backup", dir)
+
+	// It does not hold up a backup, and no prune takes its records away.
+	s.must(chmod(0o755))
+	before := len(s.recordFiles(dir))
+	s.write(batchWrites)
+	if result := s.backUp(dir, "--prune"); result.First == 1 || result.Last != s.last() {
+		t.Fatalf("beside a reader, the backup gave %+v", result)
+	}
+	rest, err := io.ReadAll(records)
+	if s.must(cmp.Or(err, stalled.Wait())); bytes.Count(rest, []byte("\n")) != 2000 {
+		t.Fatal("the reader has missed records")
+	}
+	if s.backUp(dir); len(s.recordFiles(dir)) > before/2 {
+		t.Fatal("the pruned files have stayed")
+	}
 }

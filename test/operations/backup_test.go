@@ -6,17 +6,24 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/backup/backuptest"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 func (s *site) backUp(dir string, flags ...string) backup.Result {
 	s.t.Helper()
+	if s.oldBackups {
+		return s.backUpAsOld(dir, slices.Contains(flags, "--prune"))
+	}
 	return weirJSON[backup.Result](s, append([]string{"backup", dir, "--file-size", "32KiB"}, flags...)...)
 }
 
@@ -129,6 +136,32 @@ func TestAPrunedBackupStillKnowsEveryID(t *testing.T) {
 	s.checkLog(0)
 }
 
+func TestABackupsTokenCanDoNothingElseThatAnAdministratorCan(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), memdisk.New()
+	s.write(batchWrites)
+	backUp := func(role string) (client.Config, error) {
+		cfg := s.config()
+		cfg.Token = strings.TrimSpace(s.weir("token", "add", "for-"+role, "--role", role))
+		_, err := backup.Run(t.Context(), backuptest.On(dir), cfg, backup.Options{Path: "memory"}, new(folder.Progress))
+		return cfg, err
+	}
+	_, err := backUp("read")
+	s.failsWith(api.Forbidden, err)
+	cfg, err := backUp("backup")
+	s.must(err)
+	s.checkBackedUp(batchWrites)
+	for _, command := range []api.Command{
+		{Trim: &api.Through{Position: 1}}, {RemoveToken: &api.Named{Name: "for-read"}}, {Found: &api.Found{}},
+		{AddToken: &api.AddToken{Name: "mine", Role: api.RoleAdmin, SHA256: make([]byte, 32)}},
+	} {
+		_, err = s.connect(cfg).Admin(s.context(), command)
+		s.failsWith(api.Forbidden, err)
+	}
+	_, err = s.connect(cfg).FindGateway(s.context(), "shop")
+	s.failsWith(api.Forbidden, err)
+}
+
 func TestFoldersAreNotMistakenForOneAnother(t *testing.T) {
 	t.Parallel()
 	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
@@ -140,6 +173,10 @@ func TestFoldersAreNotMistakenForOneAnother(t *testing.T) {
 	s.must(os.WriteFile(filepath.Join(papers, "notes.txt"), nil, 0o600))
 	s.refused("neither empty nor a backup", "backup", papers)
 	s.refused("neither empty nor a backup", "backup", s.copyOf(data))
+	vault := t.TempDir()
+	s.weir("archive", "import", dir, "file://"+vault, "--no-encryption")
+	s.refused("neither empty nor a backup", "backup", vault)
+	s.refused("or is a backup", "archive", "set", "file://"+dir, "--no-encryption")
 	s.refused("holds no log", "verify", papers)
 	s.refused("no such file", "verify", filepath.Join(papers, "missing"))
 	s.refused("in use", "verify", data)

@@ -147,7 +147,8 @@ func TestRetentionWaitsForABucketThatIsOutOfReach(t *testing.T) {
 func TestAnImportedBackupGoesOnAsTheArchiveUnderItsOwnKeyOnly(t *testing.T) {
 	t.Parallel()
 	s, local, copies := start(t, cluster.Options{}), t.TempDir(), t.TempDir()
-	for range 3 { // copies of a pruned backup add up to the whole history
+	s.oldBackups = true
+	for range 3 { // copies of an old pruned backup add up to the whole history
 		s.write(400)
 		s.backUp(local)
 		s.copyOver(local, copies)
@@ -161,6 +162,11 @@ func TestAnImportedBackupGoesOnAsTheArchiveUnderItsOwnKeyOnly(t *testing.T) {
 	for range 2 {
 		s.weir("archive", "import", copies, location, "--recipient", recipient)
 	}
+	s.write(200)
+	s.oldBackups = false
+	s.backUp(local)
+	s.weir("archive", "import", local, location, "--recipient", recipient)
+	s.trim(s.last(), 0, 1, 2)
 	s.write(200)
 	s.weir("retention", "--only-backed-up=false")
 

@@ -92,7 +92,7 @@ func TestAStartDoesNotHideATrimFromARecovery(t *testing.T) {
 	s.awaitVoters(0)
 	s.extend(nil, 100, client.NewID)
 	s.weir("trim", "--through", "200", "--yes")
-	s.backUp(dir)
+	s.backUpAsOld(dir, false)
 
 	// The checkpoint has the trim, the log has lost its end, and a start has taken a new Raft ID.
 	s.wiped()

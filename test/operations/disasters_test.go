@@ -16,7 +16,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
 var lostIDsLine = regexp.MustCompile(`IDs of the trimmed positions (\d+) to (\d+)`)
@@ -24,7 +23,10 @@ var lostIDsLine = regexp.MustCompile(`IDs of the trimmed positions (\d+) to (\d+
 // harm removes, cuts or flips a bit in one file of a backup's log or IDs, and says what it did.
 func (s *site) harm(random *rand.Rand, dir string) string {
 	s.t.Helper()
-	paths := s.files(dir, []string{"log-segment-*", "log-segment-*", "[il][do][sg]-[st][eo]*"}[random.IntN(3)])
+	paths := s.recordFiles(dir)
+	if random.IntN(3) == 2 {
+		paths = append(s.idFiles(dir), paths...)
+	}
 	path := paths[random.IntN(len(paths))]
 	info, err := os.Stat(path)
 	s.must(err)
@@ -46,46 +48,46 @@ func TestEveryRestoreAndSalvageKeepsItsWord(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 37))
-			s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-			s.weir("retention", "--remember-ids", []string{"0", "forever"}[seed%2], "--yes")
-			newID := func() api.ID {
-				if seed >= 2 && random.IntN(10) == 0 {
-					return uuid.New()
-				}
-				return client.NewID()
-			}
-			var h history
-			var archives []string
-			for round := range 6 {
-				h = s.extend(h, 200+20*random.IntN(10), newID)
-				s.backUp(dir)
-				if round > 0 {
-					s.trim(uint64(len(h)-100-random.IntN(100)), 0)
-				}
-				s.backUp(dir)
-				pruned := s.copyOf(dir)
-				s.backUp(pruned, "--prune")
-				archives = append(archives, s.copyOf(dir), pruned)
-			}
-			for range 8 {
-				archive, story := s.copyOf(archives[random.IntN(len(archives))]), "an archive"
-				if random.IntN(3) == 0 {
-					for _, path := range s.files(dir, "ids-*") {
-						data, err := os.ReadFile(path)
-						s.must(err)
-						s.must(os.WriteFile(filepath.Join(archive, filepath.Base(path)), data, 0o600))
+			inEachFormat(t, func(_ *testing.T, s *site, dir string) {
+				random := rand.New(rand.NewPCG(seed, 37))
+				s.weir("retention", "--remember-ids", []string{"0", "forever"}[seed%2], "--yes")
+				newID := func() api.ID {
+					if seed >= 2 && random.IntN(10) == 0 {
+						return uuid.New()
 					}
-					story += ", a cut upload"
+					return client.NewID()
 				}
-				for range random.IntN(4) {
-					if left, _ := filepath.Glob(filepath.Join(archive, "log-segment-*")); len(left) > 1 {
-						story += ", " + s.harm(random, archive)
+				var h history
+				var archives []string
+				for round := range 6 {
+					h = s.extend(h, 200+20*random.IntN(10), newID)
+					s.backUp(dir)
+					if round > 0 {
+						s.trim(uint64(len(h)-100-random.IntN(100)), 0)
 					}
+					s.backUp(dir)
+					pruned := s.copyOf(dir)
+					s.backUp(pruned, "--prune")
+					archives = append(archives, s.copyOf(dir), pruned)
 				}
-				s.restoreAndCheck(archive, story, h, random.IntN(4) == 0)
-			}
+				for range 8 {
+					archive, story := s.copyOf(archives[random.IntN(len(archives))]), "an archive"
+					if random.IntN(3) == 0 && s.oldBackups {
+						for _, path := range s.files(dir, "ids-*") {
+							data, err := os.ReadFile(path)
+							s.must(err)
+							s.must(os.WriteFile(filepath.Join(archive, filepath.Base(path)), data, 0o600))
+						}
+						story += ", a cut upload"
+					}
+					for range random.IntN(4) {
+						if len(s.recordFiles(archive)) > 1 {
+							story += ", " + s.harm(random, archive)
+						}
+					}
+					s.restoreAndCheck(archive, story, h, random.IntN(4) == 0)
+				}
+			})
 		})
 	}
 }

@@ -179,13 +179,13 @@ func (s *shop) disaster(kind int, position uint64, other client.Key, interrupted
 	s.sell(10)
 	switch kind {
 	case damagedBackup:
-		s.damage(kept, position)
+		s.damageBackup(kept, position)
 		command = append(command, "--salvage")
 	case damagedFolder:
 		s.damage(kept, position)
 		command = append(command, "--drop-from-damage")
 	case cutBackup:
-		s.cutAt(kept, position)
+		s.cutBackupAt(kept, position)
 		command = append(command, "--salvage")
 	case cutFolder:
 		s.cutAt(kept, position)
@@ -211,6 +211,17 @@ func (s *site) cutAt(dir string, position uint64) {
 	s.must(os.Truncate(filepath.Join(dir, entry.File), entry.Offset+entry.Bytes/2))
 	for _, path := range s.files(dir, "log-segment-*") {
 		if filepath.Base(path) > entry.File {
+			s.must(os.Remove(path))
+		}
+	}
+}
+
+func (s *site) cutBackupAt(dir string, position uint64) {
+	s.t.Helper()
+	cut, end, _ := s.locateInBackup(dir, position)
+	s.must(os.Truncate(cut, end-1))
+	for _, path := range s.recordFiles(dir) {
+		if path > cut {
 			s.must(os.Remove(path))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/backup/backuptest"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
@@ -57,7 +59,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 	// sound checks a folder, which must reach a position after so many changes of epoch.
 	sound := func(last uint64, epochs int) func(*memdisk.Disk) error {
 		return func(d *memdisk.Disk) error {
-			verdict, err := folder.Verify(ctx, d, progress)
+			verdict, err := backuptest.On(d).Verify(ctx, progress)
 			if err == nil && (verdict.ProblemCount > 0 || verdict.Last < last || len(verdict.Ancestors) < epochs) {
 				return fmt.Errorf("want position %d after %d epochs, got %+v", last, epochs, verdict)
 			}
@@ -65,14 +67,14 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		}
 	}
 	backUp := func(d *memdisk.Disk) error {
-		_, err := backup.Run(ctx, d, s.config(), backup.Options{Path: "memory", Prune: true, SegmentBytes: 16 << 10}, progress)
+		_, err := s.inMemoryOf(16<<10, d, backup.Options{Prune: true})
 		return err
 	}
 
 	s.write(400)
 	s.trim(300, 0)
 	unusable := func(d *memdisk.Disk) error {
-		if empty, err := folder.IsEmpty(d); empty || folder.CheckServable(d) != nil {
+		if names, err := d.List(); !slices.ContainsFunc(names, func(name string) bool { return !strings.HasPrefix(name, "folder-") }) || folder.CheckServable(d) != nil {
 			return err
 		}
 		return errors.New("a validator would run on it")
@@ -92,7 +94,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 		if sound(600, 1)(d) == nil {
 			return nil // only the last sync was cut short
 		}
-		_, err := folder.Restore(ctx, backed, d, folder.RestoreOptions{Founder: founder}, progress)
+		_, err := backuptest.On(backed).Restore(ctx, d, folder.RestoreOptions{Founder: founder}, progress)
 		return err
 	}, func(d *memdisk.Disk) error {
 		if unusable(d) == nil {
@@ -115,7 +117,7 @@ func TestEveryJobSurvivesAPowerLossAtAnyMoment(t *testing.T) {
 	}, sound(600, 2))
 
 	interrupt(t, recovered.Copy(), func(d *memdisk.Disk) error { return folder.Vouch(d, "v1", folder.Simulated{}) }, sound(600, 2), func(d *memdisk.Disk) error {
-		verdict, err := folder.Verify(ctx, d, progress)
+		verdict, err := backuptest.On(d).Verify(ctx, progress)
 		if verdict.Suspect != "" {
 			return errors.New(verdict.Suspect)
 		}
@@ -133,16 +135,16 @@ func TestAPruneMakesRoomForTheNewRecords(t *testing.T) {
 			capacity := int64(1 << 30)
 			backUp := func(d *memdisk.Disk, prune bool) error {
 				d.SetCapacity(capacity) // which a clone does not keep
-				_, err := backup.Run(t.Context(), d, s.config(), backup.Options{Path: "memory", Prune: prune, SegmentBytes: 64 << 10}, progress)
+				_, err := s.inMemoryOf(64<<10, d, backup.Options{Prune: prune})
 				return err
 			}
 			restorable := func(last uint64) func(*memdisk.Disk) error {
 				return func(d *memdisk.Disk) error {
-					if verdict, err := folder.Verify(t.Context(), d, progress); err != nil || verdict.ProblemCount > 0 || verdict.Last < last {
+					if verdict, err := backuptest.On(d).Verify(t.Context(), progress); err != nil || verdict.ProblemCount > 0 || verdict.Last < last {
 						return errors.Join(err, fmt.Errorf("want position %d, got %+v", last, verdict))
 					}
 					founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
-					_, err := folder.Restore(t.Context(), d, memdisk.New(), folder.RestoreOptions{Founder: founder}, progress)
+					_, err := backuptest.On(d).Restore(t.Context(), memdisk.New(), folder.RestoreOptions{Founder: founder}, progress)
 					return err
 				}
 			}
@@ -167,7 +169,7 @@ func TestAPruneCatchesUpByTurnsWithTrims(t *testing.T) {
 	s, d := start(t, cluster.Options{Validators: 1}), memdisk.New()
 	s.weir("retention", "--remember-ids", "forever", "--yes")
 	backUp := func() (backup.Result, error) {
-		return backup.Run(t.Context(), d, s.config(), backup.Options{Path: "memory", Prune: true, SegmentBytes: 64 << 10}, new(folder.Progress))
+		return s.inMemoryOf(64<<10, d, backup.Options{Prune: true})
 	}
 	s.extend(nil, 600, client.NewID)
 	_, err := backUp()
@@ -185,7 +187,7 @@ func TestAPruneCatchesUpByTurnsWithTrims(t *testing.T) {
 		}
 		reached = s.status(0).BackedUp
 	}
-	if verdict, err := folder.Verify(t.Context(), d, new(folder.Progress)); err != nil || verdict.ProblemCount > 0 {
+	if verdict, err := backuptest.On(d).Verify(t.Context(), new(folder.Progress)); err != nil || verdict.ProblemCount > 0 {
 		t.Fatal(verdict, err)
 	}
 }
@@ -195,7 +197,7 @@ func TestAPruneNeedsNoRoomForAllTheTrimmedIDsAtOnce(t *testing.T) {
 	s, d := start(t, cluster.Options{Validators: 1}), memdisk.New()
 	s.weir("retention", "--remember-ids", "forever", "--yes")
 	backUp := func() {
-		_, err := backup.Run(t.Context(), d, s.config(), backup.Options{Path: "memory", Prune: true, SegmentBytes: 64 << 10}, new(folder.Progress))
+		_, err := s.inMemoryOf(64<<10, d, backup.Options{Prune: true})
 		s.must(err)
 	}
 	for range 12 {

@@ -3,11 +3,14 @@
 package operations
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -62,6 +65,43 @@ func (s *site) damage(path string, position uint64) (intact uint64, positions st
 	return intact, positions
 }
 
+// damageBackup is damage for a backup in either format.
+func (s *site) damageBackup(dir string, position uint64) (intact uint64, positions string) {
+	s.t.Helper()
+	if s.oldBackups {
+		return s.damage(dir, position)
+	}
+	path, end, batch := s.locateInBackup(dir, position)
+	s.must(flipBit(path, end-1))
+	return batch.First - 1, fmt.Sprintf("(positions %d to %d)", batch.First, batch.Last())
+}
+
+// locateInBackup returns the object that holds a position, and where in it that batch ends.
+func (s *site) locateInBackup(dir string, position uint64) (path string, end int64, batch record.Description) {
+	s.t.Helper()
+	for part := range s.openBackup(dir).Read(s.context(), func(r *archive.Ref) bool { return r.Through.Position >= position }) {
+		path := filepath.Join(dir, part.Name)
+		stored, err := os.ReadFile(path)
+		s.must(errors.Join(err, part.Err))
+		for _, e := range part.Entries {
+			if batch, _ := record.Describe(e); batch.Count > 0 && batch.Last() >= position {
+				return path, int64(bytes.Index(stored, e.Data) + len(e.Data)), batch
+			}
+		}
+	}
+	s.t.Fatalf("the backup lacks position %d", position)
+	return "", 0, batch
+}
+
+func (s *site) openBackup(path string) *archive.Archive {
+	s.t.Helper()
+	dir, err := disk.OpenDirToRead(path)
+	s.must(err)
+	a, err := backup.FolderAt(dir, path).Open(s.context())
+	s.must(errors.Join(err, dir.Close()))
+	return a
+}
+
 // spoilSignature changes a record's signature under a good checksum, as a bug would.
 func (s *site) spoilSignature(path string, position uint64) {
 	s.t.Helper()
@@ -77,12 +117,6 @@ func (s *site) spoilSignature(path string, position uint64) {
 		records.At(position).Signature[0] ^= 1
 		return log.Append(entries, stored)
 	})
-}
-
-// damageSealedIDs flips a bit in the oldest run of sealed IDs.
-func (s *site) damageSealedIDs(path string) {
-	s.t.Helper()
-	s.must(flipBit(s.files(path, "ids-tombstone-*")[0], 100))
 }
 
 // files lists at least one file.

@@ -14,7 +14,6 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/backup"
-	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
@@ -87,8 +86,7 @@ func TestATrimJustPastTheBackupLeavesItsNextEntry(t *testing.T) {
 	}
 	other := filepath.Join(t.TempDir(), "other")
 	s.backUp(other)
-	held, err := state.Load(s.onDiskInMemory(other))
-	s.must(err)
+	held := s.openBackup(other).Snapshot
 	if trim := held.Checkpoint.Cluster.Trim; trim.GetPosition() != 100 || trim.GetIndex() > backedUp.LastEntry {
 		t.Fatalf("the backup ends at entry %d, and the trim at %v", backedUp.LastEntry, trim)
 	}
@@ -101,23 +99,17 @@ func TestABackupThatFindsALossTakesBackItsReport(t *testing.T) {
 	s.backUpInParts(whole, 4)
 	s.trim(300, 0)
 	for why, patterns := range map[string][]string{
-		"has lost records before":    {"log-segment-*01"},
-		"the cluster has trimmed":    {"log-segment-*02"},
-		"cannot be made again":       {"log-segment-*03", "log-segment-*04"},
-		"neither empty nor a backup": {"*label"},
+		"can no longer mend":         {"records/*/*/*/0001-*"},
+		"positions 1 to ":            {"records"},
+		"new folder":                 {"manifests", "spare"},
+		"neither empty nor a backup": {"*folder-label"},
 	} {
 		dir := s.copyOf(whole)
 		s.backUp(dir, "--rely")
-		if len(patterns) > 1 { // this release's label would have it mended
-			opened, err := disk.OpenDir(dir)
-			s.must(err)
-			s.labelAsEarlierRelease(opened)
-			s.must(opened.Close())
-		}
 		other := s.copyOf(dir)
 		for _, pattern := range patterns {
 			for _, path := range append(s.files(dir, pattern), s.files(other, pattern)...) {
-				s.must(os.Remove(path))
+				s.must(os.RemoveAll(path))
 			}
 		}
 		s.refused(why, "backup", other)
@@ -165,7 +157,7 @@ type slowDisk struct {
 }
 
 func (d slowDisk) Create(name string) (disk.File, error) {
-	if strings.HasPrefix(name, "state-") {
+	if strings.HasPrefix(name, "state") {
 		d.meanwhile()
 	}
 	return d.FS.Create(name)
@@ -184,39 +176,39 @@ func TestRetentionWaitsForAFirstBackupFromItsStart(t *testing.T) {
 }
 
 func TestACopyThatIsBrokenInTwoPlacesIsAnotherBackup(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.backUpInParts(dir, 4)
-	s.must(os.Rename(dir, dir+"-unmounted"))
-	for _, keptOfNewest := range []int64{4500, 0} {
-		s.must(os.CopyFS(dir, os.DirFS(dir+"-unmounted")))
-		files := s.files(dir, "log-segment-*")
-		s.must(os.Remove(files[1]))
-		s.must(os.Truncate(files[len(files)-1], keptOfNewest))
-		if s.backUp(dir).Relied {
-			t.Fatalf("retention follows a copy with %d bytes of its newest file", keptOfNewest)
+	inEachFormat(t, func(t *testing.T, s *site, dir string) {
+		s.backUpInParts(dir, 4)
+		s.must(os.Rename(dir, dir+"-unmounted"))
+		for _, keptOfNewest := range []int64{4500, 0} {
+			s.must(os.CopyFS(dir, os.DirFS(dir+"-unmounted")))
+			files := s.recordFiles(dir)
+			s.must(os.Remove(files[1]))
+			s.must(os.Truncate(files[len(files)-1], keptOfNewest))
+			if weirJSON[backup.Result](s, "backup", dir).Relied {
+				t.Fatalf("retention follows a copy with %d bytes of its newest file", keptOfNewest)
+			}
+			s.must(os.RemoveAll(dir))
 		}
-		s.must(os.RemoveAll(dir))
-	}
+	})
 }
 
 func TestACopyThatIsMendedIsAnotherBackup(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.write(100)
-	s.backUp(dir)
-	s.must(os.Rename(dir, dir+"-unmounted"))
-	s.must(os.CopyFS(dir, os.DirFS(dir+"-unmounted")))
-	files := s.files(dir, "log-segment-*")
-	newest, err := os.Stat(files[len(files)-1])
-	s.must(err)
-	s.must(os.Truncate(files[len(files)-1], newest.Size()/2))
-	s.write(100)
-	for range 2 {
-		if s.backUp(dir).Relied {
-			t.Fatal("retention follows the copy")
+	inEachFormat(t, func(t *testing.T, s *site, dir string) {
+		s.write(100)
+		s.backUp(dir)
+		s.must(os.Rename(dir, dir+"-unmounted"))
+		s.must(os.CopyFS(dir, os.DirFS(dir+"-unmounted")))
+		files := s.recordFiles(dir)
+		newest, err := os.Stat(files[len(files)-1])
+		s.must(err)
+		s.must(os.Truncate(files[len(files)-1], newest.Size()/2))
+		s.write(100)
+		for range 2 {
+			if weirJSON[backup.Result](s, "backup", dir).Relied {
+				t.Fatal("retention follows the copy")
+			}
 		}
-	}
+	})
 }
 
 func TestAQuietLogExpiresThroughItsBackupsEnd(t *testing.T) {
@@ -230,8 +222,7 @@ func TestAQuietLogExpiresThroughItsBackupsEnd(t *testing.T) {
 	if s.backUp(dir).Last != 2*batchWrites {
 		t.Fatal("the backup has not gone on")
 	}
-	held, err := state.Load(s.onDiskInMemory(dir))
-	s.must(err)
+	held := s.openBackup(dir).Snapshot
 	if trim := held.Checkpoint.Cluster.Trim; trim.GetIndex() > backedUp.LastEntry {
 		t.Fatalf("the backup ended at entry %d, and the trim at %v", backedUp.LastEntry, trim)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/backup/backuptest"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
@@ -28,17 +29,17 @@ func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
 	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
 	s.write(600)
 	s.backUp(dir)
-	s.damage(dir, 3)
+	s.damageBackup(dir, 3)
 	if mended := s.backUp(dir); mended.Repaired != 1 {
 		t.Fatalf("an ordinary run gave %+v", mended)
 	}
 	s.weir("verify", dir)
 
 	s.trim(500, 0)
-	intact, positions := s.damage(dir, 50)
+	intact, positions := s.damageBackup(dir, 50)
 	s.write(100)
 	for range 2 {
-		s.refused(positions, "backup", dir)
+		s.refused("positions 1 to ", "backup", dir)
 	}
 	s.checkBackedUp(0)
 
@@ -99,8 +100,12 @@ func TestDamagedSealedIDsAreRepairedBeforeAnyoneAsks(t *testing.T) {
 
 // inMemory backs up into a disk in memory.
 func (s *site) inMemory(d disk.FS, o backup.Options) (backup.Result, error) {
-	o.Path, o.SegmentBytes = "memory", 8<<10
-	return backup.Run(s.t.Context(), d, s.config(), o, new(folder.Progress))
+	return s.inMemoryOf(8<<10, d, o)
+}
+
+func (s *site) inMemoryOf(objectBytes int, d disk.FS, o backup.Options) (backup.Result, error) {
+	o.Path, o.Sizes = "memory", backuptest.Sizes(objectBytes)
+	return backup.Run(s.t.Context(), backuptest.On(d), s.config(), o, new(folder.Progress))
 }
 
 func TestALargeBackupIsCheckedAPartAtATime(t *testing.T) {
@@ -110,11 +115,9 @@ func TestALargeBackupIsCheckedAPartAtATime(t *testing.T) {
 	s.backUp(dir)
 	s.trim(1000, 0)
 	s.backUp(dir)
-	s.damage(dir, 1100)
-	_, positions := s.damage(dir, 400)
-	opened, err := disk.OpenDir(dir)
-	s.must(err)
-	defer opened.Close()
+	s.damageBackup(dir, 1100)
+	s.damageBackup(dir, 400)
+	opened := s.onDiskInMemory(dir)
 
 	// Each run reads about 100 records of each lap. The long history must not hold up the mending.
 	mendedAt, foundAt := 0, 0
@@ -123,7 +126,7 @@ func TestALargeBackupIsCheckedAPartAtATime(t *testing.T) {
 		if result.Repaired > 0 {
 			mendedAt = run
 		}
-		if found := err != nil && strings.Contains(err.Error(), positions); found && foundAt == 0 {
+		if found := err != nil && strings.Contains(err.Error(), "can no longer mend"); found && foundAt == 0 {
 			foundAt = run
 		} else if !found && (err != nil || foundAt != 0) {
 			t.Fatalf("run %d gave %v, and the damage was found by run %d", run, err, foundAt)
@@ -177,57 +180,59 @@ func (s *site) spoilers(d *memdisk.Disk) (all []spoiler) {
 }
 
 func TestAnyOneHarmToABackupIsMendedOrSalvaged(t *testing.T) {
-	t.Parallel()
-	s, whole := start(t, cluster.Options{Validators: 1}), memdisk.New()
-	for _, count := range []int{60, 60, 20} {
-		s.write(count)
-		_, err := s.inMemory(whole, backup.Options{})
-		s.must(err)
-	}
-	for _, harm := range s.spoilers(whole) {
-		d, err := harm.spoil(whole)
-		s.must(err)
-		if err := s.checkSalvage(d); err != nil {
-			t.Errorf("salvaging after %+v: %v", harm, err)
+	inEachFormat(t, func(t *testing.T, s *site, dir string) {
+		for _, count := range []int{140, 140, 20} {
+			s.write(count)
+			s.backUp(dir)
 		}
-		_, err = s.inMemory(d, backup.Options{})
-		if harm == (spoiler{"log-segment-0000000000000001", -1}) && err != nil && strings.Contains(err.Error(), "new folder") {
-			continue // a backup grows only at its end
+		whole := s.onDiskInMemory(dir)
+		if !s.oldBackups { // with these sizes it gets a list
+			_, err := s.inMemory(whole, backup.Options{})
+			s.must(err)
 		}
-		verdict, verifyErr := folder.Verify(t.Context(), d, new(folder.Progress))
-		if err := errors.Join(err, verifyErr); err != nil || verdict.ProblemCount > 0 || verdict.First != 1 || verdict.Last != s.last() {
-			t.Errorf("mending after %+v: %v, %+v", harm, err, verdict)
+		for _, harm := range s.spoilers(whole) {
+			d, err := harm.spoil(whole)
+			s.must(err)
+			if err := s.checkSalvage(d); err != nil {
+				t.Errorf("salvaging after %+v: %v", harm, err)
+			}
+			_, err = s.inMemory(d, backup.Options{})
+			if err := errors.Join(err, s.holds(s.last())(d)); err != nil {
+				t.Errorf("mending after %+v: %v", harm, err)
+			}
 		}
-	}
+	})
 }
 
 func TestASalvageOfAPrunedBackupThatHasLostIDs(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.write(1000)
-	s.trim(600, 0)
-	first := s.backUp(dir).First
-	s.must(os.Remove(s.files(dir, "ids-tombstone-*")[0]))
-	configPath := s.wiped()
-	s.refused("--salvage", "restore", dir, "--config", configPath)
-	s.refused("--accept-doubles", "restore", dir, "--config", configPath, "--salvage")
-	if output := s.weir("restore", dir, "--config", configPath, "--salvage", "--accept-doubles"); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
-		t.Fatalf("the IDs before position %d are gone:\n%s", first, output)
-	}
-	s.must(s.Restart(0))
-	s.awaitVoters(0)
-	s.write(100)
-	s.checkLog(0)
-	if kept, _ := s.status(0).KeptSince(1); kept != 1000 {
-		t.Fatalf("no record was lost, and clients are told that the log is unchanged only through %d", kept)
-	}
+	inEachFormat(t, func(t *testing.T, s *site, dir string) {
+		s.write(1000)
+		s.trim(600, 0)
+		first := s.backUp(dir).First
+		for _, path := range s.idFiles(dir) {
+			s.must(os.Remove(path))
+		}
+		configPath := s.wiped()
+		s.refused("--salvage", "restore", dir, "--config", configPath)
+		s.refused("--accept-doubles", "restore", dir, "--config", configPath, "--salvage")
+		if output := s.weir("restore", dir, "--config", configPath, "--salvage", "--accept-doubles"); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
+			t.Fatalf("the IDs before position %d are gone:\n%s", first, output)
+		}
+		s.must(s.Restart(0))
+		s.awaitVoters(0)
+		s.write(100)
+		s.checkLog(0)
+		if kept, _ := s.status(0).KeptSince(1); kept != 1000 {
+			t.Fatalf("no record was lost, and clients are told that the log is unchanged only through %d", kept)
+		}
+	})
 }
 
 // checkSalvage requires each record to be restored or named, and all that is still in the files to be restored.
 func (s *site) checkSalvage(d *memdisk.Disk) error {
 	restored, progress := memdisk.New(), new(folder.Progress)
 	founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
-	r, err := folder.Restore(s.t.Context(), d, restored, folder.RestoreOptions{Founder: founder, Salvage: true}, progress)
+	r, err := backuptest.On(d).Restore(s.t.Context(), restored, folder.RestoreOptions{Founder: founder, Salvage: true}, progress)
 	if err != nil {
 		return err
 	}
@@ -276,7 +281,7 @@ func (s *site) contents(d *memdisk.Disk) (all []byte) {
 // Only the log of a run that did not finish says which gateway has which number.
 func TestASalvageGivesNoRecordToAnotherGateway(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s, dir := startWithOldBackups(t)
 	s.write(40)
 	s.backUp(dir)
 	finished := s.copyOf(dir)
@@ -308,11 +313,11 @@ func TestARestoreKeepsNoStandInOfAnInterruptedSalvage(t *testing.T) {
 	s.write(100)
 	_, err := s.inMemory(whole, backup.Options{})
 	s.must(err)
-	damaged, err := spoiler{"log-segment-0000000000000001", 4 << 10}.spoil(whole)
+	damaged, err := spoiler{s.firstRecordsOn(whole), 4 << 10}.spoil(whole)
 	s.must(err)
 	restore := func(from, into disk.FS, salvage bool) error {
 		founder := folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Membership: folder.NewMembers}
-		_, err := folder.Restore(t.Context(), from, into, folder.RestoreOptions{Founder: founder, Salvage: salvage}, new(folder.Progress))
+		_, err := backuptest.On(from).Restore(t.Context(), into, folder.RestoreOptions{Founder: founder, Salvage: salvage}, new(folder.Progress))
 		return err
 	}
 	uninterrupted := memdisk.New()

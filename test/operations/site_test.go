@@ -31,6 +31,8 @@ type site struct {
 	*ledger
 	t   *testing.T
 	key client.Key
+	// oldBackups makes backUp write the format of release 0.4.0.
+	oldBackups bool
 }
 
 // start runs a cluster with storage units so small that a few hundred writes fill them.

@@ -162,7 +162,7 @@ func TestARecoveryThatWouldBarUndoneWritesIsRefused(t *testing.T) {
 	s.trim(1000, 0)
 	// A joiner has the newest state, and tombstones with the newest limits, before it has the log.
 	dir := filepath.Join(t.TempDir(), "backup")
-	s.backUp(dir)
+	s.backUpAsOld(dir, false)
 	s.wiped()
 	s.must(os.MkdirAll(s.DataDir(0), 0o700))
 	s.copyOver(joiner, s.DataDir(0))
@@ -184,7 +184,7 @@ func TestARecoveryThatWouldBarUndoneWritesIsRefused(t *testing.T) {
 
 func TestARestoreOfACutUploadTakesUndoneWritesAgain(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s, dir := startWithOldBackups(t)
 	var h history
 	round := func() {
 		h = s.extend(h, 400, client.NewID)
@@ -208,7 +208,7 @@ func TestARestoreOfACutUploadTakesUndoneWritesAgain(t *testing.T) {
 
 func TestARestoreKeepsNoTombstoneOfAnotherAttempt(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s, dir := startWithOldBackups(t)
 	h := s.extend(nil, 600, client.NewID)
 	s.backUp(dir)
 	s.trim(400, 0)
@@ -249,31 +249,34 @@ func TestASalvageUndoesNoTrimmedRecord(t *testing.T) {
 	t.Parallel()
 	for _, remember := range []string{"0", "forever"} {
 		t.Run(remember, func(t *testing.T) {
-			t.Parallel()
-			s, whole := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-			s.weir("retention", "--remember-ids", remember, "--yes")
-			var h history
-			for range 5 {
-				h = s.extend(h, 200, client.NewID)
+			inEachFormat(t, func(t *testing.T, s *site, whole string) {
+				s.weir("retention", "--remember-ids", remember, "--yes")
+				var h history
+				for range 5 {
+					h = s.extend(h, 200, client.NewID)
+					s.backUp(whole)
+				}
+				s.trim(800, 0)
 				s.backUp(whole)
-			}
-			s.trim(800, 0)
-			s.backUp(whole)
 
-			lacksAFile := s.copyOf(whole)
-			s.must(os.Remove(s.files(lacksAFile, "log-segment-*")[1]))
-			pruned := s.copyOf(whole)
-			s.backUp(pruned, "--prune")
-			s.must(flipBit(s.files(pruned, "ids-[st][eo]*")[0], 10))
+				lacksAFile := s.copyOf(whole)
+				s.must(os.Remove(s.recordFiles(lacksAFile)[1]))
+				pruned := s.copyOf(whole)
+				s.backUp(pruned, "--prune")
+				for _, path := range s.idFiles(pruned) {
+					s.must(flipBit(path, 10))
+				}
 
-			s.weir("restore", lacksAFile, "--config", s.wiped(), "--salvage")
-			s.checkAllKept(h, 1000)
+				s.weir("restore", lacksAFile, "--config", s.wiped(), "--salvage")
+				s.checkAllKept(h, 1000)
 
-			s.refused("--salvage", "restore", pruned, "--config", s.wiped())
-			if output := s.weir("restore", pruned, "--config", s.wiped(), "--salvage"); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
-				t.Fatalf("the salvage does not name the IDs that are lost:\n%s", output)
-			}
-			s.checkAllKept(h, 1000)
+				s.refused("--salvage", "restore", pruned, "--config", s.wiped())
+				doubles := fmt.Sprint("--accept-doubles=", !s.oldBackups) // a damaged object says nothing of its IDs
+				if output := s.weir("restore", pruned, "--config", s.wiped(), "--salvage", doubles); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
+					t.Fatalf("the salvage does not name the IDs that are lost:\n%s", output)
+				}
+				s.checkAllKept(h, 1000)
+			})
 		})
 	}
 }

@@ -25,53 +25,59 @@ func equalJSON(a, b any) bool {
 }
 
 func TestVerifyFindsWhatWasPlantedInABackup(t *testing.T) {
-	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
-	s.write(1000)
-	s.trim(600, 0)
-	for range 3 { // each leaves a closed file
+	inEachFormat(t, func(t *testing.T, s *site, dir string) {
+		s.write(1000)
+		s.trim(600, 0)
+		for range 3 { // each leaves a closed file
+			s.backUp(dir)
+			s.write(200)
+		}
 		s.backUp(dir)
-		s.write(200)
-	}
-	s.backUp(dir)
 
-	forged := s.copyOf(dir)
-	s.spoilSignature(forged, 777)
-	s.refused("position 777 has a bad signature", "verify", forged)
+		shortened, rotten := s.copyOf(dir), s.copyOf(dir)
+		s.must(os.Remove(s.recordFiles(shortened)[1]))
+		_, positions := s.damageBackup(rotten, 810)
+		lost, flipped, lostIDs := "is missing", "fails its hash", "the object ids/"
+		if s.oldBackups {
+			lost, flipped, lostIDs = "may have lost something", positions+" fails its checksum", "IDs of trimmed records are missing or damaged"
+		}
+		s.refused(lost, "verify", shortened)
+		s.refused(lost, "restore", shortened, "--drill", filepath.Join(t.TempDir(), "drill"))
+		s.weir("backup", shortened)
+		s.weir("verify", shortened)
 
-	shortened := s.copyOf(dir)
-	s.must(os.Remove(s.files(shortened, "log-segment-*")[1]))
-	s.refused("the backup once reached entry", "verify", shortened)
-	s.refused("may have lost something", "restore", shortened, "--config", start(t, cluster.Options{Validators: 1}).wiped())
-	s.backUp(shortened)
-	s.weir("verify", shortened)
+		s.refused(flipped, "verify", rotten)
+		s.must(flipBit(s.idFiles(rotten)[0], 100))
+		s.refused(lostIDs, "verify", rotten)
+		s.weir("backup", rotten, "--repair")
+		s.weir("verify", rotten)
+		s.restore(rotten, s.ledger)
+		s.checkRetries(s.last())
+		s.checkLog(0)
 
-	rotten := s.copyOf(dir)
-	_, positions := s.damage(rotten, 810)
-	s.refused(positions+" fails its checksum", "verify", rotten)
-	s.damageSealedIDs(rotten)
-	s.refused("IDs of trimmed records are missing or damaged", "verify", rotten)
-	if mended := s.backUp(rotten, "--repair"); mended.Repaired != 1 {
-		t.Fatalf("the repair gave %+v", mended)
-	}
-	s.weir("verify", rotten)
-	s.restore(rotten, s.ledger)
-	s.checkRetries(s.last())
-	s.checkLog(0)
+		s.must(s.Stop(s.context(), 0))
+		s.spoilSignature(s.DataDir(0), 777)
+		s.must(s.Restart(0))
+		s.awaitVoters(0)
+		forged := t.TempDir()
+		s.backUp(forged)
+		s.refused("position 777 has a bad signature", "verify", forged)
+	})
 }
 
-func TestABackupThatCannotBeMendedIsLeftAsItIs(t *testing.T) {
+func TestAnOldBackupThatCannotBeMendedIsLeftAsItIs(t *testing.T) {
 	t.Parallel()
-	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s, dir := startWithOldBackups(t)
 	for range 4 {
 		s.write(200)
 		s.backUp(dir)
 	}
 	s.trim(700, 0)
 	s.must(os.Remove(s.files(dir, "log-segment-*")[1]))
-	before := s.files(dir, "*")
-	s.refused("may have lost something", "backup", dir)
-	if after := s.files(dir, "*"); !slices.Equal(before, after) {
+	before := s.files(dir, "[ils]*-*")
+	s.refused("new folder", "backup", dir)
+	s.checkBackedUp(0)
+	if after := s.files(dir, "[ils]*-*"); !slices.Equal(before, after) {
 		t.Fatalf("the files went from %v to %v", before, after)
 	}
 	if output := s.weir("restore", dir, "--config", s.wiped(), "--salvage"); !strings.Contains(output, "begins after position 800") {

@@ -81,7 +81,7 @@ func (s *site) restore() {
 		args = append(args, "--confirm-keys=false")
 	}
 	var flip func() // a bit of the backup, if this is a salvage
-	if files, _ := filepath.Glob(s.backup() + "/log-segment-*"); s.coin() && len(files) > 0 {
+	if files, _ := filepath.Glob(s.backup() + "/records/*/*/*/*"); s.coin() && len(files) > 0 {
 		data, err := os.ReadFile(files[len(files)-1])
 		if must(s.t, err); len(data) > 16<<10 { // so that the bit is in a merchant's record
 			flip = func() {

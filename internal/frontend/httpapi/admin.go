@@ -26,7 +26,7 @@ func (s *Server) admin(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	q := newQuery(ctx, "ticket")
-	if err := cmp.Or(q.err, checkVersion(ctx, &command)); err != nil {
+	if err := cmp.Or(bearer.Authorize(s.svc, authorization(ctx), command.Needs()), q.err, checkVersion(ctx, &command)); err != nil {
 		return err
 	}
 	result, err := s.svc.Admin(s.running, &command, service.Caller{
@@ -107,7 +107,7 @@ func (s *Server) fetch(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	answer, err := s.svc.Fetch(s.running, *request.bytes)
-	if err = s.unlessRemoved(ctx, err); err != nil {
+	if err = cmp.Or(bearer.Authorize(s.svc, authorization(ctx), api.RoleBackup), err); err != nil {
 		return err
 	}
 	return s.answerBytes(ctx, typeBytes, answer)

@@ -137,11 +137,11 @@ func newServer(target submit.Target, o Options) *Server {
 		{method: get, path: api.PathReady, handle: s.ready, probe: true},
 		{method: get, path: api.PathSpare, handle: s.spare(), probe: true},
 		{method: get, path: api.PathMetrics, handle: infallible(scrape), probe: true},
-		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleAdmin},
+		{method: post, path: api.PathAdmin, handle: s.admin, role: api.RoleBackup},
 		{method: get, path: api.PathGateways, handle: s.gateways, role: api.RoleAdmin},
 		{method: post, path: api.PathMatch, handle: s.matchGateways, role: api.RoleAdmin, bare: true},
 		{method: post, path: api.PathForgetOutbox, handle: s.forgetOutbox, role: api.RoleAdmin, bare: true},
-		{method: post, path: api.PathFetch, handle: s.fetch, role: api.RoleAdmin, bare: true},
+		{method: post, path: api.PathFetch, handle: s.fetch, role: api.RoleBackup, bare: true},
 		{method: post, path: api.PathLab, handle: s.setFaults, role: api.RoleAdmin, bare: true},
 	} {
 		s.routes[r.path] = r

@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	archiver "github.com/weirlog/weir/internal/operator/backup"
+	"github.com/weirlog/weir/internal/operator/backup/backuptest"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
@@ -103,9 +104,9 @@ type archive struct {
 
 func (w *world) runBackup(dir *memdisk.Disk, path string) (archiver.Result, error) {
 	acknowledged := w.ledger.last
-	options := archiver.Options{Path: path, Prune: w.chance(0.3), SegmentBytes: w.plan.segmentBytes}
+	options := archiver.Options{Path: path, Prune: w.chance(0.3), Sizes: backuptest.Sizes(int(w.plan.segmentBytes))}
 	options.Simulated = datafolder.Simulated{Random: newRandom(uint64(w.now)).Uint64, Now: w.trueTime}
-	result, err := archiver.RunOn(context.Background(), dir, backupHost{w, shuffled(w.random, w.machines)}, options, new(datafolder.Progress))
+	result, err := archiver.RunOn(context.Background(), backuptest.On(dir), backupHost{w, shuffled(w.random, w.machines)}, options, new(datafolder.Progress))
 	w.tell("backup into %s: %+v, %v", path, result, err)
 	if err == nil && result.Last < acknowledged {
 		w.failf("the backup ends at position %d, and %d was acknowledged before it began", result.Last, acknowledged)
@@ -120,7 +121,7 @@ func (w *world) continueArchive(a *archive) bool {
 		a.relied, a.copies = result.Relied, append(a.copies, a.disk.Copy())
 		return true
 	}
-	if !a.relied && errors.Is(err, datafolder.ErrGone) {
+	if !a.relied && errors.Is(err, archiver.ErrGone) {
 		*a = archive{disk: memdisk.New(), through: a.through} // retention had no reason to wait yet
 	}
 	return false
@@ -200,7 +201,7 @@ func (w *world) restore(from *memdisk.Disk, m *machine) (*memdisk.Disk, *datafol
 		},
 	}
 	dir := memdisk.New()
-	recovery, err := datafolder.Restore(context.Background(), from, dir, datafolder.RestoreOptions{Founder: founder}, new(datafolder.Progress))
+	recovery, err := backuptest.On(from).Restore(context.Background(), dir, datafolder.RestoreOptions{Founder: founder}, new(datafolder.Progress))
 	return dir, recovery, err
 }
 
@@ -213,10 +214,11 @@ func (w *world) stillKnown(copies []*memdisk.Disk) []*memdisk.Disk {
 		return cmp.Or(x.LimitsOnlySince, x.Version) == cmp.Or(y.LimitsOnlySince, y.Version)
 	}
 	return slices.DeleteFunc(slices.Clone(copies), func(d *memdisk.Disk) bool {
-		held, err := state.Load(d)
+		opened, err := backuptest.On(d).Open(context.Background())
 		if err != nil {
 			w.failf("reading a backup's state: %v", err)
 		}
+		held := opened.Snapshot
 		return held.Checkpoint.Cluster.Roster.Index != now.Checkpoint.Cluster.Roster.Index || !slices.EqualFunc(held.Pages, now.Pages, sameKeys)
 	})
 }

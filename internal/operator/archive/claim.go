@@ -22,6 +22,9 @@ var errEmptied = problemf(api.ArchiveEmptied, "the location no longer holds the 
 
 func (r *round) claimPrefix() (ofLog, ofKeys string) {
 	ofLog = fmt.Sprintf("%s/%s_", claimsFolder, api.LogID(r.cluster.LogId))
+	if r.isBackup { // which would delete a cluster's uploads
+		return ofLog, ofLog + "backup_"
+	}
 	return ofLog, ofLog + fingerprint(r.setting.Recipients) + "_"
 }
 
@@ -37,7 +40,7 @@ func (r *round) ownClaims(ctx context.Context) ([]string, error) {
 			return nil, problemf(api.ArchiveOtherLog, "another log has taken the location, with %s; set another location", claim)
 		}
 		if !strings.HasPrefix(claim, ofKeys) {
-			return nil, problemf(api.ArchiveWrongKey, "the archive was begun with other recipients; give those, or set another location")
+			return nil, problemf(api.ArchiveWrongKey, "the archive was begun with other recipients, or is a backup; give those, or set another location")
 		}
 	}
 	return claims, nil
@@ -55,7 +58,7 @@ func (r *round) claim(ctx context.Context, held []string) (string, error) {
 // confirm checks that a restore would now find the manifest, or a later one, and all that it builds on.
 func (r *round) confirm(ctx context.Context) error {
 	m := r.manifest
-	if m.restorable() {
+	if m.Restorable() {
 		switch names, err := r.First(ctx, manifestsFolder, 1); {
 		case err != nil:
 			return fmt.Errorf("listing the archive: %w", err)
@@ -66,7 +69,7 @@ func (r *round) confirm(ctx context.Context) error {
 		}
 	}
 	claims, err := r.ownClaims(ctx)
-	if err == nil && !slices.Contains(claims, m.Claim) {
+	if err == nil && !slices.Contains(claims, m.Claim) && !r.isBackup {
 		return errEmptied
 	}
 	return err

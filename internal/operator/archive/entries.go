@@ -2,21 +2,28 @@ package archive
 
 import (
 	"encoding/binary"
+	"hash/crc32"
+	"iter"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// An object of entries begins with a table, so that one entry can be found without the rest:
+// An object of entries begins with a row for each, so that a salvage can find and check one entry without the rest:
 //
-//	count (4) | for each entry: term (8), last position (8), bytes (4), type (1) | each entry's data
-const countBytes, rowBytes = 4, 21
+//	for each entry: term (8), last position (8), offset (4), bytes (4), type (1), checksum (4) | each entry's data
+const rowBytes, summedBytes = 29, 25
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(index uint64, row, data []byte) uint32 {
+	return crc32.Update(crc32.Update(uint32(index), castagnoli, row[:summedBytes]), castagnoli, data)
+}
 
 // stretch is consecutive entries of the log.
 type stretch struct {
 	after, through Mark
-	rows           []byte
 	entries        []*raftpb.Entry
 	ends           []uint64 // the last position at or before each entry
 	bytes          int
@@ -32,42 +39,52 @@ func (s *stretch) add(e *raftpb.Entry) error {
 		return err
 	}
 	s.through = Mark{e.GetIndex(), e.GetTerm(), position}
-	s.rows = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(s.rows, e.GetTerm()), position)
-	s.rows = append(binary.LittleEndian.AppendUint32(s.rows, uint32(len(e.Data))), byte(e.GetType()))
 	s.entries, s.ends, s.bytes = append(s.entries, e), append(s.ends, position), s.bytes+rowBytes+len(e.Data)
 	return nil
 }
 
-func (s *stretch) encode() (parts [][]byte) {
-	parts = append(parts, binary.LittleEndian.AppendUint32(nil, uint32(len(s.entries))), s.rows)
-	for _, e := range s.entries {
-		parts = append(parts, e.Data)
+func (s *stretch) encode() [][]byte {
+	offset := rowBytes * len(s.entries)
+	parts := [][]byte{make([]byte, offset)}
+	for i, e := range s.entries {
+		row := parts[0][i*rowBytes:]
+		binary.LittleEndian.PutUint64(row, e.GetTerm())
+		binary.LittleEndian.PutUint64(row[8:], s.ends[i])
+		binary.LittleEndian.PutUint32(row[16:], uint32(offset))
+		binary.LittleEndian.PutUint32(row[20:], uint32(len(e.Data)))
+		row[24] = byte(e.GetType())
+		binary.LittleEndian.PutUint32(row[summedBytes:], checksum(e.GetIndex(), row, e.Data))
+		parts, offset = append(parts, e.Data), offset+len(e.Data)
 	}
 	return parts
 }
 
-// decodeEntries returns exactly the entries that ref stands for. They share data.
-func decodeEntries(ref Ref, data []byte) (*stretch, error) {
-	if len(data) < countBytes {
-		return nil, errMalformed(ref.Object)
-	}
-	end := countBytes + rowBytes*uint64(binary.LittleEndian.Uint32(data))
-	if end > uint64(len(data)) {
-		return nil, errMalformed(ref.Object)
-	}
-	s := stretch{through: ref.After}
-	for rows, data := data[countBytes:end], data[end:]; len(rows) > 0 && s.through.Index < ref.Through.Index; rows = rows[rowBytes:] {
-		size := binary.LittleEndian.Uint32(rows[16:])
-		if uint64(size) > uint64(len(data)) {
-			return nil, errMalformed(ref.Object)
+// intactEntries yields those of ref's entries that pass their checksums, each with its last position. They share data.
+func intactEntries(ref Ref, data []byte) iter.Seq2[*raftpb.Entry, uint64] {
+	return func(yield func(*raftpb.Entry, uint64) bool) {
+		for index, row := ref.After.Index+1, data; index <= ref.Through.Index && len(row) >= rowBytes; index, row = index+1, row[rowBytes:] {
+			start := uint64(binary.LittleEndian.Uint32(row[16:]))
+			end := start + uint64(binary.LittleEndian.Uint32(row[20:]))
+			if start == 0 || end > uint64(len(data)) || checksum(index, row, data[start:end]) != binary.LittleEndian.Uint32(row[summedBytes:]) {
+				continue
+			}
+			e := &raftpb.Entry{Index: new(index), Term: new(binary.LittleEndian.Uint64(row)), Type: raftpb.EntryType(row[24]).Enum(), Data: data[start:end:end]}
+			if !yield(e, binary.LittleEndian.Uint64(row[8:])) {
+				return
+			}
 		}
-		e := &raftpb.Entry{Index: new(s.through.Index + 1), Term: new(binary.LittleEndian.Uint64(rows)), Type: raftpb.EntryType(rows[20]).Enum(), Data: data[:size:size]}
+	}
+}
+
+// decodeEntries returns exactly the entries that ref stands for.
+func decodeEntries(ref Ref, data []byte) (*stretch, error) {
+	s := stretch{through: ref.After}
+	for e := range intactEntries(ref, data) {
 		if err := s.add(e); err != nil {
 			return nil, err
 		}
-		data = data[size:]
 	}
-	if s.through != ref.Through {
+	if s.through != ref.Through || uint64(len(s.entries)) != ref.Through.Index-ref.After.Index {
 		return nil, errMalformed(ref.Object)
 	}
 	return &s, nil

@@ -68,6 +68,14 @@ func (s store) idObjects(ctx context.Context, saved *SavedIDs) (list []idObject,
 	return list, err
 }
 
+func (s store) objectsOfIDs(ctx context.Context, saved *SavedIDs) (objects []Object, err error) {
+	list, err := s.idObjects(ctx, saved)
+	for _, o := range list {
+		objects = append(objects, o.Object)
+	}
+	return objects, err
+}
+
 // planIDs returns nil if no copy is due.
 func (r *round) planIDs(ctx context.Context) (*idCopy, error) {
 	m, horizon := r.manifest, r.cluster.Horizon.GetPosition()
@@ -79,8 +87,11 @@ func (r *round) planIDs(ctx context.Context) (*idCopy, error) {
 		c.last, c.result = m.Start.Position, SavedIDs{Through: m.Start, Compacted: min(horizon, m.Start.Position)}
 		return c, nil
 	}
-	saved := c.result.Through.Position
-	if r.Trim.Index > m.End.Index || r.Trim.Position <= saved+(m.End.Position-r.Trim.Position)/unsavedPart {
+	saved, slack := c.result.Through.Position, (m.End.Position-r.Trim.Position)/unsavedPart
+	if r.isBackup {
+		slack = 0
+	}
+	if r.Trim.Index > m.End.Index || r.Trim.Position <= saved+slack {
 		return nil, nil
 	}
 	list, err := r.idObjects(ctx, m.IDs)
@@ -169,8 +180,8 @@ func (r *round) copyIDs(ctx context.Context, c *idCopy) error {
 	return nil
 }
 
-// IDPieces yields what ids.Index.Accept takes, in order.
-func (a *Archive) IDPieces(ctx context.Context, saved *SavedIDs) iter.Seq2[[]byte, error] {
+// IDPieces yields what ids.Index.Accept takes, in order, but for the runs that are known to be lost.
+func (a *Archive) IDPieces(ctx context.Context, saved *SavedIDs, lost ...ids.Gap) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		list, err := a.idObjects(ctx, saved)
 		if err != nil {
@@ -178,6 +189,9 @@ func (a *Archive) IDPieces(ctx context.Context, saved *SavedIDs) iter.Seq2[[]byt
 			return
 		}
 		for _, o := range list {
+			if slices.ContainsFunc(lost, func(gap ids.Gap) bool { return gap.First == o.First }) {
+				continue
+			}
 			data, err := a.getSecret(ctx, o.Object)
 			for err == nil && len(data) > 0 {
 				if len(data) < 4 || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-4) {

@@ -26,24 +26,36 @@ func (u *Uploader) Import(ctx context.Context, b bucket.Bucket, source Source, r
 				"import backups oldest first and before the cluster's own uploads, or give this one a location of its own", newest.Epoch, newest.Start.Position+1)
 		}
 	}
+	err = r.catchUp(ctx, func() error { return nil }, func() error { reached(r.manifest.End.Position); return nil })
+	if errors.Is(err, ErrBehind) && newest != nil { // it holds all of this already
+		return newest, nil
+	}
+	return r.manifest, err
+}
+
+// catchUp does rounds until the manifest holds the whole source. Each begins with prepare, and calls stored if it has made a manifest.
+func (r *round) catchUp(ctx context.Context, prepare, stored func() error) error {
 	for {
-		r.more = false
+		r.more, r.changed = false, false
 		err := r.open(ctx)
+		if err == nil {
+			err = prepare()
+		}
 		if err == nil {
 			err = r.extend(ctx)
 		}
 		switch {
-		case errors.Is(err, errBehind) && newest != nil: // it holds all of this already
-			return newest, nil
 		case err != nil:
-			return nil, err
+			return err
 		case r.more || r.manifest.Name != r.setting.Progress.GetManifest():
 			r.setting.Progress = r.progress()
-			reached(r.manifest.End.Position)
-		case !r.manifest.restorable():
-			return nil, errors.New("the backup lacks the IDs of the records before its first")
+			if err := stored(); err != nil {
+				return err
+			}
+		case !r.manifest.Restorable():
+			return errors.New("the backup lacks the IDs of the records before its first")
 		default:
-			return r.manifest, nil
+			return nil
 		}
 	}
 }

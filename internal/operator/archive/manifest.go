@@ -95,14 +95,14 @@ func (m *Manifest) authenticate(indexKey []byte) error {
 	return nil
 }
 
-// restorable is false for a draft, which only saves an uploader's progress.
-func (m *Manifest) restorable() bool {
+// Restorable is false for a draft, which only saves an uploader's progress.
+func (m *Manifest) Restorable() bool {
 	return m.State != nil && (m.Start.Position == 0 || m.FirstIDs != nil)
 }
 
 // folder sorts before those of all earlier epochs.
 func (m *Manifest) folder() string {
-	if !m.restorable() {
+	if !m.Restorable() {
 		return draftsFolder
 	}
 	return fmt.Sprintf("%s/%08x", manifestsFolder, ^uint32(len(m.Earlier)))

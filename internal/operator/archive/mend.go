@@ -41,7 +41,7 @@ func (r *round) readOrMend(ctx context.Context, ref Ref, failure error) error {
 }
 
 func (r *round) noteMend(damage error) {
-	r.manifest.Mend, r.mended = rand.Text(), true
+	r.manifest.Mend, r.changed = rand.Text(), true
 	if r.OnMend != nil {
 		r.OnMend(damage)
 	}

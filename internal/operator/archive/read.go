@@ -55,7 +55,7 @@ func Open(ctx context.Context, b bucket.Bucket, identities []age.Identity, name 
 	if a.Manifest, err = a.getManifest(ctx, name); err != nil {
 		return nil, err
 	}
-	if !a.restorable() {
+	if !a.Restorable() {
 		return nil, errMalformed(Object{Name: name})
 	}
 	if !a.Encrypted && len(identities) > 0 { // anyone who can write to the bucket could have made it
@@ -89,6 +89,9 @@ type Part struct {
 	Err     error
 	ends    []uint64
 }
+
+// Failure is Err, with the positions that it affects.
+func (p Part) Failure() error { return fmt.Errorf("%s: %w", p.Positions(), p.Err) }
 
 // Read yields the entries of what Find does. It reads a few objects ahead.
 func (a *Archive) Read(ctx context.Context, want func(*Ref) bool) iter.Seq[Part] {

@@ -12,13 +12,14 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // tried is how many of the newest manifests may be unreadable, as a store that tears uploads leaves them.
 const tried = 16
 
-// errBehind passes, unless the log has lost entries that it had committed.
-var errBehind = errors.New("the archive reaches further than the log")
+// ErrBehind passes, unless the log has lost entries that it had committed.
+var ErrBehind = errors.New("the archive reaches further than the log")
 
 // resume returns the part of the archive that this log continues, as a manifest of the present epoch.
 func (r *round) resume(ctx context.Context) (*Manifest, error) {
@@ -32,7 +33,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	}
 	// The listing may be stale, or lead with another branch. The log knows a manifest that its trims have not passed.
 	known := newest
-	if name := r.setting.Progress.GetManifest(); name != "" && len(claims) == 0 {
+	if name := r.setting.Progress.GetManifest(); name != "" && len(claims) == 0 && !r.isBackup {
 		return nil, errEmptied
 	} else if name != "" && (newest == nil || name != newest.Name) {
 		if known, err = r.ownManifest(ctx, name); ReasonOf(err) == api.ArchiveDamaged && newest != nil && r.shared(newest) >= r.Start.Position {
@@ -45,7 +46,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 		claim, err := r.claim(ctx, claims)
 		return r.begin(claim), err
 	}
-	if !slices.Contains(claims, known.Claim) {
+	if !slices.Contains(claims, known.Claim) && !r.isBackup { // whose every run looks for all its objects
 		return nil, errEmptied
 	}
 	earlier, err := r.earlierEpochs(known, cmp.Or(newest, known))
@@ -121,9 +122,9 @@ func (m *Manifest) sharedWith(cluster *wire.Cluster) uint64 {
 
 // earlierEpochs lets each epoch take the archive over once. One that has since lost it to another takes it back only if it is set anew.
 func (r *round) earlierEpochs(known, newest *Manifest) ([]EarlierEpoch, error) {
-	established := known.Epoch == r.cluster.Epoch && known.restorable()
+	established := known.Epoch == r.cluster.Epoch && known.Restorable()
 	switch {
-	case newest.Epoch == r.cluster.Epoch || !newest.restorable():
+	case newest.Epoch == r.cluster.Epoch || !newest.Restorable():
 		return newest.Earlier, nil
 	case established && len(newest.Earlier) < len(known.Earlier):
 		return known.Earlier, nil
@@ -175,12 +176,12 @@ func (r *round) continuing(old *Manifest) (*Manifest, error) {
 }
 
 // lastBatch tells apart two logs of one shape, as a voter makes whose old disk is trusted. It is nil if the batch cannot be read.
-func (r *round) lastBatch(end Mark) []byte {
-	index, err := r.Log.IndexOf(end.Position)
+func lastBatch(log Log, end Mark) []byte {
+	index, err := log.IndexOf(end.Position)
 	if err != nil {
 		return nil
 	}
-	entries, err := r.Log.Entries(index, index+1, 0)
+	entries, err := log.Entries(index, index+1, 0)
 	if err != nil {
 		return nil
 	}
@@ -191,16 +192,22 @@ func (r *round) lastBatch(end Mark) []byte {
 func (r *round) checkJoin(m *Manifest) error {
 	end := m.End
 	if end.Index > r.Applied.Index {
-		return errBehind
+		return ErrBehind
 	}
 	own, err := r.Log.MarkAt(end.Index)
 	if err != nil {
 		return r.unreadable(err)
 	}
-	if batch := r.lastBatch(end); Mark(own) != end || batch != nil && m.LastBatch != nil && !bytes.Equal(batch, m.LastBatch) {
+	if batch := lastBatch(r.Log, end); Mark(own) != end || batch != nil && m.LastBatch != nil && !bytes.Equal(batch, m.LastBatch) {
 		return errOtherEntry(end)
 	}
 	return nil
+}
+
+// CheckContinues fails unless a source has the same entries as another log, at the end of that.
+func (s Source) CheckContinues(log Log, end record.Mark) error {
+	r := &round{Uploader: &Uploader{Name: "the cluster"}, Source: s}
+	return r.checkJoin(&Manifest{End: Mark(end), LastBatch: lastBatch(log, Mark(end))})
 }
 
 func errOtherEntry(at Mark) error {

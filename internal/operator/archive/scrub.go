@@ -73,22 +73,35 @@ func (r *round) scrubRecords(ctx context.Context) error {
 	return nil
 }
 
-// scrubOthers reads one object of the state, and one of each set of IDs. The cluster holds
-// all of those, so the manifest drops a set that is damaged, and it is uploaded as if it were new.
+// scrubOthers reads one object of the state, and one of each set of IDs.
 func (r *round) scrubOthers(ctx context.Context) error {
-	m := r.manifest
-	var failure error
-	readOne := func(list func() ([]Object, error)) error {
-		objects, err := list()
-		if err != nil || len(objects) == 0 {
-			return err
-		}
-		return r.read(ctx, objects[r.scrubbedOthers%uint64(len(objects))], io.Discard)
+	err := r.dropDamaged(ctx, func(objects []Object, _ bool) []Object { return objects[r.scrubbedOthers%uint64(len(objects)):][:1] })
+	if err == nil {
+		r.scrubbedOthers++
 	}
-	damaged := func(list func() ([]Object, error)) bool {
-		err := readOne(list)
+	return err
+}
+
+// dropDamaged reads the objects that pick takes from the state and from each set of IDs. The cluster
+// holds all of those, so the manifest drops a set that is damaged, and it is uploaded as if it were new.
+func (r *round) dropDamaged(ctx context.Context, pick func(objects []Object, ofIDs bool) []Object) (failure error) {
+	m := r.manifest
+	read := func(saved *SavedIDs) error {
+		objects, err := r.objectsOfIDs(ctx, saved)
+		if saved == nil {
+			objects = m.State.objects()
+		}
+		if len(objects) > 0 {
+			for _, o := range pick(objects, saved != nil) {
+				err = cmp.Or(err, r.read(ctx, o, io.Discard))
+			}
+		}
+		return err
+	}
+	damaged := func(saved *SavedIDs) bool { // nil stands for the state
+		err := read(saved)
 		if ReasonOf(err) == api.ArchiveDamaged { // one wrong answer must not start a copy that takes hours
-			err = readOne(list)
+			err = read(saved)
 		}
 		if ReasonOf(err) != api.ArchiveDamaged {
 			failure = cmp.Or(failure, err)
@@ -97,26 +110,14 @@ func (r *round) scrubOthers(ctx context.Context) error {
 		r.noteMend(err)
 		return true
 	}
-	ofIDs := func(saved *SavedIDs) func() ([]Object, error) {
-		return func() (objects []Object, err error) {
-			list, err := r.idObjects(ctx, saved)
-			for _, o := range list {
-				objects = append(objects, o.Object)
-			}
-			return objects, err
-		}
-	}
-	if m.State != nil && damaged(func() ([]Object, error) { return m.State.objects(), nil }) {
+	if m.State != nil && damaged(nil) {
 		m.State = nil
 	}
-	if damaged(ofIDs(m.FirstIDs)) {
+	if m.FirstIDs != nil && damaged(m.FirstIDs) {
 		m.FirstIDs, m.IDs, r.ids = nil, nil, nil
 	}
-	if damaged(ofIDs(m.IDs)) {
+	if m.IDs != nil && damaged(m.IDs) {
 		m.IDs, r.ids = m.FirstIDs, nil
-	}
-	if failure == nil {
-		r.scrubbedOthers++
 	}
 	return failure
 }

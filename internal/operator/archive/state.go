@@ -11,6 +11,7 @@ import (
 
 // SavedState is the replicated state at some entry that the archive holds.
 type SavedState struct {
+	Index      uint64      `json:"index"`
 	Checkpoint Object      `json:"checkpoint"`
 	Pages      []SavedPage `json:"pages"`
 }
@@ -30,19 +31,19 @@ func (s *SavedState) objects() []Object {
 }
 
 // saveState uploads only the pages that have changed.
-func (r *round) saveState(ctx context.Context) (err error) {
+func (r *round) saveState(ctx context.Context, snapshot state.Snapshot) (err error) {
 	put := func(m proto.Message) (Object, error) {
 		data, err := proto.Marshal(m)
 		if err != nil {
 			return Object{}, err
 		}
-		return r.putSecret(ctx, stateFolder, r.Applied.Index, [][]byte{data})
+		return r.putSecret(ctx, stateFolder, snapshot.Checkpoint.Index, [][]byte{data})
 	}
-	saved, old := &SavedState{Pages: make([]SavedPage, len(r.State.Pages))}, r.manifest.State
+	saved, old := &SavedState{Index: snapshot.Checkpoint.Index, Pages: make([]SavedPage, len(snapshot.Pages))}, r.manifest.State
 	if old != nil {
 		copy(saved.Pages, old.Pages)
 	}
-	for number, page := range r.State.Pages {
+	for number, page := range snapshot.Pages {
 		if held := &saved.Pages[number]; held.Name == "" || held.Version != page.Version {
 			if held.Object, err = put(page.Encode()); err != nil {
 				return err
@@ -50,9 +51,26 @@ func (r *round) saveState(ctx context.Context) (err error) {
 			held.Version = page.Version
 		}
 	}
-	saved.Checkpoint, err = put(r.State.Checkpoint)
+	saved.Checkpoint, err = put(snapshot.Checkpoint)
 	r.manifest.State = saved
 	return err
+}
+
+// StateAtEnd applies any entries after the saved state.
+func (a *Archive) StateAtEnd(ctx context.Context) (*state.State, error) {
+	s := &state.State{}
+	s.Restore(a.Snapshot)
+	for part := range a.Read(ctx, afterIndex(s.Index())) {
+		if part.Err != nil {
+			return nil, part.Failure()
+		}
+		for _, e := range part.Entries[s.Index()-part.After.Index:] {
+			if _, err := s.Apply(e); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s, nil
 }
 
 func (a *Archive) loadState(ctx context.Context) error {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 )
@@ -17,6 +18,14 @@ type Ref struct {
 	Times []byte `json:"times,omitempty"`
 	// Cut says that Times covers undone records too.
 	Cut bool `json:"cut,omitempty"`
+}
+
+// Positions names them for a person.
+func (r Ref) Positions() string {
+	if r.After.Position == r.Through.Position {
+		return fmt.Sprintf("the commands after position %d", r.After.Position)
+	}
+	return fmt.Sprintf("positions %d to %d", r.After.Position+1, r.Through.Position)
 }
 
 func tiles(refs []Ref, after, through Mark) bool {

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"filippo.io/age"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/ids"
-	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -26,6 +26,8 @@ const (
 // Sizes are no part of the format.
 type Sizes struct {
 	ObjectBytes int
+	// ObjectTime, unless zero, ends an object whose entries take so long to read, so that an interruption on a thin link loses little.
+	ObjectTime time.Duration
 	// These count objects: those that are on their way at once, that one round uploads, that a manifest names by itself, and that fill a list.
 	AtOnce, Round, Loose, List int
 }
@@ -33,10 +35,25 @@ type Sizes struct {
 // DefaultSizes put a billion objects within three lists of a manifest.
 var DefaultSizes = Sizes{ObjectBytes: 16 << 20, AtOnce: 4, Round: 16, Loose: 32, List: 1024}
 
-// Source is a validator or a backup at one moment.
+// Log is what an upload needs of a logstore.Log.
+type Log interface {
+	Base() record.Mark
+	Entries(lo, hi uint64, maxBytes int) ([]*raftpb.Entry, error)
+	IndexOf(position uint64) (uint64, error)
+	MarkAt(index uint64) (record.Mark, error)
+}
+
+// Index is what it needs of an ids.Index.
+type Index interface {
+	Sealed() uint64
+	Forgotten() uint64
+	Export(at ids.Export) (piece []byte, next ids.Export, err error)
+}
+
+// Source is a validator, a cluster or a backup at one moment.
 type Source struct {
-	Log   *logstore.Log
-	Index *ids.Index
+	Log   Log
+	Index Index
 	// State is as of Applied. Commanded is the last entry that changed a gateway, a token or a setting.
 	State     state.Snapshot
 	Applied   record.Mark
@@ -68,11 +85,12 @@ type round struct {
 	*Uploader
 	Source
 	store
-	cluster      *wire.Cluster
-	setting      *wire.Archive
-	recipients   []age.Recipient
-	manifest     *Manifest
-	more, mended bool
+	cluster    *wire.Cluster
+	setting    *wire.Archive
+	recipients []age.Recipient
+	manifest   *Manifest
+	// With changed, the manifest must be stored even if it gains no entry.
+	more, changed, isBackup bool
 	// listedFirst is the manifest that a restore would have taken as the round began.
 	listedFirst string
 	// These are as in wire.ArchiveProgress.
@@ -110,7 +128,7 @@ func Failure(cluster *wire.Cluster, err error) *wire.ArchiveReport {
 func (r *round) progress() *wire.ArchiveProgress {
 	m := r.manifest
 	progress := &wire.ArchiveProgress{Epoch: m.Epoch, Manifest: m.Name, After: m.Start.Position, Uploader: r.Name, Checked: r.checked, Scrubbed: r.scrubbed, ScrubbedOthers: r.scrubbedOthers}
-	if m.restorable() {
+	if m.Restorable() {
 		progress.Index, progress.Position = m.End.Index, m.End.Position
 	}
 	return progress
@@ -133,7 +151,7 @@ func (r *round) extend(ctx context.Context) error {
 		return err
 	}
 	// Each report is an entry too, and is no reason for another manifest.
-	if !newIDs && !r.mended && r.inPlace() && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
+	if !newIDs && !r.changed && r.inPlace() && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
 		return r.confirm(ctx)
 	}
 	if err := r.saveEntries(ctx); err != nil {
@@ -141,7 +159,7 @@ func (r *round) extend(ctx context.Context) error {
 	}
 	if m.End.Index < r.Applied.Index {
 		r.more = true
-	} else if err := r.saveState(ctx); err != nil {
+	} else if err := r.saveState(ctx, r.State); err != nil {
 		return err
 	}
 	m.Trimmed, m.Time = r.Trim.Position, time.Now().UTC().Truncate(time.Second)
@@ -154,7 +172,7 @@ func (r *round) extend(ctx context.Context) error {
 // inPlace reports whether the manifest is stored where it will be looked for.
 func (r *round) inPlace() bool {
 	m := r.manifest
-	return m.State != nil && (m.Name == r.listedFirst || !m.restorable())
+	return m.State != nil && (m.Name == r.listedFirst || !m.Restorable())
 }
 
 // Exceeds reports whether the source has a record or a command after some place in the log.
@@ -167,7 +185,7 @@ func (r *round) saveEntries(ctx context.Context) error {
 	added, err := r.putEntries(ctx, m.End, r.Applied.Index, r.Round)
 	if err == nil && len(added) > 0 {
 		m.End = added[len(added)-1].Through
-		m.LastBatch = r.lastBatch(m.End)
+		m.LastBatch = lastBatch(r.Log, m.End)
 		m.Records, err = r.fold(ctx, append(m.Records, added...), r.Sizes)
 	}
 	return err
@@ -203,7 +221,7 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limi
 // readAfter reads the entries for one object.
 func (r *round) readAfter(after Mark, through uint64) (*stretch, error) {
 	s := &stretch{after: after, through: after}
-	for s.through.Index < through && s.bytes < r.ObjectBytes {
+	for began := time.Now(); s.through.Index < through && s.bytes < r.ObjectBytes && (r.ObjectTime == 0 || s.bytes == 0 || time.Since(began) < r.ObjectTime); {
 		if r.Pace != nil {
 			r.Pace(s.through.Position+1, readBytes)
 		}

@@ -1,38 +1,44 @@
-// Package backup copies a running cluster into a folder, a little more each time.
+// Package backup copies a running cluster into a folder, a little more each time, and reads such folders.
 //
-// The order of the writes makes every moment safe to stop at: records first,
-// then IDs, then the checkpoint, and only then the word to the cluster that it
-// may trim. Nothing that an earlier run finished is ever replaced by less.
+// A backup is an archive's objects, with a label that names its manifest. The order
+// of the writes makes every moment safe to stop at: objects first, then the
+// label, and only then any deletion, and the word to the cluster that it may trim.
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
-	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/internal/storage/logstore"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// maxFreshStarts is how often a first backup begins again when retention overtakes it.
+// maxFreshStarts is how often a run begins again when retention overtakes it.
 const maxFreshStarts = 10
 
-// A run reads back checkFactor times what it copied, and at least leastCheckBytes.
+// A run reads back checkFactor times what the last one added, and at least leastCheckBytes.
 // So the check laps what the cluster retains some four times before that is trimmed.
 const (
 	checkFactor     = 4
 	leastCheckBytes = 256 << 20
 )
+
+const startAnew = "Keep this backup, whose intact part `weir restore --salvage` can save, and back up into a new folder with --rely"
+
+// DefaultSizes have short rounds, since one is the most that an interruption loses.
+var DefaultSizes = func() archive.Sizes {
+	sizes := archive.DefaultSizes
+	sizes.Round, sizes.ObjectTime = 2*sizes.AtOnce, time.Second
+	return sizes
+}()
 
 // Options says what a run does besides catching up.
 type Options struct {
@@ -44,15 +50,16 @@ type Options struct {
 	Path string
 	// Rely makes this the backup that retention follows, in place of any other.
 	Rely bool
-	// SegmentBytes and LeastCheckBytes are zero for the defaults.
-	SegmentBytes, LeastCheckBytes int64
-	Simulated                     folder.Simulated
+	// Sizes and LeastCheckBytes are zero for the defaults.
+	Sizes           archive.Sizes
+	LeastCheckBytes int64
+	Simulated       folder.Simulated
 }
 
 // Result is the backup after a run.
 type Result struct {
 	folder.Summary
-	// Copied counts the records that this run added, and Repaired the entries that it mended.
+	// Copied counts the records that this run added, and Repaired the files that it replaced.
 	Copied   uint64 `json:"copied"`
 	Repaired int    `json:"repaired"`
 	// Relied is set if retention follows this backup. If not, Follows describes the one that it does.
@@ -60,254 +67,192 @@ type Result struct {
 	Follows string `json:"follows,omitempty"`
 }
 
-// gapError reports that no validator in reach holds what the backup needs next.
-type gapError struct {
-	// Next is that entry. Oldest is the place after which some validator holds the log.
-	Next   uint64
-	Oldest *wire.Mark
+type run struct {
+	Options
+	Place
+	objects  twice
+	cluster  *cluster
+	progress *folder.Progress
+
+	label folder.Label
+	// held is the label's manifest, and listed its objects as last counted.
+	held   *archive.Manifest
+	listed map[string]int
+	// old is set while the folder is a finished backup of an earlier release.
+	old      *folder.Folder
+	snapshot state.Snapshot
+	result   Result
 }
 
-func (e *gapError) Unwrap() error { return folder.ErrGone }
-
-func (e *gapError) Error() string {
-	return fmt.Sprintf("the cluster has trimmed entry %d, and the validators in reach hold records only from position %d", e.Next, e.Oldest.Position+1)
-}
-
-// Run brings the backup in dir up to every write acknowledged before the call.
-func Run(ctx context.Context, dir disk.FS, cfg client.Config, o Options, progress *folder.Progress) (Result, error) {
+// Run brings a backup up to every write acknowledged before the call.
+func Run(ctx context.Context, place Place, cfg client.Config, o Options, progress *folder.Progress) (Result, error) {
 	validators, err := dial(cfg)
 	if err != nil {
 		return Result{}, err
 	}
 	defer validators.close()
-	return RunOn(ctx, dir, validators, o, progress)
+	return RunOn(ctx, place, validators, o, progress)
 }
 
 // RunOn is Run for a cluster that is reached in any way.
-func RunOn(ctx context.Context, dir disk.FS, validators Validators, o Options, progress *folder.Progress) (Result, error) {
-	found, unusable := examine(dir)
-	r := &run{Options: o, dir: dir, cluster: &cluster{Validators: validators, logID: found.label.LogID, epoch: found.label.Epoch}, progress: progress}
+func RunOn(ctx context.Context, place Place, validators Validators, o Options, progress *folder.Progress) (Result, error) {
+	o.Sizes = cmp.Or(o.Sizes, DefaultSizes)
+	r := &run{Options: o, Place: place, objects: twice{place.Objects}, progress: progress}
+	unusable := r.examine(ctx)
+	defer r.closeOld()
+	r.cluster = &cluster{Validators: validators, logID: r.label.LogID, epoch: r.label.Epoch}
 	progress.Set("reaching the cluster", 0, 0)
 	if unusable != nil {
-		return Result{}, r.failAfterLoss(ctx, found.label, unusable)
+		return Result{}, r.failAfterLoss(ctx, unusable)
 	}
-	if found.broken == nil {
-		r.cluster.end = &found.last
+	end, whole := r.end()
+	if whole {
+		r.cluster.end = &end
 	}
-	if err := r.lowerReport(ctx, found.label, found.holds()); err != nil {
-		return Result{}, errors.Join(found.broken, err)
-	}
-	err := r.prepare(ctx, found)
-	if err == nil {
-		r.folder, err = folder.Open(dir, o.SegmentBytes, o.Simulated)
-	}
-	if err != nil {
+	if err := r.lowerReport(ctx, r.holds()); err != nil {
 		return Result{}, err
 	}
-	if err = r.catchUp(ctx); err != nil && r.folder.Damaged() {
-		err = r.failAfterLoss(ctx, r.folder.Label, err)
+	if err := r.prepare(ctx); err != nil {
+		return Result{}, err
 	}
-	if err := errors.Join(err, r.folder.Close()); err != nil {
-		return r.result, err
+	short := r.catchUp(ctx)
+	if short != nil && !errors.Is(short, archive.ErrNoRoom) {
+		return r.result, short
 	}
+	r.result.Copied = r.result.Last - min(r.result.Last, cmp.Or(end.Position, r.result.First-1))
 	if err := r.report(ctx); err != nil {
 		return r.result, fmt.Errorf("the backup is whole through position %d, but the cluster has not been told so: %w", r.result.Last, err)
 	}
-	return r.result, r.short
-}
-
-// prepare readies the folder for writing, once the cluster has shown that it can fill it.
-func (r *run) prepare(ctx context.Context, found condition) error {
-	answer, err := r.cluster.fetch(ctx, &wire.Fetch{Piece: wire.Fetch_CHECKPOINT})
-	if err == nil && found.copied && found.broken != nil {
-		// The mend may replace the only file that shows this to be a copy.
-		err = r.labelAnew(found.label)
-	}
-	if err == nil && found.broken != nil && !found.label.Finished.IsZero() {
-		found, err = r.mend(ctx, found, answer.Applied)
-	}
-	switch {
-	case err != nil:
-		return err
-	case found.label.Kind != folder.Backup:
-		return r.labelAnew(folder.Label{Kind: folder.Backup, LogID: r.cluster.logID, Epoch: r.cluster.epoch, Extra: answer.Checkpoint.Cluster.BackedUp > 0})
-	case found.broken == nil && found.copied:
-		// A copy is another backup, even at the same path on another disk.
-		if err := r.labelAnew(found.label); err != nil {
-			return err
-		}
-		return logstore.Vouch(r.dir, logstore.Options{Archive: true})
-	}
-	// What is still broken was never finished, or was cut by an earlier release. It is fetched from the break on.
-	return nil
-}
-
-// labelAnew gives the folder an ID of its own.
-func (r *run) labelAnew(label folder.Label) error {
-	binary.LittleEndian.PutUint64(label.ID[:], r.Simulated.Draw())
-	binary.LittleEndian.PutUint64(label.ID[8:], r.Simulated.Draw())
-	return label.Write(r.dir)
-}
-
-type run struct {
-	Options
-	dir      disk.FS
-	folder   *folder.Folder
-	cluster  *cluster
-	progress *folder.Progress
-	result   Result
-	// short is errStoppedShort or nil.
-	short error
+	return r.result, r.adviseOnRoom(short)
 }
 
 func (r *run) catchUp(ctx context.Context) error {
-	f := r.folder
 	if err := r.holdRetention(ctx); err != nil {
 		return err
 	}
-	before := f.Log.Bytes()
-	snapshot, err := r.copyLog(ctx)
-	finished := r.cluster.Now()
-	if errors.Is(err, errStoppedShort) {
-		snapshot, finished, r.short = f.Snapshot, f.Label.Finished, err
-	} else if err != nil {
-		return err
+	b := &archive.Backup{
+		Bucket: r.objects, Sizes: r.Sizes, Last: cmp.Or(r.label.Draft, r.label.Manifest), Prune: r.Prune, Room: r.room,
+		Check: archive.Check{Laps: r.label.Checks, Bytes: max(checkFactor*r.label.Added, cmp.Or(r.LeastCheckBytes, leastCheckBytes))},
 	}
-	budget := max(checkFactor*(f.Log.Bytes()-before), cmp.Or(r.LeastCheckBytes, leastCheckBytes))
 	if r.Repair {
-		budget = math.MaxInt64
+		b.Bytes = math.MaxInt64
 	}
-	if err := f.ClearBroken(); err != nil {
-		return err
+	b.Stored = func(m *archive.Manifest, pruned bool) error { return r.commit(ctx, m, b.Laps, pruned) }
+	err := r.tidy(ctx) // which makes room, and mends a manifest that a listing would miss
+	before := r.listed
+	if err == nil || archive.ReasonOf(err) == api.ArchiveDamaged {
+		err = r.copyAll(ctx, b)
 	}
-	if err := f.CheckIDs(budget, r.progress); err != nil {
-		return err
+	if err == nil || errors.Is(err, archive.ErrNoRoom) {
+		r.label.Checks = b.Laps
+		err = cmp.Or(r.finish(ctx, before, err == nil), errUnmended(r.result.Last, b.Unmended), err)
 	}
-	if err := f.FillIDs(ctx, r.cluster, snapshot.Checkpoint.Cluster, f.Log.Last().Position, r.progress); err != nil {
-		return err
+	if err != nil && (b.Mending || len(b.Unmended) > 0 || errors.Is(err, folder.ErrDamaged)) {
+		return r.failAfterLoss(ctx, err)
 	}
-	if err := f.SaveSnapshot(snapshot); err != nil {
-		return err
-	}
-	if err := f.Finish(finished, r.Prune); err != nil {
-		return err
-	}
-	if r.result.Summary, err = f.Summary(); err != nil {
-		return err
-	}
-	f.IndexTimes(ctx, r.progress)
-	return r.check(ctx, budget)
+	return err
 }
 
-func (r *run) check(ctx context.Context, budgetBytes int64) error {
-	findings, err := r.folder.CheckLog(ctx, r.cluster, budgetBytes, r.progress)
-	if r.result.Repaired = findings.Repaired; err != nil {
-		return err
-	}
-	if err := r.folder.Label.Write(r.dir); err != nil || len(findings.Unmended) == 0 {
-		return err
-	}
-	return fmt.Errorf("the backup now reaches position %d, but it has damage that the cluster can no longer mend, so retention no longer relies on it: %s. %s",
-		r.result.Last, strings.Join(findings.Unmended, ", "), startAnew)
-}
-
-// copyLog returns the cluster's present state, once the log reaches it.
-func (r *run) copyLog(ctx context.Context) (state.Snapshot, error) {
-	f := r.folder
-	for starts := 0; ; starts++ {
-		snapshot, end, err := r.fetchSnapshot(ctx)
-		if err != nil {
-			return snapshot, err
-		}
-		had := f.Log.Last()
-		if err := r.checkJoin(ctx, f.Log, end); err != nil {
-			return snapshot, err
-		}
-		if f.Label.Epoch != r.cluster.epoch { // before any entry of that epoch
-			f.Label.Epoch = r.cluster.epoch
-			if err := f.Label.Write(r.dir); err != nil {
-				return snapshot, err
-			}
-		}
-		err = r.fillLog(ctx, snapshot.Checkpoint.Cluster, end)
-		gap, isGap := errors.AsType[*gapError](err)
-		switch {
-		case !isGap:
-			r.result.Copied = f.Log.Last().Position - had.Position
-			return snapshot, err
-		case !f.Label.Finished.IsZero():
-			return snapshot, fmt.Errorf("this backup ends at position %d, and cannot go on without a gap: %w. It can still be restored. "+
-				"Back up into a new folder with --rely, so that retention waits for that", f.Log.Last().Position, err)
-		case starts == maxFreshStarts:
-			return snapshot, fmt.Errorf("retention keeps overtaking the backup: %w; `weir retention --only-backed-up` makes it wait", err)
-		}
-		// A first backup has promised nothing yet, so it starts where the cluster does.
-		if err := f.Log.Reset(gap.Oldest.Value()); err != nil {
-			return snapshot, err
-		}
-	}
-}
-
-const wentBack = "so the cluster's disks have gone back in time; keep this backup as it is"
-
-// checkJoin fails unless the cluster's log goes on from the backup's last entry.
-func (r *run) checkJoin(ctx context.Context, log *logstore.Log, end *wire.Mark) error {
-	base, had := log.Base(), log.Last()
-	if had.Index > end.Index {
-		return fmt.Errorf("the backup reaches entry %d, but the cluster only entry %d, %s", had.Index, end.Index, wentBack)
-	}
-	if had.Index == base.Index {
+func errUnmended(last uint64, parts []archive.Ref) error {
+	if len(parts) == 0 {
 		return nil
 	}
-	// A voter whose old disk is trusted can win a term twice, and two logs can then even have one command
-	// at one index. Their last batches still differ, since a batch holds its time and position.
-	if had.Position > base.Position {
-		index, err := log.IndexOf(had.Position)
-		if err == nil && index != had.Index {
-			if err := r.compareEntry(ctx, log, index, had); err != nil {
-				return err
-			}
-		}
+	var named []string
+	for _, part := range parts {
+		named = append(named, part.Positions())
 	}
-	return r.compareEntry(ctx, log, had.Index, had)
+	return fmt.Errorf("the backup now reaches position %d, but it has damage that the cluster can no longer mend, so retention no longer relies on it: %s. %s",
+		last, strings.Join(named, ", "), startAnew)
 }
 
-// compareEntry fails if the cluster has another entry at an index than the backup, which ends at had.
-func (r *run) compareEntry(ctx context.Context, log *logstore.Log, index uint64, had record.Mark) error {
-	differs := fmt.Errorf("the backup's entry %d is not the cluster's, %s", index, wentBack)
-	theirs, err := r.cluster.Entries(ctx, index)
-	switch {
-	case errors.Is(err, folder.ErrGone) && trimmedAtOtherEntry(err, had):
-		return differs
-	case errors.Is(err, folder.ErrGone):
-		return nil // copying tells whether that leaves a gap
-	case err != nil:
+// copyAll begins again, from the cluster's new start, whenever a trim overtakes it.
+func (r *run) copyAll(ctx context.Context, b *archive.Backup) error {
+	for starts := 0; ; starts++ {
+		source, err := r.source(ctx)
+		if err == nil {
+			err = b.Run(ctx, source)
+		}
+		r.result.Repaired, b.Repaired = r.result.Repaired+b.Repaired, 0
+		end, _ := r.end()
+		gap, _ := errors.AsType[*gapError](err)
+		switch reason := archive.ReasonOf(err); {
+		case reason == api.ArchiveDiverged || errors.Is(err, archive.ErrBehind):
+			return fmt.Errorf("the backup's entry %d is not in the cluster's log, so the cluster's disks have gone back in time; keep this backup as it is", end.Index)
+		case (reason == api.ArchiveDamaged || reason == api.ArchiveGap) && r.label.Draft != "" && starts < maxFreshStarts:
+			b.Last, r.label.Draft = r.label.Manifest, "" // it has promised nothing
+		case reason == api.ArchiveDamaged:
+			return fmt.Errorf("%w: %w. %s", folder.ErrDamaged, err, startAnew)
+		case gap == nil:
+			return err
+		case r.finished() && gap.Oldest.Index > end.Index:
+			return fmt.Errorf("this backup ends at position %d, and cannot go on without a gap: %w. It can still be restored. "+
+				"Back up into a new folder with --rely, so that retention waits for that", end.Position, gap)
+		case starts >= maxFreshStarts:
+			return fmt.Errorf("retention keeps overtaking the backup: %w; `weir retention --only-backed-up` makes it wait", gap)
+		}
+	}
+}
+
+// commit makes a manifest the backup's.
+func (r *run) commit(ctx context.Context, m *archive.Manifest, checks archive.Laps, pruned bool) error {
+	if r.label.Checks, r.label.Draft = checks, m.Name; m.Restorable() {
+		r.label.Format, r.label.Manifest, r.label.Draft, r.label.Epoch, r.held = folder.ObjectsFormat, m.Name, "", m.Epoch, m
+		r.label.OldFiles = r.label.OldFiles || r.old != nil
+	}
+	if err := r.label.Write(r.Files); err != nil || !pruned {
 		return err
-	case index == had.Index && theirs[0].GetTerm() != had.Term:
-		return differs
 	}
-	// An entry that cannot be read is mended later in the run.
-	if own, err := log.Entries(index, index+1, 0); err == nil && !bytes.Equal(own[0].GetData(), theirs[0].GetData()) {
-		return differs
-	}
-	return nil
+	return r.tidy(ctx)
 }
 
-// fetchSnapshot also returns the place in the log that the snapshot is of.
-func (r *run) fetchSnapshot(ctx context.Context) (snapshot state.Snapshot, end *wire.Mark, err error) {
-	r.progress.Set("copying gateways and settings", 0, 0)
-	var assembly state.Assembly
-	for request := assembly.Next(); request != nil; request = assembly.Next() {
-		answer, err := r.cluster.fetch(ctx, request)
-		if err == nil && request.Piece == wire.Fetch_CHECKPOINT {
-			assembly.OnCheckpoint(answer.Checkpoint, r.folder.Snapshot.Pages)
-			end = answer.Applied
-		} else if err == nil {
-			err = assembly.OnPage(int(request.At), answer.Page)
-		}
-		if err != nil {
-			return snapshot, nil, err
+// finish takes the objects that the backup had before the run.
+func (r *run) finish(ctx context.Context, before map[string]int, current bool) error {
+	if err := r.tidy(ctx); err != nil {
+		return err
+	}
+	if r.label.Added = 0; current {
+		r.label.Finished = r.cluster.Now().UTC().Truncate(time.Second)
+	}
+	for name, bytes := range r.listed {
+		r.label.Added += int64(bytes - before[name])
+	}
+	r.result.Summary = folder.SummaryOf(&archive.Archive{Manifest: r.held, Snapshot: r.snapshot})
+	r.result.Finished, r.result.LogBytes = r.label.Finished, r.bytes()
+	return r.label.Write(r.Files)
+}
+
+func (r *run) bytes() (sum int64) {
+	for name, bytes := range r.listed {
+		if !archive.IsVital(name) {
+			sum += int64(bytes)
 		}
 	}
-	return assembly.Take(), end, nil
+	return sum
+}
+
+// tidy mends single copies, and deletes all that the label's manifest does not list. A reader puts that off until a later run.
+func (r *run) tidy(ctx context.Context) (err error) {
+	if r.held == nil {
+		return nil
+	}
+	if r.listed, err = archive.Listed(ctx, r.objects, r.held); err != nil {
+		return fmt.Errorf("%w: %w. %s", folder.ErrDamaged, err, startAnew)
+	}
+	err = r.objects.eachBadCopy(ctx, r.listed, func(name string, data []byte) error {
+		r.result.Repaired++
+		return r.Objects.Put(ctx, name, data)
+	})
+	if err != nil || r.label.Draft != "" || r.HasReaders() {
+		return err
+	}
+	unlisted := func(name string) bool {
+		_, listed := r.listed[strings.TrimPrefix(name, spareFolder)]
+		return !listed && archive.IsObject(name)
+	}
+	for _, below := range archive.HashedFolders { // manifests come first, so that none is left to list what is gone
+		if err := errors.Join(r.Delete(below, unlisted), r.Delete(spareFolder+below, unlisted)); err != nil {
+			return err
+		}
+	}
+	return r.deleteOld()
 }

@@ -63,8 +63,6 @@ func (c *cluster) IDs(ctx context.Context, request []byte) ([]byte, error) {
 	return answer.GetIds(), err
 }
 
-func (c *cluster) SealedThrough() uint64 { return c.base.GetPosition() }
-
 // fetch tries every validator, and goes on doing so for as long as one gets to
 // answer, unless waiting cannot help.
 func (c *cluster) fetch(ctx context.Context, request *wire.Fetch) (*wire.Fetched, error) {

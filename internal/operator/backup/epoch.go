@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -9,7 +8,7 @@ import (
 )
 
 // mayFollow reports whether a backup that ends at a mark in an epoch may go on in a cluster's. Every epoch since must have
-// begun inside the log, and after the mark's term. The cluster's entry there is then the same if its term is, which checkJoin sees to.
+// begun inside the log, and after the mark's term. The cluster's entry there is then the same if its term is, which each run checks.
 func mayFollow(cluster *wire.Cluster, epoch uint64, end record.Mark) bool {
 	for _, r := range slices.Backward(cluster.Recoveries) {
 		if !r.InLog || end.Term > r.LastTerm || end.Position > r.LastPosition {
@@ -20,10 +19,4 @@ func mayFollow(cluster *wire.Cluster, epoch uint64, end record.Mark) bool {
 		}
 	}
 	return false
-}
-
-// trimmedAtOtherEntry reports whether a log that starts just after a mark had another entry there.
-func trimmedAtOtherEntry(err error, end record.Mark) bool {
-	gap, ok := errors.AsType[*gapError](err)
-	return ok && gap.Oldest.Index == end.Index && gap.Oldest.Value() != end
 }

@@ -12,8 +12,7 @@ import (
 
 // reportTo is what this backup would say to a cluster in some state.
 func (r *run) reportTo(cluster *wire.Cluster, position uint64) *api.BackupReport {
-	label := r.folder.Label
-	return &api.BackupReport{ID: label.ID, Folder: r.Path, Position: position, Rely: r.Rely || inherits(cluster, label)}
+	return &api.BackupReport{ID: r.label.ID, Folder: r.Path, Position: position, Rely: r.Rely || inherits(cluster, r.label)}
 }
 
 // inherits is for a log that release 0.1.0 kept, which knows how far its backup reaches, but not which that is.
@@ -23,11 +22,12 @@ func inherits(cluster *wire.Cluster, label folder.Label) bool {
 
 // lowerReport takes back what the cluster believes of this folder beyond a position. A
 // folder with no label is taken for what is left of the backup that was made at its path.
-func (r *run) lowerReport(ctx context.Context, label folder.Label, position uint64) error {
+func (r *run) lowerReport(ctx context.Context, position uint64) error {
 	cluster, err := r.clusterNow(ctx)
 	if err != nil || cluster.BackedUp <= position {
 		return err
 	}
+	label := r.label
 	report := &api.BackupReport{ID: label.ID, Folder: r.Path, Position: position}
 	if label.Kind == folder.Backup {
 		report.Rely = inherits(cluster, label) && position == 0
@@ -41,8 +41,8 @@ func (r *run) lowerReport(ctx context.Context, label folder.Label, position uint
 }
 
 // failAfterLoss keeps retention from deleting what may now be the only copy, and returns the failure.
-func (r *run) failAfterLoss(ctx context.Context, label folder.Label, failure error) error {
-	if err := r.lowerReport(ctx, label, 0); err != nil {
+func (r *run) failAfterLoss(ctx context.Context, failure error) error {
+	if err := r.lowerReport(ctx, 0); err != nil {
 		return fmt.Errorf("%w. The cluster could not be told, so its retention may still rely on this folder: %s", failure, err.Error())
 	}
 	return failure
@@ -61,11 +61,11 @@ func (r *run) holdRetention(ctx context.Context) error {
 		return err
 	}
 	var held uint64
-	if last := r.folder.Log.Last(); !r.folder.Label.Finished.IsZero() {
+	if last, _ := r.end(); r.finished() {
 		if last.Index < cluster.Trim.GetIndex() {
 			return nil // it may be unable to go on, and must not displace one that can
 		}
-		held = min(last.Position, cluster.BackedUp)
+		held = min(r.holds(), cluster.BackedUp)
 	}
 	report := r.reportTo(cluster, held)
 	if !state.Follows(cluster, report) || state.Names(cluster, report) {

@@ -1,15 +1,10 @@
 package backup
 
 import (
-	"cmp"
-	"context"
-	"errors"
+	"fmt"
+	"math"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/folder"
-	"github.com/weirlog/weir/internal/storage/logstore"
+	"github.com/weirlog/weir/internal/operator/archive"
 )
 
 // A prune must save IDs and the state before it deletes anything. So a
@@ -17,68 +12,32 @@ import (
 const (
 	keptFreePart                = 16
 	leastKeptFree, mostKeptFree = 1 << 20, 256 << 20
-	// A saved ID takes at most idBytes, and a record at least its signature.
-	idBytes, leastRecordBytes = 32, 64
+	// A record takes at least its signature.
+	leastRecordBytes = 64
 )
 
 // keptFree is a part of the backup's size, or room for the IDs of one file if that is more.
 func keptFree(bytes, records, fileBytes int64) int64 {
-	return min(leastKeptFree+max(bytes/keptFreePart, idBytes*min(records, fileBytes/leastRecordBytes)), mostKeptFree)
+	return min(leastKeptFree+max(bytes/keptFreePart, archive.IDBytes*min(records, fileBytes/leastRecordBytes)), mostKeptFree)
 }
 
-// The cluster may trim what one run has reported, and the next would then prune it.
-const uploadFirst = ". If you keep an archive of this backup, upload it before each --prune"
-
-var errNoRoom = errors.New("the backup's disk has no space left for the new records; enlarge it, or trim the log and give --prune" + uploadFirst)
-
-// errStoppedShort leaves a backup that is whole as far as it goes. The cluster is told, so that retention can make room.
-var errStoppedShort = errors.New("the backup's disk has no space left for the rest of the new records; " +
-	"run this again once the log has been trimmed further, or enlarge the disk" + uploadFirst)
-
-// withinRoom is the cluster as a source that ends before the backup's disk is full.
-type withinRoom struct {
-	folder.Source
-	*run
+func (r *run) room() (forRecords, free int64) {
+	free, err := r.Files.Free()
+	if err != nil || r.held == nil { // some file systems do not say what is free
+		return math.MaxInt64, math.MaxInt64
+	}
+	return free - keptFree(r.bytes(), int64(r.held.End.Position-r.held.Start.Position), int64(r.Sizes.ObjectBytes)), free
 }
 
-func (w withinRoom) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
-	entries, err := w.Source.Entries(ctx, from)
-	if err != nil {
-		return nil, err
+// adviseOnRoom takes nil or archive.ErrNoRoom. The cluster has been told how far the backup came, so retention can make room.
+func (r *run) adviseOnRoom(short error) error {
+	switch {
+	case short == nil:
+		return nil
+	case r.Prune && r.HasReaders():
+		return fmt.Errorf("%w; nothing is deleted while another command reads the folder, so run this again after that", short)
+	case r.Prune:
+		return fmt.Errorf("%w; run this again once the log has been trimmed further, or enlarge the disk", short)
 	}
-	room, err := w.dir.Free()
-	if err != nil {
-		return entries, nil //nolint:nilerr // some file systems do not say what is free
-	}
-	log := w.folder.Log
-	room -= keptFree(log.Bytes(), int64(log.Last().Position-log.Base().Position), cmp.Or(w.SegmentBytes, logstore.DefaultSegmentBytes))
-	for fit, e := range entries {
-		if room -= int64(len(e.Data)); room < 0 && fit == 0 {
-			return nil, errNoRoom
-		} else if room < 0 {
-			return entries[:fit], nil
-		}
-	}
-	return entries, nil
-}
-
-// fillLog copies the log through end. If that does not fit, the prune comes first.
-func (r *run) fillLog(ctx context.Context, now *wire.Cluster, end *wire.Mark) error {
-	f := r.folder
-	if f.Label.Finished.IsZero() {
-		return f.FillLog(ctx, r.cluster, end, r.progress)
-	}
-	for {
-		before := f.Log.Base()
-		err := f.FillLog(ctx, withinRoom{r.cluster, r}, end, r.progress)
-		if !errors.Is(err, errNoRoom) || !r.Prune {
-			return err
-		}
-		if err := f.PruneEarly(ctx, r.cluster, now, r.progress); err != nil {
-			return err
-		}
-		if f.Log.Base() == before {
-			return errStoppedShort
-		}
-	}
+	return fmt.Errorf("%w; enlarge it, or trim the log and give --prune", short)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -37,6 +38,14 @@ func MakeFolder(path string) (*disk.Dir, error) {
 	return explainLock(disk.OpenDir(path))
 }
 
+// ShareFolder is MakeFolder for a writer that readers do not hinder.
+func ShareFolder(path string) (*disk.SharedDir, error) {
+	if err := config.CheckFolder(path); err != nil {
+		return nil, Usage(err)
+	}
+	return explainLock(disk.OpenDirBesideReaders(path))
+}
+
 // OpenFolder locks a folder for writing, and never makes one.
 func OpenFolder(path string) (*disk.Dir, error) {
 	if err := checkExists(path); err != nil {
@@ -50,7 +59,12 @@ func ReadFolder(path string) (*disk.Dir, error) {
 	if err := checkExists(path); err != nil {
 		return nil, err
 	}
-	return explainLock(disk.OpenDirToRead(path))
+	dir, err := disk.OpenDirToRead(path)
+	if errors.Is(err, disk.ErrLocked) { // a backup may just be looking for readers
+		time.Sleep(100 * time.Millisecond)
+		dir, err = disk.OpenDirToRead(path)
+	}
+	return explainLock(dir, err)
 }
 
 func checkExists(path string) error {
@@ -58,7 +72,7 @@ func checkExists(path string) error {
 	return Usage(cmp.Or(config.CheckFolder(path), err))
 }
 
-func explainLock(dir *disk.Dir, err error) (*disk.Dir, error) {
+func explainLock[T any](dir *T, err error) (*T, error) {
 	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("%w; stop the validator that is using it, or wait for the command that is", err)
 	}

@@ -1,6 +1,6 @@
 // Package folder works on a data folder that no validator is using: it
-// describes, verifies, fills, restores, vouches for and recovers one. A backup
-// is such a folder too, with a label that keeps validators off it.
+// describes, verifies, fills, restores, vouches for and recovers one. A backup of release
+// 0.4.0 or earlier is such a folder too, with a label that keeps validators off it.
 package folder
 
 import (
@@ -57,7 +57,7 @@ type logOpener func(disk.FS, logstore.Options) (*logstore.Log, logstore.Recovery
 
 func open(dir disk.FS, openLog logOpener, o logstore.Options) (f *Folder, err error) {
 	f = &Folder{dir: dir, segmentBytes: cmp.Or(o.SegmentBytes, logstore.DefaultSegmentBytes)}
-	if f.Label, err = readLabel(dir); err != nil {
+	if f.Label, err = ReadLabel(dir); err != nil {
 		return nil, err
 	}
 	o.Archive = f.Label.Kind == Backup

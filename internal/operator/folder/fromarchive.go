@@ -11,55 +11,106 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// RestoreArchive is Restore for an archive.
-func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o RestoreOptions, progress *Progress) (*Recovery, error) {
-	saved, start, end := a.IDs, record.Mark(a.Start), record.Mark(a.End)
-	if o.AllHistory {
-		saved = a.FirstIDs
+// RestoreArchive is Restore for an archive, or a backup in its format.
+func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o RestoreOptions, progress *Progress) (r *Recovery, err error) {
+	if o.Lab && !a.Snapshot.Checkpoint.Cluster.Lab {
+		return nil, errNotLab
 	}
-	if saved != nil {
-		start = record.Mark(saved.Through)
-	}
-	source := &fromArchive{Archive: a, sealed: start.Position, stopReading: func() {}}
-	defer func() { source.stopReading() }()
-	nextIDs, stop := iter.Pull2(a.IDPieces(ctx, saved))
-	defer stop()
-	source.nextIDs = nextIDs
-
-	current, err := (&Folder{Snapshot: a.Snapshot}).stateAt(ctx, source, end)
+	saved, lost, err := chooseIDs(ctx, a, o)
 	if err != nil {
 		return nil, err
 	}
-	c := proto.CloneOf(current.Checkpoint.Cluster)
-	if current.Checkpoint.Cluster = c; c.Trim.GetIndex() < start.Index { // the entry of that trim came later
-		c.Trim = wire.MarkOf(start)
+	source, stop := readArchive(ctx, a, saved, lost)
+	defer stop()
+	end := record.Mark(a.End)
+	r = &Recovery{
+		Before: SummaryOf(a), End: end, KeptThrough: end.Position, founder: o.Founder, term: end.Term + 1, ageClock: upkeep.LastAgeReading(0, nil, o.Now),
 	}
-	r := &Recovery{
-		Before: summaryOf(a), End: end, KeptThrough: end.Position, founder: o.Founder, term: end.Term + 1, ageClock: upkeep.LastAgeReading(0, nil, o.Now),
+	var current state.Snapshot
+	what := restoring{Source: source, start: source.start}
+	if o.Salvage {
+		what, current, err = source.salvage(ctx, lost).plan(ctx, r, o, progress)
+	} else {
+		current, err = stateAt(ctx, a.Snapshot, source, end)
 	}
-	what := restoring{Source: source, start: start}
+	if err == nil && saved != nil {
+		err = r.checkReach(saved.Reach)
+	}
+	if err != nil {
+		return nil, err
+	}
+	current.Checkpoint = proto.CloneOf(current.Checkpoint)
+	if c := current.Checkpoint.Cluster; c.Trim.GetIndex() < source.start.Index { // the entry of that trim came later
+		c.Trim = wire.MarkOf(source.start)
+	}
 	if err := r.planEpoch(ctx, current, what, o); err != nil {
 		return nil, err
 	}
 	return r, r.restoreInto(ctx, dir, what, progress)
 }
 
-func summaryOf(a *archive.Archive) Summary {
+// chooseIDs returns those after which a restore copies the records, and for a salvage those among them that are lost.
+func chooseIDs(ctx context.Context, a *archive.Archive, o RestoreOptions) (saved *archive.SavedIDs, lost []ids.Gap, err error) {
+	if saved = a.IDs; o.AllHistory {
+		saved = a.FirstIDs
+	}
+	if o.Salvage {
+		lost, err = a.LostIDs(ctx, saved)
+	}
+	if len(lost) > 0 && saved.Through != a.Start { // the records stand in for them
+		saved = a.FirstIDs
+		lost, err = a.LostIDs(ctx, saved)
+	}
+	return saved, lost, err
+}
+
+// SummaryOf describes an archive, but for its size.
+func SummaryOf(a *archive.Archive) Summary {
+	cluster := a.Snapshot.Checkpoint.Cluster
 	return Summary{
-		LogID: a.LogID, Epoch: a.Epoch, Finished: a.Time, First: a.Start.Position + 1, Last: a.End.Position, Committed: a.End.Position,
-		Trimmed: a.Trimmed, LastTerm: a.End.Term, LastEntry: a.End.Index,
+		LogID: a.LogID, Epoch: a.Epoch, Ancestors: ancestorsOf(cluster), Finished: a.Time, First: a.Start.Position + 1, Last: a.End.Position,
+		Committed: a.End.Position, Trimmed: max(a.Trimmed, cluster.Trim.GetPosition()), LastTerm: a.End.Term, LastEntry: a.End.Index,
+	}
+}
+
+func readArchive(ctx context.Context, a *archive.Archive, saved *archive.SavedIDs, lost []ids.Gap) (s *fromArchive, stop func()) {
+	s = &fromArchive{Archive: a, start: record.Mark(a.Start), stopReading: func() {}}
+	if saved != nil {
+		s.start = record.Mark(saved.Through)
+	}
+	var stopIDs func()
+	s.nextIDs, stopIDs = iter.Pull2(a.IDPieces(ctx, saved, lost...))
+	return s, func() { stopIDs(); s.stopReading() }
+}
+
+func (s *fromArchive) salvage(ctx context.Context, lost []ids.Gap) *salvage {
+	return &salvage{
+		Source: s, saved: s.Snapshot, sealed: s.start.Position, start: s.start, last: record.Mark(s.End),
+		scavenge: func(index uint64) ([]logstore.Found, error) { return s.Scavenge(ctx, index) },
+		lostIDs: func(first, last uint64, _ int64) ([]ids.Gap, error) {
+			switch {
+			case first > last:
+				return nil, nil
+			case last <= s.start.Position:
+				return lost, nil
+			}
+			return []ids.Gap{{First: first, Last: last}}, nil
+		},
 	}
 }
 
 // fromArchive is a Source that reads ahead. It gives its IDs once, from the first.
 type fromArchive struct {
 	*archive.Archive
-	sealed  uint64
+	start   record.Mark
 	nextIDs func() ([]byte, error, bool)
 
 	nextPart    func() (archive.Part, bool)
@@ -76,17 +127,15 @@ func (s *fromArchive) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry
 	if !ok {
 		return nil, fmt.Errorf("the archive ends before entry %d", from)
 	} else if part.Err != nil {
-		return nil, describePart(part)
+		return nil, part.Failure()
 	}
 	s.expected = part.Through.Index + 1
 	return part.Entries[from-part.After.Index-1:], nil
 }
 
-func describePart(p archive.Part) error {
-	return fmt.Errorf("positions %d to %d: %w", p.After.Position+1, p.Through.Position, p.Err)
-}
+func (s *fromArchive) IDs(context.Context, []byte) ([]byte, error) { return s.nextPiece() }
 
-func (s *fromArchive) IDs(context.Context, []byte) ([]byte, error) {
+func (s *fromArchive) nextPiece() ([]byte, error) {
 	piece, err, ok := s.nextIDs()
 	if !ok {
 		return nil, errors.New("the archive's IDs end too early")
@@ -94,4 +143,4 @@ func (s *fromArchive) IDs(context.Context, []byte) ([]byte, error) {
 	return piece, err
 }
 
-func (s *fromArchive) SealedThrough() uint64 { return s.sealed }
+func (s *fromArchive) SealedThrough() uint64 { return s.start.Position }

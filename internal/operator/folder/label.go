@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 const (
-	labelFile   = "folder-label"
+	// LabelFile is the label's name.
+	LabelFile   = "folder-label"
 	labelFormat = 1
+	// ObjectsFormat marks a backup that holds an archive's objects, and not the files of a data folder.
+	ObjectsFormat = 2
 )
 
 // Kind is what a folder is for.
@@ -43,8 +47,6 @@ type Label struct {
 	IDsBefore uint64 `json:"ids_before,omitempty"`
 	// NewestFile is the number of the last file of the log that a backup's last finished run left.
 	NewestFile uint64 `json:"newest_file,omitempty"`
-	// FileEnds is the last entry of each file before that one, back to the first that the cluster could still replace.
-	FileEnds []uint64 `json:"file_ends,omitempty"`
 	// Committed is how far the log was known to be committed when its forced recovery
 	// began. The recovery then commits all of it, so a second attempt could not tell.
 	Committed uint64 `json:"committed,omitempty"`
@@ -57,15 +59,25 @@ type Label struct {
 	ID api.ID `json:"id,omitzero"`
 	// Extra marks a backup that was begun when its log already had one. It
 	// matters only while the log does not name the backup that retention follows.
-	Extra  bool   `json:"extra,omitempty"`
-	Checks Checks `json:"checks,omitzero"`
+	Extra bool `json:"extra,omitempty"`
+
+	// Manifest is the last that can be restored, and Draft is any later one.
+	Manifest string `json:"manifest,omitempty"`
+	Draft    string `json:"draft,omitempty"`
+	// Born is when a file of this folder was created, in nanoseconds since 1970. No copy of it has that time.
+	Born   int64        `json:"born,omitempty"`
+	Checks archive.Laps `json:"checks,omitzero"`
+	// Added is the bytes by which the last run grew the backup.
+	Added int64 `json:"added,omitempty"`
+	// OldFiles says that the files of an earlier release have been converted, and are still to be deleted.
+	OldFiles bool `json:"old_files,omitempty"`
 }
 
-// readLabel returns the zero Label for a folder that has none.
-func readLabel(dir disk.FS) (label Label, err error) {
-	data, err := disk.ReadChecked(dir, labelFile)
+// ReadLabel returns the zero Label for a folder that has none.
+func ReadLabel(dir disk.FS) (label Label, err error) {
+	data, err := disk.ReadChecked(dir, LabelFile)
 	if err != nil {
-		if second, spareErr := disk.ReadChecked(spare{dir}, labelFile); spareErr == nil {
+		if second, spareErr := disk.ReadChecked(spare{dir}, LabelFile); spareErr == nil {
 			data, err = second, nil
 		}
 	}
@@ -78,21 +90,21 @@ func readLabel(dir disk.FS) (label Label, err error) {
 	if err != nil {
 		return label, fmt.Errorf("reading the folder's label: %w", err)
 	}
-	if label.Format != labelFormat {
-		return label, fmt.Errorf("the folder's label has format %d, and this release reads format %d", label.Format, labelFormat)
+	if label.Format != labelFormat && label.Format != ObjectsFormat {
+		return label, fmt.Errorf("the folder's label has format %d, and this release reads format %d", label.Format, ObjectsFormat)
 	}
 	return label, nil
 }
 
 // Write durably labels a folder.
 func (l Label) Write(dir disk.FS) error {
-	l.Format = labelFormat
+	l.Format = max(l.Format, labelFormat)
 	data, err := json.Marshal(l)
 	if err != nil {
 		return err
 	}
 	for _, place := range l.Kind.copiesIn(dir) {
-		if err := disk.WriteChecked(place, labelFile, data); err != nil {
+		if err := disk.WriteChecked(place, LabelFile, data); err != nil {
 			return err
 		}
 	}
@@ -100,7 +112,7 @@ func (l Label) Write(dir disk.FS) error {
 }
 
 func removeLabel(dir disk.FS) error {
-	if err := dir.Remove(labelFile); err != nil {
+	if err := dir.Remove(LabelFile); err != nil {
 		return err
 	}
 	return dir.SyncDir()
@@ -108,7 +120,7 @@ func removeLabel(dir disk.FS) error {
 
 // CheckServable fails for a folder that a validator must not take for its own.
 func CheckServable(dir disk.FS) error {
-	label, err := readLabel(dir)
+	label, err := ReadLabel(dir)
 	if err != nil {
 		return err
 	}
@@ -125,10 +137,4 @@ func (k Kind) unfit() error {
 		return errors.New("a restore into the data folder was interrupted; run `weir restore` again")
 	}
 	return errors.New("a forced recovery of the data folder was interrupted; run `weir recover` again")
-}
-
-// IsEmpty reports whether a folder has no file, but for a label that was never finished.
-func IsEmpty(dir disk.FS) (bool, error) {
-	names, err := dir.List()
-	return len(names) == 0 || len(names) == 1 && names[0] == labelFile+disk.TempSuffix, err
 }

@@ -198,13 +198,15 @@ func (f *Folder) keepHorizon(c *wire.Cluster, unixMilli int64) error {
 	return nil
 }
 
+var errNotLab = errors.New("the configuration has a lab section, but this log was not founded as a lab")
+
 func (f *Folder) newRecovery(founder Founder) (*Recovery, error) {
 	before, err := f.Summary()
 	if err != nil {
 		return nil, err
 	}
 	if founder.Lab && !f.cluster().Lab {
-		return nil, errors.New("the configuration has a lab section, but this log was not founded as a lab")
+		return nil, errNotLab
 	}
 	local, err := wire.DecodeLocal(f.found.State.Local)
 	if err != nil {

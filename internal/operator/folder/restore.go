@@ -144,7 +144,7 @@ func (f *Folder) planWhole(ctx context.Context, r *Recovery, o RestoreOptions, _
 		}
 	}
 	what.Source = asSource{f, what.start.Position}
-	current, err = f.stateAt(ctx, what, r.End)
+	current, err = stateAt(ctx, f.Snapshot, what, r.End)
 	return what, current, err
 }
 
@@ -157,9 +157,9 @@ func (f *Folder) lacksStart(allHistory bool) error {
 }
 
 // stateAt applies the committed entries that an interrupted backup leaves after its checkpoint.
-func (f *Folder) stateAt(ctx context.Context, source Source, end record.Mark) (state.Snapshot, error) {
+func stateAt(ctx context.Context, saved state.Snapshot, source Source, end record.Mark) (state.Snapshot, error) {
 	var s state.State
-	for s.Restore(f.Snapshot); s.Index() < end.Index; {
+	for s.Restore(saved); s.Index() < end.Index; {
 		entries, err := source.Entries(ctx, s.Index()+1)
 		if err == nil {
 			err = applyAll(&s, entries)

@@ -37,10 +37,17 @@ type Salvaged struct {
 // salvage is a damaged backup as a Source. It gives every intact entry, and
 // stand-ins for the others, so that every record keeps its position.
 type salvage struct {
-	asSource
-	scavenger *logstore.Scavenger
-	found     []logstore.Found // the scavenger's, not yet given out
-	standIns  standIns
+	Source // of the IDs
+	saved  state.Snapshot
+	// sealed is the last position whose ID is saved, and lostIDs lists the positions of a range that have none.
+	sealed  uint64
+	lostIDs func(first, last uint64, unixMilli int64) ([]ids.Gap, error)
+	// scavenge returns the first intact entry at or after an index, and some that follow it.
+	scavenge func(index uint64) ([]logstore.Found, error)
+	found    []logstore.Found // not yet given out
+	standIns standIns
+	// last is where the backup's log should end.
+	last record.Mark
 
 	start, end record.Mark
 	losses     []Loss
@@ -52,17 +59,25 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, o RestoreOptions,
 	if err != nil {
 		return what, current, err
 	}
+	if what, current, err = s.plan(ctx, r, o, progress); err == nil && o.AllHistory && f.LostStart() != nil && s.start.Position > 0 {
+		r.Salvaged.LostBefore = s.start.Position + 1
+	}
+	return what, current, err
+}
+
+func (s *salvage) plan(ctx context.Context, r *Recovery, o RestoreOptions, progress *Progress) (what restoring, current state.Snapshot, err error) {
+	s.standIns, s.end = newStandIns(s.saved.Checkpoint.Cluster), s.start
 	if err := s.findLosses(ctx, o.AllHistory, progress); err != nil {
 		return what, current, err
 	}
-	stateAt := f.Snapshot.Checkpoint.Index
-	reached := max(stateAt, s.end.Index)
+	savedAt := s.saved.Checkpoint.Index
+	reached := max(savedAt, s.end.Index, s.last.Index)
 	// Past the saved state, a loss may hide a command that numbered a gateway, and the
 	// records after it would go to the wrong ones. No finished run reaches so far.
-	if i := slices.IndexFunc(s.losses, func(l Loss) bool { return l.Through.Index > stateAt }); i >= 0 {
+	if i := slices.IndexFunc(s.losses, func(l Loss) bool { return l.Through.Index > savedAt }); i >= 0 {
 		s.end, s.losses = s.losses[i].After, s.losses[:i]
 	}
-	if current, err = f.stateAt(ctx, s, s.end); err != nil {
+	if current, err = stateAt(ctx, s.saved, s, s.end); err != nil {
 		return what, current, err
 	}
 	what = restoring{Source: s, start: s.start}
@@ -78,9 +93,6 @@ func (f *Folder) planSalvage(ctx context.Context, r *Recovery, o RestoreOptions,
 	r.Before.First = min(r.Before.First, s.start.Position+1)
 	r.Before.Last, r.Before.Committed, r.Before.LastTerm, r.Before.LastEntry = s.end.Position, s.end.Position, s.end.Term, s.end.Index
 	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index, LostIDs: what.lostIDs.gaps}
-	if o.AllHistory && f.LostStart() != nil && s.start.Position > 0 {
-		r.Salvaged.LostBefore = s.start.Position + 1
-	}
 	if len(s.losses) > 0 {
 		key := s.standIns.signer.PublicKey()
 		current, s.standIns.number, err = current.WithRevokedGateway(s.standIns.gateway, key[:])
@@ -110,7 +122,23 @@ func (f *Folder) newSalvage(allHistory bool) (*salvage, error) {
 	} else if trimmed, err := f.dispensable(); err == nil && !allHistory {
 		start = trimmed // if the log cannot be followed that far, all of it is searched
 	}
-	return &salvage{asSource: asSource{Folder: f}, scavenger: scavenger, standIns: newStandIns(f.cluster()), start: start, end: start}, nil
+	return &salvage{
+		Source: asSource{Folder: f}, saved: f.Snapshot, sealed: f.index.Sealed(), lostIDs: f.index.Gaps, start: start, last: f.Log.Last(),
+		scavenge: func(index uint64) ([]logstore.Found, error) {
+			entries, err := f.Log.Entries(index, math.MaxUint64, readBytes)
+			if err != nil || len(entries) == 0 {
+				return scavenger.From(index)
+			}
+			last, err := f.Log.MarkAt(entries[len(entries)-1].GetIndex())
+			found := make([]logstore.Found, len(entries))
+			for i, e := range slices.Backward(entries) {
+				d, unfit := record.Describe(e)
+				found[i] = logstore.Found{Entry: e, Mark: record.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Position: last.Position}}
+				last.Position, err = last.Position-uint64(d.Count), cmp.Or(err, unfit)
+			}
+			return found, err
+		},
+	}, nil
 }
 
 // takeTrimmed takes the losses through the trim point out of the salvage. It never undoes a
@@ -142,7 +170,7 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 	last.Restore(current)
 	latest := cmp.Or(last.Date().UnixMilli, o.Now.UnixMilli())
 	for _, loss := range append([]Loss{{Through: what.start}}, what.skipped...) {
-		gaps, err := s.index.Gaps(loss.After.Position+1, loss.Through.Position, max(latest, last.Disorder().GetHighest()))
+		gaps, err := s.lostIDs(loss.After.Position+1, loss.Through.Position, max(latest, last.Disorder().GetHighest()))
 		if err != nil {
 			return lost, err
 		}
@@ -178,7 +206,7 @@ func (s *salvage) dateAfter(mark record.Mark) (unixMilli int64, err error) {
 // findLosses reads the backup from the start on. It moves the start past trimmed records whose IDs are saved.
 func (s *salvage) findLosses(ctx context.Context, allHistory bool, progress *Progress) error {
 	for {
-		progress.Set("looking for intact records", s.end.Position, s.Log.Last().Position)
+		progress.Set("looking for intact records", s.end.Position, s.last.Position)
 		entries, last, err := s.intactFrom(s.end.Index + 1)
 		if err = errors.Join(err, ctx.Err()); err != nil || len(entries) == 0 {
 			return err
@@ -190,7 +218,7 @@ func (s *salvage) findLosses(ctx context.Context, allHistory bool, progress *Pro
 			}
 			s.losses = append(s.losses, Loss{s.end, record.Mark{Index: first - 1, Term: entries[0].GetTerm(), Position: last.Position - count}})
 		}
-		if s.end = last; !allHistory && last.Index <= s.cluster().Trim.GetIndex() && last.Position <= s.index.Sealed() {
+		if s.end = last; !allHistory && last.Index <= s.saved.Checkpoint.Cluster.Trim.GetIndex() && last.Position <= s.sealed {
 			s.start, s.losses = last, nil
 		}
 	}
@@ -211,11 +239,7 @@ func countRecords(entries []*raftpb.Entry) (count uint64, err error) {
 // it, and the mark of the last. It returns none at the end.
 func (s *salvage) intactFrom(index uint64) (entries []*raftpb.Entry, last record.Mark, err error) {
 	if len(s.found) == 0 || s.found[0].Mark.Index != index {
-		if entries, err = s.Log.Entries(index, math.MaxUint64, readBytes); err == nil && len(entries) > 0 {
-			last, err = s.Log.MarkAt(entries[len(entries)-1].GetIndex())
-			return entries, last, err
-		}
-		if s.found, err = s.scavenger.From(index); err != nil {
+		if s.found, err = s.scavenge(index); err != nil {
 			return nil, last, err
 		}
 	}

@@ -43,7 +43,11 @@ func (f *Folder) useFinishedIDs(verify bool, progress *Progress) error {
 // checkLimits is for a new epoch that takes over some of the folder's tombstones. The limit in one may be the ID
 // of any record through the horizon, since a copy of part of a tombstone has the limits of the whole.
 func (r *Recovery) checkLimits(f *Folder, old *wire.Cluster) error {
-	reach := max(old.Horizon.GetPosition(), f.index.Forgotten())
+	return r.checkReach(max(old.Horizon.GetPosition(), f.index.Forgotten()))
+}
+
+// checkReach takes the last position whose ID may be among those limits.
+func (r *Recovery) checkReach(reach uint64) error {
 	if reach <= r.KeptThrough {
 		return nil
 	}
@@ -71,7 +75,7 @@ func (f *Folder) restoreIDs(ctx context.Context, what restoring, r *Recovery, pr
 		if gap.Last <= f.index.Sealed() || gap.Last > f.Log.Base().Position {
 			continue
 		}
-		if err := f.fetchIDs(ctx, what, func() uint64 { return gap.First - 1 }, progress); err != nil {
+		if err := f.fetchIDs(ctx, what, gap.First-1, progress); err != nil {
 			return err
 		}
 		if err := f.index.Bar(gap, what.lostIDs.gateways, what.lostIDs.unixMilli); err != nil {

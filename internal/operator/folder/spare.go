@@ -60,17 +60,22 @@ func (f *Folder) loadState() error {
 	return nil
 }
 
+// CheckLabels fails if a backup has only one good copy of its label.
+func CheckLabels(dir disk.FS) error {
+	for _, place := range Backup.copiesIn(dir) {
+		if _, err := disk.ReadChecked(place, LabelFile); err != nil {
+			return fmt.Errorf("one copy of the label cannot be read: %w", err)
+		}
+	}
+	return nil
+}
+
 // checkCopies fails if a backup has only one good copy of its label or state.
 func (f *Folder) checkCopies() error {
 	if f.Label.ID == (api.ID{}) { // release 0.1.0 kept one
 		return nil
 	}
-	var failures []error
-	for _, place := range f.Label.Kind.copiesIn(f.dir) {
-		if _, err := disk.ReadChecked(place, labelFile); err != nil {
-			failures = append(failures, fmt.Errorf("one copy of the label cannot be read: %w", err))
-		}
-	}
+	failures := []error{CheckLabels(f.dir)}
 	if f.saved[1].Checkpoint == nil {
 		failures = append(failures, errors.New("the spare copy of the checkpoint or the gateways cannot be read"))
 	}

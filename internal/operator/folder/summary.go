@@ -49,18 +49,22 @@ func (f *Folder) Summary() (Summary, error) {
 	}
 	cluster, base, last := f.cluster(), f.Log.Base(), f.Log.Last()
 	s := Summary{
-		LogID: api.LogID(cluster.LogId), Epoch: cluster.Epoch, Validator: local.Name, Finished: f.Label.Finished,
+		LogID: api.LogID(cluster.LogId), Epoch: cluster.Epoch, Ancestors: ancestorsOf(cluster), Validator: local.Name, Finished: f.Label.Finished,
 		First: base.Position + 1, Last: last.Position, Committed: last.Position, Trimmed: cluster.Trim.GetPosition(),
 		LastTerm: last.Term, LastEntry: last.Index, LogBytes: f.Log.Bytes(),
-	}
-	for _, r := range slices.Backward(cluster.Recoveries) {
-		s.Ancestors = append(s.Ancestors, r.FromEpoch)
 	}
 	if f.Label.Kind != Backup {
 		s.Suspect = f.found.Suspect
 		s.Committed, err = f.committed()
 	}
 	return s, err
+}
+
+func ancestorsOf(cluster *wire.Cluster) (epochs []uint64) {
+	for _, r := range slices.Backward(cluster.Recoveries) {
+		epochs = append(epochs, r.FromEpoch)
+	}
+	return epochs
 }
 
 // committed is the last position that a validator's log surely shares with the cluster's. The checkpoint

@@ -64,7 +64,7 @@ func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, erro
 		return Verdict{}, err
 	}
 	if v.note(f.noState); f.Label.Kind == Backup {
-		v.note(errors.Join(f.LostStart(), f.NeedsMending(), f.checkCopies(), f.Log.CheckFiles()))
+		v.note(errors.Join(f.LostStart(), f.lostFile(), f.checkCopies(), f.Log.CheckFiles()))
 	} else {
 		v.note(f.Lost())
 	}

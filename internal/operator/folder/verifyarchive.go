@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 
@@ -16,8 +17,10 @@ import (
 
 // VerifyArchive reads every object that an archive lists, and checks every position and
 // signature, those of undone records included. An error means that the check could not be made.
-func VerifyArchive(ctx context.Context, a *archive.Archive, progress *Progress) (Verdict, error) {
-	v := &verifier{verdict: Verdict{Summary: summaryOf(a), Problems: []string{}}}
+// The verdict begins with any problems that are known already.
+func VerifyArchive(ctx context.Context, a *archive.Archive, progress *Progress, known ...error) (Verdict, error) {
+	v := &verifier{verdict: Verdict{Summary: SummaryOf(a), Problems: []string{}}}
+	v.note(errors.Join(known...))
 	progress.Set("checking IDs", 0, 0)
 	for _, saved := range []*archive.SavedIDs{a.FirstIDs, a.IDs} {
 		for _, err := range a.IDPieces(ctx, saved) {
@@ -60,7 +63,7 @@ func (v *verifier) checkArchived(ctx context.Context, a *archive.Archive, from u
 	for part := range a.Read(ctx, func(r *archive.Ref) bool { return r.Through.Position >= from }) {
 		progress.Set("checking records", part.After.Position, a.End.Position)
 		if err = applyAll(&v.state, part.Entries); part.Err != nil {
-			err = v.noteDamage(describePart(part))
+			err = v.noteDamage(part.Failure())
 		}
 		if err != nil {
 			break

@@ -26,7 +26,7 @@ func (l *Leader) onMove(now time.Time, c command) (api.CommandResult, error) {
 		return api.CommandResult{}, state.Overtaken(c.decoded)
 	case serial <= l.latestTaken:
 		return api.CommandResult{}, l.issueTicket()
-	case !l.options.State.MayCommand(guard):
+	case !l.options.State.MayCommand(guard, c.decoded):
 		return api.CommandResult{}, state.ErrTokenRemoved
 	}
 	idle := !l.handover.active()

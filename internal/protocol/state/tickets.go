@@ -38,11 +38,11 @@ func Overtaken(c *api.Command) error {
 	return api.Errorf(api.Rejected, "a later command about %s came first, so this one does not take effect", clip(subject(c)))
 }
 
-// MayCommand reports whether the token that sent a command is still an administrator's.
+// MayCommand reports whether the token that sent a command still has the role that it needs.
 // The lower levels go by its name alone, which may have passed to another token.
-func (s *State) MayCommand(guard *wire.Guard) bool {
+func (s *State) MayCommand(guard *wire.Guard, c *api.Command) bool {
 	return slices.ContainsFunc(s.Cluster().Tokens, func(t *wire.Token) bool {
-		return t.Name == guard.By && t.Role == string(api.RoleAdmin) && (s.Level() < record.Level3 || bytes.Equal(t.Sha256, guard.TokenSha256))
+		return t.Name == guard.By && api.Role(t.Role).Check(c.Needs()) == nil && (s.Level() < record.Level3 || bytes.Equal(t.Sha256, guard.TokenSha256))
 	})
 }
 
@@ -72,7 +72,7 @@ func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run f
 		return Applied{Err: Overtaken(c)}
 	case at < len(past) || this.Ticket.GetTerm() != term:
 		return Applied{Err: ErrTicketExpired}
-	case !s.MayCommand(guard):
+	case !s.MayCommand(guard, c):
 		return Applied{Err: ErrTokenRemoved}
 	case guard.Unticketed && s.undoesSafeguard(this, c):
 		return rejected("this repeats a command about %s that a later one replaced, so it may be a delayed copy; "+

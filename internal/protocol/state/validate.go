@@ -97,8 +97,8 @@ func validateNewGateways(gateways []api.NewGateway) error {
 }
 
 func validateToken(t *api.AddToken) error {
-	if t.Role != api.RoleRead && t.Role != api.RoleAdmin {
-		return malformed("add_token.role", "must be %s or %s", api.RoleRead, api.RoleAdmin)
+	if t.Role != api.RoleRead && t.Role != api.RoleBackup && t.Role != api.RoleAdmin {
+		return malformed("add_token.role", "must be %s, %s or %s", api.RoleRead, api.RoleBackup, api.RoleAdmin)
 	}
 	if err := validateName("add_token.name", t.Name); err != nil {
 		return err

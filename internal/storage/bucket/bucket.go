@@ -28,7 +28,7 @@ func Open(location string) (Bucket, error) {
 	case err != nil:
 		return nil, err
 	case l.bucket == "":
-		return directory(l.path), nil
+		return directory{l.path, 0o750}, nil
 	}
 	return openS3(l)
 }

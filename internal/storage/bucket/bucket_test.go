@@ -36,11 +36,11 @@ func TestEqualLocationsHaveOneSpelling(t *testing.T) {
 
 func TestAFolderListsInOrderAndKeepsToItself(t *testing.T) {
 	parent := t.TempDir()
-	d := directory(filepath.Join(parent, "vault"))
+	d := directory{filepath.Join(parent, "vault"), 0o700}
 	if _, err := d.First(t.Context(), "a", 1); err == nil || d.Put(t.Context(), "a/1", nil) == nil {
 		t.Fatal("a missing folder passes for an empty one")
 	}
-	err := errors.Join(os.MkdirAll(filepath.Join(string(d), "a", "0"), 0o700), os.WriteFile(filepath.Join(string(d), "a", ".new-1"), nil, 0o600),
+	err := errors.Join(os.MkdirAll(filepath.Join(d.path, "a", "0"), 0o700), os.WriteFile(filepath.Join(d.path, "a", ".new-1"), nil, 0o600),
 		os.WriteFile(filepath.Join(parent, "outside"), nil, 0o600))
 	for _, name := range []string{"a/2/1", "a/1/2", "a/3/1", "b/1"} {
 		err = errors.Join(err, d.Put(t.Context(), name, nil))

@@ -15,18 +15,24 @@ import (
 )
 
 // directory is a bucket in a folder. That must exist, so that a volume which is not mounted is an error.
-type directory string
+type directory struct {
+	path string
+	mode fs.FileMode // of its folders
+}
+
+// Private is a bucket in a folder, whose objects only their owner can read.
+func Private(path string) Bucket { return directory{path, 0o700} }
 
 func (d directory) Put(ctx context.Context, name string, data []byte) error {
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	if err := root.MkdirAll(path.Dir(name), 0o750); err != nil {
+	if err := root.MkdirAll(path.Dir(name), d.mode); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(filepath.Join(string(d), name), data, 0o640); err != nil {
+	if err := atomicfile.Write(filepath.Join(d.path, name), data, d.mode&^0o111); err != nil {
 		return err
 	}
 	for name != "." {
@@ -43,7 +49,7 @@ func (d directory) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func (d directory) Get(ctx context.Context, name string, w io.Writer) error {
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return err
 	}
@@ -60,7 +66,7 @@ func (d directory) Get(ctx context.Context, name string, w io.Writer) error {
 }
 
 func (d directory) First(_ context.Context, folder string, limit int) (names []string, err error) {
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return nil, err
 	}

@@ -23,10 +23,19 @@ func (e Export) Last() uint64 { return e.next.last }
 
 // Export returns the next piece, and the place after it.
 func (x *Index) Export(at Export) (piece []byte, next Export, err error) {
-	if piece, err = x.Serve(x.encodeRequest(at.next)); err != nil {
+	return x.export(x.Serve, at)
+}
+
+// ExportFrom is Export for an index elsewhere, which has a key and answers as Serve does.
+func ExportFrom(key [32]byte, serve func(request []byte) ([]byte, error), at Export) (piece []byte, next Export, err error) {
+	return new(newSecret(key)).export(serve, at)
+}
+
+func (s *secret) export(serve func([]byte) ([]byte, error), at Export) (piece []byte, next Export, err error) {
+	if piece, err = serve(s.encodeRequest(at.next)); err != nil {
 		return nil, at, err
 	}
-	r, err := x.decodeReply(piece)
+	r, err := s.decodeReply(piece)
 	if err != nil {
 		return nil, at, err
 	}

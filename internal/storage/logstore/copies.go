@@ -30,18 +30,9 @@ func (l *Log) CheckFiles() error {
 	return errors.Join(flaws...)
 }
 
-// MendFiles mends what CheckFiles would name, in the files that hold or follow the entries from one index through another.
-func (l *Log) MendFiles(from, through uint64) error {
-	for _, s := range l.segments {
-		if s.last.Index+1 < from || s.before.Index > through {
-			continue
-		}
-		if err := l.checkSegment(s.sequence); err != nil {
-			return err
-		}
-		if err := l.MendFlaw(); err != nil {
-			return err
-		}
-	}
-	return nil
+// NewestFile is the number of the file that takes appends.
+func (l *Log) NewestFile() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.active().sequence
 }

@@ -281,8 +281,8 @@ func (f *Fake) Authorize(token string, need api.Role) error {
 	switch {
 	case f.Revoked.Load(), token != ReadToken && token != AdminToken:
 		return api.Errorf(api.Unauthorized, "unknown token")
-	case token == ReadToken && need == api.RoleAdmin:
-		return api.Errorf(api.Forbidden, "this needs an admin token")
+	case token == ReadToken:
+		return api.RoleRead.Check(need)
 	}
 	return nil
 }
