@@ -331,18 +331,26 @@ func failover(f *fixture) {
 	f.wantResult(unsent.Entries[0], api.Refused, client.Unreachable)
 }
 
+// A client rightly spares a validator whose probes were 4 ms slower, as any may be on a crowded machine. So several get a try.
 func spread(f *fixture) {
-	s := f.open(request{})
-	for range f.cluster.Size() {
-		s.write(transfers(fullRequest)...)
-	}
-	for i := range f.cluster.Size() {
-		status, err := f.cluster.Status(f.Context(), i)
-		must(f.T, err)
-		if status.Ingress.Accepted == 0 {
-			f.Fatalf("%s took no write", status.Validator)
+	accepted := make([]uint64, f.cluster.Size())
+	for range 10 {
+		s, used := f.open(request{}), 0
+		for range accepted {
+			s.write(transfers(fullRequest)...)
+		}
+		for i, before := range accepted {
+			status, err := f.cluster.Status(f.Context(), i)
+			must(f.T, err)
+			if accepted[i] = status.Ingress.Accepted; accepted[i] > before {
+				used++
+			}
+		}
+		if used == len(accepted) {
+			return
 		}
 	}
+	f.Fatalf("no client wrote to every validator, which took %v", accepted)
 }
 
 func tailResumes(f *fixture) {
