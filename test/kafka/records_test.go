@@ -133,6 +133,25 @@ func TestAGroupUsesItsConsumersShardsAndFencesWhoeverIsNoMember(t *testing.T) {
 	}
 }
 
+func TestAGroupGoesOnFromTheArchiveAndItsQuietShardsCatchUp(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, cluster.Options{Validators: 1})
+	s.command(api.Command{AddConsumer: &api.AddConsumer{Name: "franz-go"}})
+	s.command(api.Command{SetArchive: &api.SetArchive{Location: "file://" + t.TempDir(), NoEncryption: true}})
+	s.write()
+	waitFor(t, func() string {
+		if status, err := s.Status(t.Context(), 0); err != nil || status.Archive.Position < uint64(len(s.log)) {
+			return fmt.Sprint("the archive is behind: ", err)
+		}
+		return ""
+	})
+	s.trim()
+	s.write()
+	g := s.newGroup("franz-go")
+	g.addMember()
+	g.awaitCommits()
+}
+
 func TestProducingIsRefused(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, cluster.Options{Validators: 1})

@@ -50,10 +50,10 @@ type conn struct {
 	confirmed, drained time.Time
 }
 
-func (s *Server) serve(socket net.Conn) {
+func (s *Server) serve(socket *limits.Conn) {
 	c := &conn{Server: s, socket: socket, in: bufio.NewReader(socket), memory: s.options.Budget.Bytes.Lease(), loginBy: time.Now().Add(loginTime)}
 	defer socket.Close()
-	defer context.AfterFunc(s.running, func() { socket.Close() })()
+	defer context.AfterFunc(s.running, func() { socket.Socket().Close() })()
 	defer c.keepOnly(nil)
 	var err error
 	for err == nil {

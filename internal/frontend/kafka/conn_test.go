@@ -19,11 +19,27 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
+// fake has every consumer, with eight shards at the log's start.
 type fake struct{ *servicetest.Fake }
+
+func (fake) ListConsumers(context.Context, string) ([]api.ConsumerStatus, error) {
+	return []api.ConsumerStatus{{Shards: api.DefaultShards, Each: make([]api.ShardStatus, api.DefaultShards)}}, nil
+}
+
+func (fake) Claim(_ context.Context, wanted ...api.Claim) ([]api.Lease, error) {
+	return slices.Repeat([]api.Lease{{Epoch: servicetest.Epoch}}, len(wanted)), nil
+}
+
+func (fake) Save(context.Context, ...api.Save) ([]api.Lease, error) { return nil, nil }
+
+func (fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed error) (feed.Scanner, error) {
+	return nil, trimmed
+}
 
 func (fake) First() uint64                    { return 1 }
 func (fake) PassOthers([]uint64, []bool) bool { return false }
@@ -264,7 +280,7 @@ func FuzzConnection(f *testing.F) {
 				c = p.logIn()
 			}
 			go c.Write(sent) //nolint:errcheck // the port may close the connection at any byte
-			_ = c.SetReadDeadline(time.Now().Add(limits.IdleTimeout + time.Duration(1+len(sent))*time.Second))
+			_ = c.SetReadDeadline(time.Now().Add(limits.IdleTimeout + time.Duration(1+len(sent))*longestSession))
 			if _, err := io.Copy(io.Discard, c); errors.Is(err, os.ErrDeadlineExceeded) {
 				p.t.Error("the connection was never closed")
 			}

@@ -12,8 +12,6 @@ import (
 
 const (
 	renewEvery = time.Second
-	// passTime is how long each renewal may spend on moving the cursors of quiet shards.
-	passTime = 100 * time.Millisecond
 	// releaseWait is how long a coordinator that leaves tries to spare the next one the rest of its leases.
 	releaseWait = time.Second
 )
@@ -74,6 +72,7 @@ func (l *leases) keep() {
 	defer l.release()
 	ticker := time.NewTicker(renewEvery)
 	defer ticker.Stop()
+	var passing <-chan pass
 	for renewed := time.Now(); time.Since(renewed) < api.LeaseTime; {
 		var err error
 		select {
@@ -81,8 +80,13 @@ func (l *leases) keep() {
 			return
 		case first := <-l.group.commits:
 			err = l.saveCommits(first)
+		case p := <-passing:
+			passing = nil
+			l.endPass(p)
 		case <-ticker.C:
-			l.passOthers()
+			if passing == nil {
+				passing = l.startPass()
+			}
 			began := time.Now()
 			if _, err = l.svc.Save(l.group.alive, l.saves...); err == nil {
 				renewed = began
@@ -144,26 +148,4 @@ func (l *leases) take(c commit, changed map[uint32]api.Save) error {
 		changed[shard] = *save
 	}
 	return nil
-}
-
-// passOthers moves each cursor up to its shard's next record. A client commits only what it
-// has been sent, so a quiet shard would otherwise seem to lag, and hold retention or fall behind it.
-func (l *leases) passOthers() {
-	positions := make([]uint64, len(l.saves))
-	for i, save := range l.saves {
-		positions[i] = save.Cursor.Position
-	}
-	ctx, cancel := context.WithTimeout(l.group.alive, passTime)
-	defer cancel()
-	for more := true; more && ctx.Err() == nil; {
-		last, _ := l.svc.Applied()
-		_ = l.options.Budget.Search.Run(ctx, last, func() uint64 { // which fails only with the context
-			more = l.svc.PassOthers(positions, l.stopped)
-			return 0
-		})
-	}
-	for i, position := range positions {
-		save := &l.saves[i]
-		save.Cursor, save.Passed = save.Cursor.At(position), save.Passed+position-save.Cursor.Position
-	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
 )
@@ -21,6 +22,7 @@ import (
 // Service is what the port needs of a validator.
 type Service interface {
 	service.Service
+	feed.Archived
 	// KafkaPorts maps the names of the validators that can serve readers to the host:port of their Kafka ports.
 	KafkaPorts(ctx context.Context) (map[string]string, error)
 	// First and PassOthers are reader.Reader's.
@@ -74,7 +76,7 @@ func (s *Server) Serve(l net.Listener) error {
 		if socket == nil {
 			return nil
 		}
-		if !s.start(func() { s.serve(socket) }) {
+		if !s.start(func() { s.serve(socket.(*limits.Conn)) }) {
 			socket.Close()
 		}
 	}
