@@ -166,7 +166,7 @@ func (g *Gateway) send(ctx context.Context, turns iter.Seq[turn], p pace.Permit,
 	began := time.Now()
 	results, epoch, err := g.client.submit(ctx, turns, call, order, writes)
 	if results[0].Outcome == api.Committed {
-		g.throttle.committed(time.Since(began), report.Waiting, results[0].Duplicate)
+		g.throttle.committed(p, time.Since(began), report.Waiting, results[0].Duplicate)
 		if !results[0].Duplicate {
 			g.reportClock.counted(report)
 		}

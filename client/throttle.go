@@ -124,9 +124,10 @@ func (t *throttle) checkInDue(waiting uint32) bool {
 	return t.checkIns.Due(time.Since(t.origin), waiting)
 }
 
-func (t *throttle) committed(took time.Duration, waiting uint32, duplicate bool) {
+func (t *throttle) committed(p pace.Permit, took time.Duration, waiting uint32, duplicate bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.requests.Committed(p, took)
 	t.checkIns.Committed(time.Since(t.origin), took, waiting, duplicate)
 }
 

@@ -95,7 +95,7 @@ func (p *Pacer) Take(now time.Duration, waiting int, random float64) int {
 	}
 	p.inFlight += int32(n)
 	p.sent = max(due, now-lateness)
-	p.gap = float32(float64(n) * (0.5 + random))
+	p.gap = float32(float64(n) - 0.5 + random) // more jitter would add up to a queue
 	return n
 }
 

@@ -18,6 +18,12 @@ const (
 	// firstBurst is how many writes of batches go at once before any is answered. Every
 	// write that a full cluster refuses lengthens the pause that it asks for.
 	firstBurst = 256
+	// An ordered sender has at most mostAhead times as much in flight as its pace sends while a commit usually takes.
+	// So it stops by itself when commits are late, before a refusal wastes all that it has sent behind them.
+	mostAhead = 1.25
+	// That time is the mean over commitMemory commits in a row, in which a stall counts as only mostLate.
+	commitMemory = 8
+	mostLate     = 60 * time.Millisecond
 )
 
 // Manner is how a sender treats the writes that cannot go at once.
@@ -33,9 +39,10 @@ const (
 // Requests decides when a sender's next request leaves and how many writes it holds, from
 // its Pacer and its Line. It is not safe for concurrent use.
 type Requests struct {
-	pacer     *Pacer
-	line      Line
-	heldUntil time.Duration
+	pacer       *Pacer
+	line        Line
+	heldUntil   time.Duration
+	commitTakes float64 // seconds
 }
 
 // Permit is leave to send one request. The zero value is none.
@@ -64,13 +71,17 @@ func (r *Requests) Held(now time.Duration) { r.heldUntil = max(now, r.pacer.Next
 func (r *Requests) Waited(now time.Duration) { r.heldUntil = max(r.heldUntil, now) }
 
 // Take lets as many of the waiting writes through as may go now, given each one's size on the wire. The caller owes one
-// Land, and the Pacer an answer for each write. If none may go, either the line is full until a Land, or Pacer.Next has the time.
-func (r *Requests) Take(now time.Duration, waiting int, size func(i int) int, manner Manner, random float64) (p Permit, lineFull bool) {
+// Land, and the Pacer an answer for each write. If none may go, either too much is in flight until an answer, or Pacer.Next has the time.
+func (r *Requests) Take(now time.Duration, waiting int, size func(i int) int, manner Manner, random float64) (p Permit, full bool) {
 	if manner != NowOrNever {
 		if waiting > 1 && r.pacer.InFlight()+waiting > firstBurst {
 			r.pacer.Ramp(firstBurst)
 		}
-		if now >= r.pacer.Next() {
+		switch {
+		case now < r.pacer.Next():
+		case manner == InOrder && r.tooFarAhead():
+			waiting = 0
+		default:
 			waiting = r.forLine(waiting, size, manner == InOrder)
 		}
 	}
@@ -82,6 +93,11 @@ func (r *Requests) Take(now time.Duration, waiting int, size func(i int) int, ma
 	}
 	p.load, p.inFlight = r.line.Send(p.bytes), r.pacer.InFlight()
 	return p, waiting == 0
+}
+
+func (r *Requests) tooFarAhead() bool {
+	usual := r.pacer.Pace() * r.commitTakes
+	return usual > 0 && r.pacer.Paced() && float64(r.pacer.InFlight()) > mostAhead*usual+1
 }
 
 // forLine returns how many of the writes the line has room for in one request.
@@ -98,6 +114,14 @@ func (r *Requests) forLine(waiting int, size func(i int) int, ordered bool) int 
 		return 0
 	}
 	return writes
+}
+
+// Committed takes a request whose first write has committed after so long.
+func (r *Requests) Committed(p Permit, took time.Duration) {
+	if r.commitTakes == 0 {
+		r.commitTakes = took.Seconds()
+	}
+	r.commitTakes += min(took.Seconds()-r.commitTakes, mostLate.Seconds()) * float64(p.Writes) / float64(commitMemory*p.inFlight)
 }
 
 // Break takes the first failure of a sequence, in place of Pacer.Answer.

@@ -8,12 +8,8 @@ import (
 	"github.com/weirlog/weir/client/pace"
 )
 
-const (
-	// walletTick is how often writes arise at a wallet's outbox, on average.
-	walletTick = 2 * time.Millisecond
-	// outboxWindow is the most writes that an outbox has in flight.
-	outboxWindow = 4096
-)
+// walletTick is how often writes arise at a wallet's outbox, on average.
+const walletTick = 2 * time.Millisecond
 
 // wallets are heavy gateways that send batches, each from several outboxes. They are the rogues of their scenario.
 type wallets struct {
@@ -26,19 +22,21 @@ type wallets struct {
 
 type outbox struct {
 	*traffic
-	gateway int
-	source  uint32
-	via     []int
-	arisen  float64 // and neither in flight nor committed
-	pacer   pace.Pacer
-	order   api.Order
-	ingress int
-	flying  []*batch
+	gateway  int
+	source   uint32
+	via      []int
+	arisen   float64 // and neither in flight nor committed
+	pacer    pace.Pacer
+	requests pace.Requests
+	order    api.Order
+	ingress  int
+	flying   []*batch
 }
 
 type batch struct {
-	results  []api.Result
-	answered bool
+	results []api.Result
+	permit  pace.Permit
+	took    time.Duration // zero until it is answered
 }
 
 func (tr *traffic) startWallets() {
@@ -49,6 +47,7 @@ func (tr *traffic) startWallets() {
 				o.via = append(o.via, i)
 			}
 		}
+		o.requests = pace.NewRequests(&o.pacer, time.Minute)
 		o.tick()
 	}
 }
@@ -62,20 +61,22 @@ func (o *outbox) tick() {
 
 func (o *outbox) send() {
 	for !o.wallets.ordered && int(o.arisen) >= o.wallets.batch {
-		o.request(o.wallets.batch)
+		o.request(pace.Permit{Writes: o.wallets.batch})
 	}
-	for o.wallets.ordered {
-		count := o.pacer.Take(o.now, min(int(o.arisen), o.wallets.batch, outboxWindow-o.pacer.InFlight()), o.draw.Float64())
-		if count == 0 {
+	for o.wallets.ordered && o.arisen >= 1 {
+		// The line has no limit here.
+		permit, _ := o.requests.Take(o.now, min(int(o.arisen), o.wallets.batch), func(int) int { return 0 }, pace.InOrder, o.draw.Float64())
+		if permit.Writes == 0 {
 			return
 		}
-		o.request(count)
+		o.request(permit)
 	}
 }
 
-func (o *outbox) request(count int) {
+func (o *outbox) request(permit pace.Permit) {
+	count := permit.Writes
 	o.arisen -= float64(count)
-	writes, b, sent := make([]api.Write, count), &batch{results: make([]api.Result, count)}, o.now
+	writes, b, sent := make([]api.Write, count), &batch{permit: permit, results: make([]api.Result, count)}, o.now
 	for i := range writes {
 		writes[i] = o.newWrite(o.gateway)
 	}
@@ -93,7 +94,7 @@ func (o *outbox) request(count int) {
 				o.figures.refused++
 			}
 		}
-		b.answered = true
+		b.took = o.now - sent + time.Millisecond
 		o.after(time.Millisecond, o.collect)
 	}
 	if !o.wallets.ordered {
@@ -107,12 +108,17 @@ func (o *outbox) request(count int) {
 
 // collect takes answers in order. A failure ends the sequence, and all behind it is sent again.
 func (o *outbox) collect() {
-	for len(o.flying) > 0 && o.flying[0].answered {
-		results := o.flying[0].results
+	for len(o.flying) > 0 && o.flying[0].took > 0 {
+		b := o.flying[0]
 		o.flying = o.flying[1:]
-		for i := range results {
-			o.pacer.Answer(o.now, &results[i], o.draw.Float64())
-			if results[i].Outcome != api.Committed {
+		if b.results[0].Outcome == api.Committed {
+			o.requests.Committed(b.permit, b.took)
+		}
+		for i := range b.results {
+			if result := &b.results[i]; result.Outcome == api.Committed {
+				o.pacer.Answer(o.now, result, o.draw.Float64())
+			} else {
+				o.requests.Break(o.now, b.permit, result, o.draw.Float64())
 				o.flying, o.arisen = nil, o.arisen+float64(1+o.pacer.InFlight())
 				for o.pacer.InFlight() > 0 {
 					o.pacer.Skip()

@@ -53,6 +53,7 @@ export async function send(
   const attempt = await submit(cluster, { writes, bytes: permit.bytes, epoch, outbox: header, ...way }, signal);
   const [first] = attempt.results;
   if (report && first?.outcome === "committed") checkIns.committed(performance.now() - began, report, Boolean(first.duplicate));
+  if (first?.outcome === "committed") throttle.committed(permit, performance.now() - began);
   throttle.land(permit, performance.now() - began, attempt.error === undefined || attempt.error instanceof ApiError);
   return attempt;
 }

@@ -76,6 +76,11 @@ export class Pacer {
     return this.#pace;
   }
 
+  /** Whether a failure still governs when the gateway sends. */
+  get paced(): boolean {
+    return this.#phase !== "free";
+  }
+
   /** How many writes were taken and are not yet answered. */
   get inFlight(): number {
     return this.#inFlight;
@@ -92,7 +97,7 @@ export class Pacer {
     else n = Math.min(Math.max(this.#room(), 1), waiting);
     this.#inFlight += n;
     this.#sent = Math.max(due, now - LATENESS_MS);
-    this.#gap = n * (0.5 + random);
+    this.#gap = n - 0.5 + random; // more jitter would add up to a queue
     return n;
   }
 

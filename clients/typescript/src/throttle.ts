@@ -17,6 +17,15 @@ const MEASURE_EVERY_MS = 100;
 /** How many writes of batches go at once before any is answered. */
 const BURST = 256;
 
+/**
+ * An ordered call has at most this many times as much in flight as its pace sends while a commit usually takes.
+ * So it stops by itself when commits are late, before a refusal wastes all that it has sent behind them.
+ */
+const MOST_AHEAD = 1.25;
+// That time is the mean over so many commits in a row, in which a stall counts as only so late.
+const COMMIT_MEMORY = 8;
+const MOST_LATE_MS = 60;
+
 /** A gateway's attempts, counted by their outcome. */
 export interface Stats extends Record<Outcome, number> {
   /** The cluster's latest limit in writes a second, or zero for none. */
@@ -47,6 +56,7 @@ export class Throttle {
   readonly #counts = { committed: 0, refused: 0, unknown: 0, invalid: 0 };
   #lastSetback: Result | undefined;
   #heldUntil = 0;
+  #commitMs = 0;
   #timer: NodeJS.Timeout | undefined;
   readonly #line: Line;
   readonly #onHeld: () => void;
@@ -145,8 +155,16 @@ export class Throttle {
     setImmediate(() => this.#serve()); // after the answer, which may ask for a pause
   }
 
-  /** The writes that the line has room for. */
+  /** Takes a request whose first write has committed after so long. */
+  committed({ writes, inFlight }: Permit, tookMs: number): void {
+    this.#commitMs ||= tookMs;
+    this.#commitMs += (Math.min(tookMs - this.#commitMs, MOST_LATE_MS) * writes) / (COMMIT_MEMORY * inFlight);
+  }
+
+  /** The writes that may join those in flight. */
   #forLine(waiting: number[], ordered: boolean): number[] {
+    const usual = (this.#pacer.pace * this.#commitMs) / 1000;
+    if (ordered && usual > 0 && this.#pacer.paced && this.#pacer.inFlight > MOST_AHEAD * usual + 1) return [];
     const fitting = within(waiting, this.#line.requestBytes(ordered));
     return this.#line.fits(sum(fitting), ordered) ? fitting : [];
   }

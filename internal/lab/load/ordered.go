@@ -105,10 +105,10 @@ func (s *shard) sendNext(g *sender, now time.Duration) bool {
 		return false
 	}
 	size := wireBytes(int(g.group.MeanPayloadBytes()))
-	permit, lineFull := o.requests.Take(now, wanted, func(int) int { return size }, pace.InOrder, s.random.Float64())
+	permit, full := o.requests.Take(now, wanted, func(int) int { return size }, pace.InOrder, s.random.Float64())
 	count := permit.Writes
 	if count == 0 {
-		if !lineFull {
+		if !full {
 			s.wakeAt(g, g.pacer.Next())
 		}
 		return false
@@ -142,6 +142,9 @@ func (s *shard) land(r *request) {
 	g := r.writes[0].sender
 	o := g.order
 	o.requests.Land(r.link.permit, r.link.answered-r.ready, !silent(&r.results[0]))
+	if r.results[0].Outcome == api.Committed {
+		o.requests.Committed(r.link.permit, r.link.answered-r.ready)
+	}
 	r.link.landed, g.answered = true, max(g.answered, r.link.answered)
 	if s.stir(g); r.results[len(r.results)-1].Outcome != api.Committed {
 		o.halt(r)
