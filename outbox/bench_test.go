@@ -5,6 +5,7 @@ package outbox_test
 import (
 	"bufio"
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -31,6 +32,7 @@ import (
 var (
 	transfers = flag.Int64("transfers", 1_000_000, "how many the benchmarks put")
 	callers   = flag.Int("callers", 128, "how many put at once")
+	together  = flag.Int64("together", 1, "how many each puts in one request")
 	inOrder   = flag.Bool("ordered", true, "whether the benchmarks run the outbox with --ordered")
 	watch     = flag.Duration("watch", 10*time.Second, "how long to measure each drain")
 )
@@ -52,9 +54,19 @@ func (m *merchant) dial(b *testing.B) *connection {
 	return &connection{Conn: conn, token: m.token, answers: bufio.NewReader(conn)}
 }
 
-func (c *connection) put(reference string, payload []byte) error {
-	const head = "PUT /v1/outbox/%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nWeir-Created: %s\r\nContent-Length: %d\r\n\r\n%s"
-	c.request = fmt.Appendf(c.request[:0], head, reference, c.token, time.Now().Format(time.RFC3339Nano), len(payload), payload)
+func (c *connection) put(payload []byte) error {
+	const head = "%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nWeir-Created: %s\r\nContent-Length: %d\r\n\r\n%s"
+	rand.Read(payload)
+	line, created, body := "PUT /v1/outbox/"+rand.Text(), time.Now().Format(time.RFC3339Nano), payload
+	if *together > 1 {
+		line, body = "POST /v1/outbox", []byte(`{"transfers":[`)
+		for range *together {
+			rand.Read(payload)
+			body = fmt.Appendf(body, `{"reference":"%s","created":"%s","payload":"%s"},`, rand.Text(), created, base64.StdEncoding.EncodeToString(payload))
+		}
+		body = append(body[:len(body)-1], "]}"...)
+	}
+	c.request = fmt.Appendf(c.request[:0], head, line, c.token, created, len(body), body)
 	if _, err := c.Write(c.request); err != nil {
 		return err
 	}
@@ -84,13 +96,12 @@ func (m *merchant) fill(b *testing.B, n int64) {
 		payload, conn := make([]byte, 250), m.dial(b)
 		running.Go(func() {
 			defer conn.Close()
-			for i := taken.Add(1); i <= n && !b.Failed(); i = taken.Add(1) {
-				rand.Read(payload)
+			for i := taken.Add(*together); i <= n && !b.Failed(); i = taken.Add(*together) {
 				began := time.Now()
 				if i == n-n/10 {
 					lastFrom = began
 				}
-				if err := conn.put(rand.Text(), payload); err != nil {
+				if err := conn.put(payload); err != nil {
 					b.Error(err)
 				}
 				waits[caller] = append(waits[caller], time.Since(began))

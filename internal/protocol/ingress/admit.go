@@ -84,7 +84,8 @@ func (in *Ingress) screenService(s *scratch) {
 
 // screen refuses the candidates that would not be admitted now.
 func (in *Ingress) screen(s *scratch, now time.Time) {
-	if in.screenService(s); len(s.candidates) == 0 {
+	in.screenService(s)
+	if in.sequences.refuseBehindRefusal(s); len(s.candidates) == 0 {
 		return
 	}
 	in.session.reserved.expire(now)

@@ -20,6 +20,10 @@ func TestARequestBehindARefusalIsRefusedAtOnce(t *testing.T) {
 	send(2, 2, r.signed(1), "")
 	send(1, 1, r.signed(1), "") // another try, which mends the sequence
 	send(1, 2, r.signed(1), "")
+	r.grant.Stop = string(api.NoSpace)
+	r.give()
+	send(3, 0, r.signed(1), api.NoSpace)
+	send(3, 1, r.signed(1), api.NoSpace) // a validator out of service says so
 }
 
 func TestRequestsThatAreCheckedTogetherAreAcceptedInTheirOrder(t *testing.T) {

@@ -65,7 +65,6 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
 		if !hasTurn { // it is alone, and may wait
 			s.place = in.sequences.enter(r.Order) // only now, so that nothing waits for its refresh
 		}
-		in.sequences.refuseBehindRefusal(s)
 	}
 
 	in.mu.Lock()
