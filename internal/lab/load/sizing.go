@@ -21,7 +21,7 @@ const (
 	// A request waits about so long at a validator, and at a proxy as a flood begins.
 	typicalWait, proxyWait = 50 * time.Millisecond, 500 * time.Millisecond
 	// The heap grows by about heapPerRate bytes for each write a second.
-	heapPerRate, mostHeap = 400, 1 << 30
+	heapPerRate, mostHeap = 1400, 1 << 30
 	// mostWarm is the connections opened ahead to one proxy. With 20,000 open files, HAProxy takes under 10,000.
 	mostWarm = 9000
 )
