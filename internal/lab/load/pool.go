@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -193,14 +194,38 @@ func (p *pool) receive(c *connection) {
 	}
 }
 
+// shares returns each endpoint's part of the shard's requests, and their sum. One in
+// another region counts for an even part, since it is needed if a region is lost.
+func (p *pool) shares() (shares []float64, sum float64) {
+	shares = make([]float64, len(p.idle))
+	var senders float64
+	for _, arrivals := range p.shard.arrivals {
+		for _, arrival := range arrivals {
+			if g := arrival.value; g.group.way.route == p.route {
+				near := g.group.way.near[g.region]
+				for _, endpoint := range near {
+					shares[endpoint] += 1 / float64(len(near))
+				}
+				senders++
+			}
+		}
+	}
+	for i := range shares {
+		shares[i] = max(shares[i]/max(senders, 1), 1/float64(len(shares)))
+		sum += shares[i]
+	}
+	return shares, sum
+}
+
 func (p *pool) warm(inFlight int) {
 	const spare = 4
-	each := min(inFlight/len(p.idle)+spare, p.limit*3/4/len(p.idle))
+	shares, sum := p.shares()
+	all := min(float64(inFlight+spare*len(shares)), float64(p.limit*3/4)/sum)
 	made := make([][]*connection, len(p.idle))
 	var dialers sync.WaitGroup
 	for endpoint := range made {
 		dialers.Go(func() {
-			for range each {
+			for range int(math.Round(all * shares[endpoint])) {
 				c := p.route.dial(endpoint, true).connection
 				if c == nil {
 					return
