@@ -17,7 +17,7 @@ import (
 
 const (
 	// gatherFor is the least time between two messages of small requests. The first after a lull leaves at once.
-	gatherFor = 2 * time.Millisecond
+	gatherFor = time.Millisecond
 	// A message this large leaves at once, since its fixed cost is already small beside that of its writes.
 	fullWrites, fullBytes = 512, 128 << 10
 	// mostGathering allows two messages for each epoch. Clients name at most three: none, the last and the present.

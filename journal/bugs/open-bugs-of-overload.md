@@ -20,7 +20,7 @@ That is no gain, and it was dropped. A fix must refuse before a request reaches 
 
 Half a core has 20 µs for each of the script's 25,000 forgeries a second, which is less than reading and refusing one costs. Until its signature is checked, nothing tells a forgery from a genuine write, and the script sends both on the same connections, as a proxy does. So even a validator that lost no time to timeouts would serve genuine writes only in proportion.
 
-Refusing everything while the queue is stale left 0 genuine writes a second of 1,000, against 4. Putting last the names that were lately forged would let anyone demote a gateway. Serving first the connections whose last write committed would help only gateways that connect directly, and was not built.
+Refusing everything while the queue is stale left 0 genuine writes a second of 1,000, against 4. Putting last the names that were lately forged would let anyone demote a gateway. [Pacing forgers' connections](../edge.md#forgers) has since mended it for gateways that connect directly or through an edge.
 
 ## resends-wait-after-a-power-cut
 

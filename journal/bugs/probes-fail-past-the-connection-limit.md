@@ -18,9 +18,11 @@ A new connection takes the place of the oldest, once that has had 0.1 s. The sam
 
 `TestASilentSurplusConnectionMakesWayForANewOne`.
 
-## What is left
+## A second fix
 
-At 5,000 silent connections a second, 27 probes of 90 were closed. The script of this name shows that. Until it has sent its request, nothing tells a probe from any other client. A shorter turn only moves the rate, and would leave a busy validator no time to answer anyone. A cure needs a port of their own for the probes.
+At 5,000 silent connections a second, 27 probes of 90 were still closed, and we thought that only a port of their own could cure that. But a probe's first bytes come just behind its connection, and the kernel says whether any have. So a new connection now takes the place of a silent one of any age, or else of the oldest if its host has more places. That lost 0 of 90 (`TestNoFloodOfSilentOrStalledClientsShutsAProbeOut`).
+
+Clients that send a byte and stall can still do it, from the probe's own host or from hundreds.
 
 ## Cost
 

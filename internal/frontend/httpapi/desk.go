@@ -134,10 +134,7 @@ func (d *desk) answer(clients []*client) {
 	s, response := d.server, &d.response
 	stopping := s.running.Err() != nil
 	for _, c := range clients {
-		if s.validators == nil { // an edge's shield has learned it
-			c.Standing.Learn(c.batch.Results)
-		}
-		s.newcomers.learn(c, &c.batch.Results[0])
+		s.learn(c, c.batch.Results)
 		response.Header.Reset()
 		setResult(response, c.proxy, &c.batch.Results[0])
 		setEpoch(response, c.batch.Epoch)

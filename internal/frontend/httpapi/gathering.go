@@ -12,6 +12,8 @@ const (
 	pauseParts = 8
 	// shortestPause is what the runtime's timers manage when the process is idle.
 	shortestPause, longestPause = time.Millisecond, 4 * time.Millisecond
+	// edgePause is the longest on an edge, whose rounds share no signature checks, and whose writes gather again.
+	edgePause = 2 * time.Millisecond
 	// enoughRequests share a round's fixed costs so widely that more would gain little.
 	enoughRequests = 32
 	// The averages follow this many commits, and this many polls.

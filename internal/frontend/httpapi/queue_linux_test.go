@@ -19,7 +19,7 @@ func TestOnceRequestsAreStaleTheNewestGoFirstAndAbandonedOnesTakeNoTurn(t *testi
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer listener.Close()
-	accepting := clientListener{limits.New(config.Limits{Connections: crowd}).Listen(sockets.Listen(listener), 0), nil}
+	accepting := clientListener{limits.New(config.Limits{Connections: crowd}).Listen(sockets.Listen(listener), 0), new(Server)}
 	r, err := newRounds(&Server{}, 2)
 	check(t, err)
 	defer r.set.Close()
@@ -70,7 +70,7 @@ func TestAClientThatShutsDownItsSendingSideIsAnsweredAfterALongWait(t *testing.T
 
 	sender := (&door{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
 	check(t, sender.(*net.TCPConn).CloseWrite())
-	accepted, err := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), nil}.Accept()
+	accepted, err := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), new(Server)}.Accept()
 	check(t, err)
 	c, began := accepted.(*client), time.Now()
 	defer c.Close()

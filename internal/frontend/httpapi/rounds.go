@@ -145,6 +145,9 @@ func (r *rounds) run(ctx context.Context) {
 		clear(answered)
 		if !now.Before(pollAt) {
 			pause := r.gather.pause(r.poll(now), now)
+			if r.server.validators != nil {
+				pause = min(pause, edgePause)
+			}
 			switch r.read(now); {
 			case len(r.queue) > 0:
 			case pause > 0:

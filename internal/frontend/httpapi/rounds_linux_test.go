@@ -252,7 +252,7 @@ func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
 	check(t, err)
 	defer listener.Close()
 	budget := limits.New(config.Limits{Connections: 3})
-	accepting := clientListener{budget.Listen(sockets.Listen(listener), 0), nil}
+	accepting := clientListener{budget.Listen(sockets.Listen(listener), 0), new(Server)}
 	r, err := newRounds(&Server{}, 2)
 	check(t, err)
 	defer r.set.Close()

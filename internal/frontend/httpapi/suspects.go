@@ -62,6 +62,14 @@ func (n *newcomers) learn(c *client, result *api.Result) {
 	}
 }
 
+// learn takes the result of a single write.
+func (s *Server) learn(c *client, results []api.Result) {
+	if s.validators == nil { // an edge's shield has learned it
+		c.Standing.Learn(results)
+	}
+	s.newcomers.learn(c, &results[0])
+}
+
 func (s *Server) isSuspect(c *client) bool {
 	return c.Standing.Suspect() || !c.judged && s.newcomers.suspect()
 }

@@ -58,7 +58,9 @@ func (s *Server) write(ctx *fasthttp.RequestCtx) error {
 	<-x.answered
 	setEpoch(&ctx.Response, x.batch.Epoch)
 	answerResult(ctx, &x.batch.Results[0])
-	conn(ctx).single = isPlainWrite(&ctx.Request.Header) && x.batch.Results[0].Outcome != api.Invalid &&
+	c := conn(ctx)
+	s.learn(c, x.batch.Results)
+	c.single = isPlainWrite(&ctx.Request.Header) && (x.batch.Results[0].Outcome != api.Invalid || c.Standing.Suspect()) && // only the rounds pace those
 		len(ctx.Response.Header.Peek(api.HeaderOutboxError)) == 0
 	return nil
 }
