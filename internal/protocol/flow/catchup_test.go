@@ -177,3 +177,27 @@ func TestAValidatorWhoseLogIsCurrentGetsSlackHoweverSlowlyItApplies(t *testing.T
 		t.Errorf("it has none, at a lag of %d", r.laggard.Lag)
 	}
 }
+
+// A region's return makes the rate dip, and its validators come back at different times.
+func TestSlackSuitsTheUsualRateAndTheLastOfARegion(t *testing.T) {
+	var s Slack
+	now, front := time.Unix(1e9, 0), uint64(0)
+	for range 200 {
+		now, front = now.Add(sampleEvery), front+100
+		s.NoteFront(now, front)
+	}
+	region := []Laggard{{Name: "v2", Position: front - 8000}, {Name: "v3", Position: front - 9000}}
+	for lostAt := now.Add(-8 * time.Second); !s.Wanted(); s.Observe(now, region, false) {
+		now, front = now.Add(sampleEvery), front+90
+		s.NoteFront(now, front)
+		for i := range region {
+			l := &region[i]
+			l.Position += 110
+			l.Lag, l.CurrentAt, l.Helpable = front-l.Position, lostAt, true
+		}
+	}
+	left := catchUpAbsences*8 - leastSpan.Seconds()
+	if gain := 1100 - s.usual*(1-s.Part()); s.usual < 940 || gain*left < 0.99*float64(region[1].Lag) || !s.Helps("v3") {
+		t.Errorf("with %.2f of %.0f a second given up, the last would need %.0f s", s.Part(), s.usual, float64(region[1].Lag)/gain)
+	}
+}

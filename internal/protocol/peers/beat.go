@@ -14,8 +14,8 @@ const beatGaps = 350 * time.Millisecond
 type beats struct {
 	lastAt time.Time
 	// trips is the last two round trips. A process that runs in bursts reads several beats at once, of which the last has hardly waited.
-	trips     [2]time.Duration
-	ballastAt time.Time
+	trips    [2]time.Duration
+	paddedAt time.Time
 }
 
 // floor is the shortest round trip of the last few seconds.
@@ -59,16 +59,16 @@ func (t *Table) BulkDelay(now time.Time, p *Peer) time.Duration {
 	return max(p.beats.trips[0], p.beats.trips[1], unanswered-beatGaps, p.Floor()) - p.Floor()
 }
 
-// SendBallast loads a peer's bulk lane.
-func (t *Table) SendBallast(now time.Time, p *Peer, bytes int) {
+// SendPadding loads a peer's bulk lane.
+func (t *Table) SendPadding(now time.Time, p *Peer, bytes int) {
 	m := t.beat(now, p)
-	m.Beat.Ballast, p.beats.ballastAt = make([]byte, bytes), now
+	m.Beat.Ballast, p.beats.paddedAt = make([]byte, bytes), now
 	t.Send(p.Name, wire.Bulk, m)
 }
 
-// CarriedBallast reports whether ballast that was sent at a time is known to have arrived.
-func (t *Table) CarriedBallast(p *Peer, sentAt time.Time) bool {
-	return p.beats.ballastAt.Equal(sentAt) && p.lastBeat.GetEchoMicros() >= t.clockMicros(sentAt)
+// CarriedPadding reports whether padding that was sent at a time is known to have arrived.
+func (t *Table) CarriedPadding(p *Peer, sentAt time.Time) bool {
+	return p.beats.paddedAt.Equal(sentAt) && p.lastBeat.GetEchoMicros() >= t.clockMicros(sentAt)
 }
 
 // clockMicros is never zero.

@@ -16,7 +16,7 @@ const (
 
 	trialLasts = 10 * time.Second
 	// A trial sends each voter between these many bytes.
-	leastBallast, mostBallast = 2 << 10, 1 << 20
+	leastPadding, mostPadding = 2 << 10, 1 << 20
 	// leastWidth, in bytes a second, is asked of every link, since a stuck leader's load says little.
 	leastWidth = 64 << 10
 
@@ -157,11 +157,11 @@ func (m *Meter) beginTrial(now time.Time, leader *peers.Peer, against time.Durat
 		return
 	}
 	voters := m.Peers.Voters(now)
-	share := int(min(max(2*max(m.lately, m.mostly)*against.Seconds()/float64(max(len(voters), 1)), leastBallast), mostBallast))
+	share := int(min(max(2*max(m.lately, m.mostly)*against.Seconds()/float64(max(len(voters), 1)), leastPadding), mostPadding))
 	m.trial.allowed = min(against/2, time.Duration(share)*time.Second/leastWidth)
 	for _, p := range voters {
 		if p != leader {
-			m.Peers.SendBallast(now, p, share)
+			m.Peers.SendPadding(now, p, share)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func (m *Meter) awaitTrial(now time.Time) {
 	const slowStart = 6
 	t, answered := &m.trial, 1
 	for _, p := range m.Peers.Voters(now) {
-		if m.Peers.CarriedBallast(p, t.began) {
+		if m.Peers.CarriedPadding(p, t.began) {
 			answered++
 		}
 	}
