@@ -115,8 +115,7 @@ func (s *sender) sendMore(now time.Time) {
 		if open := s.after(s.commit); len(open) > 0 && b.offset-open[0].offset > aheadBytes {
 			return
 		}
-		bytes := size(b.run.Entries)
-		s.sent, s.sentBytes = endOf(b.run), s.sentBytes+bytes
+		s.sent, s.sentBytes = endOf(b.run), s.sentBytes+size(b.run.Entries)
 		audience := make([]*follower, 0, len(s.followers))
 		for _, f := range s.followers {
 			if s.links.Reachable(now, f.peer) && max(f.match, f.peer.Pulse.LastIndex) >= s.batches[0].run.AfterIndex {
@@ -125,7 +124,7 @@ func (s *sender) sendMore(now time.Time) {
 				f.skipped = s.sent
 			}
 		}
-		b.run.Commit, b.sentAt, b.routes = s.commit, now, s.tree.route(now, s.passer, audience, bytes)
+		b.run.Commit, b.sentAt, b.routes = s.commit, now, s.tree.route(now, s.passer, audience, b.run)
 		s.passer.pass(now, b.run, b.routes)
 	}
 }
@@ -168,7 +167,7 @@ func (s *sender) blame(now time.Time, from string, b *batch) {
 		return
 	}
 	if f := s.follower(from); f.failedWith == endOf(b.run) {
-		f.failed, f.failedAt = nil, time.Time{}
+		f.failed, f.blameLasts = nil, 0
 	}
 	b.askedBy = append(b.askedBy, from)
 	if name, _ := relayOf(from, &wire.Route{PassTo: b.routes}); name != "" && !slices.Contains(b.askedBy, name) {

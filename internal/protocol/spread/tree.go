@@ -20,9 +20,10 @@ const (
 
 	// A follower makes a poor relay if it takes behindAfter to store what a majority has.
 	behindAfter = 100 * time.Millisecond
-	// A relay is blamed for leastBlame when a follower has had to ask for its entry, and longer if it fails again soon.
-	leastBlame, mostBlame = time.Second, time.Minute
-	relapseWithin         = 5 * time.Second
+	// A relay is blamed for leastBlame when a follower has had to ask for its entry. Every host stalls now and
+	// then, so it is blamed for longer only if it fails again in its next trialTurns.
+	leastBlame, mostBlame = calmAfter + 200*time.Millisecond, time.Minute
+	trialTurns            = 4
 )
 
 // relay is what the leader knows of a validator as a sender of entries.
@@ -36,6 +37,9 @@ type relay struct {
 	failedWith uint64
 	failedAt   time.Time
 	blameLasts time.Duration
+	// turns counts the batches that it has been given since its blame ended. The last of its trial ended at triedThrough.
+	turns        int
+	triedThrough uint64
 	// awaited has been committed since awaitedAt, and it has not yet stored that.
 	awaited   uint64
 	awaitedAt time.Time
@@ -45,8 +49,8 @@ func (r *relay) noteProgress(now time.Time, match, commit uint64) {
 	if match >= r.awaited {
 		r.awaited, r.awaitedAt = commit, now
 	}
-	if now.Sub(r.failedAt) > r.blameLasts {
-		r.failed = nil
+	if r.failed != nil && now.Sub(r.failedAt) > r.blameLasts {
+		r.failed, r.turns = nil, 0
 	}
 }
 
@@ -59,8 +63,8 @@ func (r *relay) noteDelay(delay, elapsed time.Duration) {
 
 func (r *relay) noteFailure(now time.Time, follower string, at *batch) {
 	if len(r.failed) == 0 {
-		relapse := now.Sub(r.failedAt) < r.blameLasts+relapseWithin
-		if r.failedAt, r.failedWith, r.blameLasts = now, endOf(at.run), min(16*r.blameLasts, mostBlame); !relapse {
+		relapse := r.blameLasts > 0 && endOf(at.run) <= r.triedThrough
+		if r.failedAt, r.failedWith, r.blameLasts = now, endOf(at.run), min(32*r.blameLasts, mostBlame); !relapse {
 			r.blameLasts = leastBlame
 		}
 	}
@@ -89,7 +93,7 @@ func (b branch) feed(f *follower) branch {
 	return branch{&f.relay, route}
 }
 
-func (t *tree) route(now time.Time, p *passer, audience []*follower, bytes int) []*wire.Route {
+func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.Run) []*wire.Route {
 	l := p.links
 	unfit := func(f *follower) bool {
 		return !p.usable(now, f.name) || now.Sub(f.awaitedAt) > behindAfter+f.peer.LeastTrip() || l.Lagging(now, f.peer)
@@ -123,18 +127,22 @@ func (t *tree) route(now time.Time, p *passer, audience []*follower, bytes int) 
 		}
 		feeders, reached = append(feeders, head), reached+votersIn(l, region)
 	}
-	t.charge(audience, feeders, float64(bytes))
+	t.charge(audience, feeders, run)
 	return root.route.PassTo
 }
 
-func (t *tree) charge(audience []*follower, feeders []branch, bytes float64) {
+func (t *tree) charge(audience []*follower, feeders []branch, run *wire.Run) {
 	const kept = 1 - 1.0/loadMemory
+	bytes := float64(size(run.Entries))
 	t.load, t.leader.load = kept*t.load+bytes, kept*t.leader.load
 	for _, f := range audience {
 		f.load *= kept
 	}
 	for _, b := range feeders {
 		b.load += bytes * float64(len(b.route.PassTo))
+		if b.turns++; b.turns <= trialTurns {
+			b.triedThrough = endOf(run)
+		}
 	}
 }
 
