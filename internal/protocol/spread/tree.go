@@ -23,7 +23,7 @@ const (
 	// A relay is blamed for leastBlame when a follower has had to ask for its entry. Every host stalls now and
 	// then, so it is blamed for longer only if it fails again in its next trialTurns.
 	leastBlame, mostBlame = calmAfter + 200*time.Millisecond, time.Minute
-	trialTurns            = 4
+	trialTurns            = 16
 )
 
 // relay is what the leader knows of a validator as a sender of entries.
@@ -153,6 +153,11 @@ func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *fol
 	least := 0
 	for _, f := range region {
 		faults := len(f.failed)
+		for _, other := range region { // a broken path may be the fault of either end
+			if other.blameLasts > leastBlame && slices.Contains(other.failed, f.name) {
+				faults++
+			}
+		}
 		if f.load > mostCopies*t.load {
 			faults += overloaded
 		}
