@@ -20,6 +20,8 @@ const (
 	idlePeriod    = 2 * time.Minute
 	sendIdleEvery = 25 * time.Millisecond
 	maxSentIdle   = 256
+	// Outboxes that the peers already know can wait longer for a message to fill.
+	sendKnownEvery = 500 * time.Millisecond
 )
 
 // gossip is what the peers have yet to be told.
@@ -30,6 +32,8 @@ type gossip struct {
 
 	unsentIdle []uint32
 	sentIdleAt time.Time
+	// anyNew is set if an outbox in unsentIdle may be unknown to them.
+	anyNew bool
 }
 
 // period numbers a gateway's idle periods, which begin at other times than its neighbours'.
@@ -68,7 +72,11 @@ func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
 }
 
 func (t *Table) outgoingIdle(now time.Time) *wire.Outboxes {
-	if len(t.unsentIdle) == 0 || now.Sub(t.sentIdleAt) < sendIdleEvery {
+	gap := sendKnownEvery
+	if t.anyNew || len(t.unsentIdle) >= maxSentIdle {
+		gap = sendIdleEvery
+	}
+	if len(t.unsentIdle) == 0 || now.Sub(t.sentIdleAt) < gap {
 		return nil
 	}
 	t.sentIdleAt = now
@@ -77,6 +85,7 @@ func (t *Table) outgoingIdle(now time.Time) *wire.Outboxes {
 		t.first(t.unsentIdle[0]).queuedIdle = false
 		t.appendRows(m, now, t.unsentIdle[0])
 	}
+	t.anyNew = t.anyNew && len(t.unsentIdle) > 0
 	return m
 }
 

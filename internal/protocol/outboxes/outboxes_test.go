@@ -108,6 +108,24 @@ func TestAnEmptyOutboxIsPassedOnOnlyAtFirstAndOnceInEachPeriod(t *testing.T) {
 	}
 }
 
+func TestOnlyANewOutboxIsPassedOnAtOnce(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	table := New(now, wallClock)
+	for i, step := range []struct {
+		after   time.Duration
+		gateway uint32
+		sends   bool
+	}{
+		{0, 1, true}, {sendIdleEvery, 2, true}, {idlePeriod, 1, true}, {sendIdleEvery, 2, false}, {sendKnownEvery, 2, true}, {sendIdleEvery, 3, true},
+	} {
+		now = now.Add(step.after)
+		table.Take(now, step.gateway, api.OutboxReport{Given: true, Source: 1})
+		if m := table.Outgoing(now); (m != nil) != step.sends {
+			t.Errorf("step %d sent %v", i, m)
+		}
+	}
+}
+
 func TestASilentGatewayLeavesTheTotalsOnlyIfItCouldHaveSent(t *testing.T) {
 	r := newRig()
 	r.report(0, 7, 500)

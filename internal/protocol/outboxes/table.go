@@ -194,8 +194,9 @@ func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
 	// Most reports say that nothing waits, as the last one did. Peers get few of those unless they ask.
 	if r.waiting > 0 || next.waiting > 0 {
 		t.queue(gateway)
-	} else if r.heard == 0 || r.flags&forgotten != 0 || next.source != 0 && period(gateway, r.heard) != period(gateway, next.heard) {
+	} else if isNew := r.heard == 0 || r.flags&forgotten != 0; isNew || next.source != 0 && period(gateway, r.heard) != period(gateway, next.heard) {
 		t.queueIdle(gateway)
+		t.anyNew = t.anyNew || isNew
 	}
 	t.set(gateway, r, next)
 }
