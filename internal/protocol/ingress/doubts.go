@@ -11,7 +11,7 @@ import (
 // One write that has to wait at the leader, or is dropped there, has its whole Forward unpacked and packed again.
 // So an ingress that packs sends those which it can foresee in Forwards of their own. A wrong guess costs only time.
 
-// doubtIDs marks the candidates that this validator's index may know. It runs without mu.
+// doubtIDs marks the candidates that this validator's index may know. It runs between steps.
 func (in *Ingress) doubtIDs(g *group) {
 	if !in.packsLately.Load() {
 		return

@@ -28,13 +28,11 @@ func (in *Ingress) identify(s *scratch) {
 	if current := in.Refresh(); in.find(s) || current {
 		return
 	}
-	doubt := flow.Refusal(api.CatchingUp)
-	in.mu.Lock()
-	doubt.Scope = in.refusalScope
-	in.mu.Unlock()
+	unsure := flow.Refusal(api.CatchingUp)
+	in.steps.Do(func() { unsure.Scope = in.refusalScope })
 	for i := range s.Results {
 		if reason := s.Results[i].Reason; reason == api.UnknownGateway || reason == api.UnknownKey {
-			s.Results[i] = doubt
+			s.Results[i] = unsure
 		}
 	}
 }

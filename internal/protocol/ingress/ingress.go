@@ -6,11 +6,11 @@ package ingress
 import (
 	"cmp"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/serial"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
@@ -51,12 +51,12 @@ type Options struct {
 }
 
 // Ingress is shared between the goroutines that call Submit or Committed,
-// and one of its own, which calls the rest. They all take its lock, so the validator's loop calls none.
+// and one of its own, which calls the rest. They all wait for each other's steps, so the validator's loop calls none.
 type Ingress struct {
 	Options
 	packsLately atomic.Bool
 
-	mu      sync.Mutex
+	steps   serial.Steps // guards the rest
 	gate    *flow.Gate
 	session *session // nil while there is none
 	// refusalReason is why writes are refused while there is no session.
@@ -76,7 +76,7 @@ type Ingress struct {
 	lastGrantAt time.Time
 	checks      checkLoad
 	tally       tally
-	finished    []*request    // to call once mu is released
+	finished    []*request    // to call once the step is over
 	advanced    []*request    // with results for their onPart
 	charges     []flow.Charge // Committed's
 	numbers     []uint32      // of gateways to prefetch
@@ -105,8 +105,21 @@ func New(o Options) *Ingress {
 	}
 }
 
-// unlock releases mu, and then completes the requests that were finished under it.
-func (in *Ingress) unlock() {
+// answering runs a step, and then completes the requests that it has finished.
+func (in *Ingress) answering(step func()) {
+	var finished []*request
+	in.steps.Do(func() {
+		step()
+		in.tellParts()
+		finished, in.finished = in.finished, nil
+	})
+	for _, r := range finished {
+		in.passOutboxReports(r)
+		r.done()
+	}
+}
+
+func (in *Ingress) tellParts() {
 	for _, r := range in.advanced {
 		if r.unanswered > 0 {
 			r.onPart(r.known)
@@ -114,13 +127,6 @@ func (in *Ingress) unlock() {
 		r.known = r.known[:0]
 	}
 	in.advanced = nil
-	finished := in.finished
-	in.finished = nil
-	in.mu.Unlock()
-	for _, r := range finished {
-		in.passOutboxReports(r)
-		r.done()
-	}
 }
 
 // Committed takes each committed batch, from one goroutine, and charges its gateways,
@@ -134,10 +140,10 @@ func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: float32(head.Size()) / weight, Weight: weight})
 		}
 	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if !in.behind {
-		in.gate.Advance(now)
-		in.gate.ChargeAll(in.charges)
-	}
+	in.steps.Do(func() {
+		if !in.behind {
+			in.gate.Advance(now)
+			in.gate.ChargeAll(in.charges)
+		}
+	})
 }

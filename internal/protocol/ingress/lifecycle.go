@@ -44,8 +44,11 @@ type opening struct {
 // Advance opens, feeds and ends sessions. It returns when it must next be
 // called, or the zero time if the regular tick will do.
 func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) {
-	in.mu.Lock()
-	defer in.unlock()
+	in.answering(func() { next = in.advance(now, situation) })
+	return next
+}
+
+func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) {
 	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
 	in.tally.refused.age(now)
 	in.gate.SetSenders(situation.Senders)
@@ -84,8 +87,10 @@ func (in *Ingress) askForSession(now time.Time, situation Situation) {
 
 // OnGrant takes receipts and credit from the leader.
 func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
-	in.mu.Lock()
-	defer in.unlock()
+	in.answering(func() { in.onGrant(now, from, grant) })
+}
+
+func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 	if in.session == nil && grant.Number == 1 && grant.Session == in.opening.id && from == in.opening.leader.Name {
 		in.session = &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now, gatheringSince: now}
 		in.opening, in.unresolved = opening{}, record.Amount{}
@@ -118,23 +123,23 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 
 // OnClose ends the session at the leader's word.
 func (in *Ingress) OnClose(id uint64) {
-	in.mu.Lock()
-	defer in.unlock()
-	if in.session != nil && in.session.id == id {
-		in.end()
-	}
+	in.answering(func() {
+		if in.session != nil && in.session.id == id {
+			in.end()
+		}
+	})
 }
 
 // OnLinkDown ends a session that ran over the link.
 func (in *Ingress) OnLinkDown(peer string) {
-	in.mu.Lock()
-	defer in.unlock()
-	if in.opening.leader.Name == peer {
-		in.opening = opening{}
-	}
-	if in.session != nil && in.session.leader.Name == peer {
-		in.end()
-	}
+	in.answering(func() {
+		if in.opening.leader.Name == peer {
+			in.opening = opening{}
+		}
+		if in.session != nil && in.session.leader.Name == peer {
+			in.end()
+		}
+	})
 }
 
 func (in *Ingress) abandon() {
@@ -173,9 +178,9 @@ func (in *Ingress) giveUp(w *slot, sent bool) {
 
 // Close answers what is waiting, when the validator stops.
 func (in *Ingress) Close() {
-	in.mu.Lock()
-	defer in.unlock()
-	if in.session != nil {
-		in.end()
-	}
+	in.answering(func() {
+		if in.session != nil {
+			in.end()
+		}
+	})
 }

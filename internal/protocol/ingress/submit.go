@@ -18,7 +18,7 @@ type Request struct {
 	// Order is nil unless the request is ordered.
 	Order *api.Order
 	// OnPart, unless nil, gets the indexes of accepted writes that have their results while others still wait.
-	// It comes before Done, under the ingress's lock, and never for an ordered request.
+	// It comes before Done, in one of the ingress's steps, and never for an ordered request.
 	OnPart func(known []int32)
 }
 
@@ -28,9 +28,22 @@ type group struct {
 	claims
 	keys  []record.Head
 	isNew []bool
+
+	in          *Ingress
+	screened    int
+	concludedAt time.Time
+	// If lists is set, settled gets the indexes of the first request's results that are known at once.
+	lists   bool
+	settled []int32
+	// These are its steps, bound once because binding allocates.
+	screenFunc, concludeFunc func()
 }
 
-var groups = sync.Pool{New: func() any { return new(group) }}
+var groups = sync.Pool{New: func() any {
+	g := new(group)
+	g.screenFunc, g.concludeFunc = g.screen, g.conclude
+	return g
+}}
 
 // Submit is SubmitRequest for an unordered request.
 func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func()) {
@@ -49,13 +62,12 @@ func (in *Ingress) SubmitRequest(r Request, settled []int32) []int32 {
 			done()
 		}
 	}
-	in.admit([]Request{r}, false, &settled)
-	return settled
+	return in.admit([]Request{r}, false, settled)
 }
 
 // admit tries admission twice: before the signature check, so that a refusal is cheap,
 // and after it, so that an unverified write holds no credit and charges no gateway.
-func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
+func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []int32 {
 	g, began := groups.Get().(*group), in.Now()
 	g.requests = slices.Grow(g.requests[:0], len(requests))[:len(requests)]
 	for i, r := range requests {
@@ -67,41 +79,51 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled *[]int32) {
 		}
 	}
 
-	in.mu.Lock()
-	screened, now := 0, in.Now()
-	in.gate.Advance(now)
-	for i := range g.requests {
-		screened += in.beforeCheck(&g.requests[i], now)
-	}
-	if screened > 0 {
-		in.mu.Unlock()
+	g.in, g.lists, g.settled = in, !hasTurn, settled
+	if in.steps.DoLast(g.screenFunc); g.screened > 0 {
 		in.verify(g, hasTurn)
 		in.doubtIDs(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
-		in.mu.Lock()
-		now = in.Now()
+		in.steps.Do(g.concludeFunc)
 	}
-	for i := range g.requests {
-		in.afterCheck(&g.requests[i], now)
-	}
-	for i := 0; settled != nil && i < len(requests[0].Results); i++ {
-		if requests[0].Results[i].Outcome != "" {
-			*settled = append(*settled, int32(i))
-		}
-	}
-	in.mu.Unlock()
 
 	for i := range g.requests {
 		s := &g.requests[i]
 		in.sequences.leave(s)
-		in.Timings.Note(host.Checking, now.Sub(began), s.accepted)
+		in.Timings.Note(host.Checking, g.concludedAt.Sub(began), s.accepted)
 		if s.accepted == 0 {
 			s.Done()
 		}
 		clear(s.names)
 		*s = scratch{names: s.names, numbers: s.numbers, candidates: s.candidates[:0], refused: s.refused[:0]}
 	}
+	settled, g.settled, g.in = g.settled, nil, nil
 	groups.Put(g)
+	return settled
+}
+
+func (g *group) screen() {
+	now := g.in.Now()
+	g.in.gate.Advance(now)
+	g.screened = 0
+	for i := range g.requests {
+		g.screened += g.in.beforeCheck(&g.requests[i], now)
+	}
+	if g.screened == 0 {
+		g.conclude()
+	}
+}
+
+func (g *group) conclude() {
+	g.concludedAt = g.in.Now()
+	for i := range g.requests {
+		g.in.afterCheck(&g.requests[i], g.concludedAt)
+	}
+	for i := 0; g.lists && i < len(g.requests[0].Results); i++ {
+		if g.requests[0].Results[i].Outcome != "" {
+			g.settled = append(g.settled, int32(i))
+		}
+	}
 }
 
 // beforeCheck returns how many of the request's writes are worth a signature check.

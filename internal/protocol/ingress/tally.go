@@ -90,9 +90,12 @@ func (m *mostRefused) age(now time.Time) {
 }
 
 // Status reports on this ingress.
-func (in *Ingress) Status() api.IngressStatus {
-	in.mu.Lock()
-	defer in.mu.Unlock()
+func (in *Ingress) Status() (status api.IngressStatus) {
+	in.steps.Do(func() { status = in.status() })
+	return status
+}
+
+func (in *Ingress) status() api.IngressStatus {
 	t := &in.tally
 	status := api.IngressStatus{
 		Unresolved: in.unresolved.Writes, BacklogPeak: t.peak, Sessions: t.sessions,

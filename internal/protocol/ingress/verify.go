@@ -21,7 +21,7 @@ type claims struct {
 	heads, signed []byte
 }
 
-// verify drops the candidates whose signatures are wrong. It runs without mu.
+// verify drops the candidates whose signatures are wrong. It runs between steps.
 func (in *Ingress) verify(g *group, hasTurn bool) {
 	cluster := in.State.Cluster()
 	g.makeClaims(api.LogID(cluster.LogId))

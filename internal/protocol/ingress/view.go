@@ -25,9 +25,12 @@ type View struct {
 }
 
 // View describes the ingress as it is now.
-func (in *Ingress) View() View {
-	in.mu.Lock()
-	defer in.mu.Unlock()
+func (in *Ingress) View() (v View) {
+	in.steps.Do(func() { v = in.view() })
+	return v
+}
+
+func (in *Ingress) view() View {
 	v := View{Drained: in.refusing, grant: in.lastGrant, grantedAt: in.lastGrantAt}
 	if s := in.session; s != nil {
 		v.Ready, v.Limiting = !in.refusing && s.grant.Stop != string(api.CatchingUp), in.gate.Limiting()
