@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -23,9 +24,7 @@ const (
 	// A heavy tail asks so often whether it is at the right validators. Filtered ones may be many, and ask less.
 	reviewEvery, filteredReviewEvery = 50 * time.Millisecond, time.Second
 	// A validator is left if it answers, or has applied the log, mostLag later than another that is as near.
-	mostLag = 60 * time.Millisecond
-	// mostStripes connections outrun any log. With more, more validators could hold the tail up.
-	mostStripes = 2
+	mostLag = 80 * time.Millisecond
 )
 
 // stripedTransport can bring a part of an unfiltered tail.
@@ -44,12 +43,13 @@ type tailLoad struct {
 	since            time.Time
 	// heavyPace is the positions that it passes in a second, or zero while it is light.
 	heavyPace atomic.Uint64
+	next      atomic.Uint64
 	// moved says that the tail has left the endpoint whose turn it is.
 	moved bool
 }
 
 func (l *tailLoad) add(page *api.Page, from uint64) {
-	if from != 0 {
+	if l.next.Store(page.Next); from != 0 {
 		l.positions += page.Next - from
 	}
 	for i := range page.Records {
@@ -89,7 +89,7 @@ func (r review) await(ctx context.Context) []turn {
 	}
 	for pause.For(ctx, every) && r.load.heavyPace.Load() != 0 {
 		best := r.choose(r.candidates(ctx))
-		if len(best) < mostStripes {
+		if len(best) < 2 || best[0].Same(best[1]) {
 			r.data.ProbeFar()
 		}
 		if best != nil && !slices.EqualFunc(best, r.sources, turn.Same) {
@@ -123,6 +123,9 @@ func (r review) candidates(ctx context.Context) (all []candidate) {
 
 func (r review) examine(ctx context.Context, turn turn) (_ candidate, fit bool) {
 	info, err := turn.Endpoint.Info(ctx)
+	if info.Behind || err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		turn.Leave(nil) // so that the next nearest are asked, if none here is left
+	}
 	if err != nil || info.LogID != r.log || info.Epoch != r.query.Cursor.Epoch || info.EpochUnconfirmed || info.Behind || info.Leads {
 		return candidate{}, false
 	}
@@ -140,15 +143,17 @@ func (r review) choose(all []candidate) (best []turn) {
 	}
 	place := func(c candidate) uint { return uint(slices.IndexFunc(r.sources, c.Same)) } // the highest, if it is not there
 	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Compare(place(a), place(b)) })
+	slack := uint64(float64(r.load.heavyPace.Load()) * mostLag.Seconds())
 	for _, c := range all {
-		if float64(newest-c.last) > float64(r.load.heavyPace.Load())*mostLag.Seconds() || !c.striped && best != nil {
+		// One that lags holds up only a tail that has caught up with it.
+		if c.last+slack < newest && c.last < r.load.next.Load()+slack || !c.striped && best != nil {
 			continue
 		}
-		if best = append(best, c.turn); !c.striped || len(best) == mostStripes {
-			break
+		if best = append(best, c.turn); !c.striped || len(best) == stripes.Count {
+			return best
 		}
 	}
-	return best
+	return append(best, best...) // two connections to one validator
 }
 
 // tailFrom is Transport.Tail from one source or several. Each stream runs under what watch makes of its context.
@@ -156,6 +161,7 @@ func tailFrom(ctx context.Context, sources []turn, query Query, watch func(conte
 	if len(sources) == 1 {
 		return sources[0].Endpoint.Tail(watch(ctx, sources[0]), query, deliver)
 	}
+	query.MinPosition = 1 // or each move would wait for the leader
 	return stripes.Merge(ctx, query.next(), len(sources), func(ctx context.Context, stripe stripes.Stripe, deliver stripes.Deliver) error {
 		source := sources[stripe.Index]
 		return source.Endpoint.(stripedTransport).TailStripe(watch(ctx, source), query, stripe, deliver)

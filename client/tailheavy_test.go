@@ -93,10 +93,10 @@ func TestAHeavyTailIsSharedByNearFollowers(t *testing.T) {
 	tailFour(t, 64<<10,
 		want([4]int32{0, 1, 1, 0}, func(v []*tailed) { v[0].leads.Store(false); v[1].leads.Store(true) }),
 		want([4]int32{1, 0, 1, 0}, func(v []*tailed) { v[0].lag.Store(100) }),
-		want([4]int32{0, 0, 1, 0}, func(v []*tailed) { v[0].lag.Store(20) }),
+		want([4]int32{0, 0, 2, 0}, func(v []*tailed) { v[0].lag.Store(20) }),
 		want([4]int32{1, 0, 1, 0}, func(v []*tailed) { v[2].down.Store(true) }),
-		want([4]int32{1, 0, 0, 0}, func(v []*tailed) { v[0].down.Store(true); v[1].down.Store(true) }),
-		want([4]int32{0, 0, 0, 1}, func([]*tailed) {}))
+		want([4]int32{2, 0, 0, 0}, func(v []*tailed) { v[0].down.Store(true); v[1].down.Store(true) }),
+		want([4]int32{0, 0, 0, 2}, func([]*tailed) {}))
 }
 
 func TestALightTailKeepsToOneValidator(t *testing.T) {

@@ -78,6 +78,8 @@ type transport struct {
 	uploads  atomic.Int32
 	spare    *grpc.ClientConn
 	tails    *grpc.ClientConn // so that no answer waits behind the records that a tail has yet to receive
+
+	stripes [stripes.Count]*grpc.ClientConn
 }
 
 func newTransport(address string, security credentials.TransportCredentials, token string, more ...grpc.DialOption) (t *transport, err error) {
@@ -100,12 +102,25 @@ func newTransport(address string, security credentials.TransportCredentials, tok
 	if t.tails, err = grpc.NewClient(address, options...); err != nil {
 		return nil, errors.Join(err, t.conn.Close(), t.spare.Close())
 	}
+	// A window that had to grow first would hold up a tail each time that it moves here.
+	const stripeWindow = 8 << 20
+	options = append(options, grpc.WithStaticStreamWindowSize(stripeWindow), grpc.WithStaticConnWindowSize(stripeWindow))
+	for i := range t.stripes {
+		if t.stripes[i], err = grpc.NewClient(address, options...); err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+	}
 	t.weir = weirpb.NewWeirClient(t.conn)
 	return t, nil
 }
 
-func (t *transport) Close() error {
-	return errors.Join(t.conn.Close(), t.spare.Close(), t.tails.Close())
+func (t *transport) Close() (err error) {
+	for _, conn := range t.stripes {
+		if conn != nil {
+			err = errors.Join(err, conn.Close())
+		}
+	}
+	return errors.Join(err, t.conn.Close(), t.spare.Close(), t.tails.Close())
 }
 
 // connect waits for a connection, so that its absence is told apart from a
@@ -213,9 +228,13 @@ func (t *transport) Tail(ctx context.Context, query client.Query, deliver func(a
 func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe stripes.Stripe, deliver stripes.Deliver) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pages, err := weirpb.NewWeirClient(t.tails).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{
+	conn := t.tails
+	if stripe.Of > 1 {
+		conn = t.stripes[stripe.Index]
+	}
+	pages, err := weirpb.NewWeirClient(conn).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{
 		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter),
-		PackedLevel: packedtail.Level, Stripe: stripe.Index, Stripes: stripe.Of,
+		MinPosition: query.MinPosition, PackedLevel: packedtail.Level, Stripe: stripe.Index, Stripes: stripe.Of,
 	})
 	if err != nil {
 		return weirpb.APIError(err)

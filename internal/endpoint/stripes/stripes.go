@@ -13,6 +13,9 @@ import (
 // stripeEntries is how many entries in a row go to one stripe, so that a replay need not read the others.
 const stripeEntries = 8
 
+// Count connections outrun any log. With more, more validators could hold a tail up.
+const Count = 2
+
 var errEpochs = errors.New("the validators that share this tail are in different epochs")
 
 // Stripe is one of several tails that together bring the whole log. The zero value brings it all.

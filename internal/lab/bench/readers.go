@@ -54,6 +54,7 @@ type tailReader struct {
 	checker *check.Reader
 	next    atomic.Uint64
 	delay   report.Histogram
+	longest atomic.Int64 // delay since takeLongestDelay
 }
 
 func newReaders(r *run, first uint64) *readers {
@@ -143,7 +144,16 @@ func (r *readers) time(t *tailReader, position uint64) {
 	} else if r.site.part.Of > 1 {
 		return // it may be another part's write
 	}
-	t.delay.AddWait(delay)
+	if t.delay.AddWait(delay); int64(delay) > t.longest.Load() {
+		t.longest.Store(int64(delay))
+	}
+}
+
+func (r *readers) takeLongestDelay() (longest time.Duration) {
+	for _, t := range r.tails {
+		longest = max(longest, time.Duration(t.longest.Swap(0)))
+	}
+	return longest
 }
 
 // read takes a checker through a position, from the validator whose turn it is

@@ -97,7 +97,7 @@ func (c *recorder) show() {
 	start := time.Duration(c.shown) * time.Second
 	second := report.Second{Second: c.shown, Outboxes: c.result.Outboxes[min(c.shown, len(c.result.Outboxes)-1)]}
 	second.Sample = c.monitor.second(c.shown)
-	second.RSSMiB = c.site.worstRSS()
+	second.RSSMiB, second.TailDelayMS = c.site.worstRSS(), c.readers.takeLongestDelay().Milliseconds()
 	c.result.Samples = append(c.result.Samples, second.Sample)
 
 	tallies := make([]report.Tally, len(c.result.Groups))

@@ -146,9 +146,11 @@ func (r *Run) add(other *Run) {
 		r.Outboxes[i] += other.Outboxes[i]
 	}
 	for i := range min(len(r.Samples), len(other.Samples)) {
+		delay := max(r.Samples[i].TailDelayMS, other.Samples[i].TailDelayMS)
 		if other.Samples[i].Backlog > r.Samples[i].Backlog {
 			r.Samples[i] = other.Samples[i]
 		}
+		r.Samples[i].TailDelayMS = delay
 	}
 
 	c, o := &r.Cluster, &other.Cluster

@@ -99,6 +99,7 @@ func (r *Run) widen() {
 	r.Samples = joinPairs(r.Samples, func(a, b Sample) Sample {
 		b.Backlog, b.FollowerLag = max(a.Backlog, b.Backlog), max(a.FollowerLag, b.FollowerLag)
 		b.VotersBehind = max(a.VotersBehind, b.VotersBehind)
+		b.TailDelayMS = max(a.TailDelayMS, b.TailDelayMS)
 		b.Growth.Add(a.Growth)
 		return b
 	})

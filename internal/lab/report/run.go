@@ -102,6 +102,7 @@ type Sample struct {
 	WindowBytes        int64   `json:"window_bytes"`
 	FairBytesPerSecond float64 `json:"fair_bytes_per_s"`
 	CommitDelayMS      float64 `json:"commit_delay_ms"`
+	TailDelayMS        int64   `json:"tail_delay_ms"` // the readers' own
 	RSSMiB             float64 `json:"rss_mib,omitempty"`
 	Growth             Growth  `json:"growth"`
 }
