@@ -19,7 +19,7 @@ const (
 	doublesIn, freeAfter = time.Second, 10 * time.Second
 	// They may save up for savedSeconds. A debt lasts owedSeconds at most, since a peer's catch-up adds to it too.
 	savedSeconds, owedSeconds = 0.25, 2
-	// For coldFor after a read from the drive, reads begin at least spacing apart, and only mostLookups
+	// After a read from the drive or a replay's turn, no other begins for spacing, and for coldFor only mostLookups
 	// run at once. Each waits behind the log's syncs, and payments need some of the same workers.
 	coldFor, spacing = 250 * time.Millisecond, 5 * time.Millisecond
 	mostLookups      = 3
@@ -76,10 +76,13 @@ func (d *Disk) Try(position uint64) (done func(), ok bool) {
 	if !d.take(true) {
 		return nil, false
 	}
+	began := time.Now()
 	return func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.lookups, d.allowedAt = d.lookups-1, time.Now() // so that one worker does not take turn after turn
+		if d.lookups, d.allowedAt = d.lookups-1, time.Now(); d.allowedAt.Sub(began) >= spacing && d.coldAt.After(began) {
+			d.coldAt = d.allowedAt // so that one worker does not take turn after turn
+		}
 	}, true
 }
 
@@ -135,7 +138,7 @@ func (d *Disk) take(trying bool) bool {
 	if trying {
 		d.triedAt, ahead = now, d.lead > 0 && len(d.turn) > 0 || d.lookups >= mostLookups
 	}
-	if ahead || d.balance <= 0 || now.Sub(d.allowedAt) < spacing {
+	if ahead || d.balance <= 0 || now.Sub(d.coldAt) < spacing || !d.triedLast && now.Sub(d.allowedAt) < spacing {
 		return false
 	}
 	d.allow(now, trying)

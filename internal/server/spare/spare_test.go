@@ -130,3 +130,20 @@ func TestUpkeepsReadsDoNotStarveQuestions(t *testing.T) {
 		}
 	})
 }
+
+func TestAStrayReadFromTheDriveRefusesFewLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, refused := newValidator(), 0
+		for i := range 1000 {
+			if time.Sleep(time.Millisecond); !v.allows(old) {
+				refused++
+			}
+			if i == 100 {
+				v.lookedUp.Add(4096) // such as the file system's own
+			}
+		}
+		if refused > 5 {
+			t.Errorf("%d of 1000 were refused", refused)
+		}
+	})
+}
