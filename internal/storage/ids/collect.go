@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -46,17 +48,38 @@ type packedEntry struct {
 // limitOffset marks a packed limit.
 const limitOffset = math.MaxUint32
 
-func (c *sealedCollector) collect(x *Index, e extent) (read int, err error) {
-	err = x.scan(e, func(position uint64, r *record.Record) {
-		c.add(&x.secret, position, r)
-		read += r.Size()
-	})
-	return read, err
+// collect shares the digests of a fast log among several cores, or they would keep the worker from writing.
+func (c *sealedCollector) collect(x *Index, e extent) (int, error) {
+	const fastParts = 4
+	size := e.count()
+	if x.fast() {
+		size = size/fastParts + 1
+	}
+	c.entries = extended(c.entries, int(e.last+1-c.first))
+	var parts sync.WaitGroup
+	var read atomic.Int64
+	var failures [fastParts]error
+	for first := e.first; first <= e.last; first += size {
+		part := func() {
+			var bytes int
+			failures[(first-e.first)/size] = x.scan(extent{first, min(first+size-1, e.last)}, func(position uint64, r *record.Record) {
+				c.entries[position-c.first], bytes = c.pack(&x.secret, position, r), bytes+r.Size()
+			})
+			read.Add(int64(bytes))
+		}
+		if first+size <= e.last {
+			parts.Go(part)
+		} else {
+			part()
+		}
+	}
+	parts.Wait()
+	return int(read.Load()), cmp.Or(failures[:]...)
 }
 
-func (c *sealedCollector) add(s *secret, position uint64, r *record.Record) {
+func (c *sealedCollector) pack(s *secret, position uint64, r *record.Record) packedEntry {
 	k := sortKeyOf(r.Key)
-	c.append(packedEntry{k.high, k.low, s.digest(k, r.Payload, r.Void), k.gateway, uint32(position - c.first)})
+	return packedEntry{k.high, k.low, s.digest(k, r.Payload, r.Void), k.gateway, uint32(position - c.first)}
 }
 
 func (c *sealedCollector) append(e packedEntry) {

@@ -7,7 +7,7 @@
 // a range of positions, so the folder needs no manifest. Groups summarise the runs in
 // memory, so that a new key is nearly always known to be new without a read.
 //
-// The package starts no goroutines and reads no clock: the caller drives all
+// No goroutine of the package outlasts a call, and it reads no clock: the caller drives all
 // writing through Work. docs/format-ids.md has the figures and the file format.
 package ids
 

@@ -127,7 +127,7 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 	}
 	return read, x.scan(extent{keep[0], keep[len(keep)-1]}, func(position uint64, r *record.Record) {
 		if position == keep[0] {
-			c.kept.add(&x.secret, position, r)
+			c.kept.append(c.kept.pack(&x.secret, position, r))
 			keep = keep[1:]
 		}
 	})
