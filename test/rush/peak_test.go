@@ -128,3 +128,27 @@ func TestCreditFollowsAStageThatIsSlowerThanTheDisks(t *testing.T) {
 		})
 	}
 }
+
+// The whole peak's bytes, in records ten times as large.
+func TestThePeakOnCappedDisksAndBusyHosts(t *testing.T) {
+	const disk = 5 * peakDisk
+	for name, c := range map[string]struct {
+		jitter, p99 time.Duration
+		ordered     bool
+	}{
+		"a flood":               {300 * time.Microsecond, 110 * time.Millisecond, false},
+		"a flood on busy hosts": {6 * time.Millisecond, 170 * time.Millisecond, false},
+		"ordered on busy hosts": {6 * time.Millisecond, 170 * time.Millisecond, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := peak(64, 2.25/2, wallets{outboxes: 24, batch: 100, ordered: c.ordered})
+			s.machine, s.recordBytes, s.merchants = machine{rate: disk, sliced: true, journal: 25 << 10, jitter: c.jitter}, 10*typicalRecord, 3500
+			s.phases = append(s.phases, s.phases[3])
+			f := run(t, s)[4]
+			figure.AtLeast(t, "the disks' use", f.byteRate()/disk, 0.87)
+			figure.AtMost(t, "p99 from the far region", f.far().wait(0.99), c.p99)
+			figure.AtLeast(t, "light first tries", f.lightFraction(), 0.99)
+		})
+	}
+}

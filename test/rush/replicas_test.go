@@ -1,6 +1,7 @@
 package rush
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -54,6 +55,8 @@ type disk struct {
 	bytesUntil, syncsUntil time.Duration
 	spacing                consensus.Spacing
 	nextStall              time.Duration
+	// As in consensus.Writer: when the oldest entries of this sync and the next came, and the delay as of the last sync's end.
+	oldestAt, queuedAt, delay, finishedAt time.Duration
 	// Messages on a link stay in order when its delay changes.
 	toDisk, toLeader time.Duration
 }
@@ -102,7 +105,7 @@ func (r *replicas) append(bytes int) int {
 	r.ends = append(r.ends, r.ends[count-1]+bytes+frameBytes)
 	for i := range r.disks {
 		r.fromLeader(i, func() {
-			r.disks[i].received = count
+			r.disks[i].received, r.disks[i].queuedAt = count, cmp.Or(r.disks[i].queuedAt, r.now)
 			r.startSync(i)
 		})
 	}
@@ -123,10 +126,12 @@ func (r *replicas) startSync(i int) {
 		return
 	}
 	through := d.received
+	d.oldestAt, d.queuedAt = d.queuedAt, 0
 	bytes := r.ends[through] - r.ends[d.durable]
 	d.spacing.Start(r.time(), bytes)
 	r.after(r.syncTime(i, bytes), func() {
 		d.busy, d.durable = false, through
+		d.delay, d.finishedAt = max(r.now-d.oldestAt, d.delay-(r.now-d.finishedAt)), r.now
 		d.spacing.Finish(r.time())
 		r.startSync(i)
 		r.toLeader(i, func() { r.confirm(i, through) })
@@ -187,3 +192,11 @@ func byteLimit(machines []machine) float64 {
 var unlimited = math.Inf(1)
 
 func (r *replicas) syncGap() (gap, sync time.Duration) { return r.disks[0].spacing.Gap() }
+
+func (r *replicas) syncDelay(name string) time.Duration {
+	d := &r.disks[name[0]-'a']
+	if d.busy && d.delay > 0 && d.oldestAt > d.finishedAt {
+		return max(d.delay, r.now-d.oldestAt)
+	}
+	return d.delay
+}

@@ -1715,6 +1715,7 @@ type Grant struct {
 	CreditBytes       int64   `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
 	ShortBytes        int64   `protobuf:"varint,24,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // the bottom of the credit, which goes to anybody
 	BeyondBytes       int64   `protobuf:"varint,21,opt,name=beyond_bytes,json=beyondBytes,proto3" json:"beyond_bytes,omitempty"` // beyond the credit, for writes under the cut
+	LightBytes        int64   `protobuf:"varint,92,opt,name=light_bytes,json=lightBytes,proto3" json:"light_bytes,omitempty"`    // beyond that, if their gateways are also lighter than most
 	CutUse            float32 `protobuf:"fixed32,23,opt,name=cut_use,json=cutUse,proto3" json:"cut_use,omitempty"`               // the most that their gateways have written lately
 	ShareBytes        int64   `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`     // the ingress's part of the window
 	Ceiling           *Amount `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
@@ -1812,6 +1813,13 @@ func (x *Grant) GetShortBytes() int64 {
 func (x *Grant) GetBeyondBytes() int64 {
 	if x != nil {
 		return x.BeyondBytes
+	}
+	return 0
+}
+
+func (x *Grant) GetLightBytes() int64 {
+	if x != nil {
+		return x.LightBytes
 	}
 	return 0
 }
@@ -2999,7 +3007,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xb9\a\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xda\a\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -3007,7 +3015,9 @@ const file_peer_proto_rawDesc = "" +
 	"\fcredit_bytes\x18\x04 \x01(\x03R\vcreditBytes\x12\x1f\n" +
 	"\vshort_bytes\x18\x18 \x01(\x03R\n" +
 	"shortBytes\x12!\n" +
-	"\fbeyond_bytes\x18\x15 \x01(\x03R\vbeyondBytes\x12\x17\n" +
+	"\fbeyond_bytes\x18\x15 \x01(\x03R\vbeyondBytes\x12\x1f\n" +
+	"\vlight_bytes\x18\\ \x01(\x03R\n" +
+	"lightBytes\x12\x17\n" +
 	"\acut_use\x18\x17 \x01(\x02R\x06cutUse\x12\x1f\n" +
 	"\vshare_bytes\x18\x05 \x01(\x03R\n" +
 	"shareBytes\x12+\n" +

@@ -33,8 +33,8 @@ type Spacing struct {
 	started, finished, stalled time.Time
 	gap, lasted                time.Duration
 
-	bytes    float64
-	bestRate float64 // of late, in bytes a second
+	bytes              float64
+	meanRate, bestRate float64 // of late, in bytes a second
 	// used is the recent mean of the seconds that a sync takes of the gap, if it does not stall.
 	used float64
 }
@@ -46,6 +46,7 @@ func (s *Spacing) Start(now time.Time, bytes int) { s.started, s.bytes = now, fl
 func (s *Spacing) Finish(now time.Time) {
 	elapsed, lasted := now.Sub(s.finished).Seconds(), max(now.Sub(s.started), time.Microsecond)
 	kept := math.Exp(-elapsed / usualMemory.Seconds())
+	s.meanRate += (1 - kept) * (s.bytes/max(elapsed, lasted.Seconds()) - s.meanRate)
 	// Time that its bytes account for is no sign of a throttle, which passes a large sync as quickly as a small one.
 	s.bestRate = max(s.bestRate*kept, s.bytes/lasted.Seconds(), 1)
 	unexplained := lasted - time.Duration(s.bytes/s.bestRate*float64(time.Second))
@@ -71,7 +72,9 @@ func (s *Spacing) Finish(now time.Time) {
 // Gap is the least time from the start of one sync to that of the next, and how much of it a sync
 // takes that does not stall. A write that meets no queue still waits for half the one, and then the other.
 func (s *Spacing) Gap() (gap, sync time.Duration) {
-	return s.gap, min(time.Duration(s.used*float64(time.Second)), s.gap)
+	// Under a heavy load, UnspacedBytes gather sooner.
+	gap = min(s.gap, time.Duration(UnspacedBytes/max(s.meanRate, 1)*float64(time.Second)))
+	return gap, min(time.Duration(s.used*float64(time.Second)), gap)
 }
 
 // Next is the earliest that the next sync should start.

@@ -80,3 +80,20 @@ func TestSyncsThatAreUnevenOnlyInSizeAreNotSpaced(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGapIsReportedOnlyAsFarAsItHoldsSyncsBack(t *testing.T) {
+	for bytes, want := range map[int][2]time.Duration{10 << 10: {40 * ms, widestGap}, UnspacedBytes: {ms, 12 * ms}} {
+		var s Spacing
+		now := time.Unix(1e9, 0)
+		for i := range 1000 {
+			if s.Start(now, bytes); i%10 == 9 {
+				now = now.Add(80 * ms)
+			}
+			now = now.Add(2 * ms)
+			s.Finish(now)
+		}
+		if gap, _ := s.Gap(); gap < want[0] || gap > want[1] {
+			t.Errorf("with syncs of %d bytes the gap is %v, want %v", bytes, gap, want)
+		}
+	}
+}

@@ -23,6 +23,7 @@ type capacity struct {
 	// farthest is the longest round trip to an ingress in use, and writeBytes the size of the write that a typical byte is in.
 	farthest, writeBytes float64
 	limiting             bool
+	disks                disks
 	cores                cores
 	stage                stage
 	// slack is the part of the usual rate to give up, so that a validator can catch up.
@@ -34,7 +35,10 @@ type capacity struct {
 	// earned is the most burst room that commits have shown to be safe, in bytes.
 	earned float64
 
-	recent sample
+	// proved is the highest commit rate of late that has lasted for a few horizons.
+	proved float64
+
+	recent, lasting sample
 	// service is how long the recent commits would have taken at the wait that is worth having.
 	service float64
 	// steady is set while the queue is neither growing nor draining.
@@ -53,26 +57,34 @@ func (c *capacity) wait() float64 {
 	return max(waitOfTarget*(c.target-gapOfTarget*c.gap), c.forSyncs())
 }
 
+// sync is the part of the fixed delay for which the disks are busy, and so the part that a longer queue saves.
+func (c *capacity) sync() float64 { return min(c.fixed, cmp.Or(c.disks.slowestSync, c.fixed)) }
+
 // forSyncs is the wait that the syncs call for, whatever the target.
 func (c *capacity) forSyncs() float64 {
 	// With no queue at all, a write waits for half a gap and then for its sync. A wait too close
 	// to that would pass for a queue at any load. The writer knows at once, and a dip only later.
-	least := c.gap/2 + leastSyncs*max(c.spaced, c.fixed)
+	least := c.gap/2 + leastSyncs*max(c.spaced, c.sync()) + 2*(c.fixed-c.sync())
 	// A sync that leaves the disk free for part of the gap costs no goodput.
-	worth := max(least, syncsOfWait*(c.fixed-c.gap/2-hostNoise))
+	worth := max(least, syncsOfWait*(c.sync()-c.gap/2-hostNoise))
 	// The slowest syncs get no more than they need, since gateways stop waiting at last.
 	return min(worth, slowSyncWait+2*c.fixed)
 }
 
-// aim is the wait that a rush is held to. It is shorter where little goodput is lost by that, or where
-// distance takes much of the target. A load that fits may have the whole wait, so a pause refuses nothing.
+// aim is the wait that a rush is held to. It is shorter where little goodput is lost by that, or where distance takes
+// much of the target, but never so short that noise fills it. A load that fits may have the whole wait, so a pause refuses nothing.
 func (c *capacity) aim() float64 {
 	if !c.limiting {
 		return c.wait()
 	}
 	distance := c.trip + c.farthest
-	short := min(max(leastAim, syncsOfAim*c.fixed), waitOfTarget*(c.target-max(distance-timerNoise, 0)))
-	return min(c.wait(), max(short, c.forSyncs(), 2*c.gap, aimOfDistance*distance, aimWrites*c.writeBytes/c.usable()))
+	short := min(max(leastAim, syncsOfAim*c.sync()), waitOfTarget*(c.target-max(distance-timerNoise, 0)))
+	return min(c.wait(), max(short, transitsOfAim*c.transit()+shortWaits*short, c.forSyncs(), 2*c.gap, aimOfDistance*distance, aimWrites*c.writeBytes/c.usable()))
+}
+
+// transit is the delay elsewhere that is not taken for a queue. Refusing writes would hardly shorten it.
+func (c *capacity) transit() float64 {
+	return clamp(c.disks.elsewhere, 0, stageWaits*waitOfTarget*c.target)
 }
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
@@ -102,7 +114,7 @@ func (c *capacity) queue(waits float64) float64 { return c.usable()*c.trip + c.w
 // used is the part of the disks' rate that is in use at a delay. It errs high, so
 // that capacity errs low.
 func (c *capacity) used(delay float64) float64 {
-	return max(1-(c.fixed+timerNoise)/max(delay, timerNoise), 1/mostHeadroom)
+	return max(1-(max(c.fixed, c.sync()+c.transit())+timerNoise)/max(delay, timerNoise), 1/mostHeadroom)
 }
 
 // forgetSlowSyncs takes every commit. Averages that suit very slow syncs would outlast them by many seconds.
@@ -119,8 +131,11 @@ func (c *capacity) forgetSlowSyncs(now time.Time, delay float64) {
 }
 
 func (c *capacity) learn(s sample) {
+	c.disks.onCommits(s, c)
 	wait := c.aim()
 	c.earned += earnedRoom * s.bytes
+	c.lasting = c.lasting.plus(kept(s.busy, commitMemory*c.horizon()), s)
+	c.proved = max(c.proved*kept(s.busy, usualMemory), c.lasting.bytes/max(c.lasting.busy, timerNoise))
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, c.quick()))
 	c.recent = c.recent.plus(part, s)
@@ -153,13 +168,20 @@ func (c *capacity) learn(s sample) {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
 	}
+	if c.limiting && s.delay() < wait && delay < wait { // commits then show only what was admitted, so more must be tried
+		least *= math.Pow(min(wait/delay, 2), probeGain)
+		most = max(most, least)
+	}
 	switch {
 	case c.slack > 0 && delay < wait:
 		// The leader is holding back, so commits cannot show that a fall, as from a checkpoint, is over.
 		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
 	case least > c.rate:
+		if c.limiting && c.gap > timerNoise { // a throttled disk is quick right up to its cap
+			least = clamp(beyondProved*c.proved, c.rate, least)
+		}
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
-	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || delay > slowedHorizons*c.horizon()):
+	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || max(delay, burstOfQueue*c.queuedFor) > slowedHorizons*c.horizon()):
 		// Only a queue shows a limit, and the longer the queue the more surely.
 		evidence := math.Pow(min(delay/wait, 2), 1.5)
 		c.rate = max(toward(c.rate, most, evidence*s.busy, wait), leastRate)

@@ -7,8 +7,6 @@ const (
 	fullChecks = 30 * time.Millisecond
 	// Outside a rush, heavy gateways may fill it burstChecks times. Light ones always may lightChecks times.
 	burstChecks, lightChecks = 1.5, 2.5
-	// rankMemory is the writes over which the mean rank is taken.
-	rankMemory = 8192
 )
 
 // CheckQueue is the queue for signature checks at one ingress, where 1 is full.
@@ -31,7 +29,7 @@ func (g *Gate) worthACheck(q CheckQueue, rank int8, light, paced bool) bool {
 	switch {
 	case q.all > lightChecks:
 		return false
-	case g.limiting && light || float32(rank) < g.meanRank-ranksToDouble:
+	case g.limiting && light || g.lighterThanMost(rank):
 		return true
 	case !g.limiting:
 		return q.genuine < burstChecks

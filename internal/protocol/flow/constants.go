@@ -24,6 +24,7 @@ const (
 	leastAim      = 0.030 // seconds, which outlast the usual pauses of a busy process
 	syncsOfAim    = 35.0  // fixed delays, at which syncs take under a twentieth of the disks' time
 	aimOfDistance = 0.6   // of the round trips, at least: credit is that old when its writes commit
+	transitsOfAim = 1.5   // times the delay outside the disks, that it holds beside a short queue
 	aimWrites     = 2000  // that it holds at least, or chance would empty it
 
 	// Capacity.
@@ -31,6 +32,8 @@ const (
 	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
 	leastRate    = 65536.0   // bytes a second
 	mostHeadroom = 4.0       // times the present rate, that capacity may be taken to be
+	beyondProved = 1.05      // the same for a throttled disk in a rush, of the rate that it has kept up
+	probeGain    = 0.3       // the power of the aim over a shorter delay, by which capacity is tried higher in a rush
 	timerNoise   = 0.001     // seconds
 	commitMemory = 3.0       // commit delays
 	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
@@ -56,9 +59,11 @@ const (
 	slowedHorizons = 2.0      // of delay that no burst explains, which show that the disks have slowed
 	targetFullness = 0.75     // of a validator's ceiling, or of its queue of signature checks
 	leastPart      = 0.015625 // of the demand, that a quiet validator has credit for
+	lightPart      = 0.4      // of a queue that is too long, and of what then commits, that light gateways may add to it
 	worsePacking   = 4.0      // times the usual queue, that writes may take on disk if they stop compressing
 
-	guessedQueue = startRate * firstBurst // bytes that may queue on disks of which nothing is known
+	guessedQueue  = startRate * firstBurst // bytes that may queue on disks of which nothing is known
+	lightPatience = time.Second            // of a stall, after which more writes would only time out
 
 	// The cut.
 	quickWaits   = 0.35  // waits
@@ -75,16 +80,19 @@ const (
 	aheadPart      = 0.7  // of the way from a short queue to a long one, that they may fill when ahead of their pace
 	overPart       = 0.28 // the same when over their share
 	aheadMemory    = 32   // steps of their use, for which they are then taken not to keep the pace
-	dominatedWaits = 0.5  // waits, by which the cut applies later while they keep it
+	dominatedWaits = 0.25 // waits, by which the cut applies later while they keep it
 	gentleMending  = 0.3  // of the usual, with which the pace then mends the queue
+	shortMending   = 0.5  // more, as far as the queue is short
+	risingLoad     = 1.1  // times its recent mean, from which their demand is following the pace up
 	quickFollowing = 1.5  // times as fast as usual, that it then moves
 
 	// Bursts.
-	burstSpike  = 3.0   // times capacity, at least, that a burst arrives at
-	burstPeriod = 1.0   // seconds, over which it counts as demand
-	firstBurst  = 0.2   // seconds that it may last, and seconds of work that it may queue
-	laterBursts = 0.7   // the same, where bursts have been seen
-	burstMemory = 600.0 // seconds
+	burstSpike   = 3.0   // times capacity, at least, that a burst arrives at
+	burstPeriod  = 1.0   // seconds, over which it counts as demand
+	firstBurst   = 0.2   // seconds that it may last, and seconds of work that it may queue
+	laterBursts  = 0.7   // the same, where bursts have been seen
+	burstOfQueue = 0.67  // of the time for which a queue has stood, that counts as a delay during one
+	burstMemory  = 600.0 // seconds
 
 	// The fair rate.
 	startAbove     = 4.0  // times the rate of the gateways at the cut

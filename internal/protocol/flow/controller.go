@@ -34,6 +34,8 @@ type Controller struct {
 	// overdue is set while a commit takes longer than capacity or any burst explains.
 	overdue bool
 	claims  []*Claim
+	// lightQueue is the bytes up to which light gateways may fill a queue that is too long for anybody else.
+	lightQueue float64
 
 	// paced is the bytes that may be proposed while the cluster gives slack.
 	paced float64
@@ -171,6 +173,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 	}
 	if s.bytes > 0 {
 		c.capacity.forgetSlowSyncs(now, s.delay())
+		c.lightQueue = max(c.lightQueue-(1-lightPart)*s.bytes, 0)
 	}
 	switch {
 	case s.bytes == 0 && c.dip.timesEmpty():
@@ -218,19 +221,26 @@ type Situation struct {
 	Slack float64
 }
 
+// StepIsDue reports whether Advance would take a step.
+func (c *Controller) StepIsDue(now time.Time) bool { return now.Sub(c.steppedAt) >= stepEvery }
+
 // Advance takes the situation, and a step if one is due. It reports whether it took one.
 func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	c.claims, c.capacity.slack, c.capacity.trip = s.Claims, s.Slack, s.RoundTrip.Seconds()
 	c.capacity.gap, c.capacity.spaced = s.SyncGap.Seconds(), s.SpacedSync.Seconds()
-	if now.Sub(c.steppedAt) < stepEvery {
+	if !c.StepIsDue(now) {
 		return false
 	}
 	elapsed := now.Sub(c.steppedAt).Seconds()
+	c.capacity.disks.hear(elapsed, c.claims, &c.capacity)
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
-	c.capacity.stage.learn(elapsed, float64(c.bytes), commonWait(c.claims), &c.capacity)
+	c.capacity.stage.learn(elapsed, float64(c.bytes), max(commonWait(c.claims)-GatherEntry(c.Delay()).Seconds(), 0), &c.capacity)
 	c.steppedAt, c.writes, c.bytes = now, 0, 0
 	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
 	c.capacity.limiting = c.pace.limiting()
+	if c.pace.dominated(&c.capacity, &c.load) {
+		c.load.burst.calmFor = 0 // a spike is then a few gateways that follow a rise in the pace
+	}
 	c.load.measure(elapsed, &c.capacity, c.claims)
 	c.capacity.bursting = c.load.burst.bytes > 0
 	if c.load.queue == 0 {
@@ -250,7 +260,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 		// Reports wait in that stage's queue too, and so show no more demand than it takes. Only credit can hold the heavy gateways.
 		c.cut = min(c.load.cut(&c.capacity), c.load.byRank.cut(1-leastFollowing)-ranksToDouble)
 	}
-	if c.pace.limiting() && c.overdue {
+	if c.keepLightRoom(s.Oldest); c.pace.limiting() && (c.overdue || c.load.queue > c.mostQueue()) {
 		// The cut goes by a capacity that may be gone, and heavy gateways would fill the room that is kept for light ones.
 		c.cut = min(c.cut, rankOf(lightRate*c.pace.rate*useMemory+c.load.heavyBytes/c.load.usualWeight()))
 	}

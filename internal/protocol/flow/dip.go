@@ -62,7 +62,10 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 	changed := c.rate > dipChange*d.knownRate || d.knownRate > dipChange*c.rate
 	every := dipEvery
 	if c.wait() <= waitOfTarget*c.target {
-		every = dipRarely
+		if every = dipRarely; c.disks.areQuick(c) {
+			d.end(now, c)
+			return
+		}
 	}
 	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > every {
 		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
@@ -105,6 +108,9 @@ func (d *dip) end(now time.Time, c *capacity) {
 // conclude ends a dip that has found the delay of an empty sync, to within a margin.
 func (d *dip) conclude(now time.Time, empty, margin float64, c *capacity) {
 	tripRose := c.trip > dipChange*d.trip+hostNoise
+	if c.disks.slowestSync = c.disks.delay; !d.timing {
+		c.disks.slowestSync /= syncsInReport
+	}
 	d.end(now, c)
 	// The gap is known, and changes by itself, so it is kept out of what is learnt.
 	found := max(empty-c.gap/2, 0)

@@ -35,8 +35,8 @@ type Gate struct {
 	swamped      bool
 
 	draw draw
-	// meanRank is that of the writes that were accepted lately.
-	meanRank float32
+	// meanRank is that of the last horizon's bytes that were accepted while no cut applied. Each counts for rankGain.
+	meanRank, rankGain float32
 
 	forCredit, forService returns
 	outageBegan           time.Time // zero while there is none
@@ -54,6 +54,7 @@ func (g *Gate) Set(now time.Time, figures Figures, credit Credit) {
 		g.limitedFor, g.sinceClock = 0, g.clock
 	}
 	g.figures, g.credit, g.limiting, g.horizon = figures, credit, figures.OverCapacity(), figures.Horizon.Seconds()
+	g.rankGain = float32(1 / max(credit.Rate*g.horizon, 1))
 }
 
 // Advance leaks the buckets up to now.

@@ -12,6 +12,7 @@ func (c *Controller) Fill(grant *wire.Grant, claim *Claim) {
 	credit, f := c.Credit(claim), c.Figures()
 	grant.CreditBytes, grant.ShareBytes = int64(credit.Open), int64(credit.Rate*f.Horizon.Seconds())
 	grant.ShortBytes, grant.BeyondBytes, grant.CutUse = int64(credit.Short), int64(credit.Most-credit.Open), float32(useAt(credit.Cut))
+	grant.LightBytes = int64(credit.Light - credit.Most)
 	grant.WindowBytes, grant.HorizonMicros, grant.FixedMicros = int64(f.Window), f.Horizon.Microseconds(), f.Fixed.Microseconds()
 	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
 	grant.Weight, grant.Packed = float32(f.Weight), float32(f.Packed)
@@ -22,7 +23,8 @@ func (c *Controller) Fill(grant *wire.Grant, claim *Claim) {
 func CreditOf(grant *wire.Grant) Credit {
 	return Credit{
 		Short: float64(grant.ShortBytes), Open: float64(grant.CreditBytes), Most: float64(grant.CreditBytes + grant.BeyondBytes),
-		Cut: rankOf(float64(grant.CutUse)), Rate: float64(grant.ShareBytes) / max(FiguresOf(grant).Horizon, time.Millisecond).Seconds(),
+		Light: float64(grant.CreditBytes + grant.BeyondBytes + grant.LightBytes),
+		Cut:   rankOf(float64(grant.CutUse)), Rate: float64(grant.ShareBytes) / max(FiguresOf(grant).Horizon, time.Millisecond).Seconds(),
 	}
 }
 

@@ -63,6 +63,11 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 		// Squares let the busiest validator count most. One that is far weaker than the rest reads
 		// little, and refuses by itself, so it does not set their pace. Swamped cores may read nothing.
 		coreWait += (claim.demand + 1) * math.Pow(min(claim.coreWait, slowedHorizons*c.horizon()), 2)
+		transit := min(claim.stageWait, stageWaits*waitOfTarget*c.target)
+		if c.stage.rate > 0 {
+			transit = 0
+		}
+		claim.transit = toward(claim.transit, transit, elapsed, c.horizon())
 		claim.demand *= kept(elapsed, c.wait())
 	}
 	c.farthest, c.writeBytes = 0, l.heavyBytes

@@ -59,7 +59,7 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	fits, care := l.fits(c, l.waits), math.Pow(min(l.waits/shortWaits, 1), 2)
 	if p.dominated(c, l) {
 		// A few gateways follow a rise all at once, and the pause of one leaves a hole that is no room.
-		gentle := l.fits(c, 1+gentleMending*(l.waits-1)) * max(l.wanted, 1) / max(l.wanted, l.paused, 1)
+		gentle := l.fits(c, 1+gentleMending*(l.waits-1)+shortMending*min(l.waits-shortWaits, 0)) * max(l.wanted, 1) / max(l.wanted, l.paused, 1)
 		fits = math.Pow(gentle, quickFollowing*l.obedience(c)) * math.Pow(fits, 1-l.obedience(c))
 	}
 	lag := lagRounds * (c.horizon() + care*l.heavyBytes/min(l.usualWeight(), max(l.weight(), 1))/p.rate)
@@ -82,7 +82,8 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	p.rate = clamp(p.rate, least, most)
 
 	// Writes over their share are no demand, so room to spare is no lull while the rate holds gateways back.
-	held := p.rate < heldBack*most && !p.hold.holding
+	// A few gateways that follow a rise show it in the demand long before it shows in their use.
+	held := (p.rate < heldBack*most || p.dominated(c, l) && l.wanted > risingLoad*l.offered) && !p.hold.holding
 	busy := fits < 1 || (held || l.waits > shortWaits) && l.burst.bytes == 0
 	if p.idleFor += step; busy && !p.lull() {
 		p.idleFor = 0

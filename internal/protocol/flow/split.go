@@ -11,17 +11,22 @@ type Claim struct {
 	Held int64
 	// RoundTrip is between it and the leader.
 	RoundTrip time.Duration
+	// SyncDelay is how long its disk is taking, queue and all. Zero is unknown.
+	SyncDelay time.Duration
 
-	demand              float64 // faded bytes
-	fullness            float64
-	coreWait, stageWait float64 // seconds
+	demand                            float64 // faded bytes
+	fullness                          float64
+	coreWait, stageWait, quickestSync float64 // seconds
+	// transit is the usual stageWait, as far as that is no queue.
+	transit float64
 }
 
 // Credit is the bytes that an ingress may hold.
 type Credit struct {
 	// Below Short the disks are about to idle, so any write is taken. Below Open, any
 	// within its gateway's share. From there to Most, only those whose rank is under the Cut.
-	Short, Open, Most, Cut float64
+	// From there to Light, their gateways must also be lighter than most.
+	Short, Open, Most, Light, Cut float64
 	// Rate is the ingress's part of the cluster's capacity, in bytes a second.
 	Rate float64
 }
@@ -42,9 +47,15 @@ func (c *Controller) Credit(claim *Claim) Credit {
 		longest = guessedQueue
 	}
 	limit := func(queue, part float64) float64 {
-		queue = min(queue, longest)
-		return max(float64(claim.Held)+rate*claim.RoundTrip.Seconds()+part*(queue-held), 0)
+		return max(float64(claim.Held)+rate*(claim.RoundTrip.Seconds()+claim.transit)+part*(queue-held), 0)
 	}
+	most := min(c.mostQueue(), longest)
+	light := max(most, c.lightQueue)
+	if !c.pace.limiting() && !c.overdue { // a rush would fill the queue before the gates heard of any cut
+		light = (1 + lightPart) * most
+	}
+	// A heavy sender may turn to a quiet ingress at any time, and must not be refused there while the disks have room.
+	amplePart := max(part, 1/float64(max(len(c.claims), 1)))
 	// The less of the demand fits, the more closely the queue keeps to its limit, and so the lower that is.
 	open := 1 + (openWaits-1)*min(c.load.fits(&c.capacity, c.load.waits), 1)
 	// Spaced syncs make the queue swing about its mean, and a cut at each peak would pause obedient gateways.
@@ -56,9 +67,9 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	}
 	open += c.load.obedience(&c.capacity) * (paced - open)
 	return Credit{
-		Short: limit(c.capacity.queue(shortWaits), part), Open: limit(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, part),
-		// A heavy sender may turn to a quiet ingress at any time, and must not be refused there while the disks have room.
-		Most: limit(c.mostQueue(), max(part, 1/float64(max(len(c.claims), 1)))), Cut: c.cut, Rate: rate,
+		Short: limit(min(c.capacity.queue(shortWaits), longest), part),
+		Open:  limit(min(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, longest), part),
+		Most:  limit(most, amplePart), Light: limit(light, amplePart), Cut: c.cut, Rate: rate,
 	}
 }
 
@@ -69,4 +80,19 @@ func (c *Controller) mostQueue() float64 {
 		most += clamp(c.capacity.usual-c.capacity.usable(), 0, 2*c.capacity.usable()) * c.capacity.wait()
 	}
 	return most
+}
+
+// keepLightRoom follows the queue for as long as credit allows it. When a burst overflows, or capacity proves
+// lower than was thought, the queue is too long at once. It must drain, but not at the light gateways' cost.
+func (c *Controller) keepLightRoom(oldest time.Duration) {
+	most, room := c.mostQueue(), (1+lightPart)*c.load.queue
+	switch {
+	case c.overdue && oldest > lightPatience:
+		c.lightQueue = 0
+	case c.overdue:
+	case !c.capacity.limiting:
+		c.lightQueue = room
+	default:
+		c.lightQueue = min(room, max(most, c.lightQueue))
+	}
 }

@@ -50,8 +50,18 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 			return span.Earliest, agreed
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.ingressView().RecentGrant(now),
-		FirstDelay: firstDelay, Distances: n.peers, SyncGap: n.writer.Gap, ApplierWait: n.applierWait,
+		FirstDelay: firstDelay, Distances: n.peers, SyncGap: n.writer.Gap, ApplierWait: n.applierWait, SyncDelay: n.syncDelayOf,
 	})
+}
+
+func (n *Node) syncDelayOf(name string) time.Duration {
+	if name == n.options.Name {
+		return n.writer.Delay()
+	}
+	if p := n.peers.Named(name); p != nil {
+		return p.SyncDelay()
+	}
+	return 0
 }
 
 func (n *Node) leaderView(now time.Time) leader.View {

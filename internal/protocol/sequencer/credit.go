@@ -54,6 +54,9 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 	for _, a := range s.accounts {
 		if session := a.session; session != nil {
 			session.claim.Held, session.claim.RoundTrip = a.held.Bytes-session.aside.Bytes, s.Distances.RoundTripTo(a.name)
+			if s.SyncDelay != nil && c.StepIsDue(now) {
+				session.claim.SyncDelay = s.SyncDelay(a.name)
+			}
 			c.claims = append(c.claims, &session.claim)
 		}
 	}

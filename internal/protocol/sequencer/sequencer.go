@@ -56,6 +56,8 @@ type Options struct {
 	// SyncGap is how far apart the leader keeps its syncs, and how much of that each takes.
 	// Its followers' disks are taken to be like its own.
 	SyncGap func() (gap, sync time.Duration)
+	// SyncDelay is that of a validator's flow.Claim. It may be nil.
+	SyncDelay func(name string) time.Duration
 	// ApplierWait is how long the applier has been at its present job, which took all that was waiting. It may be nil.
 	ApplierWait func(now time.Time) time.Duration
 	// Inherited is the last grant of an earlier leader, if there was one lately.
