@@ -143,7 +143,7 @@ func TestThePeakOnCappedDisksAndBusyHosts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := peak(64, 2.25/2, wallets{outboxes: 24, batch: 100, ordered: c.ordered})
-			s.machine, s.recordBytes, s.merchants = machine{rate: disk, sliced: true, journal: 25 << 10, jitter: c.jitter}, 10*typicalRecord, 3500
+			s.machine, s.recordBytes, s.merchants = machine{rate: disk, sliced: true, journal: 25 << 10, jitter: c.jitter, busy: true}, 10*typicalRecord, 3500
 			s.phases = append(s.phases, s.phases[3])
 			f := run(t, s)[4]
 			figure.AtLeast(t, "the disks' use", f.byteRate()/disk, 0.87)

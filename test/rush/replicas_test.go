@@ -31,6 +31,8 @@ type machine struct {
 	journal int
 	// jitter is the mean time that a busy host adds to each message.
 	jitter time.Duration
+	// busy makes the jitter show in the measure of a majority's round trip.
+	busy bool
 }
 
 // replicas models Raft: each disk syncs, as one group, all that it has received,
@@ -79,7 +81,12 @@ func (r *replicas) toLeader(i int, do func())   { r.send(i, &r.disks[i].toLeader
 
 // RoundTrip is the time in which a majority can answer.
 func (r *replicas) RoundTrip() time.Duration {
-	return r.ofMajority(func(m *machine) time.Duration { return m.roundTrip })
+	return r.ofMajority(func(m *machine) time.Duration {
+		if m.busy {
+			return m.roundTrip + m.jitter
+		}
+		return m.roundTrip
+	})
 }
 
 // emptyDelay is how long an empty entry takes to commit in an idle cluster.

@@ -15,15 +15,18 @@ import (
 type capacity struct {
 	target float64
 	trip   float64 // in which a majority can answer
-	fixed  float64 // what a sync takes however little it holds
-	gap    float64 // between syncs, on a throttled disk
-	spaced float64 // what a sync takes of that gap, unless it stalls
-	rate   float64 // bytes a second, at the wait that is worth having
-	packed float64 // the part of that rate that the disks are known to store, if nothing compresses
+	// leastTrip is the least of late. The rest is the noise of busy hosts.
+	leastTrip float64
+	fixed     float64 // what a sync takes however little it holds
+	gap       float64 // between syncs, on a throttled disk
+	spaced    float64 // what a sync takes of that gap, unless it stalls
+	rate      float64 // bytes a second, at the wait that is worth having
+	packed    float64 // the part of that rate that the disks are known to store, if nothing compresses
 	// farthest is the longest round trip to an ingress in use, and writeBytes the size of the write that a typical byte is in.
 	farthest, writeBytes float64
 	limiting             bool
 	disks                disks
+	quota                quota
 	cores                cores
 	stage                stage
 	// slack is the part of the usual rate to give up, so that a validator can catch up.
@@ -79,12 +82,20 @@ func (c *capacity) aim() float64 {
 	}
 	distance := c.trip + c.farthest
 	short := min(max(leastAim, syncsOfAim*c.sync()), waitOfTarget*(c.target-max(distance-timerNoise, 0)))
-	return min(c.wait(), max(short, transitsOfAim*c.transit()+shortWaits*short, c.forSyncs(), 2*c.gap, aimOfDistance*distance, aimWrites*c.writeBytes/c.usable()))
+	if c.quota.rate > 0 { // a queue then buys nothing
+		short = min(short, K(13, 0.02)+c.transit()/2)
+	}
+	return min(c.wait(), max(short+min(c.transit(), noiseOfAim*(c.trip-c.leastTrip)), c.forSyncs(), 2*c.gap, aimOfDistance*distance, aimWrites*c.writeBytes/c.usable()))
 }
 
 // transit is the delay elsewhere that is not taken for a queue. Refusing writes would hardly shorten it.
 func (c *capacity) transit() float64 {
 	return clamp(c.disks.elsewhere, 0, stageWaits*waitOfTarget*c.target)
+}
+
+// capped reports whether the disks are quick and then stall, under a load so heavy that it closes the gap between syncs.
+func (c *capacity) capped() bool {
+	return c.gap > timerNoise && c.gap < c.quick() && c.gap*c.proved > cappedSync
 }
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
@@ -95,14 +106,22 @@ func (c *capacity) horizon() float64 { return c.trip + longestWaits*c.wait() }
 // quick is the shortest time over which anything is averaged.
 func (c *capacity) quick() float64 { return quickWaits * c.wait() }
 
-// usable is the rate, or less if the cores, another stage or slack allow no more. Slack is a part of the usual
+// usable is the rate, or less if the cores, another stage, a quota or slack allow no more. Slack is a part of the usual
 // rate, since the catch-up that it is for has slowed the cluster already.
 func (c *capacity) usable() float64 {
-	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate), cmp.Or(c.stage.rate, c.rate))
+	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate), cmp.Or(c.stage.rate, c.rate), cmp.Or(c.quota.rate, c.rate))
 	if c.slack > 0 {
 		return min(rate, (1-c.slack)*cmp.Or(c.usual, c.rate))
 	}
 	return rate
+}
+
+// pacedRate is how fast the leader proposes, while it holds back.
+func (c *capacity) pacedRate() float64 {
+	if c.slack > 0 {
+		return c.usable()
+	}
+	return cmp.Or(c.quota.rate, c.rate)
 }
 
 // work is the bytes that commit in so many waits.
@@ -114,7 +133,7 @@ func (c *capacity) queue(waits float64) float64 { return c.usable()*c.trip + c.w
 // used is the part of the disks' rate that is in use at a delay. It errs high, so
 // that capacity errs low.
 func (c *capacity) used(delay float64) float64 {
-	return max(1-(max(c.fixed, c.sync()+c.transit())+timerNoise)/max(delay, timerNoise), 1/mostHeadroom)
+	return max(1-(c.fixed+timerNoise)/max(delay, timerNoise), 1/mostHeadroom)
 }
 
 // forgetSlowSyncs takes every commit. Averages that suit very slow syncs would outlast them by many seconds.
@@ -136,6 +155,7 @@ func (c *capacity) learn(s sample) {
 	c.earned += earnedRoom * s.bytes
 	c.lasting = c.lasting.plus(kept(s.busy, commitMemory*c.horizon()), s)
 	c.proved = max(c.proved*kept(s.busy, usualMemory), c.lasting.bytes/max(c.lasting.busy, timerNoise))
+	c.quota.learn(s, c)
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, c.quick()))
 	c.recent = c.recent.plus(part, s)
@@ -168,20 +188,22 @@ func (c *capacity) learn(s sample) {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
 	}
-	if c.limiting && s.delay() < wait && delay < wait { // commits then show only what was admitted, so more must be tried
-		least *= math.Pow(min(wait/delay, 2), probeGain)
+	if c.transit() > timerNoise && max(s.delay(), delay) < wait {
+		// A delay elsewhere says nothing of how much more would commit, so more must be tried.
+		least *= math.Pow(min(wait/delay, mostHeadroom), K(11, probeGain)*min(c.transit()/delay, 1))
 		most = max(most, least)
 	}
 	switch {
 	case c.slack > 0 && delay < wait:
 		// The leader is holding back, so commits cannot show that a fall, as from a checkpoint, is over.
 		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
+	case c.quota.rate > 0 && delay < wait && least < c.rate: // it is the leader that holds them back
 	case least > c.rate:
-		if c.limiting && c.gap > timerNoise { // a throttled disk is quick right up to its cap
+		if c.limiting && c.capped() { // they are quick right up to the cap
 			least = clamp(beyondProved*c.proved, c.rate, least)
 		}
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
-	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || max(delay, burstOfQueue*c.queuedFor) > slowedHorizons*c.horizon()):
+	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || c.capped() || delay > slowedHorizons*c.horizon()):
 		// Only a queue shows a limit, and the longer the queue the more surely.
 		evidence := math.Pow(min(delay/wait, 2), 1.5)
 		c.rate = max(toward(c.rate, most, evidence*s.busy, wait), leastRate)

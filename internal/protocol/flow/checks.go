@@ -29,7 +29,7 @@ func (g *Gate) worthACheck(q CheckQueue, rank int8, light, paced bool) bool {
 	switch {
 	case q.all > lightChecks:
 		return false
-	case g.limiting && light || g.lighterThanMost(rank):
+	case g.limiting && light || g.lighterThanMost(rank, ranksToDouble):
 		return true
 	case !g.limiting:
 		return q.genuine < burstChecks

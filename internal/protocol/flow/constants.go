@@ -24,7 +24,7 @@ const (
 	leastAim      = 0.030 // seconds, which outlast the usual pauses of a busy process
 	syncsOfAim    = 35.0  // fixed delays, at which syncs take under a twentieth of the disks' time
 	aimOfDistance = 0.6   // of the round trips, at least: credit is that old when its writes commit
-	transitsOfAim = 1.5   // times the delay outside the disks, that it holds beside a short queue
+	noiseOfAim    = 4.0   // times the noise in a round trip, by which it is longer: an entry takes several hops
 	aimWrites     = 2000  // that it holds at least, or chance would empty it
 
 	// Capacity.
@@ -32,8 +32,9 @@ const (
 	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
 	leastRate    = 65536.0   // bytes a second
 	mostHeadroom = 4.0       // times the present rate, that capacity may be taken to be
-	beyondProved = 1.05      // the same for a throttled disk in a rush, of the rate that it has kept up
-	probeGain    = 0.3       // the power of the aim over a shorter delay, by which capacity is tried higher in a rush
+	cappedSync   = 524288.0  // bytes of records in a gap between syncs, from which the load is what limits the gap
+	beyondProved = 1.05      // times the rate that a capped disk has kept up, that its capacity may be in a rush
+	probeGain    = 0.6       // the power of the aim over a shorter delay elsewhere, by which capacity is tried higher
 	timerNoise   = 0.001     // seconds
 	commitMemory = 3.0       // commit delays
 	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
@@ -87,12 +88,11 @@ const (
 	quickFollowing = 1.5  // times as fast as usual, that it then moves
 
 	// Bursts.
-	burstSpike   = 3.0   // times capacity, at least, that a burst arrives at
-	burstPeriod  = 1.0   // seconds, over which it counts as demand
-	firstBurst   = 0.2   // seconds that it may last, and seconds of work that it may queue
-	laterBursts  = 0.7   // the same, where bursts have been seen
-	burstOfQueue = 0.67  // of the time for which a queue has stood, that counts as a delay during one
-	burstMemory  = 600.0 // seconds
+	burstSpike  = 3.0   // times capacity, at least, that a burst arrives at
+	burstPeriod = 1.0   // seconds, over which it counts as demand
+	firstBurst  = 0.2   // seconds that it may last, and seconds of work that it may queue
+	laterBursts = 0.7   // the same, where bursts have been seen
+	burstMemory = 600.0 // seconds
 
 	// The fair rate.
 	startAbove     = 4.0  // times the rate of the gateways at the cut
@@ -111,6 +111,7 @@ const (
 	bucketWrites = 7.0 // a bucket's depth, beyond two horizons at the fair rate
 	mostDebt     = 2.0 // times its share, that is held against a gateway
 	lightRate    = 0.5 // of the fair rate, under which a gateway is light
+	farLighter   = 16  // ranks, or a sixteenth of the use
 	savedWrites  = 128 // that a light gateway may save up for a batch: two of the clients' largest
 	savingsDebt  = 4.0 // times that, which it may owe
 	largeWrite   = 4.0 // times the mean

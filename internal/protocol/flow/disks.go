@@ -35,21 +35,21 @@ func (d *disks) hear(elapsed float64, claims []*Claim, c *capacity) {
 	}
 	if d.delay, d.quickest = 0, 0; 2*len(delays) > len(claims) {
 		d.delay, d.quickest = middle(delays), middle(quickest)
-		d.slowestSync = min(d.slowestSync, d.quickest)
+		d.slowestSync = min(d.slowestSync, d.delay)
 	}
 }
 
 func (d *disks) onCommits(s sample, c *capacity) {
-	if most := waitOfTarget * c.target; d.delay > 0 {
+	// Reports lag behind a burst or a stall.
+	if most := waitOfTarget * c.target; d.delay > 0 && s.busy < most {
 		d.elsewhere = toward(d.elsewhere, clamp(s.delay()-d.delay, -most/2, most), s.busy, standingMemory*c.horizon())
 	}
 }
 
 // areQuick reports whether they have lately shown what a dip would.
 func (d *disks) areQuick(c *capacity) bool {
-	// Only a stall after a quick sync opens a gap, and a narrow one shows that syncs are not rationed.
-	throttled := c.gap > timerNoise && c.gap < c.quick() && d.quickest < c.horizon()
-	return d.quickest > 0 && (throttled || d.quickest < dipDepth*c.wait()) && d.elsewhere < shortWaits*c.wait()
+	quick := d.quickest < dipDepth*c.wait() || c.capped() && d.quickest < c.horizon()
+	return d.quickest > 0 && quick && d.elsewhere < shortWaits*c.wait()
 }
 
 func middle(values []float64) float64 {

@@ -78,7 +78,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	case r.Held+r.Coming < max(open, r.Idle) && (fullness < targetFullness || !g.limiting):
 	case dominant && g.step-b.aheadAt < aheadMemory && use > lightUse/4:
 		o.Verdict, o.withinShare = OverShare, fill <= paced
-	case (r.Held < g.credit.Most || r.Held < g.credit.Light && g.lighterThanMost(rank)) && float64(o.rank)+g.luck(gateway, r) < g.credit.Cut:
+	case (r.Held < g.credit.Most || r.Held < g.credit.Light && g.lighterThanMost(rank, farLighter)) && float64(o.rank)+g.luck(gateway, r) < g.credit.Cut:
 	case g.limiting && use > lightUse:
 		o.Verdict = OverShare
 	default:
@@ -91,7 +91,9 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	return o
 }
 
-func (g *Gate) lighterThanMost(rank int8) bool { return float32(rank) < g.meanRank-ranksToDouble }
+func (g *Gate) lighterThanMost(rank int8, ranks float32) bool {
+	return float32(rank) < g.meanRank-ranks
+}
 
 // dominates reports whether a gateway's share is so large that the cut cannot
 // split it finely. If it does not keep its pace, credit alone then limits it.

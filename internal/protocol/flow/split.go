@@ -47,7 +47,7 @@ func (c *Controller) Credit(claim *Claim) Credit {
 		longest = guessedQueue
 	}
 	limit := func(queue, part float64) float64 {
-		return max(float64(claim.Held)+rate*(claim.RoundTrip.Seconds()+claim.transit)+part*(queue-held), 0)
+		return max(float64(claim.Held)+rate*(claim.RoundTrip.Seconds()+K(0, 1)*claim.transit)+part*(queue-held), 0)
 	}
 	most := min(c.mostQueue(), longest)
 	light := max(most, c.lightQueue)
@@ -63,7 +63,7 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	// A refusal pauses an obedient gateway, which leaves a hole in the queue. So only a flood is cut at the aim.
 	paced := open * c.capacity.wait() / c.capacity.aim()
 	if c.pace.dominated(&c.capacity, &c.load) && c.capacity.stage.rate == 0 {
-		paced += dominatedWaits
+		paced += K(5, dominatedWaits)
 	}
 	open += c.load.obedience(&c.capacity) * (paced - open)
 	return Credit{

@@ -1,6 +1,10 @@
 package ingress
 
-import "time"
+import (
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/flow"
+)
 
 // stageWait is how long writes are waiting anywhere between here and the disks, as of the grant
 // that has just come: to be packed, on the link, or for the leader's loop, workers or applier.
@@ -9,9 +13,13 @@ func (s *session) stageWait(now time.Time) time.Duration {
 	if s.grant.Taken == nil {
 		return wait
 	}
+	unavoidable := s.roundTrip
+	if now.Sub(s.packedAt) < time.Second {
+		unavoidable += flow.GatherEntry(s.commitDelay()) // for which a Forward grows
+	}
 	count := func(f *forward) {
 		if f != nil && len(f.slots) > 0 {
-			wait = max(wait, now.Sub(f.openedAt)-s.roundTrip)
+			wait = max(wait, now.Sub(f.openedAt)-unavoidable)
 		}
 	}
 	if count(s.open); len(s.closed) > 0 {
