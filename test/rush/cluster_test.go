@@ -79,7 +79,7 @@ func (c *cluster) boot() {
 	c.leader = ingress.Leader{Name: "a", Term: 1}
 	c.sequencer = sequencer.New(c.time(), sequencer.Options{
 		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget,
-		FirstDelay: c.emptyDelay(), Distances: c.replicas, SyncGap: c.syncGap, SyncDelay: c.syncDelay,
+		FirstDelay: c.emptyDelay(), Distances: c.replicas, SyncGap: c.syncGap, SyncDelay: c.syncDelay, Quota: c.disks[0].spacing.Quota,
 		Go:        func(_ host.Worker, work, done func()) { work(); done() },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send: func(peer string, _ wire.Lane, m *wire.Message) {

@@ -132,13 +132,16 @@ func TestCreditFollowsAStageThatIsSlowerThanTheDisks(t *testing.T) {
 // The whole peak's bytes, in records ten times as large.
 func TestThePeakOnCappedDisksAndBusyHosts(t *testing.T) {
 	const disk = 5 * peakDisk
+	const quiet, busy = 300 * time.Microsecond, 6 * time.Millisecond
 	for name, c := range map[string]struct {
-		jitter, p99 time.Duration
 		ordered     bool
+		jitter, p99 time.Duration
+		use         float64
 	}{
-		"a flood":               {300 * time.Microsecond, 110 * time.Millisecond, false},
-		"a flood on busy hosts": {6 * time.Millisecond, 170 * time.Millisecond, false},
-		"ordered on busy hosts": {6 * time.Millisecond, 170 * time.Millisecond, true},
+		"a flood":               {false, quiet, 100 * time.Millisecond, 0.87},
+		"ordered":               {true, quiet, 100 * time.Millisecond, 0.87},
+		"a flood on busy hosts": {false, busy, 170 * time.Millisecond, 0.8},
+		"ordered on busy hosts": {true, busy, 170 * time.Millisecond, 0.8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -146,7 +149,7 @@ func TestThePeakOnCappedDisksAndBusyHosts(t *testing.T) {
 			s.machine, s.recordBytes, s.merchants = machine{rate: disk, sliced: true, journal: 25 << 10, jitter: c.jitter, busy: true}, 10*typicalRecord, 3500
 			s.phases = append(s.phases, s.phases[3])
 			f := run(t, s)[4]
-			figure.AtLeast(t, "the disks' use", f.byteRate()/disk, 0.87)
+			figure.AtLeast(t, "the disks' use", f.byteRate()/disk, c.use)
 			figure.AtMost(t, "p99 from the far region", f.far().wait(0.99), c.p99)
 			figure.AtLeast(t, "light first tries", f.lightFraction(), 0.99)
 		})

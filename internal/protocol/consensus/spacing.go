@@ -19,6 +19,8 @@ const (
 	untriedHalfLife = 30 * time.Second
 	// usualMemory is how long it takes to forget most of what syncs were like.
 	usualMemory = time.Second
+	// Stalls that end within quotaSpan of each other show a quota, once they have done so for that long in all.
+	quotaSpan = 300 * time.Millisecond
 	// UnspacedBytes is enough that a sync's own cost no longer matters.
 	UnspacedBytes = 1 << 20
 )
@@ -37,6 +39,8 @@ type Spacing struct {
 	meanRate, bestRate float64 // of late, in bytes a second
 	// used is the recent mean of the seconds that a sync takes of the gap, if it does not stall.
 	used float64
+	// sinceStall is the bytes since the last stall. quotaBytes passed between stalls in quotaSeconds, and both fade.
+	sinceStall, quotaBytes, quotaSeconds float64
 }
 
 // Start takes the time and the size of a sync.
@@ -61,11 +65,15 @@ func (s *Spacing) Finish(now time.Time) {
 	if unexplained < leastStall/2 {
 		s.used += (1 - kept) * (min(lasted, s.gap).Seconds() - s.used)
 	}
-	if hasStalled {
+	if s.sinceStall += s.bytes; hasStalled {
+		if span := now.Sub(s.stalled); span < quotaSpan {
+			kept := math.Exp(-span.Seconds() / gapHalfLife.Seconds())
+			s.quotaBytes, s.quotaSeconds = kept*s.quotaBytes+s.sinceStall, kept*s.quotaSeconds+span.Seconds()
+		}
 		if now.Sub(s.stalled) < stallsWithin {
 			s.gap = min(s.gap+gapStep, widestGap)
 		}
-		s.stalled = now
+		s.stalled, s.sinceStall = now, 0
 	}
 }
 
@@ -75,6 +83,21 @@ func (s *Spacing) Gap() (gap, sync time.Duration) {
 	// Under a heavy load, UnspacedBytes gather sooner.
 	gap = min(s.gap, time.Duration(UnspacedBytes/max(s.meanRate, 1)*float64(time.Second)))
 	return gap, min(time.Duration(s.used*float64(time.Second)), gap)
+}
+
+// Quota is the bytes a second that a throttle has let through, or zero.
+func (s *Spacing) Quota() float64 {
+	if s.quotaSeconds < quotaSpan.Seconds() {
+		return 0
+	}
+	return s.quotaBytes / s.quotaSeconds
+}
+
+// Quota is that of its Spacing.
+func (w *Writer) Quota() float64 {
+	w.handoff.mu.Lock()
+	defer w.handoff.mu.Unlock()
+	return w.handoff.spacing.Quota()
 }
 
 // Next is the earliest that the next sync should start.

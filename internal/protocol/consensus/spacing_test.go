@@ -81,7 +81,7 @@ func TestSyncsThatAreUnevenOnlyInSizeAreNotSpaced(t *testing.T) {
 	}
 }
 
-func TestTheGapIsReportedOnlyAsFarAsItHoldsSyncsBack(t *testing.T) {
+func TestAThrottleShowsItsQuotaAndOnlyTheGapThatHoldsSyncsBack(t *testing.T) {
 	for bytes, want := range map[int][2]time.Duration{10 << 10: {40 * ms, widestGap}, UnspacedBytes: {ms, 12 * ms}} {
 		var s Spacing
 		now := time.Unix(1e9, 0)
@@ -94,6 +94,9 @@ func TestTheGapIsReportedOnlyAsFarAsItHoldsSyncsBack(t *testing.T) {
 		}
 		if gap, _ := s.Gap(); gap < want[0] || gap > want[1] {
 			t.Errorf("with syncs of %d bytes the gap is %v, want %v", bytes, gap, want)
+		}
+		if got := s.Quota() / float64(100*bytes); got < 0.99 || got > 1.01 {
+			t.Errorf("the quota is %.2f times the truth", got)
 		}
 	}
 }

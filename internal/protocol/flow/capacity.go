@@ -82,9 +82,6 @@ func (c *capacity) aim() float64 {
 	}
 	distance := c.trip + c.farthest
 	short := min(max(leastAim, syncsOfAim*c.sync()), waitOfTarget*(c.target-max(distance-timerNoise, 0)))
-	if c.quota.rate > 0 { // a queue then buys nothing
-		short = min(short, K(13, 0.02)+c.transit()/2)
-	}
 	return min(c.wait(), max(short+min(c.transit(), noiseOfAim*(c.trip-c.leastTrip)), c.forSyncs(), 2*c.gap, aimOfDistance*distance, aimWrites*c.writeBytes/c.usable()))
 }
 
@@ -114,14 +111,6 @@ func (c *capacity) usable() float64 {
 		return min(rate, (1-c.slack)*cmp.Or(c.usual, c.rate))
 	}
 	return rate
-}
-
-// pacedRate is how fast the leader proposes, while it holds back.
-func (c *capacity) pacedRate() float64 {
-	if c.slack > 0 {
-		return c.usable()
-	}
-	return cmp.Or(c.quota.rate, c.rate)
 }
 
 // work is the bytes that commit in so many waits.
@@ -155,7 +144,6 @@ func (c *capacity) learn(s sample) {
 	c.earned += earnedRoom * s.bytes
 	c.lasting = c.lasting.plus(kept(s.busy, commitMemory*c.horizon()), s)
 	c.proved = max(c.proved*kept(s.busy, usualMemory), c.lasting.bytes/max(c.lasting.busy, timerNoise))
-	c.quota.learn(s, c)
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, c.quick()))
 	c.recent = c.recent.plus(part, s)
@@ -188,9 +176,9 @@ func (c *capacity) learn(s sample) {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
 	}
-	if c.transit() > timerNoise && max(s.delay(), delay) < wait {
+	if c.transit() > hostNoise && (c.gap < timerNoise || c.capped()) && max(s.delay(), delay) < wait {
 		// A delay elsewhere says nothing of how much more would commit, so more must be tried.
-		least *= math.Pow(min(wait/delay, mostHeadroom), K(11, probeGain)*min(c.transit()/delay, 1))
+		least *= math.Pow(min(wait/delay, mostHeadroom), probeGain*min(c.transit()/delay, 1))
 		most = max(most, least)
 	}
 	switch {

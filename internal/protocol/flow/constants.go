@@ -81,9 +81,8 @@ const (
 	aheadPart      = 0.7  // of the way from a short queue to a long one, that they may fill when ahead of their pace
 	overPart       = 0.28 // the same when over their share
 	aheadMemory    = 32   // steps of their use, for which they are then taken not to keep the pace
-	dominatedWaits = 0.25 // waits, by which the cut applies later while they keep it
+	dominatedWaits = 0.5  // waits, by which the cut applies later while they keep it
 	gentleMending  = 0.3  // of the usual, with which the pace then mends the queue
-	shortMending   = 0.5  // more, as far as the queue is short
 	risingLoad     = 1.1  // times its recent mean, from which their demand is following the pace up
 	quickFollowing = 1.5  // times as fast as usual, that it then moves
 

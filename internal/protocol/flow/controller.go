@@ -37,7 +37,7 @@ type Controller struct {
 	// lightQueue is the bytes up to which light gateways may fill a queue that is too long for anybody else.
 	lightQueue float64
 
-	// paced is the bytes that may be proposed while the cluster gives slack, or keeps to a quota.
+	// paced is the bytes that may be proposed while the cluster gives slack.
 	paced float64
 	// stalledAt ended the last stall. A long gap that begins before slowUntil is no stall.
 	stalledAt, slowUntil time.Time
@@ -117,7 +117,7 @@ func (c *Controller) Room() int {
 		return 0
 	case c.dip.running():
 		return int(c.dip.limit) - c.pipeline.bytes
-	case c.capacity.slack > 0 || c.capacity.limiting && c.capacity.quota.rate > 0:
+	case c.capacity.slack > 0:
 		return int(c.paced)
 	}
 	return math.MaxInt
@@ -200,6 +200,7 @@ func (c *Controller) OnReport(from *Claim, f *wire.Forward) {
 	from.demand, from.fullness = from.demand+float64(max(f.WantedBytes, ranked)), float64(f.Fullness)
 	from.coreWait = (time.Duration(f.CoreWaitMicros) * time.Microsecond).Seconds()
 	from.stageWait = (time.Duration(f.StageWaitMicros) * time.Microsecond).Seconds()
+	c.load.newlyTaken += float64(max(f.WantedBytes, ranked) - f.StarvedBytes)
 	c.load.onReport(f)
 }
 
@@ -211,6 +212,8 @@ type Situation struct {
 	RoundTrip time.Duration
 	// SyncGap is how far apart the validators keep their syncs, and SpacedSync how much of that each takes.
 	SyncGap, SpacedSync time.Duration
+	// Quota is the stored bytes a second to which the leader's disk has been throttled, or zero.
+	Quota float64
 	// Oldest is how long the oldest uncommitted entry has waited.
 	Oldest time.Duration
 	// Weight is that of all the gateways together.
@@ -234,12 +237,13 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	elapsed := now.Sub(c.steppedAt).Seconds()
 	c.capacity.disks.hear(elapsed, c.claims, &c.capacity)
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
+	c.capacity.quota.learn(min(elapsed, 2*stepEvery.Seconds()), s.Quota, &c.capacity)
 	c.capacity.stage.learn(elapsed, float64(c.bytes), commonWait(c.claims), &c.capacity)
 	c.steppedAt, c.writes, c.bytes = now, 0, 0
-	c.paced = min(c.paced+c.capacity.pacedRate()*elapsed, c.capacity.work(1))
+	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
 	c.capacity.leastTrip = min(toward(cmp.Or(c.capacity.leastTrip, c.capacity.trip), c.capacity.trip, elapsed, burstMemory), c.capacity.trip)
 	c.capacity.limiting = c.pace.limiting()
-	if K(2, 1) > 0 && c.pace.dominated(&c.capacity, &c.load) {
+	if c.pace.dominated(&c.capacity, &c.load) {
 		c.load.burst.calmFor = 0 // a spike is then a few gateways that follow a rise in the pace
 	}
 	c.load.measure(elapsed, &c.capacity, c.claims)
@@ -261,7 +265,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 		// Reports wait in that stage's queue too, and so show no more demand than it takes. Only credit can hold the heavy gateways.
 		c.cut = min(c.load.cut(&c.capacity), c.load.byRank.cut(1-leastFollowing)-ranksToDouble)
 	}
-	if c.keepLightRoom(s.Oldest); c.pace.limiting() && (c.overdue || K(3, 1)*c.load.queue > c.mostQueue()) {
+	if c.keepLightRoom(s.Oldest); c.pace.limiting() && (c.overdue || c.load.queue > c.mostQueue()) {
 		// The cut goes by a capacity that may be gone, and heavy gateways would fill the room that is kept for light ones.
 		c.cut = min(c.cut, rankOf(lightRate*c.pace.rate*useMemory+c.load.heavyBytes/c.load.usualWeight()))
 	}

@@ -10,6 +10,8 @@ import (
 type load struct {
 	// reported is the demand since the last step.
 	reported Demand
+	// taken is the bytes a second that were accepted, and newlyTaken those since the last step.
+	taken, newlyTaken float64
 	// wanted is the demand in bytes a second, with bursts spread out. starved is what was refused of it.
 	wanted, starved float64
 	// heard also counts what idle disks took from gateways beyond their share.
@@ -63,7 +65,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 		// Squares let the busiest validator count most. One that is far weaker than the rest reads
 		// little, and refuses by itself, so it does not set their pace. Swamped cores may read nothing.
 		coreWait += (claim.demand + 1) * math.Pow(min(claim.coreWait, slowedHorizons*c.horizon()), 2)
-		transit := min(claim.stageWait, stageWaits*waitOfTarget*c.target)
+		transit := clamp(claim.stageWait-hostNoise, 0, stageWaits*waitOfTarget*c.target)
 		if c.stage.rate > 0 {
 			transit = 0
 		}
@@ -88,6 +90,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	l.burst.watch(elapsed, memory, c, wanted, wanted-starved)
 	l.wanted = toward(l.wanted, l.burst.spread(elapsed, c, wanted, l.wanted, l.queue), elapsed, memory)
 	l.offered = toward(l.offered, float64(r.Wanted+r.OverShare)/elapsed, elapsed, standingMemory*c.horizon())
+	l.taken, l.newlyTaken = toward(l.taken, l.newlyTaken/elapsed, elapsed, max(memory, c.wait())), 0
 	l.starved = toward(l.starved, starved, elapsed, memory)
 	if l.paused *= kept(elapsed, standingMemory*c.horizon()); r.Starved > 0 {
 		l.paused = min(max(l.paused, l.wanted), pacedLoad*c.usable())
@@ -123,6 +126,9 @@ func (l *load) measureSizes(e Commit, c *capacity) {
 // commits, and more or less so as to mend the queue. It is over 1 if there is room for more.
 func (l *load) fits(c *capacity, waits float64) float64 {
 	fits := c.usable() * max(1+queueGain*(1-waits), leastTaken) / max(l.wanted, 1)
+	if c.quota.rate > 0 { // a short queue is then no sign of room
+		fits = min(fits, c.quota.rate/max(l.taken, 1))
+	}
 	if l.fullness > targetFullness/2 { // a ceiling or the checks may be the tighter limit
 		taken := max(1-l.starved/max(l.wanted, 1), 0)
 		fits = min(fits, taken*targetFullness/l.fullness)

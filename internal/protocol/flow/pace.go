@@ -59,7 +59,7 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 	fits, care := l.fits(c, l.waits), math.Pow(min(l.waits/shortWaits, 1), 2)
 	if p.dominated(c, l) {
 		// A few gateways follow a rise all at once, and the pause of one leaves a hole that is no room.
-		gentle := l.fits(c, 1+gentleMending*(l.waits-1)+K(10, shortMending)*min(l.waits-shortWaits, 0)) * max(l.wanted, 1) / max(l.wanted, l.paused, 1)
+		gentle := l.fits(c, 1+gentleMending*(l.waits-1)) * max(l.wanted, 1) / max(l.wanted, l.paused, 1)
 		fits = math.Pow(gentle, quickFollowing*l.obedience(c)) * math.Pow(fits, 1-l.obedience(c))
 	}
 	lag := lagRounds * (c.horizon() + care*l.heavyBytes/min(l.usualWeight(), max(l.weight(), 1))/p.rate)

@@ -47,7 +47,7 @@ func (c *Controller) Credit(claim *Claim) Credit {
 		longest = guessedQueue
 	}
 	limit := func(queue, part float64) float64 {
-		return max(float64(claim.Held)+rate*(claim.RoundTrip.Seconds()+K(0, 1)*claim.transit)+part*(queue-held), 0)
+		return max(float64(claim.Held)+rate*(claim.RoundTrip.Seconds()+claim.transit)+part*(queue-held), 0)
 	}
 	most := min(c.mostQueue(), longest)
 	light := max(most, c.lightQueue)
@@ -63,11 +63,15 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	// A refusal pauses an obedient gateway, which leaves a hole in the queue. So only a flood is cut at the aim.
 	paced := open * c.capacity.wait() / c.capacity.aim()
 	if c.pace.dominated(&c.capacity, &c.load) && c.capacity.stage.rate == 0 {
-		paced += K(5, dominatedWaits)
+		paced += dominatedWaits
 	}
 	open += c.load.obedience(&c.capacity) * (paced - open)
+	short := shortWaits
+	if c.capacity.quota.rate > 0 { // idle disks are the aim, so the fair rate must hold flooders too
+		short = 0
+	}
 	return Credit{
-		Short: limit(min(c.capacity.queue(shortWaits), longest), part),
+		Short: limit(min(c.capacity.queue(short), longest), part),
 		Open:  limit(min(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, longest), part),
 		Most:  limit(most, amplePart), Light: limit(light, amplePart), Cut: c.cut, Rate: rate,
 	}

@@ -50,7 +50,8 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 			return span.Earliest, agreed
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.ingressView().RecentGrant(now),
-		FirstDelay: firstDelay, Distances: n.peers, SyncGap: n.writer.Gap, ApplierWait: n.applierWait, SyncDelay: n.syncDelayOf,
+		FirstDelay: firstDelay, Distances: n.peers, SyncGap: n.writer.Gap, ApplierWait: n.applierWait,
+		SyncDelay: n.syncDelayOf, Quota: n.writer.Quota,
 	})
 }
 

@@ -61,9 +61,13 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 		}
 	}
 	syncGap, sync := s.SyncGap()
+	var quota float64
+	if s.Quota != nil && c.StepIsDue(now) {
+		quota = s.Quota()
+	}
 	stepped := c.Advance(now, flow.Situation{
 		Claims: c.claims, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
-		SyncGap: syncGap, SpacedSync: sync,
+		SyncGap: syncGap, SpacedSync: sync, Quota: quota,
 		Weight: s.State.Gateways.View().TotalWeight(),
 	})
 	stopChanged := c.stop != string(situation.Stop)
