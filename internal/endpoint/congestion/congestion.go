@@ -17,19 +17,32 @@ const (
 	lookEvery = time.Second
 	// A line is lossy from when so many looks in a row have found losses, until so many have found none.
 	lossyLooks, cleanLooks = 3, 30
+	// Losses do no harm while the window has room for so many times what is sent.
+	ampleRoom = 3
 )
 
 // line follows a connection's losses. Steady ones slow Cubic far more than BBR's pauses do.
 type line struct {
 	lossy    bool
-	lost     uint32
+	last     sample
 	contrary int // looks in a row that disagree with lossy
 }
 
-// look takes the count of all lost packets, and reports whether lossy has changed.
-func (l *line) look(lost uint32) (changed bool) {
-	losing := int32(lost-l.lost) > 0
-	if l.lost, l.contrary = lost, l.contrary+1; losing == l.lossy {
+type sample struct {
+	// These count from the connection's start.
+	lostPackets uint32
+	sentBytes   uint64
+	// room is the bytes that its present window could carry between two looks.
+	room float64
+}
+
+// look reports whether lossy has changed.
+func (l *line) look(s sample) (changed bool) {
+	losing := int32(s.lostPackets-l.last.lostPackets) > 0
+	if !l.lossy { // BBR's window does not heed losses
+		losing = losing && s.room < ampleRoom*float64(s.sentBytes-l.last.sentBytes)
+	}
+	if l.last, l.contrary = s, l.contrary+1; losing == l.lossy {
 		l.contrary = 0
 	}
 	if changed = l.contrary == cleanLooks || losing && l.contrary == lossyLooks; changed {

@@ -41,10 +41,18 @@ func (w *watch) lookLater() { time.AfterFunc(lookEvery, func() { _ = w.raw.Contr
 
 func (w *watch) countLosses(fd uintptr) {
 	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err == nil && w.look(info.Total_retrans-info.Dsack_dups) { // a packet that arrived twice was only late
+	if err == nil && w.look(sampleOf(info)) {
 		w.choose(fd)
 	}
 	w.lookLater()
+}
+
+func sampleOf(info *unix.TCPInfo) sample {
+	trips := float64(lookEvery.Microseconds()) / float64(max(info.Min_rtt, 1))
+	return sample{
+		lostPackets: info.Total_retrans - info.Dsack_dups, // one that arrived twice was only late
+		sentBytes:   info.Bytes_acked, room: trips * float64(info.Snd_cwnd) * float64(info.Snd_mss),
+	}
 }
 
 func (w *watch) choose(fd uintptr) (ok bool) {
