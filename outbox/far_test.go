@@ -171,7 +171,7 @@ func BenchmarkFar(b *testing.B) {
 			defer running.Wait()
 			defer stop()
 			committed := c.send(ctx, b, &running, cfg, key)
-			time.Sleep(2 * time.Second) // past the ramp
+			time.Sleep(2*time.Second + 20**roundTrip) // past the ramp
 			start, before := time.Now(), committed()
 			time.Sleep(*watch)
 			rate := float64(committed()-before) / time.Since(start).Seconds()

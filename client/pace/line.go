@@ -1,6 +1,9 @@
 package pace
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// firstLineBytes is a second of a line of 2 Mbit/s, and holds a burst of ordinary writes.
@@ -14,6 +17,8 @@ const (
 	requestsOnLine = 4
 	// overtaking is about how long a leader holds an ordered request for the one before it.
 	overtaking = 200 * time.Millisecond
+	// A load of under one part in slightLoad of the limit is not what made an answer late.
+	slightLoad = 8
 	// crowdedFor requests outlast the small ones with which a gateway starts again after a failure.
 	crowdedFor = 8
 )
@@ -25,6 +30,8 @@ type Line struct {
 	limit, inFlight int
 	// usual is how long an answer takes under a light load, and longest is the most to allow for one.
 	usual, longest time.Duration
+	// quickest stands in for usual where every request is a heavy load.
+	quickest time.Duration
 	// crowded counts down from the latest request that waited so long that another could have overtaken it.
 	crowded int
 }
@@ -57,7 +64,10 @@ func (l *Line) Land(bytes, load int, took time.Duration, answered bool) {
 	if answered && (load <= lightLoad || took < l.usual) {
 		l.usual = took
 	}
-	if l.crowded = max(l.crowded-1, 0); took > l.usual+overtaking {
+	if answered {
+		l.quickest = min(cmp.Or(l.quickest, took), took)
+	}
+	if l.crowded = max(l.crowded-1, 0); took > cmp.Or(l.usual, l.quickest)+overtaking && load > l.limit/slightLoad {
 		l.crowded = crowdedFor
 	}
 	allowed := min(l.usual+lineQueue, l.longest)

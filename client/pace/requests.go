@@ -18,12 +18,6 @@ const (
 	// firstBurst is how many writes of batches go at once before any is answered. Every
 	// write that a full cluster refuses lengthens the pause that it asks for.
 	firstBurst = 256
-	// An ordered sender has at most mostAhead times as much in flight as its pace sends while a commit usually takes.
-	// So it stops by itself when commits are late, before a refusal wastes all that it has sent behind them.
-	mostAhead = 1.25
-	// That time is the mean over commitMemory commits in a row, in which a stall counts as only mostLate.
-	commitMemory = 8
-	mostLate     = 60 * time.Millisecond
 )
 
 // Manner is how a sender treats the writes that cannot go at once.
@@ -37,12 +31,12 @@ const (
 )
 
 // Requests decides when a sender's next request leaves and how many writes it holds, from
-// its Pacer and its Line. It is not safe for concurrent use.
+// its Pacer and what it has in flight. It is not safe for concurrent use.
 type Requests struct {
-	pacer       *Pacer
-	line        Line
-	heldUntil   time.Duration
-	commitTakes float64 // seconds
+	pacer     *Pacer
+	line      Line
+	heldUntil time.Duration
+	ahead     ahead
 }
 
 // Permit is leave to send one request. The zero value is none.
@@ -79,7 +73,7 @@ func (r *Requests) Take(now time.Duration, waiting int, size func(i int) int, ma
 		}
 		switch {
 		case now < r.pacer.Next():
-		case manner == InOrder && r.tooFarAhead():
+		case manner == InOrder && r.pacer.Paced() && r.ahead.full(r.pacer.Pace(), r.pacer.InFlight()):
 			waiting = 0
 		default:
 			waiting = r.forLine(waiting, size, manner == InOrder)
@@ -93,11 +87,6 @@ func (r *Requests) Take(now time.Duration, waiting int, size func(i int) int, ma
 	}
 	p.load, p.inFlight = r.line.Send(p.bytes), r.pacer.InFlight()
 	return p, waiting == 0
-}
-
-func (r *Requests) tooFarAhead() bool {
-	usual := r.pacer.Pace() * r.commitTakes
-	return usual > 0 && r.pacer.Paced() && float64(r.pacer.InFlight()) > mostAhead*usual+1
 }
 
 // forLine returns how many of the writes the line has room for in one request.
@@ -118,16 +107,16 @@ func (r *Requests) forLine(waiting int, size func(i int) int, ordered bool) int 
 
 // Committed takes a request whose first write has committed after so long.
 func (r *Requests) Committed(p Permit, took time.Duration) {
-	if r.commitTakes == 0 {
-		r.commitTakes = took.Seconds()
-	}
-	r.commitTakes += min(took.Seconds()-r.commitTakes, mostLate.Seconds()) * float64(p.Writes) / float64(commitMemory*p.inFlight)
+	r.ahead.committed(r.pacer.Pace(), p, took)
 }
 
 // Break takes the first failure of a sequence, in place of Pacer.Answer.
 func (r *Requests) Break(now time.Duration, p Permit, result *api.Result, random float64) {
 	r.pacer.Break(now, result, p.inFlight, random)
 	r.Held(now)
+	if result.Reason == api.OverShare || result.Reason == api.OverCapacity {
+		r.ahead.refused(r.pacer.Pace(), p)
+	}
 }
 
 // Land ends the flight of a request, which has been answered or has failed after so long.

@@ -46,3 +46,39 @@ func TestARefusalLeavesAnOrderedSenderMostOfItsWindow(t *testing.T) {
 		t.Errorf("it sent %d, %d and %d", first.Writes, probe.Writes, next.Writes)
 	}
 }
+
+func TestARefusedOrderedSenderKeepsLessInFlightAtTheSamePace(t *testing.T) {
+	var pacer pace.Pacer
+	requests, now := pace.NewRequests(&pacer, time.Minute), time.Duration(0)
+	fill := func() (last pace.Permit) {
+		for end := now + time.Second/2; now < end; now += time.Millisecond {
+			if p, _ := requests.Take(now, 1000, func(int) int { return 1 }, pace.InOrder, 0.5); p.Writes > 0 {
+				last = p
+			}
+		}
+		return last
+	}
+	requests.Committed(fill(), 100*time.Millisecond)
+	pacer.Answer(now, &api.Result{Outcome: api.Committed, Pace: 10_000}, 0.5)
+	last, before := fill(), pacer.InFlight()
+	requests.Break(now, last, &api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 1, Pace: 10_000}, 0.5)
+	for pacer.InFlight() > 0 {
+		pacer.Skip()
+	}
+	if fill(); before < 1000 || pacer.InFlight() > before*9/10 || pacer.InFlight() < before*3/4 {
+		t.Errorf("it had %d in flight, and now has %d", before, pacer.InFlight())
+	}
+}
+
+func TestOnlyALoadedLineHasOrderedRequestsGoOneAtATime(t *testing.T) {
+	for load, oneAtATime := range map[int]bool{100 << 10: false, 1 << 20: true} {
+		line := pace.NewLine(time.Minute)
+		for range 30 {
+			line.Land(100<<10, line.Send(100<<10), 50*time.Millisecond, true)
+		}
+		line.Land(load, line.Send(load), 500*time.Millisecond, true)
+		if line.Send(1); line.Fits(1, true) == oneAtATime {
+			t.Errorf("after a late answer to %d bytes, one at a time is %t", load, !oneAtATime)
+		}
+	}
+}

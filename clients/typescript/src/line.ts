@@ -9,6 +9,8 @@ const QUEUE_MS = 1000;
 const REQUESTS = 4;
 /** About how long a leader holds an ordered request for the one before it. */
 const OVERTAKING_MS = 200;
+/** A load of under one part in so many of the limit is not what made an answer late. */
+const SLIGHT_LOAD = 8;
 /** So many requests outlast the small ones with which a gateway starts again after a failure. */
 const CROWDED_FOR = 8;
 
@@ -21,6 +23,8 @@ export class Line {
   #inFlight = 0;
   /** How long an answer takes under a light load. */
   #usualMs = 0;
+  /** Stands in for that where every request is a heavy load. */
+  #quickestMs = 0;
   /** Counts down from the latest request that waited so long that another could have overtaken it. */
   #crowded = 0;
 
@@ -45,7 +49,9 @@ export class Line {
   land(bytes: number, load: number, tookMs: number, answered: boolean): void {
     this.#inFlight -= bytes;
     if (answered && (load <= LIGHT_LOAD || tookMs < this.#usualMs)) this.#usualMs = tookMs;
-    this.#crowded = tookMs > this.#usualMs + OVERTAKING_MS ? CROWDED_FOR : Math.max(this.#crowded - 1, 0);
+    if (answered) this.#quickestMs = Math.min(this.#quickestMs || tookMs, tookMs);
+    const crowded = tookMs > (this.#usualMs || this.#quickestMs) + OVERTAKING_MS && load > this.#limit / SLIGHT_LOAD;
+    this.#crowded = crowded ? CROWDED_FOR : Math.max(this.#crowded - 1, 0);
     const allowedMs = Math.min(this.#usualMs + QUEUE_MS, this.timeoutMs / 2);
     const carried = (load * allowedMs) / tookMs;
     // A shaped line lets its first bytes through at once, so the limit at most doubles in a round trip.

@@ -1,3 +1,4 @@
+import { Ahead } from "./ahead.js";
 import type { Outcome, Result } from "./api.js";
 import { Line } from "./line.js";
 import { Pacer, waitAloneMs } from "./pacer.js";
@@ -16,15 +17,6 @@ const MEASURE_EVERY_MS = 100;
 
 /** How many writes of batches go at once before any is answered. */
 const BURST = 256;
-
-/**
- * An ordered call has at most this many times as much in flight as its pace sends while a commit usually takes.
- * So it stops by itself when commits are late, before a refusal wastes all that it has sent behind them.
- */
-const MOST_AHEAD = 1.25;
-// That time is the mean over so many commits in a row, in which a stall counts as only so late.
-const COMMIT_MEMORY = 8;
-const MOST_LATE_MS = 60;
 
 /** A gateway's attempts, counted by their outcome. */
 export interface Stats extends Record<Outcome, number> {
@@ -56,7 +48,7 @@ export class Throttle {
   readonly #counts = { committed: 0, refused: 0, unknown: 0, invalid: 0 };
   #lastSetback: Result | undefined;
   #heldUntil = 0;
-  #commitMs = 0;
+  readonly #ahead = new Ahead();
   #timer: NodeJS.Timeout | undefined;
   readonly #line: Line;
   readonly #onHeld: () => void;
@@ -132,6 +124,7 @@ export class Throttle {
   /** Takes an ordered request's first failure. */
   breakSequence({ inFlight }: Permit, result: Result): void {
     this.#pacer.break(performance.now(), result, inFlight, Math.random());
+    if (result.reason === "over_share" || result.reason === "over_capacity") this.#ahead.refused(this.#pacer.pace, inFlight);
     if (this.#count(result)) this.#heldUntil = Math.max(performance.now(), this.#pacer.next());
   }
 
@@ -157,14 +150,12 @@ export class Throttle {
 
   /** Takes a request whose first write has committed after so long. */
   committed({ writes, inFlight }: Permit, tookMs: number): void {
-    this.#commitMs ||= tookMs;
-    this.#commitMs += (Math.min(tookMs - this.#commitMs, MOST_LATE_MS) * writes) / (COMMIT_MEMORY * inFlight);
+    this.#ahead.committed(this.#pacer.pace, writes, inFlight, tookMs / 1000);
   }
 
   /** The writes that may join those in flight. */
   #forLine(waiting: number[], ordered: boolean): number[] {
-    const usual = (this.#pacer.pace * this.#commitMs) / 1000;
-    if (ordered && usual > 0 && this.#pacer.paced && this.#pacer.inFlight > MOST_AHEAD * usual + 1) return [];
+    if (ordered && this.#pacer.paced && this.#ahead.full(this.#pacer.pace, this.#pacer.inFlight)) return [];
     const fitting = within(waiting, this.#line.requestBytes(ordered));
     return this.#line.fits(sum(fitting), ordered) ? fitting : [];
   }
