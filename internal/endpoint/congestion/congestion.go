@@ -39,13 +39,11 @@ type sample struct {
 // look reports whether lossy has changed.
 func (l *line) look(s sample) (changed bool) {
 	losing := int32(s.lostPackets-l.last.lostPackets) > 0
-	if !l.lossy { // BBR's window does not heed losses
-		losing = losing && s.room < ampleRoom*float64(s.sentBytes-l.last.sentBytes)
-	}
+	slowed := losing && s.room < ampleRoom*float64(s.sentBytes-l.last.sentBytes)
 	if l.last, l.contrary = s, l.contrary+1; losing == l.lossy {
 		l.contrary = 0
 	}
-	if changed = l.contrary == cleanLooks || losing && l.contrary == lossyLooks; changed {
+	if changed = l.lossy && l.contrary >= cleanLooks || slowed && l.contrary >= lossyLooks; changed {
 		l.lossy, l.contrary = losing, 0
 	}
 	return changed
