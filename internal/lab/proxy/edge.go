@@ -29,7 +29,7 @@ func (p *Process) prepareEdge(dir string, o Options) ([]string, error) {
 	if o.OnlyListed {
 		args = append(args, "--only-listed")
 	}
-	p.trust = &tls.Config{RootCAs: x509.NewCertPool()}
+	p.trust = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: ports.Host}
 	p.trust.RootCAs.AppendCertsFromPEM(authority.Cert)
 	return args, errors.Join(err, encodeErr)
 }
