@@ -29,6 +29,8 @@ func (p *acceptPace) slow(now time.Time, lasts, gap time.Duration) {
 type pacedListener struct {
 	net.Listener
 	pace *acceptPace
+	// yield, unless nil, comes before each connection. Otherwise thousands of handshakes get ahead of the rounds.
+	yield func()
 	// next may lag the clock by a little, since a sleep often lasts longer than a gap.
 	next time.Time
 }
@@ -38,5 +40,10 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 		l.next = time.Now().Add(max(time.Until(l.next), -shortestPause) + s.gap)
 		time.Sleep(time.Until(l.next))
 	}
+	if l.yield != nil {
+		l.yield()
+	}
 	return l.Listener.Accept()
 }
+
+func (s *Server) isTLSEdge() bool { return s.TLS != nil && s.validators != nil }

@@ -245,7 +245,7 @@ func (r *rounds) read(now time.Time) {
 	if r.server.Cores != nil {
 		r.server.Cores.Behind(now.Sub(r.queue[0].since))
 	}
-	if now.Sub(r.queue[0].since) > behindAfter && r.server.TLS != nil && r.server.validators != nil {
+	if now.Sub(r.queue[0].since) > behindAfter && r.server.isTLSEdge() {
 		r.server.accepts.slow(now, behindAfter, handshakeEvery/time.Duration(len(r.server.rounds)))
 	}
 	r.readFrom(&r.queue, now)

@@ -186,7 +186,10 @@ func (s *Server) startRounds(count, coresEach int) {
 // Serve answers the connections of l. It returns nil once Shutdown has been called.
 func (s *Server) Serve(l net.Listener) error {
 	if len(s.rounds) > 0 {
-		l = &pacedListener{Listener: sockets.Listen(l), pace: &s.accepts}
+		paced := &pacedListener{Listener: sockets.Listen(l), pace: &s.accepts}
+		if l = paced; s.isTLSEdge() && s.Cores != nil {
+			paced.yield = s.Cores.Yield
+		}
 	}
 	if s.TLS != nil {
 		l = tls.NewListener(l, s.TLS)
