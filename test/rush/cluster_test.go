@@ -57,7 +57,9 @@ func (newIndex) AreNew(_ []record.Head, isNew []bool) {
 	}
 }
 
-func (newIndex) FindSigned(*record.Record) (ids.Match, error) { return ids.Match{}, nil }
+func (newIndex) FindSigned(r *record.Record, ordered bool) (ids.Match, error) {
+	return ids.Match{}, nil
+}
 
 func name(validator int) string { return string(rune('a' + validator)) }
 

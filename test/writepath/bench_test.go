@@ -149,7 +149,7 @@ func (p *pipe) must(err error) {
 	}
 }
 
-func (*pipe) FindSigned(*record.Record) (ids.Match, error) { return ids.Match{}, nil }
+func (*pipe) FindSigned(r *record.Record, ordered bool) (ids.Match, error) { return ids.Match{}, nil }
 
 func (*pipe) AreNew(_ []record.Head, isNew []bool) {
 	for i := range isNew {

@@ -161,7 +161,7 @@ func (w *world) AreNew(heads []record.Head, isNew []bool) {
 	}
 }
 
-func (w *world) FindSigned(r *record.Record) (ids.Match, error) {
+func (w *world) FindSigned(r *record.Record, _ bool) (ids.Match, error) {
 	position := w.indexedAt(r.Key)
 	if position == 0 {
 		return ids.Match{}, nil

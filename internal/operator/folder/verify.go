@@ -172,7 +172,7 @@ func (v *verifier) checkSignature(scratch []byte, position uint64, r *record.Rec
 
 func (v *verifier) checkLookup(position uint64, r *record.Record) {
 	v.lookups.Add(1)
-	switch match, err := v.index.FindSigned(&record.Record{Key: r.Key, Void: r.Void, Payload: r.Payload}); {
+	switch match, err := v.index.FindSigned(&record.Record{Key: r.Key, Void: r.Void, Payload: r.Payload}, false); {
 	case errors.Is(err, ids.ErrRebuilding): // it was indexed only in memory
 	case err != nil:
 		v.notef("position %d cannot be found by its ID: %v", position, err)

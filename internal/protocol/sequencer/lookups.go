@@ -126,8 +126,10 @@ func (s *Sequencer) dropOverdue(now time.Time) {
 func (s *Sequencer) startJob(now time.Time) {
 	l := &s.lookups
 	writes := make([]*run, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
+	ordered := make([]bool, len(writes))
 	for i := range writes {
 		writes[i] = l.queue.pop()
+		ordered[i] = writes[i].chain != nil
 	}
 	job := &lookupJob{writes: writes, began: now, results: make([]lookupResult, len(writes))}
 	l.running = append(l.running, job)
@@ -136,7 +138,7 @@ func (s *Sequencer) startJob(now time.Time) {
 			var r record.Record
 			result := &job.results[i]
 			if r, result.err = w.record(w.from); result.err == nil {
-				result.match, result.err = s.Index.FindSigned(&r)
+				result.match, result.err = s.Index.FindSigned(&r, ordered[i])
 			}
 		}
 	}, func() { job.done = true })

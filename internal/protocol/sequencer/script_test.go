@@ -143,7 +143,7 @@ func rowsOf(writes []record.Record) (rows []byte) {
 	return rows
 }
 
-func (c *script) FindSigned(r *record.Record) (ids.Match, error) {
+func (c *script) FindSigned(r *record.Record, _ bool) (ids.Match, error) {
 	found := c.indexed[r.Key]
 	return ids.Match{Position: found.position, SamePayload: found.void == r.Void && found.payload == string(r.Payload), Void: found.void}, c.lookupErr
 }

@@ -22,7 +22,7 @@ const defaultWorkerBytes = 4 << 10
 // IDIndex is the IDs of all applied writes, and perhaps of later committed ones. Workers call it.
 type IDIndex interface {
 	AreNew(heads []record.Head, isNew []bool)
-	FindSigned(r *record.Record) (ids.Match, error)
+	FindSigned(r *record.Record, ordered bool) (ids.Match, error)
 }
 
 // Distances is how far away the other validators are.

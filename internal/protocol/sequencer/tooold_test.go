@@ -16,7 +16,7 @@ type forgetful struct{ limit api.ID }
 
 func (forgetful) AreNew(_ []record.Head, isNew []bool) { clear(isNew) }
 
-func (f forgetful) FindSigned(r *record.Record) (ids.Match, error) {
+func (f forgetful) FindSigned(r *record.Record, _ bool) (ids.Match, error) {
 	if ids.UnderLimit(r.Key, string(f.limit[:])) {
 		return ids.Match{Forgotten: 40, Limit: f.limit}, nil
 	}

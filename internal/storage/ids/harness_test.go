@@ -208,7 +208,7 @@ func (n *node) check(key record.Key, want uint64) error {
 	}
 	write := n.history.recordAt(want, key)
 	void := want != 0 && write.Void
-	match, err := n.FindSigned(write)
+	match, err := n.FindSigned(write, false)
 	if match.Forgotten != 0 {
 		if match.Position != 0 || match.Forgotten < want || match.Forgotten > n.history.horizon || !UnderLimit(key, string(match.Limit[:])) ||
 			datedAfter(binary.BigEndian.Uint64(match.Limit[:]), dateAt(n.history.horizon)) {
@@ -225,7 +225,7 @@ func (n *node) check(key record.Key, want uint64) error {
 	if n.history.voidsInTen == 0 {
 		return err
 	}
-	if rival, err := n.FindSigned(&record.Record{Key: key, Void: !write.Void}); err == nil && rival != (Match{Position: want, Void: void}) {
+	if rival, err := n.FindSigned(&record.Record{Key: key, Void: !write.Void}, false); err == nil && rival != (Match{Position: want, Void: void}) {
 		n.t.Fatalf("found %+v for the rival of the write at %d, whose void is %v", rival, want, void)
 	}
 	return err

@@ -98,8 +98,9 @@ type Index struct {
 	plan        atomic.Pointer[Plan]
 	aheadStatus atomic.Pointer[aheadStatus]
 	// vainReads counts the runs that Find has read for nothing since the last merge or load.
-	vainReads atomic.Uint64
-	sections  sectionMaker
+	vainReads  atomic.Uint64
+	sections   sectionMaker
+	priorities priorities
 
 	updating sync.Mutex // serialises changes to view; never held across I/O
 	view     atomic.Pointer[view]

@@ -54,3 +54,19 @@ func TestAStormOfRefusedResendsReadsFewRunsAndForcesNoMerge(t *testing.T) {
 	n.coldThrough = 0
 	n.checkEvery(7)
 }
+
+func TestAnOrderedWriteNeedsNoTurnUnlessItsGatewayHasJustResent(t *testing.T) {
+	n := settledNode(t, 64, 4000)
+	n.coldThrough = 4000
+	resend := func(ordered bool) error {
+		_, err := n.FindSigned(n.history.recordAt(7, n.history.key(7)), ordered)
+		return err
+	}
+	if plain, first, second := resend(false), resend(true), resend(true); !errors.Is(plain, ErrDiskTaken) || first != nil || !errors.Is(second, ErrDiskTaken) {
+		t.Fatalf("a plain resend gave %v, and two ordered ones %v and %v", plain, first, second)
+	}
+	n.history.grow(seeded(2), 64)
+	if n.settle(Idle); resend(true) != nil {
+		t.Error("the gateway never got its priority back")
+	}
+}
