@@ -182,15 +182,19 @@ func play(b *testing.B, name string, scale float64, readers func(*audience, cont
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
 	a, dir := &audience{b: b}, b.TempDir()
-	report, err := bench.Run(ctx, bench.Options{
+	report, err := bench.Run(b.Context(), bench.Options{
 		Scenario: s, Scale: scale, Cluster: cluster.Options{Binary: clustertest.Binary(b), Dir: dir, Kafka: true},
 		Progress: onProgress(func(line string) {
 			if strings.HasPrefix(line, "Registering") {
 				if a.connect(dir); readers != nil {
 					readers(a, ctx)
 				}
-			} else if strings.HasPrefix(line, "The load has ended") && readers == nil {
-				a.replay(ctx)
+			} else if strings.HasPrefix(line, "The load has ended") {
+				if readers == nil {
+					a.replay(ctx)
+				}
+				pause.For(ctx, time.Second) // for the last records
+				stop()
 			}
 		}),
 	})
