@@ -11,6 +11,8 @@ import (
 const (
 	// RoundEvery trades what a disaster loses against the number of objects and requests.
 	RoundEvery = 5 * time.Second
+	// A fast log has a round for every roundBytes. Its records are then still in memory, and no round takes the cores for long.
+	roundBytes = 32 << 20
 	// An idle log still has rounds, which check the bucket and scrub it.
 	idleRoundEvery = time.Minute
 	// The uploader has so long to report on work that waits. The others then join in, one at a time.
@@ -21,7 +23,7 @@ const (
 type Duty struct {
 	Name string
 
-	version                       uint64
+	version, taken                uint64
 	reportedAt, workSince, doneAt time.Time
 	witnessed                     string
 	witnessedAt                   time.Time
@@ -57,11 +59,11 @@ func (d *Duty) Due(now time.Time, source *Source, candidates []string, leader st
 		}
 	}
 	// A revocation waits for its upload.
-	urgent := more || leader != "" && cluster.Archive.Problem == nil && (trimWaits || source.Commanded > progress.GetIndex())
+	urgent := more || leader != "" && cluster.Archive.Problem == nil && (trimWaits || source.Taken-d.taken >= roundBytes || source.Commanded > progress.GetIndex())
 	turn := slices.Index(candidates, d.Name)
 	if turn < 0 || now.Sub(d.workSince) < wait+time.Duration(turn)*joinEvery || !urgent && now.Sub(d.doneAt) < RoundEvery {
 		return false
 	}
-	d.doneAt = now
+	d.doneAt, d.taken = now, source.Taken
 	return true
 }

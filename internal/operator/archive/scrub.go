@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 )
@@ -18,24 +20,39 @@ func (r *round) checkDue(ctx context.Context) error {
 	if from >= due {
 		return nil
 	}
-	count, size := 0, 0
+	var parts []*Part
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(r.AtOnce)
+	reached, size := due, 0
 	for ref, err := range r.objects(ctx, r.manifest.Records, func(ref *Ref) bool {
 		// A trim may take the commands after its last record too.
 		return ref.Through.Index > r.Trim.Index && ref.Through.Position >= from && ref.After.Position <= due
 	}) {
-		if ref.After.Position > from {
-			r.checked = ref.After.Position - 1
+		if ref.After.Position > from+1 && (len(parts) >= checkObjects || size >= r.Round*r.ObjectBytes) {
+			reached = ref.After.Position - 1
+			break
 		}
-		if r.checked > from && (count >= checkObjects || size >= r.Round*r.ObjectBytes) {
-			r.more = true
-			return nil
+		part := &Part{Ref: ref, Err: err}
+		if parts, size = append(parts, part), size+ref.Bytes; err == nil {
+			reads.Go(func() error {
+				if part.Err = r.read(reading, ref.Object, io.Discard); ReasonOf(part.Err) == api.ArchiveDamaged {
+					return nil
+				}
+				return part.Err
+			})
 		}
-		if err := r.readOrMend(ctx, ref, err); err != nil {
-			return err
-		}
-		count, size = count+1, size+ref.Bytes
 	}
-	r.checked = due
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		if r.checked = max(from+1, part.After.Position) - 1; part.Err != nil {
+			if err := r.readOrMend(ctx, part.Ref, part.Err); err != nil {
+				return err
+			}
+		}
+	}
+	r.checked, r.more = reached, r.more || reached < due
 	return nil
 }
 

@@ -33,7 +33,7 @@ type Sizes struct {
 }
 
 // DefaultSizes put a billion objects within three lists of a manifest.
-var DefaultSizes = Sizes{ObjectBytes: 16 << 20, AtOnce: 4, Round: 16, Loose: 32, List: 1024}
+var DefaultSizes = Sizes{ObjectBytes: 16 << 20, AtOnce: 8, Round: 32, Loose: 32, List: 1024}
 
 // Log is what an upload needs of a logstore.Log.
 type Log interface {
@@ -64,6 +64,8 @@ type Source struct {
 	TimesThrough func(position uint64) []byte
 	// TrimDue is the position through which a trim waits for its records to be read again.
 	TrimDue uint64
+	// Taken counts the bytes that a validator has applied since it started.
+	Taken uint64
 	// Busy puts off the scrub.
 	Busy bool
 	// Pace, unless nil, returns once so many bytes may be read at a position.

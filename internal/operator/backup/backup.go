@@ -36,7 +36,7 @@ const startAnew = "Keep this backup, whose intact part `weir restore --salvage` 
 // DefaultSizes have short rounds, since one is the most that an interruption loses.
 var DefaultSizes = func() archive.Sizes {
 	sizes := archive.DefaultSizes
-	sizes.Round, sizes.ObjectTime = 2*sizes.AtOnce, time.Second
+	sizes.Round, sizes.ObjectTime = sizes.AtOnce, time.Second
 	return sizes
 }()
 
