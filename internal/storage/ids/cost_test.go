@@ -173,3 +173,37 @@ func TestFullSizedRuns(t *testing.T) {
 		must(t, x.Verify())
 	}
 }
+
+func TestFiltersLastWhileAHeavyOutboxFallsBehindAndThenGo(t *testing.T) {
+	const span, spans = 512, 800
+	n, rng := newNode(t, newHistory(), Options{Span: span}), seeded(1)
+	var doubts int
+	send := func(millis uint64) {
+		heads, isNew := make([]record.Head, batchKeys), make([]bool, batchKeys)
+		for i := range heads {
+			heads[i].Key = record.Key{Gateway: 1, ID: timedID(epochMillis+millis, rng.Uint64(), rng.Uint64())}
+		}
+		n.AreNew(heads, isNew)
+		for i := range heads {
+			if n.history.commit(heads[i].Key); !isNew[i] {
+				doubts++
+			}
+		}
+		n.settle(Spare)
+	}
+	var now uint64
+	for ; n.Covered() < spans*span; now += 300 {
+		send(now)
+		send(now * 2 / 3)
+	}
+	if doubts > spans*span/200 {
+		t.Errorf("%d of %d writes needed a Find", doubts, n.Covered())
+	}
+	for ; n.Covered() < (spans+2*filteredSpans)*span; now += 300 {
+		send(now)
+	}
+	groups := n.view.Load().groups
+	if reach := n.Covered() - groups[slices.IndexFunc(groups, func(g *group) bool { return g.filter != nil })].first; reach > 2*filteredHistory*span {
+		t.Errorf("filters still cover %d keys", reach)
+	}
+}

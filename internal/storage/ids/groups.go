@@ -17,6 +17,9 @@ const (
 	maxBareGroups = 3
 	// filteredHistory is how many spans of the newest keys have lean filters. Sharp ones reach twice as far.
 	filteredHistory = 48
+	// They reach up to neededReach times further while a heavy sender needs them. The outboxes
+	// of one wallet can drift apart by an eighth of a rush.
+	neededReach = 4
 	// A table's keys get a sharp filter if one in exposedPart needed a filter to be shown new.
 	exposedPart = 16
 )
@@ -32,6 +35,8 @@ type group struct {
 	capacity uint64
 	filter   filter
 	sharp    bool
+	// neededAt is the end of the last table with many timed IDs that needed a sharp filter. Only the worker uses it.
+	neededAt uint64
 	// unfiltered is the watermarks of the keys that were not at hand when the filter was made.
 	unfiltered watermarks
 }
@@ -81,6 +86,7 @@ func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 	gs = slices.Clone(gs)
 	marks := t.marksOf(extent{t.first, t.last})
 	g := &group{extent: extent{end + 1, t.last}, loaded: true, sharp: gs.exposed(marks)}
+	gs.noteNeeded(marks, t.last)
 	var own cover
 	for i, m := range marks {
 		if i == 0 || m.cell() != marks[i-1].cell() {
@@ -105,6 +111,22 @@ func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 	}
 	t.addTo(g.filter)
 	return append(gs, g).fit(span)
+}
+
+func (gs groups) noteNeeded(marks []mark, position uint64) {
+	const samples, leastPart = 1024, 256
+	step := len(marks)/samples + 1
+	for _, g := range gs {
+		count := 0
+		for i := 0; g.sharp && g.loaded && i < len(marks); i += step {
+			if m := marks[i]; m.cell() < untimed && g.cover.holds(m.cell()) && g.watermarks.mayHold(m.gateway(), m.cell()) {
+				count += step
+			}
+		}
+		if count*leastPart > len(marks) {
+			g.neededAt = position
+		}
+	}
 }
 
 // exposed reports, from a sample, that neither the tops nor the watermarks showed enough of some keys to be new.
@@ -162,13 +184,16 @@ func (gs groups) forget(c tiling, span uint64) groups {
 // bare groups. Those are always the first few.
 func (gs groups) fit(span uint64) groups {
 	bare := len(gs)
-	for used := uint64(0); bare > 0 && gs[bare-1].capacity > 0; bare-- {
-		cost := 2 * gs[bare-1].capacity
-		if gs[bare-1].sharp {
+	for i, used := bare-1, uint64(0); i >= 0 && gs[i].capacity > 0; i-- {
+		cost, budget := 2*gs[i].capacity, 2*filteredHistory*span
+		if gs[i].sharp {
 			cost /= 2
 		}
-		if used += cost; used > 2*filteredHistory*span {
-			break
+		if gs[i].neededAt+filteredSpans*span > gs.end() {
+			budget *= neededReach
+		}
+		if used += cost; used <= budget {
+			bare = i
 		}
 	}
 	kept := gs[:0]
