@@ -42,3 +42,17 @@ At `18fe15b9`, `peak-flood` gave 595,556 a second, at a p50 of 87 and a p99 of 2
 ## Does the peak hold without BBR's pacing?
 
 **Question.** Links now use Cubic. Pacing, loss and a host's pauses exist only between machines. With the pacing gone, what do the three scenarios give, and what is full?
+
+At `2d997388`, on another set of machines, with one run each:
+
+| Scenario | Goodput | Of the disk | p50 and p99, ms |
+| --- | --- | --- | --- |
+| `peak-flood`, not valid as the generator ran late at the onset | 1,174,216 | 92% | 87 and 340 |
+| `peak-json` | 1,072,541 | 86% | 75 and 160 |
+| `peak` | 539,738 | 99% | 97 and 209 |
+
+The disks were now the limit. At their cap they stall, and committing took 60 to 110 ms there, against 35 below it. In all three runs the readers stopped with a gap: a tail that was shared between two validators skipped a batch after an entry with no records. `adfc81bb` mended that.
+
+## Does a rate just under the disks' cap bring the p99 down?
+
+**Question.** The leader now admits a little less than a capped disk can take. The lab's model of a cap is our own guess. Does it hold on real throttled disks, and which length of queue and shape of tree are best on real links?
