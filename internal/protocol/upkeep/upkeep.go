@@ -194,7 +194,7 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 // mayWork reports whether the budget allows any step but an inspection.
 func (u *Upkeep) mayWork(now time.Time, s *Situation) bool {
 	return u.index != nil && !s.Replacing && !now.Before(u.restUntil) && !u.waitsForTurn(now) &&
-		(!s.Electing || u.index.Urgency() == ids.Pressing)
+		(!s.Electing || s.ShortOfSpace || u.index.Urgency() == ids.Pressing)
 }
 
 // calm reports whether the disk has time to spare.
