@@ -14,7 +14,7 @@ func (p *process) stale() bool {
 // emptyIfSuperseded does what the status of a validator with an ended epoch asks of its operator.
 func (p *process) emptyIfSuperseded() bool {
 	epoch := p.node.BaseEpoch()
-	if epoch == 0 || epoch == p.ledger.state.Cluster().BaseEpoch() || len(p.node.InOtherEpochs()) == 0 {
+	if epoch == 0 || epoch == p.ledger.state.Cluster().BaseEpoch() || len(p.node.InOtherEpochs()) == 0 && !p.node.Removed() {
 		return false
 	}
 	p.reach(superseded)
