@@ -27,7 +27,7 @@ type Backup struct {
 	Prune bool
 	// Room returns the bytes that new records may take, and those that are free in all.
 	Room func() (forRecords, free int64)
-	// Stored hears of each new manifest, and whether it has pruned.
+	// Stored hears of each new manifest, and whether it has pruned. Only then may it delete what that does not list.
 	Stored func(m *Manifest, pruned bool) error
 	Check
 }
@@ -55,6 +55,9 @@ func (b *Backup) Run(ctx context.Context, source Source) error {
 		m := r.manifest
 		if err := b.Stored(m, pruned); err != nil {
 			return err
+		}
+		if pruned { // no manifest lists the objects of an unfinished copy
+			r.ids = nil
 		}
 		b.Last, b.Mending = m.Name, b.Mending && !m.Restorable()
 		b.Unmended = slices.DeleteFunc(b.Unmended, func(ref Ref) bool { return ref.Through.Index <= m.Start.Index })
