@@ -23,6 +23,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [The peak on separate machines](peak-on-separate-machines.md)
 - [The front door](front-door.md)
 - [Single writes in rounds](single-writes-in-rounds.md)
+- [Edges](edge.md)
 - [Eight signatures at a time](eight-signatures-at-a-time.md)
 - [Order for one gateway, at speed](ordered-requests.md)
 - [Packed batches](packed-batches.md)
