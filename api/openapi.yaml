@@ -48,8 +48,10 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
       responses:
         "200":
-          description: A result for each write, in the same order.
-          content: {application/json: {schema: {$ref: "#/components/schemas/BatchResult"}}}
+          description: "A result for each write, in the same order. With Accept: application/x-ndjson, a Part on each line."
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/BatchResult"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Part"}}
         "400": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Refused"}
@@ -664,6 +666,22 @@ components:
       required: [results]
       properties:
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    Part:
+      type: object
+      description: A first part has the results that were known at once, if other writes were accepted. The last has the rest.
+      required: [runs]
+      properties:
+        last: {type: boolean}
+        runs:
+          type: array
+          items:
+            type: object
+            description: The result of consecutive writes. If they have committed, their positions rise by one.
+            required: [first, count, result]
+            properties:
+              first: {type: integer, minimum: 0}
+              count: {type: integer, minimum: 1}
+              result: {$ref: "#/components/schemas/Result"}
     Cursor:
       type: string
       maxLength: 96

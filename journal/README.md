@@ -26,6 +26,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Edges](edge.md)
 - [Eight signatures at a time](eight-signatures-at-a-time.md)
 - [Order for one gateway, at speed](ordered-requests.md)
+- [Refusals first](refusals-first.md)
 - [Packed batches](packed-batches.md)
 - [Splitting payloads by field](split-payloads.md)
 - [No gap between syncs](no-gap-between-syncs.md)
