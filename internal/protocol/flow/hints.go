@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -60,11 +61,16 @@ func (g *Gate) Pace(gateway uint32, amount float32) float64 {
 	if amount == 0 {
 		return 0
 	}
-	return g.figures.FairRate / (float64(amount) * float64(max(g.senders[gateway], 1)))
+	return g.figures.FairRate / (float64(amount) * float64(max(len(g.senders[gateway]), 1)))
 }
 
-// Senders is, by gateway, how many outboxes divide its pace. It leaves out gateways with only one.
-type Senders = map[uint32]int
+// Senders has, by gateway and source, the outboxes that divide a pace, each with its part over an even one.
+type Senders = map[uint32]map[uint32]float64
+
+// Favour is how much faster than Pace one of a gateway's senders may go, as a part of that. It may be negative.
+func (g *Gate) Favour(gateway, source uint32) float64 {
+	return cmp.Or(g.senders[gateway][source], 1) - 1
+}
 
 // SetSenders keeps the map, which must not change afterwards. Nil is none.
 func (g *Gate) SetSenders(senders *Senders) {

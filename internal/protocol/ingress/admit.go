@@ -175,6 +175,8 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 			r = &request{results: s.Results, deadline: now.Add(WriteTimeout), done: s.Done}
 			if s.Order == nil { // or a later write's commit may have to be hidden
 				r.onPart = s.OnPart
+			} else {
+				r.favour = in.gate.Favour(c.gateway, s.Writes[0].Outbox.Source)
 			}
 		}
 		w := &s.Writes[c.at]

@@ -94,6 +94,7 @@ type request struct {
 	onPart        func([]int32)
 	known         []int32 // since the last onPart
 	outboxReports []outboxes.Report
+	favour        float64 // of the outbox that has sent it, if it is ordered
 }
 
 // New returns an Ingress that refuses everything until it has a session.

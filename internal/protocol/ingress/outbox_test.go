@@ -1,12 +1,14 @@
 package ingress
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
@@ -37,5 +39,22 @@ func TestOnlyANewWriteVouchesForItsReport(t *testing.T) {
 	}
 	if !slices.Equal(heard, []uint32{4}) {
 		t.Errorf("the reports taken were %v", heard)
+	}
+}
+
+func TestEachOutboxIsToldItsOwnPartOfThePace(t *testing.T) {
+	paceOf := func(source uint32) float64 {
+		r := newRig(t, 4)
+		r.grant.FairRate, r.OnOutboxReports = 1e6, func(time.Time, []outboxes.Report) {}
+		r.give()
+		senders, writes := flow.Senders{1: {1: 0.5, 2: 1.5}}, r.signed(1)
+		writes[0].Outbox = api.OutboxReport{Given: true, Waiting: 9, Source: source}
+		r.gate.SetSenders(&senders)
+		results, _ := r.order(api.Order{}, writes)
+		r.give(&wire.Receipt{Count: 1, Position: 1})
+		return results[0].Pace
+	}
+	if slow, fast := paceOf(1), paceOf(2); slow == 0 || math.Abs(fast/slow-3) > 1e-6 {
+		t.Errorf("the paces are %v and %v", slow, fast)
 	}
 }

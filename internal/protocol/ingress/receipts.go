@@ -126,6 +126,7 @@ func (in *Ingress) answer(w *slot, result api.Result) {
 	if r == nil {
 		return
 	}
+	result.Pace *= 1 + r.favour
 	w.request, r.results[w.at] = nil, result
 	in.tally.count(&result)
 	if r.unanswered--; r.unanswered == 0 {

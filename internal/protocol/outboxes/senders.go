@@ -1,6 +1,10 @@
 package outboxes
 
-import "time"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
 const (
 	countEvery = 100 * time.Millisecond
@@ -8,12 +12,16 @@ const (
 	sendingFor = 2 * time.Second
 	// maxShared bounds the work of a count. Gateways beyond it are counted once others fall silent.
 	maxShared = 256
+	// An outbox is paced faster by a hundredth for each hundredth of catchUp that it is behind the others, up to mostFavour.
+	// Otherwise they would drift apart, and the log would have to check ever older IDs among newer ones.
+	catchUp    = 20 * time.Second
+	mostFavour = 0.15
 )
 
 // senders follows the gateways that have several outboxes with writes waiting.
 type senders struct {
 	shared    map[uint32]struct{}
-	counts    *map[uint32]int
+	parts     *map[uint32]map[uint32]float64
 	countedAt time.Time
 }
 
@@ -23,26 +31,41 @@ func (t *Table) noteSender(gateway uint32, r *row) {
 	}
 }
 
-// Senders returns, by gateway, how many outboxes are working through a backlog and so must divide
-// its pace. It leaves out gateways with only one. The map is never changed afterwards.
-func (t *Table) Senders(now time.Time) *map[uint32]int {
+// Senders returns, by gateway and source, the outboxes that are working through a backlog and so must divide a pace.
+// Each has its part over an even one. It leaves out gateways with only one. The maps are never changed afterwards.
+func (t *Table) Senders(now time.Time) *map[uint32]map[uint32]float64 {
 	if len(t.shared) == 0 || now.Sub(t.countedAt) < countEvery {
-		return t.counts
+		return t.parts
 	}
-	counts := map[uint32]int{}
-	t.counts, t.countedAt = &counts, now
+	parts := map[uint32]map[uint32]float64{}
+	t.parts, t.countedAt = &parts, now
 	for gateway := range t.shared {
-		count := 0
+		ages := map[uint32]float64{}
 		for r := range t.rows(gateway) {
-			if r.waiting > 0 && now.Sub(t.origin)-r.heard < sendingFor {
-				count++
+			if since := now.Sub(t.origin) - r.heard; r.waiting > 0 && since < sendingFor {
+				ages[r.source] = since.Seconds() + float64(r.oldestMS)/1000
 			}
 		}
-		if count > 1 {
-			counts[gateway] = count
+		if len(ages) > 1 {
+			parts[gateway] = favourOlder(ages)
 		} else {
 			delete(t.shared, gateway)
 		}
 	}
-	return t.counts
+	return t.parts
+}
+
+// favourOlder turns the ages of backlogs, in seconds, into parts whose mean is 1.
+func favourOlder(ages map[uint32]float64) map[uint32]float64 {
+	sorted, parts, total := slices.Sorted(maps.Values(ages)), make(map[uint32]float64, len(ages)), 0.0
+	favour := func(age float64) float64 {
+		return 1 + max(-mostFavour, min((age-sorted[len(sorted)/2])/catchUp.Seconds(), mostFavour))
+	}
+	for _, age := range sorted {
+		total += favour(age)
+	}
+	for source, age := range ages {
+		parts[source] = favour(age) * float64(len(ages)) / total
+	}
+	return parts
 }
