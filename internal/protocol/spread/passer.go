@@ -10,7 +10,7 @@ import (
 const (
 	// A relay is overdue once its receipt is this late, beyond its distance and twice what is usual.
 	// Virtual machines often stall for longer, and commits may be waiting.
-	receiptPatience = 10 * time.Millisecond
+	receiptPatience = 9 * time.Millisecond
 	// receiptLost is when an overdue relay is tried again.
 	receiptLost = time.Second
 	// One byte in resentPart may be sent twice, so that a full network is not filled further.

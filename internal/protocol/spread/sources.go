@@ -15,6 +15,8 @@ const (
 	slowSourcePause = 30 * time.Second
 	// busyDelay is how much longer than others' a source's queues may be. Commits may be waiting in them.
 	busyDelay = 50 * time.Millisecond
+	// wordDue is how long a follower that has been away gives the others to be heard, before it loads the leader's link.
+	wordDue = 300 * time.Millisecond
 
 	// A follower stops waiting for its neighbours, for alonePeriod, once it has not gained
 	// in a trialPeriod for a part of which its disk had nothing to do.
@@ -28,6 +30,8 @@ type sources struct {
 	links    links
 	notUntil map[string]time.Time
 	turn     int
+	// The present catch-up has been asking from beganAt until lastAt.
+	beganAt, lastAt time.Time
 
 	trial      trial
 	aloneUntil time.Time
@@ -52,6 +56,10 @@ func (c *sources) avoid(now time.Time, name string, period time.Duration) bool {
 // choose returns a peer that has an entry, if any should be asked now, and the last that it has.
 // backlog is zero if the entry is wanted at once, and otherwise how many the follower lacks.
 func (c *sources) choose(now time.Time, s Standing, index, backlog uint64) (source *peers.Peer, holds uint64) {
+	if now.Sub(c.lastAt) > trialPeriod {
+		c.beganAt = now
+	}
+	c.lastAt = now
 	l := c.links
 	others := slices.DeleteFunc(l.Members(now), func(p *peers.Peer) bool {
 		return p == s.Leader || !Serves(p) || p.Pulse.Term != s.Term || p.In(api.PhaseRecovering) ||
@@ -65,15 +73,22 @@ func (c *sources) choose(now time.Time, s Standing, index, backlog uint64) (sour
 	}
 	busy := func(p *peers.Peer) bool { return l.BulkDelay(now, p) > 2*leastDelay+busyDelay }
 	all, holders = slices.DeleteFunc(all, busy), slices.DeleteFunc(holders, busy)
+	// When a whole region is behind, its first by name brings the entries in, unless that lacks twice as many.
+	fetchesFirst := func(p *peers.Peer) bool {
+		return p.Name < l.Self.Name && l.near(p) && !p.Pulse.ShortOfSpace && p.Pulse.LastIndex+backlog >= s.Matched.Index
+	}
 	switch {
 	case slices.ContainsFunc(all, l.near):
 		holders = slices.DeleteFunc(holders, func(p *peers.Peer) bool { return !l.near(p) })
-	case backlog > 0 && slices.ContainsFunc(others, c.fetchesFirst) && c.waitingPays(now, s, backlog):
+	case backlog > 0 && slices.ContainsFunc(others, fetchesFirst) && c.waitingPays(now, s, backlog):
 		return nil, 0
 	default:
 		holders = slices.DeleteFunc(holders, func(p *peers.Peer) bool {
 			return slices.ContainsFunc(all, func(other *peers.Peer) bool { return farther(p, other) })
 		})
+	}
+	if len(holders) == 0 && backlog > 0 && now.Sub(c.beganAt) < wordDue {
+		return nil, 0
 	}
 	if len(holders) == 0 {
 		return c.leader(now, s)
@@ -88,11 +103,6 @@ func (c *sources) leader(now time.Time, s Standing) (source *peers.Peer, holds u
 		return nil, 0
 	}
 	return s.Leader, math.MaxUint64
-}
-
-// fetchesFirst picks, when a whole region is behind, the one of it that brings the entries in.
-func (c *sources) fetchesFirst(p *peers.Peer) bool {
-	return p.Name < c.links.Self.Name && c.links.near(p) && !p.Pulse.ShortOfSpace
 }
 
 func (c *sources) waitingPays(now time.Time, s Standing, backlog uint64) bool {

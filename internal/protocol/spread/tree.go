@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A validator that sends fairCopies of the log leaves the next copy to another, if there is one.
+	// A validator that sends easyCopies of the log, or else fairCopies, leaves the next copy to one that sends fewer.
 	// At mostCopies it gives up its turns as a relay, even to one that has been late.
-	fairCopies, mostCopies = 2, 3
+	easyCopies, fairCopies, mostCopies = 1.5, 2, 3
 	// loadMemory is how many batches those are counted over.
 	loadMemory = 32
 	// A validator counts as sending one more copy for each copyDelay that its queues and cores add beyond twice its quickest neighbour's.
@@ -64,7 +64,7 @@ func (r *relay) noteDelay(delay, elapsed time.Duration) {
 func (r *relay) noteFailure(now time.Time, follower string, at *batch) {
 	if len(r.failed) == 0 {
 		relapse := r.blameLasts > 0 && endOf(at.run) <= r.triedThrough
-		if r.failedAt, r.failedWith, r.blameLasts = now, endOf(at.run), min(32*r.blameLasts, mostBlame); !relapse {
+		if r.failedAt, r.failedWith, r.blameLasts = now, endOf(at.run), min(5*r.blameLasts, mostBlame); !relapse {
 			r.blameLasts = leastBlame
 		}
 	}
@@ -74,7 +74,7 @@ func (r *relay) noteFailure(now time.Time, follower string, at *batch) {
 }
 
 // tree chooses the routes of each batch anew, so that the followers take turns. Each region has a head, which
-// passes the batch to the rest of it. The head of the leader's region also passes it to the other heads.
+// passes the batch to the rest of it. The head of the leader's region also passes it to the nearest other heads.
 type tree struct {
 	leader relay
 	// load is that of one copy of the log.
@@ -102,7 +102,8 @@ func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.R
 	root := branch{&t.leader, &wire.Route{}}
 	feeders, reached := []branch{root}, 1+votersIn(l, home)
 	if len(home) > 0 && len(home)+len(others) > fairCopies {
-		if head := t.headOf(home, unfit); !unfit(head) || len(home) > fairCopies {
+		// If all are only late, the leader's own link may be full, and more copies would keep it so.
+		if head := t.headOf(home, unfit); !l.Lagging(now, head.peer) && !head.peer.Overdue(now) || len(home) > fairCopies {
 			feeders = []branch{root.feed(head), root}
 		}
 	}
@@ -113,8 +114,8 @@ func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.R
 	}
 	atHome := len(feeders)
 	for _, region := range others {
-		// A second hop between regions is only for those that no commit waits for.
-		candidates := feeders
+		// Regions that no commit waits for get a second hop, which spares the links that every commit needs.
+		candidates := slices.Concat(feeders[atHome:], feeders[:atHome])
 		if reached < l.Roster().Majority() {
 			candidates = feeders[:atHome]
 		}
@@ -173,9 +174,11 @@ func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *fol
 
 // feederOf returns the first candidate that has room and has not failed a follower, or else the least loaded.
 func (t *tree) feederOf(f *follower, candidates []branch) branch {
-	for _, b := range candidates {
-		if b.load <= fairCopies*t.load && !slices.Contains(b.failed, f.name) {
-			return b
+	for _, copies := range [...]float64{easyCopies, fairCopies} {
+		for _, b := range candidates {
+			if b.load <= copies*t.load && !slices.Contains(b.failed, f.name) {
+				return b
+			}
 		}
 	}
 	return slices.MinFunc(candidates, func(a, b branch) int { return cmp.Compare(a.load, b.load) })
