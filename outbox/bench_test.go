@@ -148,7 +148,7 @@ func pacingValidator(b *testing.B, log api.LogID, pace float64) string {
 		}
 		var batch api.Batch
 		if json.NewDecoder(r.Body).Decode(&batch) != nil {
-			_ = json.NewEncoder(w).Encode(api.Info{LogID: log, Epoch: 1, Signatures: api.Ed25519})
+			_ = json.NewEncoder(w).Encode(api.Info{LogID: log, Epoch: 1, Level: 4, Signatures: api.Ed25519})
 			return
 		}
 		results := slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 100, Pace: pace}}, len(batch.Writes))
