@@ -131,8 +131,9 @@ func (r *route) turns(ctx context.Context) iter.Seq[turn] {
 		r.among.Await(ctx)
 		r.mu.Lock()
 		if time.Since(r.chosenAt) > stayFor {
-			r.turn, _ = r.among.Pick(r.spread)
-			r.chosenAt = time.Now()
+			if r.chosenAt = time.Now(); !r.turn.StillBest() {
+				r.turn, _ = r.among.Pick(r.spread)
+			}
 		}
 		first := r.turn
 		if r.mu.Unlock(); !yield(first) {

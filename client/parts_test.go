@@ -107,6 +107,23 @@ func TestAStreamKeepsItsOrderThroughRefusalsAndNeverWaitsWithout(t *testing.T) {
 	}
 }
 
+func TestALongSequenceStaysWithItsValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := &orderedLog{fake: newFake(), t: t, reached: map[api.ID]uint32{}, servedBy: map[api.ID]int{}}
+		_, gateway := connect(t, client.Config{Transports: []client.Transport{orderedValidator{log, 1}, orderedValidator{log, 2}}})
+		more := make(chan []*client.Entry)
+		go func() {
+			for range 300 {
+				time.Sleep(commitTakes / 2)
+				more <- entries(1)
+			}
+		}()
+		if err := gateway.StreamOrdered(t.Context(), entries(100), more); err != nil || len(log.servedBy) != 1 || len(log.accepted) != 400 {
+			t.Fatalf("it ended in %v, with %d writes in %d sequences", err, len(log.accepted), len(log.servedBy))
+		}
+	})
+}
+
 func TestAnInvalidEntryEndsAStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := &orderedLog{fake: newFake(), t: t, reached: map[api.ID]uint32{}, servedBy: map[api.ID]int{}}

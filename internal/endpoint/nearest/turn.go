@@ -88,6 +88,19 @@ func (s *Set[T]) pick(spread bool, tried []*member[T]) (Turn[T], bool) {
 	return Turn[T]{Endpoint: m.endpoint, Key: m.target.Key, Best: i < s.equals, set: s, member: m, leaves: m.leaves}, true
 }
 
+// StillBest is Best as things stand now. It is false for the zero Turn.
+func (t Turn[T]) StillBest() bool {
+	s := t.set
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tend(time.Now())
+	i := slices.Index(s.ranked, t.member)
+	return i >= 0 && i < s.equals
+}
+
 // Begin returns the context for one request, which ends with ErrSilent if the endpoint falls silent.
 // The caller owes one call of end, with whether the request ended before any context did.
 func (t Turn[T]) Begin(caller context.Context) (_ context.Context, end func(answered bool)) {
