@@ -33,6 +33,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Write-out](write-out.md)
 - [Wake-ups](wake-ups.md)
 - [Spreading the bytes](spreading-the-bytes.md)
+- [A tree of regions](a-tree-of-regions.md)
 - [Majority placement](placement.md)
 - [Levers that were weighed and declined](declined-levers.md)
 
@@ -60,6 +61,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [One slow validator](one-slow-validator.md)
 - [A leader on a thin link](a-leader-on-a-thin-link.md)
 - [One ranking of leaders](one-ranking-of-leaders.md)
+- [A region comes back](a-region-comes-back.md)
 - [Upkeep in spare time](upkeep-in-spare-time.md)
 
 ## Reading and time

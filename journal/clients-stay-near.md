@@ -32,7 +32,7 @@ The first gain comes from the probes at the start, and the second from the verdi
 
 A link looked its peer up at each dial, within the dial's second. So 0.8 s of lost packets stopped all commits for as long as lookups failed. Lookups now run beside the dials, and a name keeps its last addresses. A client takes each address for an endpoint. Racing them in the dialer would have been less code, but a paused process wins that race.
 
-HAProxy has a resolver. It was not enough: after a move, a write still went to the old address on a pooled connection, and hung. TCP keep-alives now end those.
+HAProxy has a resolver. It was not enough: after a move, a write still went to the old address on a pooled connection, and hung. Keep-alives now end those, and a write gets 8 s. We first relied on `tcp-ut`, and the test then failed seven runs of eight. `strace` showed that HAProxy 2.6 ignores it on a `default-server` line, and for a server given by name.
 
 | For nginx 1.22 | Against it |
 | --- | --- |

@@ -37,3 +37,4 @@ Over half of that gap is the wait for a silent leader. A follower that has just 
 
 - **Two moves for one return.** A far leader gave way to a nearer voter just before the preferred region's links counted as steady. A move now waits for a voter that has just come back, and for any weightier move that is pending.
 - **Thin links passed the trial** when all were thin, since a stuck leader's load is tiny. A link must now also carry 64 KiB a second.
+- **Votes waited behind upkeep.** With syncs of 600 ms, a checkpoint or the index got to the disk before each of a handover's two votes. Upkeep now yields for up to 5 s, which took one seed from 7.5 s to 6.7. A seed beyond the test's three still takes 7.2 s.

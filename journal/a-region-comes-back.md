@@ -1,0 +1,34 @@
+# A region comes back
+
+**The problem.** A region that was silent for 10 s in a rush fell from 3.3 to 5.3 million records behind. It fetched from the leader, at half of its disks' rate. And six current voters of nine had one to spare, so the cluster did not hold back for it.
+
+Followers now [ask their nearest peers](a-tree-of-regions.md), with 12 MiB in flight, and take in 95% of what their disks can. The rest is arithmetic. If the cluster ran at 87% of the disks, it must give up a tenth of that for a region to be back in five absences.
+
+## How much to give up
+
+These are single runs of `scripts/region-loss`, with a loss of 8 s, on a shared machine. The scale differs, so they compare only roughly.
+
+| Rule | Scale | Current after | Goodput meanwhile |
+| --- | --- | --- | --- |
+| The least that brings the nearest validator back in 4.6 absences | 0.25 | 46 s | 95% |
+| The same for the farthest, in 4, from the rate before the return | 0.08 | 28 to 30 s | 87 to 89% |
+| **And go on until it is level** | 0.25 | 29 s | 86% |
+
+The first rule measured the usual rate in the dip that a return causes. So it began at 1%, and reached its limit of 22% when it was too late. A validator also puts off its ID index while it catches up, and then stops for 2 s to write it.
+
+The second ended at a lag of one second, which counts as current. On full disks that second took over 15 more, and commits went by the far region meanwhile.
+
+A voter that is only slow gets nothing while one is to spare. At first, one that its host had robbed of two cores passed for one that had come back, and goodput on separate machines fell from 890,000 to 620,000.
+
+After a power cut at a scale of 0.1, a region was still 1.4 s behind after 45 s. A restart reads as many bytes on a tenth of the disk, so it began 12 s behind.
+
+## Each loss
+
+At `c53e006a`, each case ran once at a scale of 0.25, on 16 cores of a quiet machine. Those lacked AVX-512 IFMA, and were nearly full: before the fault it took 92,000 to 101,000 a second, at a p99 of 111 to 123 ms. Cells give a pause, a cut and a power cut. No promise broke.
+
+| Region lost for 8 s | Gap, ms | A typical second's p99 from 3 s on, ms | Current after, s | Goodput until then, % |
+| --- | --- | --- | --- | --- |
+| The leader's | 567, 510, 242 | 174, 180, 168 | 21, 16, 35 | 94, 90, 98 |
+| The near one | 35, 29, 12 | 172, 168, 170 | 28, 27, 24 | 103, 102, 85 |
+| The far one | 24, 21, 20 | 143, 137, 133 | 25, 27, 34 | 103, 98, 96 |
+
