@@ -1,6 +1,6 @@
 # Bugs of overload that are still open
 
-Each has a script in `test/known/bugs`. None loses or doubles a write. The project's own checks of release 0.3.0 found them.
+Each has a script in `test/known/bugs`, unless it says that it has been mended. None loses or doubles a write. The project's own checks of release 0.3.0 found them.
 
 ## flood-of-the-cores-gives-timeouts
 
@@ -51,7 +51,7 @@ There are two causes. The queue fills before the leader can set a cut. And the r
 | Both, from a quarter of its use | 82% to 100% in eight runs |
 | Both, from a tenth | 97% to 100% in ten runs, and 91% and 94% in two |
 
-That made the bug smaller, and did not end it: the first write of each returning gateway at each validator still looks light, and together those can fill the queue. It also changed every rush. Over 80 unseen seeds of the model, mean goodput and p99 stayed within 1%, but in seed 7080 light first tries fell from 95% to 47%, in 7005 the p99 rose from 112 to 304 ms, and in 7065 an onset that fitted had 34 writes refused. So it was dropped.
+That made the bug smaller, and did not end it: the first write of each returning gateway at each validator still looks light, and together those can fill the queue. It also changed every rush. Over 80 unseen seeds of the model, mean goodput and p99 stayed within 1%, but in seed 7080 light first tries fell from 95% to 47%, in 7005 the p99 rose from 112 to 304 ms, and in 7065 an onset that fitted had 34 writes refused. So it was dropped. Release 0.5.0 [mends it](../room-for-light-gateways.md) from the other side.
 
 ## slower-syncs-go-unnoticed
 

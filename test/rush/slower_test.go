@@ -26,7 +26,7 @@ func TestALightLoadIsTakenOnceSyncsHaveBecomeVerySlow(t *testing.T) {
 }
 
 func TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow(t *testing.T) {
-	for _, sync := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond} {
+	for _, sync := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, second} {
 		for _, bytes := range []int{4000, 16_000, 64_000} {
 			t.Run(fmt.Sprintf("%v, %d bytes", sync, bytes), func(t *testing.T) {
 				t.Parallel()

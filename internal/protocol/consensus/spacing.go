@@ -58,8 +58,10 @@ func (s *Spacing) Finish(now time.Time) {
 	s.finished, s.lasted = now, lasted
 
 	halfLife := gapHalfLife
-	if lasted > s.gap {
+	if inForce, _ := s.Gap(); lasted > s.gap {
 		halfLife = untriedHalfLife
+	} else if inForce < min(s.gap, 2*gapStep) { // what holds nothing back must not outlast the stalls
+		halfLife = stallsWithin / 2
 	}
 	s.gap = time.Duration(float64(s.gap) * math.Exp2(-elapsed/halfLife.Seconds()))
 	if unexplained < leastStall/2 {

@@ -82,7 +82,11 @@ func (c *capacity) aim() float64 {
 	}
 	distance := c.trip + c.farthest
 	short := min(max(leastAim, syncsOfAim*c.sync()), waitOfTarget*(c.target-max(distance-timerNoise, 0)))
-	return min(c.wait(), max(short+min(c.transit(), noiseOfAim*(c.trip-c.leastTrip)), c.forSyncs(), 2*c.gap, aimOfDistance*distance, aimWrites*c.writeBytes/c.usable()))
+	noise := min(c.transit(), noiseOfAim*(c.trip-c.leastTrip))
+	if c.quota.rate > 0 { // the rate is steady, so a delay that comes and goes is no queue
+		noise = c.transit()
+	}
+	return min(c.wait(), max(short+noise, c.forSyncs(), 2*c.gap, aimOfDistance*(distance-nearDistance), aimWrites*c.writeBytes/c.usable()))
 }
 
 // transit is the delay elsewhere that is not taken for a queue. Refusing writes would hardly shorten it.
@@ -187,7 +191,7 @@ func (c *capacity) learn(s sample) {
 		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
 	case c.quota.rate > 0 && delay < wait && least < c.rate: // it is the leader that holds them back
 	case least > c.rate:
-		if c.limiting && c.capped() { // they are quick right up to the cap
+		if c.limiting && c.capped() || c.quota.rate > 0 { // they are quick right up to the cap
 			least = clamp(beyondProved*c.proved, c.rate, least)
 		}
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)

@@ -24,6 +24,7 @@ const (
 	leastAim      = 0.030 // seconds, which outlast the usual pauses of a busy process
 	syncsOfAim    = 35.0  // fixed delays, at which syncs take under a twentieth of the disks' time
 	aimOfDistance = 0.6   // of the round trips, at least: credit is that old when its writes commit
+	nearDistance  = 0.025 // seconds of them that do not count
 	noiseOfAim    = 4.0   // times the noise in a round trip, by which it is longer: an entry takes several hops
 	aimWrites     = 2000  // that it holds at least, or chance would empty it
 
@@ -111,6 +112,7 @@ const (
 	mostDebt     = 2.0 // times its share, that is held against a gateway
 	lightRate    = 0.5 // of the fair rate, under which a gateway is light
 	farLighter   = 16  // ranks, or a sixteenth of the use
+	regularPart  = 0.2 // of the rate, that gateways which were already writing may ask for and still be spared as a rush begins
 	savedWrites  = 128 // that a light gateway may save up for a batch: two of the clients' largest
 	savingsDebt  = 4.0 // times that, which it may owe
 	largeWrite   = 4.0 // times the mean

@@ -248,7 +248,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	}
 	c.load.measure(elapsed, &c.capacity, c.claims)
 	c.capacity.bursting = c.load.burst.bytes > 0
-	if c.load.queue == 0 {
+	if c.load.queue == 0 && !c.dip.timing {
 		c.dip.limit = 0 // the load has gone, so no commit would end a dip
 	}
 	if c.dip.running() {

@@ -53,7 +53,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		}
 	}
 	// A burst or an onset would bend the line, so the delay must have lasted.
-	if !c.steady || now.Sub(d.longSince).Seconds() < dipSpacing*c.horizon() {
+	if !c.steady && c.disks.quickest < dipSpacing*c.horizon() || now.Sub(d.longSince).Seconds() < dipSpacing*c.horizon() {
 		return
 	}
 	if d.knownRate == 0 && c.slowSyncs() && !d.knownAt.IsZero() {

@@ -35,6 +35,8 @@ type Gate struct {
 	swamped      bool
 
 	draw draw
+	// regularWork is the seconds by which those that sparesRegular would spare are ahead of their part of the rate.
+	regularWork float64
 	// meanRank is that of the last horizon's bytes that were accepted while no cut applied. Each counts for rankGain.
 	meanRank, rankGain float32
 
@@ -62,6 +64,7 @@ func (g *Gate) Advance(now time.Time) {
 	if elapsed := now.Sub(g.clockAt); elapsed > 0 {
 		g.clock += g.figures.FairRate * elapsed.Seconds()
 		g.clockAt, g.limitedFor = now, g.limitedFor+elapsed.Seconds()
+		g.regularWork = max(g.regularWork-elapsed.Seconds(), 0)
 		g.step = uint32(now.UnixNano() / int64(useStep))
 	}
 }

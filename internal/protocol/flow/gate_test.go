@@ -219,6 +219,7 @@ func TestAGatewayWithLargeWritesWaitsOnlyForWhatItTook(t *testing.T) {
 
 func TestALongQueueOfChecksTakesTheLightestGatewaysLongest(t *testing.T) {
 	g, _ := limitingGate()
+	g.figures.Window = mib
 	for _, c := range []struct {
 		wait    time.Duration
 		genuine float64

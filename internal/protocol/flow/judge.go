@@ -67,10 +67,10 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 		rank: rank, withinShare: true,
 		following: g.figures.FairRate > 0 && (b.inFlight > 0 || g.clock < b.emptyAt+float64(b.last)/2),
 	}
-	switch {
+	switch spared := g.sparesRegular(b, ahead, amount, !r.Checked); {
 	case g.swamped && !r.Checked && g.luck(gateway, r) > swampedPart:
 		o.Verdict = NoCredit
-	case r.Checks.all > targetFullness && !g.worthACheck(r.Checks, rank, use <= lightUse, fill <= paced):
+	case r.Checks.all > targetFullness && !g.worthACheck(r.Checks, rank, use <= lightUse && !g.isMuchOfTheLoad(b, use), fill <= paced):
 		o.Verdict, o.withinShare = NoCredit, r.Checks.mostlyGenuine() // what forgers crowd out must not lower the pace
 		if g.limiting && use > lightUse {
 			o.Verdict, o.withinShare = OverShare, !dominant || fill <= paced
@@ -79,6 +79,7 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 	case dominant && g.step-b.aheadAt < aheadMemory && use > lightUse/4:
 		o.Verdict, o.withinShare = OverShare, fill <= paced
 	case (r.Held < g.credit.Most || r.Held < g.credit.Light && g.lighterThanMost(rank, farLighter)) && float64(o.rank)+g.luck(gateway, r) < g.credit.Cut:
+	case r.Held < g.credit.Light && spared:
 	case g.limiting && use > lightUse:
 		o.Verdict = OverShare
 	default:
@@ -95,10 +96,32 @@ func (g *Gate) lighterThanMost(rank int8, ranks float32) bool {
 	return float32(rank) < g.meanRank-ranks
 }
 
+// sparesRegular lets in a gateway that was writing a little before a rush began, since the first writes
+// of those that bring the rush rank even lower. It spares none if such gateways are the rush.
+func (g *Gate) sparesRegular(b *bucket, ahead, amount float64, count bool) bool {
+	if g.limiting && g.limitedFor > useMemory {
+		return false
+	}
+	use, sending := float64(b.use), float64(b.inFlight)+ahead
+	if use < amount/2 || use+sending > bucketWrites*amount || sending > use || ahead > 0 || g.step-b.aheadAt < aheadMemory {
+		return false
+	}
+	if count {
+		work := amount / float64(cmp.Or(b.perByte, 1)) / max(regularPart*g.credit.Rate, 1)
+		g.regularWork = min(g.regularWork+min(work, firstBurst/bucketWrites/2), 2*firstBurst)
+	}
+	return g.regularWork < firstBurst
+}
+
+// isMuchOfTheLoad goes by a gateway's use, which a high fair rate may still count as light.
+func (g *Gate) isMuchOfTheLoad(b *bucket, use float64) bool {
+	return use*g.horizon > dominantPart*useMemory*g.figures.Window*float64(cmp.Or(b.perByte, 1))
+}
+
 // dominates reports whether a gateway's share is so large that the cut cannot
 // split it finely. If it does not keep its pace, credit alone then limits it.
 func (g *Gate) dominates(b *bucket) bool {
-	return g.figures.FairRate*g.horizon > dominantPart*g.figures.Window*float64(cmp.Or(b.perByte, 1))
+	return g.isMuchOfTheLoad(b, g.figures.FairRate*useMemory)
 }
 
 // draw is the luck of the latest run of one gateway's writes.

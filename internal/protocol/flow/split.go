@@ -51,8 +51,8 @@ func (c *Controller) Credit(claim *Claim) Credit {
 	}
 	most := min(c.mostQueue(), longest)
 	light := max(most, c.lightQueue)
-	if !c.pace.limiting() && !c.overdue { // a rush would fill the queue before the gates heard of any cut
-		light = (1 + lightPart) * most
+	if !c.overdue { // a rush, or a few large writes, can fill the queue before the gates hear of any cut
+		light = max(light, (1+lightPart)*most+float64(len(c.claims))*c.load.heavyBytes)
 	}
 	// A heavy sender may turn to a quiet ingress at any time, and must not be refused there while the disks have room.
 	amplePart := max(part, 1/float64(max(len(c.claims), 1)))

@@ -1,0 +1,32 @@
+//go:build extras
+
+package rush
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/lab/figure"
+)
+
+// The limit leaves 30 of the 150 ms to the gateways of the lost region, which must go far too.
+func TestThePeakStaysQuickWhenEveryCommitNeedsTheFarRegion(t *testing.T) {
+	for name, s := range map[string]scenario{
+		"ordered": peak(65, 2.25, wallets{outboxes: 24, batch: 1000, ordered: true}),
+		"a flood": peak(66, 2.25, wallets{outboxes: 24, batch: 200}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for i := range s.phases {
+				s.phases[i].change = func(m []machine) {
+					for i := 3; i < len(m); i++ {
+						m[i].roundTrip = 30 * time.Millisecond
+					}
+				}
+			}
+			f := run(t, s)[3]
+			figure.AtLeast(t, "the disks' use", f.byteRate()/peakDisk, 0.85)
+			figure.AtMost(t, "p99 from the far region", f.far().wait(0.99), 120*time.Millisecond)
+		})
+	}
+}
