@@ -147,7 +147,7 @@ func (c *capacity) learn(s sample) {
 	wait := c.aim()
 	c.earned += earnedRoom * s.bytes
 	c.lasting = c.lasting.plus(kept(s.busy, commitMemory*c.horizon()), s)
-	c.proved = max(c.proved*kept(s.busy, usualMemory), c.lasting.bytes/max(c.lasting.busy, timerNoise))
+	c.proved = max(c.proved*kept(s.busy, usualMemory), c.lasting.bytes/max(c.lasting.busy, commitMemory*c.horizon()))
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, c.quick()))
 	c.recent = c.recent.plus(part, s)

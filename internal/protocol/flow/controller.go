@@ -91,7 +91,7 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 	}
 	if last.FairRate > 0 {
 		c.pace = pace{rate: last.FairRate, following: 1, hold: hold{rate: last.FairRate, demand: c.capacity.rate, left: longestHold}}
-		c.load.wanted = c.capacity.rate
+		c.load.wanted, c.capacity.quota.inherited = c.capacity.rate, c.capacity.packed*c.capacity.rate
 	}
 	return c
 }
@@ -277,7 +277,11 @@ func (c *Controller) steer(step float64, s Situation) {
 	capacity, load := &c.capacity, &c.load
 	// Where commits are quick, a long queue only shows that capacity is more than was thought. The gap is no slowness.
 	slow := max(s.Oldest, c.lastDelay).Seconds()+capacity.stage.queue() > capacity.trip+capacity.gap+shortWaits*capacity.wait()
-	overloaded := slow && load.waits > 1 && (load.standing > 1 || load.fits(capacity, load.waits) < overloadFits) || load.fullness > targetFullness ||
+	tooLong := 1.0
+	if c.pace.lull() && load.fits(capacity, 1) > backLoad { // gateways still keep the pace, which will mend the queue
+		tooLong = openWaits
+	}
+	overloaded := slow && load.waits > 1 && (load.standing > tooLong || load.fits(capacity, load.waits) < overloadFits) || load.fullness > targetFullness ||
 		capacity.cores.standing() && capacity.cores.waits > 1
 	switch {
 	case overloaded && !c.pace.limiting():

@@ -6,11 +6,11 @@ const (
 	// leastStall is the seconds from which the disks' delay shows that their quota is spent.
 	leastStall = 0.03
 	// quotaUsed is the part of it that a rush is then given.
-	quotaUsed = 0.93
+	quotaUsed = 0.945
 	// quotaDoubt is the seconds after which all of it is tried again.
 	quotaDoubt = 60.0
 	// A measure of it is believed down to sameQuota of an earlier one, and to leastQuota of what has committed.
-	sameQuota, leastQuota = 0.85, 0.65
+	sameQuota, leastQuota = 0.85, 0.6
 	// roomyDistance is the part of the target up to which round trips leave room for stalls.
 	roomyDistance = 0.2
 )
@@ -23,13 +23,19 @@ type quota struct {
 	rate float64
 	// stored is the cap, and most the highest measure of it.
 	stored, most float64
+	// inherited is the last leader's rate of stored bytes, until the first step.
+	inherited float64
 	// In seconds: since the disks last stalled, and until a cap is believed again.
 	calmFor, ignoredFor float64
 }
 
 // learn takes a step of some seconds, and the cap that the leader's own disk has shown.
 func (q *quota) learn(step, shown float64, c *capacity) {
-	packed := (c.lasting.stored + 1) / (c.lasting.bytes + 1)
+	packed := (c.lasting.stored + c.packed) / (c.lasting.bytes + 1)
+	if q.inherited > sameQuota*shown && sameQuota*q.inherited < shown { // it had met the same cap
+		q.stored = shown
+	}
+	q.inherited = 0
 	q.calmFor, q.ignoredFor = q.calmFor+step, q.ignoredFor-step
 	if c.capped() && c.disks.delay > leastStall && shown > 0 && q.ignoredFor < 0 {
 		q.stored, q.most, q.calmFor = shown, max(q.most, shown), 0
