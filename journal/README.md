@@ -40,6 +40,8 @@ Each entry argues one decision as it stood then, with the options, their figures
 ## IDs
 
 - [The ID index](id-index.md)
+- [The ID index at a million a second](the-index-at-a-million.md)
+- [Questions in a rush](questions-in-a-rush.md)
 - [Late retries](late-retries.md)
 - [A horizon for IDs](a-horizon-for-ids.md)
 - [Sealing from memory](sealing-from-memory.md)
@@ -67,6 +69,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 ## Reading and time
 
 - [Reads by time and by gateway](reads-by-time-and-gateway.md)
+- [Tails at the peak](tails-at-the-peak.md)
 - [When every clock is wrong](wrong-dates.md)
 - [A filter by time is a plain test](filters-are-plain-tests.md)
 - [Age by a majority's clocks](age-by-a-majority.md)
