@@ -71,7 +71,7 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 			continue
 		}
 		*since = cmp.Or(*since, v.Now)
-		to := v.best(ranking, func(p *Peer) bool { return better(p) && (p.Close || by <= rank.Quickness) })
+		to := v.best(ranking, func(p *Peer) bool { return better(p) && (v.caughtUp(p) || by <= rank.Quickness) })
 		if to == nil || v.Now.Sub(*since) < rule.patience {
 			clear(r.outrankedSince[by+1:]) // a move for a lesser reason would soon be followed by this one
 			break
@@ -82,6 +82,14 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		return to, by, rule.why
 	}
 	return nil, rank.Equal, ""
+}
+
+// caughtUp reports whether a peer is close behind, and no slack is being given for the rest of its region.
+func (v *View) caughtUp(p *Peer) bool {
+	lags := func(other *Peer) bool {
+		return !other.Close && v.Roster.Member(other.Name).GetRegion() == v.Roster.Member(p.Name).GetRegion()
+	}
+	return p.Close && (v.WantsSlack == 0 || v.voters(lags) == 0)
 }
 
 // forcedHandover is for a leader that cannot go on, however well it ranks.

@@ -98,6 +98,11 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		{"b is preferred, and rests", func(v *View) { preferB(v); v.peer("b").Resting = true }, "stays"},
 		{"b is preferred, and lacks a link", func(v *View) { preferB(v); v.peer("b").Links = 3 }, "stays"},
 		{"b is preferred, and lags", func(v *View) { preferB(v); v.peer("b").Close = false }, "stays"},
+		{"b is preferred, and another region gets slack", func(v *View) { preferB(v); v.WantsSlack, v.peer("c").Close = 0.1, false }, "in time, b: another region is preferred"},
+		{"b is preferred, and its own gets slack", func(v *View) {
+			preferB(v)
+			v.WantsSlack, v.peer("c").Close, v.Roster.Member("c").Region = 0.1, false, "fra"
+		}, "stays"},
 		{"b is preferred, and an operator chose a", func(v *View) { preferB(v); v.Moved = true }, "stays"},
 		{"b is preferred, and it stops", func(v *View) { preferB(v); v.Stopping = true }, "b: it is shutting down"},
 		{"b is much nearer", distances(30_000, 10_000), "in time, b: another voter is nearer to a majority"},

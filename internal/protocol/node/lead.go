@@ -50,7 +50,7 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 			return span.Earliest, agreed
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.ingressView().RecentGrant(now),
-		FirstDelay: firstDelay, Distances: n.peers, SyncGap: n.writer.Gap, ApplierWait: n.applierWait,
+		FirstDelay: firstDelay, Distances: &n.progress.trip, SyncGap: n.writer.Gap, ApplierWait: n.applierWait,
 		SyncDelay: n.syncDelayOf, Quota: n.writer.Quota,
 	})
 }

@@ -208,6 +208,7 @@ func Open(o Options) (*Node, error) {
 	n.writer = consensus.NewWriter(log, found.State, o.Marker, o.Host, o.Now, o.AheadBytes)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64() | 1}
 	n.peers = peers.New(now, self, o.Host, o.Seeds)
+	n.progress.trip.Table = n.peers
 	n.meter.Peers = n.peers
 	n.retention.Log, n.retention.Peers = log, n.peers
 	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}

@@ -35,6 +35,7 @@ type progress struct {
 	currentAt map[string]time.Time
 	slack     flow.Slack
 	held      held
+	trip      peers.CommitTrip
 }
 
 func (p *progress) behind(applied uint64) bool { return applied < p.fronts[0].Index }
@@ -45,8 +46,12 @@ func (p *progress) electing() bool {
 
 // close allows a peer two samples, and the time that its word takes to come.
 func (p *progress) close(peer *peers.Peer) bool {
+	return p.closeAt(peer, peer.Pulse.Applied.GetIndex())
+}
+
+func (p *progress) closeAt(peer *peers.Peer, index uint64) bool {
 	allowed := min(2+int(peer.RoundTrip/sampleEvery), currentSamples-1)
-	return peer.Pulse.Applied.GetIndex() >= p.fronts[currentSamples-1-allowed].Index
+	return index >= p.fronts[currentSamples-1-allowed].Index
 }
 
 // lag is how many writes a validator is behind the most advanced one.
@@ -117,6 +122,9 @@ func (n *Node) followCatchUps(now time.Time, members []*peers.Peer) {
 	if n.running() {
 		matches = n.raft.Matches()
 	}
+	p.trip.Measure(now, func(peer *peers.Peer) bool {
+		return p.closeAt(peer, max(matches[peer.Pulse.RaftId], peer.Pulse.Applied.GetIndex()))
+	})
 	for _, peer := range members {
 		// One that is nearly a second behind is current, and yet of no use to commits.
 		applied := peer.Pulse.Applied.Value()

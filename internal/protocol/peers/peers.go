@@ -338,12 +338,8 @@ func (t *Table) Tend(now time.Time) {
 		}
 	}
 	t.takeTurnsAtAddresses(now)
-	var trips []time.Duration
-	for _, p := range t.Voters(now) {
-		trips = append(trips, p.RoundTrip)
-	}
-	if slices.Sort(trips); len(trips) > 0 {
-		t.timeout = leastTimeout + 4*trips[max(min(t.roster.Majority()-1, len(trips))-1, 0)]
+	if voters := t.Voters(now); len(voters) > 0 {
+		t.timeout = leastTimeout + 4*t.majorityTrip(voters)
 	}
 }
 

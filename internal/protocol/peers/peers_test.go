@@ -153,3 +153,16 @@ func TestANewerRosterSpreadsButNotFromAnotherLog(t *testing.T) {
 	s.reaches("a", "b")
 	s.expect("a has b's roster, and dials its new member", a.Roster().Index == 5 && a.addresses["d"] == "d:1")
 }
+
+func TestCommitsGoByTheFarVoterWhileTheNearOneIsBehind(t *testing.T) {
+	const near, far = 10 * time.Millisecond, 30 * time.Millisecond
+	s := newScript(t)
+	a := CommitTrip{Table: s.ends["a"].Table}
+	a.Named("b").RoundTrip, a.Named("c").RoundTrip = near, far
+	a.Tend(s.now)
+	for behind, want := range map[string]time.Duration{"nobody": near, "b": far, "c": near} {
+		if a.Measure(s.now, func(p *Peer) bool { return p.Name != behind }); a.RoundTrip() != want {
+			t.Errorf("with %s behind, a commit takes %v", behind, a.RoundTrip())
+		}
+	}
+}
