@@ -27,6 +27,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Eight signatures at a time](eight-signatures-at-a-time.md)
 - [Order for one gateway, at speed](ordered-requests.md)
 - [Refusals first](refusals-first.md)
+- [Ordered senders at the peak](ordered-senders.md)
 - [Packed batches](packed-batches.md)
 - [Splitting payloads by field](split-payloads.md)
 - [No gap between syncs](no-gap-between-syncs.md)

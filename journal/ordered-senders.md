@@ -21,6 +21,8 @@ The pace alone could not hold a lone sender. Each refusal left a hole in the que
 
 Far outboxes still got 2.4% less than near ones, so their IDs grew ever older among the newer ones. A validator now paces a gateway's older backlogs up to 15% faster. That has not been measured in a long run.
 
+The first 8 s of every rush were also 8% slow, which was no fault of the senders. A checkpoint's steps were a sixteenth of the log's bytes, so newly registered gateways were saved only once the rush had begun. Outside a rush, steps now grow while they stay short. With that and the flow control of the same hour, a quarter of `peak` went from 115,300 a second at a p99 of 110 ms to 117,700 at 95.
+
 ## What failed
 
 - **A window that starts small and follows what has committed,** in place of dividing the pace. Once the pace was divided it gained nothing: 112,600 against 113,200 a second at a quarter of `peak`. It was not committed.

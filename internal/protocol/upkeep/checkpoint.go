@@ -28,6 +28,8 @@ const (
 	checkpointPart      = 16
 	checkpointRest      = 7
 	leastCheckpointRest = 10 * time.Millisecond
+	// Outside a rush a step may take about so long, or many new gateways would be saved only once a rush had begun.
+	calmCheckpointStep = 8 * time.Millisecond
 )
 
 // checkpoints is the job that saves the state.
@@ -45,6 +47,7 @@ type checkpoints struct {
 	// These are unsavedBytes as it was when that began, and at its last step.
 	bytesAtStart, bytesAtStep int
 	beganAt, nextStepAt       time.Time
+	calmStep                  stepSize
 }
 
 // Checkpointed is the index of the checkpoint on disk.
@@ -101,7 +104,7 @@ func (u *Upkeep) trimWaits() bool {
 	return u.Checkpointed() < u.inspections.wantsTrim || u.options.State.Cluster().GetTrim().GetIndex() > u.SavedTrim()
 }
 
-func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
+func (u *Upkeep) stepCheckpoint(now time.Time, s *Situation) {
 	c := &u.checkpoints
 	if c.saving == nil {
 		intact := c.saved
@@ -109,13 +112,15 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 			intact = state.Snapshot{}
 		}
 		c.saving = u.options.State.Snapshot().BeginSave(intact)
-		c.bytesAtStart, c.bytesAtStep, c.beganAt = c.unsavedBytes, c.unsavedBytes, now
+		c.bytesAtStart, c.bytesAtStep, c.beganAt, c.calmStep = c.unsavedBytes, c.unsavedBytes, now, 0
 		u.index.BoundReplay(0, max(c.unsavedBytes/2, u.options.ReplayBytes/leastFlushPart))
 	}
 	saving, applied := c.saving, c.unsavedBytes-c.bytesAtStep
 	c.bytesAtStep = c.unsavedBytes
-	step := max(leastCheckpointStep, applied/checkpointPart)
-	if u.trimWaits() {
+	step, calm := max(leastCheckpointStep, applied/checkpointPart), !s.Rush && !u.trimWaits()
+	if calm {
+		step = max(step, c.calmStep.bytes())
+	} else if u.trimWaits() {
 		step = math.MaxInt
 	}
 	var done bool
@@ -123,7 +128,11 @@ func (u *Upkeep) stepCheckpoint(now time.Time, _ *Situation) {
 		done, err = saving.Step(u.options.Disk, step)
 		return err
 	}, func(ok bool) {
-		switch ended := u.options.Now(); {
+		ended := u.options.Now()
+		if calm {
+			c.calmStep.fit(step, ended.Sub(now), calmCheckpointStep)
+		}
+		switch {
 		case !ok:
 			c.saving, u.restUntil = nil, ended.Add(troublePause)
 		case done:

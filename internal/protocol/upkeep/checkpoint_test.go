@@ -71,6 +71,29 @@ func TestATrimEndsThePacingOfALargeCheckpoint(t *testing.T) {
 	r.writesPerTick = 1
 	r.run(time.Second)
 	through := r.situation.Applied
+	r.situation.Rush = true
+	r.addManyGateways()
+	r.run(1500 * time.Millisecond)
+	if r.checkpoints.saving == nil {
+		t.Fatal("no checkpoint is under way")
+	}
+	r.command(&wire.Command{Trim: wire.MarkOf(through)})
+	if r.run(time.Second); r.SavedTrim() != through.Index {
+		t.Fatalf("a second after a trim through entry %d, the checkpoint has one through %d", through.Index, r.SavedTrim())
+	}
+}
+
+func TestManyNewGatewaysAreSoonSavedUnderALightLoad(t *testing.T) {
+	r := newRig(t, referenceDisk, 0)
+	r.writesPerTick = 1
+	r.addManyGateways()
+	added := r.situation.Applied.Index
+	if r.run(4 * time.Second); r.Checkpointed() < added {
+		t.Fatalf("the checkpoint is at entry %d, and the last gateway came at %d", r.Checkpointed(), added)
+	}
+}
+
+func (r *rig) addManyGateways() {
 	for part := range 35 {
 		gateways := make([]api.NewGateway, 1000)
 		for i := range gateways {
@@ -79,14 +102,6 @@ func TestATrimEndsThePacingOfALargeCheckpoint(t *testing.T) {
 		command, err := state.Encode(&api.Command{AddGateways: gateways})
 		r.must(err)
 		r.command(command)
-	}
-	r.run(1500 * time.Millisecond)
-	if r.checkpoints.saving == nil {
-		t.Fatal("no checkpoint is under way")
-	}
-	r.command(&wire.Command{Trim: wire.MarkOf(through)})
-	if r.run(time.Second); r.SavedTrim() != through.Index {
-		t.Fatalf("a second after a trim through entry %d, the checkpoint has one through %d", through.Index, r.SavedTrim())
 	}
 }
 
