@@ -158,7 +158,8 @@ func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result)
 // accept takes credit for the candidates that still fit. They have been judged by a level's rules.
 func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 	session := in.session
-	allDoubted := s.Order != nil && in.packsLately.Load() && (s.candidates[0].doubted || in.chainEnds.mayBeEarly(s.Order))
+	// An ordered request's writes must all go the way of its first, since a chain is consecutive writes of a Forward.
+	allDoubted := s.Order != nil && (s.candidates[0].doubted || in.packsLately.Load() && in.chainEnds.mayBeEarly(s.Order))
 	// The check has been paid for, so the credit that has gone meanwhile is not held against them.
 	s.room = flow.Room{Batch: s.room.Batch, Checked: true, Coming: float64(min(session.spareCredit()-s.spare, 0))}
 	var r *request

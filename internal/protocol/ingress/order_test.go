@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -137,5 +138,22 @@ func TestOnlyARequestThatGotOnIsToldToComeBackSoonForItsLookups(t *testing.T) {
 	shortenHint(stuck)
 	if gotOn[1].RetryAfterMS > 20 || stuck[0] != busy || stuck[1] != busy {
 		t.Errorf("got %+v and %+v", gotOn, stuck)
+	}
+}
+
+func TestAnOrderedRetryStaysOneChainIfPackingEndsDuringItsChecks(t *testing.T) {
+	r := newRig(t, 100)
+	r.grant.Pack, r.grant.Level, r.PackBytes = true, uint32(record.Level4), 1
+	r.Go = func(work func()) { work() }
+	r.give()
+	r.order(api.Order{}, r.signed(1))
+
+	r.AreNew = func(_ []record.Head, isNew []bool) {
+		clear(isNew)
+		r.advance(time.Second)
+		r.SubmitOrdered(api.Order{}, r.signed(1), make([]api.Result, 1), func() {})
+	}
+	if _, chains := r.order(api.Order{}, r.signed(1, 1, 1)); len(chains) != 2 || chains[0].Count != 3 || chains[1].Count != 1 {
+		t.Errorf("the leader was sent %v", chains)
 	}
 }
