@@ -36,10 +36,11 @@ type cached struct {
 	spent            bool
 }
 
-// A new epoch may end an object earlier, so it shares nothing with the last.
+// A new epoch shares nothing with the last. Its first manifest may also end a list earlier than the one that it was read through until then.
 type cacheKey struct {
-	epoch uint64
-	name  string
+	epoch   uint64
+	name    string
+	through Mark
 }
 
 // content has one of its fields.
@@ -79,7 +80,7 @@ func (c *cache) get(ctx context.Context, epoch uint64, ref Ref, load func() (con
 func (c *cache) start(epoch uint64, ref Ref, ahead bool, load func() (content, error)) *cached {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	key, now := cacheKey{epoch, ref.Name}, time.Now()
+	key, now := cacheKey{epoch, ref.Name, ref.Through}, time.Now()
 	if i := slices.IndexFunc(c.objects, func(o *cached) bool { return o.cacheKey == key }); i >= 0 {
 		c.objects[i].usedAt = now
 		return c.objects[i]

@@ -121,6 +121,25 @@ func TestAManifestOfAnEarlierEpochServesNothingThatWasUndone(t *testing.T) {
 	}
 }
 
+func TestAListThatWasReadThroughAnEarlierManifestServesNothingThatWasUndone(t *testing.T) {
+	for seed := range uint64(12) {
+		old, w := restoredMidObject(t, seed)
+		kept, h := w.last(), w.historyIn(w.bucket)
+		present := h.Manifest
+		h.Manifest = old.cluster().Archive.Progress.GetManifest
+		_, err := w.readHistory(h, 1, kept-4, api.Filter{}) // which leaves out the object that was cut
+		w.must(err)
+		h.Manifest = present
+		w.write(1)
+		w.wantProblem("")
+		got, err := w.readHistory(h, kept, w.last(), api.Filter{})
+		w.must(err)
+		for i, r := range got.Records {
+			w.checkRecord(r, kept+uint64(i))
+		}
+	}
+}
+
 // watched counts the objects of records that are downloaded, and allows no listing.
 type watched struct {
 	bucket.Bucket
