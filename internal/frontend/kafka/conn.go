@@ -46,6 +46,8 @@ type conn struct {
 	token   string
 
 	partitions map[api.Shard]*partition
+	// ahead, if set, is to run once the response has been sent.
+	ahead func()
 	// confirmed is when the validator last proved to be current, and drained when a fetch last took all that there was.
 	confirmed, drained time.Time
 }
@@ -59,7 +61,10 @@ func (s *Server) serve(socket *limits.Conn) {
 	for err == nil {
 		err = c.exchange()
 		c.memory.Release()
-		c.held = 0
+		if c.held = 0; err == nil && c.ahead != nil {
+			c.ahead()
+			c.ahead = nil
+		}
 	}
 	if !errors.Is(err, io.EOF) && !errors.As(err, new(net.Error)) && s.running.Err() == nil {
 		s.warn("closed a Kafka client's connection", "client", socket.RemoteAddr(), "cause", err)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"runtime"
@@ -218,6 +219,27 @@ func TestClientsThatStopReadingLeaveHalfTheMemoryToWrites(t *testing.T) {
 		}
 		if time.Sleep(limits.SendTimeout + time.Second); p.Bytes.Used() != 0 {
 			t.Errorf("they still hold %d bytes", p.Bytes.Used())
+		}
+	})
+}
+
+func TestAReplayIsWholeWhateverComesBetweenItsFetches(t *testing.T) {
+	const records = 3000
+	withPort(t, records, func(p *port) {
+		c, r, random := p.logIn(), fetchOf("weir-1", 1), rand.New(rand.NewPCG(1, 2))
+		asked := &r.Topics[0].Partitions[0]
+		for asked.FetchOffset, asked.PartitionMaxBytes = 1, 1; asked.FetchOffset <= records; {
+			switch random.IntN(4) {
+			case 0:
+				c.ask(&kmsg.HeartbeatRequest{})
+			case 1:
+				c.ask(r) // whose records the client drops
+			}
+			var batch kmsg.RecordBatch
+			if err := batch.ReadFrom(c.ask(r).(*kmsg.FetchResponse).Topics[0].Partitions[0].RecordBatches); err != nil || batch.FirstOffset != asked.FetchOffset {
+				p.t.Fatalf("a fetch at %d got %d: %v", asked.FetchOffset, batch.FirstOffset, err)
+			}
+			asked.FetchOffset += int64(batch.NumRecords)
 		}
 	})
 }

@@ -49,27 +49,42 @@ func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
 	pause.For(c.running, min(time.Until(deadline), drainEvery-time.Since(c.drained)))
 	c.fill(parts, r, deadline)
 
-	kept, bytes := map[api.Shard]*partition{}, 0
+	bytes := 0
 	for _, f := range parts {
-		if f.err == nil {
-			kept[f.shard] = f.partition
-		}
 		if bytes += len(f.fetched()); f.err != nil && len(f.fetched()) == 0 { // or the error comes again with the next fetch
 			f.answer.ErrorCode = c.codeOfRead(f.err)
 			continue
 		}
 		// A client knows that it has caught up only if the end is its own next offset.
-		end := f.offset
+		end := f.next
 		if f.reader.Next <= f.end {
 			end = f.batcher.numbering.after(f.end)
+			c.ahead = func() { c.readAhead(parts, r) }
 		}
 		f.answer.ErrorCode, f.answer.RecordBatches = noError, f.fetched()
 		f.answer.HighWatermark, f.answer.LastStableOffset, f.answer.LogStartOffset = end, end, oldestOffset
 	}
-	if c.keepOnly(kept); bytes == 0 && len(kept) < len(parts) {
+	if c.closeFailed(parts); bytes == 0 && len(c.partitions) < len(parts) {
 		pause.For(c.running, failurePause)
 	}
 	return response, nil
+}
+
+// readAhead prepares the next response while the client is busy with the last.
+func (c *conn) readAhead(parts []*fetching, r *kmsg.FetchRequest) {
+	last, _ := c.svc.Applied()
+	c.readThrough(last, parts, new(0), r)
+	c.closeFailed(parts)
+}
+
+func (c *conn) closeFailed(parts []*fetching) {
+	kept := map[api.Shard]*partition{}
+	for _, f := range parts {
+		if f.err == nil {
+			kept[f.shard] = f.partition
+		}
+	}
+	c.keepOnly(kept)
 }
 
 // layOut returns a response in which every partition is unknown, and the parts of those that exist.
@@ -101,7 +116,7 @@ func (c *conn) open(parts []*fetching) {
 	}
 	kept := map[api.Shard]*partition{}
 	for _, f := range parts {
-		if p := c.partitions[f.shard]; stale == nil && p != nil && p.offset == f.asked.FetchOffset {
+		if p := c.partitions[f.shard]; stale == nil && p != nil && p.from == f.asked.FetchOffset {
 			f.partition, kept[f.shard] = p, p
 		}
 	}
@@ -122,9 +137,13 @@ func (c *conn) open(parts []*fetching) {
 func (c *conn) fill(parts []*fetching, r *kmsg.FetchRequest, deadline time.Time) {
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
+	prepared := slices.ContainsFunc(parts, func(f *fetching) bool { return len(f.fetched()) > 0 })
 	for bytes := 0; ; {
 		last, more := c.svc.Applied()
-		if !c.readThrough(last, parts, &bytes, min(int(r.MaxBytes), api.MaxPageBytes)) {
+		for _, f := range parts {
+			f.end = last
+		}
+		if prepared || !c.readThrough(last, parts, &bytes, r) {
 			return
 		}
 		if bytes > 0 {
@@ -148,11 +167,8 @@ func (c *conn) fill(parts []*fetching, r *kmsg.FetchRequest, deadline time.Time)
 
 // readThrough always reads on in the partition that is furthest behind. It counts the
 // response's bytes, and reports whether it has read all up to a position, but for failures.
-func (c *conn) readThrough(last uint64, parts []*fetching, bytes *int, maxBytes int) (whole bool) {
+func (c *conn) readThrough(last uint64, parts []*fetching, bytes *int, r *kmsg.FetchRequest) (whole bool) {
 	behind := slices.DeleteFunc(slices.Clone(parts), func(f *fetching) bool { return f.err != nil })
-	for _, f := range behind {
-		f.end = last
-	}
 	whole = true
 	for began := time.Now(); ; {
 		if behind = slices.DeleteFunc(behind, func(f *fetching) bool { return f.err != nil || f.reader.Next > last }); len(behind) == 0 {
@@ -162,7 +178,7 @@ func (c *conn) readThrough(last uint64, parts []*fetching, bytes *int, maxBytes 
 		var n int
 		n, f.err = c.read(f.partition)
 		// The piece that finds no room is paid for by the reader's place, as a tail's is.
-		if *bytes += n; n > 0 && (*bytes >= maxBytes || !c.hold(n*fetchedCost)) || time.Since(began) > searchTime {
+		if *bytes += n; n > 0 && (*bytes >= min(int(r.MaxBytes), api.MaxPageBytes) || !c.hold(n*fetchedCost)) || time.Since(began) > searchTime {
 			return false
 		}
 		if n > 0 && len(f.fetched())+n > int(f.asked.PartitionMaxBytes) {

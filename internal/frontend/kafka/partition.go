@@ -19,16 +19,15 @@ var (
 type partition struct {
 	reader  *feed.Reader
 	batcher batcher
-	// offset is the one that the client will ask for next.
-	offset int64
-	// batches is what the present fetch has read, or nil.
-	batches *[]byte
+	// batches has what is yet to be sent, if anything. It answers a fetch at the offset from, and ends just before next.
+	batches    *[]byte
+	from, next int64
 }
 
 // openPartition needs a validator that has just proved current, by listing the consumers.
 func (c *conn) openPartition(shard api.Shard, offset int64, consumers []api.ConsumerStatus) (*partition, error) {
 	end, info := c.svc.End(), c.svc.Info()
-	p := &partition{offset: offset, batcher: batcher{numbering: numberingOf(info)}}
+	p := &partition{from: offset, next: offset, batcher: batcher{numbering: numberingOf(info)}}
 	position, ok := p.batcher.numbering.readThrough(offset, end.Position)
 	if end.Epoch != info.Epoch || !ok && info.EpochUnconfirmed {
 		return nil, errEpochUnsure
@@ -57,7 +56,7 @@ func (c *conn) read(p *partition) (bytes int, err error) {
 	piece, err := p.reader.Piece(c.running)
 	if err != nil {
 		p.batcher.seal(nil)
-		if failure, _ := errors.AsType[*api.Error](err); api.ReasonOf(err) == api.Trimmed && p.offset == oldestOffset && failure.FirstPosition > p.reader.Next {
+		if failure, _ := errors.AsType[*api.Error](err); api.ReasonOf(err) == api.Trimmed && p.next == oldestOffset && failure.FirstPosition > p.reader.Next {
 			p.reader.Next, err = failure.FirstPosition, nil
 		}
 		return 0, err
@@ -75,7 +74,7 @@ func (c *conn) read(p *partition) (bytes int, err error) {
 		p.recycle()
 		p.batches = larger
 	}
-	*p.batches, p.offset = append(*p.batches, *piece...), p.batcher.last+1
+	*p.batches, p.next = append(*p.batches, *piece...), p.batcher.last+1
 	return len(*piece), nil
 }
 
@@ -94,10 +93,11 @@ func (p *partition) recycle() {
 	}
 }
 
-// recycleBatches is for when a response has been encoded.
+// recycleBatches is for when a response has been encoded. If that has left some out, their partitions will be opened anew.
 func (c *conn) recycleBatches() {
 	for _, p := range c.partitions {
 		p.recycle()
+		p.from = p.next
 	}
 }
 
