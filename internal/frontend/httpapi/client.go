@@ -27,7 +27,7 @@ type client struct {
 	// moving is set from when it tells fasthttp that it has ended until fasthttp has let go.
 	moving atomic.Bool
 
-	seat
+	roundState
 }
 
 func conn(ctx *fasthttp.RequestCtx) *client { return ctx.Conn().(*client) }

@@ -33,7 +33,7 @@ func TestOnceRequestsAreStaleTheNewestGoFirstAndAbandonedOnesTakeNoTurn(t *testi
 		c := accepted.(*client)
 		defer c.Close()
 		check(t, c.socket.Detach())
-		if r.seat([]*client{c}, began); i < abandoned {
+		if r.adopt([]*client{c}, began); i < abandoned {
 			caller.Close()
 		}
 		servicetest.Eventually(t, "the request to be queued", func() bool {
@@ -76,7 +76,7 @@ func TestAClientThatShutsDownItsSendingSideIsAnsweredAfterALongWait(t *testing.T
 	defer c.Close()
 	check(t, c.socket.Detach())
 	r.add(c)
-	r.seat(r.added, began)
+	r.adopt(r.added, began)
 	servicetest.Eventually(t, "the request to be queued", func() bool {
 		r.poll(began)
 		return c.socket.HungUp()

@@ -42,13 +42,13 @@ type rounds struct {
 	suspects suspects
 	// taken is what the present round reads.
 	taken []*client
-	// seated is how many connections have come from fasthttp with a request since the last poll.
-	seated int
-	// desks is one for each core that a round has used.
-	desks    []*desk
-	cores    int
-	gather   gathering
-	finished chan struct{}
+	// adopted is how many connections have come from fasthttp with a request since the last poll.
+	adopted int
+	// workspaces is one for each core that a round has used.
+	workspaces []*workspace
+	cores      int
+	gather     gathering
+	finished   chan struct{}
 
 	wake chan struct{}
 	mu   sync.Mutex
@@ -57,8 +57,8 @@ type rounds struct {
 	closed          bool
 }
 
-// seat is the rounds' part of a client.
-type seat struct {
+// roundState is the rounds' part of a client.
+type roundState struct {
 	stage stage
 	// since is when it reached its stage.
 	since time.Time
@@ -139,7 +139,7 @@ func (r *rounds) run(ctx context.Context) {
 			return
 		}
 		now = time.Now()
-		r.seat(added, now)
+		r.adopt(added, now)
 		r.answer(answered, now)
 		clear(added)
 		clear(answered)
@@ -188,14 +188,14 @@ func (r *rounds) run(ctx context.Context) {
 	}
 }
 
-func (r *rounds) seat(added []*client, now time.Time) {
+func (r *rounds) adopt(added []*client, now time.Time) {
 	for _, c := range added {
 		if r.set.Add(c.socket, c) != nil {
 			c.Close()
 			continue
 		}
 		if c.stage, c.since = resting, now; len(c.unread) > 0 || r.server.TLS != nil { // TLS may have read ahead
-			r.seated += min(len(c.unread), 1)
+			r.adopted += min(len(c.unread), 1)
 			r.enqueue(c, now)
 		}
 	}
@@ -211,7 +211,7 @@ func (r *rounds) enqueue(c *client, now time.Time) {
 }
 
 func (r *rounds) poll(now time.Time) (arrivals int) {
-	arrivals, r.seated = r.seated, 0
+	arrivals, r.adopted = r.adopted, 0
 	r.set.Poll(func(c *client) {
 		if c.stage == resting {
 			arrivals++
@@ -234,7 +234,7 @@ func (r *rounds) answer(answered []*client, now time.Time) {
 	if r.server.Cores != nil {
 		r.server.Cores.Answered(len(answered), unheard)
 	}
-	r.share(answered, (*desk).answer)
+	r.share(answered, (*workspace).answer)
 	r.settle(answered, now)
 }
 
@@ -253,7 +253,7 @@ func (r *rounds) read(now time.Time) {
 
 func (r *rounds) readFrom(q *queue, now time.Time) {
 	r.taken = q.take(r.taken[:0], groupSize*r.coresFor(len(*q)), now)
-	r.share(r.taken, (*desk).submit)
+	r.share(r.taken, (*workspace).submit)
 	r.settle(r.taken, now)
 	clear(r.taken)
 }
@@ -267,24 +267,24 @@ func (r *rounds) coresFor(clients int) int {
 }
 
 // share divides some work among the cores, and waits for it.
-func (r *rounds) share(clients []*client, work func(*desk, []*client)) {
+func (r *rounds) share(clients []*client, work func(*workspace, []*client)) {
 	cores := r.coresFor(len(clients))
-	for len(r.desks) < cores {
-		r.desks = append(r.desks, newDesk(r.server))
+	for len(r.workspaces) < cores {
+		r.workspaces = append(r.workspaces, newWorkspace(r.server))
 	}
 	if cores == 1 {
-		work(r.desks[0], clients)
+		work(r.workspaces[0], clients)
 		return
 	}
 	var others sync.WaitGroup
 	for i := 1; i < cores; i++ {
-		others.Go(func() { work(r.desks[i], clients[len(clients)*i/cores:len(clients)*(i+1)/cores]) })
+		others.Go(func() { work(r.workspaces[i], clients[len(clients)*i/cores:len(clients)*(i+1)/cores]) })
 	}
-	work(r.desks[0], clients[:len(clients)/cores])
+	work(r.workspaces[0], clients[:len(clients)/cores])
 	others.Wait()
 }
 
-// settle acts on the stages at which the desks have left some connections.
+// settle acts on the stages at which the workspaces have left some connections.
 func (r *rounds) settle(clients []*client, now time.Time) {
 	for _, c := range clients {
 		if heard := c.socket.TakeHeard(); c.stage != resting {

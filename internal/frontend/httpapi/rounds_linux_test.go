@@ -266,7 +266,7 @@ func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
 		c := accepted.(*client)
 		defer c.Close()
 		check(t, c.socket.Detach())
-		r.seat([]*client{c}, now.Add(-age))
+		r.adopt([]*client{c}, now.Add(-age))
 		clients = append(clients, c)
 	}
 	clients[1].stage = submitted
@@ -352,7 +352,7 @@ func TestARoundOfAnySizeHasRoomForItsRequests(t *testing.T) {
 		for i := range clients {
 			clients[i] = &client{unread: bytes.Repeat([]byte{byte(i)}, maxHeaderBytes)}
 		}
-		r.share(clients, (*desk).submit)
+		r.share(clients, (*workspace).submit)
 		for i, c := range clients {
 			if c.stage != leaving || bytes.Count(c.unread, []byte{byte(i)}) != maxHeaderBytes {
 				t.Fatalf("request %d of %d was not left whole for fasthttp", i, size)

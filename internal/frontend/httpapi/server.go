@@ -106,7 +106,7 @@ func NewEdge(writes submit.Forwarder, validators http.RoundTripper, withMetrics 
 	if s.validators = validators; !withMetrics {
 		delete(s.routes, api.PathMetrics)
 	}
-	s.relayAllButWrites()
+	s.passOnAllButWrites()
 	s.startRounds(threads.Most(), 1) // they share no signature checks, so none need wait for another
 	s.routePage()
 	return s

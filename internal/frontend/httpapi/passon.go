@@ -16,14 +16,14 @@ import (
 
 var (
 	// These are all the headers that mean anything to a validator, and to its client.
-	relayedUp   = []string{fasthttp.HeaderAuthorization, api.HeaderLog, api.HeaderEpoch, api.HeaderVersion, api.HeaderProxy, fasthttp.HeaderAcceptEncoding}
-	relayedDown = []string{fasthttp.HeaderContentType, fasthttp.HeaderContentEncoding, fasthttp.HeaderRetryAfter, fasthttp.HeaderWWWAuthenticate, api.HeaderEpoch, "X-Accel-Buffering"}
+	passedUp   = []string{fasthttp.HeaderAuthorization, api.HeaderLog, api.HeaderEpoch, api.HeaderVersion, api.HeaderProxy, fasthttp.HeaderAcceptEncoding}
+	passedDown = []string{fasthttp.HeaderContentType, fasthttp.HeaderContentEncoding, fasthttp.HeaderRetryAfter, fasthttp.HeaderWWWAuthenticate, api.HeaderEpoch, "X-Accel-Buffering"}
 
 	errBrokenOff = hint.Errorf(api.TimedOut, hint.Moment, "the validator's answer to this edge broke off")
 )
 
-// relayAllButWrites turns a validator's routes into an edge's.
-func (s *Server) relayAllButWrites() {
+// passOnAllButWrites turns a validator's routes into an edge's.
+func (s *Server) passOnAllButWrites() {
 	s.prefixed = nil
 	for path, r := range s.routes {
 		switch {
@@ -33,15 +33,15 @@ func (s *Server) relayAllButWrites() {
 			if path == api.PathTail || path == api.PathRecords {
 				quota = &s.Budget.Readers
 			}
-			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.relay(ctx, quota) }
+			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.passOn(ctx, quota) }
 		default: // it speaks of one validator
 			delete(s.routes, path)
 		}
 	}
 }
 
-// relay has a validator answer the request, and judge its token.
-func (s *Server) relay(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
+// passOn has a validator answer the request, and judge its token.
+func (s *Server) passOn(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
 	lease := s.Budget.Bytes.Lease()
 	defer lease.Release()
 	request, err := s.copyRequest(ctx, &lease)
@@ -51,12 +51,12 @@ func (s *Server) relay(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
 	if !quota.Take(1) {
 		return limits.ErrRelays
 	}
-	response, err := s.validators.RoundTrip(request) //nolint:bodyclose // relayedBody does
+	response, err := s.validators.RoundTrip(request) //nolint:bodyclose // passedBody does
 	if err != nil {
 		quota.Give(1)
 		return err
 	}
-	answer := &relayedBody{stream: stream{running: s.running, conn: conn(ctx).Conn}, body: response.Body, quota: quota}
+	answer := &passedBody{stream: stream{running: s.running, conn: conn(ctx).Conn}, body: response.Body, quota: quota}
 	if size := response.ContentLength; size >= 0 && size <= copiedBytes {
 		defer answer.Close()
 		body := make([]byte, size)
@@ -69,7 +69,7 @@ func (s *Server) relay(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
 		ctx.SetBodyStream(answer, chunked)
 	}
 	ctx.SetStatusCode(response.StatusCode)
-	for _, name := range relayedDown {
+	for _, name := range passedDown {
 		if value := response.Header.Get(name); value != "" {
 			ctx.Response.Header.Set(name, value)
 		}
@@ -92,7 +92,7 @@ func (s *Server) copyRequest(ctx *fasthttp.RequestCtx, lease *limits.Lease) (*ht
 	if err != nil {
 		return nil, api.Errorf(api.Malformed, "the request's query is not valid in a URL")
 	}
-	for _, name := range relayedUp {
+	for _, name := range passedUp {
 		if value := ctx.Request.Header.Peek(name); len(value) > 0 {
 			request.Header.Set(name, string(value))
 		}
@@ -100,18 +100,18 @@ func (s *Server) copyRequest(ctx *fasthttp.RequestCtx, lease *limits.Lease) (*ht
 	return request, nil
 }
 
-type relayedBody struct {
+type passedBody struct {
 	stream
 	body  io.ReadCloser
 	quota *limits.Quota
 }
 
-func (b *relayedBody) copyTo(w io.Writer) error {
+func (b *passedBody) copyTo(w io.Writer) error {
 	_, err := io.Copy(w, b.body)
 	return err
 }
 
-func (b *relayedBody) Close() error {
+func (b *passedBody) Close() error {
 	b.quota.Give(1)
 	return b.body.Close()
 }

@@ -37,9 +37,9 @@ type pending struct {
 	last bool
 }
 
-// desk is the memory with which one core reads requests and writes answers in a round. It
+// workspace is the memory with which one core reads requests and writes answers in a round. It
 // has no answer of its own for a request that is unusual or wrong, but leaves that to fasthttp.
-type desk struct {
+type workspace struct {
 	server *Server
 	// text and decoded hold a group's requests until they have been submitted.
 	text, decoded []byte
@@ -54,58 +54,58 @@ type desk struct {
 	response fasthttp.Response
 }
 
-func newDesk(s *Server) *desk {
+func newWorkspace(s *Server) *workspace {
 	const room = groupSize * maxHeaderBytes
-	return &desk{
+	return &workspace{
 		server: s, text: make([]byte, 0, room), decoded: make([]byte, 0, room),
 		reader: bufio.NewReaderSize(nil, maxHeaderBytes), writer: bufio.NewWriter(nil),
 	}
 }
 
-// submit reads a request from each connection, in groups for which the desk has room.
-func (d *desk) submit(clients []*client) {
+// submit reads a request from each connection, in groups for which the workspace has room.
+func (w *workspace) submit(clients []*client) {
 	for group := range slices.Chunk(clients, groupSize) {
-		d.submitGroup(group)
+		w.submitGroup(group)
 	}
 }
 
-func (d *desk) submitGroup(clients []*client) {
-	d.text, d.decoded = d.text[:0], d.decoded[:0]
+func (w *workspace) submitGroup(clients []*client) {
+	w.text, w.decoded = w.text[:0], w.decoded[:0]
 	for _, c := range clients {
-		text, err := d.receive(c)
+		text, err := w.receive(c)
 		switch {
 		case len(text) == 0 && errors.Is(err, sockets.ErrEmpty):
 			c.stage = resting
 		case len(text) == 0:
 			c.stage = ended
-		case err != nil && d.take(c, text):
-			c.stage, c.last = submitted, d.header.ConnectionClose() || !errors.Is(err, sockets.ErrEmpty)
+		case err != nil && w.take(c, text):
+			c.stage, c.last = submitted, w.header.ConnectionClose() || !errors.Is(err, sockets.ErrEmpty)
 		default:
 			c.stage, c.unread = leaving, bytes.Clone(text)
 		}
 	}
-	d.group.Submit(d.server.target)
+	w.group.Submit(w.server.target)
 }
 
 // receive reads all that has arrived. Its error is nil only if there may be more.
-func (d *desk) receive(c *client) (text []byte, err error) {
-	text, c.unread = append(d.text[len(d.text):], c.unread...), nil
+func (w *workspace) receive(c *client) (text []byte, err error) {
+	text, c.unread = append(w.text[len(w.text):], c.unread...), nil
 	for err == nil && len(text) < maxHeaderBytes {
 		var n int
 		n, err = c.Conn.Read(text[len(text):maxHeaderBytes])
 		text = text[:len(text)+n]
 	}
-	d.text = d.text[:len(d.text)+len(text)]
+	w.text = w.text[:len(w.text)+len(text)]
 	return text, err
 }
 
 // take adds a request to the group, if text is exactly one plain write that can be judged at once.
-func (d *desk) take(c *client, text []byte) bool {
-	s, h := d.server, &d.header
-	d.source.Reset(text)
-	d.reader.Reset(&d.source)
-	if h.Read(d.reader) != nil || !isPlainWrite(h) || d.reader.Buffered() != h.ContentLength() ||
-		d.uri.Parse(h.Host(), h.RequestURI()) != nil || s.checkLog(h, true) != nil {
+func (w *workspace) take(c *client, text []byte) bool {
+	s, h := w.server, &w.header
+	w.source.Reset(text)
+	w.reader.Reset(&w.source)
+	if h.Read(w.reader) != nil || !isPlainWrite(h) || w.reader.Buffered() != h.ContentLength() ||
+		w.uri.Parse(h.Host(), h.RequestURI()) != nil || s.checkLog(h, true) != nil {
 		return false
 	}
 	named, cause := service.ParseEpoch(h.Peek(api.HeaderEpoch), nil)
@@ -113,25 +113,25 @@ func (d *desk) take(c *client, text []byte) bool {
 		return false
 	}
 	body, batch := text[len(text)-h.ContentLength():], submit.New(1)
-	decoded := d.decoded[len(d.decoded):]
-	if d.parser.run((*parser).single, body, decoded, batch) != nil || !s.target.Registered(&batch.Writes[0]) || attachReport(h, batch.Writes) != "" {
+	decoded := w.decoded[len(w.decoded):]
+	if w.parser.run((*parser).single, body, decoded, batch) != nil || !s.target.Registered(&batch.Writes[0]) || attachReport(h, batch.Writes) != "" {
 		batch.Release()
 		return false
 	}
-	d.decoded = d.decoded[:len(d.decoded)+decodedBytes(len(body))]
+	w.decoded = w.decoded[:len(w.decoded)+decodedBytes(len(body))]
 	batch.SetEpoch(s.target, named)
 	c.batch, c.proxy, batch.From = batch, proxyOf(h), c.Conn
 	if c.abandoned {
 		batch.Results[0] = submit.Failure(errAbandoned)
 		c.onResult()
 	} else {
-		d.group.Add(batch, &s.Metrics.Acks, c.onResult)
+		w.group.Add(batch, &s.Metrics.Acks, c.onResult)
 	}
 	return true
 }
 
-func (d *desk) answer(clients []*client) {
-	s, response := d.server, &d.response
+func (w *workspace) answer(clients []*client) {
+	s, response := w.server, &w.response
 	stopping := s.running.Err() != nil
 	for _, c := range clients {
 		s.learn(c, c.batch.Results)
@@ -143,13 +143,13 @@ func (d *desk) answer(clients []*client) {
 		if stopping || c.last {
 			response.SetConnectionClose()
 		}
-		if d.send(c.Conn) != nil || stopping || c.last {
+		if w.send(c.Conn) != nil || stopping || c.last {
 			c.stage = ended
 		}
 	}
 }
 
-func (d *desk) send(to io.Writer) error {
-	d.writer.Reset(to)
-	return errors.Join(d.response.Write(d.writer), d.writer.Flush())
+func (w *workspace) send(to io.Writer) error {
+	w.writer.Reset(to)
+	return errors.Join(w.response.Write(w.writer), w.writer.Flush())
 }
