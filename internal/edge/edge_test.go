@@ -209,7 +209,6 @@ func TestASilentValidatorIsLeftAndNothingIsSentTwiceOrRefusedFalsely(t *testing.
 }
 
 func TestAValidatorThatReadsNothingGetsWritesRefusedAndNotQueued(t *testing.T) {
-	t.Parallel()
 	v := startValidator(t)
 	e := startEdge(t, v)
 	v.frozen.Lock()
@@ -256,12 +255,13 @@ func TestAForgerIsHeldBackAndAGatewayWithItsNameAndAddressIsNot(t *testing.T) {
 	v := startValidator(t)
 	e := startEdge(t, v)
 	untilHeld := func(c *caller) (passed int) {
-		for ; c.write(newWrite("forged")).Outcome == api.Invalid; passed++ {
-			if passed > 100 {
-				t.Fatal("the forger is not held back")
+		for ; ; passed++ {
+			if got := c.write(newWrite("forged")); got.Message == errHeld.Message {
+				return passed
+			} else if got.Outcome != api.Invalid || passed > 100 {
+				t.Fatalf("forgery %d got %+v", passed, got)
 			}
 		}
-		return passed
 	}
 	earlier := e.dialFrom(address)
 	for i := range 10 { // a flood from elsewhere

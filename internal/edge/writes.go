@@ -162,7 +162,7 @@ func (v *writer) open() (*stream, error) {
 func (v *writer) watch(s *stream) error {
 	defer v.setReady(false)
 	for ok := true; ok; ok = pause.For(s.ctx, checkEvery) {
-		ctx, cancel := context.WithTimeout(s.ctx, checkWait)
+		ctx, cancel := withOwnTime(s.ctx, checkWait)
 		heard := s.heard.Load()
 		err := v.check(ctx)
 		switch late := ctx.Err() != nil; {
@@ -174,6 +174,19 @@ func (v *writer) watch(s *stream) error {
 		cancel()
 	}
 	return context.Cause(s.ctx)
+}
+
+// withOwnTime is context.WithTimeout, but waits in steps, so that a stall of this process does not pass for a validator's.
+func withOwnTime(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	const steps = 7
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for range steps {
+			pause.For(ctx, wait/steps)
+		}
+	}()
+	return ctx, cancel
 }
 
 // Close leaves the validator the time to answer what it has been sent.
