@@ -22,6 +22,11 @@ A voter that is only slow gets nothing while one is to spare. At first, one that
 
 After a power cut at a scale of 0.1, a region was still 1.4 s behind after 45 s. A restart reads as many bytes on a tenth of the disk, so it began 12 s behind.
 
+## What went wrong
+
+- **Distance passed for a queue.** On separate machines at the whole peak, a pause of the leader's region gave a gap of 438 ms, and it was current after 37 s. But goodput sank to 140,000 for part of that. Flow control went by the nearest majority in reach, 10 ms away, while commits waited for the far region. It now goes by the voters that keep up.
+- **An unproved voter could stay behind for good,** in 2 of 2,600 simulated seeds. It held the leader's trim point without knowing that to be committed, and so asked for entries that nobody had.
+
 ## Each loss
 
 At `c53e006a`, each case ran once at a scale of 0.25, on 16 cores of a quiet machine. Those lacked AVX-512 IFMA, and were nearly full: before the fault it took 92,000 to 101,000 a second, at a p99 of 111 to 123 ms. Cells give a pause, a cut and a power cut. No promise broke.

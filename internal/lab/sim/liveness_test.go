@@ -233,3 +233,29 @@ func TestALeavingLeaderGoesThoughItIsBestLinked(t *testing.T) {
 		w.passUntil("changing members: REMOVE")
 	})
 }
+
+// It takes no commit index from heartbeats, and the entries after its own are gone from every peer.
+func TestAnUnprovedVoterCatchesUpFromATrimPointThatItDoesNotKnowToBeCommitted(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		m := followers[0]
+		leader.drive.hungUntil, followers[1].drive.hungUntil = w.now+100*ms, w.now+100*ms
+		w.submit(leader.process, w.newWrite(w.load.gateways[0]).attempt())
+		w.pass(50 * ms)
+		m.losePower(never)
+		w.pass(time.Second)
+		held := w.ledger.last
+		w.moveLeadTo(followers[1])
+		w.write(leader, 20)
+		w.pass(6 * time.Second) // for a checkpoint
+		w.leader().process.trimThrough(held)
+		w.pass(7 * time.Second)
+
+		m.downUntil = 0 // only for long enough to store the new term
+		for m.start(); m.process.said.GetTerm() < leader.process.said.Term; {
+			w.pass(ms / 10)
+		}
+		w.cut(w.machines, []*machine{m}, w.now+100*ms, wire.Control, wire.Bulk)
+		w.pass(50 * ms)
+		m.losePower(w.now)
+	}, func(p *plan) { p.payloadBytes, p.segmentBytes = 8000, 512 })
+}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // readContextBytes is the length of the context in Raft's own heartbeats.
@@ -107,6 +108,9 @@ func (r *Raft) announceBase(leader *peers.Peer, heartbeat *raftpb.Message) {
 	base := r.storage.base.Index
 	if theirs := leader.Pulse.Base.Value(); r.Holds(theirs) {
 		base = theirs.Index
+		if heartbeat.GetTerm() == r.term && r.Writer.Idle() { // nobody may be able to give it the entries through that
+			r.noteMatch(record.Mark{Index: base, Term: r.term})
+		}
 	}
 	leaderHoldsIt := leader.Pulse.GetApplied().GetIndex() >= base
 	if heartbeat.GetCommit() < base && heartbeat.GetTerm() == r.term && leaderHoldsIt && r.Writer.Idle() {

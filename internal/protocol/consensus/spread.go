@@ -43,10 +43,15 @@ func (r *Raft) spreadEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 	}
 	for _, m := range responses {
 		if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
-			if said := (record.Mark{Index: m.GetIndex(), Term: m.GetTerm()}); wire.CompareEnds(said, r.acknowledged) > 0 {
-				r.acknowledged = said
-			}
+			r.noteMatch(record.Mark{Index: m.GetIndex(), Term: m.GetTerm()})
 		}
+	}
+}
+
+// noteMatch takes an index through which this log is that of a term's leader.
+func (r *Raft) noteMatch(through record.Mark) {
+	if wire.CompareEnds(through, r.acknowledged) > 0 {
+		r.acknowledged = through
 	}
 }
 
