@@ -27,6 +27,7 @@ func TestAStallLeavesTheStoreItsFiles(t *testing.T) {
 	var filled atomic.Bool
 	var taken, hanging atomic.Int64
 	// This validator names a pace, so that each request holds few writes, and then it hangs.
+	// Its first commits are slow, so the sender is willing to have 150 requests in flight.
 	validator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set(api.HeaderEpoch, "1")
@@ -39,7 +40,8 @@ func TestAStallLeavesTheStoreItsFiles(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(api.Errorf(api.NotFound, "it keeps no record"))
 		case json.NewDecoder(r.Body).Decode(&batch) != nil:
 			_ = json.NewEncoder(w).Encode(info)
-		case taken.Add(int64(len(batch.Writes))) < 600:
+		case taken.Add(int64(len(batch.Writes))) <= 256:
+			time.Sleep(time.Second)
 			commit := []api.Result{{Outcome: api.Committed, Position: 1, Pace: 500}}
 			_ = json.NewEncoder(w).Encode(api.BatchResult{Results: slices.Repeat(commit, len(batch.Writes))})
 		default:
