@@ -56,3 +56,19 @@ The disks were now the limit. At their cap they stall, and committing took 60 to
 ## Does a rate just under the disks' cap bring the p99 down?
 
 **Question.** The leader now admits a little less than a capped disk can take. The lab's model of a cap is our own guess. Does it hold on real throttled disks, and which length of queue and shape of tree are best on real links?
+
+At `859bdfe3`, with one run each, and no promise broken:
+
+| Scenario | Goodput | p50 and p99, ms | Tails' p99, ms |
+| --- | --- | --- | --- |
+| `peak-flood`, while profiled | 1,023,025 | 68 and 172 | 639 |
+| `peak-json` | 1,091,727 | 57 and 135 | 184 |
+| `peak` | 461,640 | 54 and 133 | 184 |
+
+Most seconds had a p99 under 100 ms. The rest were the onset's queue, which lasted four seconds, and spells in which a host withheld one to five of the leader's cores. One of the leader's two neighbours was often shut out of the tree for 20 s, so that the other sent 310 MB/s.
+
+A pause of the leader's region for 8 s left a gap of 438 ms. It was current 37 s after its return, but goodput sank to 140,000 on the way. A run with other queues and trees was lost to a mistake in its set-up.
+
+## Do the mended tree and catch-up hold?
+
+**Question.** Relays are now forgiven sooner, the cap survives a change of leader, and a far voter's distance no longer passes for a queue. Each fault showed only on real links and disks. Are they gone there?
