@@ -1599,9 +1599,7 @@ type ClaimRequest struct {
 	// A claim under the holder's own name fences it at once.
 	Worker string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The worker's own, if it stores one. It replaces the saved one, and ends a stop.
-	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The worker gets trimmed records from the archive, so a trim need not stop it.
-	ReadsArchive  bool `protobuf:"varint,5,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1662,13 +1660,6 @@ func (x *ClaimRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
-}
-
-func (x *ClaimRequest) GetReadsArchive() bool {
-	if x != nil {
-		return x.ReadsArchive
-	}
-	return false
 }
 
 type SaveRequest struct {
@@ -2577,13 +2568,12 @@ const file_weir_proto_rawDesc = "" +
 	"\rcreated_since\x18\x04 \x01(\tR\fcreatedSince\x12#\n" +
 	"\rcreated_until\x18\x05 \x01(\tR\fcreatedUntil\x12\x18\n" +
 	"\aundated\x18\x06 \x01(\tR\aundated\x12\x15\n" +
-	"\x05shard\x18\x8c\x01 \x01(\tR\x05shard\"\x95\x01\n" +
+	"\x05shard\x18\x8c\x01 \x01(\tR\x05shard\"p\n" +
 	"\fClaimRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12#\n" +
-	"\rreads_archive\x18\x05 \x01(\bR\freadsArchive\"\x9d\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x9d\x01\n" +
 	"\vSaveRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
