@@ -76,6 +76,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Age by a majority's clocks](age-by-a-majority.md)
 - [An epoch is an identity, and a position needs one](epochs-as-identities.md)
 - [What a client may believe](strangers-and-recoveries.md)
+- [Named consumers, and a Kafka port](consumers.md)
 
 ## Outboxes and clients
 
