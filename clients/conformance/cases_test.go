@@ -332,25 +332,29 @@ func failover(f *fixture) {
 }
 
 // A client rightly spares a validator whose probes were 4 ms slower, as any may be on a crowded machine. So several get a try.
+// One must do it in each of three rounds, which a client that picks at random almost never would.
 func spread(f *fixture) {
 	accepted := make([]uint64, f.cluster.Size())
 	for range 10 {
 		s, used := f.open(request{}), 0
-		for range accepted {
-			s.write(transfers(fullRequest)...)
-		}
-		for i, before := range accepted {
-			status, err := f.cluster.Status(f.Context(), i)
-			must(f.T, err)
-			if accepted[i] = status.Ingress.Accepted; accepted[i] > before {
-				used++
+		const rounds = 3
+		for range rounds {
+			for range accepted {
+				s.write(transfers(fullRequest)...)
+			}
+			for i, before := range accepted {
+				status, err := f.cluster.Status(f.Context(), i)
+				must(f.T, err)
+				if accepted[i] = status.Ingress.Accepted; accepted[i] > before {
+					used++
+				}
 			}
 		}
-		if used == len(accepted) {
+		if used == rounds*len(accepted) {
 			return
 		}
 	}
-	f.Fatalf("no client wrote to every validator, which took %v", accepted)
+	f.Fatalf("no client wrote to every validator in each round, and they took %v", accepted)
 }
 
 func tailResumes(f *fixture) {

@@ -220,3 +220,19 @@ func TestAWorkerThatHasFallenBehindTheBooksChangesNothing(t *testing.T) {
 		t.Errorf("a worker for another number of shards got %v", err)
 	}
 }
+
+func TestBalancesDoNotWrap(t *testing.T) {
+	_, db := startPostgres(t)
+	most, b := []byte(`{"from": "ann", "to": "shop", "cents": 9223372036854775807}`), &books{db: db}
+	_, err := b.cursor(t.Context())
+	must(t, err)
+	for _, last := range []uint64{2, 4} {
+		records := []api.Record{{Position: last - 1, Payload: most}, {Position: last, Payload: most}}
+		must(t, b.apply(t.Context(), api.Lease{Shards: 1}, api.Page{Cursor: api.Cursor{Epoch: 1, Position: last}, Records: records}))
+	}
+	var balances string
+	must(t, db.QueryRow(t.Context(), `SELECT string_agg(cents::text, ' ' ORDER BY account) FROM balances`).Scan(&balances))
+	if balances != "-36893488147419103228 36893488147419103228" {
+		t.Errorf("the balances are %s", balances)
+	}
+}
