@@ -199,8 +199,11 @@ func (s *State) resumeConsumer(c *wire.Consumer, r *api.ResumeConsumer, first ui
 		case r.Shard != nil && *r.Shard != uint32(i):
 		case trimmed && r.From == 0 && !r.SkipTrimmed:
 			return reject("shard %d has read through position %d, and the log starts at %d; give --skip-trimmed to go on without the records between", i, shard.Position, first)
-		case trimmed || shard.Stopped || r.From != 0:
-			c.Shards[i] = &wire.Shard{Position: cmp.Or(r.From, max(shard.Position+1, first)) - 1}
+		case trimmed || r.From != 0:
+			c.Shards[i] = &wire.Shard{Position: cmp.Or(r.From, first) - 1}
+			resumed++
+		case shard.Stopped:
+			c.Shards[i] = &wire.Shard{Position: shard.Position}
 			resumed++
 		}
 	}
