@@ -161,6 +161,16 @@ func TestAnOldBackupIsConvertedWholeThroughAPowerLossAtAnyMoment(t *testing.T) {
 	s.checkWholeHistory()
 }
 
+// The old recipe's bucket would lose its history at each prune, also if the folder was begun by this release.
+func TestTheOldRecipeCannotPruneANewFolder(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	s.write(batchWrites)
+	s.backUp(dir)
+	s.must(os.WriteFile(filepath.Join(dir, "uploads"), nil, 0o600))
+	s.refused("weir archive import", "backup", dir, "--prune")
+}
+
 func TestAnOldBackupThatHasLostAnyRunOfFilesIsMended(t *testing.T) {
 	t.Parallel()
 	s, dir := startWithOldBackups(t)

@@ -81,6 +81,9 @@ func (r *run) holds() uint64 {
 
 // prepare labels the folder, once the cluster has shown that it can fill it.
 func (r *run) prepare(ctx context.Context) error {
+	if err := r.refuseRecipe(); err != nil {
+		return err
+	}
 	now, err := r.clusterNow(ctx)
 	if err != nil {
 		return err

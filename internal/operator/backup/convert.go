@@ -27,12 +27,18 @@ const (
 
 var oldPrefixes = []string{"log-", "ids-", "times-", "state-", "spare-state-"}
 
+// refuseRecipe is for a folder in either format, since the recipe may have begun a new one.
+func (r *run) refuseRecipe() error {
+	names, err := r.Files.List()
+	if slices.Contains(names, recipeFile) {
+		return errors.New("this folder feeds an archive through rclone, which no longer works: " +
+			"upload it once more, fetch that archive, run `weir archive import` on it, and then delete the file `uploads` here")
+	}
+	return err
+}
+
 // prepareOld reports whether the folder needs an ID of its own.
 func (r *run) prepareOld() (another bool, err error) {
-	if names, err := r.Files.List(); err != nil || slices.Contains(names, recipeFile) {
-		return false, cmp.Or(err, errors.New("this folder feeds an archive through rclone, which no longer works: "+
-			"upload it once more, fetch that archive, run `weir archive import` on it, and then delete the file `uploads` here"))
-	}
 	if born, err := r.born(); err == nil && r.label.Born != 0 { // an earlier run has judged it
 		return born != r.label.Born, nil
 	}
