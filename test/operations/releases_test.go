@@ -18,7 +18,10 @@ const (
 )
 
 // build returns the release's program. It needs the repository's history.
-func (r release) build(t *testing.T) string {
+func (r release) build(t *testing.T) string { return r.buildAfter(t, "true") }
+
+// buildAfter first runs a command among the release's sources.
+func (r release) buildAfter(t *testing.T, edit ...string) string {
 	dir := t.TempDir()
 	run := func(in string, command ...string) error {
 		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
@@ -31,6 +34,7 @@ func (r release) build(t *testing.T) string {
 	for _, err := range []error{
 		run("../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), string(r)),
 		run(dir, "tar", "xf", "source.tar"),
+		run(dir, edit...),
 		run(dir, "go", "build", "-trimpath", "-buildvcs=false", "-o", "old-weir", "./cmd/weir"),
 	} {
 		if err != nil {

@@ -32,13 +32,16 @@ type oldSite struct {
 }
 
 func startOld(t *testing.T) *oldSite {
-	options := cluster.Options{
+	return startOn(t, release040.build(t), cluster.Options{
 		Validators: 5, Lab: true, SegmentBytes: 128 << 10, IndexSpan: 4096,
 		Disk: cluster.Disk{Sync: 20 * time.Millisecond}, Bound: api.Bound{MaxBacklog: 200},
-	}
+	})
+}
+
+func startOn(t *testing.T, program string, options cluster.Options) *oldSite {
 	s := &oldSite{
 		site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)},
-		old:  release040.build(t), installed: filepath.Join(t.TempDir(), "weir"),
+		old:  program, installed: filepath.Join(t.TempDir(), "weir"),
 	}
 	s.install(s.old)
 	s.Cluster = clustertest.StartProgram(t, s.installed, options)
@@ -93,17 +96,25 @@ func (s *oldSite) oldRefuses(args ...string) {
 // overload offers more than the cluster can commit, until stop is called. That returns the
 // longest time for which no write was acknowledged.
 func (s *site) overload() (stop func() time.Duration) {
-	const writers = 40
+	writers := make([]func(context.Context) error, 40)
+	for i := range writers {
+		g := s.gateway(s.key)
+		writers[i] = func(ctx context.Context) error { return s.writeBatch(ctx, g) }
+	}
+	return s.repeat(writers)
+}
+
+// repeat is overload with any writers.
+func (s *site) repeat(writers []func(context.Context) error) (stop func() time.Duration) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
 	var mu sync.Mutex
 	var gap time.Duration
 	lastAt := time.Now()
-	for range writers {
-		g := s.gateway(s.key)
+	for _, write := range writers {
 		running.Go(func() {
 			for ctx.Err() == nil {
-				if err := s.writeBatch(s.context(), g); err != nil && s.t.Context().Err() == nil {
+				if err := write(s.context()); err != nil && s.t.Context().Err() == nil {
 					s.t.Errorf("under load: %v", err)
 					return
 				}

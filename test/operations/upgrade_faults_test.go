@@ -1,0 +1,113 @@
+//go:build extras
+
+package operations
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/grpctransport"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/lab/figure"
+)
+
+// overloadWithBatches is overload by large requests, ordered and not, over both APIs.
+func (s *site) overloadWithBatches() (stop func() time.Duration) {
+	const requestWrites = 300 // enough for a packed Forward
+	writers := make([]func(context.Context) error, 12)
+	for i := range writers {
+		cfg := s.config()
+		if i%3 > 0 {
+			var err error
+			cfg.Transports, err = grpctransport.DialPlain(s.GRPCAddrs(), "")
+			s.must(err)
+		}
+		g, err := s.connect(cfg).Gateway(s.key)
+		s.must(err)
+		writers[i] = func(ctx context.Context) error {
+			entries, write, ordered := s.newEntries(requestWrites), g.Write, i%2 == 0
+			if ordered {
+				write = g.WriteOrdered
+			}
+			if err := write(ctx, entries...); err != nil {
+				return err
+			}
+			if ordered && !slices.IsSortedFunc(entries, func(a, b *client.Entry) int { return cmp.Compare(a.Result.Position, b.Result.Position) }) {
+				return errors.New("an ordered request has committed in another order")
+			}
+			return s.enter(entries...)
+		}
+	}
+	return s.repeat(writers)
+}
+
+// failUnder has a follower catch up and then lose its disk under a leader, and then kills the leader.
+func (s *oldSite) failUnder(leader, follower int, programs []string) {
+	s.oldDoes("trim", "--through", fmt.Sprint(s.last()-1000), "--yes")
+	s.weir("leader", "move", s.Name(leader))
+	for _, step := range []struct {
+		what string
+		fail func(...int) error
+		node int
+	}{{"killed", s.Kill, follower}, {"wiped", s.Wipe, follower}, {"killed", s.Kill, leader}} {
+		began := time.Now()
+		s.must(step.fail(step.node))
+		s.awaitWrites(3000)
+		s.install(programs[step.node])
+		s.must(s.Restart(step.node))
+		s.awaitVoters(upTo(s.Size())...)
+		s.t.Logf("under %s, %s was %s, and was current after %v, at position %d", s.Name(leader), s.Name(step.node), step.what, time.Since(began), s.last())
+	}
+}
+
+func TestTwoReleasesOutlastFaultsTogether(t *testing.T) {
+	// The old leader relays entries only above a rate that no test can afford.
+	const relayAlways = "s/^const DefaultRate = 128 << 20$/const DefaultRate = 1/"
+	old := release040.buildAfter(t, "sed", "-i.old", relayAlways, "internal/protocol/spread/spread.go")
+	current := clustertest.Binary(t)
+	s := startOn(t, old, cluster.Options{
+		Validators: 5, Lab: true, GRPC: true, SegmentBytes: 1 << 20, IndexSpan: 8192,
+		Disk: cluster.Disk{Sync: 5 * time.Millisecond, MiBPerSecond: 2},
+	})
+	all, last, programs := upTo(s.Size()), s.Size()-1, slices.Repeat([]string{old}, s.Size())
+	s.oldDoes("retention", "--remember-ids", "7d")
+	stop := s.overloadWithBatches()
+	s.awaitWrites(5000)
+	for _, i := range all {
+		programs[i] = current
+		s.move(i, current)
+		s.weir("validator", "wait", s.Name((i+1)%s.Size()), "--endpoint", s.URL(i))
+		switch i { // each leader needs followers of the other release
+		case 1:
+			s.failUnder(i, last, programs)
+		case 2:
+			s.failUnder(last, i, programs)
+		case last - 1:
+			s.refusesLevel4Commands(i)
+		}
+	}
+	s.weir("upgrade", "finish")
+	s.awaitWrites(10000)
+	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
+	s.checkLog(all...)
+	s.checkRetries(5000)
+}
+
+// refusesLevel4Commands gives a new validator the commands that an old one could not apply.
+func (s *oldSite) refusesLevel4Commands(node int) {
+	for _, command := range [][]string{
+		{"validator", "set", s.Name(node), "--region", "east"},
+		{"leader", "prefer", "east"},
+		{"token", "add", "nightly", "--role", "backup"},
+		{"consumer", "add", "ledger"},
+	} {
+		s.refused("level 4", append(command, "--endpoint", s.URL(node))...)
+	}
+}
