@@ -120,7 +120,7 @@ paths:
     post:
       operationId: lookupOwn
       summary: Find one of a gateway's own writes, with a signature in place of a token
-      description: The key must not be retired. The answers are those of /v1/lookup, and always linearizable.
+      description: The key must not be retired. The answers are those of /v1/lookup, and always linearizable. A validator spends at most a tenth of its time reading for these, and a fortieth for one gateway. Beyond that, or while it is reading for the same ID, it answers lookups_busy.
       security: []
       requestBody:
         required: true
@@ -268,6 +268,7 @@ paths:
     post:
       operationId: checkIn
       summary: Report what waits in an outbox, with a signature in place of a token
+      description: The figures are those of the Weir-Outbox header. A retired key gets retired_key, and can only raise them.
       security: []
       requestBody:
         required: true
@@ -365,7 +366,13 @@ paths:
     post:
       operationId: admin
       summary: Run one command (admin token, or a backup token for report_backup)
-      description: A command needs a ticket, with which it takes effect at most once, and never after one that was begun later.
+      description: |
+        Every command but found, preview_retention and raise_level needs a ticket, with which it takes effect at most once,
+        and never after one that was begun later. Send Weir-Version: 2, without which a set_retention must name both limits.
+
+        A late attempt gets the command's first answer if that has run. It gets 409 rejected if a later command about the
+        same gateway, token, validator or setting has run, and 401 if its token has been removed. After 256 later commands
+        or a restore it gets 504 timed_out: it cannot take effect now, and the cluster no longer knows whether it once did.
       parameters:
         - name: ticket
           in: query
@@ -484,7 +491,15 @@ components:
     outbox:
       name: Weir-Outbox
       in: header
-      description: For the status page, how many writes the first write's gateway has yet to send, the age of its oldest unacknowledged one, and a number that tells the outbox from others of its gateway. A report that cannot be read is ignored, and the answer's Weir-Outbox-Error header says why.
+      description: |
+        What waits at the first write's gateway. Over gRPC these are a Write's outbox_ fields.
+
+        - waiting, which is required: the writes yet to be sent, apart from those under way. Give at least 1 while another request has hung for 5 s.
+        - oldest_ms: the age of the oldest unacknowledged write. Both figures are capped at 2^32 - 1.
+        - source: a 32-bit number other than 0 that each of a gateway's outboxes keeps for good, so that their reports add up. Those with none share one report.
+        - time_us: when it counted, in microseconds since 1970. It must rise, since only the latest report is kept. The default is the time of arrival.
+
+        A report that cannot be read is ignored, and the answer's Weir-Outbox-Error header says why.
       schema: {type: string, example: "waiting=120, oldest_ms=3400, source=7"}
     from:
       name: from
@@ -590,7 +605,10 @@ components:
     Bytes: {type: string, format: byte, description: "Base64, in the standard alphabet and with padding."}
     Count: {type: integer, format: int64, minimum: 0}
     Uint32: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
-    Scheme: {type: string, enum: [ed25519, synthetic]}
+    Scheme:
+      type: string
+      enum: [ed25519, synthetic]
+      description: Only a lab takes synthetic signatures. With K the 32-byte key and H SHA-256, one is A = H(K | H(signed bytes)) followed by H(K | A).
     Role: {type: string, enum: [read, backup, admin]}
     Phase: {type: string, enum: [empty, recovering, unproved, joining, follower, leader, replica, removed]}
 

@@ -181,3 +181,54 @@ The peers' other rows come from the same machines as Weir's, up to 40 minutes be
 - **The machines are noisy.** They share hosts, and their traffic passes through tunnels that use their cores. etcd put gave 26,000 and 34,600 in its two series,
   and 42,400 in one short trial. Against the best single figure that each peer ever gave, the aims on streams still hold, except that packed etcd (157,800) is then beaten 1.9 times, and packed NATS (311,000) is ahead.
   Do not read anything into a difference of under a quarter.
+
+## Release 0.3.0 on one machine
+
+A cell is the median of three runs, with the worst in brackets. CPU is that of all five servers together.
+
+### Slowed disks
+
+Each sync takes 2 ms, plus its bytes at 11 MiB/s. Both peers write a record twice, to a log and then to a store. Weir writes it once.
+
+| Writes | System and mode | Batch × window | Records a second | p99, ms | CPU, µs a record |
+| --- | --- | --- | --- | --- | --- |
+| Single | Weir, gRPC stream | 1 × 2,048 | 41,857 (41,792) | 64 (67) | 82 (98) |
+| | NATS publish | 1 × 2,048 | 9,741 (9,593) | 816 (836) | 158 (161) |
+| Batched | Weir, gRPC stream | 128 × 16 | 42,573 (42,317) | 56 (56) | 32 (32) |
+| | etcd transaction | 128 × 32 | 17,331 (16,768) | 851 (860) | 87 (91) |
+
+### Bare disks
+
+The five servers share the machine's one disk, and no network lies between them.
+
+| Writes | System and mode | Batch × window | Records a second | p99, ms | CPU, µs a record |
+| --- | --- | --- | --- | --- | --- |
+| Single | Weir, gRPC stream | 1 × 2,048 | 144,544 (105,278) | 43 (56) | 71 (79) |
+| | Weir, HTTP | 1 × 1,536 | 153,264 (144,643) | 28 (31) | 67 (73) |
+| | etcd put, which also refused 0 (157) a second | 1 × 3,072 | 59,802 (57,983) | 101 (110) | 294 (312) |
+| | NATS publish | 1 × 1,024 | 28,394 (27,139) | 64 (72) | 216 (223) |
+| Batched | Weir, gRPC stream | 100 × 128 | 488,433 (485,300) | 44 (46) | 22 (23) |
+| | etcd transaction | 128 × 24 | 130,517 (128,981) | 80 (90) | 80 (81) |
+
+### Method
+
+`compare/` reruns everything. The tables above are ten of the loads in this plan:
+
+```sh
+cd compare && ./build ../bin && ../bin/compare local plans/one-machine.yaml --servers 5
+```
+
+| | |
+| --- | --- |
+| Machine | One 32-core AMD EPYC virtual machine, of which the driver used at most 12 cores |
+| A record | A 16-byte ID and 234 incompressible bytes. For Weir, 64 of those are the signature |
+| Weir | Release 0.3.0 (`d2ce9ef`). Default settings, synthetic signatures, 1,000 gateways, TLS between validators. The driver writes to every validator |
+| NATS | Server 2.15.3 and nats.go 1.56.0. One file stream, `sync_interval: always`, and `Nats-Msg-Id` on every message. Four connections to the leader |
+| etcd | Server and client 3.7.5, `GOGC=400`, and a key for each record. The driver writes to every member. The bare puts and the slow transactions also have larger backend batches |
+| Build | The peers come from their makers' modules, with shared libraries such as gRPC at Weir's versions |
+| A run | An empty cluster, 1 or 2 s of warm-up, then 3 to 5 s measured. The systems ran in turn |
+| The check | Every record is read back. A commit must be there once, unaltered and at the place acknowledged, and a refused record must be absent. No run found a fault |
+
+**Some modes were left out.** NATS's atomic batches, and single etcd puts on the slowed disk, were the slower choices in earlier runs.
+
+**The slow disks are a model.** The delay comes from outside the servers, and Weir's own disk model is off. It charges for the bytes that each sync covers, and skips the real sync. No power cut was tried on any peer.

@@ -85,7 +85,13 @@ func newGatewayImportCommand() *cobra.Command {
 		Long: `Register up to a million gateways from a CSV file, or from standard input if FILE is -.
 The header row names the columns: name, public_key, and perhaps weight. The whole file
 is checked, against the cluster too, before any gateway is registered. Importing a
-file again is harmless.`,
+file again is harmless: a registered gateway is skipped, and keeps its weight. One that
+cannot sign with its row's key, because that is retired or different, stops the import.
+
+The separator may be a comma, a semicolon, a tab or a bar, and the text UTF-8, or UTF-16
+with a byte-order mark. A title, empty rows, other columns and a decimal comma are allowed.
+A weight such as 1,500 or 1.500 could mean two things, so write 1500 or 1.5.
+The command asks before it gives one key to two gateways.`,
 		Example: `  weir gateway import merchants.csv
   weir gateway import merchants.csv --check`,
 		Args: cobra.ExactArgs(1),

@@ -27,7 +27,13 @@ Only the validators that --members names stay members.
 
 It refuses while any validator of the cluster runs. Stop them all first.
 Run it without --yes on each survivor to see what that holds,
-and choose the one with the highest last term, and then the highest last entry.`,
+and choose the one with the highest last term, and then the highest last entry.
+
+If the only usable folder is damaged, has set entries aside or was still rejoining, the command
+needs --drop-from-damage. One that was rejoining may also have forgotten IDs beyond its log's
+end. --accept-too-old then names the positions whose writes need new IDs.
+A folder that has lost an ids-sealed or ids-tombstone file is refused, since a retry of a
+trimmed write could commit twice. So is any other whose log would end before its trim point.`,
 		Example: `  weir recover --config v2/weir.yaml --members v1,v2,v3`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
