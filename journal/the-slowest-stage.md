@@ -1,0 +1,32 @@
+# Credit follows the slowest stage
+
+**Problem.** Release 0.4.0 took 534,000 writes a second when offered 700,000, and 356,000 when offered 2,250,000. Its controller measured only the disks and the wait of single requests for a core, so every other queue grew unseen. It was also tuned for thousands of small gateways on one site. Two wallets left a third of the disk idle.
+
+## A few heavy senders
+
+Each outbox was told its whole gateway's pace, and the cut refused batches by chance. The pace is now divided among the outboxes. It moves gently where a few gateways follow it at once, and credit alone limits those that ignore it.
+
+A wait of 59 ms cannot fit 100 ms from 30 ms away. In a rush it now falls to about 35 ms over such a distance, and to 30 on fast disks. A load that fits keeps the whole wait, so a pause refuses nothing. In the model, wallets then use 92% of the peak's disks at a far p99 of 94 ms. These parts were not measured apart.
+
+## The other stages
+
+- **Links, the loop and the applier.** Each grant says how many writes the leader has taken in, so an ingress knows the age of its oldest one that has not been. While that stands at 23 ms for half the demand, commits set the capacity.
+- **Signature checks.** Their queue was bounded by a count that assumed idle cores. It is now bounded by a forecast wait, and refuses heavy gateways first. Writes being checked count against the credit, so none is refused after its check has been paid for.
+
+## Noise is not a queue
+
+The shorter wait first cut `peak-flood` on separate machines from 888,000 a second to 596,000, with nothing full. Busy hosts added about 20 ms to each commit at any load, which passed for most of the queue. The estimate of capacity then had nothing to push it up, and wandered.
+
+Validators already report how long their disks take. The leader now counts the rest of the delay apart (`flow/disks.go`). The figures are the disks' use in a model of such hosts.
+
+| Step | Flooding wallets | Ordered wallets |
+| --- | --- | --- |
+| As it was | 69% | 51% |
+| The wait grows with that delay | 82% | 58% |
+| And capacity is tried higher while the delay is short and lies elsewhere | 87% | 79% |
+
+A later trace showed a delay elsewhere that did grow with the load. So the wait grows only as far as the pulses' round trip is noisy too.
+
+The reports also make most dips needless. On stalling disks, each had cut commits by half for 0.2 s, and three in a row took the noise for syncs of 17 ms. That set the wait to 120 ms.
+
+Two things were dropped. Letting capacity fall during any long burst broke the tests of bursts, so only capped disks allow it. Mending a short queue faster sped up a noisy onset, and cost goodput behind a slow link.
