@@ -45,7 +45,7 @@ type Controller struct {
 	lastDelay time.Duration
 	writeRate float64
 
-	steppedAt time.Time
+	steppedAt, limitedAt time.Time
 	// Since that step.
 	writes, bytes int
 }
@@ -258,7 +258,10 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	if !s.Stopped && !c.overdue { // a stall says nothing of shares
 		c.steer(min(elapsed, 2*stepEvery.Seconds()), s)
 	}
-	if c.cut = ranks; c.pace.limiting() || c.overdue {
+	if c.pace.limiting() {
+		c.limitedAt = now
+	}
+	if c.cut = ranks; c.pace.limiting() || c.overdue || c.mayRelapse(now) {
 		c.cut = c.load.cut(&c.capacity)
 	}
 	if c.capacity.stage.rate > 0 {
@@ -289,4 +292,12 @@ func (c *Controller) steer(step float64, s Situation) {
 	case c.pace.rate > 0:
 		c.pace.steer(step, capacity, load, s.Weight)
 	}
+}
+
+// mayRelapse reports whether a rush has only just come to fit. Fast disks' capacity swings with the cores and
+// the page cache, and the next fall would fill the room for bursts before it passed for overload.
+func (c *Controller) mayRelapse(now time.Time) bool {
+	k := &c.capacity
+	fast := k.gap < timerNoise && syncsOfAim*k.sync() < k.wait()
+	return fast && now.Sub(c.limitedAt).Seconds() < usualMemory && c.load.offered > k.proved/2
 }

@@ -6,7 +6,7 @@ const (
 	// leastStall is the seconds from which the disks' delay shows that their quota is spent.
 	leastStall = 0.03
 	// quotaUsed is the part of it that a rush is then given.
-	quotaUsed = 0.945
+	quotaUsed = 0.91
 	// quotaDoubt is the seconds after which all of it is tried again.
 	quotaDoubt = 60.0
 	// A measure of it is believed down to sameQuota of an earlier one, and to leastQuota of what has committed.
