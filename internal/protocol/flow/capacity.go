@@ -180,7 +180,7 @@ func (c *capacity) learn(s sample) {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
 	}
-	if c.transit() > hostNoise && (c.gap < timerNoise || c.capped()) && max(s.delay(), delay) < wait {
+	if c.transit() > hostNoise && (c.gap < c.quick()/2 || c.capped()) && max(s.delay(), delay) < wait {
 		// A delay elsewhere says nothing of how much more would commit, so more must be tried.
 		least *= math.Pow(min(wait/delay, mostHeadroom), probeGain*min(c.transit()/delay, 1))
 		most = max(most, least)
@@ -195,6 +195,7 @@ func (c *capacity) learn(s sample) {
 			least = clamp(beyondProved*c.proved, c.rate, least)
 		}
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
+	case c.limiting && delay < wait && c.disks.delay > 0 && 2*c.disks.delay < delay: // a short delay, mostly elsewhere, is no queue
 	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || c.capped() || delay > slowedHorizons*c.horizon()):
 		// Only a queue shows a limit, and the longer the queue the more surely.
 		evidence := math.Pow(min(delay/wait, 2), 1.5)

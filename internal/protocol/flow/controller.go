@@ -90,7 +90,10 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 		c.stalledAt = now.Add(last.Horizon) // the first commits meet empty disks, and would flatter them
 	}
 	if last.FairRate > 0 {
-		c.pace = pace{rate: last.FairRate, following: 1, hold: hold{rate: last.FairRate, demand: c.capacity.rate, left: longestHold}}
+		c.pace = pace{
+			rate: last.FairRate, following: 1, hold: hold{rate: last.FairRate, demand: c.capacity.rate, left: longestHold},
+			heaviest: last.FairRate / mostFairRate, // they may be the last to return
+		}
 		c.load.wanted, c.capacity.quota.inherited = c.capacity.rate, c.capacity.packed*c.capacity.rate
 	}
 	return c
@@ -298,6 +301,6 @@ func (c *Controller) steer(step float64, s Situation) {
 // the page cache, and the next fall would fill the room for bursts before it passed for overload.
 func (c *Controller) mayRelapse(now time.Time) bool {
 	k := &c.capacity
-	fast := k.gap < timerNoise && syncsOfAim*k.sync() < k.wait()
+	fast := k.gap < hostNoise && syncsOfAim*k.sync() < k.wait()
 	return fast && now.Sub(c.limitedAt).Seconds() < usualMemory && c.load.offered > k.proved/2
 }

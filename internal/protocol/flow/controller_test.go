@@ -169,3 +169,10 @@ func TestAFirstSyncThatMetABusyDiskIsSoonForgotten(t *testing.T) {
 	s.offer(mib, 25*second)
 	between(s, "the fixed delay", s.Figures().Fixed, 0, 14*ms)
 }
+
+func TestTheNextLeaderKeepsTheFairRateWhileOnlyLightGatewaysAreBack(t *testing.T) {
+	s := newScript(t, ms, 100*mib)
+	s.Controller = New(s.now, DefaultTarget, ms, Figures{Window: 10 * mib, Horizon: 100 * ms, FairRate: 40 * mib})
+	s.offer(15*mib, 500*ms)
+	between(s, "the fair rate", s.Figures().FairRate, 39*mib, 41*mib)
+}
