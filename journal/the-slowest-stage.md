@@ -30,3 +30,9 @@ A later trace showed a delay elsewhere that did grow with the load. So the wait 
 The reports also make most dips needless. On stalling disks, each had cut commits by half for 0.2 s, and three in a row took the noise for syncs of 17 ms. That set the wait to 120 ms.
 
 Two things were dropped. Letting capacity fall during any long burst broke the tests of bursts, so only capped disks allow it. Mending a short queue faster sped up a noisy onset, and cost goodput behind a slow link.
+
+## What it costs elsewhere
+
+Month-end ran three times in turn with each release's validators, on a quiet 32-core machine, with 8 s of normal load before its rush. Release 0.4.0 gave 44,285, 44,714 and 44,730 a second, and `28b56cb6` gave 44,698, 44,732 and 44,761. Every p99 was 83 or 84 ms. The validators' median CPU time was 281 s before, and 294 s after.
+
+In 60 unseen environments of the model, the median goodput and p99 were unchanged. One lost 7% of its goodput, three had a p99 longer by a third or more, and two with over half a million gateways served fewer light ones at the first try.

@@ -32,4 +32,4 @@ Each row is one rush of 30 s, on different hosts and with other changes between 
 | `peak-json` | 1,073,000, 75 and 160 | 1,092,000, 57 and 135 |
 | `peak-flood` | 1,174,000, 87 and 340 (not valid) | 1,023,000, 68 and 172 |
 
-Quiet seconds of `peak` ran at 479,000 with a p99 of 74 to 82 ms, so the part was raised to 94.5%. What remains is the first three to five seconds, before the cap has been met, and spells in which a host withholds cores. The whole cap is tried again after a minute with no stall, in case it has been raised.
+Quiet seconds of `peak` ran at 479,000 with a p99 of 74 to 82 ms, but a checkpoint had lowered that measure. With a full one, 94.5% gave 524,000 at a p99 of 116 ms, with quiet seconds at 82 to 130. So the part is 91%. What remains is the first three to five seconds, before the cap has been met, and spells in which a host withholds cores. The whole cap is tried again after a minute with no stall, in case it has been raised.
