@@ -19,7 +19,9 @@ Each entry argues one decision as it stood then, with the options, their figures
 ## The write path
 
 - [The hot path](hot-path.md)
+- [The write path in stages](the-write-path-in-stages.md)
 - [Dense gateways](dense-gateways.md)
+- [The pauses of BBR](pauses-of-bbr.md)
 - [The peak on separate machines](peak-on-separate-machines.md)
 - [The front door](front-door.md)
 - [Single writes in rounds](single-writes-in-rounds.md)
