@@ -202,6 +202,24 @@ func TestTheBooksBalanceThroughKillsAPauseAndRestores(t *testing.T) {
 	}
 }
 
+func TestTheBooksBalanceThroughTwelveKillsOfBusyWorkers(t *testing.T) {
+	s := newSite(t)
+	cursor := func(shard int) (text string) {
+		must(t, s.db.QueryRow(t.Context(), `SELECT coalesce(max(cursor), '') FROM shards WHERE shard = $1`, shard).Scan(&text))
+		return text
+	}
+	for kill := range 12 {
+		shard := kill % 4 // in turn, so that their leases run out together
+		before, worker := cursor(shard), s.startWorker(fmt.Sprint(shard))
+		s.pay()
+		waitFor(t, "the worker to get its shard", func() bool { return cursor(shard) != before })
+		s.pay()
+		clustertest.Kill(t, worker)
+	}
+	s.startWorker("0,1,2,3")
+	s.checkBooks("the kills")
+}
+
 func TestAWorkerThatHasFallenBehindTheBooksChangesNothing(t *testing.T) {
 	_, db := startPostgres(t)
 	page := api.Page{Cursor: api.Cursor{Epoch: 1, Position: 1}, Records: []api.Record{{Position: 1, Payload: []byte(`{"from": "ann", "to": "shop", "cents": 5}`)}}}
