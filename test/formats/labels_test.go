@@ -15,10 +15,7 @@ import (
 
 func openSample(t *testing.T, kind string) *disk.Dir {
 	t.Helper()
-	dir, err := disk.OpenDir(copyOf(t, "testdata/v4", kind))
-	must(t, err)
-	t.Cleanup(func() { must(t, dir.Close()) })
-	return dir
+	return openDir(t, copyOf(t, "testdata/v4", kind))
 }
 
 func inspect(t *testing.T, dir disk.FS) *folder.Folder {

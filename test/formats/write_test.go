@@ -30,6 +30,7 @@ func TestWriteSamples(t *testing.T) {
 	writeHorizon(t, set)
 	writeVoids(t, set)
 	writeConsumers(t, set)
+	writeRegions(t, set)
 	writeArchive(t, set)
 	writeOutlines(t, set)
 	writeSplitBatch(t, set)
