@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -48,6 +49,13 @@ func (s *site) overloadWithBatches() (stop func() time.Duration) {
 	return s.repeat(writers)
 }
 
+func (s *oldSite) restartAs(i int, program string) {
+	s.t.Helper()
+	s.install(program)
+	s.must(s.Restart(i))
+	s.awaitVoters(upTo(s.Size())...)
+}
+
 // failUnder has a follower catch up and then lose its disk under a leader, and then kills the leader.
 func (s *oldSite) failUnder(leader, follower int, programs []string) {
 	s.oldDoes("trim", "--through", fmt.Sprint(s.last()-1000), "--yes")
@@ -60,9 +68,7 @@ func (s *oldSite) failUnder(leader, follower int, programs []string) {
 		began := time.Now()
 		s.must(step.fail(step.node))
 		s.awaitWrites(3000)
-		s.install(programs[step.node])
-		s.must(s.Restart(step.node))
-		s.awaitVoters(upTo(s.Size())...)
+		s.restartAs(step.node, programs[step.node])
 		s.t.Logf("under %s, %s was %s, and was current after %v, at position %d", s.Name(leader), s.Name(step.node), step.what, time.Since(began), s.last())
 	}
 }
@@ -109,5 +115,55 @@ func (s *oldSite) refusesLevel4Commands(node int) {
 		{"consumer", "add", "ledger"},
 	} {
 		s.refused("level 4", append(command, "--endpoint", s.URL(node))...)
+	}
+}
+
+// Each release is once the only source from which the other can fetch.
+func TestGatewaysAndForgottenIDsPassBetweenReleases(t *testing.T) {
+	s, current, till := startSmallOld(t), clustertest.Binary(t), seededKey("till", 1)
+	var gateways []api.NewGateway
+	for i := range 5000 { // more than a page
+		gateways = append(gateways, api.NewGateway{Name: fmt.Sprint("shop-", i), PublicKey: s.key.PublicKey(), Weight: 0.1 * float64(1+i%9)})
+	}
+	s.must(s.AddGateways(s.context(), append(gateways, api.NewGateway{Name: till.Gateway, PublicKey: till.PublicKey()})))
+	s.oldDoes("retention", "--remember-ids", "0", "--yes")
+	listed := s.weir("gateway", "list", "--json")
+	var written []*client.Entry
+	for _, programs := range [][]string{{current, s.old, s.old}, {s.old, current, current}} {
+		for i, program := range programs {
+			s.must(s.Stop(s.context(), i))
+			s.restartAs(i, program)
+		}
+		g := s.gateway(till)
+		for range 60 {
+			entries := s.newEntries(batchWrites)
+			for _, e := range entries[1:] { // the first has no time, so it is never forgotten
+				e.ID = client.NewID()
+			}
+			s.must(g.Write(s.context(), entries...))
+			written = append(written, entries...)
+		}
+		s.oldDoes("trim", "--through", fmt.Sprint(len(written)), "--yes")
+		s.await(1, "IDs to be forgotten", func(api.Status) bool {
+			_, err := s.client(1).Lookup(s.context(), till.Gateway, written[1].ID) // below level 4, only the old release forgets more
+			return client.HasReason(err, api.TooOld)
+		})
+		s.must(s.Wipe(0))
+		s.restartAs(0, programs[0])
+		s.weir("leader", "move", s.Name(0))
+
+		if s.weir("gateway", "list", "--json", "--endpoint", s.URL(0)) != listed {
+			t.Error("the gateways have changed")
+		}
+		var retries []*client.Entry
+		for _, e := range written {
+			retries = append(retries, &client.Entry{ID: e.ID, Payload: e.Payload})
+		}
+		_ = s.gateway(till, 0).Write(s.context(), retries...) // each has its own result
+		for i, e := range retries {
+			if e.Result.Position != written[i].Result.Position && (e.Result.Reason != api.TooOld || i%batchWrites == 0) {
+				t.Fatalf("a write got %+v, and its retry %+v", written[i].Result, e.Result)
+			}
+		}
 	}
 }
