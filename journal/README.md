@@ -95,6 +95,9 @@ Each entry argues one decision as it stood then, with the options, their figures
 
 - [Backups that are relied on, and restores that are safe](backups-and-restores.md)
 - [The cluster archives itself](archive.md)
+- [Reading history through the same API](reading-history.md)
+- [One format for backups](one-format-for-backups.md)
+- [A shorter manual](a-shorter-manual.md)
 - [A restore revives no rights](restores-revive-no-rights.md)
 - [A validator with stale tokens gives everybody a short status](stale-tokens-get-a-short-status.md)
 - [Secrets, certificates and alerts](secrets-and-alerts.md)

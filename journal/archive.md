@@ -59,3 +59,23 @@ Month-end ran at 0.15 of its scale, with a rush of 40 s and an archive in a fold
 | On, two runs | 6,607 and 6,584 | 95 and 98 ms | 5.3 s, in the second |
 
 The tests fail if any one of these is taken out: reading back, the last look at the claim, the rule that progress counts only in its own epoch, and the rule that drops saved IDs which reach past a restore.
+
+## At full scale
+
+Two changes came first, by calculation, and were not measured apart. Five seconds of the peak are 600 MB, which may have left the page cache, so a round now also begins at every 32 MiB. One stream from a cloud's bucket is slower than that log, so eight objects travel at once, also in the check before a trim.
+
+`scripts/bench-archive` ran these beside SeaweedFS 4.18 on loopback. A star marks a run whose host withheld three to eight of its 32 cores. Those 32 had no AVX-512 IFMA.
+
+| Scenario | Archive off | Archive on | Most lag |
+| --- | --- | --- | --- |
+| Month-end for 16 s, on 16 cores | 44,592 at a p99 of 89 ms | 44,330 at 92 ms | 3.8 s |
+| Month-end for 35 s, on 32 cores, seed 41 | 37,977 at 244 ms* | 44,373 at 87 ms | 4.7 s |
+| The same, seed 43 | 44,530 at 124 ms | 44,580 at 93 ms* | 4.9 s |
+| The same, seed 45 | 42,964 at 112 ms* | 43,501 at 102 ms* | 4.2 s |
+| A quarter of `peak.yaml` for 35 s, on 16 cores | | 115,719 at 108 ms | 1.9 s |
+| The same, on 32 cores | | 84,766 at 166 ms* | 4.3 s |
+| `archive-fast-log.yaml`, with trims, on 16 cores | | 117 MB/s at 87 ms | 1.1 s |
+
+The archive cost at most 0.6% of the goodput. Only one of its four runs of month-end had a p99 under 90 ms, and only one of the four without it, so these runs do not settle that.
+
+An uploader that falls out of the page cache in a rush, as after an outage of the bucket, gets only the disk's spare time. By the code it then stays behind, and holds retention, until the rush ends. That was not measured.
