@@ -191,7 +191,7 @@ func (c *capacity) learn(s sample) {
 		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
 	case c.quota.rate > 0 && delay < wait && least < c.rate: // it is the leader that holds them back
 	case least > c.rate:
-		if c.limiting && c.capped() || c.quota.rate > 0 { // they are quick right up to the cap
+		if c.limiting && (c.capped() || c.disks.waryFor > 0) || c.quota.rate > 0 { // a cap or a link is quick until it is full
 			least = clamp(beyondProved*c.proved, c.rate, least)
 		}
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)

@@ -21,6 +21,8 @@ type disks struct {
 	slowestSync float64
 	// elsewhere is the mean delay of commits that the disks do not explain.
 	elsewhere float64
+	// waryFor is the seconds for which a queue there, as on a full link, is still remembered.
+	waryFor float64
 }
 
 // hear takes the reports, after some seconds.
@@ -40,6 +42,9 @@ func (d *disks) hear(elapsed float64, claims []*Claim, c *capacity) {
 }
 
 func (d *disks) onCommits(s sample, c *capacity) {
+	if d.waryFor -= s.busy; c.limiting && d.delay > 0 && d.delay < c.quick() && c.recent.delay() > c.wait() {
+		d.waryFor = useMemory
+	}
 	// Reports lag behind a burst or a stall.
 	if most := waitOfTarget * c.target; d.delay > 0 && s.busy < most {
 		d.elsewhere = toward(d.elsewhere, clamp(s.delay()-d.delay, -most/2, most), s.busy, standingMemory*c.horizon())
