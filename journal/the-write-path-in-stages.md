@@ -21,7 +21,7 @@ weir bench scenarios/loop-limit.yaml --binary PROGRAM --max-procs 8 --dir /dev/s
 
 Memory grew by at most 2% in the last ten seconds. **Five of the six runs missed a p99 of 100 ms.** Most seconds were far under it, but the first and a few others were at 200 to 480.
 
-On another machine, such seconds had slow commits on followers whose cores were not full. No lock held their writers. We suspect fresh pages, which these hosts are slow to supply. Near capacity, flow control also opens its room for bursts, which was 300 ms of commits, so a slowdown fills that before it is refused.
+On another machine, such seconds had slow commits on followers whose cores were not full. No lock held their writers. We suspect fresh pages, which these hosts are slow to supply. Near capacity, flow control also opened its room for bursts, which was 300 ms of commits. `af0b08d4` keeps limiting for longer, but one run of each scenario on 17 busy threads still had p99s of 215 and 254 ms.
 
 ## What each change gained
 
