@@ -72,3 +72,9 @@ A pause of the leader's region for 8 s left a gap of 438 ms. It was current 37 s
 ## Do the mended tree and catch-up hold?
 
 **Question.** Relays are now forgiven sooner, the cap survives a change of leader, and a far voter's distance no longer passes for a queue. Each fault showed only on real links and disks. Are they gone there?
+
+At `258ed429` the leader sent 154 to 159 MB/s, and no follower over 250. `peak` gave 524,062 at a p99 of 116 ms, which was 95% of the disk, and `peak-flood` 1,125,116 at 186 ms. A run of `peak-json` started late, and was void. The paused region was current 27 s after its return, with goodput near 378,000. But after the election, goodput took 4 s to climb back.
+
+## Does the peak hold for forty minutes?
+
+**Question.** The rushes so far ended before the page cache was full, and before much was trimmed. One machine can keep up only a quarter of the rate. Do goodput, waits and memory stay flat through 2.6 billion records? Short runs come first on the same machines, to check the mended election and to try a shorter queue.
