@@ -28,6 +28,9 @@ func inspect(t *testing.T, dir disk.FS) *folder.Folder {
 
 // This sample is a backup of ten records in four files, from a cluster of three that had been restored.
 func TestASampleBackupOfARestoredClusterStillOpens(t *testing.T) {
+	if verdict, err := folder.Verify(t.Context(), openSample(t, "file-ends"), new(folder.Progress)); err != nil || verdict.ProblemCount > 0 || verdict.Signatures != 10 {
+		t.Errorf("its verdict is %+v, %v", verdict, err)
+	}
 	whole := inspect(t, openSample(t, "file-ends"))
 	if label := whole.Label; label.IDsBefore != 1 || label.NewestFile != 4 {
 		t.Errorf("its label is %+v", label)

@@ -93,6 +93,16 @@ func (s *site) locateInBackup(dir string, position uint64) (path string, end int
 	return "", 0, batch
 }
 
+// objectWith returns the positions of the object that holds one, in the commands' words.
+func (s *site) objectWith(dir string, position uint64) string {
+	s.t.Helper()
+	for part := range s.openBackup(dir).Read(s.context(), func(r *archive.Ref) bool { return r.Through.Position >= position }) {
+		return fmt.Sprintf("positions %d to %d", part.After.Position+1, part.Through.Position)
+	}
+	s.t.Fatalf("the backup lacks position %d", position)
+	return ""
+}
+
 func (s *site) openBackup(path string) *archive.Archive {
 	s.t.Helper()
 	dir, err := disk.OpenDirToRead(path)

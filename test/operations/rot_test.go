@@ -39,7 +39,7 @@ func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
 	intact, positions := s.damageBackup(dir, 50)
 	s.write(100)
 	for range 2 {
-		s.refused("positions 1 to ", "backup", dir)
+		s.refused(": "+s.objectWith(dir, 50)+".", "backup", dir)
 	}
 	s.checkBackedUp(0)
 
@@ -117,16 +117,19 @@ func TestALargeBackupIsCheckedAPartAtATime(t *testing.T) {
 	s.backUp(dir)
 	s.damageBackup(dir, 1100)
 	s.damageBackup(dir, 400)
-	opened := s.onDiskInMemory(dir)
+	opened, positions := s.onDiskInMemory(dir), ": "+s.objectWith(dir, 400)+"."
 
 	// Each run reads about 100 records of each lap. The long history must not hold up the mending.
 	mendedAt, foundAt := 0, 0
 	for run := 1; run <= 14; run++ {
+		label, err := folder.ReadLabel(opened)
+		label.Added = 0 // or the run would read four times what the last one wrote
+		s.must(errors.Join(err, label.Write(opened)))
 		result, err := s.inMemory(opened, backup.Options{LeastCheckBytes: 100 * recordBytes})
 		if result.Repaired > 0 {
 			mendedAt = run
 		}
-		if found := err != nil && strings.Contains(err.Error(), "can no longer mend"); found && foundAt == 0 {
+		if found := err != nil && strings.Contains(err.Error(), positions); found && foundAt == 0 {
 			foundAt = run
 		} else if !found && (err != nil || foundAt != 0) {
 			t.Fatalf("run %d gave %v, and the damage was found by run %d", run, err, foundAt)
@@ -209,13 +212,11 @@ func TestASalvageOfAPrunedBackupThatHasLostIDs(t *testing.T) {
 		s.write(1000)
 		s.trim(600, 0)
 		first := s.backUp(dir).First
-		for _, path := range s.idFiles(dir) {
-			s.must(os.Remove(path))
-		}
+		s.must(os.Remove(s.idFiles(dir)[0]))
 		configPath := s.wiped()
 		s.refused("--salvage", "restore", dir, "--config", configPath)
 		s.refused("--accept-doubles", "restore", dir, "--config", configPath, "--salvage")
-		if output := s.weir("restore", dir, "--config", configPath, "--salvage", "--accept-doubles"); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
+		if output := s.weir("restore", dir, "--config", configPath, "--salvage", "--accept-doubles"); !lostIDsLine.MatchString(output) {
 			t.Fatalf("the IDs before position %d are gone:\n%s", first, output)
 		}
 		s.must(s.Restart(0))

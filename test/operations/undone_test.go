@@ -263,19 +263,20 @@ func TestASalvageUndoesNoTrimmedRecord(t *testing.T) {
 				s.must(os.Remove(s.recordFiles(lacksAFile)[1]))
 				pruned := s.copyOf(whole)
 				s.backUp(pruned, "--prune")
-				for _, path := range s.idFiles(pruned) {
-					s.must(flipBit(path, 10))
-				}
 
 				s.weir("restore", lacksAFile, "--config", s.wiped(), "--salvage")
 				s.checkAllKept(h, 1000)
 
-				s.refused("--salvage", "restore", pruned, "--config", s.wiped())
-				doubles := fmt.Sprint("--accept-doubles=", !s.oldBackups) // a damaged object says nothing of its IDs
-				if output := s.weir("restore", pruned, "--config", s.wiped(), "--salvage", doubles); !strings.Contains(output, "IDs of the trimmed positions 1 to ") {
-					t.Fatalf("the salvage does not name the IDs that are lost:\n%s", output)
+				for i := range s.idFiles(pruned) {
+					harmed := s.copyOf(pruned)
+					s.must(flipBit(s.idFiles(harmed)[i], 10))
+					s.refused("--salvage", "restore", harmed, "--config", s.wiped())
+					doubles := fmt.Sprint("--accept-doubles=", !s.oldBackups) // a damaged object says nothing of its IDs
+					if output := s.weir("restore", harmed, "--config", s.wiped(), "--salvage", doubles); !lostIDsLine.MatchString(output) {
+						t.Fatalf("the salvage does not name the IDs that are lost:\n%s", output)
+					}
+					s.checkAllKept(h, 1000)
 				}
-				s.checkAllKept(h, 1000)
 			})
 		})
 	}

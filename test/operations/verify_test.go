@@ -14,6 +14,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli/crosscheck"
 	"github.com/weirlog/weir/internal/operator/folder"
 )
@@ -46,10 +47,14 @@ func TestVerifyFindsWhatWasPlantedInABackup(t *testing.T) {
 		s.weir("backup", shortened)
 		s.weir("verify", shortened)
 
-		s.refused(flipped, "verify", rotten)
+		if s.refused(flipped, "verify", rotten); !s.oldBackups {
+			s.refused(s.objectWith(dir, 810), "verify", rotten)
+		}
 		s.must(flipBit(s.idFiles(rotten)[0], 100))
 		s.refused(lostIDs, "verify", rotten)
-		s.weir("backup", rotten, "--repair")
+		if mended := weirJSON[backup.Result](s, "backup", rotten, "--repair"); mended.Repaired != 2 && !s.oldBackups { // which are converted instead
+			t.Fatalf("the repair gave %+v", mended)
+		}
 		s.weir("verify", rotten)
 		s.restore(rotten, s.ledger)
 		s.checkRetries(s.last())
