@@ -31,6 +31,19 @@ The reports also make most dips needless. On stalling disks, each had cut commit
 
 Two things were dropped. Letting capacity fall during any long burst broke the tests of bursts, so only capped disks allow it. Mending a short queue faster sped up a noisy onset, and cost goodput behind a slow link.
 
+## Floods
+
+This is `peak-flood` scaled down, with only the wallets beyond 2.25 times. Each cell is the goodput of 6 or 7 s on one shared machine, and the first of each row includes the onset, except for the cores.
+
+| The limit | 2.25 times | 5 times | 10 times |
+| --- | --- | --- | --- |
+| Disks, at 0.12 of the scale | 126,000 | 130,000 | 132,000 |
+| 100 Mbit/s between regions | 61,000 | 76,000 | 67,000 |
+| The same, once a full link stops capacity being tried far higher | 85,000 | 104,000 | 93,000 |
+| Three validators on one core each, which took 166,000 at best | 146,000 | 97,000 | 98,000 |
+
+The cores miss the aim of 90%. By the last cell, a refused write takes about 0.9 µs in all, TLS included, where an accepted one takes 18. The aim needs 0.2 µs. That does not explain the whole fall at five times, which we did not trace.
+
 ## What it costs elsewhere
 
 Month-end ran three times in turn with each release's validators, on a quiet 32-core machine, with 8 s of normal load before its rush. Release 0.4.0 gave 44,285, 44,714 and 44,730 a second, and `28b56cb6` gave 44,698, 44,732 and 44,761. Every p99 was 83 or 84 ms. The validators' median CPU time was 281 s before, and 294 s after.
