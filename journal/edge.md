@@ -51,3 +51,33 @@ The price is that a genuine new connection can time out in such a flood. Batches
 ## Answering for a gateway that ignores its hint
 
 `57236c01` repeated a gateway's `over_share` until its hint ran out. In one pair of runs of `flood-10x-edges`, validators used 124 s of CPU against 125, and the edges 88 s in both. A refusal inside a batch is already cheap. Beside forgeries, light gateways' first tries fell from 99.0% to 94.3%. It would also hide demand and outbox reports from the validators, so it was removed.
+
+## Measurements
+
+These are all the runs made on a quiet 32-core machine without AVX-512 IFMA. In each list the first is of `26efb057`, and the rest are of `258ed429`.
+
+Month-end was cut to 4 s of normal load, 2 s of onset and 14 s of rush, through four of each kind in turn. Only the edges had TLS, on both sides.
+
+| In front | Goodput | p99, ms | Onset p99, ms | Validators' CPU, s | Its own CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| Edges | 44,699; 44,582; 45,029 | 88; 84; 83 | 139; 122; 114 | 92; 109; 92 | 35; 38; 35 |
+| The lab's proxy | 44,759; 44,747 | 81; 82 | 125; 203 | 97; 103 | 56; 58 |
+| nginx | 44,707; 44,847 | 84; 81 | 141; 147 | 103; 100 | 62; 59 |
+| HAProxy | 44,816; 44,837 | 82; 82 | 270; 207 | 104; 100 | 68; 66 |
+
+We expected edges to save the validators CPU here, but any saving is within the noise.
+
+| Question | Result |
+| --- | --- |
+| Validators' CPU at 40,000 Ed25519 writes a second, over that with gRPC batches | 1.19; 1.28 |
+| Goodput in a plain rush of `flood-10x-edges`, shortened | 10,668; 11,029 |
+| In its flood of 115,000 a second | 11,560; 11,680, with no timeout |
+| Beside as many forgeries | 10,649; 10,770, with no timeout |
+| One core's writes a second in `BenchmarkEdge` | 55,594; 63,957; 60,593; 60,603 |
+| Four edges over one | 3.33; 3.70; 3.70; 3.61, and 3.44 on half of the cores |
+
+The first of those benchmarks had a heavier load generator, with a goroutine for each connection. On loopback an edge pays for waking it.
+
+`BenchmarkEdgeOnset` was worse there than in the table above. Its three rows had p99s of 97, 70 and 184 ms for established connections, and 96, 145 and 2,202 for all, in one run. So four cores only just take 6,250 new connections a second.
+
+On separate machines at the whole `peak-json` (`859bdfe3`, one run), merchants had a p99 of 135 ms through edges, against 131 for institutions that sent directly. Their connections were opened beforehand.
