@@ -25,7 +25,7 @@ After a power cut at a scale of 0.1, a region was still 1.4 s behind after 45 s.
 ## What went wrong
 
 - **Distance passed for a queue.** On separate machines at the whole peak, a pause of the leader's region gave a gap of 438 ms, and it was current after 37 s. But goodput sank to 140,000 for part of that. Flow control went by the nearest majority in reach, 10 ms away, while commits waited for the far region. It now goes by the voters that keep up.
-- **An unproved voter could stay behind for good,** in 2 of 2,600 simulated seeds. It held the leader's trim point without knowing that to be committed, and so asked for entries that nobody had.
+- **An unproved voter could stay behind for good,** in 2 of 3,000 simulated seeds. It held the leader's trim point without knowing that to be committed, and so asked for entries that nobody had.
 
 ## Each loss
 
@@ -37,3 +37,20 @@ At `c53e006a`, each case ran once at a scale of 0.25, on 16 cores of a quiet mac
 | The near one | 35, 29, 12 | 172, 168, 170 | 28, 27, 24 | 103, 102, 85 |
 | The far one | 24, 21, 20 | 143, 137, 133 | 25, 27, 34 | 103, 98, 96 |
 
+
+The leader's region was also paused, and the next leader's cut off 45 s after its return. The gaps were 598 and 370 ms.
+
+The p99 missed its 150 ms, since flow control kept a longer queue once commits went far. With a shorter one, six cases ran again at `0d208fe9`, with IFMA on a shared machine. They took 120,000 a second before the fault.
+
+| Case | Gap, ms | From 3 s on: goodput, and p99 in ms | Current after, s | Goodput until then |
+| --- | --- | --- | --- | --- |
+| The leader's is paused | 521 | **61%**, 133 | 17 | 84% |
+| It is cut off | 470 | 94%, 135 | 28 | 84% |
+| It loses power | 227 | 95%, 135 | 34 | 82% |
+| The near one is paused | 80 | 94%, 133 | 28 | 83% |
+| It is cut off | 19 | 93%, 137 | 28 | 83% |
+| It loses power | 19 | 94%, 135 | 36 | 83% |
+
+On separate machines at `258ed429`, a pause of the leader's region gave a gap of 501 ms, and it was current after 27 s, at 378,000 a second. There too the new leader was slow to reach its rate, and took 5 s.
+
+After both power cuts the region fell behind again within seconds, by 1.6 and 2.8 s, and was still so when the run ended. That is probably the ID index's debt, which it pays all at once. It is open.

@@ -35,6 +35,6 @@ So the model got tails too. Each row adds to the last.
 | A sender of 1.5 copies leaves the next to another | 1.39 | 116 | 123 |
 | The leader uses its neighbours even while both are late | 1.36 | | 95 |
 
-The last row was our first guess at the cause, and by itself it gained nothing. Nor did the third without tails. In that much noise, 2.2 copies cross between regions.
+The last row was our first guess at the cause, and by itself it gained nothing. Nor did the third without tails. In that much noise, 2.2 copies cross between regions. On separate machines the leader then sent 154 MB/s, and no follower over 225.
 
 A relay that only the leader could hear passed each trial, since its neighbours went round it. So a path that stays broken counts against both of its ends.
