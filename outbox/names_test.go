@@ -56,6 +56,32 @@ func TestAnotherPayloadAtAnotherOutboxIsAConflict(t *testing.T) {
 	})
 }
 
+func TestThePayloadThatWonAConflictIsCalledCommitted(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("a")
+		other := s.another()
+		_, err := other.Put(named("a"), []byte("another"))
+		must(s.t, err)
+		other.await("a", outbox.Conflict)
+		for range 2 {
+			if got, err := other.Put(named("a"), []byte("a")); err != nil || got.State != outbox.Committed || got.Position != 1 {
+				s.t.Errorf("the repeat of the paid payload got %+v, %v", got, err)
+			}
+			for _, payload := range []string{"another", "a third"} {
+				wantRefusal(s.t, api.Conflict)(other.Put(named("a"), []byte(payload)))
+			}
+			s.log.Trim(true)
+		}
+		s.log.SetDown(true)
+		wantRefusal(s.t, outbox.Unconfirmed)(other.Put(named("a"), []byte("a")))
+		s.log.SetDown(false)
+		must(s.t, s.Close())
+		s.log.Restore(0)
+		wantRefusal(s.t, outbox.Unconfirmed)(other.Put(named("a"), []byte("a")))
+		other.commit("a")
+	})
+}
+
 func TestAnotherPayloadIsNeverCalledCommitted(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		aged := outbox.Name{Reference: "aged", Created: time.Now().Add(time.Second - outbox.DefaultMaxAge)}

@@ -75,7 +75,12 @@ func (o *Outbox) putSome(taken []Transfer, items []Item) ([]Transfer, Transfer, 
 	}
 	last := len(taken) - 1
 	if item := &checked[len(rows)-1]; errors.Is(refusal, errAskLog) {
-		if taken[last], refusal = o.askLog(item.Name, item.Payload); client.HasReason(refusal, api.NotFound) || taken[last].State == TooOld {
+		inConflict := taken[last].State == Conflict
+		taken[last], refusal = o.askLog(item.Name, item.Payload)
+		switch missing := client.HasReason(refusal, api.NotFound); {
+		case inConflict && missing:
+			refusal = api.Errorf(Unconfirmed, "a restore has just undone the record of reference %q; repeat the request", item.Reference)
+		case !inConflict && (missing || taken[last].State == TooOld):
 			taken[last].State, refusal = TooOld, o.tooOld(item.Name, item.aged)
 		}
 	}
@@ -111,6 +116,8 @@ func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
 		return old, errAskLog
 	case old.State == "":
 		next = t.newRow(name, Waiting)
+	case old.State == Conflict && old.digest != given && !old.key.inherited(): // this may be the payload that won
+		return old, errAskLog
 	case old.digest != given && old.digest != digest{} && old.State != Cancelled:
 		return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
 	case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
