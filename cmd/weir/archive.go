@@ -51,12 +51,16 @@ The validators take their S3 credentials from their own environment.`,
 			if err := target.check(args[0]); err != nil {
 				return err
 			}
+			var patience time.Duration
+			if before, err := a.settings(cmd); err == nil && before.Archive != nil && before.Archive.Location == target.Location && before.Archive.Problem != "" {
+				patience = 2 * archive.RoundEvery // a problem that was just cured shows until the next upload
+			}
 			result, err := a.send(cmd, api.Command{SetArchive: &target.SetArchive})
 			if err != nil {
 				return err
 			}
 			cmd.PrintErrln(cli.Printable(result.Message))
-			return showArchive(cmd, &a, firstUploadWait, func(s *api.ArchiveStatus) bool { return s.Location == target.Location && s.Manifest != "" })
+			return showArchive(cmd, &a, firstUploadWait, patience, func(s *api.ArchiveStatus) bool { return s.Location == target.Location && s.Manifest != "" })
 		},
 	})
 	target.flags(cmd)
@@ -83,7 +87,7 @@ func newArchiveStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return showArchive(cmd, &a, wait, func(s *api.ArchiveStatus) bool {
+			return showArchive(cmd, &a, wait, wait, func(s *api.ArchiveStatus) bool {
 				return wait == 0 || s.Manifest != "" && s.Position >= overview.LastPosition
 			})
 		},
@@ -92,8 +96,8 @@ func newArchiveStatusCommand() *cobra.Command {
 	return cmd
 }
 
-// showArchive waits until the archive has a problem, or is as wanted.
-func showArchive(cmd *cobra.Command, a *admin, wait time.Duration, wanted func(*api.ArchiveStatus) bool) error {
+// showArchive waits until the archive is as wanted. A problem ends the wait once patience has passed.
+func showArchive(cmd *cobra.Command, a *admin, wait, patience time.Duration, wanted func(*api.ArchiveStatus) bool) error {
 	const askEvery = 200 * time.Millisecond
 	for began := time.Now(); ; {
 		overview, err := a.settings(cmd)
@@ -103,9 +107,9 @@ func showArchive(cmd *cobra.Command, a *admin, wait time.Duration, wanted func(*
 		switch s := overview.Archive; {
 		case s == nil:
 			return fmt.Errorf("the log is not archived; see `weir archive set`")
-		case s.Problem != "":
+		case s.Problem != "" && time.Since(began) >= patience:
 			err = fmt.Errorf("retention is held, and the validators keep trying: %s: %s", s.Problem, s.Message)
-		case wanted(s):
+		case s.Problem == "" && wanted(s):
 		case time.Since(began) >= wait:
 			err = fmt.Errorf("the archive has not caught up in %s; the validators keep trying, and retention waits", wait)
 		case pause.For(cmd.Context(), askEvery):
