@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,6 +89,9 @@ func (w *writes) newWriter(conn *grpc.ClientConn) *writer {
 	return v
 }
 
+// address is the validator's host and port, without gRPC's scheme.
+func (v *writer) address() string { return path.Base(v.conn.Target()) }
+
 func (v *writer) take(m *message) bool {
 	s := v.stream.Load()
 	return s != nil && s.take(m)
@@ -132,7 +136,7 @@ func (v *writer) keepStream() {
 	for ok := true; ok; ok = pause.For(v.ctx, checkEvery) {
 		s, err := v.open()
 		if err == nil {
-			v.logger.Info("a validator is in reach", "address", v.conn.Target())
+			v.logger.Info("a validator is in reach", "address", v.address())
 			v.stream.Store(s)
 			tried()
 			warned, err = false, v.watch(s)
@@ -140,7 +144,7 @@ func (v *writer) keepStream() {
 		}
 		if tried(); !warned && v.ctx.Err() == nil {
 			warned = true
-			v.logger.Warn("a validator is out of reach", "address", v.conn.Target(), "cause", err)
+			v.logger.Warn("a validator is out of reach", "address", v.address(), "cause", err)
 		}
 	}
 }
