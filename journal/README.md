@@ -15,6 +15,9 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Reports of what waits carry their own time](reports-carry-their-time.md)
 - [The status says which outboxes it speaks for](what-the-status-knows.md)
 - [Clients stay near, and leave a silent validator together](clients-stay-near.md)
+- [Credit follows the slowest stage](the-slowest-stage.md)
+- [Under the cap](under-the-cap.md)
+- [Room for light and urgent gateways](room-for-light-gateways.md)
 
 ## The write path
 
@@ -116,6 +119,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Fault tests on real processes](fault-tests.md)
 - [Figures of release 0.2.0](figures-of-0.2.0.md)
 - [An independent test of IDs, voids and jobs](independent-test-of-ids-and-voids.md)
+- [An independent test of the new write path and its readers](independent-test-of-the-new-write-path.md)
 - [An independent test of proved disks](independent-test-of-proved-disks.md)
 - [An independent test of what readers are told](independent-test-of-reads.md)
 - [The lab's load generator and checker](lab.md)
