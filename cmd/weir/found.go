@@ -23,9 +23,9 @@ func newFoundCommand() *cobra.Command {
 		Short: "Create the log on a new cluster",
 		Long: `Create the log, once, on validators that are running with empty data folders. It waits
 for those that have not started yet, and returns when all can take writes. The profile
-must list the validators themselves, not proxies. It adds the log's ID to the profile,
-so that no command will talk to another cluster. Running it again is harmless: it founds
-nothing while the profile names a log, or any validator holds one.`,
+must list the validators themselves, not proxies. Unless you give --endpoint, it adds the
+log's ID to the profile, so that no command will talk to another cluster. Running it again
+is harmless: it founds nothing while the profile names a log, or any validator holds one.`,
 		Example: `  weir found --profile weir-cluster/profile.yaml
   weir found --max-backlog 50000 --max-backlog-bytes 64MiB
   weir found --lab --signatures synthetic`,

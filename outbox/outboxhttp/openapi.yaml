@@ -235,7 +235,7 @@ components:
         accepted_at: {type: string, format: date-time, description: Absent if only the log knows the transfer.}
         position: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
-        committed_at: {type: string, format: date-time}
+        committed_at: {type: string, format: date-time, description: When this outbox heard of the commit. The record's own time may be far earlier.}
     Transfers:
       type: object
       required: [transfers]
