@@ -122,6 +122,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [An independent test of the new write path and its readers](independent-test-of-the-new-write-path.md)
 - [An independent test of proved disks](independent-test-of-proved-disks.md)
 - [An independent test of what readers are told](independent-test-of-reads.md)
+- [Kubernetes manifests](kubernetes.md)
 - [The lab's load generator and checker](lab.md)
 - [The lab's proxy](lab-proxy.md)
 - [What level 4 costs at month-end](month-end-after-level-4.md)
