@@ -105,11 +105,11 @@ func read[T any](ctx context.Context, c *Client, call uint64, request func(conte
 		if isStranger(asStranger(err)) || epoch == 0 && err != nil && !permanent(err) { // it speaks of no epoch of ours
 			return err
 		}
-		epoch, doubt := c.answeredIn(ctx, t, before, epoch)
+		epoch, epochErr := c.answeredIn(ctx, t, before, epoch)
 		if call != 0 { // "not found" from another epoch is no more to be believed than a record
-			doubt = cmp.Or(c.checkEpoch(call, epoch), doubt)
+			epochErr = cmp.Or(c.checkEpoch(call, epoch), epochErr)
 		}
-		if in, err = epoch, cmp.Or(doubt, err); err == nil {
+		if in, err = epoch, cmp.Or(epochErr, err); err == nil {
 			believed = answer
 		}
 		return err

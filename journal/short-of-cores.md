@@ -51,7 +51,7 @@ It helps only once all is lost. Refusing a request costs nearly as much as accep
 
 ## Turns for whole requests, with a way to send gateways away
 
-That loser kept the protocol quick, but then nothing told gateways to send less, because the disks had room. The door (`cpu/door.go`) is the same idea with that half added. That half was a controller of its own in each ingress, until [the leader learnt the limit](#the-cores-as-a-second-limit).
+That loser kept the protocol quick, but then nothing told gateways to send less, because the disks had room. The door (now `cpu/intake.go`) is the same idea with that half added. That half was a controller of its own in each ingress, until [the leader learnt the limit](#the-cores-as-a-second-limit).
 A refusal costs [nearly as much as an acceptance](front-door.md#the-roofline-for-a-refusal), so refusals are rationed: 12% are shed at once, and the fair rate stops falling at 20%.
 
 `scenarios/one-core.yaml`, with each validator pinned to one core of an 8-core machine and the load on the other five. Six machines each ran both builds, in alternating order. Figures are the median goodput, with the range.

@@ -17,7 +17,7 @@ type binding struct {
 	Key string `json:"key,omitempty"`
 	// Fixed means that a transfer has committed, or that an earlier key may have signed some.
 	Fixed bool `json:"mixed,omitempty"`
-	// Disowned means that the log has said, since the last claim, that Key is not the gateway's.
+	// Disowned means that the log has said, since rows were last taken, that Key is not the gateway's.
 	Disowned bool `json:"disowned,omitempty"`
 }
 

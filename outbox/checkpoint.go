@@ -114,7 +114,7 @@ func (s *store) beginCheckpoint() (*checkpoint, error) {
 	}
 	if s.journal != nil {
 		s.files.closed.Add(s.files.journal.Swap(0))
-		err = errors.Join(s.journal.Close(), s.syncMark.close())
+		err = errors.Join(s.journal.Close(), s.syncPoint.close())
 	}
 	s.journal, s.journalNumber, s.checkpointWanted, s.chunks.dirty = next, s.journalNumber+1, false, 0
 	maps.DeleteFunc(s.chunks.payloads, func(_ uint32, count int64) bool { return count == 0 })
@@ -207,7 +207,7 @@ func (c *checkpoint) files() map[string]bool {
 	}
 	both(catalogName(c.journal))
 	both(journalName(c.journal))
-	needed[syncMarkName(c.journal)] = true
+	needed[syncPointName(c.journal)] = true
 	for _, entry := range c.Chunks {
 		both(entry.name())
 		for _, p := range entry.Payloads {

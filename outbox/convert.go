@@ -67,7 +67,7 @@ func (t *tx) convert(old firststore.Row, keep time.Duration) {
 	}
 	// A waiting row that has lost its payload is named when its turn comes.
 	t.replace(row{}, r)
-	if next := (mark{Epoch: t.Epoch, Position: r.Position, Clock: r.CommittedAt, Log: r.CommittedAt}); r.State == Committed && r.payloadBytes > 0 &&
+	if next := (milestone{Epoch: t.Epoch, Position: r.Position, Clock: r.CommittedAt, Log: r.CommittedAt}); r.State == Committed && r.payloadBytes > 0 &&
 		r.CommittedAt.Before(t.now) && t.Ages.wants(next, keep) {
 		t.Ages.add(next)
 	}

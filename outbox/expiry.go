@@ -24,24 +24,24 @@ func newExpiry(s *sender) *expiry {
 
 func (e *expiry) ran() time.Duration { return e.ranBefore + time.Since(e.startedAt) }
 
-// run is for an epoch that the cluster has just confirmed. It asks the cluster only when a mark
+// run is for an epoch that the cluster has just confirmed. It asks the cluster only when a milestone
 // is due or has grown old, which is seldom. A store that fails says so through Done.
 func (e *expiry) run(ctx context.Context, epoch uint64) {
 	var (
 		newest      row
-		next        mark
+		next        milestone
 		wanted, old bool
 	)
 	err := e.inEpoch(epoch, func(t *tx) {
-		t.Ages.remove(func(m mark) bool { return m.Epoch != epoch })
+		t.Ages.remove(func(m milestone) bool { return m.Epoch != epoch })
 		if !slices.ContainsFunc(t.chunks.list, func(b *chunk) bool { return b.KeptFrom != noneKept }) {
-			t.Ages.Marks = nil
+			t.Ages.Milestones = nil
 			return
 		}
 		newest = t.newestCommit()
-		next = mark{Epoch: epoch, Position: newest.Position, Ran: e.ran(), Clock: t.now}
+		next = milestone{Epoch: epoch, Position: newest.Position, Ran: e.ran(), Clock: t.now}
 		wanted, old = t.Ages.wants(next, e.cfg.Keep), t.Ages.older(e.cfg.Keep, next.Ran) != nil
-		if wanted || next.Ran-t.Ages.Ran >= min(e.cfg.Keep/marksPerKeep, saveRanEvery) {
+		if wanted || next.Ran-t.Ages.Ran >= min(e.cfg.Keep/milestonesPerKeep, saveRanEvery) {
 			t.Ages.Ran = next.Ran
 		}
 	})
@@ -58,25 +58,25 @@ func (e *expiry) run(ctx context.Context, epoch uint64) {
 	case record.BackedUp != nil:
 		backedUp = *record.BackedUp
 	}
-	var marks []mark
+	var milestones []milestone
 	err = e.inEpoch(epoch, func(t *tx) {
 		if next.Log = record.Time.Time; wanted {
 			t.Ages.add(next)
 		}
-		marks = t.Ages.older(e.cfg.Keep, next.Ran)
+		milestones = t.Ages.older(e.cfg.Keep, next.Ran)
 	})
-	if err != nil || len(marks) == 0 {
+	if err != nil || len(milestones) == 0 {
 		return
 	}
-	for _, m := range marks {
+	for _, m := range milestones {
 		if e.drop(ctx, m, min(m.Position, backedUp)) != nil {
 			return
 		}
 	}
 	// The last of them stays until the backup has reached it.
-	last := marks[len(marks)-1].Position
+	last := milestones[len(milestones)-1].Position
 	_ = e.inEpoch(epoch, func(t *tx) {
-		t.Ages.remove(func(m mark) bool { return m.Position < last || m.Position == last && last <= backedUp })
+		t.Ages.remove(func(m milestone) bool { return m.Position < last || m.Position == last && last <= backedUp })
 	})
 	if last > backedUp && !e.warned {
 		e.cfg.Log.Warn("the log's backup is behind, so old payloads are kept until it holds them", "backed_up", backedUp)
@@ -96,7 +96,7 @@ func (e *expiry) inEpoch(epoch uint64, run func(*tx)) error {
 }
 
 // drop takes the payloads through a position, one chunk in each step.
-func (e *expiry) drop(ctx context.Context, m mark, through uint64) error {
+func (e *expiry) drop(ctx context.Context, m milestone, through uint64) error {
 	err := e.store.repeat(func(t *tx) (more bool) {
 		i := slices.IndexFunc(t.chunks.list, func(b *chunk) bool { return b.KeptFrom <= through })
 		if i < 0 || t.Epoch != m.Epoch {

@@ -88,7 +88,7 @@ func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
 		}
 		defer first.Close()
 		// A conversion that was cut short begins again.
-		if err := errors.Join(markUsed(cfg.Dir, false), removeFiles(f, storeFile.MatchString)); err != nil {
+		if err := errors.Join(setUsed(cfg.Dir, false), removeFiles(f, storeFile.MatchString)); err != nil {
 			return nil, err
 		}
 		used = false
@@ -130,10 +130,10 @@ func (f *folder) complete(s *store, dir string, stamped, used bool) error {
 	if err := s.migrate(); err != nil || used {
 		return err
 	}
-	return markUsed(dir, true)
+	return setUsed(dir, true)
 }
 
-func markUsed(path string, used bool) error {
+func setUsed(path string, used bool) error {
 	dir, err := disk.OpenDir(path)
 	if err != nil {
 		return err

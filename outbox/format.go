@@ -16,7 +16,7 @@ const formatVersion = 3
 // Each checkpoint begins a journal, and the files that it writes bear that journal's number.
 func journalName(journal uint32) string      { return fmt.Sprintf("%08d.journal", journal) }
 func catalogName(journal uint32) string      { return fmt.Sprintf("%08d.catalog", journal) }
-func syncMarkName(journal uint32) string     { return fmt.Sprintf("%08d.tip", journal) }
+func syncPointName(journal uint32) string    { return fmt.Sprintf("%08d.tip", journal) }
 func chunkName(chunk, journal uint32) string { return fmt.Sprintf("%08d-%08d.book", chunk, journal) }
 
 // storeFile matches the files that checkpoints make and remove. It captures the first number, and the kind.
@@ -249,5 +249,5 @@ func (r record) row() row {
 const (
 	addedRecord = 'a'
 	changedHead = 'c'
-	newFacts    = 'f' // as JSON, to the end of the note
+	newFacts    = 'f' // as JSON, to the end of the changes
 )

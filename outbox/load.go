@@ -141,11 +141,11 @@ func (t *tx) replay(first uint32, names []string) {
 			if frame.Number != t.Frames+1 {
 				lacksChanges(number)
 			}
-			if len(frame.Note) == 0 {
+			if len(frame.Changes) == 0 {
 				t.Frames = frame.Number - 1
 				continue
 			}
-			changes, err := s2.Decode(nil, frame.Note)
+			changes, err := s2.Decode(nil, frame.Changes)
 			t.fail(err)
 			t.apply(changes)
 			t.Frames = frame.Number

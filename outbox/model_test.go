@@ -323,7 +323,7 @@ func (p *unrulyProxy) sometimes(most time.Duration) time.Duration {
 	return 1 + time.Duration(p.random.Int64N(int64(most)))
 }
 
-func (p *unrulyProxy) relay(ctx context.Context, count int, send func() ([]api.Result, uint64, error)) ([]api.Result, uint64, error) {
+func (p *unrulyProxy) passOn(ctx context.Context, count int, send func() ([]api.Result, uint64, error)) ([]api.Result, uint64, error) {
 	if delay := p.sometimes(20 * time.Second); delay > 0 {
 		p.late.Go(func() { time.Sleep(delay); _, _, _ = send() })
 		if p.sometimes(1) > 0 {
@@ -341,11 +341,11 @@ func (p *unrulyProxy) relay(ctx context.Context, count int, send func() ([]api.R
 }
 
 func (p *unrulyProxy) Write(ctx context.Context, writes []api.Write) ([]api.Result, uint64, error) {
-	return p.relay(ctx, len(writes), func() ([]api.Result, uint64, error) { return p.Transport.Write(ctx, writes) })
+	return p.passOn(ctx, len(writes), func() ([]api.Result, uint64, error) { return p.Transport.Write(ctx, writes) })
 }
 
 func (p *unrulyProxy) WriteOrdered(ctx context.Context, order api.Order, writes []api.Write) ([]api.Result, uint64, error) {
-	return p.relay(ctx, len(writes), func() ([]api.Result, uint64, error) { return p.Transport.WriteOrdered(ctx, order, writes) })
+	return p.passOn(ctx, len(writes), func() ([]api.Result, uint64, error) { return p.Transport.WriteOrdered(ctx, order, writes) })
 }
 
 func (p *unrulyProxy) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {

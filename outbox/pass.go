@@ -29,9 +29,9 @@ const (
 	lookForCancellations = 250 * time.Millisecond
 )
 
-// batch is transfers that were claimed together.
+// batch is transfers that were taken together.
 type batch struct {
-	claims []*claim
+	takenRows []*takenRow
 	// through is the last key that was looked at.
 	through rowKey
 	// cancellations is the sender's count, as it was when they were last known to be waiting.
@@ -78,9 +78,9 @@ func (p *pass) read(ctx context.Context) error {
 		next, batches, news := new(batch), p.batches, p.newTransfer
 		if !later(last, after) {
 			batches = nil
-		} else if err := p.store.do(func(t *tx) { next.through = p.claim(t, after, next) }); err != nil {
+		} else if err := p.store.do(func(t *tx) { next.through = p.takeRows(t, after, next) }); err != nil {
 			return err
-		} else if after, news = next.through, nil; len(next.claims) == 0 {
+		} else if after, news = next.through, nil; len(next.takenRows) == 0 {
 			continue
 		}
 		select {
@@ -98,7 +98,7 @@ func (p *pass) read(ctx context.Context) error {
 	return nil
 }
 
-func (s *sender) claimLimit() int {
+func (s *sender) takeLimit() int {
 	if s.health.rejected() { // one write is enough to learn whether that is still so
 		return 1
 	}
@@ -108,9 +108,9 @@ func (s *sender) claimLimit() int {
 	return batchWrites
 }
 
-// claim fills a batch with the transfers after a key, and returns the key to go on after.
-func (p *pass) claim(t *tx, after rowKey, b *batch) rowKey {
-	rows, bytes := t.inState(Waiting, after, p.claimLimit()), 0
+// takeRows fills a batch with the transfers after a key, and returns the key to go on after.
+func (p *pass) takeRows(t *tx, after rowKey, b *batch) rowKey {
+	rows, bytes := t.inState(Waiting, after, p.takeLimit()), 0
 	if b.cancellations = p.cancellations.Load(); len(rows) == 0 {
 		return t.LastKey
 	}
@@ -119,9 +119,9 @@ func (p *pass) claim(t *tx, after rowKey, b *batch) rowKey {
 			return t.LastKey
 		}
 		if payload := t.payload(r); payload != nil {
-			c := &claim{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
+			c := &takenRow{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
 			c.OnCommit = func(*client.Entry) { p.note(c.verdict()); c.noted.Store(true) }
-			b.claims, t.Binding.Disowned = append(b.claims, c), false
+			b.takenRows, t.Binding.Disowned = append(b.takenRows, c), false
 		}
 		if after, bytes = r.key, bytes+r.payloadBytes; bytes >= batchBytes {
 			break
@@ -137,14 +137,14 @@ func (p *pass) send(ctx context.Context) error {
 			if err := p.awaitVoids(ctx, b); err != nil {
 				return err
 			}
-			if b.claims = slices.DeleteFunc(b.claims, func(c *claim) bool { return c.dropped }); len(b.claims) == 0 {
+			if b.takenRows = slices.DeleteFunc(b.takenRows, func(c *takenRow) bool { return c.dropped }); len(b.takenRows) == 0 {
 				break
 			}
 			err := p.write(ctx, b, limit)
 			if limit = min(widening*limit, noLimit); err != nil {
 				limit = fewWrites
 			}
-			if err := p.conclude(ctx, b.claims, err); err != nil {
+			if err := p.conclude(ctx, b.takenRows, err); err != nil {
 				return err
 			}
 		}
@@ -184,14 +184,14 @@ func (p *pass) write(ctx context.Context, b *batch, limit int) error {
 	defer giveUp()
 	look := time.NewTicker(lookForCancellations)
 	defer look.Stop()
-	first, more, ended := entriesOf(b.claims[:min(limit, len(b.claims))]), make(chan []*client.Entry), make(chan error)
+	first, more, ended := entriesOf(b.takenRows[:min(limit, len(b.takenRows))]), make(chan []*client.Entry), make(chan error)
 	go func() { ended <- p.gateway.StreamOrdered(ctx, first, more) }()
 	var (
 		batches <-chan *batch
 		offer   chan<- []*client.Entry
 		joining []*client.Entry
 	)
-	if limit >= len(b.claims) {
+	if limit >= len(b.takenRows) {
 		batches = p.batches
 	}
 	for cancellations := b.cancellations; ; {
@@ -204,7 +204,7 @@ func (p *pass) write(ctx context.Context, b *batch, limit int) error {
 			}
 			b.join(next)
 			if p.cancellations.Load() == cancellations && next.cancellations == cancellations && !p.mayAwaitVoids() {
-				offer, joining = more, entriesOf(next.claims)
+				offer, joining = more, entriesOf(next.takenRows)
 			}
 		case offer <- joining:
 			batches, offer = p.batches, nil
@@ -218,10 +218,10 @@ func (p *pass) write(ctx context.Context, b *batch, limit int) error {
 
 // join also forgets the transfers that have committed.
 func (b *batch) join(next *batch) {
-	for len(b.claims) > 0 && b.claims[0].noted.Load() {
-		b.claims[0], b.claims = nil, b.claims[1:]
+	for len(b.takenRows) > 0 && b.takenRows[0].noted.Load() {
+		b.takenRows[0], b.takenRows = nil, b.takenRows[1:]
 	}
-	b.claims, b.through, b.cancellations = append(b.claims, next.claims...), next.through, min(b.cancellations, next.cancellations)
+	b.takenRows, b.through, b.cancellations = append(b.takenRows, next.takenRows...), next.through, min(b.cancellations, next.cancellations)
 }
 
 // dropCancelled reports whether it has found any.
@@ -230,10 +230,10 @@ func (p *pass) dropCancelled(b *batch) bool {
 	if count == b.cancellations {
 		return false
 	}
-	var cancelled []*claim
-	claims := slices.Clone(b.claims) // a step may outlive a store that has hung
+	var cancelled []*takenRow
+	takenRows := slices.Clone(b.takenRows) // a step may outlive a store that has hung
 	err := p.store.do(func(t *tx) {
-		cancelled = slices.DeleteFunc(claims, func(c *claim) bool {
+		cancelled = slices.DeleteFunc(takenRows, func(c *takenRow) bool {
 			_, r := t.locate(c.row.key)
 			return r == nil || r.state() != Cancelling && r.state() != Cancelled
 		})
@@ -249,13 +249,13 @@ func (p *pass) dropCancelled(b *batch) bool {
 }
 
 // conclude takes the verdicts of a call that has ended, and returns its error unless the pass can go on.
-func (p *pass) conclude(ctx context.Context, claims []*claim, err error) error {
+func (p *pass) conclude(ctx context.Context, takenRows []*takenRow, err error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	} else if endsEpoch(err) {
 		return err
 	}
-	for _, c := range claims {
+	for _, c := range takenRows {
 		if v := c.verdict(); v.state != "" {
 			if c.dropped = true; !c.Committed() {
 				p.note(v)
@@ -266,7 +266,7 @@ func (p *pass) conclude(ctx context.Context, claims []*claim, err error) error {
 	case errors.Is(err, context.Canceled), client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):
 		return nil
 	case client.HasReason(err, client.ProxyLimit):
-		c := claims[slices.IndexFunc(claims, func(c *claim) bool { return !c.Committed() })]
+		c := takenRows[slices.IndexFunc(takenRows, func(c *takenRow) bool { return !c.Committed() })]
 		if !p.skipped.Swap(true) {
 			p.health.noteOversize(c.row)
 			pause.Wake(p.newTransfer)

@@ -43,7 +43,7 @@ type fileSizes struct {
 func (s *store) measureFiles(names map[string]bool, journal uint32) error {
 	sizes, total, open := make(map[string]int64, len(names)), int64(0), mirror.Names(journalName(journal))
 	for name := range names {
-		if name == open[0] || name == open[1] || name == syncMarkName(journal) {
+		if name == open[0] || name == open[1] || name == syncPointName(journal) {
 			continue
 		}
 		size, known := s.files.known[name]

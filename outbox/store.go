@@ -56,7 +56,7 @@ type store struct {
 	reader        payloadReader
 	journal       *mirror.Journal
 	journalNumber uint32
-	syncMark      syncMark
+	syncPoint     syncPoint
 	// checkpointing is nil unless a checkpoint is being written.
 	checkpointing    chan *checkpoint
 	checkpointWanted bool
@@ -240,7 +240,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 	changed := len(g.changes) > 0
 	if changed && g.err == nil {
 		g.Frames++
-		g.fail(s.journal.Append(mirror.Frame{Number: g.Frames, Bulk: g.payloads, Note: s2.Encode(nil, g.changes)}))
+		g.fail(s.journal.Append(mirror.Frame{Number: g.Frames, Bulk: g.payloads, Changes: s2.Encode(nil, g.changes)}))
 	}
 	if g.err != nil {
 		return nil, g.err
@@ -253,7 +253,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 		if changed {
 			err := s.journal.Sync()
 			if err == nil {
-				err = s.syncMark.set(s.folder, s.journalNumber, encodeSyncMark(g.Frames, s.salt()))
+				err = s.syncPoint.set(s.folder, s.journalNumber, encodeSyncPoint(g.Frames, s.salt()))
 			}
 			if err != nil {
 				synced <- err
@@ -301,7 +301,7 @@ func (s *store) close() error {
 }
 
 func (s *store) closeFiles() error {
-	err := errors.Join(s.reader.close(), s.syncMark.close(), s.references.adopt(nil, 0))
+	err := errors.Join(s.reader.close(), s.syncPoint.close(), s.references.adopt(nil, 0))
 	if s.journal != nil {
 		err = errors.Join(err, s.journal.Close())
 	}

@@ -283,7 +283,7 @@ func (s *sender) findStranger(ctx context.Context, q search) (known time.Time, f
 		if err := s.store.do(func(t *tx) { _, stored = t.locate(key) }); err != nil {
 			return after, false, err
 		}
-		if stored == nil && oldids.Marked(answer.ID) {
+		if stored == nil && oldids.HasMagic(answer.ID) {
 			if q.excuse == nil {
 				return after, true, nil
 			} else if excused, err := q.excuse(answer.ID); err != nil || !excused {

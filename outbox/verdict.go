@@ -31,8 +31,8 @@ type verdict struct {
 	uncompared bool
 }
 
-// claim is a row that the sender has taken, to send its transfer or its void.
-type claim struct {
+// takenRow is a row that the sender has taken, to send its transfer or its void.
+type takenRow struct {
 	client.Entry
 	row row
 	// dropped means that it needs no further attempt.
@@ -41,15 +41,15 @@ type claim struct {
 	noted atomic.Bool
 }
 
-func entriesOf(claims []*claim) []*client.Entry {
-	entries := make([]*client.Entry, len(claims))
-	for i, c := range claims {
+func entriesOf(takenRows []*takenRow) []*client.Entry {
+	entries := make([]*client.Entry, len(takenRows))
+	for i, c := range takenRows {
 		entries[i] = &c.Entry
 	}
 	return entries
 }
 
-func (c *claim) verdict() verdict {
+func (c *takenRow) verdict() verdict {
 	v := verdict{key: c.row.key, position: c.Result.Position, epoch: c.Epoch}
 	switch {
 	case c.Voided():
@@ -106,7 +106,7 @@ func (s *sender) lookUpWith(ctx context.Context, r *row, payload func() ([]byte,
 
 // compare repeats a write whose ID the log holds, since only that tells whether a trimmed record had the same payload.
 func (s *sender) compare(ctx context.Context, r *row, found verdict, payload func() ([]byte, error)) (_ verdict, err error) {
-	c := claim{row: *r, Entry: client.Entry{ID: r.logID(), SkipIfTooLarge: true}}
+	c := takenRow{row: *r, Entry: client.Entry{ID: r.logID(), SkipIfTooLarge: true}}
 	if c.Payload, err = payload(); c.Payload == nil {
 		found.uncompared = true
 		return found, err

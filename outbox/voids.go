@@ -25,19 +25,19 @@ func (s *sender) sendVoids(ctx context.Context) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	var claims []*claim
+	var takenRows []*takenRow
 	err := s.store.do(func(t *tx) {
-		for _, r := range t.inState(Cancelling, rowKey{}, min(s.claimLimit(), stepRows)) {
-			claims, t.Binding.Disowned = append(claims, &claim{row: r, Entry: client.Entry{ID: r.logID(), Void: true}}), false
+		for _, r := range t.inState(Cancelling, rowKey{}, min(s.takeLimit(), stepRows)) {
+			takenRows, t.Binding.Disowned = append(takenRows, &takenRow{row: r, Entry: client.Entry{ID: r.logID(), Void: true}}), false
 		}
 	})
 	if err != nil {
 		return err
-	} else if len(claims) == 0 {
+	} else if len(takenRows) == 0 {
 		await(ctx, s.newVoid)
 		return nil
 	}
-	switch err = s.gateway.Write(ctx, entriesOf(claims)...); {
+	switch err = s.gateway.Write(ctx, entriesOf(takenRows)...); {
 	case endsEpoch(err):
 		return err
 	case client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):
@@ -45,7 +45,7 @@ func (s *sender) sendVoids(ctx context.Context) error {
 	}
 	var verdicts []verdict
 	var oversize error
-	for _, c := range claims {
+	for _, c := range takenRows {
 		v := c.verdict()
 		if v.state == Conflict { // a payload has won, which need not be this outbox's
 			if err != nil {

@@ -17,7 +17,7 @@ type CheckIns struct {
 	at      time.Duration
 	waiting uint32
 	// Since the outbox last drained: whether the cluster has counted any write as waiting, and whether a report was late or did not count.
-	raised, doubted bool
+	raised, mayBeStale bool
 }
 
 // Counted takes the report of a write that has just committed.
@@ -28,7 +28,7 @@ func (c *CheckIns) Counted(now time.Duration, waiting uint32) {
 // Committed takes a request whose first write is in the log. A duplicate's report does not count,
 // and one that a proxy has held up can overwrite later ones.
 func (c *CheckIns) Committed(now, took time.Duration, waiting uint32, duplicate bool) {
-	if c.doubted = c.doubted || duplicate || took >= staleAfter; !duplicate {
+	if c.mayBeStale = c.mayBeStale || duplicate || took >= staleAfter; !duplicate {
 		c.Counted(now, waiting)
 	}
 }
@@ -36,8 +36,8 @@ func (c *CheckIns) Committed(now, took time.Duration, waiting uint32, duplicate 
 // Drained takes an outbox with nothing waiting or in flight. It reports whether the cluster
 // may count writes in it all the same. If so, the caller owes a check-in.
 func (c *CheckIns) Drained() bool {
-	due := c.raised && c.doubted
-	c.raised, c.doubted = false, false
+	due := c.raised && c.mayBeStale
+	c.raised, c.mayBeStale = false, false
 	return due
 }
 

@@ -26,13 +26,13 @@ import (
 
 // distant returns a URL at which a validator is so far away, and counts the writes that go there.
 func distant(t *testing.T, address string, trip time.Duration, writes *atomic.Int64) string {
-	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
-	relay.FlushInterval, relay.ErrorLog = -1, log.New(io.Discard, "", 0)
+	reverseProxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	reverseProxy.FlushInterval, reverseProxy.ErrorLog = -1, log.New(io.Discard, "", 0)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if time.Sleep(trip); r.URL.Path == api.PathWrites {
 			writes.Add(1)
 		}
-		relay.ServeHTTP(w, r)
+		reverseProxy.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
 	return server.URL

@@ -39,7 +39,7 @@ func (f *fixture) address(target string) *address {
 	})
 	go func() {
 		for near, err := a.Accept(); err == nil; near, err = a.Accept() {
-			go a.relay(near)
+			go a.passOn(near)
 		}
 	}()
 	return a
@@ -53,7 +53,7 @@ func (a *address) handTo(target string) {
 	a.tenure, a.end = context.WithCancel(context.Background())
 }
 
-func (a *address) relay(near net.Conn) {
+func (a *address) passOn(near net.Conn) {
 	defer near.Close()
 	a.mu.Lock()
 	target, tenure := a.target, a.tenure

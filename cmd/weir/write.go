@@ -117,7 +117,7 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 			return err
 		}
 		if w.id == "" && job.Format != bulk.JSONLines {
-			if err := bulk.CheckOldNotes(info.LogID, key.Gateway); err != nil {
+			if err := bulk.CheckOldRuns(info.LogID, key.Gateway); err != nil {
 				return err
 			}
 		}

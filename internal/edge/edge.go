@@ -67,7 +67,7 @@ func Run(ctx context.Context, cfg Config, ports Ports) error {
 	if err != nil {
 		return err
 	}
-	cores, err := cpu.NewDoor()
+	cores, err := cpu.NewIntake()
 	if err != nil {
 		return err
 	}

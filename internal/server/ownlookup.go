@@ -70,17 +70,17 @@ func (v *validator) checkProof(g *state.Gateway, keyVersion uint32, signed func(
 		return &api.Error{Reason: api.UnknownKey, Field: "key_version", Message: fmt.Sprintf("the gateway's newest key is version %d", g.Versions())}
 	}
 	info := v.Info()
-	claim := signature.Claim{Key: key, Head: signed(info.LogID), Signature: proof}
+	verification := signature.Verification{Key: key, Head: signed(info.LogID), Signature: proof}
 	switch {
 	case info.Signatures == api.Synthetic:
-		claim.Genuine = api.Verify(api.Synthetic, key, claim.Head, claim.Signature)
+		verification.Genuine = api.Verify(api.Synthetic, key, verification.Head, verification.Signature)
 	case v.checks.Wait(1) > longestCheckWait:
 		return errLookupsBusy
 	default:
-		v.checks.Run([]*signature.Claim{&claim}, false)
+		v.checks.Run([]*signature.Verification{&verification}, false)
 	}
 	switch {
-	case !claim.Genuine:
+	case !verification.Genuine:
 		return &api.Error{Reason: api.BadSignature, Field: "signature",
 			Message: "is not that of this request, by this gateway in this log, under that key version"}
 	case version <= g.Retired:

@@ -66,7 +66,7 @@ func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *valid
 	}
 	start(cfg.Listen.HTTP, func() frontEnd {
 		return httpapi.New(served, httpapi.Options{
-			Budget: budget, Metrics: measures, Page: statuspage.Files, TLS: secure, AwaitTurn: core.door.Enter, Cores: core.door, Log: log,
+			Budget: budget, Metrics: measures, Page: statuspage.Files, TLS: secure, AwaitTurn: core.intake.Enter, Cores: core.intake, Log: log,
 		})
 	})
 	start(cfg.Listen.GRPC, func() frontEnd {

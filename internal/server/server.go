@@ -72,11 +72,11 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	defer checks.Close()
-	door, err := cpu.NewDoor()
+	intake, err := cpu.NewIntake()
 	if err != nil {
 		return err
 	}
-	defer door.Close()
+	defer intake.Close()
 
 	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
@@ -91,12 +91,12 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer l.stop()
 	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
-	v := &validator{loop: l, door: door, foundingToken: foundingToken, checks: checks}
+	v := &validator{loop: l, intake: intake, foundingToken: foundingToken, checks: checks}
 	v.tokens.resume(stampPath(cfg))
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, Regions: cfg.Regions, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
-		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: door.Wait,
+		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: intake.Wait,
 		Timings: v.stages.Note,
 		Marker:  marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
 		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka},

@@ -18,7 +18,7 @@ import (
 type validator struct {
 	*loop
 	*reader.Reader
-	door            *cpu.Door
+	intake          *cpu.Intake
 	stages          metrics.Stages
 	foundingToken   []byte
 	tokens          tokenList

@@ -81,9 +81,9 @@ func (v *validator) Authorize(token string, need api.Role) error {
 		// The token may be new, so only current knowledge may call it wrong.
 		current := v.refresh()
 		if role, ok = v.roleOf(token); !ok && !current {
-			doubt := hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator does not know the token, and cannot confirm that its list is current")
-			doubt.Field = api.FieldToken
-			return doubt
+			refusal := hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator does not know the token, and cannot confirm that its list is current")
+			refusal.Field = api.FieldToken
+			return refusal
 		}
 	}
 	if !ok {

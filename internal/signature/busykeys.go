@@ -32,13 +32,13 @@ func (b *busyKeys) current() map[[32]byte]*table {
 	return nil
 }
 
-// count takes claims that have been checked without tables. It passes them over rather than wait.
-func (b *busyKeys) count(claims []*Claim) {
-	if len(claims) == 0 || !b.mu.TryLock() {
+// count takes verifications that have been checked without tables. It passes them over rather than wait.
+func (b *busyKeys) count(verifications []*Verification) {
+	if len(verifications) == 0 || !b.mu.TryLock() {
 		return
 	}
 	defer b.mu.Unlock()
-	for _, c := range claims {
+	for _, c := range verifications {
 		switch count := &b.counts[c.Key[0]]; {
 		case !c.Genuine:
 		case count.lead > 0 && count.key != *c.Key:

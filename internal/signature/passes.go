@@ -7,7 +7,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// A pass works out sB - kA for up to eight claims. So many passes share one inversion.
+// A pass works out sB - kA for up to eight verifications. So many passes share one inversion.
 const mostPasses = 8
 
 // multipleBits is the size of k's digits for a key that has no table.
@@ -31,15 +31,15 @@ type vectors struct {
 }
 
 // sumByDoubling goes from the highest digits down.
-func (w *workspace) sumByDoubling(pass int, claims []*Claim) {
+func (w *workspace) sumByDoubling(pass int, verifications []*Verification) {
 	var keys [lanes]*[32]byte
 	for lane := range lanes {
-		keys[lane] = claims[lane%len(claims)].Key // the spare lanes' results are not used
+		keys[lane] = verifications[lane%len(verifications)].Key // the spare lanes' results are not used
 	}
 	p, q, base := &w.sum, &w.addend, baseTable()
 	onCurve := p.setNegated(&keys)
 	clear(w.k[:]) // a lane that gets no digits may hold larger ones from a pass with tables
-	for lane, c := range claims {
+	for lane, c := range verifications {
 		c.Genuine = onCurve[lane] && w.setScalars(lane, c, multipleBits)
 	}
 	setMultiples(w.multiples[:], p)
@@ -65,27 +65,27 @@ func (w *workspace) sumByDoubling(pass int, claims []*Claim) {
 			p.doubleTimes(multipleBits)
 		}
 	}
-	w.keepSum(pass, claims)
+	w.keepSum(pass, verifications)
 }
 
-func (w *workspace) sumFromTables(pass int, claims []*Claim, tables []*table) {
-	for lane, c := range claims {
+func (w *workspace) sumFromTables(pass int, verifications []*Verification, tables []*table) {
+	for lane, c := range verifications {
 		c.Genuine = w.setScalars(lane, c, keyBits)
 	}
 	base := baseTable()
 	w.sum.setIdentity()
-	w.addProducts(claims, tables, &w.k)
-	w.addProducts(claims, []*table{base, base, base, base, base, base, base, base}, &w.s)
-	w.keepSum(pass, claims)
+	w.addProducts(verifications, tables, &w.k)
+	w.addProducts(verifications, []*table{base, base, base, base, base, base, base, base}, &w.s)
+	w.keepSum(pass, verifications)
 }
 
-func (v *vectors) addProducts(claims []*Claim, tables []*table, digits *[lanes][64]int16) {
+func (v *vectors) addProducts(verifications []*Verification, tables []*table, digits *[lanes][64]int16) {
 	var chosen choices
 	for lane := range lanes {
 		chosen.choose(lane, nil, 0, 0)
 	}
 	for place := range places(tables[0].bits) {
-		for lane, c := range claims {
+		for lane, c := range verifications {
 			if c.Genuine {
 				chosen.choose(lane, tables[lane], place, digits[lane][place])
 			}
@@ -96,7 +96,7 @@ func (v *vectors) addProducts(claims []*Claim, tables []*table, digits *[lanes][
 }
 
 // setScalars reports whether the signature has the right length, and an s below the group's order.
-func (w *workspace) setScalars(lane int, c *Claim, bitsOfK int) bool {
+func (w *workspace) setScalars(lane int, c *Verification, bitsOfK int) bool {
 	var scalar edwards25519.Scalar
 	if len(c.Signature) != ed25519.SignatureSize {
 		return false
@@ -114,22 +114,22 @@ func (w *workspace) setScalars(lane int, c *Claim, bitsOfK int) bool {
 }
 
 // keepSum keeps the z of a lane only if that holds a point of the curve, whose z is never zero.
-func (v *vectors) keepSum(pass int, claims []*Claim) {
+func (v *vectors) keepSum(pass int, verifications []*Verification) {
 	v.x[pass], v.y[pass], v.z[pass] = v.sum.x, v.sum.y, one
-	for lane, c := range claims {
+	for lane, c := range verifications {
 		if c.Genuine {
 			v.z[pass].copyLane(lane, &v.sum.z)
 		}
 	}
 }
 
-// compareSums finds, for the claims of all the passes, whether R is the encoding of their sum.
-func (v *vectors) compareSums(claims []*Claim) {
-	if len(claims) == 0 {
+// compareSums finds, for the verifications of all the passes, whether R is the encoding of their sum.
+func (v *vectors) compareSums(verifications []*Verification) {
+	if len(verifications) == 0 {
 		return
 	}
-	invertAll(v.z[:(len(claims)+lanes-1)/lanes], v.spare[:])
-	for i, c := range claims {
+	invertAll(v.z[:(len(verifications)+lanes-1)/lanes], v.spare[:])
+	for i, c := range verifications {
 		x, y, z, lane := &v.x[i/lanes], &v.y[i/lanes], &v.z[i/lanes], i%lanes
 		if lane == 0 {
 			multiply(x, x, z)

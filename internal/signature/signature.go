@@ -14,8 +14,8 @@ import (
 	"sync"
 )
 
-// Claim is a signature to check.
-type Claim struct {
+// Verification is a signature to check.
+type Verification struct {
 	Key *[ed25519.PublicKeySize]byte
 	// The message is Head and then Body, so that a payload need not be copied.
 	Head, Body []byte
@@ -24,7 +24,7 @@ type Claim struct {
 	Genuine bool
 }
 
-// Together is how many claims cost about as much to check as one.
+// Together is how many verifications cost about as much to check as one.
 func Together() int {
 	if hasVectors {
 		return lanes
@@ -40,48 +40,48 @@ var (
 	workspaces = sync.Pool{New: func() any { return &workspace{vectors: new(vectors)} }}
 )
 
-// Check gives each claim its verdict.
-func Check(claims []*Claim) {
+// Check gives each verification its verdict.
+func Check(verifications []*Verification) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	for some := range slices.Chunk(claims, mostPasses*lanes) {
+	for some := range slices.Chunk(verifications, mostPasses*lanes) {
 		w.check(some)
 	}
 }
 
-func (w *workspace) check(unsorted []*Claim) {
-	var room [mostPasses * lanes]*Claim
+func (w *workspace) check(unsorted []*Verification) {
+	var room [mostPasses * lanes]*Verification
 	var tables [len(room)]*table
 	// Those without tables come first.
-	claims, plain, tabled, known := room[:len(unsorted)], 0, len(unsorted), busy.current()
+	verifications, plain, tabled, known := room[:len(unsorted)], 0, len(unsorted), busy.current()
 	for _, c := range unsorted {
 		if t := known[*c.Key]; t != nil {
 			tabled--
-			claims[tabled], tables[tabled] = c, t
+			verifications[tabled], tables[tabled] = c, t
 		} else {
-			claims[plain] = c
+			verifications[plain] = c
 			plain++
 		}
 	}
 	singly := 0
 	if !hasVectors {
-		if singly = plain; (len(claims)-plain)%lanes < fewestForTables {
-			singly += (len(claims) - plain) % lanes
+		if singly = plain; (len(verifications)-plain)%lanes < fewestForTables {
+			singly += (len(verifications) - plain) % lanes
 		}
 	} else if plain%lanes == 1 {
 		singly = 1
 	}
-	for _, c := range claims[:singly] {
+	for _, c := range verifications[:singly] {
 		w.text = append(append(w.text[:0], c.Head...), c.Body...)
 		c.Genuine = ed25519.Verify(c.Key[:], w.text, c.Signature)
 	}
-	for pass, at := 0, singly; at < len(claims); pass, at = pass+1, at+lanes {
-		if end := min(at+lanes, len(claims)); at < plain {
-			w.sumByDoubling(pass, claims[at:end])
+	for pass, at := 0, singly; at < len(verifications); pass, at = pass+1, at+lanes {
+		if end := min(at+lanes, len(verifications)); at < plain {
+			w.sumByDoubling(pass, verifications[at:end])
 		} else {
-			w.sumFromTables(pass, claims[at:end], tables[at:end])
+			w.sumFromTables(pass, verifications[at:end], tables[at:end])
 		}
 	}
-	w.compareSums(claims[singly:])
-	busy.count(claims[:plain])
+	w.compareSums(verifications[singly:])
+	busy.count(verifications[:plain])
 }

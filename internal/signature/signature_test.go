@@ -27,7 +27,7 @@ func littleEndian(n *big.Int) []byte {
 	return b
 }
 
-// forger makes the claims on which verifiers are known to differ.
+// forger makes the verifications on which verifiers are known to differ.
 type forger struct {
 	*rand.Rand
 	source *rand.ChaCha8
@@ -79,9 +79,9 @@ func (f *forger) point() (*edwards25519.Scalar, []byte) {
 	return edwards25519.NewScalar(), encoding
 }
 
-func (f *forger) claim() *Claim { return f.claimBy(f.point()) }
+func (f *forger) verification() *Verification { return f.verificationBy(f.point()) }
 
-func (f *forger) claimBy(a *edwards25519.Scalar, key []byte) *Claim {
+func (f *forger) verificationBy(a *edwards25519.Scalar, key []byte) *Verification {
 	key = slices.Clone(key)
 	r, commitment := f.point()
 	message := f.bytes(f.IntN(300))
@@ -105,16 +105,16 @@ func (f *forger) claimBy(a *edwards25519.Scalar, key []byte) *Claim {
 		signature[31] ^= 1 << 7
 	}
 	cut := f.IntN(len(message) + 1)
-	return &Claim{Key: (*[32]byte)(key), Head: message[:cut], Body: message[cut:], Signature: signature, Genuine: f.IntN(2) == 0}
+	return &Verification{Key: (*[32]byte)(key), Head: message[:cut], Body: message[cut:], Signature: signature, Genuine: f.IntN(2) == 0}
 }
 
-// compare returns how many of the claims are genuine.
-func compare(t *testing.T, claims []*Claim) (genuine int) {
+// compare returns how many of the verifications are genuine.
+func compare(t *testing.T, verifications []*Verification) (genuine int) {
 	t.Helper()
-	Check(claims)
-	for i, c := range claims {
+	Check(verifications)
+	for i, c := range verifications {
 		if want := ed25519.Verify(c.Key[:], slices.Concat(c.Head, c.Body), c.Signature); c.Genuine != want {
-			t.Fatalf("claim %d of %d is called %t: key %x, message %x%x, signature %x", i, len(claims), c.Genuine, *c.Key, c.Head, c.Body, c.Signature)
+			t.Fatalf("claim %d of %d is called %t: key %x, message %x%x, signature %x", i, len(verifications), c.Genuine, *c.Key, c.Head, c.Body, c.Signature)
 		} else if want {
 			genuine++
 		}
@@ -146,18 +146,18 @@ func testVerdicts(t *testing.T) {
 				busy.add((*[32]byte)(keys[at]))
 			}
 		}
-		claims, busyPart := make([]*Claim, 1+f.IntN(1+f.IntN(100))), f.Float64()*1.5-0.25
-		for i := range claims {
+		verifications, busyPart := make([]*Verification, 1+f.IntN(1+f.IntN(100))), f.Float64()*1.5-0.25
+		for i := range verifications {
 			if at := f.IntN(len(keys)); keys[at] != nil && f.Float64() < busyPart {
-				claims[i] = f.claimBy(secrets[at], keys[at])
+				verifications[i] = f.verificationBy(secrets[at], keys[at])
 			} else {
-				claims[i] = f.claim()
+				verifications[i] = f.verification()
 			}
-			if busy.current()[*claims[i].Key] != nil {
+			if busy.current()[*verifications[i].Key] != nil {
 				tabled++
 			}
 		}
-		all, genuine = all+len(claims), genuine+compare(t, claims)
+		all, genuine = all+len(verifications), genuine+compare(t, verifications)
 	}
 	if t.Logf("of %d, %d are genuine and %d have tables", all, genuine, tabled); min(genuine, tabled) < all/5 || max(genuine, tabled) > all*4/5 {
 		t.Error("one kind is too rare for the test to show much")
@@ -166,12 +166,12 @@ func testVerdicts(t *testing.T) {
 
 func TestOnlyGenuineSignaturesEarnATable(t *testing.T) {
 	c := honest(1)[0]
-	forged := &Claim{Key: c.Key, Signature: c.Signature}
+	forged := &Verification{Key: c.Key, Signature: c.Signature}
 	busy = busyKeys{}
-	if Check(slices.Repeat([]*Claim{forged}, checksForATable)); len(busy.current()) != 0 {
+	if Check(slices.Repeat([]*Verification{forged}, checksForATable)); len(busy.current()) != 0 {
 		t.Fatal("forgeries earned a table")
 	}
-	if Check(slices.Repeat([]*Claim{c}, checksForATable)); busy.current()[*c.Key] == nil {
+	if Check(slices.Repeat([]*Verification{c}, checksForATable)); busy.current()[*c.Key] == nil {
 		t.Fatal("a busy key has no table")
 	}
 	for _, other := range honest(mostTables + 1) {
@@ -183,13 +183,13 @@ func TestOnlyGenuineSignaturesEarnATable(t *testing.T) {
 }
 
 // A key that is not on the curve could leave a z of zero, and passes share an inversion.
-func TestAFailedClaimCannotSpoilAnotherPass(t *testing.T) {
-	w, claims := workspaces.New().(*workspace), honest(2*lanes)
-	w.sumByDoubling(1, claims[lanes:])
+func TestAFailedVerificationCannotSpoilAnotherPass(t *testing.T) {
+	w, verifications := workspaces.New().(*workspace), honest(2*lanes)
+	w.sumByDoubling(1, verifications[lanes:])
 	w.sum.z = zero
-	w.keepSum(0, claims[:lanes])
-	w.compareSums(claims)
-	for i, c := range claims {
+	w.keepSum(0, verifications[:lanes])
+	w.compareSums(verifications)
+	for i, c := range verifications {
 		if c.Genuine != (i >= lanes) {
 			t.Errorf("claim %d is called %t", i, c.Genuine)
 		}
@@ -199,13 +199,13 @@ func TestAFailedClaimCannotSpoilAnotherPass(t *testing.T) {
 func FuzzCheck(f *testing.F) {
 	maker := newForger(2)
 	for lane := range 64 {
-		c := maker.claim()
+		c := maker.verification()
 		f.Add(c.Key[:], slices.Concat(c.Head, c.Body), c.Signature, uint8(lane))
 	}
 	f.Fuzz(func(t *testing.T, key, message, signature []byte, lane uint8) {
-		claims := honest(lanes)
-		claims[lane%lanes] = &Claim{Key: (*[32]byte)(append(bytes.Clone(key), make([]byte, 32)...)), Body: message, Signature: signature}
-		compare(t, claims)
+		verifications := honest(lanes)
+		verifications[lane%lanes] = &Verification{Key: (*[32]byte)(append(bytes.Clone(key), make([]byte, 32)...)), Body: message, Signature: signature}
+		compare(t, verifications)
 	})
 }
 
@@ -257,25 +257,25 @@ func testBounds(t *testing.T) {
 	}
 }
 
-func honest(count int) []*Claim { return signedBy(count, count) }
+func honest(count int) []*Verification { return signedBy(count, count) }
 
-func signedBy(keys, count int) (claims []*Claim) {
+func signedBy(keys, count int) (verifications []*Verification) {
 	for i := range count {
 		key, message := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", i%keys)), fmt.Appendf(nil, "%220d", i)
-		claims = append(claims, &Claim{Key: (*[32]byte)(key[32:]), Body: message, Signature: ed25519.Sign(key, message)})
+		verifications = append(verifications, &Verification{Key: (*[32]byte)(key[32:]), Body: message, Signature: ed25519.Sign(key, message)})
 	}
-	return claims
+	return verifications
 }
 
 // BenchmarkCheck's group of one is crypto/ed25519, unless the key is busy.
 func BenchmarkCheck(b *testing.B) {
 	for _, keys := range []int{4096, 2} {
-		claims := signedBy(keys, 4096)
+		verifications := signedBy(keys, 4096)
 		for _, together := range []int{1, 2, 4, lanes, mostPasses * lanes} {
 			b.Run(fmt.Sprintf("%d keys/%d", keys, together), func(b *testing.B) {
-				for at := 0; b.Loop(); at = (at + together) % len(claims) {
-					Check(claims[at : at+together])
-					if !claims[at].Genuine {
+				for at := 0; b.Loop(); at = (at + together) % len(verifications) {
+					Check(verifications[at : at+together])
+					if !verifications[at].Genuine {
 						b.Fatal("an honest claim failed")
 					}
 				}

@@ -8,4 +8,4 @@
 
 **Fix.** `canSpare` does not count a validator whose removal of `log-doubt` or `log-suspect` is unsynced. No check has changed, and neither has the choice of a majority that must heal. The 100 seeds that CI runs leave the same traces as before.
 
-**Test.** `TestNoDiskIsSparedWhileAPowerCutCouldBringBackAnothersDoubt` fails without the fix. Seed 42009481 now passes.
+**Test.** `TestNoDiskIsSparedWhileAPowerCutCouldBringBackAnothersTailCut` fails without the fix. Seed 42009481 now passes.

@@ -12,4 +12,4 @@
 
 **Cost.** Terms are large numbers after a bare majority has restarted. A voter that starts in the midst of such an election may cause one more. In the simulation a bare majority commits 0.1 to 0.2 s later after a power cut, and 0.3 s later if its syncs take 100 ms.
 
-**Test.** `TestAValidatorThatHasMetAForkServesNoRecords` used to restart the voters until their terms differed. It now has each side hold one election, and fails without the leap. The first script shows the fork in 2 runs of 2. `TestAVoterThatStartsOutOfTheLeadersReachUnseatsNobody` and `TestABareMajorityCommitsSoonAfterAPowerCut` bound the cost.
+**Test.** `TestAValidatorThatHasMetAForkServesNoRecords` used to restart the voters until their terms differed. It now has each side hold one election, and fails without the leap. The first script shows the fork in 2 runs of 2. `TestAVoterThatStartsOutOfTheLeadersReachDeposesNobody` and `TestABareMajorityCommitsSoonAfterAPowerCut` bound the cost.

@@ -22,7 +22,7 @@ An append is torn if the file ends before it does, or a sector that is not on th
 
 **Cost.** About 39 bytes for each append, and a few more for each sparse stretch. A file system that leaves rubbish at a power cut now costs the vote.
 
-**Tests.** `TestNoBadByteInTheLastAppendPassesForATear` and `TestNoPlaceInASectorHidesABadByte` fail without the preface and the padding. `TestATornAppendLeavesNoDoubt` holds the other side, now with sparse payloads too. The first script passes with `--sparse`. Its other form waits for an append on a sector's last byte, which no longer occurs, so it was run with the append as close to the end as it can be.
+**Tests.** `TestNoBadByteInTheLastAppendPassesForATear` and `TestNoPlaceInASectorHidesABadByte` fail without the preface and the padding. `TestATornAppendLeavesNoTailCut` holds the other side, now with sparse payloads too. The first script passes with `--sparse`. Its other form waits for an append on a sector's last byte, which no longer occurs, so it was run with the append as close to the end as it can be.
 
 **Older tests that changed.**
 

@@ -17,17 +17,17 @@ func TestOnlyASocketThatIsOpenHasAnOwner(t *testing.T) {
 				t.Skip(err) // not every system has IPv6
 			}
 			defer listener.Close()
-			door := listener.Addr().(*net.TCPAddr).AddrPort()
-			conn, err := net.Dial("tcp", door.String())
-			if err = errors.Join(err, checkOwnersAreKnown(door)); err != nil {
+			listening := listener.Addr().(*net.TCPAddr).AddrPort()
+			conn, err := net.Dial("tcp", listening.String())
+			if err = errors.Join(err, checkOwnersAreKnown(listening)); err != nil {
 				t.Fatal(err)
 			}
 			from := conn.LocalAddr().(*net.TCPAddr).AddrPort()
-			if user, err := socketOwner(from, door); err != nil || user != os.Geteuid() {
+			if user, err := socketOwner(from, listening); err != nil || user != os.Geteuid() {
 				t.Errorf("an open socket is user %d's: %v", user, err)
 			}
 			conn.Close()
-			for name, ends := range map[string][2]netip.AddrPort{"closed": {from, door}, "unknown": {from, from}, "listening": {door, door}} {
+			for name, ends := range map[string][2]netip.AddrPort{"closed": {from, listening}, "unknown": {from, from}, "listening": {listening, listening}} {
 				if user, err := socketOwner(ends[0], ends[1]); !errors.Is(err, errNoOwner) {
 					t.Errorf("a socket that is %s is user %d's: %v", name, user, err)
 				}

@@ -26,12 +26,12 @@ type edge struct {
 	args []string
 	cmd  *exec.Cmd // nil while it is down
 	// cut is locked while no bytes pass between it and the validators.
-	cut    sync.RWMutex
-	relays []net.Listener
+	cut       sync.RWMutex
+	listeners []net.Listener
 }
 
 // startEdges runs two. The first is told of one validator, and is left alone. The second
-// reaches the validators through relays, so that it can be cut off. Close them even after an error.
+// reaches the validators through proxies, so that it can be cut off. Close them even after an error.
 func (h *host) startEdges(ctx context.Context) (edges []*edge, err error) {
 	var leader sample
 	if !await(ctx, time.Minute, func() (ok bool) { leader, ok = h.api.leader(); return ok }) {
@@ -44,29 +44,29 @@ func (h *host) startEdges(ctx context.Context) (edges []*edge, err error) {
 		edges, h.api.edges = append(edges, e), append(h.api.edges, "http://"+ports.Address(base+i))
 		if i == 1 {
 			e.args = append(e.args, "--only-listed")
-			profile, err = e.relayAll()
+			profile, err = e.proxyAll()
 		}
 		err = errors.Join(err, os.WriteFile(file, []byte(profile+"log_id: "+leader.Status.LogID+"\n"), 0o600), e.start(ctx))
 	}
 	return edges, err
 }
 
-func (e *edge) relayAll() (profile string, err error) {
+func (e *edge) proxyAll() (profile string, err error) {
 	var lists [2][]string // a validator's gRPC port follows its HTTP port
 	for _, url := range e.host.api.endpoints {
 		for offset, scheme := range []string{"http://", ""} {
-			relay, err := net.Listen("tcp", ports.Address(0))
+			listener, err := net.Listen("tcp", ports.Address(0))
 			if err != nil {
 				return "", err
 			}
-			go e.relay(relay, ports.Address(int(netip.MustParseAddrPort(strings.TrimPrefix(url, "http://")).Port())+offset))
-			e.relays, lists[offset] = append(e.relays, relay), append(lists[offset], `"`+scheme+relay.Addr().String()+`"`)
+			go e.passOn(listener, ports.Address(int(netip.MustParseAddrPort(strings.TrimPrefix(url, "http://")).Port())+offset))
+			e.listeners, lists[offset] = append(e.listeners, listener), append(lists[offset], `"`+scheme+listener.Addr().String()+`"`)
 		}
 	}
 	return fmt.Sprintf("endpoints: [%s]\ngrpc: [%s]\n", strings.Join(lists[0], ", "), strings.Join(lists[1], ", ")), nil
 }
 
-func (e *edge) relay(from net.Listener, to string) {
+func (e *edge) passOn(from net.Listener, to string) {
 	for near, err := from.Accept(); err == nil; near, err = from.Accept() {
 		far, err := net.Dial("tcp", to)
 		if err != nil {
@@ -128,8 +128,8 @@ func (e *edge) end(sig syscall.Signal) error {
 func closeEdges(edges []*edge) (err error) {
 	for _, e := range edges {
 		err = errors.Join(err, e.end(syscall.SIGKILL))
-		for _, relay := range e.relays {
-			relay.Close()
+		for _, listener := range e.listeners {
+			listener.Close()
 		}
 	}
 	return err

@@ -10,8 +10,8 @@ import (
 
 const maxRequestsInFlight = 200 // for each gateway
 
-// habit is how a gateway sends: up to batch writes about every period, without waiting for answers.
-type habit struct {
+// sendPattern is how a gateway sends: up to batch writes about every period, without waiting for answers.
+type sendPattern struct {
 	class  class
 	period time.Duration
 	batch  int
@@ -20,7 +20,7 @@ type habit struct {
 // gateway obeys hints and retries under the same ID, unless it floods. A flooder drops what fails.
 type gateway struct {
 	signer
-	habit
+	sendPattern
 	newID func() uuid
 
 	mu          sync.Mutex
@@ -38,20 +38,20 @@ type load struct{ scale, spread int }
 func newGateways(log uuid, l load) map[string]*gateway {
 	run := fmt.Sprintf("%x", randomBytes(3))
 	gateways := map[string]*gateway{}
-	add := func(count int, h habit) {
+	add := func(count int, h sendPattern) {
 		for range count {
 			n := len(gateways)
-			g := &gateway{signer: newSigner(log, fmt.Sprintf("%s-%s-%d", h.class, run, n)), habit: h, newID: timeOrderedID}
+			g := &gateway{signer: newSigner(log, fmt.Sprintf("%s-%s-%d", h.class, run, n)), sendPattern: h, newID: timeOrderedID}
 			if n%3 == 0 {
 				g.newID = randomID
 			}
 			gateways[g.name] = g
 		}
 	}
-	add(150*l.spread, habit{classLight, time.Duration(l.spread) * 500 * time.Millisecond, 1})
-	add(6, habit{classHeavy, 20 * time.Millisecond, 10 * l.scale})
-	add(1, habit{classFlood, 10 * time.Millisecond, 35 * l.scale})
-	add(1, habit{classFlood, 2 * time.Millisecond, 1})
+	add(150*l.spread, sendPattern{classLight, time.Duration(l.spread) * 500 * time.Millisecond, 1})
+	add(6, sendPattern{classHeavy, 20 * time.Millisecond, 10 * l.scale})
+	add(1, sendPattern{classFlood, 10 * time.Millisecond, 35 * l.scale})
+	add(1, sendPattern{classFlood, 2 * time.Millisecond, 1})
 	return gateways
 }
 

@@ -47,7 +47,7 @@ func TestFailedLeaderIsReplaced(t *testing.T) {
 			r.awaitAcks(capacity)
 			deposed := r.failOver(failOverLimit, func(leader int) error { return fault.strike(r, leader) })
 
-			// The failed validator must not unseat its successor, while it is ill or afterwards.
+			// The failed validator must not depose its successor, while it is ill or afterwards.
 			term := r.view().term()
 			r.awaitAcks(2 * capacity)
 			r.must(fault.undo(r, deposed))

@@ -111,12 +111,12 @@ func (s *site) startBreakableS3() (endpoint string, down *atomic.Bool) {
 	target, err := url.Parse(s.startS3())
 	s.must(err)
 	down = new(atomic.Bool)
-	relay := httputil.NewSingleHostReverseProxy(target)
+	reverseProxy := httputil.NewSingleHostReverseProxy(target)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if down.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
-			relay.ServeHTTP(w, r)
+			reverseProxy.ServeHTTP(w, r)
 		}
 	}))
 	s.t.Cleanup(proxy.Close)

@@ -96,9 +96,9 @@ func (c *cluster) boot() {
 			State: &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
 			OnOutboxReports: c.reports.TakeAll,
 			// Signatures are no part of the model.
-			RunChecks: func(claims []*signature.Claim, _ bool) {
-				for _, claim := range claims {
-					claim.Genuine = true
+			RunChecks: func(verifications []*signature.Verification, _ bool) {
+				for _, verification := range verifications {
+					verification.Genuine = true
 				}
 			},
 			Wake: func() { c.after(0, func() { c.advance(i) }) },

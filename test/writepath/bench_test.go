@@ -116,7 +116,7 @@ func newPipe(b *testing.B, gateways int, starved bool) *pipe {
 	p.state.Restore(snapshot)
 	p.sequencer = sequencer.New(p.now, sequencer.Options{
 		State: &p.state, Index: p, Target: flow.DefaultTarget, Distances: &world{}, FirstDelay: commitTime,
-		Inherited: &wire.Grant{WindowBytes: 1 << 30, HorizonMicros: 100_000},
+		Inherited: &wire.Grant{WindowBytes: 1 << 30, TurnaroundMicros: 100_000},
 		SyncGap:   func() (gap, sync time.Duration) { return 0, 0 },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send:      func(_ string, _ wire.Lane, m *wire.Message) { p.grants = append(p.grants, m) },
@@ -133,9 +133,9 @@ func newPipe(b *testing.B, gateways int, starved bool) *pipe {
 		State: &p.state, Random: rand.New(rand.NewPCG(1, 2)), Now: func() time.Time { return p.now }, Wake: func() {}, AreNew: p.AreNew,
 		Send: func(_ string, _ wire.Lane, m *wire.Message) { p.toLeader = append(p.toLeader, m) },
 		Go:   func(work func()) { p.timed("pack", work) },
-		RunChecks: func(claims []*signature.Claim, _ bool) {
-			for _, claim := range claims {
-				claim.Genuine = true
+		RunChecks: func(verifications []*signature.Verification, _ bool) {
+			for _, verification := range verifications {
+				verification.Genuine = true
 			}
 		},
 	})

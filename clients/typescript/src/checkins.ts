@@ -33,14 +33,14 @@ export class CheckIns {
   #waiting = 0;
   /** Since the outbox last drained: whether any write was counted as waiting, and whether a report was late or did not count. */
   #raised = false;
-  #doubted = false;
+  #mayBeStale = false;
   /** The latest report that the cluster is known to have taken. */
   #held: Report = { waiting: 0, oldestMs: 0, timeUs: 0 };
   #watching = false;
 
   /** A duplicate's report does not count, and one that a proxy has held up can overwrite later ones. */
   committed(tookMs: number, report: Report, duplicate: boolean): void {
-    this.#doubted ||= duplicate || tookMs >= STALE_AFTER_MS;
+    this.#mayBeStale ||= duplicate || tookMs >= STALE_AFTER_MS;
     if (duplicate) return;
     this.#counted(report.waiting);
     this.#taken(report);
@@ -91,8 +91,8 @@ export class CheckIns {
   async sendIfDrained(sender: Reporter): Promise<void> {
     const report = sender.throttle.inFlight === 0 ? sender.outbox.report(0) : undefined;
     if (report?.waiting !== 0) return;
-    const due = (this.#raised && this.#doubted) || this.#held.waiting > 0;
-    this.#raised = this.#doubted = false;
+    const due = (this.#raised && this.#mayBeStale) || this.#held.waiting > 0;
+    this.#raised = this.#mayBeStale = false;
     if (due) await Promise.race([this.#send(sender, report), sleep(LAST_WAIT_MS, undefined, { ref: false })]);
   }
 

@@ -23,9 +23,9 @@ import (
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
-// door is a Server on a real socket, over a fake service. When the test ends,
+// testServer is a Server on a real socket, over a fake service. When the test ends,
 // the whole budget must have been given back.
-type door struct {
+type testServer struct {
 	t testing.TB
 	*Server
 	fake *servicetest.Fake
@@ -38,8 +38,8 @@ type setup struct {
 	onSubmit func()
 }
 
-func open(t testing.TB, s setup) *door {
-	d := &door{t: t, fake: servicetest.New()}
+func open(t testing.TB, s setup) *testServer {
+	d := &testServer{t: t, fake: servicetest.New()}
 	d.fake.OnSubmit = s.onSubmit
 	budget := limits.New(config.Limits{
 		Connections: cmp.Or(s.limits.Connections, 1000), BufferedBytes: 64 << 20, Readers: cmp.Or(s.limits.Readers, 1000),
@@ -58,7 +58,7 @@ func open(t testing.TB, s setup) *door {
 	return d
 }
 
-func (d *door) dial(options ...grpc.DialOption) *grpc.ClientConn {
+func (d *testServer) dial(options ...grpc.DialOption) *grpc.ClientConn {
 	conn, err := grpc.NewClient(d.addr, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)),
@@ -68,17 +68,17 @@ func (d *door) dial(options ...grpc.DialOption) *grpc.ClientConn {
 	return conn
 }
 
-func (d *door) client(options ...grpc.DialOption) weirpb.WeirClient {
+func (d *testServer) client(options ...grpc.DialOption) weirpb.WeirClient {
 	return weirpb.NewWeirClient(d.dial(options...))
 }
 
-func (d *door) openStream(options ...grpc.DialOption) weirpb.Weir_WriteStreamClient {
+func (d *testServer) openStream(options ...grpc.DialOption) weirpb.Weir_WriteStreamClient {
 	stream, err := d.client(options...).WriteStream(d.t.Context())
 	check(d.t, err)
 	return stream
 }
 
-func (d *door) withToken(token string) context.Context {
+func (d *testServer) withToken(token string) context.Context {
 	return metadata.AppendToOutgoingContext(d.t.Context(), "authorization", "Bearer "+token)
 }
 

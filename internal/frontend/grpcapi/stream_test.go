@@ -28,7 +28,7 @@ func receive(t *testing.T, stream weirpb.Weir_WriteStreamClient) (tag uint64, re
 }
 
 // accept sends writes, and waits until the service has them.
-func (d *door) accept(stream weirpb.Weir_WriteStreamClient, tag uint64, writes []api.Write) {
+func (d *testServer) accept(stream weirpb.Weir_WriteStreamClient, tag uint64, writes []api.Write) {
 	d.t.Helper()
 	before, request := len(d.fake.Records()), weirpb.FromWrites(tag, writes)
 	check(d.t, stream.Send(request))
@@ -185,15 +185,15 @@ func TestClientThatDoesNotReadIsCutOff(t *testing.T) {
 
 func TestStreamEndsOnlyOnceAcceptedWritesAreAnswered(t *testing.T) {
 	for _, c := range []struct {
-		end    func(*door, weirpb.Weir_WriteStreamClient) error
+		end    func(*testServer, weirpb.Weir_WriteStreamClient) error
 		code   codes.Code
 		reason api.Reason
 	}{
-		{func(d *door, _ weirpb.Weir_WriteStreamClient) error {
+		{func(d *testServer, _ weirpb.Weir_WriteStreamClient) error {
 			d.stop()
 			return nil
 		}, codes.Unavailable, api.NoLeader},
-		{func(_ *door, stream weirpb.Weir_WriteStreamClient) error {
+		{func(_ *testServer, stream weirpb.Weir_WriteStreamClient) error {
 			return stream.Send(weirpb.FromWrites(2, servicetest.Writes(api.MaxRequestWrites+1, 1)))
 		}, codes.InvalidArgument, api.TooLarge},
 	} {

@@ -22,7 +22,7 @@ type deafClient struct {
 	framer *http2.Framer
 }
 
-func (d *door) dialDeaf(t *testing.T) deafClient {
+func (d *testServer) dialDeaf(t *testing.T) deafClient {
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", d.addr)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })

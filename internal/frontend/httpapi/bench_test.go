@@ -27,7 +27,7 @@ var (
 
 // exchanger returns a function that sends one request and reads its answer, over
 // a real socket and without allocating.
-func (d *door) exchanger(path, body string, wantStatus int, headers ...string) func() {
+func (d *testServer) exchanger(path, body string, wantStatus int, headers ...string) func() {
 	c := d.dial("")
 	request := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: weir\r\n%sContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
 		path, strings.Join(headers, ""), len(body), body)
@@ -115,7 +115,7 @@ func BenchmarkBareExchange(b *testing.B) {
 			}
 		}
 	}()
-	d := &door{t: b, addr: listener.Addr().String()}
+	d := &testServer{t: b, addr: listener.Addr().String()}
 	exchange := d.exchanger(api.PathWrite, marshal(b, servicetest.Writes(1, payloadBytes)[0]), refused.HTTPStatus())
 	for b.Loop() {
 		exchange()

@@ -33,10 +33,10 @@ const (
 	adminToken = servicetest.AdminToken
 )
 
-// door is a Server on a real socket, over a fake service. Every answer that
+// testServer is a Server on a real socket, over a fake service. Every answer that
 // passes through its methods is checked against the OpenAPI file, and when the
 // test ends the whole budget must have been given back.
-type door struct {
+type testServer struct {
 	cores watchedCores
 	t     testing.TB
 	*Server
@@ -58,11 +58,11 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 	return b.Buffer.Write(p)
 }
 
-func open(t testing.TB, l config.Limits) *door { return openWith(t, l, nil) }
+func open(t testing.TB, l config.Limits) *testServer { return openWith(t, l, nil) }
 
 // openWith serves TLS, unless secure is nil. Its one certificate must be its own authority.
-func openWith(t testing.TB, l config.Limits, secure *tls.Config) *door {
-	d := &door{t: t, fake: servicetest.New()}
+func openWith(t testing.TB, l config.Limits, secure *tls.Config) *testServer {
+	d := &testServer{t: t, fake: servicetest.New()}
 	budget := limits.New(config.Limits{
 		Connections: cmp.Or(l.Connections, 1000), BufferedBytes: cmp.Or(l.BufferedBytes, 64<<20), Readers: cmp.Or(l.Readers, 1000),
 	})
@@ -131,7 +131,7 @@ func decode[T any](t testing.TB, body []byte) (value T) {
 }
 
 // begin sends a request, and leaves its answer unread.
-func (d *door) begin(method, path, token string, body io.Reader) *http.Response {
+func (d *testServer) begin(method, path, token string, body io.Reader) *http.Response {
 	d.t.Helper()
 	request, err := http.NewRequest(method, d.url+path, body)
 	check(d.t, err)
@@ -144,7 +144,7 @@ func (d *door) begin(method, path, token string, body io.Reader) *http.Response 
 	return response
 }
 
-func (d *door) do(method, path, token string, body io.Reader) answer {
+func (d *testServer) do(method, path, token string, body io.Reader) answer {
 	d.t.Helper()
 	response := d.begin(method, path, token, body)
 	defer response.Body.Close()
@@ -155,18 +155,18 @@ func (d *door) do(method, path, token string, body io.Reader) answer {
 	return a
 }
 
-func (d *door) get(path, token string) answer {
+func (d *testServer) get(path, token string) answer {
 	d.t.Helper()
 	return d.do(http.MethodGet, path, token, nil)
 }
 
-func (d *door) post(path, token, body string) answer {
+func (d *testServer) post(path, token, body string) answer {
 	d.t.Helper()
 	return d.do(http.MethodPost, path, token, strings.NewReader(body))
 }
 
 // dial sends raw text on a connection of its own.
-func (d *door) dial(text string) net.Conn {
+func (d *testServer) dial(text string) net.Conn {
 	d.t.Helper()
 	c, err := net.Dial("tcp", d.addr)
 	check(d.t, err)

@@ -49,7 +49,7 @@ func (s *Server) passOn(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
 		return err
 	}
 	if !quota.Take(1) {
-		return limits.ErrRelays
+		return limits.ErrPassOnLimit
 	}
 	response, err := s.validators.RoundTrip(request) //nolint:bodyclose // passedBody does
 	if err != nil {

@@ -27,7 +27,7 @@ func TestOnceRequestsAreStaleTheNewestGoFirstAndAbandonedOnesTakeNoTurn(t *testi
 	began := time.Now()
 	var clients []*client
 	for i := range crowd {
-		caller := (&door{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
+		caller := (&testServer{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
 		accepted, err := accepting.Accept()
 		check(t, err)
 		c := accepted.(*client)
@@ -68,7 +68,7 @@ func TestAClientThatShutsDownItsSendingSideIsAnsweredAfterALongWait(t *testing.T
 	check(t, err)
 	defer r.set.Close()
 
-	sender := (&door{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
+	sender := (&testServer{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
 	check(t, sender.(*net.TCPConn).CloseWrite())
 	accepted, err := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), new(Server)}.Accept()
 	check(t, err)

@@ -84,7 +84,7 @@ func TestReadErrors(t *testing.T) {
 
 // openTail returns a function that reads the next line that is not a keep-alive,
 // and checks it against the OpenAPI file. It returns nil at the end.
-func (d *door) openTail(query string) func() []byte {
+func (d *testServer) openTail(query string) func() []byte {
 	response := d.begin(http.MethodGet, api.PathTail+query, readToken, nil)
 	d.t.Cleanup(func() { response.Body.Close() })
 	schema := spec(d.t).Paths.Value(api.PathTail).Get.Responses.Status(response.StatusCode).Value.Content[response.Header.Get("Content-Type")].Schema
@@ -151,7 +151,7 @@ func TestReaderThatLeavesFreesItsPlace(t *testing.T) {
 	}
 }
 
-func (d *door) inTail(r api.Record) api.Record {
+func (d *testServer) inTail(r api.Record) api.Record {
 	r.Cursor = d.fake.End().At(r.Position)
 	return r
 }

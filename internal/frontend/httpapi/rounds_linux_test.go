@@ -35,7 +35,7 @@ type caller struct {
 	answers *bufio.Reader
 }
 
-func (d *door) call() *caller {
+func (d *testServer) call() *caller {
 	c := d.dial("")
 	if d.TLS != nil {
 		secure := d.client.Transport.(*http.Transport).TLSClientConfig.Clone()
@@ -46,7 +46,7 @@ func (d *door) call() *caller {
 }
 
 // callInRounds returns a connection that has had one write, and so has left fasthttp.
-func (d *door) callInRounds() *caller {
+func (d *testServer) callInRounds() *caller {
 	c := d.call()
 	c.send(rawWrite(goodWrite))
 	c.next()
@@ -80,13 +80,13 @@ func (c *caller) next() answer {
 	return answer{response.StatusCode, response.Header, body}
 }
 
-func withAndWithoutTLS(t *testing.T, test func(t *testing.T, d *door)) {
+func withAndWithoutTLS(t *testing.T, test func(t *testing.T, d *testServer)) {
 	t.Run("plain", func(t *testing.T) { test(t, open(t, config.Limits{})) })
 	t.Run("TLS", func(t *testing.T) { test(t, openSecured(t, config.Limits{})) })
 }
 
 func TestARequestGetsTheSameAnswerInTheRoundsAsFromFasthttp(t *testing.T) {
-	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+	withAndWithoutTLS(t, func(t *testing.T, d *testServer) {
 		good := rawWrite(goodWrite)
 		changed := func(old, to string) string { return strings.Replace(good, old, to, 1) }
 		inRounds := map[string]bool{
@@ -135,7 +135,7 @@ func TestARequestGetsTheSameAnswerInTheRoundsAsFromFasthttp(t *testing.T) {
 }
 
 func TestEachAnswerReachesItsOwnRequestHoweverRequestsAreCutOrMixed(t *testing.T) {
-	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+	withAndWithoutTLS(t, func(t *testing.T, d *testServer) {
 		var (
 			callers sync.WaitGroup
 			told    sync.Map // payloads by position
@@ -187,7 +187,7 @@ func TestEachAnswerReachesItsOwnRequestHoweverRequestsAreCutOrMixed(t *testing.T
 }
 
 func TestAClientThatReadsLateHoldsUpNobodyAndLosesNoAnswer(t *testing.T) {
-	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+	withAndWithoutTLS(t, func(t *testing.T, d *testServer) {
 		long := refused
 		long.Message = strings.Repeat("x", 8<<10)
 		d.fake.Answer.Store(&long)
@@ -210,7 +210,7 @@ func TestAClientThatReadsLateHoldsUpNobodyAndLosesNoAnswer(t *testing.T) {
 }
 
 func TestAConnectionInTheRoundsFreesItsPlaceWhenItEnds(t *testing.T) {
-	withAndWithoutTLS(t, func(t *testing.T, d *door) {
+	withAndWithoutTLS(t, func(t *testing.T, d *testServer) {
 		idle, waiting, halfClosed, cut := d.callInRounds(), d.callInRounds(), d.callInRounds(), d.callInRounds()
 		release := d.fake.Hold()
 		waiting.send(rawWrite(goodWrite))
@@ -260,7 +260,7 @@ func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
 	now := time.Now()
 	var clients []*client
 	for _, age := range []time.Duration{limits.IdleTimeout, limits.IdleTimeout, limits.IdleTimeout - time.Second} {
-		(&door{t: t, addr: listener.Addr().String()}).dial("")
+		(&testServer{t: t, addr: listener.Addr().String()}).dial("")
 		accepted, err := accepting.Accept()
 		check(t, err)
 		c := accepted.(*client)
@@ -282,7 +282,7 @@ func TestAConnectionsWaitToBeAcceptedCountsAsLoad(t *testing.T) {
 	defer listener.Close()
 	var cores watchedCores
 	accepting := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), &Server{Options: Options{Cores: &cores}}}
-	(&door{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
+	(&testServer{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
 	time.Sleep(100 * time.Millisecond)
 	accepted, err := accepting.Accept()
 	check(t, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
-func openSecured(t *testing.T, l config.Limits) *door {
+func openSecured(t *testing.T, l config.Limits) *testServer {
 	certified := httptest.NewTLSServer(nil) // only for its certificate
 	certified.Close()
 	return openWith(t, l, &tls.Config{Certificates: certified.TLS.Certificates})

@@ -85,7 +85,7 @@ var (
 	ErrBytes       = hint.Errorf(api.OverCapacity, hint.Moment, "this validator holds all the request bytes that limits.buffered_bytes allows")
 	ErrListings    = hint.Errorf(api.OverCapacity, hint.Moment, "this validator is making all the lists of gateways that it can at once")
 	ErrProfiles    = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator is making all the profiles that it can at once")
-	ErrRelays      = hint.Errorf(api.OverCapacity, hint.Vacancy, "this edge is passing on all the requests that --max-readers allows")
+	ErrPassOnLimit = hint.Errorf(api.OverCapacity, hint.Vacancy, "this edge is passing on all the requests that --max-readers allows")
 	ErrReaders     = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the readers that limits.readers allows")
 )
 

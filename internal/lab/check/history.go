@@ -55,7 +55,7 @@ func (h *history) standing(seq uint32) standing {
 	return unplaced
 }
 
-func (h *history) markPlaced(seq, generation uint32) {
+func (h *history) setPlaced(seq, generation uint32) {
 	if generation > h.generation {
 		h.placed = slices.Delete(h.placed, 0, min(int(h.nextFirstWord-h.firstWord), len(h.placed)))
 		h.generation, h.firstWord, h.nextFirstWord = generation, h.nextFirstWord, h.sent/64
@@ -75,8 +75,8 @@ func (h *history) close(seq uint32) {
 	}
 }
 
-// unpaired takes a claim that found no partner at its position. It may yet find one by its key.
-func (l *Ledger) unpaired(by side, c claim) {
+// unpaired takes a statement that found no partner at its position. It may yet find one by its key.
+func (l *Ledger) unpaired(by side, c statement) {
 	h := l.lock(c.key)
 	defer h.Unlock()
 	q := h.questions[c.key.Seq]
@@ -95,7 +95,7 @@ func (l *Ledger) unpaired(by side, c claim) {
 func (l *Ledger) weigh(h *history, key Key, q question) {
 	if q.foundAt != 0 && (q.toldAt != 0 || q.dropped) {
 		l.compare(key, q)
-		h.markPlaced(key.Seq, l.generation.Load())
+		h.setPlaced(key.Seq, l.generation.Load())
 		h.close(key.Seq)
 		return
 	}

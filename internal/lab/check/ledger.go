@@ -9,8 +9,8 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// claim is what one side says of a write: the gateway or the log. Position zero is no claim.
-type claim struct {
+// statement is what one side says of a write: the gateway or the log. Position zero is no statement.
+type statement struct {
 	key              Key
 	position, digest uint64
 }
@@ -114,7 +114,7 @@ func (l *Ledger) acknowledged(a *Attempt, r *api.Result) {
 	}
 	l.sums.add(r.Position, a.Digest)
 	h := l.lock(a.Key)
-	h.markPlaced(a.Seq, l.generation.Load())
+	h.setPlaced(a.Seq, l.generation.Load())
 	q, open := h.questions[a.Seq]
 	if r.Duplicate && a.Retry && !a.Resent && !q.doubted {
 		l.report(CommittedRefusal, a.Key, "had only been refused, but a retry found it at %d", r.Position)
@@ -129,7 +129,7 @@ func (l *Ledger) acknowledged(a *Attempt, r *api.Result) {
 		h.close(a.Seq)
 	}
 	h.Unlock()
-	l.pairs.add(told, claim{a.Key, r.Position, a.Digest}, l.unpaired)
+	l.pairs.add(told, statement{a.Key, r.Position, a.Digest}, l.unpaired)
 }
 
 // Overtaken takes an acknowledgement of an attempt that its sender had given up, since an ordered
@@ -156,7 +156,7 @@ func (l *Ledger) Logged(key Key, position, digest uint64) {
 		}
 		l.due[key.Sender] = max(due, key.Seq+2)
 	}
-	l.pairs.add(found, claim{key, position, digest}, l.unpaired)
+	l.pairs.add(found, statement{key, position, digest}, l.unpaired)
 	if l.logged++; l.logged%sweepRecords == 0 {
 		// These are mostly writes that ended in doubt, for which no acknowledgement will come.
 		l.pairs.evict(found, 0, position-min(position, sweepRecords), l.unpaired)
@@ -165,7 +165,7 @@ func (l *Ledger) Logged(key Key, position, digest uint64) {
 }
 
 // Unread says that the positions from first up to end will never be Logged.
-func (l *Ledger) Unread(first, end uint64) { l.pairs.evict(told, first, end, func(side, claim) {}) }
+func (l *Ledger) Unread(first, end uint64) { l.pairs.evict(told, first, end, func(side, statement) {}) }
 
 // ReadBack checks what a lookup of an acknowledged write found: nil for nothing.
 func (l *Ledger) ReadBack(a *Attempt, found *api.Record) {

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// side is who makes a claim.
+// side is who makes a statement.
 type side uint8
 
 const (
@@ -22,7 +22,7 @@ const (
 	sweepRecords = 1 << 20
 )
 
-// page holds the claims that wait at some neighbouring positions.
+// page holds the statements that wait at some neighbouring positions.
 type page struct {
 	waiting [2]uint64 // by side, a bit for each position
 	keys    [pagePositions]Key
@@ -31,17 +31,17 @@ type page struct {
 
 type stripe struct {
 	sync.Mutex
-	pages map[uint64]*page // only those with a claim
+	pages map[uint64]*page // only those with a statement
 	spare []*page
 	_     [24]byte // keeps each lock on its own cache line
 }
 
-// pairs holds each claim until the other side makes the same one. It goes by position, which both
+// pairs holds each statement until the other side makes the same one. It goes by position, which both
 // sides bring nearly in order, so it works in a few pages that are already in the cache.
 type pairs [stripes]stripe
 
-// add gives up both claims if another one is at the same position. It calls unpaired under a lock.
-func (p *pairs) add(by side, c claim, unpaired func(side, claim)) {
+// add gives up both statements if another one is at the same position. It calls unpaired under a lock.
+func (p *pairs) add(by side, c statement, unpaired func(side, statement)) {
 	number, slot := c.position/pagePositions, c.position%pagePositions
 	s, bit := &p[number%stripes], uint64(1)<<slot
 	s.Lock()
@@ -52,7 +52,7 @@ func (p *pairs) add(by side, c claim, unpaired func(side, claim)) {
 		pg.keys[slot], pg.digests[slot] = c.key, c.digest
 		return
 	}
-	other, earlier := side(pg.waiting[found]>>slot&1), claim{pg.keys[slot], c.position, pg.digests[slot]}
+	other, earlier := side(pg.waiting[found]>>slot&1), statement{pg.keys[slot], c.position, pg.digests[slot]}
 	pg.waiting[other] &^= bit
 	s.release(number, pg)
 	if other == by || earlier.key != c.key || differ(earlier.digest, c.digest) {
@@ -61,8 +61,8 @@ func (p *pairs) add(by side, c claim, unpaired func(side, claim)) {
 	}
 }
 
-// evict gives up one side's claims at the positions from first up to end.
-func (p *pairs) evict(by side, first, end uint64, unpaired func(side, claim)) {
+// evict gives up one side's statements at the positions from first up to end.
+func (p *pairs) evict(by side, first, end uint64, unpaired func(side, statement)) {
 	for i := range p {
 		s := &p[i]
 		s.Lock()
@@ -74,7 +74,7 @@ func (p *pairs) evict(by side, first, end uint64, unpaired func(side, claim)) {
 				slot := uint64(bits.TrailingZeros64(rest))
 				if position := number*pagePositions + slot; first <= position && position < end {
 					pg.waiting[by] &^= 1 << slot
-					unpaired(by, claim{pg.keys[slot], position, pg.digests[slot]})
+					unpaired(by, statement{pg.keys[slot], position, pg.digests[slot]})
 				}
 			}
 			s.release(number, pg)

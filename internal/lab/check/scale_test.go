@@ -15,7 +15,7 @@ type crowd struct {
 	random   *rand.PCG
 	next     []uint32 // by sender
 	position uint64
-	unread   []claim
+	unread   []statement
 }
 
 const heavySenders = 48
@@ -42,7 +42,7 @@ func (c *crowd) offer(writes int) {
 		result := &refused
 		if noise>>8%9 < 4 {
 			c.position++
-			c.unread = append(c.unread, claim{a.Key, c.position, a.Digest})
+			c.unread = append(c.unread, statement{a.Key, c.position, a.Digest})
 			if result, committed.Position = &committed, c.position; c.position%1000 == 0 {
 				result = &unknown
 			}

@@ -27,8 +27,8 @@ func (g *sender) nextTick(arrived time.Duration) uint64 {
 // table of IDs. A hash of the rest masks them, so that they are as hard to compress as a client's random bits.
 const (
 	numberBits = 48
-	// derivedMark is the bit of byte 11 that api.DeriveID sets. It lies where an outbox's number has its highest.
-	derivedMark = 1 << 15
+	// derivedBit is the bit of byte 11 that api.DeriveID sets. It lies where an outbox's number has its highest.
+	derivedBit = 1 << 15
 )
 
 // numberMask takes the index of the gateway's first sender, or two gateways would now and then make the same ID.
@@ -38,16 +38,16 @@ func numberMask(id *api.ID, gateway uint32) uint64 {
 
 func numbersIn(id *api.ID, gateway uint32) (outbox, seq uint32) {
 	numbers := binary.LittleEndian.Uint64(id[8:])>>(64-numberBits) ^ numberMask(id, gateway)
-	return uint32(numbers % derivedMark), uint32(numbers >> 16)
+	return uint32(numbers % derivedBit), uint32(numbers >> 16)
 }
 
 // id builds a UUIDv7 or a UUIDv4. Either depends on the time, so that a later
 // run against the same log uses other IDs.
 func (w *write) id() (id api.ID) {
 	g := w.sender
-	noise, tick, mark := g.bits(w.Seq, drawID), w.tick, uint64(0)
+	noise, tick, expectedCount := g.bits(w.Seq, drawID), w.tick, uint64(0)
 	if g.group.derived { // in no order within a millisecond
-		tick, mark = tick>>tickBits<<tickBits|noise>>(64-tickBits), derivedMark
+		tick, expectedCount = tick>>tickBits<<tickBits|noise>>(64-tickBits), derivedBit
 	}
 	if g.group.IDs == scenario.Random {
 		binary.BigEndian.PutUint64(id[:], payload.Mix(noise+tick))
@@ -56,7 +56,7 @@ func (w *write) id() (id api.ID) {
 		binary.BigEndian.PutUint64(id[:], tick>>tickBits<<16|0x7000|tick&(1<<tickBits-1))
 	}
 	id[8], id[9] = byte(noise)&0x3f|0x80, byte(noise>>8)
-	numbers := (uint64(w.Seq)<<16 | uint64(g.outbox)) ^ numberMask(&id, g.index-uint32(g.outbox)) | mark
+	numbers := (uint64(w.Seq)<<16 | uint64(g.outbox)) ^ numberMask(&id, g.index-uint32(g.outbox)) | expectedCount
 	binary.LittleEndian.PutUint16(id[10:], uint16(numbers))
 	binary.LittleEndian.PutUint32(id[12:], uint32(numbers>>16))
 	return id
@@ -102,7 +102,7 @@ func (c *signer) sign(r *request, i int) *api.Write {
 	s.options.Ledger.Sending(&w.Attempt)
 	if i == len(r.writes)-1 {
 		r.signed = true
-		r.markReady()
+		r.setReady()
 	}
 	return out
 }

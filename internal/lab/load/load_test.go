@@ -29,8 +29,8 @@ func population(t *testing.T, text string) *Population {
 }
 
 func arrivals(c *schedule, g *sender) (times []time.Duration) {
-	for next := (cursor{mark: g.gap(0)}); c.arrival(g.group, next.mark) != never; g.advance(&next) {
-		times = append(times, c.arrival(g.group, next.mark))
+	for next := (cursor{expectedCount: g.gap(0)}); c.arrival(g.group, next.expectedCount) != never; g.advance(&next) {
+		times = append(times, c.arrival(g.group, next.expectedCount))
 	}
 	return times
 }

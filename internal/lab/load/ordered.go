@@ -56,8 +56,8 @@ func (o *order) halt(r *request) {
 	o.halted = o.halted || r.link.assumed == ""
 }
 
-// claim readies enough writes for a request, and drops those that are settled.
-func (s *shard) claim(g *sender, count int) {
+// gather readies enough writes for a request, and drops those that are settled.
+func (s *shard) gather(g *sender, count int) {
 	o := g.order
 	if o.givenUp == 0 && o.done > len(o.writes)/2 {
 		for _, r := range o.flying {
@@ -95,7 +95,7 @@ func (g *sender) waitingInOrder() int { return len(g.order.unsent()) + g.fresh()
 // sendNext reports whether the sender may make a request now, and if so makes it.
 func (s *shard) sendNext(g *sender, now time.Duration) bool {
 	o := g.order
-	s.claim(g, 1)
+	s.gather(g, 1)
 	if due := o.unsent()[0].due; due > now {
 		s.wakeAt(g, due)
 		return false
@@ -121,7 +121,7 @@ func (s *shard) sendNext(g *sender, now time.Duration) bool {
 	} else if count < g.group.batchLimit {
 		allowed = max(allowed, min(o.lastSent+pace.Gather, now))
 	}
-	s.claim(g, count)
+	s.gather(g, count)
 	o.lastSent = now
 	r := s.newRequest(g)
 	r.link = link{Order: o.next, turn: o.turn, first: o.sent, permit: permit}

@@ -29,9 +29,9 @@ func (s *shard) checkIn(g *sender, now time.Duration) {
 	if g.group.NoReports || !g.checkIns.Stale(now, &g.pacer) || !g.checkIns.Due(now, uint32(g.waiting())) {
 		return
 	}
-	oldest := s.schedule.Load().arrival(g.group, g.unsent.mark)
-	if claimed := g.order.unsent(); len(claimed) > 0 {
-		oldest = claimed[0].arrived
+	oldest := s.schedule.Load().arrival(g.group, g.unsent.expectedCount)
+	if reported := g.order.unsent(); len(reported) > 0 {
+		oldest = reported[0].arrived
 	} else if len(g.again) > 0 {
 		oldest = g.again[0].arrived
 	}

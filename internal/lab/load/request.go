@@ -39,7 +39,7 @@ type request struct {
 
 func (r *request) ordered() bool { return r.lane == nil }
 
-func (r *request) markReady() {
+func (r *request) setReady() {
 	if r.ready == 0 {
 		r.ready = r.owner.now()
 	}
@@ -140,7 +140,7 @@ func (r *request) finishAll(result api.Result) { r.finish(results{result}) }
 func (r *request) finish(answer results) {
 	s := r.owner
 	now := s.now()
-	r.markReady()
+	r.setReady()
 	for i := 0; r.signed && !r.ordered() && i < len(r.writes); i++ {
 		s.options.Ledger.Answered(&r.writes[i].Attempt, answer.at(i))
 	}

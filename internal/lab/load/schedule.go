@@ -15,14 +15,14 @@ const never = time.Duration(math.MaxInt64)
 // schedule says when phases run and writes arrive. Times count from the start
 // of the load.
 //
-// Arrivals are placed by mark: the number of writes that their group is
-// expected to have offered so far. A sender's marks are a Poisson process of
+// Arrivals are placed by expected count: the number of writes that their group is
+// expected to have offered so far. A sender's expected counts are a Poisson process of
 // fixed rate, so they need not change when a phase does, or ends early.
 type schedule struct {
 	scenario *scenario.Scenario
 	spans    []report.Span
 	rates    [][]float64 // by group and phase
-	ends     [][]float64 // by group and phase: the mark at which it ends
+	ends     [][]float64 // by group and phase: the expected count at which it ends
 }
 
 // newSchedule lays out phases of the given lengths.
@@ -34,14 +34,14 @@ func newSchedule(s *scenario.Scenario, lengths []time.Duration) *schedule {
 		start += length
 	}
 	for g := range s.Gateways {
-		var mark float64
+		var expectedCount float64
 		for p, length := range lengths {
 			// A period that has begun has had all its writes.
 			if every := s.Gateways[g].Arrivals.Every; every > 0 {
 				length = min(length.Truncate(every)+every, s.Phases[p].For)
 			}
-			mark += s.Rate(p, g) * length.Seconds()
-			c.rates[g], c.ends[g] = append(c.rates[g], s.Rate(p, g)), append(c.ends[g], mark)
+			expectedCount += s.Rate(p, g) * length.Seconds()
+			c.rates[g], c.ends[g] = append(c.rates[g], s.Rate(p, g)), append(c.ends[g], expectedCount)
 		}
 	}
 	return c
@@ -80,24 +80,24 @@ func (c *schedule) bounds(phase int) (from, to time.Duration) {
 	return c.spans[phase].Start, c.spans[phase].End
 }
 
-// arrival returns when a group reaches a mark above zero.
-func (c *schedule) arrival(g *group, mark float64) time.Duration {
+// arrival returns when a group reaches an expected count above zero.
+func (c *schedule) arrival(g *group, expectedCount float64) time.Duration {
 	ends := c.ends[g.index]
-	p, _ := slices.BinarySearch(ends, mark)
+	p, _ := slices.BinarySearch(ends, expectedCount)
 	if p == len(ends) {
 		return never
 	}
 	if p > 0 {
-		mark -= ends[p-1]
+		expectedCount -= ends[p-1]
 	}
-	offset := time.Duration(mark / c.rates[g.index][p] * float64(time.Second)).Truncate(g.Arrivals.Every)
+	offset := time.Duration(expectedCount / c.rates[g.index][p] * float64(time.Second)).Truncate(g.Arrivals.Every)
 	return min(c.spans[p].Start+offset, c.spans[p].End-1)
 }
 
 // cursor points at one of a sender's writes.
 type cursor struct {
-	seq  uint32
-	mark float64
+	seq           uint32
+	expectedCount float64
 }
 
 func (g *identity) gap(seq uint32) float64 {
@@ -106,5 +106,5 @@ func (g *identity) gap(seq uint32) float64 {
 
 func (g *identity) advance(c *cursor) {
 	c.seq++
-	c.mark += g.gap(c.seq)
+	c.expectedCount += g.gap(c.seq)
 }

@@ -144,7 +144,7 @@ func (s *shard) wakeAt(g *sender, at time.Duration) {
 }
 
 func (s *shard) takeFresh(g *sender, w *write) {
-	at := s.schedule.Load().arrival(g.group, g.unsent.mark)
+	at := s.schedule.Load().arrival(g.group, g.unsent.expectedCount)
 	*w = write{sender: g, arrived: at, due: at, tick: g.nextTick(s.sinceEpoch + at)}
 	if turns := g.group.turns; turns != nil {
 		part := s.options.Population.part

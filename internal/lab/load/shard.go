@@ -50,7 +50,7 @@ type shard struct {
 
 	mu             sync.Mutex
 	random         *rand.Rand
-	arrivals       []queue[float64, *sender]     // by group: each sender's next mark
+	arrivals       []queue[float64, *sender]     // by group: each sender's next expected count
 	wakes          queue[time.Duration, *sender] // when pacers allow more
 	delayed        queue[time.Duration, write]   // blind retries and resends
 	packing        queue[time.Duration, *lane]   // when part-filled requests must go
@@ -87,9 +87,9 @@ func newShard(generator *Generator, index, count int) *shard {
 		if g.group.Ordered {
 			g.order = &order{requests: pace.NewRequests(&g.pacer, *g.group.Timeout), turn: int(g.salt >> 32)}
 		}
-		g.unborn.mark = g.gap(0)
+		g.unborn.expectedCount = g.gap(0)
 		g.unsent = g.unborn
-		s.arrivals[g.group.index].push(g.unborn.mark, g)
+		s.arrivals[g.group.index].push(g.unborn.expectedCount, g)
 	}
 	return s
 }
@@ -169,7 +169,7 @@ func (s *shard) handOver(r *request, now time.Duration) bool {
 	case !up:
 		r.finishAll(unreachable)
 	case region != r.region && s.options.RoundTrips != nil:
-		r.markReady()
+		r.setReady()
 		s.travelling.push(now+s.options.RoundTrips[r.region][region], r)
 	default:
 		return s.send(r)
@@ -231,13 +231,13 @@ func (s *shard) arrive(now time.Duration) {
 	for i := range s.arrivals {
 		for q := &s.arrivals[i]; len(*q) > 0; {
 			g := (*q)[0].value
-			at := schedule.arrival(g.group, g.unborn.mark)
+			at := schedule.arrival(g.group, g.unborn.expectedCount)
 			if at > now {
 				break
 			}
 			s.countArrival(g, at)
 			g.advance(&g.unborn)
-			q.replaceFirst(g.unborn.mark, g)
+			q.replaceFirst(g.unborn.expectedCount, g)
 			if g.wake == never {
 				s.stir(g)
 			} else {

@@ -94,14 +94,14 @@ func BenchmarkSignatures(b *testing.B) {
 		})
 		b.Run(name+"/check", func(b *testing.B) {
 			sign()
-			var claims []*signature.Claim
+			var verifications []*signature.Verification
 			for i := range jobs {
-				claims = append(claims, &signature.Claim{Key: &jobs[i].Key.public, Body: jobs[i].Buffer[Room:], Signature: jobs[i].Signature[:]})
+				verifications = append(verifications, &signature.Verification{Key: &jobs[i].Key.public, Body: jobs[i].Buffer[Room:], Signature: jobs[i].Signature[:]})
 			}
 			for b.Loop() {
-				signature.Check(claims)
+				signature.Check(verifications)
 			}
-			if !claims[0].Genuine {
+			if !verifications[0].Genuine {
 				b.Error("a validator would turn it down")
 			}
 		})

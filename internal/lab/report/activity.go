@@ -5,25 +5,25 @@ import (
 	"time"
 )
 
-// Marks is a set of moments in a run, one bit for each millisecond.
-type Marks []byte
+// Moments is a set of moments in a run, one bit for each millisecond.
+type Moments []byte
 
 // Set marks a moment.
-func (m *Marks) Set(at time.Duration) {
+func (m *Moments) Set(at time.Duration) {
 	ms := int(at.Milliseconds())
 	m.grow(ms/8 + 1)
 	(*m)[ms/8] |= 1 << (ms % 8)
 }
 
-func (m *Marks) grow(size int) {
+func (m *Moments) grow(size int) {
 	if missing := size - len(*m); missing > 0 {
 		*m = append(*m, make([]byte, missing)...)
 	}
 }
 
-func (m *Marks) has(ms int) bool { return ms/8 < len(*m) && (*m)[ms/8]>>(ms%8)&1 != 0 }
+func (m *Moments) has(ms int) bool { return ms/8 < len(*m) && (*m)[ms/8]>>(ms%8)&1 != 0 }
 
-func (m *Marks) merge(other Marks) {
+func (m *Moments) merge(other Moments) {
 	m.grow(len(other))
 	for i, marks := range other {
 		(*m)[i] |= marks
@@ -42,14 +42,14 @@ const (
 type Activity struct {
 	// Asked marks when an honest write arrived or was sent, and Acked when one
 	// was acknowledged.
-	Asked Marks `json:"asked"`
-	Acked Marks `json:"acked"`
+	Asked Moments `json:"asked"`
+	Acked Moments `json:"acked"`
 	// Held counts, at every heldStep, the writes that the cluster must have been
 	// holding: a lower bound on its backlog that owes nothing to its own counts.
 	Held []int64 `json:"held"`
 	// Slow marks the steps at which Held proves nothing, since requests may have
 	// been lying in a socket or a proxy.
-	Slow Marks `json:"slow"`
+	Slow Moments `json:"slow"`
 }
 
 // Probed takes the timing of a request that needs no commit.

@@ -17,7 +17,7 @@ type past struct {
 	flips   []flip
 	// tainted is set once the folder has held a flipped byte, or files of different ages.
 	tainted bool
-	// logFlipped is set once a byte of a log file has been made wrong. Only that may leave it in doubt.
+	// logFlipped is set once a byte of a log file has been made wrong. Only that may leave it with its tail cut.
 	logFlipped bool
 	// lostFile is set once it, or a backup that may be put in its place, has lost a file of the log.
 	lostFile bool
@@ -70,9 +70,9 @@ func (m *machine) rotten() bool {
 // identity is the Raft ID that the folder can be trusted with, or zero, and the
 // commit index that it would restart from.
 func (m *machine) identity() (id, commit uint64) {
-	onDisk, trusted, inDoubt := m.durable()
+	onDisk, trusted, hasTailCut := m.durable()
 	var local wire.Local
-	if !trusted || inDoubt || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
+	if !trusted || hasTailCut || proto.Unmarshal(onDisk.Local, &local) != nil || m.rotten() {
 		return 0, 0
 	}
 	life := m.past.lives[local.RaftId]

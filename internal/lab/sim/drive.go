@@ -183,7 +183,7 @@ func (m *machine) abandonUnsynced() {
 
 // durable reads the log's state from a copy of the disk that lacks every
 // unsynced append. It reports false if the folder is under suspicion.
-func (m *machine) durable() (state logstore.State, ok, inDoubt bool) {
+func (m *machine) durable() (state logstore.State, ok, hasTailCut bool) {
 	image := m.drive.disk.Clone()
 	var err error
 	for _, f := range m.drive.unsynced {
@@ -195,8 +195,8 @@ func (m *machine) durable() (state logstore.State, ok, inDoubt bool) {
 	if err = errors.Join(err, openErr); err != nil {
 		m.failf("reading a copy of %s's disk: %v", m, err)
 	}
-	if found.Doubt && !m.past.logFlipped {
-		m.failf("%s is in doubt, though no byte of its log was ever made wrong", m)
+	if found.TailCut && !m.past.logFlipped {
+		m.failf("%s is with its tail cut, though no byte of its log was ever made wrong", m)
 	}
-	return found.State, found.Suspect == "", found.Doubt
+	return found.State, found.Suspect == "", found.TailCut
 }

@@ -42,7 +42,7 @@ func TestAHealthyLeaderStaysWhenItsFollowersLinksSlow(t *testing.T) {
 	}, heavyLoad)
 }
 
-func TestAThinFollowerUnseatsNoLeader(t *testing.T) {
+func TestAThinFollowerDeposesNoLeader(t *testing.T) {
 	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
 		w.thin(followers[:1], thinRate, w.now+5*time.Second)
 		w.startLoad(w.now + 5*time.Second)

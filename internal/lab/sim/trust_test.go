@@ -10,7 +10,7 @@ import (
 )
 
 // The voter reaches only a bare majority, and no leader, but the follower has one.
-func TestAVoterThatStartsOutOfTheLeadersReachUnseatsNobody(t *testing.T) {
+func TestAVoterThatStartsOutOfTheLeadersReachDeposesNobody(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		starting, lead := followers[:1], []*machine{leader}
 		term := leader.process.said.Term

@@ -39,7 +39,7 @@ func vouchTwice(t *testing.T, then func(w *world, winner *machine, others []*mac
 	})
 }
 
-func TestAForgottenVouchUnseatsNoLaterOne(t *testing.T) {
+func TestAForgottenVouchDeposesNoLaterOne(t *testing.T) {
 	vouchTwice(t, func(w *world, winner *machine, others []*machine) {
 		term := others[0].process.node.Status().Term
 		w.mend(w.machines)

@@ -87,7 +87,7 @@ func TestCommitsResumeSoonAfterTheLeaderFails(t *testing.T) {
 				})
 				longest = max(longest, w.now-struck)
 
-				// The failed validator must not unseat its successor, while it is ill or afterwards.
+				// The failed validator must not depose its successor, while it is ill or afterwards.
 				elections := len(w.ledger.leaders)
 				w.offerFor(0.6*slowCapacity, struck+lasts+1500*ms-w.now)
 				needless += len(w.ledger.leaders) - elections

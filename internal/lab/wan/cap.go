@@ -68,7 +68,7 @@ func (c *Cap) Front(region, peerPort int) (string, error) {
 	c.workers.Go(func() {
 		for {
 			if caller, err := listener.Accept(); err == nil {
-				c.workers.Go(func() { c.relay(caller.(*net.TCPConn), region, behind) })
+				c.workers.Go(func() { c.passOn(caller.(*net.TCPConn), region, behind) })
 			} else if !pause.For(c.open, 10*time.Millisecond) { // out of descriptors, most likely
 				return
 			}
@@ -77,7 +77,7 @@ func (c *Cap) Front(region, peerPort int) (string, error) {
 	return ports.Address(behind), nil
 }
 
-func (c *Cap) relay(caller *net.TCPConn, to, port int) {
+func (c *Cap) passOn(caller *net.TCPConn, to, port int) {
 	defer caller.Close()
 	from, err := c.network.regionOf(caller.RemoteAddr().(*net.TCPAddr).Port, caller.LocalAddr().(*net.TCPAddr).Port)
 	if err != nil {

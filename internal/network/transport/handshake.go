@@ -256,7 +256,7 @@ func (p *peer[M]) consider(control *conn, offer hello) (*link[M], hello) {
 	answer := hello{Lane: wire.Control, Attempt: offer.Attempt}
 	if !p.incumbent.Admits(offer.Stamp.Run, p.linkedRun()) {
 		p.challenger, p.challengerAt = offer.Stamp.Run, control.socket.RemoteAddr()
-		pause.Wake(p.doubted)
+		pause.Wake(p.dialAgain)
 		answer.Stamp.Run = p.linkedRun()
 		return nil, answer
 	}

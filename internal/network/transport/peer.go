@@ -38,11 +38,11 @@ type peer[M proto.Message] struct {
 	// displaced is set from when the peer prefers another process under this validator's name, until there is a link.
 	displaced atomic.Bool
 
-	linked  chan struct{} // signalled when newest changes
-	doubted chan struct{} // signalled when the listed address should be dialled again
-	linkLog *rate.Limiter
-	dialLog rate.Sometimes
-	twinLog rate.Sometimes
+	linked    chan struct{} // signalled when newest changes
+	dialAgain chan struct{} // signalled when the listed address should be dialled again
+	linkLog   *rate.Limiter
+	dialLog   rate.Sometimes
+	twinLog   rate.Sometimes
 
 	destination destination
 
@@ -56,7 +56,7 @@ func newPeer[M proto.Message](t *Transport[M], name string) *peer[M] {
 	return &peer[M]{
 		transport: t, name: name,
 		linked:    make(chan struct{}, 1),
-		doubted:   make(chan struct{}, 1),
+		dialAgain: make(chan struct{}, 1),
 		linkLog:   rate.NewLimiter(rate.Every(logInterval/linkLogBurst), linkLogBurst),
 		dialLog:   rate.Sometimes{Interval: logInterval},
 		twinLog:   rate.Sometimes{Interval: logInterval},
@@ -69,7 +69,7 @@ func (p *peer[M]) setAddress(address string) {
 	defer p.mu.Unlock()
 	if p.address != address {
 		p.address, p.incumbent = address, Incumbent{vacant: address == ""}
-		pause.Wake(p.doubted)
+		pause.Wake(p.dialAgain)
 	}
 }
 
@@ -144,7 +144,7 @@ func (p *peer[M]) dialLoop() {
 		case address == "":
 			select {
 			case <-t.ctx.Done():
-			case <-p.doubted:
+			case <-p.dialAgain:
 			}
 			continue
 		default:
@@ -176,7 +176,7 @@ func (p *peer[M]) checkWhileLinked(l *link[M]) {
 		}
 		select {
 		case <-l.ctx.Done():
-		case <-p.doubted:
+		case <-p.dialAgain:
 		}
 	}
 }

@@ -346,7 +346,7 @@ type Outboxes struct {
 	MadeUs   []int64                `protobuf:"varint,65,rep,packed,name=made_us,json=madeUs,proto3" json:"made_us,omitempty"` // by the outbox's clock
 	Flags    []uint32               `protobuf:"varint,66,rep,packed,name=flags,proto3" json:"flags,omitempty"`
 	// The reports that other validators took. Release 0.4.0, which cannot order them, passes them over.
-	Relayed *Outboxes `protobuf:"bytes,67,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Secondhand *Outboxes `protobuf:"bytes,67,opt,name=secondhand,proto3" json:"secondhand,omitempty"`
 	// A question asks for all reports about a gateway. Its answer repeats its number.
 	Question      uint64         `protobuf:"varint,68,opt,name=question,proto3" json:"question,omitempty"`
 	About         uint32         `protobuf:"varint,69,opt,name=about,proto3" json:"about,omitempty"`
@@ -436,9 +436,9 @@ func (x *Outboxes) GetFlags() []uint32 {
 	return nil
 }
 
-func (x *Outboxes) GetRelayed() *Outboxes {
+func (x *Outboxes) GetSecondhand() *Outboxes {
 	if x != nil {
-		return x.Relayed
+		return x.Secondhand
 	}
 	return nil
 }
@@ -485,7 +485,7 @@ type Beat struct {
 	ClockMicros   int64                  `protobuf:"varint,1,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	EchoMicros    int64                  `protobuf:"varint,2,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
 	HeldMicros    int64                  `protobuf:"varint,110,opt,name=held_micros,json=heldMicros,proto3" json:"held_micros,omitempty"`     // since that beat came; never zero
-	Ballast       []byte                 `protobuf:"bytes,111,opt,name=ballast,proto3" json:"ballast,omitempty"`                              // tries the link, and asks for a beat in return at once
+	Padding       []byte                 `protobuf:"bytes,111,opt,name=padding,proto3" json:"padding,omitempty"`                              // tries the link, and asks for a beat in return at once
 	WeighsEpochs  bool                   `protobuf:"varint,3,opt,name=weighs_epochs,json=weighsEpochs,proto3" json:"weighs_epochs,omitempty"` // always set, or release 0.4.0 would take the sender for 0.3.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -542,9 +542,9 @@ func (x *Beat) GetHeldMicros() int64 {
 	return 0
 }
 
-func (x *Beat) GetBallast() []byte {
+func (x *Beat) GetPadding() []byte {
 	if x != nil {
-		return x.Ballast
+		return x.Padding
 	}
 	return nil
 }
@@ -1725,14 +1725,14 @@ type Grant struct {
 	Taken             *uint64 `protobuf:"varint,90,opt,name=taken,proto3,oneof" json:"taken,omitempty"`                                              // how many of the session's writes the leader has taken in
 	ApplierWaitMicros int64   `protobuf:"varint,91,opt,name=applier_wait_micros,json=applierWaitMicros,proto3" json:"applier_wait_micros,omitempty"` // how long committed entries are waiting for its applier
 	// The flow.Figures.
-	WindowBytes   int64   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
-	HorizonMicros int64   `protobuf:"varint,10,opt,name=horizon_micros,json=horizonMicros,proto3" json:"horizon_micros,omitempty"`
-	FixedMicros   int64   `protobuf:"varint,22,opt,name=fixed_micros,json=fixedMicros,proto3" json:"fixed_micros,omitempty"`
-	FairRate      float64 `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
-	WriteBytes    float32 `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
-	Lull          bool    `protobuf:"varint,25,opt,name=lull,proto3" json:"lull,omitempty"`
-	Weight        float32 `protobuf:"fixed32,26,opt,name=weight,proto3" json:"weight,omitempty"` // zero stands for 1
-	Packed        float32 `protobuf:"fixed32,27,opt,name=packed,proto3" json:"packed,omitempty"` // the same
+	WindowBytes      int64   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	TurnaroundMicros int64   `protobuf:"varint,10,opt,name=turnaround_micros,json=turnaroundMicros,proto3" json:"turnaround_micros,omitempty"`
+	FixedMicros      int64   `protobuf:"varint,22,opt,name=fixed_micros,json=fixedMicros,proto3" json:"fixed_micros,omitempty"`
+	FairRate         float64 `protobuf:"fixed64,9,opt,name=fair_rate,json=fairRate,proto3" json:"fair_rate,omitempty"`
+	WriteBytes       float32 `protobuf:"fixed32,16,opt,name=write_bytes,json=writeBytes,proto3" json:"write_bytes,omitempty"`
+	Lull             bool    `protobuf:"varint,25,opt,name=lull,proto3" json:"lull,omitempty"`
+	Weight           float32 `protobuf:"fixed32,26,opt,name=weight,proto3" json:"weight,omitempty"` // zero stands for 1
+	Packed           float32 `protobuf:"fixed32,27,opt,name=packed,proto3" json:"packed,omitempty"` // the same
 	// For the status page.
 	CommitRate        float32 `protobuf:"fixed32,12,opt,name=commit_rate,json=commitRate,proto3" json:"commit_rate,omitempty"`
 	CommitDelayMicros int64   `protobuf:"varint,13,opt,name=commit_delay_micros,json=commitDelayMicros,proto3" json:"commit_delay_micros,omitempty"`
@@ -1887,9 +1887,9 @@ func (x *Grant) GetWindowBytes() int64 {
 	return 0
 }
 
-func (x *Grant) GetHorizonMicros() int64 {
+func (x *Grant) GetTurnaroundMicros() int64 {
 	if x != nil {
-		return x.HorizonMicros
+		return x.TurnaroundMicros
 	}
 	return 0
 }
@@ -2866,7 +2866,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03run\x18\x0f \x01(\v2\x0e.weir.wire.RunR\x03run\x12\x16\n" +
 	"\x06passed\x18x \x01(\x04R\x06passed\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
-	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\x84\x04\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\x8a\x04\n" +
 	"\bOutboxes\x12\x1a\n" +
 	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
@@ -2874,8 +2874,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x03(\rR\x05ageMs\x12\x18\n" +
 	"\asources\x18\x05 \x03(\rR\asources\x12\x17\n" +
 	"\amade_us\x18A \x03(\x03R\x06madeUs\x12\x14\n" +
-	"\x05flags\x18B \x03(\rR\x05flags\x12-\n" +
-	"\arelayed\x18C \x01(\v2\x13.weir.wire.OutboxesR\arelayed\x12\x1a\n" +
+	"\x05flags\x18B \x03(\rR\x05flags\x123\n" +
+	"\n" +
+	"secondhand\x18C \x01(\v2\x13.weir.wire.OutboxesR\n" +
+	"secondhand\x12\x1a\n" +
 	"\bquestion\x18D \x01(\x04R\bquestion\x12\x14\n" +
 	"\x05about\x18E \x01(\rR\x05about\x12\x18\n" +
 	"\aanswers\x18\x06 \x01(\x04R\aanswers\x12:\n" +
@@ -2893,7 +2895,7 @@ const file_peer_proto_rawDesc = "" +
 	"echoMicros\x12\x1f\n" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
-	"\aballast\x18o \x01(\fR\aballast\x12#\n" +
+	"\apadding\x18o \x01(\fR\apadding\x12#\n" +
 	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xce\f\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
@@ -3007,7 +3009,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xda\a\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xe0\a\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -3027,9 +3029,9 @@ const file_peer_proto_rawDesc = "" +
 	"\flookup_bytes\x18\x11 \x01(\x03R\vlookupBytes\x12\x19\n" +
 	"\x05taken\x18Z \x01(\x04H\x00R\x05taken\x88\x01\x01\x12.\n" +
 	"\x13applier_wait_micros\x18[ \x01(\x03R\x11applierWaitMicros\x12!\n" +
-	"\fwindow_bytes\x18\v \x01(\x03R\vwindowBytes\x12%\n" +
-	"\x0ehorizon_micros\x18\n" +
-	" \x01(\x03R\rhorizonMicros\x12!\n" +
+	"\fwindow_bytes\x18\v \x01(\x03R\vwindowBytes\x12+\n" +
+	"\x11turnaround_micros\x18\n" +
+	" \x01(\x03R\x10turnaroundMicros\x12!\n" +
 	"\ffixed_micros\x18\x16 \x01(\x03R\vfixedMicros\x12\x1b\n" +
 	"\tfair_rate\x18\t \x01(\x01R\bfairRate\x12\x1f\n" +
 	"\vwrite_bytes\x18\x10 \x01(\x02R\n" +
@@ -3203,7 +3205,7 @@ var file_peer_proto_depIdxs = []int32{
 	18, // 13: weir.wire.Message.run:type_name -> weir.wire.Run
 	4,  // 14: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 15: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
-	3,  // 16: weir.wire.Outboxes.relayed:type_name -> weir.wire.Outboxes
+	3,  // 16: weir.wire.Outboxes.secondhand:type_name -> weir.wire.Outboxes
 	28, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
 	28, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
 	6,  // 19: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest

@@ -134,7 +134,7 @@ func TestTheScrubMendsOrReportsTheLossOfAnyObjectThatARestoreNeeds(t *testing.T)
 		newest, names := w.openArchive(""), w.bucket.uploaded
 		if i == len(names) {
 			break
-		} else if names[i] == newest.Name || names[i] == newest.Claim {
+		} else if names[i] == newest.Name || names[i] == newest.OwnerFile {
 			continue
 		}
 		name, data := names[i], w.bucket.objects[names[i]]

@@ -11,46 +11,46 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// A log takes a bucket by storing a claim, whose name gives its ID and its keys. It lists the claims
+// A log takes a bucket by storing an owner file, whose name gives its ID and its keys. It lists the owner files
 // again before it relies on any manifest, so of two logs that race, at least one sees the other.
-// The name ends at random, so that no later claim can hide that the bucket was emptied.
+// The name ends at random, so that no later owner file can hide that the bucket was emptied.
 
-// maxClaims is far more than one for each validator.
-const maxClaims = 1000
+// maxOwnerFiles is far more than one for each validator.
+const maxOwnerFiles = 1000
 
 var errEmptied = problemf(api.ArchiveEmptied, "the location no longer holds the archive; put its objects back, or set another location")
 
-func (r *round) claimPrefix() (ofLog, ofKeys string) {
-	ofLog = fmt.Sprintf("%s/%s_", claimsFolder, api.LogID(r.cluster.LogId))
+func (r *round) ownerFilePrefix() (ofLog, ofKeys string) {
+	ofLog = fmt.Sprintf("%s/%s_", ownersFolder, api.LogID(r.cluster.LogId))
 	if r.isBackup { // which would delete a cluster's uploads
 		return ofLog, ofLog + "backup_"
 	}
 	return ofLog, ofLog + fingerprint(r.setting.Recipients) + "_"
 }
 
-// ownClaims fails if there is any other.
-func (r *round) ownClaims(ctx context.Context) ([]string, error) {
-	claims, err := r.First(ctx, claimsFolder, maxClaims)
+// listOwnerFiles fails if there is any other.
+func (r *round) listOwnerFiles(ctx context.Context) ([]string, error) {
+	ownerFiles, err := r.First(ctx, ownersFolder, maxOwnerFiles)
 	if err != nil {
 		return nil, fmt.Errorf("listing the archive: %w", err)
 	}
-	ofLog, ofKeys := r.claimPrefix()
-	for _, claim := range claims {
-		if !strings.HasPrefix(claim, ofLog) {
-			return nil, problemf(api.ArchiveOtherLog, "another log has taken the location, with %s; set another location", claim)
+	ofLog, ofKeys := r.ownerFilePrefix()
+	for _, ownerFile := range ownerFiles {
+		if !strings.HasPrefix(ownerFile, ofLog) {
+			return nil, problemf(api.ArchiveOtherLog, "another log has taken the location, with %s; set another location", ownerFile)
 		}
-		if !strings.HasPrefix(claim, ofKeys) {
+		if !strings.HasPrefix(ownerFile, ofKeys) {
 			return nil, problemf(api.ArchiveWrongKey, "the archive was begun with other recipients, or is a backup; give those, or set another location")
 		}
 	}
-	return claims, nil
+	return ownerFiles, nil
 }
 
-func (r *round) claim(ctx context.Context, held []string) (string, error) {
+func (r *round) takeBucket(ctx context.Context, held []string) (string, error) {
 	if len(held) > 0 {
 		return held[0], nil
 	}
-	_, name := r.claimPrefix()
+	_, name := r.ownerFilePrefix()
 	name += rand.Text()
 	return name, r.Put(ctx, name, []byte("This folder is an archive of a Weir log. Do not change or delete anything in it.\n"))
 }
@@ -68,8 +68,8 @@ func (r *round) confirm(ctx context.Context) error {
 			return fmt.Errorf("the bucket lists %s before this epoch's manifests", names[0])
 		}
 	}
-	claims, err := r.ownClaims(ctx)
-	if err == nil && !slices.Contains(claims, m.Claim) && !r.isBackup {
+	ownerFiles, err := r.listOwnerFiles(ctx)
+	if err == nil && !slices.Contains(ownerFiles, m.OwnerFile) && !r.isBackup {
 		return errEmptied
 	}
 	return err

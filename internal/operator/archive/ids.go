@@ -48,13 +48,13 @@ type idCopy struct {
 }
 
 type idBasis struct {
-	epoch       uint64
-	claim, list string
-	start       Mark
+	epoch           uint64
+	ownerFile, list string
+	start           Mark
 }
 
 func (m *Manifest) idBasis() idBasis {
-	basis := idBasis{epoch: m.Epoch, claim: m.Claim, start: m.Start}
+	basis := idBasis{epoch: m.Epoch, ownerFile: m.OwnerFile, start: m.Start}
 	if m.IDs != nil {
 		basis.list = m.IDs.List.Name
 	}

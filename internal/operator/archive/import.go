@@ -13,7 +13,7 @@ import (
 // Import archives the whole of a source that no cluster is running on. After an interruption, a first import starts again.
 func (u *Uploader) Import(ctx context.Context, b bucket.Bucket, source Source, recipients []string, reached func(position uint64)) (*Manifest, error) {
 	r := &round{Uploader: u, Source: source, store: store{b}, cluster: source.State.Checkpoint.Cluster, setting: &wire.Archive{Recipients: recipients}}
-	if _, err := r.ownClaims(ctx); err != nil {
+	if _, err := r.listOwnerFiles(ctx); err != nil {
 		return nil, err
 	}
 	newest, err := r.newest(ctx)

@@ -31,8 +31,8 @@ func IsVital(name string) bool {
 
 // IsUsed reports whether any log has begun an archive in a bucket.
 func IsUsed(ctx context.Context, b bucket.Bucket) (bool, error) {
-	claims, err := b.First(ctx, claimsFolder, 1)
-	return len(claims) > 0, err
+	ownerFiles, err := b.First(ctx, ownersFolder, 1)
+	return len(ownerFiles) > 0, err
 }
 
 // Listed returns the size of each object that a manifest needs, by its name.

@@ -17,7 +17,7 @@ import (
 const (
 	format = 1
 
-	claimsFolder    = "claims"
+	ownersFolder    = "claims"
 	manifestsFolder = "manifests"
 	draftsFolder    = "drafts"
 	recordsFolder   = "records"
@@ -38,8 +38,8 @@ type Manifest struct {
 	Format int       `json:"format"`
 	LogID  api.LogID `json:"log_id"`
 	Epoch  uint64    `json:"epoch"`
-	// Claim is the object by which the log took the bucket.
-	Claim     string    `json:"claim"`
+	// OwnerFile is the object by which the log took the bucket.
+	OwnerFile string    `json:"claim"`
 	Encrypted bool      `json:"encrypted"`
 	Time      time.Time `json:"time"` // by the uploader's clock, and only for people
 

@@ -23,7 +23,7 @@ var ErrBehind = errors.New("the archive reaches further than the log")
 
 // resume returns the part of the archive that this log continues, as a manifest of the present epoch.
 func (r *round) resume(ctx context.Context) (*Manifest, error) {
-	claims, err := r.ownClaims(ctx)
+	ownerFiles, err := r.listOwnerFiles(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	}
 	// The listing may be stale, or lead with another branch. The log knows a manifest that its trims have not passed.
 	known := newest
-	if name := r.setting.Progress.GetManifest(); name != "" && len(claims) == 0 && !r.isBackup {
+	if name := r.setting.Progress.GetManifest(); name != "" && len(ownerFiles) == 0 && !r.isBackup {
 		return nil, errEmptied
 	} else if name != "" && (newest == nil || name != newest.Name) {
 		if known, err = r.ownManifest(ctx, name); ReasonOf(err) == api.ArchiveDamaged && newest != nil && r.shared(newest) >= r.Start.Position {
@@ -43,10 +43,10 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 		}
 	}
 	if known == nil {
-		claim, err := r.claim(ctx, claims)
-		return r.begin(claim), err
+		ownerFile, err := r.takeBucket(ctx, ownerFiles)
+		return r.begin(ownerFile), err
 	}
-	if !slices.Contains(claims, known.Claim) && !r.isBackup { // whose every run looks for all its objects
+	if !slices.Contains(ownerFiles, known.OwnerFile) && !r.isBackup { // whose every run looks for all its objects
 		return nil, errEmptied
 	}
 	earlier, err := r.earlierEpochs(known, cmp.Or(newest, known))
@@ -134,15 +134,15 @@ func (r *round) earlierEpochs(known, newest *Manifest) ([]EarlierEpoch, error) {
 	return append(slices.Clip(newest.Earlier), EarlierEpoch{newest.Epoch, newest.Name, r.shared(newest), newest.End.Position}), nil
 }
 
-func (r *round) begin(claim string) *Manifest {
+func (r *round) begin(ownerFile string) *Manifest {
 	return &Manifest{
-		Format: format, LogID: api.LogID(r.cluster.LogId), Epoch: r.cluster.Epoch, Claim: claim, Encrypted: len(r.recipients) > 0,
+		Format: format, LogID: api.LogID(r.cluster.LogId), Epoch: r.cluster.Epoch, OwnerFile: ownerFile, Encrypted: len(r.recipients) > 0,
 		Start: Mark(r.Start), End: Mark(r.Start),
 	}
 }
 
 func (r *round) continuing(old *Manifest) (*Manifest, error) {
-	m, shared := r.begin(old.Claim), r.shared(old)
+	m, shared := r.begin(old.OwnerFile), r.shared(old)
 	switch {
 	case old.Epoch != m.Epoch && r.Start.Index < old.Start.Index: // the log holds more history than the archive
 		return m, nil

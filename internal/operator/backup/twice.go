@@ -49,7 +49,7 @@ func (t twice) intact(ctx context.Context, name string) ([]byte, bool) {
 	return data.Bytes(), err == nil && archive.IsIntact(name, data.Bytes())
 }
 
-// eachBadCopy calls found with the name and the true bytes of each copy that is damaged, and whose twin is not.
+// eachBadCopy calls found with the name and the true bytes of each copy that is damaged, and whose other copy is not.
 func (t twice) eachBadCopy(ctx context.Context, listed map[string]int, found func(name string, data []byte) error) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(listed)) {
 		if !archive.IsVital(name) {

@@ -350,7 +350,7 @@ func (r *Recovery) beginEpoch(f *Folder) error {
 	if err := f.Log.Sync(); err != nil {
 		return err
 	}
-	if err := errors.Join(f.Log.ClearSuspect(), f.Log.ClearDoubt()); err != nil {
+	if err := errors.Join(f.Log.ClearSuspect(), f.Log.ClearTailCut()); err != nil {
 		return err
 	}
 	if r.founder.SetMarker != nil {

@@ -65,7 +65,7 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 
 func (r *Recovery) restoreInto(ctx context.Context, dir disk.FS, what restoring, progress *Progress) (err error) {
 	r.dir = dir
-	if r.label, err = claim(dir, r.label); err != nil {
+	if r.label, err = labelFolder(dir, r.label); err != nil {
 		return err
 	}
 	// Another attempt may have started elsewhere, and forgotten the IDs of records that this one restores.
@@ -171,8 +171,8 @@ func stateAt(ctx context.Context, saved state.Snapshot, source Source, end recor
 	return s.Snapshot(), nil
 }
 
-// claim labels a folder that holds no log, or finds the same restore in it. It returns the folder's label.
-func claim(dir disk.FS, label Label) (Label, error) {
+// labelFolder labels a folder that holds no log, or finds the same restore in it. It returns the folder's label.
+func labelFolder(dir disk.FS, label Label) (Label, error) {
 	f, err := Inspect(dir)
 	if err != nil {
 		return label, err

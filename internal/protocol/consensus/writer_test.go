@@ -201,7 +201,7 @@ func TestAPowerLossTakesNothingThatWasCalledDurable(t *testing.T) {
 		r.PowerLoss(rng)
 		log, found, err := logstore.Open(r.Disk, logstore.Options{SectorBytes: memdisk.TearBytes})
 		must(t, err)
-		if log.Last().Index < durable || found.State.Counter < r.marker.Counter() || found.Suspect != "" || found.Doubt {
+		if log.Last().Index < durable || found.State.Counter < r.marker.Counter() || found.Suspect != "" || found.TailCut {
 			t.Fatalf("seed %d: entry %d and counter %d were durable, and the log opens at %d with %+v", seed, durable, r.marker.Counter(), log.Last().Index, found)
 		}
 	}

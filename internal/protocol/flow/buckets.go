@@ -95,7 +95,7 @@ func (g *Gate) usualWrite(b *bucket) float64 {
 
 // depth allows for two commits: one that is charged all at once, and the next, which is in flight.
 func (g *Gate) depth(b *bucket) float64 {
-	return bucketWrites*g.usualWrite(b) + 2*g.figures.FairRate*g.horizon
+	return bucketWrites*g.usualWrite(b) + 2*g.figures.FairRate*g.turnaround
 }
 
 // savings is how much less than the light rate a gateway has written, since limiting began. It may be negative.

@@ -38,7 +38,7 @@ type capacity struct {
 	// earned is the most burst room that commits have shown to be safe, in bytes.
 	earned float64
 
-	// proved is the highest commit rate of late that has lasted for a few horizons.
+	// proved is the highest commit rate of late that has lasted for a few turnarounds.
 	proved float64
 
 	recent, lasting sample
@@ -101,8 +101,8 @@ func (c *capacity) capped() bool {
 
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
 
-// horizon is about the longest that a commit takes in a rush.
-func (c *capacity) horizon() float64 { return c.trip + longestWaits*c.wait() }
+// turnaround is about the longest that a commit takes in a rush.
+func (c *capacity) turnaround() float64 { return c.trip + longestWaits*c.wait() }
 
 // quick is the shortest time over which anything is averaged.
 func (c *capacity) quick() float64 { return quickWaits * c.wait() }
@@ -146,8 +146,8 @@ func (c *capacity) learn(s sample) {
 	c.disks.onCommits(s, c)
 	wait := c.aim()
 	c.earned += earnedRoom * s.bytes
-	c.lasting = c.lasting.plus(kept(s.busy, commitMemory*c.horizon()), s)
-	c.proved = max(c.proved*kept(s.busy, usualMemory), c.lasting.bytes/max(c.lasting.busy, commitMemory*c.horizon()))
+	c.lasting = c.lasting.plus(kept(s.busy, commitMemory*c.turnaround()), s)
+	c.proved = max(c.proved*kept(s.busy, usualMemory), c.lasting.bytes/max(c.lasting.busy, commitMemory*c.turnaround()))
 	memory := commitMemory * max(min(max(c.recent.delay(), s.delay()), wait), s.busy)
 	part := kept(s.busy, max(memory, c.quick()))
 	c.recent = c.recent.plus(part, s)
@@ -188,7 +188,7 @@ func (c *capacity) learn(s sample) {
 	switch {
 	case c.slack > 0 && delay < wait:
 		// The leader is holding back, so commits cannot show that a fall, as from a checkpoint, is over.
-		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.horizon()))
+		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.turnaround()))
 	case c.quota.rate > 0 && delay < wait && least < c.rate: // it is the leader that holds them back
 	case least > c.rate:
 		if c.limiting && (c.capped() || c.disks.waryFor > 0) || c.quota.rate > 0 { // a cap or a link is quick until it is full
@@ -196,7 +196,7 @@ func (c *capacity) learn(s sample) {
 		}
 		c.rate = toward(c.rate, least, s.busy, delay+timerNoise)
 	case c.limiting && delay < wait && c.disks.delay > 0 && 2*c.disks.delay < delay: // a short delay, mostly elsewhere, is no queue
-	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || c.capped() || delay > slowedHorizons*c.horizon()):
+	case most < c.rate && delay > 2*c.fixed+c.gap+timerNoise && (!c.bursting || c.capped() || delay > slowedTurnarounds*c.turnaround()):
 		// Only a queue shows a limit, and the longer the queue the more surely.
 		evidence := math.Pow(min(delay/wait, 2), 1.5)
 		c.rate = max(toward(c.rate, most, evidence*s.busy, wait), leastRate)

@@ -30,7 +30,7 @@ func (c *Congestion) Congested() bool { return c.congested }
 // Observe takes the link as it is now.
 func (c *Congestion) Observe(now time.Time, s Link) {
 	// The thin part may be at this end. If so, a new leader's link fills as it brings the missing log.
-	if doubted := c.congested && s.Behind; s.Leader != "" && s.Leader != c.leader && !doubted {
+	if stillBehind := c.congested && s.Behind; s.Leader != "" && s.Leader != c.leader && !stillBehind {
 		*c = Congestion{leader: s.Leader}
 	}
 	// If the leader's own link is the thin one, the commit delay grows with the lag. So a long

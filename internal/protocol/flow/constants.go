@@ -29,47 +29,47 @@ const (
 	aimWrites     = 2000  // that it holds at least, or chance would empty it
 
 	// Capacity.
-	startRate    = 6291456.0 // bytes a second, until commits say otherwise
-	earnedRoom   = 2.0       // bytes of burst room, for each byte committed in the term
-	leastRate    = 65536.0   // bytes a second
-	mostHeadroom = 4.0       // times the present rate, that capacity may be taken to be
-	cappedSync   = 524288.0  // bytes of records in a gap between syncs, from which the load is what limits the gap
-	beyondProved = 1.05      // times the rate that a capped disk has kept up, that its capacity may be in a rush
-	probeGain    = 0.6       // the power of the aim over a shorter delay elsewhere, by which capacity is tried higher
-	timerNoise   = 0.001     // seconds
-	commitMemory = 3.0       // commit delays
-	stallSpacing = 4.0       // times a long gap; another that begins sooner after it counts against capacity
-	usualMemory  = 10.0      // seconds
-	refusalWork  = 0.3       // of the cores' work for a request that commits
-	swampedPart  = 0.25      // of the writes under the cut, that are taken however long they have waited for a core
-	coresDoubt   = 4.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
+	startRate      = 6291456.0 // bytes a second, until commits say otherwise
+	earnedRoom     = 2.0       // bytes of burst room, for each byte committed in the term
+	leastRate      = 65536.0   // bytes a second
+	mostHeadroom   = 4.0       // times the present rate, that capacity may be taken to be
+	cappedSync     = 524288.0  // bytes of records in a gap between syncs, from which the load is what limits the gap
+	beyondProved   = 1.05      // times the rate that a capped disk has kept up, that its capacity may be in a rush
+	probeGain      = 0.6       // the power of the aim over a shorter delay elsewhere, by which capacity is tried higher
+	timerNoise     = 0.001     // seconds
+	commitMemory   = 3.0       // commit delays
+	stallSpacing   = 4.0       // times a long gap; another that begins sooner after it counts against capacity
+	usualMemory    = 10.0      // seconds
+	refusalWork    = 0.3       // of the cores' work for a request that commits
+	swampedPart    = 0.25      // of the writes under the cut, that are taken however long they have waited for a core
+	coresProbeTime = 4.0       // seconds with no queue, in which the cores' rate is tried two thirds higher
 
 	// The dip.
 	dipDepth   = 0.3   // of the bytes at the disks, that it leaves
 	dipLength  = 0.11  // seconds, at least: longer than a throttle's slice
 	dipChange  = 1.3   // times; the error of what it finds, and so the least change that calls for another
-	dipSpacing = 5.0   // horizons, at least
+	dipSpacing = 5.0   // turnarounds, at least
 	dipEvery   = 50.0  // seconds, at most
 	dipRarely  = 300.0 // the same while none could shorten the wait, so that they delay under a thousandth of the writes
 	dipCalm    = 1.5   // seconds of short delays, that make one needless where syncs are slow
 
 	// The queue.
-	shortWaits     = 0.7      // waits, below which even a write over its share is taken
-	openWaits      = 1.3      // waits, above which the cut applies
-	longestWaits   = 1.68     // waits, that the slowest commits of a rush take
-	standingMemory = 4.0      // horizons, over which a queue that is too long on average shows overload
-	slowedHorizons = 2.0      // of delay that no burst explains, which show that the disks have slowed
-	targetFullness = 0.75     // of a validator's ceiling, or of its queue of signature checks
-	leastPart      = 0.015625 // of the demand, that a quiet validator has credit for
-	lightPart      = 0.4      // of a queue that is too long, and of what then commits, that light gateways may add to it
-	worsePacking   = 4.0      // times the usual queue, that writes may take on disk if they stop compressing
+	shortWaits        = 0.7      // waits, below which even a write over its share is taken
+	openWaits         = 1.3      // waits, above which the cut applies
+	longestWaits      = 1.68     // waits, that the slowest commits of a rush take
+	standingMemory    = 4.0      // turnarounds, over which a queue that is too long on average shows overload
+	slowedTurnarounds = 2.0      // of delay that no burst explains, which show that the disks have slowed
+	targetFullness    = 0.75     // of a validator's ceiling, or of its queue of signature checks
+	leastPart         = 0.015625 // of the demand, that a quiet validator has credit for
+	lightPart         = 0.4      // of a queue that is too long, and of what then commits, that light gateways may add to it
+	worsePacking      = 4.0      // times the usual queue, that writes may take on disk if they stop compressing
 
 	guessedQueue  = startRate * firstBurst // bytes that may queue on disks of which nothing is known
 	lightPatience = time.Second            // of a stall, after which more writes would only time out
 
 	// The cut.
 	quickWaits   = 0.35  // waits
-	sampleWrites = 200.0 // that a measure of the demand should span, if a horizon holds so many
+	sampleWrites = 200.0 // that a measure of the demand should span, if a turnaround holds so many
 	queueGain    = 0.5   // of capacity, for each wait that the queue is too long or short
 	leastTaken   = 0.5   // of capacity, however long the queue
 	overloadFits = 0.5   // of the demand; once less fits, the cluster is over capacity
@@ -108,7 +108,7 @@ const (
 	silentPart     = 0.1  // of the time in which nobody writes, that counts toward that
 
 	// The gate.
-	bucketWrites = 7.0 // a bucket's depth, beyond two horizons at the fair rate
+	bucketWrites = 7.0 // a bucket's depth, beyond two turnarounds at the fair rate
 	mostDebt     = 2.0 // times its share, that is held against a gateway
 	lightRate    = 0.5 // of the fair rate, under which a gateway is light
 	farLighter   = 16  // ranks, or a sixteenth of the use

@@ -33,7 +33,7 @@ type Controller struct {
 	cut float64
 	// overdue is set while a commit takes longer than capacity or any burst explains.
 	overdue bool
-	claims  []*Claim
+	usages  []*Usage
 	// lightQueue is the bytes up to which light gateways may fill a queue that is too long for anybody else.
 	lightQueue float64
 
@@ -52,9 +52,9 @@ type Controller struct {
 
 // Figures is what a Controller has found. Every grant carries them, so the next leader can start from them.
 type Figures struct {
-	// Window is the bytes that commit in a Horizon, which is about the longest wait in a rush.
-	Window  float64
-	Horizon time.Duration
+	// Window is the bytes that commit in a Turnaround, which is about the longest wait in a rush.
+	Window     float64
+	Turnaround time.Duration
 	// Fixed is the part of the commit delay that syncs take however little they hold.
 	Fixed time.Duration
 	// FairRate is in bytes a second, for a gateway of weight 1. Zero is no limit.
@@ -84,10 +84,10 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 	c.load.recentLogs = c.load.recentBytes * math.Log(c.load.weight())
 	// Slow syncs lengthen the queue in time, and must not multiply a guess in bytes.
 	c.capacity.rate *= min(1, DefaultTarget.Seconds()/c.capacity.wait())
-	if last.Window > 0 && last.Horizon > 0 {
-		c.capacity.rate = last.Window / last.Horizon.Seconds()
+	if last.Window > 0 && last.Turnaround > 0 {
+		c.capacity.rate = last.Window / last.Turnaround.Seconds()
 		c.capacity.earned, c.dip.knownAt, c.dip.knownRate = math.Inf(1), now, c.capacity.rate
-		c.stalledAt = now.Add(last.Horizon) // the first commits meet empty disks, and would flatter them
+		c.stalledAt = now.Add(last.Turnaround) // the first commits meet empty disks, and would flatter them
 	}
 	if last.FairRate > 0 {
 		c.pace = pace{
@@ -102,7 +102,7 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 // Figures returns the present ones.
 func (c *Controller) Figures() Figures {
 	return Figures{
-		Window: c.capacity.usable() * c.capacity.horizon(), Horizon: duration(c.capacity.horizon()), Fixed: duration(c.capacity.fixed),
+		Window: c.capacity.usable() * c.capacity.turnaround(), Turnaround: duration(c.capacity.turnaround()), Fixed: duration(c.capacity.fixed),
 		FairRate: c.pace.rate, WriteBytes: c.load.writeBytes, Lull: c.pace.lull(),
 		Weight: c.load.weight(), Packed: c.capacity.packed,
 	}
@@ -165,7 +165,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 	s.busy, s.byteSeconds = c.pipeline.busy, c.pipeline.byteSeconds
 	c.pipeline.busy, c.pipeline.byteSeconds = 0, 0
 	// One long gap is a stall, and what it held up says nothing of capacity. Another soon after is a slower disk.
-	if s.busy > slowedHorizons*c.capacity.horizon() {
+	if s.busy > slowedTurnarounds*c.capacity.turnaround() {
 		c.stalledAt = time.Time{}
 		if now.Add(-duration(s.busy)).After(c.slowUntil) {
 			c.stalledAt, c.dip.limit = now, 0
@@ -195,7 +195,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 }
 
 // OnReport takes an ingress's report.
-func (c *Controller) OnReport(from *Claim, f *wire.Forward) {
+func (c *Controller) OnReport(from *Usage, f *wire.Forward) {
 	var ranked int64 // which includes what was taken beyond a share
 	for _, bytes := range f.WantedByRank {
 		ranked += int64(bytes)
@@ -209,8 +209,8 @@ func (c *Controller) OnReport(from *Claim, f *wire.Forward) {
 
 // Situation is what the leader knows beyond commits and reports.
 type Situation struct {
-	// Claims are those of the open sessions. Credit reads them until the next call.
-	Claims []*Claim
+	// Usages are those of the open sessions. Credit reads them until the next call.
+	Usages []*Usage
 	// RoundTrip is the time in which a majority can answer.
 	RoundTrip time.Duration
 	// SyncGap is how far apart the validators keep their syncs, and SpacedSync how much of that each takes.
@@ -232,16 +232,16 @@ func (c *Controller) StepIsDue(now time.Time) bool { return now.Sub(c.steppedAt)
 
 // Advance takes the situation, and a step if one is due. It reports whether it took one.
 func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
-	c.claims, c.capacity.slack, c.capacity.trip = s.Claims, s.Slack, s.RoundTrip.Seconds()
+	c.usages, c.capacity.slack, c.capacity.trip = s.Usages, s.Slack, s.RoundTrip.Seconds()
 	c.capacity.gap, c.capacity.spaced = s.SyncGap.Seconds(), s.SpacedSync.Seconds()
 	if !c.StepIsDue(now) {
 		return false
 	}
 	elapsed := now.Sub(c.steppedAt).Seconds()
-	c.capacity.disks.hear(elapsed, c.claims, &c.capacity)
+	c.capacity.disks.hear(elapsed, c.usages, &c.capacity)
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
 	c.capacity.quota.learn(min(elapsed, 2*stepEvery.Seconds()), s.Quota, &c.capacity)
-	c.capacity.stage.learn(elapsed, float64(c.bytes), commonWait(c.claims), &c.capacity)
+	c.capacity.stage.learn(elapsed, float64(c.bytes), commonWait(c.usages), &c.capacity)
 	c.steppedAt, c.writes, c.bytes = now, 0, 0
 	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
 	c.capacity.leastTrip = min(toward(cmp.Or(c.capacity.leastTrip, c.capacity.trip), c.capacity.trip, elapsed, burstMemory), c.capacity.trip)
@@ -249,7 +249,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	if c.pace.dominated(&c.capacity, &c.load) {
 		c.load.burst.calmFor = 0 // a spike is then a few gateways that follow a rise in the pace
 	}
-	c.load.measure(elapsed, &c.capacity, c.claims)
+	c.load.measure(elapsed, &c.capacity, c.usages)
 	c.capacity.bursting = c.load.burst.bytes > 0
 	if c.load.queue == 0 && !c.dip.timing {
 		c.dip.limit = 0 // the load has gone, so no commit would end a dip
@@ -257,7 +257,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	if c.dip.running() {
 		c.load.waits = 1 // the queue is the leader's own doing
 	}
-	c.overdue = s.Oldest.Seconds() > slowedHorizons*c.capacity.horizon()+c.load.burst.size/c.capacity.usable()
+	c.overdue = s.Oldest.Seconds() > slowedTurnarounds*c.capacity.turnaround()+c.load.burst.size/c.capacity.usable()
 	if !s.Stopped && !c.overdue { // a stall says nothing of shares
 		c.steer(min(elapsed, 2*stepEvery.Seconds()), s)
 	}

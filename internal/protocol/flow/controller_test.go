@@ -125,8 +125,8 @@ func TestWithNoCommitsThereIsSoonNoCredit(t *testing.T) {
 	s := inARush(t)
 	s.syncEnds = s.now.Add(time.Hour)
 	s.offer(20*mib, 10*second)
-	between(s, "bytes held", float64(s.claim.Held), 0, 3*mib)
-	between(s, "credit left", s.Credit(&s.claim).Most-float64(s.claim.Held), -3*mib, 1)
+	between(s, "bytes held", float64(s.usage.Held), 0, 3*mib)
+	between(s, "credit left", s.Credit(&s.usage).Most-float64(s.usage.Held), -3*mib, 1)
 }
 
 func TestSlackGivesUpAFifthAndTakesItBack(t *testing.T) {
@@ -143,7 +143,7 @@ func TestSlackGivesUpAFifthAndTakesItBack(t *testing.T) {
 func TestTheNextLeaderStartsFromTheLastGrant(t *testing.T) {
 	s := inARush(t)
 	var grant wire.Grant
-	s.Fill(&grant, &s.claim)
+	s.Fill(&grant, &s.usage)
 	// Its first entry waited behind the last term's.
 	next := newScript(t, s.sync, s.rate)
 	next.Controller = New(next.now, DefaultTarget, 300*ms, FiguresOf(&grant))
@@ -153,8 +153,8 @@ func TestTheNextLeaderStartsFromTheLastGrant(t *testing.T) {
 
 func TestAFarIngressGetsCreditForItsRoundTrip(t *testing.T) {
 	s := inARush(t)
-	near, far := &Claim{}, &Claim{RoundTrip: 150 * ms}
-	s.Advance(s.now, Situation{Claims: []*Claim{near, far}})
+	near, far := &Usage{}, &Usage{RoundTrip: 150 * ms}
+	s.Advance(s.now, Situation{Usages: []*Usage{near, far}})
 	s.OnReport(near, &wire.Forward{WantedBytes: mib})
 	s.OnReport(far, &wire.Forward{WantedBytes: mib})
 	onItsWay := s.Credit(far).Rate * 0.150
@@ -172,7 +172,7 @@ func TestAFirstSyncThatMetABusyDiskIsSoonForgotten(t *testing.T) {
 
 func TestTheNextLeaderKeepsTheFairRateWhileOnlyLightGatewaysAreBack(t *testing.T) {
 	s := newScript(t, ms, 100*mib)
-	s.Controller = New(s.now, DefaultTarget, ms, Figures{Window: 10 * mib, Horizon: 100 * ms, FairRate: 40 * mib})
+	s.Controller = New(s.now, DefaultTarget, ms, Figures{Window: 10 * mib, Turnaround: 100 * ms, FairRate: 40 * mib})
 	s.offer(15*mib, 500*ms)
 	between(s, "the fair rate", s.Figures().FairRate, 39*mib, 41*mib)
 }

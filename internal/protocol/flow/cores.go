@@ -28,7 +28,7 @@ func (k *cores) nearlyFull() bool {
 
 // learn takes the work of some seconds, and how long requests waited for it.
 func (k *cores) learn(elapsed, work, wait float64, c *capacity) {
-	k.work = toward(k.work, work, elapsed, c.horizon())
+	k.work = toward(k.work, work, elapsed, c.turnaround())
 	k.peak = max(k.work, k.peak*kept(elapsed, useMemory))
 	k.waits = toward(k.waits, wait/c.wait(), elapsed, c.quick())
 	step := min(elapsed, 2*stepEvery.Seconds())
@@ -44,6 +44,6 @@ func (k *cores) learn(elapsed, work, wait float64, c *capacity) {
 		k.rate = 0
 	case k.work > targetFullness*k.rate:
 		// Only trying shows that they can take more, and the longer they have had no queue, the more boldly.
-		k.rate *= math.Exp(step * k.calmFor / (coresDoubt * coresDoubt))
+		k.rate *= math.Exp(step * k.calmFor / (coresProbeTime * coresProbeTime))
 	}
 }

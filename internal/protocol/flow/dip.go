@@ -26,9 +26,9 @@ type dip struct {
 	knownRate float64
 	// longSince is when the delay became long enough to matter, and shortSince when it stopped being so.
 	longSince, shortSince time.Time
-	// found is the last dip's result, and doubted is set if another should follow soon.
-	found   float64
-	doubted bool
+	// found is the last dip's result, and repeatSoon is set if another should follow soon.
+	found      float64
+	repeatSoon bool
 	// trip is the round trip as the last dip ended.
 	trip float64
 }
@@ -45,7 +45,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 	if !short || d.shortSince.IsZero() {
 		d.shortSince = now
 	}
-	if short && !d.doubted && (!c.slowSyncs() || now.Sub(d.shortSince).Seconds() > dipCalm) {
+	if short && !d.repeatSoon && (!c.slowSyncs() || now.Sub(d.shortSince).Seconds() > dipCalm) {
 		d.knownAt, d.knownRate = now, c.rate
 		if c.slowSyncs() {
 			// A dip is dear on such disks, and capacity is only a guess until they are busy.
@@ -53,7 +53,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		}
 	}
 	// A burst or an onset would bend the line, so the delay must have lasted.
-	if !c.steady && c.disks.quickest < dipSpacing*c.horizon() || now.Sub(d.longSince).Seconds() < dipSpacing*c.horizon() {
+	if !c.steady && c.disks.quickest < dipSpacing*c.turnaround() || now.Sub(d.longSince).Seconds() < dipSpacing*c.turnaround() {
 		return
 	}
 	if d.knownRate == 0 && c.slowSyncs() && !d.knownAt.IsZero() {
@@ -67,7 +67,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 			return
 		}
 	}
-	if d.doubted || changed || now.Sub(d.knownAt).Seconds() > every {
+	if d.repeatSoon || changed || now.Sub(d.knownAt).Seconds() > every {
 		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
 		d.quickest = math.Inf(1)
 		d.timing = dipDepth*c.recent.delay() > c.wait()+c.gap // a shorter queue would still be long
@@ -102,7 +102,7 @@ func (d *dip) learn(now, proposed time.Time, s sample, c *capacity) {
 }
 
 func (d *dip) end(now time.Time, c *capacity) {
-	d.limit, d.knownAt, d.knownRate, d.longSince, d.doubted, d.trip = 0, now, c.rate, now, false, c.trip
+	d.limit, d.knownAt, d.knownRate, d.longSince, d.repeatSoon, d.trip = 0, now, c.rate, now, false, c.trip
 }
 
 // conclude ends a dip that has found the delay of an empty sync, to within a margin.
@@ -119,16 +119,16 @@ func (d *dip) conclude(now time.Time, empty, margin float64, c *capacity) {
 	// the disks finds too much, so it takes two to raise it, and only beyond their error.
 	if dipChange*found < c.fixed {
 		c.fixed = max(found, c.fixed/2)
-		d.found, d.doubted = c.fixed, found < c.fixed && c.wait() > waitOfTarget*c.target
+		d.found, d.repeatSoon = c.fixed, found < c.fixed && c.wait() > waitOfTarget*c.target
 		return
 	}
 	// The measure of a round trip that has jumped takes seconds to follow, and the rest looks like a fixed delay.
 	if tripRose {
-		d.found, d.doubted = c.fixed, true
+		d.found, d.repeatSoon = c.fixed, true
 		return
 	}
 	believed := *c
 	believed.fixed = max(c.fixed, found-margin)
 	c.fixed = min(believed.fixed, max(d.found, c.fixed))
-	d.found, d.doubted = believed.fixed, believed.wait() > c.wait()
+	d.found, d.repeatSoon = believed.fixed, believed.wait() > c.wait()
 }

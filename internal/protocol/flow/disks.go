@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// reportMemory is the horizons for which a disk's quickest report counts.
+	// reportMemory is the turnarounds for which a disk's quickest report counts.
 	reportMemory = 10.0
 	// syncsInReport is how many syncs a busy disk's report spans at least: the one under way, and the entry's own.
 	syncsInReport = 1.5
@@ -26,16 +26,16 @@ type disks struct {
 }
 
 // hear takes the reports, after some seconds.
-func (d *disks) hear(elapsed float64, claims []*Claim, c *capacity) {
+func (d *disks) hear(elapsed float64, usages []*Usage, c *capacity) {
 	var room [2][16]float64
 	delays, quickest := room[0][:0], room[1][:0]
-	for _, claim := range claims {
-		if delay := claim.SyncDelay.Seconds(); delay > 0 {
-			claim.quickestSync = min(toward(cmp.Or(claim.quickestSync, delay), delay, elapsed, reportMemory*c.horizon()), delay)
-			delays, quickest = append(delays, delay), append(quickest, claim.quickestSync)
+	for _, usage := range usages {
+		if delay := usage.SyncDelay.Seconds(); delay > 0 {
+			usage.quickestSync = min(toward(cmp.Or(usage.quickestSync, delay), delay, elapsed, reportMemory*c.turnaround()), delay)
+			delays, quickest = append(delays, delay), append(quickest, usage.quickestSync)
 		}
 	}
-	if d.delay, d.quickest = 0, 0; 2*len(delays) > len(claims) {
+	if d.delay, d.quickest = 0, 0; 2*len(delays) > len(usages) {
 		d.delay, d.quickest = middle(delays), middle(quickest)
 		d.slowestSync = min(d.slowestSync, d.delay)
 	}
@@ -47,13 +47,13 @@ func (d *disks) onCommits(s sample, c *capacity) {
 	}
 	// Reports lag behind a burst or a stall.
 	if most := waitOfTarget * c.target; d.delay > 0 && s.busy < most {
-		d.elsewhere = toward(d.elsewhere, clamp(s.delay()-d.delay, -most/2, most), s.busy, standingMemory*c.horizon())
+		d.elsewhere = toward(d.elsewhere, clamp(s.delay()-d.delay, -most/2, most), s.busy, standingMemory*c.turnaround())
 	}
 }
 
 // areQuick reports whether they have lately shown what a dip would.
 func (d *disks) areQuick(c *capacity) bool {
-	quick := d.quickest < dipDepth*c.wait() || c.capped() && d.quickest < c.horizon()
+	quick := d.quickest < dipDepth*c.wait() || c.capped() && d.quickest < c.turnaround()
 	return d.quickest > 0 && quick && d.elsewhere < shortWaits*c.wait()
 }
 

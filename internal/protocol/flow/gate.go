@@ -14,9 +14,9 @@ type Gate struct {
 	random  *rand.Rand
 	figures Figures
 	credit  Credit
-	// These follow from the figures. horizon is in seconds.
-	limiting bool
-	horizon  float64
+	// These follow from the figures. turnaround is in seconds.
+	limiting   bool
+	turnaround float64
 	// Limiting began limitedFor seconds ago, at sinceClock on the virtual clock.
 	limitedFor, sinceClock float64
 
@@ -27,7 +27,7 @@ type Gate struct {
 	pages   []*[pageBuckets]bucket
 	senders Senders
 
-	// coreWait is in horizons. It was last short at coresClearAt.
+	// coreWait is in turnarounds. It was last short at coresClearAt.
 	coreWait     float64
 	coresClearAt time.Time
 	coresShortAt time.Time
@@ -37,7 +37,7 @@ type Gate struct {
 	draw draw
 	// regularWork is the seconds by which those that sparesRegular would spare are ahead of their part of the rate.
 	regularWork float64
-	// meanRank is that of the last horizon's bytes that were accepted while no cut applied. Each counts for rankGain.
+	// meanRank is that of the last turnaround's bytes that were accepted while no cut applied. Each counts for rankGain.
 	meanRank, rankGain float32
 
 	forCredit, forService returns
@@ -46,7 +46,7 @@ type Gate struct {
 
 // NewGate returns a gate that limits nobody.
 func NewGate(random *rand.Rand) *Gate {
-	return &Gate{random: random, figures: Figures{Horizon: DefaultTarget, WriteBytes: TypicalWrite}, horizon: DefaultTarget.Seconds()}
+	return &Gate{random: random, figures: Figures{Turnaround: DefaultTarget, WriteBytes: TypicalWrite}, turnaround: DefaultTarget.Seconds()}
 }
 
 // Set takes the leader's latest figures and credit.
@@ -55,8 +55,8 @@ func (g *Gate) Set(now time.Time, figures Figures, credit Credit) {
 	if !g.Limiting() {
 		g.limitedFor, g.sinceClock = 0, g.clock
 	}
-	g.figures, g.credit, g.limiting, g.horizon = figures, credit, figures.OverCapacity(), figures.Horizon.Seconds()
-	g.rankGain = float32(1 / max(credit.Rate*g.horizon, 1))
+	g.figures, g.credit, g.limiting, g.turnaround = figures, credit, figures.OverCapacity(), figures.Turnaround.Seconds()
+	g.rankGain = float32(1 / max(credit.Rate*g.turnaround, 1))
 }
 
 // Advance leaks the buckets up to now.
@@ -74,7 +74,7 @@ func (g *Gate) Advance(now time.Time) {
 // Not all are, or gateways that ignore hints could keep anything from committing.
 func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
 	before := g.coreWait
-	if g.coreWait = float64(wait) / float64(cmp.Or(g.figures.Horizon, DefaultTarget)); min(before, g.coreWait) <= slowedHorizons {
+	if g.coreWait = float64(wait) / float64(cmp.Or(g.figures.Turnaround, DefaultTarget)); min(before, g.coreWait) <= slowedTurnarounds {
 		g.coresClearAt = now
 	}
 	if min(before, g.coreWait) <= shortWaits/longestWaits {
@@ -83,12 +83,12 @@ func (g *Gate) SetCoreWait(now time.Time, wait time.Duration) {
 		g.strainedAt = now
 	}
 	// Outside a rush, a burst or a pause of the process is given time to clear.
-	g.swamped = g.coreWait > slowedHorizons && (g.Limiting() || now.Sub(g.coresClearAt).Seconds() > firstBurst)
+	g.swamped = g.coreWait > slowedTurnarounds && (g.Limiting() || now.Sub(g.coresClearAt).Seconds() > firstBurst)
 }
 
 // CoreWait is the last wait that was set, up to the longest that the leader takes account of.
 func (g *Gate) CoreWait() time.Duration {
-	return time.Duration(min(g.coreWait, slowedHorizons) * float64(cmp.Or(g.figures.Horizon, DefaultTarget)))
+	return time.Duration(min(g.coreWait, slowedTurnarounds) * float64(cmp.Or(g.figures.Turnaround, DefaultTarget)))
 }
 
 // SetFullness takes what the ingress reports of its ceiling and its queue of signature checks.

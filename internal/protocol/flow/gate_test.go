@@ -19,7 +19,7 @@ const (
 // limitingGate has a fair rate of ten writes a second.
 func limitingGate() (*Gate, time.Time) {
 	g, now := NewGate(rand.New(rand.NewPCG(1, 2))), time.Unix(1_800_000_000, 0)
-	g.Set(now, Figures{Horizon: 100 * ms, FairRate: 10 * TypicalWrite, WriteBytes: TypicalWrite}, Credit{Open: mib, Cut: ranks})
+	g.Set(now, Figures{Turnaround: 100 * ms, FairRate: 10 * TypicalWrite, WriteBytes: TypicalWrite}, Credit{Open: mib, Cut: ranks})
 	for i := range 100 {
 		now = now.Add(100 * ms)
 		g.Advance(now)
@@ -124,7 +124,7 @@ func TestADebtThatWasWaitedOutElsewhereIsNotOwedAgain(t *testing.T) {
 func TestAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
 	const rate = 200 * TypicalWrite
 	g, now := limitingGate()
-	g.Set(now, Figures{Horizon: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite}, g.credit)
+	g.Set(now, Figures{Turnaround: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite}, g.credit)
 	g.Charge(flooder, float32(g.depth(g.bucket(flooder))))
 	for range 100 {
 		if wait, empty := hint(g, flooder), duration(g.fill(g.bucket(flooder))/rate); wait > empty {
@@ -140,7 +140,7 @@ func TestAFlooderAtEveryIngressKeepsToALowFairRate(t *testing.T) {
 	gates := make([]*Gate, 9)
 	for i := range gates {
 		gates[i] = NewGate(rand.New(rand.NewPCG(1, 2)))
-		gates[i].Set(now, Figures{Horizon: commitDelay, FairRate: pace * TypicalWrite, WriteBytes: TypicalWrite}, Credit{Short: mib, Open: mib, Cut: ranks})
+		gates[i].Set(now, Figures{Turnaround: commitDelay, FairRate: pace * TypicalWrite, WriteBytes: TypicalWrite}, Credit{Short: mib, Open: mib, Cut: ranks})
 	}
 	committed := 0
 	for range length / commitDelay {

@@ -8,12 +8,12 @@ import (
 )
 
 // Fill puts an ingress's credit and the figures into its grant.
-func (c *Controller) Fill(grant *wire.Grant, claim *Claim) {
-	credit, f := c.Credit(claim), c.Figures()
-	grant.CreditBytes, grant.ShareBytes = int64(credit.Open), int64(credit.Rate*f.Horizon.Seconds())
+func (c *Controller) Fill(grant *wire.Grant, usage *Usage) {
+	credit, f := c.Credit(usage), c.Figures()
+	grant.CreditBytes, grant.ShareBytes = int64(credit.Open), int64(credit.Rate*f.Turnaround.Seconds())
 	grant.ShortBytes, grant.BeyondBytes, grant.CutUse = int64(credit.Short), int64(credit.Most-credit.Open), float32(useAt(credit.Cut))
 	grant.LightBytes = int64(credit.Light - credit.Most)
-	grant.WindowBytes, grant.HorizonMicros, grant.FixedMicros = int64(f.Window), f.Horizon.Microseconds(), f.Fixed.Microseconds()
+	grant.WindowBytes, grant.TurnaroundMicros, grant.FixedMicros = int64(f.Window), f.Turnaround.Microseconds(), f.Fixed.Microseconds()
 	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
 	grant.Weight, grant.Packed = float32(f.Weight), float32(f.Packed)
 	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack > 0
@@ -24,14 +24,14 @@ func CreditOf(grant *wire.Grant) Credit {
 	return Credit{
 		Short: float64(grant.ShortBytes), Open: float64(grant.CreditBytes), Most: float64(grant.CreditBytes + grant.BeyondBytes),
 		Light: float64(grant.CreditBytes + grant.BeyondBytes + grant.LightBytes),
-		Cut:   rankOf(float64(grant.CutUse)), Rate: float64(grant.ShareBytes) / max(FiguresOf(grant).Horizon, time.Millisecond).Seconds(),
+		Cut:   rankOf(float64(grant.CutUse)), Rate: float64(grant.ShareBytes) / max(FiguresOf(grant).Turnaround, time.Millisecond).Seconds(),
 	}
 }
 
 // FiguresOf returns the figures in a grant, which may be nil.
 func FiguresOf(grant *wire.Grant) Figures {
 	return Figures{
-		Window: float64(grant.GetWindowBytes()), Horizon: time.Duration(grant.GetHorizonMicros()) * time.Microsecond,
+		Window: float64(grant.GetWindowBytes()), Turnaround: time.Duration(grant.GetTurnaroundMicros()) * time.Microsecond,
 		Fixed:    time.Duration(grant.GetFixedMicros()) * time.Microsecond,
 		FairRate: grant.GetFairRate(), WriteBytes: float64(grant.GetWriteBytes()), Lull: grant.GetLull(),
 		Weight: float64(grant.GetWeight()), Packed: float64(grant.GetPacked()),

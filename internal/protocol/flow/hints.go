@@ -82,13 +82,13 @@ func (g *Gate) SetSenders(senders *Senders) {
 // hintForShare lasts until a gateway's bucket is half empty, and until its use has faded to near
 // the cut. It adds about one step of the pace, so that gateways do not return together.
 func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
-	wait, spread := 0.0, g.horizon
+	wait, spread := 0.0, g.turnaround
 	if rate, b := g.figures.FairRate, g.bucket(gateway); g.Limiting() {
 		// After a burst or a stall, a low rate is gone again in a moment.
 		trusted := foresight * g.limitedFor
 		drain := clamp((g.fill(b)-g.depth(b)/2)/rate, 0, trusted)
 		// The cut is low only while a queue is mended. A longer pause would idle the disks, or pass for a lull.
-		fade := min(useMemory*math.Ln2*((rankOf(float64(b.use))-g.credit.Cut)/ranksToDouble-1), g.horizon, lullAfter)
+		fade := min(useMemory*math.Ln2*((rankOf(float64(b.use))-g.credit.Cut)/ranksToDouble-1), g.turnaround, lullAfter)
 		if g.dominates(b) {
 			fade = 0
 		}
@@ -100,7 +100,7 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 // hintForCredit gives each gateway its own time to return, since after a burst or a stall there are
 // many. New writes keep coming too, so returns are spaced to take only a part of the ingress's rate.
 func (g *Gate) hintForCredit(gateway uint32, amount float32) time.Duration {
-	spacing := min(float64(amount)/max(returnRate*g.credit.Rate, 1), g.horizon)
+	spacing := min(float64(amount)/max(returnRate*g.credit.Rate, 1), g.turnaround)
 	turn := g.forCredit.join(g.clockAt, gateway, duration(spacing))
 	if turn == longestQueue { // those that a full queue turns away must not return together
 		return time.Duration(g.random.Int64N(int64(turn)))

@@ -18,7 +18,7 @@ func TestTheHintForLookupsCanBeDoubledSixTimes(t *testing.T) {
 // A small bound refuses a lone sender after every few round trips, while the disks are idle.
 func TestOnlyACrowdIsSpreadOutWhileTheClusterHasRoom(t *testing.T) {
 	g, now := NewGate(rand.New(rand.NewPCG(1, 2))), time.Now()
-	g.Set(now, Figures{Horizon: 300 * time.Millisecond, WriteBytes: 250}, Credit{Rate: 10e6})
+	g.Set(now, Figures{Turnaround: 300 * time.Millisecond, WriteBytes: 250}, Credit{Rate: 10e6})
 	longest := func(refusals int, apart time.Duration) (ms int64) {
 		for i := range refusals {
 			now = now.Add(apart)

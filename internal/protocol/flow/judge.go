@@ -115,7 +115,7 @@ func (g *Gate) sparesRegular(b *bucket, ahead, amount float64, count bool) bool 
 
 // isMuchOfTheLoad goes by a gateway's use, which a high fair rate may still count as light.
 func (g *Gate) isMuchOfTheLoad(b *bucket, use float64) bool {
-	return use*g.horizon > dominantPart*useMemory*g.figures.Window*float64(cmp.Or(b.perByte, 1))
+	return use*g.turnaround > dominantPart*useMemory*g.figures.Window*float64(cmp.Or(b.perByte, 1))
 }
 
 // dominates reports whether a gateway's share is so large that the cut cannot

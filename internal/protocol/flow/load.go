@@ -27,7 +27,7 @@ type load struct {
 
 	// queue is the bytes that wait for the disks, and waits its length without what a burst explains.
 	queue, waits float64
-	// standing is the mean of that length over a few horizons, in which one stall counts for little.
+	// standing is the mean of that length over a few turnarounds, in which one stall counts for little.
 	standing float64
 	// fullness is that of the ingresses' ceilings or signature checks, from 0 to 1.
 	fullness float64
@@ -55,44 +55,44 @@ func (l *load) onReport(f *wire.Forward) {
 }
 
 // measure takes the reports of some seconds.
-func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
+func (l *load) measure(elapsed float64, c *capacity, usages []*Usage) {
 	// Fullness is averaged over the demand, so idle ingresses do not count.
 	var demand, fullness, coreWait float64
 	l.queue = 0
-	for _, claim := range claims {
-		l.queue += float64(claim.Held)
-		demand, fullness = demand+claim.demand, fullness+claim.demand*claim.fullness
+	for _, usage := range usages {
+		l.queue += float64(usage.Held)
+		demand, fullness = demand+usage.demand, fullness+usage.demand*usage.fullness
 		// Squares let the busiest validator count most. One that is far weaker than the rest reads
 		// little, and refuses by itself, so it does not set their pace. Swamped cores may read nothing.
-		coreWait += (claim.demand + 1) * math.Pow(min(claim.coreWait, slowedHorizons*c.horizon()), 2)
-		transit := clamp(claim.stageWait-hostNoise, 0, stageWaits*waitOfTarget*c.target)
+		coreWait += (usage.demand + 1) * math.Pow(min(usage.coreWait, slowedTurnarounds*c.turnaround()), 2)
+		transit := clamp(usage.stageWait-hostNoise, 0, stageWaits*waitOfTarget*c.target)
 		if c.stage.rate > 0 {
 			transit = 0
 		}
-		claim.transit = toward(claim.transit, transit, elapsed, c.horizon())
-		claim.demand *= kept(elapsed, c.wait())
+		usage.transit = toward(usage.transit, transit, elapsed, c.turnaround())
+		usage.demand *= kept(elapsed, c.wait())
 	}
 	c.farthest, c.writeBytes = 0, l.heavyBytes
-	for _, claim := range claims {
-		if claim.demand > leastPart*demand {
-			c.farthest = max(c.farthest, claim.RoundTrip.Seconds())
+	for _, usage := range usages {
+		if usage.demand > leastPart*demand {
+			c.farthest = max(c.farthest, usage.RoundTrip.Seconds())
 		}
 	}
 	// A rate needs enough writes to be more than chance.
 	quick := c.quick()
-	memory := clamp(sampleWrites*l.heavyBytes/c.rate, quick, c.horizon())
+	memory := clamp(sampleWrites*l.heavyBytes/c.rate, quick, c.turnaround())
 
 	r := l.reported
 	l.reported = Demand{}
 	wanted, starved := float64(r.Wanted)/elapsed, float64(r.Starved)/elapsed
 	refusals := refusalWork * float64(r.RefusedRequests) * l.writeBytes / elapsed
-	c.cores.learn(elapsed, wanted-starved+refusals, math.Sqrt(coreWait/max(demand+float64(len(claims)), 1)), c)
+	c.cores.learn(elapsed, wanted-starved+refusals, math.Sqrt(coreWait/max(demand+float64(len(usages)), 1)), c)
 	l.burst.watch(elapsed, memory, c, wanted, wanted-starved)
 	l.wanted = toward(l.wanted, l.burst.spread(elapsed, c, wanted, l.wanted, l.queue), elapsed, memory)
-	l.offered = toward(l.offered, float64(r.Wanted+r.OverShare)/elapsed, elapsed, standingMemory*c.horizon())
+	l.offered = toward(l.offered, float64(r.Wanted+r.OverShare)/elapsed, elapsed, standingMemory*c.turnaround())
 	l.taken, l.newlyTaken = toward(l.taken, l.newlyTaken/elapsed, elapsed, max(memory, c.wait())), 0
 	l.starved = toward(l.starved, starved, elapsed, memory)
-	if l.paused *= kept(elapsed, standingMemory*c.horizon()); r.Starved > 0 {
+	if l.paused *= kept(elapsed, standingMemory*c.turnaround()); r.Starved > 0 {
 		l.paused = min(max(l.paused, l.wanted), pacedLoad*c.usable())
 	}
 	if r.Wanted > 0 {
@@ -103,7 +103,7 @@ func (l *load) measure(elapsed float64, c *capacity, claims []*Claim) {
 	l.fullness = toward(l.fullness, fullness/max(demand, 1), elapsed, quick)
 	// One write is no queue, however large it is.
 	l.waits = toward(l.waits, max(l.burst.excuse(c, l.queue)-c.queue(0)-l.heavyBytes, 0)/c.work(1)+c.stage.queue()/c.aim(), elapsed, quick)
-	l.standing = toward(l.standing, min(l.waits, longestWaits), elapsed, standingMemory*c.horizon())
+	l.standing = toward(l.standing, min(l.waits, longestWaits), elapsed, standingMemory*c.turnaround())
 	if c.cores.nearlyFull() {
 		// Cores have hardly a queue until they are full, so a short one is no sign of room.
 		l.waits = max(l.waits, c.cores.waits, 1)

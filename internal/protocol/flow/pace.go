@@ -62,7 +62,7 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 		gentle := l.fits(c, 1+gentleMending*(l.waits-1)) * max(l.wanted, 1) / max(l.wanted, l.paused, 1)
 		fits = math.Pow(gentle, quickFollowing*l.obedience(c)) * math.Pow(fits, 1-l.obedience(c))
 	}
-	lag := lagRounds * (c.horizon() + care*l.heavyBytes/min(l.usualWeight(), max(l.weight(), 1))/p.rate)
+	lag := lagRounds * (c.turnaround() + care*l.heavyBytes/min(l.usualWeight(), max(l.weight(), 1))/p.rate)
 	if c.cores.rate > 0 && fits > 1 {
 		p.following = 1 // the gentlest rise, since refusals cost the cores their goodput
 	}

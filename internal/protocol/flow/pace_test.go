@@ -39,7 +39,7 @@ func TestGatewaysThatStayAwayAreNotWaitedForForEver(t *testing.T) {
 
 func TestARushThatEndsDuringADipIsOver(t *testing.T) {
 	s := inARush(t)
-	s.dip.doubted = true
+	s.dip.repeatSoon = true
 	for !s.dip.running() {
 		s.offer(20*mib, tick)
 	}

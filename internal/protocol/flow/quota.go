@@ -7,8 +7,8 @@ const (
 	leastStall = 0.03
 	// quotaUsed is the part of it that a rush is then given.
 	quotaUsed = 0.91
-	// quotaDoubt is the seconds after which all of it is tried again.
-	quotaDoubt = 60.0
+	// quotaProbeTime is the seconds after which all of it is tried again.
+	quotaProbeTime = 60.0
 	// A measure of it is believed down to sameQuota of an earlier one, and to leastQuota of what has committed.
 	sameQuota, leastQuota = 0.85, 0.6
 	// roomyDistance is the part of the target up to which round trips leave room for stalls.
@@ -41,10 +41,10 @@ func (q *quota) learn(step, shown float64, c *capacity) {
 		q.stored, q.most, q.calmFor = shown, max(q.most, shown), 0
 		// Stalls that have another cause, such as a cap on syncs, show whatever rate is being kept to.
 		if shown < sameQuota*q.most || shown < leastQuota*packed*c.proved {
-			*q = quota{ignoredFor: quotaDoubt}
+			*q = quota{ignoredFor: quotaProbeTime}
 		}
 	}
-	tried := quotaUsed + (1-quotaUsed)*math.Pow(q.calmFor/quotaDoubt, 4)
+	tried := quotaUsed + (1-quotaUsed)*math.Pow(q.calmFor/quotaProbeTime, 4)
 	if tried > dipChange {
 		*q = quota{}
 	}

@@ -31,8 +31,8 @@ type script struct {
 	uncommitted        []time.Time // when each entry was proposed
 	slack              float64
 	stopped            bool
-	claim              Claim
-	door               door
+	usage              Usage
+	intake             intake
 	waiting            int // at the leader
 	received, syncing  []Commit
 	syncEnds           time.Time
@@ -56,7 +56,7 @@ func (s *script) advance() {
 	if len(s.uncommitted) > 0 {
 		oldest = s.now.Sub(s.uncommitted[0])
 	}
-	s.Advance(s.now, Situation{Claims: []*Claim{&s.claim}, Oldest: oldest, RoundTrip: s.knownTrip, Weight: s.gateways, Slack: s.slack, Stopped: s.stopped})
+	s.Advance(s.now, Situation{Usages: []*Usage{&s.usage}, Oldest: oldest, RoundTrip: s.knownTrip, Weight: s.gateways, Slack: s.slack, Stopped: s.stopped})
 }
 
 // offer runs for a time, and returns the bytes a second that committed.
@@ -75,24 +75,24 @@ func (s *script) offer(bytesPerSecond float64, length time.Duration) float64 {
 
 func (s *script) admit() {
 	wanted := min(s.offered, s.gateways*cmp.Or(s.Figures().FairRate, math.Inf(1))) * tick.Seconds()
-	wanted = clamp(cmp.Or(s.mostHeld, math.Inf(1))-float64(s.claim.Held), 0, wanted)
+	wanted = clamp(cmp.Or(s.mostHeld, math.Inf(1))-float64(s.usage.Held), 0, wanted)
 	offered := wanted
-	wanted = s.door.read(wanted)
-	credit := s.Credit(&s.claim)
-	taken := clamp(credit.Most-float64(s.claim.Held), 0, wanted)
+	wanted = s.intake.read(wanted)
+	credit := s.Credit(&s.usage)
+	taken := clamp(credit.Most-float64(s.usage.Held), 0, wanted)
 	// All the gateways are in one rank, so chance decides.
 	rank := max(int(rankOf(offered/tick.Seconds()/s.gateways*useMemory)), 0)
-	if float64(s.claim.Held) > credit.Open || s.door.wait().Seconds() > targetFullness*s.capacity.horizon() {
+	if float64(s.usage.Held) > credit.Open || s.intake.wait().Seconds() > targetFullness*s.capacity.turnaround() {
 		taken = min(taken, wanted*clamp(credit.Cut-float64(rank), 0, 1))
 	}
 	report := &wire.Forward{WantedBytes: int64(wanted), StarvedBytes: int64(wanted - taken), WantedByRank: make([]uint32, ranks)}
 	report.WantedByRank[rank] = uint32(wanted)
-	s.door.report(report)
+	s.intake.report(report)
 	if offered < s.offered*tick.Seconds() {
 		report.FollowingBytes = report.WantedBytes
 	}
-	s.OnReport(&s.claim, report)
-	s.claim.Held, s.waiting, s.starved = s.claim.Held+int64(taken), s.waiting+int(taken), s.starved+wanted-taken
+	s.OnReport(&s.usage, report)
+	s.usage.Held, s.waiting, s.starved = s.usage.Held+int64(taken), s.waiting+int(taken), s.starved+wanted-taken
 }
 
 func (s *script) propose() {
@@ -122,7 +122,7 @@ func (s *script) hear() {
 	s.knownTrip += (min(s.trip, 2*s.knownTrip+time.Millisecond) - s.knownTrip) / 800
 	for ; len(s.returning) > 0 && !s.now.Before(s.returning[0].heardAt); s.returning = s.returning[1:] {
 		commits := s.returning[0].commits
-		s.claim.Held -= int64(bytesOf(commits))
+		s.usage.Held -= int64(bytesOf(commits))
 		s.committed += bytesOf(commits)
 		s.longestWait = max(s.longestWait, s.now.Sub(commits[0].ProposedAt))
 		s.uncommitted = s.uncommitted[len(commits):]

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Claim is one ingress's use of the cluster.
-type Claim struct {
+// Usage is one ingress's use of the cluster.
+type Usage struct {
 	// Held is the bytes from it that wait for the disks.
 	Held int64
 	// RoundTrip is between it and the leader.
@@ -34,12 +34,12 @@ type Credit struct {
 // Credit gives an ingress what it holds, what is on its way to the leader, and its
 // part of the room that is left. So every ingress meets each limit when the whole
 // cluster does, however far away or busy it is.
-func (c *Controller) Credit(claim *Claim) Credit {
+func (c *Controller) Credit(usage *Usage) Credit {
 	var demand, held float64
-	for _, other := range c.claims {
+	for _, other := range c.usages {
 		demand, held = demand+other.demand, held+float64(other.Held)
 	}
-	part := (claim.demand/max(demand, 1) + leastPart) / (min(demand, 1) + leastPart*float64(len(c.claims)))
+	part := (usage.demand/max(demand, 1) + leastPart) / (min(demand, 1) + leastPart*float64(len(c.usages)))
 	rate := part * c.capacity.usable()
 	// Until an overdue commit comes, the disks may have become any amount slower, so only the first guess at capacity holds.
 	longest := math.Inf(1)
@@ -47,15 +47,15 @@ func (c *Controller) Credit(claim *Claim) Credit {
 		longest = guessedQueue
 	}
 	limit := func(queue, part float64) float64 {
-		return max(float64(claim.Held)+rate*(claim.RoundTrip.Seconds()+claim.transit)+part*(queue-held), 0)
+		return max(float64(usage.Held)+rate*(usage.RoundTrip.Seconds()+usage.transit)+part*(queue-held), 0)
 	}
 	most := min(c.mostQueue(), longest)
 	light := max(most, c.lightQueue)
 	if !c.overdue { // a rush, or a few large writes, can fill the queue before the gates hear of any cut
-		light = max(light, (1+lightPart)*most+float64(len(c.claims))*c.load.heavyBytes)
+		light = max(light, (1+lightPart)*most+float64(len(c.usages))*c.load.heavyBytes)
 	}
 	// A heavy sender may turn to a quiet ingress at any time, and must not be refused there while the disks have room.
-	amplePart := max(part, 1/float64(max(len(c.claims), 1)))
+	amplePart := max(part, 1/float64(max(len(c.usages), 1)))
 	// The less of the demand fits, the more closely the queue keeps to its limit, and so the lower that is.
 	open := 1 + (openWaits-1)*min(c.load.fits(&c.capacity, c.load.waits), 1)
 	// Spaced syncs make the queue swing about its mean, and a cut at each peak would pause obedient gateways.

@@ -8,8 +8,8 @@ import (
 const (
 	// stageWaits is the wait, as a part of the usual one at the disks, from which a stage is taken to be working as fast as it can.
 	stageWaits = 0.4
-	// stageDoubt is the seconds with no queue in which its rate is tried e times higher.
-	stageDoubt = 4.0
+	// stageProbeTime is the seconds with no queue in which its rate is tried e times higher.
+	stageProbeTime = 4.0
 )
 
 // stage is the slowest step of an accepted write apart from the disks: packing, the link to the
@@ -38,24 +38,24 @@ func (s *stage) learn(elapsed, bytes, wait float64, c *capacity) {
 		s.stoodFor = 0
 	}
 	switch {
-	case s.stoodFor > c.horizon():
-		s.rate = max(toward(cmp.Or(s.rate, s.committed), s.committed, step, c.horizon()), leastRate)
+	case s.stoodFor > c.turnaround():
+		s.rate = max(toward(cmp.Or(s.rate, s.committed), s.committed, step, c.turnaround()), leastRate)
 	case s.rate > min(c.rate, mostHeadroom*s.committed):
 		s.rate = 0
 	case s.stoodFor == 0:
-		s.rate = max(s.rate, min(s.committed, mostHeadroom*s.rate)) * math.Exp(step/stageDoubt)
+		s.rate = max(s.rate, min(s.committed, mostHeadroom*s.rate)) * math.Exp(step/stageProbeTime)
 	}
 }
 
 // commonWait is the longest that over half of the demand meets. So one ingress's slow link does not set the pace of the others.
-func commonWait(claims []*Claim) (wait float64) {
-	for _, claim := range claims {
+func commonWait(usages []*Usage) (wait float64) {
+	for _, usage := range usages {
 		var balance float64
-		for _, other := range claims {
-			balance += math.Copysign(other.demand, other.stageWait-claim.stageWait)
+		for _, other := range usages {
+			balance += math.Copysign(other.demand, other.stageWait-usage.stageWait)
 		}
 		if balance > 0 {
-			wait = max(wait, claim.stageWait)
+			wait = max(wait, usage.stageWait)
 		}
 	}
 	return wait

@@ -21,7 +21,7 @@ type candidate struct {
 	// charge is its size over its gateway's weight.
 	weight, charge float32
 	offer          flow.Offer
-	doubted        bool
+	maybeKnown     bool
 }
 
 // scratch is the working memory of one request.
@@ -159,7 +159,7 @@ func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result)
 func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 	session := in.session
 	// An ordered request's writes must all go the way of its first, since a chain is consecutive writes of a Forward.
-	allDoubted := s.Order != nil && (s.candidates[0].doubted || in.packsLately.Load() && in.chainEnds.mayBeEarly(s.Order))
+	allMaybeKnown := s.Order != nil && (s.candidates[0].maybeKnown || in.packsLately.Load() && in.chainEnds.mayBeEarly(s.Order))
 	// The check has been paid for, so the credit that has gone meanwhile is not held against them.
 	s.room = flow.Room{Batch: s.room.Batch, Checked: true, Coming: float64(min(session.spareCredit()-s.spare, 0))}
 	var r *request
@@ -189,7 +189,7 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
 		in.gate.Hold(c.gateway, c.charge)
-		f := in.openForward(allDoubted || c.doubted, level, now)
+		f := in.openForward(allMaybeKnown || c.maybeKnown, level, now)
 		session.take(f,
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: keyVersion(w), Void: w.Void, Signature: w.Signature, Payload: w.Payload},
 			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer})

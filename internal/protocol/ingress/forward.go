@@ -39,12 +39,12 @@ type forward struct {
 	expired   int    // so many slots need no timeout
 	first     uint64 // the number of the first write, once it is sent
 
-	rows     []byte // nil once it is sent
-	chains   []*wire.Chain
-	level    record.Level
-	doubted  bool      // see doubts.go
-	since    time.Time // when it was opened, closed or sent
-	openedAt time.Time
+	rows       []byte // nil once it is sent
+	chains     []*wire.Chain
+	level      record.Level
+	maybeKnown bool      // see maybeknown.go
+	since      time.Time // when it was opened, closed or sent
+	openedAt   time.Time
 
 	// While packing is set, a worker has rows and packed.
 	packing atomic.Bool
@@ -83,14 +83,14 @@ func keepSpare[T any](spare *[][]T, buffer []T, most int) {
 	}
 }
 
-func (in *Ingress) openForward(doubted bool, level record.Level, now time.Time) *forward {
+func (in *Ingress) openForward(maybeKnown bool, level record.Level, now time.Time) *forward {
 	s := in.session
 	open := &s.open
-	if doubted {
-		open = &s.openDoubted
+	if maybeKnown {
+		open = &s.openMaybeKnown
 	}
 	if *open == nil {
-		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, doubted: doubted, since: now, openedAt: now}
+		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, maybeKnown: maybeKnown, since: now, openedAt: now}
 		s.due = s.due || !s.expecting
 	}
 	return *open
@@ -105,7 +105,7 @@ func (s *session) take(f *forward, r *record.Record, accepted slot) {
 	f.slots = append(f.slots, accepted)
 	s.held = s.held.Plus(record.OneWrite(int(accepted.size)))
 	if len(f.rows) >= fullForward {
-		if s.close(&s.openDoubted); !f.doubted { // a doubted request may be followed by one that is not
+		if s.close(&s.openMaybeKnown); !f.maybeKnown { // a request that may be known can be followed by a new one
 			s.close(&s.open)
 		}
 	}
@@ -156,7 +156,7 @@ func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 	in.packsLately.Store(now.Sub(s.packedAt) < time.Second)
 	growsUntil := in.growsUntil(now)
 	if !s.inFlight() || s.begun == len(s.closed) && !now.Before(s.lingerUntil()) {
-		if s.close(&s.openDoubted); growsUntil.IsZero() {
+		if s.close(&s.openMaybeKnown); growsUntil.IsZero() {
 			s.close(&s.open)
 		}
 	}
@@ -196,7 +196,7 @@ func (in *Ingress) endStage(now time.Time, f *forward, stage host.Stage) {
 func (in *Ingress) packs(bytes int) bool { return in.session.grant.Pack && bytes >= in.PackBytes }
 
 func (in *Ingress) pack(now time.Time, f *forward) {
-	if f.doubted || !in.packs(len(f.rows)) {
+	if f.maybeKnown || !in.packs(len(f.rows)) {
 		return
 	}
 	in.session.packedAt = now

@@ -40,10 +40,10 @@ type Options struct {
 	// whether it is. Submit calls it before it says that a gateway or key is unknown.
 	Refresh func() bool
 	// RunChecks is cpu.Checks.Run. Submit calls it for real signatures only.
-	RunChecks func(claims []*signature.Claim, hasTurn bool)
+	RunChecks func(verifications []*signature.Verification, hasTurn bool)
 	// AwaitTurn and CheckWait are those of cpu.Checks. Nil means that checks never wait.
-	AwaitTurn func(claims int)
-	CheckWait func(claims int) time.Duration
+	AwaitTurn func(verifications int)
+	CheckWait func(verifications int) time.Duration
 	// OnOutboxReports must not block. It is given the time at which their request came.
 	OnOutboxReports func(at time.Time, reports []outboxes.Report)
 	// CoreWait is how long requests are waiting for a core before Submit. Nil means never.
@@ -81,8 +81,8 @@ type Ingress struct {
 	charges     []flow.Charge // Committed's
 	numbers     []uint32      // of gateways to prefetch
 	spares      spares
-	// sendsUnmarkedIDs holds, by gateway, the last source of reports that screenOldOutbox has cleared.
-	sendsUnmarkedIDs map[uint32]uint32
+	// sendsOtherIDs holds, by gateway, the last source of reports that screenOldOutbox has cleared.
+	sendsOtherIDs map[uint32]uint32
 }
 
 // request is one call of Submit that has accepted writes.
@@ -102,7 +102,7 @@ func New(o Options) *Ingress {
 	o.PackBytes = cmp.Or(o.PackBytes, defaultPackBytes)
 	return &Ingress{
 		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
-		sendsUnmarkedIDs: map[uint32]uint32{},
+		sendsOtherIDs: map[uint32]uint32{},
 	}
 }
 

@@ -95,19 +95,19 @@ func TestATimeoutFreesNoCredit(t *testing.T) {
 }
 
 func TestInARushTheWaitForACoreDecidesWhoIsRefused(t *testing.T) {
-	const horizon, everybody, nobody = 100 * time.Millisecond, 1e9, 64
+	const turnaround, everybody, nobody = 100 * time.Millisecond, 1e9, 64
 	for _, c := range []struct {
 		wait             time.Duration
 		fairRate, cutUse float32
 		least, most      uint32 // refused, of 200
 	}{
-		{horizon / 2, 1e6, nobody, 0, 0}, {horizon, 1e6, nobody, 200, 200},
-		{horizon, 1e6, everybody, 0, 0}, {3 * horizon, 1e6, everybody, 130, 170},
-		{3 * horizon, 0, everybody, 0, 0},
+		{turnaround / 2, 1e6, nobody, 0, 0}, {turnaround, 1e6, nobody, 200, 200},
+		{turnaround, 1e6, everybody, 0, 0}, {3 * turnaround, 1e6, everybody, 130, 170},
+		{3 * turnaround, 0, everybody, 0, 0},
 	} {
 		r := newRig(t, 1000)
 		r.CoreWait = func() time.Duration { return c.wait }
-		r.grant.HorizonMicros, r.grant.FairRate, r.grant.CutUse = horizon.Microseconds(), float64(c.fairRate), c.cutUse
+		r.grant.TurnaroundMicros, r.grant.FairRate, r.grant.CutUse = turnaround.Microseconds(), float64(c.fairRate), c.cutUse
 		r.give()
 		r.advance(0)
 		var refused uint32
@@ -119,7 +119,7 @@ func TestInARushTheWaitForACoreDecidesWhoIsRefused(t *testing.T) {
 		r.sent = nil
 		r.advance(time.Second)
 		report := r.sent[0].Forward
-		if refused < c.least || refused > c.most || report.RefusedRequests != refused || report.CoreWaitMicros != min(c.wait, 2*horizon).Microseconds() {
+		if refused < c.least || refused > c.most || report.RefusedRequests != refused || report.CoreWaitMicros != min(c.wait, 2*turnaround).Microseconds() {
 			t.Errorf("%+v: %d were refused, and the leader was told of %d, and of %d µs", c, refused, report.RefusedRequests, report.CoreWaitMicros)
 		}
 	}
@@ -151,7 +151,7 @@ func TestALightGatewayMayGoBeyondTheCredit(t *testing.T) {
 		}
 		r.advance(0)
 		r.grant.CreditBytes, r.grant.ShareBytes, r.grant.FairRate = 500, 500, 2_000
-		r.grant.WriteBytes, r.grant.HorizonMicros, r.grant.BeyondBytes, r.grant.CutUse = 400, 100_000, 12_000, cutUse
+		r.grant.WriteBytes, r.grant.TurnaroundMicros, r.grant.BeyondBytes, r.grant.CutUse = 400, 100_000, 12_000, cutUse
 		r.give()
 		if got := r.write(nil); got.Reason != wantReason {
 			t.Errorf("with the cut at %v bytes, the write got %+v, want the reason %q", cutUse, got, wantReason)

@@ -151,7 +151,7 @@ func (in *Ingress) abandon() {
 // commit; the rest never will.
 func (in *Ingress) end() {
 	s := in.session
-	s.close(&s.openDoubted)
+	s.close(&s.openMaybeKnown)
 	s.close(&s.open)
 	in.session, in.unresolved = nil, s.grant.Carried.Value()
 	for nth, f := range slices.Concat(s.sent, s.closed) {

@@ -11,8 +11,8 @@ import (
 // screenOldOutbox refuses a verified request from an outbox of release 0.4.0, once the log is at level 4.
 // Its IDs are not derived, and other outboxes count on there being none such after api.Info.UpgradedAt.
 //
-// Such an outbox sends reports with a source and no time, and marks every ID. Other programs of that
-// release may send the same reports, and one of their IDs in 65,536 has the mark, so a single ID
+// Such an outbox sends reports with a source and no time, and has a magic number in every ID. Other programs of that
+// release may send the same reports, and one of their IDs in 65,536 has that number, so a single ID
 // without it clears that source. An outbox that has been upgraded dates its reports.
 func (in *Ingress) screenOldOutbox(s *scratch) {
 	if len(s.candidates) == 0 {
@@ -20,11 +20,11 @@ func (in *Ingress) screenOldOutbox(s *scratch) {
 	}
 	gateway, first := s.candidates[0].gateway, &s.Writes[s.candidates[0].at]
 	report := &first.Outbox
-	if report.Source == 0 || report.TimeUS != 0 || in.sendsUnmarkedIDs[gateway] == report.Source {
+	if report.Source == 0 || report.TimeUS != 0 || in.sendsOtherIDs[gateway] == report.Source {
 		return
 	}
-	if slices.ContainsFunc(s.candidates, func(c candidate) bool { return !oldids.Marked(s.Writes[c.at].ID) }) {
-		in.sendsUnmarkedIDs[gateway] = report.Source
+	if slices.ContainsFunc(s.candidates, func(c candidate) bool { return !oldids.HasMagic(s.Writes[c.at].ID) }) {
+		in.sendsOtherIDs[gateway] = report.Source
 		return
 	}
 	if in.tolerates(api.OutdatedOutbox, first.Gateway) {

@@ -63,8 +63,8 @@ func TestOnlyAPrefixOfAnOrderedRequestIsForwarded(t *testing.T) {
 
 func TestRoomThatGoesDuringTheChecksCutsAnOrderedRequest(t *testing.T) {
 	r := newRigWith(t, api.Ed25519, 100)
-	r.RunChecks = func(claims []*signature.Claim, _ bool) {
-		signature.Check(claims)
+	r.RunChecks = func(verifications []*signature.Verification, _ bool) {
+		signature.Check(verifications)
 		r.grant.Ceiling.Bytes = 1000
 		r.give()
 	}

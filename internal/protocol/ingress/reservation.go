@@ -6,8 +6,8 @@ import (
 	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
-// A reservation lasts for so many horizons, and the next may begin so many after its start.
-const reservedHorizons, horizonsBetween = 4, 16
+// A reservation lasts for so many turnarounds, and the next may begin so many after its start.
+const reservedTurnarounds, turnaroundsBetween = 4, 16
 
 // reservation is room under the ceiling that is kept for the retry of a refused write. A write
 // that needs most of a small ceiling would otherwise never find it free of smaller ones.
@@ -37,6 +37,6 @@ func (s *session) keptFrom(size int) int64 {
 }
 
 func (s *session) reserve(size int, now time.Time) {
-	horizon := flow.FiguresOf(s.grant).Horizon
-	s.reserved = reservation{int64(size), now.Add(reservedHorizons * horizon), now.Add(horizonsBetween * horizon)}
+	turnaround := flow.FiguresOf(s.grant).Turnaround
+	s.reserved = reservation{int64(size), now.Add(reservedTurnarounds * turnaround), now.Add(turnaroundsBetween * turnaround)}
 }

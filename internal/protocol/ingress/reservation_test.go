@@ -9,12 +9,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-const horizon = 100 * time.Millisecond
+const turnaround = 100 * time.Millisecond
 
 // atTheSmallestBound has one small write in flight, and a ceiling that a largest one would fill.
 func atTheSmallestBound(t *testing.T) *rig {
 	r := newRig(t, 100)
-	r.grant.Ceiling.Bytes, r.grant.HorizonMicros = int64(record.MaxBytes), horizon.Microseconds()
+	r.grant.Ceiling.Bytes, r.grant.TurnaroundMicros = int64(record.MaxBytes), turnaround.Microseconds()
 	r.give()
 	r.write(nil)
 	r.advance(0)
@@ -32,7 +32,7 @@ func TestSmallWritesMakeRoomForALargeOne(t *testing.T) {
 	want(t, r.write(r.largest), api.Refused, api.OverCapacity)
 	want(t, r.write(nil), api.Refused, api.OverCapacity)
 	r.give(&wire.Receipt{Count: 1, Position: 1})
-	r.advance(horizon)
+	r.advance(turnaround)
 	want(t, r.write(r.largest), "", "")
 	r.advance(0)
 	r.give(&wire.Receipt{First: 1, Count: 1, Position: 2})
@@ -47,7 +47,7 @@ func TestLargeWritesKeepSmallOnesOutForAQuarterOfTheTimeAtMost(t *testing.T) {
 		if r.write(nil).Outcome == api.Refused {
 			refused++
 		}
-		r.advance(horizon / 2)
+		r.advance(turnaround / 2)
 		r.grant.Ceiling.Writes++
 		r.give()
 	}

@@ -20,7 +20,7 @@ func TestARetiredKeyCannotUseUpItsGatewaysShare(t *testing.T) {
 	}
 	snapshot.Pages = []*state.Page{page}
 	r.State.Restore(snapshot)
-	r.grant.FairRate, r.grant.HorizonMicros = 1000, 100_000
+	r.grant.FairRate, r.grant.TurnaroundMicros = 1000, 100_000
 	r.give()
 
 	for range 200 {

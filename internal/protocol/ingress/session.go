@@ -22,12 +22,12 @@ type session struct {
 	roundTrip, waited time.Duration
 
 	// An accepted write is first in an open Forward, then in a closed one, and then in one that has been sent.
-	open, openDoubted *forward // nil while there is none
-	closed, sent      []*forward
-	begun             int           // how many of the closed ones are being packed, or need no more
-	next              uint64        // the number of the next write to be sent
-	held              record.Amount // accepted, and not settled
-	breaks            []*wire.Break
+	open, openMaybeKnown *forward // nil while there is none
+	closed, sent         []*forward
+	begun                int           // how many of the closed ones are being packed, or need no more
+	next                 uint64        // the number of the next write to be sent
+	held                 record.Amount // accepted, and not settled
+	breaks               []*wire.Break
 
 	idleCredit float64 // until the next Forward closes
 	reserved   reservation

@@ -25,7 +25,7 @@ type Request struct {
 // group is requests that take each step together. They share nothing else.
 type group struct {
 	requests []scratch
-	claims
+	verifications
 	keys  []record.Head
 	isNew []bool
 
@@ -82,7 +82,7 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 	g.in, g.lists, g.settled = in, !hasTurn, settled
 	if in.steps.DoLast(g.screenFunc); g.screened > 0 {
 		in.verify(g, hasTurn)
-		in.doubtIDs(g)
+		in.flagMaybeKnown(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
 		in.steps.Do(g.concludeFunc)
 	}

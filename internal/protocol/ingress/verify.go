@@ -14,18 +14,18 @@ import (
 // checksFade is how long a check counts toward the genuine part.
 const checksFade = 100 * time.Millisecond
 
-// claims is the signatures of one call's candidates.
-type claims struct {
-	each          []signature.Claim
-	pointers      []*signature.Claim
+// verifications is the signatures of one call's candidates.
+type verifications struct {
+	each          []signature.Verification
+	pointers      []*signature.Verification
 	heads, signed []byte
 }
 
 // verify drops the candidates whose signatures are wrong. It runs between steps.
 func (in *Ingress) verify(g *group, hasTurn bool) {
 	cluster := in.State.Cluster()
-	g.makeClaims(api.LogID(cluster.LogId))
-	defer g.forgetClaims()
+	g.makeVerifications(api.LogID(cluster.LogId))
+	defer g.forgetVerifications()
 	if api.Scheme(cluster.Signatures) == api.Synthetic {
 		if !hasTurn && in.AwaitTurn != nil {
 			in.AwaitTurn(len(g.each))
@@ -51,14 +51,14 @@ func (in *Ingress) verify(g *group, hasTurn bool) {
 	}
 }
 
-func (g *group) makeClaims(log api.LogID) {
+func (g *group) makeVerifications(log api.LogID) {
 	for i := range g.requests {
 		s := &g.requests[i]
 		for _, c := range s.candidates {
 			w, from := &s.Writes[c.at], len(g.heads)
 			head := record.Record{Key: record.Key{ID: w.ID}, Void: w.Void}
 			g.heads = head.AppendSignedHead(g.heads, log, w.Gateway)
-			g.each = append(g.each, signature.Claim{Key: s.gateways.Key(c.gateway, keyVersion(w)), Head: g.heads[from:], Body: w.Payload, Signature: w.Signature})
+			g.each = append(g.each, signature.Verification{Key: s.gateways.Key(c.gateway, keyVersion(w)), Head: g.heads[from:], Body: w.Payload, Signature: w.Signature})
 		}
 	}
 	var fetched byte
@@ -68,15 +68,15 @@ func (g *group) makeClaims(log api.LogID) {
 	runtime.KeepAlive(fetched)
 }
 
-func (c *claims) checkSynthetic() {
+func (c *verifications) checkSynthetic() {
 	for i := range c.each {
-		claim := &c.each[i]
-		c.signed = append(append(c.signed[:0], claim.Head...), claim.Body...)
-		claim.Genuine = api.Verify(api.Synthetic, claim.Key, c.signed, claim.Signature)
+		verification := &c.each[i]
+		c.signed = append(append(c.signed[:0], verification.Head...), verification.Body...)
+		verification.Genuine = api.Verify(api.Synthetic, verification.Key, c.signed, verification.Signature)
 	}
 }
 
-func (c *claims) forgetClaims() {
+func (c *verifications) forgetVerifications() {
 	clear(c.each)
 	c.each, c.pointers, c.heads = c.each[:0], c.pointers[:0], c.heads[:0]
 }

@@ -12,7 +12,7 @@ import (
 // overrun sends writes to cores that can check one in four, and returns the report on them.
 func overrun(t *testing.T, forged func(n int) bool) *wire.Forward {
 	r, busy := newRigWith(t, api.Ed25519, 1000), false
-	r.RunChecks = func(claims []*signature.Claim, _ bool) { signature.Check(claims) }
+	r.RunChecks = func(verifications []*signature.Verification, _ bool) { signature.Check(verifications) }
 	r.CheckWait = func(int) time.Duration {
 		if busy {
 			return 100 * time.Millisecond
@@ -56,12 +56,12 @@ func TestForgeriesThatOutrunTheCoresDoNot(t *testing.T) {
 func TestOnlyTheGenuinePartOfAWaitForTheCoresIsReported(t *testing.T) {
 	r := newRigWith(t, api.Ed25519, 1000)
 	r.CoreWait = func() time.Duration { return time.Second }
-	r.RunChecks = func(claims []*signature.Claim, _ bool) { signature.Check(claims) }
+	r.RunChecks = func(verifications []*signature.Verification, _ bool) { signature.Check(verifications) }
 	for n := range 200 {
 		r.write(func(w *api.Write) { w.Signature[0] += byte(n % 10) })
 	}
 	r.advance(0)
-	// A tenth of two horizons, so that no wait, however long, is taken for a queue of genuine writes.
+	// A tenth of two turnarounds, so that no wait, however long, is taken for a queue of genuine writes.
 	if wait := r.sent[len(r.sent)-1].Forward.CoreWaitMicros; wait < 20_000 || wait > 24_000 {
 		t.Errorf("with nine forgeries in ten, a wait of a second was reported as %d µs", wait)
 	}

@@ -28,8 +28,8 @@ type identity struct {
 	movedID uint64
 	// forked is set if the folder has gone back to when it held the only vote.
 	forked bool
-	// doubt is set from when a garbled tail is cut off the log until a leader has made up for it.
-	doubt bool
+	// tailCut is set from when a garbled tail is cut off the log until a leader has made up for it.
+	tailCut bool
 	// wentBack is set from when the marker shows that the folder is an old one until it is proved.
 	wentBack bool
 }
@@ -55,7 +55,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 	} else if found.Suspect == "" {
 		n.identity.movedID = local.MovedId
 	}
-	if n.identity.doubt = found.Doubt; found.Doubt {
+	if n.identity.tailCut = found.TailCut; found.TailCut {
 		n.options.Log.Warn("the log's last write was damaged, and is cut off")
 	}
 	switch {
@@ -104,14 +104,14 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.on(unsettled)
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, doubt: n.identity.doubt, wentBack: n.identity.wentBack}
+	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, tailCut: n.identity.tailCut, wentBack: n.identity.wentBack}
 
 	id := wire.RaftID(n.options.Random.Uint64())
 	n.peers.Self.Start = n.newStart(id).At(&wire.Mark{}) // it has promised nothing
 	hard := n.writer.State()
 	n.writer.SetLocal(n.local(id))
 	n.writer.Save(hard.Term, 0, min(hard.Commit, committedThrough), func() {
-		n.options.Marker.Claim(n.peers.Self.Run)
+		n.options.Marker.SetRun(n.peers.Self.Run)
 		adopt := func() { n.peers.Self.RaftID = id }
 		switch {
 		case n.identity.forked:
@@ -142,9 +142,9 @@ func (n *Node) tendIdentity(now time.Time) {
 	if n.running() && n.membersUnsaved() {
 		n.writer.Flush() // a restart must not forget who the voters are
 	}
-	if me.doubt && n.running() && n.proved() {
-		me.doubt = false
-		n.writer.Alone(n.log.ClearDoubt, nil)
+	if me.tailCut && n.running() && n.proved() {
+		me.tailCut = false
+		n.writer.Alone(n.log.ClearTailCut, nil)
 	}
 	handingOver := n.progress.electing() && n.knownLeader().Name != ""
 	if now.Sub(me.savedAt) >= saveEvery && !handingOver {

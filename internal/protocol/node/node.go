@@ -80,9 +80,9 @@ type Options struct {
 	Wake, WakeIngress func()
 	// Refresh, RunChecks and the waits are the ingress's.
 	Refresh   func() bool
-	RunChecks func(claims []*signature.Claim, hasTurn bool)
-	AwaitTurn func(claims int)
-	CheckWait func(claims int) time.Duration
+	RunChecks func(verifications []*signature.Verification, hasTurn bool)
+	AwaitTurn func(verifications int)
+	CheckWait func(verifications int) time.Duration
 	CoreWait  func() time.Duration
 
 	// Zero means the default for each of these.

@@ -102,8 +102,8 @@ func (r *rig) start(o Options) {
 	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
 	o.Marker, o.WakeIngress = &r.marker, func() {}
 	o.FoundingTokenSHA256 = make([]byte, sha256.Size)
-	o.RunChecks = func(claims []*signature.Claim, _ bool) {
-		signature.Check(claims)
+	o.RunChecks = func(verifications []*signature.Verification, _ bool) {
+		signature.Check(verifications)
 	}
 	var err error
 	r.Node, err = Open(o)

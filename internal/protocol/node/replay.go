@@ -148,5 +148,5 @@ func (n *Node) resume(now time.Time) {
 		hard.Vote = 0
 	}
 	n.writer.SetLocal(n.local(n.peers.Self.RaftID)) // the lineage goes before any entry
-	n.writer.Save(term, hard.Vote, n.applied.Index, func() { n.options.Marker.Claim(n.peers.Self.Run) })
+	n.writer.Save(term, hard.Vote, n.applied.Index, func() { n.options.Marker.SetRun(n.peers.Self.Run) })
 }

@@ -79,7 +79,7 @@ func (a *attendance) add(m *wire.Member, pulse *wire.Pulse) {
 // lostData is true of a log with a damaged end, and of a folder that the peers have failed to mend, which only a leader can
 // replace. It is true of a folder that has gone back too, once that can vote, so that the others wait for what it does hold.
 func (n *Node) lostData() bool {
-	return n.identity.doubt || n.identity.wentBack && n.running() || !n.stuckSince.IsZero() && n.tickedAt.Sub(n.stuckSince) > repairPatience
+	return n.identity.tailCut || n.identity.wentBack && n.running() || !n.stuckSince.IsZero() && n.tickedAt.Sub(n.stuckSince) > repairPatience
 }
 
 func (n *Node) noteStuck(now time.Time) {

@@ -85,7 +85,7 @@ func (t *Table) copyOf(peer string) *peerCopy {
 // Page returns the part of the table that a peer wants.
 func (t *Table) Page(now time.Time, wanted *wire.Outboxes_Page) *wire.Outboxes {
 	page := &wire.Outboxes_Page{From: wanted.From, Rows: wanted.Rows, MemoryMs: t.reach(now, t.since).Milliseconds()}
-	m := &wire.Outboxes{Relayed: &wire.Outboxes{}, Page: page}
+	m := &wire.Outboxes{Secondhand: &wire.Outboxes{}, Page: page}
 	page.Next = t.walk(wanted.From, func(gateway uint32) bool {
 		t.appendRows(m, now, gateway)
 		return rowsIn(m) < int(min(wanted.Rows, maxSent))
@@ -96,7 +96,7 @@ func (t *Table) Page(now time.Time, wanted *wire.Outboxes_Page) *wire.Outboxes {
 // OnPage notes that OnPeerReports has had the rows of a peer's page.
 func (t *Table) OnPage(now time.Time, peer string, m *wire.Outboxes, registered int) {
 	c, passedOver := t.copyOf(peer), func(gateway uint32) bool { return int64(gateway) > int64(registered) }
-	if c == nil || c.from != m.Page.From || slices.ContainsFunc(m.Gateways, passedOver) || slices.ContainsFunc(m.Relayed.GetGateways(), passedOver) {
+	if c == nil || c.from != m.Page.From || slices.ContainsFunc(m.Gateways, passedOver) || slices.ContainsFunc(m.Secondhand.GetGateways(), passedOver) {
 		return
 	}
 	since := now.Add(-time.Duration(m.Page.MemoryMs) * time.Millisecond)

@@ -63,7 +63,7 @@ func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
 		t.repeated = (t.repeated + 1) % len(t.counted)
 		t.queue(t.counted[t.repeated])
 	}
-	m := &wire.Outboxes{Relayed: &wire.Outboxes{}}
+	m := &wire.Outboxes{Secondhand: &wire.Outboxes{}}
 	for ; len(t.unsent) > 0 && rowsIn(m) < maxSent; t.unsent = t.unsent[1:] {
 		t.first(t.unsent[0]).queued = false
 		t.appendRows(m, now, t.unsent[0])
@@ -80,7 +80,7 @@ func (t *Table) outgoingIdle(now time.Time) *wire.Outboxes {
 		return nil
 	}
 	t.sentIdleAt = now
-	m := &wire.Outboxes{Relayed: &wire.Outboxes{}}
+	m := &wire.Outboxes{Secondhand: &wire.Outboxes{}}
 	for ; len(t.unsentIdle) > 0 && rowsIn(m) < maxSentIdle; t.unsentIdle = t.unsentIdle[1:] {
 		t.first(t.unsentIdle[0]).queuedIdle = false
 		t.appendRows(m, now, t.unsentIdle[0])
@@ -89,13 +89,13 @@ func (t *Table) outgoingIdle(now time.Time) *wire.Outboxes {
 	return m
 }
 
-func rowsIn(m *wire.Outboxes) int { return len(m.Gateways) + len(m.Relayed.Gateways) }
+func rowsIn(m *wire.Outboxes) int { return len(m.Gateways) + len(m.Secondhand.Gateways) }
 
 func (t *Table) appendRows(all *wire.Outboxes, now time.Time, gateway uint32) {
 	for r := range t.rows(gateway) {
 		m := all
 		if r.flags&own == 0 {
-			m = all.Relayed
+			m = all.Secondhand
 		}
 		m.Gateways, m.Sources = append(m.Gateways, gateway), append(m.Sources, r.source)
 		m.Waiting, m.OldestMs = append(m.Waiting, r.waiting), append(m.OldestMs, r.oldestMS)
@@ -106,7 +106,7 @@ func (t *Table) appendRows(all *wire.Outboxes, now time.Time, gateway uint32) {
 
 // OnPeerReports takes a peer's reports. It passes over gateways that are not registered here yet.
 func (t *Table) OnPeerReports(now time.Time, all *wire.Outboxes, registered int) {
-	for _, m := range [...]*wire.Outboxes{all, all.GetRelayed()} {
+	for _, m := range [...]*wire.Outboxes{all, all.GetSecondhand()} {
 		for i := range min(len(m.GetGateways()), len(m.GetSources()), len(m.GetWaiting()), len(m.GetOldestMs()), len(m.GetAgeMs())) {
 			if m.Gateways[i] == 0 || int64(m.Gateways[i]) > int64(registered) {
 				continue

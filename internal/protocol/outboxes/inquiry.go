@@ -57,7 +57,7 @@ func (q *Inquiries) Finish(now time.Time) {
 
 // Answer returns the reports that a peer's question asks for.
 func (t *Table) Answer(now time.Time, question *wire.Outboxes, registered int) *wire.Outboxes {
-	m := &wire.Outboxes{Relayed: &wire.Outboxes{}, Answers: question.Question}
+	m := &wire.Outboxes{Secondhand: &wire.Outboxes{}, Answers: question.Question}
 	if int64(question.About) <= int64(registered) {
 		t.appendRows(m, now, question.About)
 	}

@@ -48,7 +48,7 @@ func (t *Table) onBeat(now time.Time, p *Peer, beat *wire.Beat) {
 	if beat.HeldMicros > 0 {
 		p.beats.trips = [2]time.Duration{time.Duration(t.clockMicros(now)-beat.EchoMicros-beat.HeldMicros) * time.Microsecond, p.beats.trips[0]}
 	}
-	if len(beat.Ballast) > 0 {
+	if len(beat.Padding) > 0 {
 		t.Send(p.Name, wire.Bulk, t.beat(now, p))
 	}
 }
@@ -62,7 +62,7 @@ func (t *Table) BulkDelay(now time.Time, p *Peer) time.Duration {
 // SendPadding loads a peer's bulk lane.
 func (t *Table) SendPadding(now time.Time, p *Peer, bytes int) {
 	m := t.beat(now, p)
-	m.Beat.Ballast, p.beats.paddedAt = make([]byte, bytes), now
+	m.Beat.Padding, p.beats.paddedAt = make([]byte, bytes), now
 	t.Send(p.Name, wire.Bulk, m)
 }
 

@@ -67,7 +67,7 @@ func TestWritesThatWaitedForALateRequestNeedCreditAgain(t *testing.T) {
 
 func TestWritesThatWereLookedUpNeedCreditAgain(t *testing.T) {
 	c := newScript(t)
-	c.doubtful = true
+	c.maybeKnown = true
 	window := c.s.credit.Figures().Window
 	for gateway := range uint32(gatewayCount) {
 		c.forward("a", c.windowsOf(gateway+1, 0.9)...)
@@ -98,14 +98,14 @@ func TestTheFirstWriteOfASequenceIsNeverOutOfOrder(t *testing.T) {
 	c := newScript(t)
 	c.send("b", c.windowsOf(2, 1.5)...)
 	c.work()
-	c.doubtful = true
+	c.maybeKnown = true
 	c.forwardChain("a", 1, 0, charge, refund)
 	c.work()
 	c.wait(longestWait + 2*sweepEvery)
 	c.expectAll("#0 lookups_busy", "#1 out_of_order")
 
 	c.commitAll()
-	c.doubtful = false
+	c.maybeKnown = false
 	c.forwardChain("a", 1, 0, charge) // as from a proxy that sends a request twice
 	c.wait(0)
 	c.commitAll()
@@ -117,10 +117,10 @@ func TestTheFirstWriteOfASequenceIsNeverOutOfOrder(t *testing.T) {
 func TestARequestDoesNotOvertakeOneThatWaitsForCredit(t *testing.T) {
 	c := newScript(t)
 	c.send("b", c.windowsOf(2, 1.5)...)
-	c.doubtful = true
+	c.maybeKnown = true
 	c.forwardChain("a", 1, 0, charge)
 	c.work()
-	c.doubtful = false
+	c.maybeKnown = false
 	c.forwardChain("a", 1, 1, refund)
 	c.work()
 	c.commitAll()

@@ -72,9 +72,9 @@ func TestASequenceOutlastsASlowCommit(t *testing.T) {
 
 func TestASlowLookupHoldsBackOnlyItsOwnOrder(t *testing.T) {
 	c := newScript(t)
-	c.doubtful = true
+	c.maybeKnown = true
 	c.forwardChain("a", 1, 0, charge)
-	c.doubtful = false
+	c.maybeKnown = false
 	c.forwardChain("a", 1, 1, refund)
 	c.send("b", writeOf(1, 9, "other"))
 	c.expectLog("other")
@@ -142,7 +142,7 @@ func TestNothingFollowsAWriteThatIsDroppedAtTheLastMoment(t *testing.T) {
 
 func TestOrdersThatCrossDoNotWaitForEachOther(t *testing.T) {
 	c := newScript(t)
-	c.doubtful = true
+	c.maybeKnown = true
 	c.forwardChain("a", 1, 0, charge, refund)
 	c.forwardChain("b", 2, 0, refund, charge, fee)
 	for range 3 {

@@ -12,9 +12,9 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// maxTwins is how many attempts may wait behind the one that holds their ID. If that one stays
+// maxRetriesOfID is how many attempts may wait behind the one that holds their ID. If that one stays
 // out of the log, they take its place one by one, so their number is what bounds their wait.
-const maxTwins = 4
+const maxRetriesOfID = 4
 
 // check routes writes by their IDs, and splits their run unless they all go the same way. The pending
 // set comes first, and is entered before any lookup, so two attempts at one ID can never both be new.
@@ -51,10 +51,10 @@ func (s *Sequencer) checkSingle(w *run, gateways *state.Registry) {
 		} else {
 			s.lookUp(w)
 		}
-	case first.index == 0 && len(s.retries[key]) >= maxTwins, first.aside && !w.setAside():
+	case first.index == 0 && len(s.retries[key]) >= maxRetriesOfID, first.aside && !w.setAside():
 		w.refuse(wire.Receipt_LOOKUPS_BUSY)
 	case first.index == 0:
-		w.delay(forTwin)
+		w.delay(forEarlierAttempt)
 		first.awaited, s.retries[key] = true, append(s.retries[key], w)
 	default:
 		s.onRepeat(w, first, at)

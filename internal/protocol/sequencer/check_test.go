@@ -43,7 +43,7 @@ func TestIDsAreScopedToTheirGateway(t *testing.T) {
 
 func TestTwoAttemptsDuringOneLookupCommitOnce(t *testing.T) {
 	c := newScript(t)
-	c.doubtful = true
+	c.maybeKnown = true
 	c.send("a", writeOf(1, 1, "once"))
 	c.send("b", writeOf(1, 1, "once"))
 	c.endLookups()

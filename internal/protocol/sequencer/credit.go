@@ -18,7 +18,7 @@ const (
 // credit is the leader's flow control, and what it is told.
 type credit struct {
 	*flow.Controller
-	claims  []*flow.Claim
+	usages  []*flow.Usage
 	commits []flow.Commit
 	stop    string
 }
@@ -39,7 +39,7 @@ func (c *credit) onCommit(now time.Time, entries []*entry) {
 }
 
 func (s *Sequencer) onReport(session *session, f *wire.Forward) {
-	s.credit.OnReport(&session.claim, f)
+	s.credit.OnReport(&session.usage, f)
 	session.reported = f.Held.Value()
 	if f.GrantSeen >= session.ceilingSince {
 		// The ingress now obeys the ceiling, so what it holds above it can only fall.
@@ -50,14 +50,14 @@ func (s *Sequencer) onReport(session *session, f *wire.Forward) {
 // grant sends receipts as soon as there are any, and credit regularly.
 func (s *Sequencer) grant(now time.Time, situation Situation) {
 	c := &s.credit
-	c.claims = c.claims[:0]
+	c.usages = c.usages[:0]
 	for _, a := range s.accounts {
 		if session := a.session; session != nil {
-			session.claim.Held, session.claim.RoundTrip = a.held.Bytes-session.aside.Bytes, s.Distances.RoundTripTo(a.name)
+			session.usage.Held, session.usage.RoundTrip = a.held.Bytes-session.aside.Bytes, s.Distances.RoundTripTo(a.name)
 			if s.SyncDelay != nil && c.StepIsDue(now) {
-				session.claim.SyncDelay = s.SyncDelay(a.name)
+				session.usage.SyncDelay = s.SyncDelay(a.name)
 			}
-			c.claims = append(c.claims, &session.claim)
+			c.usages = append(c.usages, &session.usage)
 		}
 	}
 	syncGap, sync := s.SyncGap()
@@ -66,7 +66,7 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 		quota = s.Quota()
 	}
 	stepped := c.Advance(now, flow.Situation{
-		Claims: c.claims, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
+		Usages: c.usages, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
 		SyncGap: syncGap, SpacedSync: sync, Quota: quota,
 		Weight: s.State.Gateways.View().TotalWeight(),
 	})
@@ -113,7 +113,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 	if grant.Taken = new(session.next); s.ApplierWait != nil {
 		grant.ApplierWaitMicros = s.ApplierWait(now).Microseconds()
 	}
-	c.Fill(grant, &session.claim)
+	c.Fill(grant, &session.usage)
 	session.receipts = nil
 	return grant
 }

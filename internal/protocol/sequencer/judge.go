@@ -42,7 +42,7 @@ func (s *Sequencer) judge(r *run) wire.Receipt_Verdict {
 	mayBeOld := record.Level(r.message.Level) < record.Level4 && s.level >= record.Level4
 	if gateways := s.State.Gateways.View(); r.count() == 1 || gateways != r.gateways || len(s.keyChanges) > 0 || mayBeOld {
 		for _, h := range r.heads() {
-			if len(s.keyChanges) > 0 && s.keyChanges[gateways.Name(h.Gateway)] != 0 || mayBeOld && oldids.Marked(h.ID) {
+			if len(s.keyChanges) > 0 && s.keyChanges[gateways.Name(h.Gateway)] != 0 || mayBeOld && oldids.HasMagic(h.ID) {
 				return wire.Receipt_NOT_CHECKED
 			}
 			if verdict := keyVerdict(&h, gateways); verdict != wire.Receipt_COMMITTED {

@@ -176,7 +176,7 @@ func (s *Sequencer) onLookup(w *run, result lookupResult) {
 		s.settleCopies(w)
 		s.release(w)
 	case result.match.Forgotten != 0 || underLimit(w.key(), s.State.Gateways.View()):
-		s.doubt(w, result.match)
+		s.holdIfForgotten(w, result.match)
 	default:
 		s.gather(w)
 	}

@@ -71,7 +71,7 @@ func TestSlowLookupsAreRefusedAtOnceAndSharedFairly(t *testing.T) {
 
 func TestQuickLookupsAreNotRationed(t *testing.T) {
 	c := newScript(t)
-	c.doubtful = true
+	c.maybeKnown = true
 	var writes []record.Record
 	for id := range uint64(api.MaxRequestWrites) {
 		writes = append(writes, writeOf(1, id, "new"))
@@ -101,7 +101,7 @@ func TestLookupsLeaveHalfOfACeilingToNewWrites(t *testing.T) {
 
 func TestTheBacklogDrainsThoughLookupsHang(t *testing.T) {
 	c := newScript(t)
-	c.doubtful = true
+	c.maybeKnown = true
 	for id := range uint64(500) {
 		c.forward("a", writeOf(1, id, "hung"), writeOf(1, id, "hung"))
 	}

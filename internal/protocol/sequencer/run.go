@@ -37,13 +37,13 @@ type run struct {
 type stage uint8
 
 const (
-	forEarlierChains stage = iota // in sequence.early, with its IDs not yet checked
-	forTwin                       // in retries, behind another attempt at its ID
-	forLookup                     // in lookups, or in tooOld
-	forOrder                      // in its chain, with IDs that have proved to be new
-	forCredit                     // in returning
-	forProposal                   // in gathered or packing
-	forCommit                     // in an entry, or deferred behind one
+	forEarlierChains  stage = iota // in sequence.early, with its IDs not yet checked
+	forEarlierAttempt              // in retries, behind another attempt at its ID
+	forLookup                      // in lookups, or in tooOld
+	forOrder                       // in its chain, with IDs that have proved to be new
+	forCredit                      // in returning
+	forProposal                    // in gathered or packing
+	forCommit                      // in an entry, or deferred behind one
 	settled
 )
 

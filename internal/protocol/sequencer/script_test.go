@@ -41,10 +41,10 @@ type script struct {
 	clockOffset     time.Duration
 	clocksDisagree  bool
 
-	indexed   map[record.Key]stored
-	doubtful  bool // the index cannot rule out any ID without a lookup
-	lookupErr error
-	jobs      []func()
+	indexed    map[record.Key]stored
+	maybeKnown bool // the index cannot rule out any ID without a lookup
+	lookupErr  error
+	jobs       []func()
 
 	ingresses map[string]*ingress
 	sessions  uint64
@@ -119,7 +119,7 @@ func (c *script) must(err error) {
 
 func (c *script) AreNew(heads []record.Head, isNew []bool) {
 	for i, h := range heads {
-		isNew[i] = !c.doubtful && c.indexed[h.Key].position == 0
+		isNew[i] = !c.maybeKnown && c.indexed[h.Key].position == 0
 	}
 }
 

@@ -56,7 +56,7 @@ type Options struct {
 	// SyncGap is how far apart the leader keeps its syncs, and how much of that each takes.
 	// Its followers' disks are taken to be like its own.
 	SyncGap func() (gap, sync time.Duration)
-	// Quota is the flow.Situation's, and SyncDelay that of a validator's flow.Claim. Either may be nil.
+	// Quota is the flow.Situation's, and SyncDelay that of a validator's flow.Usage. Either may be nil.
 	Quota     func() float64
 	SyncDelay func(name string) time.Duration
 	// ApplierWait is how long the applier has been at its present job, which took all that was waiting. It may be nil.

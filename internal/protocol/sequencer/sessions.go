@@ -24,7 +24,7 @@ type session struct {
 	next    uint64 // the number of the next write
 	held    record.Amount
 	aside   record.Amount // the part of held that has no credit
-	claim   flow.Claim
+	usage   flow.Usage
 
 	reported record.Amount // what the ingress last said that it holds
 

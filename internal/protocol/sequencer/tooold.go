@@ -15,17 +15,17 @@ import (
 )
 
 // Validators forget IDs at different moments, so the next leader might still know that a
-// write is new which this one doubts. To be final, too_old is therefore given only under
+// write is new which this one may have forgotten. To be final, too_old is therefore given only under
 // a limit that the log holds for the gateway, and that every later leader will heed.
 
 // tooOld is the writes that wait for the log to raise their gateways' limits.
 type tooOld struct {
-	waiting []doubted
+	waiting []maybeForgotten
 	// raisedAt is the index of the last command that was proposed for them.
 	raisedAt uint64
 }
 
-type doubted struct {
+type maybeForgotten struct {
 	*run
 	limit api.ID
 	since time.Time
@@ -36,12 +36,12 @@ func underLimit(key record.Key, gateways *state.Registry) bool {
 	return limit != api.ID{} && ids.UnderLimit(key, string(limit[:]))
 }
 
-// doubt takes a write that was not found, and may be one that was forgotten. It keeps
+// holdIfForgotten takes a write that was not found, and may be one that was forgotten. It keeps
 // its ID in the pending set, so that no other attempt commits meanwhile.
-func (s *Sequencer) doubt(w *run, match ids.Match) {
+func (s *Sequencer) holdIfForgotten(w *run, match ids.Match) {
 	// This index may know that the ID is new, where that of an earlier leader did not.
 	w.position = cmp.Or(match.Forgotten, s.State.Cluster().GetHorizon().GetPosition())
-	s.tooOld.waiting = append(s.tooOld.waiting, doubted{w, match.Limit, s.now})
+	s.tooOld.waiting = append(s.tooOld.waiting, maybeForgotten{w, match.Limit, s.now})
 }
 
 func (s *Sequencer) advanceTooOld(applied uint64) {
@@ -49,7 +49,7 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 	if len(t.waiting) == 0 {
 		return
 	}
-	t.waiting = slices.DeleteFunc(t.waiting, func(d doubted) bool {
+	t.waiting = slices.DeleteFunc(t.waiting, func(d maybeForgotten) bool {
 		switch {
 		case underLimit(d.key(), s.State.Gateways.View()):
 			s.drop(d.run, wire.Receipt_TOO_OLD)

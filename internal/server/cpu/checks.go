@@ -21,8 +21,8 @@ const (
 	passesPerMillisecond = 16
 	// piece is the most passes that one turn covers.
 	piece = 8
-	// cheapClaimsInPass is how many synthetic signatures take as long as a pass.
-	cheapClaimsInPass = 128
+	// cheapVerificationsInPass is how many synthetic signatures take as long as a pass.
+	cheapVerificationsInPass = 128
 )
 
 // Checks runs signature checks in turns. Its callers bound its queues, by asking for the Wait first.
@@ -41,14 +41,14 @@ type queue struct {
 	gauge
 }
 
-// sharedPass is the claims of callers who have too few to fill a pass.
+// sharedPass is the verifications of callers who have too few to fill a pass.
 type sharedPass struct {
-	claims []*signature.Claim
-	done   sync.WaitGroup
+	verifications []*signature.Verification
+	done          sync.WaitGroup
 }
 
-func passes(claims int) int64 {
-	return int64((claims + signature.Together() - 1) / signature.Together())
+func passes(verifications int) int64 {
+	return int64((verifications + signature.Together() - 1) / signature.Together())
 }
 
 // NewChecks returns Checks for all the process's cores.
@@ -68,68 +68,68 @@ func NewChecks() (*Checks, error) {
 	return c, nil
 }
 
-// Wait is how long so many claims would wait for their turn. Batches also make way for the smaller requests.
-func (c *Checks) Wait(claims int) time.Duration {
+// Wait is how long so many verifications would wait for their turn. Batches also make way for the smaller requests.
+func (c *Checks) Wait(verifications int) time.Duration {
 	now := time.Now()
-	if passes(claims) > piece {
+	if passes(verifications) > piece {
 		return max(c.small.wait(now), c.large.wait(now))
 	}
 	return c.small.wait(now)
 }
 
-// Run checks the claims, on several cores if there are many, and waits for that.
-// A caller that has a turn of its own does not wait: its queue is at the Door.
-func (c *Checks) Run(claims []*signature.Claim, hasTurn bool) {
+// Run checks the verifications, on several cores if there are many, and waits for that.
+// A caller that has a turn of its own does not wait: its queue is at the Intake.
+func (c *Checks) Run(verifications []*signature.Verification, hasTurn bool) {
 	if hasTurn {
-		signature.Check(claims)
+		signature.Check(verifications)
 		return
 	}
-	q, work := &c.small, passes(len(claims))
+	q, work := &c.small, passes(len(verifications))
 	if work > piece {
 		q = &c.large
 	}
-	switch q.join(time.Now(), len(claims)); {
-	case len(claims) < signature.Together():
-		c.share(claims)
+	switch q.join(time.Now(), len(verifications)); {
+	case len(verifications) < signature.Together():
+		c.share(verifications)
 	case work <= piece:
-		q.run(claims)
+		q.run(verifications)
 	default:
 		// All the pieces queue at once. One at a time, each would go to the back.
 		threads.WantAll()
 		var pieces sync.WaitGroup
-		for part := range slices.Chunk(claims, piece*signature.Together()) {
+		for part := range slices.Chunk(verifications, piece*signature.Together()) {
 			pieces.Go(func() { q.run(part) })
 		}
 		pieces.Wait()
 	}
 }
 
-// AwaitTurn is Run for claims that the caller checks, at far less cost. Accepting them still takes the cores' time.
-func (c *Checks) AwaitTurn(claims int) {
-	if passes(claims) <= piece {
+// AwaitTurn is Run for verifications that the caller checks, at far less cost. Accepting them still takes the cores' time.
+func (c *Checks) AwaitTurn(verifications int) {
+	if passes(verifications) <= piece {
 		return
 	}
-	c.large.join(time.Now(), claims)
-	c.large.turns.take(min(int64(claims/cheapClaimsInPass+1), piece))
-	c.large.leave(time.Now(), claims)
+	c.large.join(time.Now(), verifications)
+	c.large.turns.take(min(int64(verifications/cheapVerificationsInPass+1), piece))
+	c.large.leave(time.Now(), verifications)
 }
 
-func (q *queue) run(claims []*signature.Claim) {
-	q.turns.take(passes(len(claims)))
-	signature.Check(claims)
-	q.leave(time.Now(), len(claims))
+func (q *queue) run(verifications []*signature.Verification) {
+	q.turns.take(passes(len(verifications)))
+	signature.Check(verifications)
+	q.leave(time.Now(), len(verifications))
 }
 
 // share joins a pass that is waiting for its turn, or else begins one.
-func (c *Checks) share(claims []*signature.Claim) {
+func (c *Checks) share(verifications []*signature.Verification) {
 	c.mu.Lock()
-	if p := c.open; p != nil && len(p.claims)+len(claims) <= signature.Together() {
-		p.claims = append(p.claims, claims...)
+	if p := c.open; p != nil && len(p.verifications)+len(verifications) <= signature.Together() {
+		p.verifications = append(p.verifications, verifications...)
 		c.mu.Unlock()
 		p.done.Wait()
 		return
 	}
-	p := &sharedPass{claims: slices.Clip(claims)}
+	p := &sharedPass{verifications: slices.Clip(verifications)}
 	p.done.Add(1)
 	c.open = p
 	c.mu.Unlock()
@@ -140,8 +140,8 @@ func (c *Checks) share(claims []*signature.Claim) {
 		c.open = nil
 	}
 	c.mu.Unlock()
-	signature.Check(p.claims)
-	c.small.leave(time.Now(), len(p.claims))
+	signature.Check(p.verifications)
+	c.small.leave(time.Now(), len(p.verifications))
 	p.done.Done()
 }
 

@@ -19,12 +19,12 @@ func open(t *testing.T) *Checks {
 	return c
 }
 
-// someClaims returns claims that are genuine at even places. Each starts with the wrong verdict.
-func someClaims(count int) (claims []*signature.Claim) {
+// someVerifications returns verifications that are genuine at even places. Each starts with the wrong verdict.
+func someVerifications(count int) (verifications []*signature.Verification) {
 	for i := range count {
-		claims = append(claims, &signature.Claim{Key: (*[32]byte)(key[32:]), Body: []byte{byte(i % 2)}, Signature: signedZero, Genuine: i%2 == 1})
+		verifications = append(verifications, &signature.Verification{Key: (*[32]byte)(key[32:]), Body: []byte{byte(i % 2)}, Signature: signedZero, Genuine: i%2 == 1})
 	}
-	return claims
+	return verifications
 }
 
 var (
@@ -33,10 +33,10 @@ var (
 )
 
 func run(t *testing.T, c *Checks, count int) {
-	claims := someClaims(count)
-	c.Run(claims, false)
-	for i, claim := range claims {
-		if claim.Genuine != (i%2 == 0) {
+	verifications := someVerifications(count)
+	c.Run(verifications, false)
+	for i, verification := range verifications {
+		if verification.Genuine != (i%2 == 0) {
 			t.Errorf("claim %d of %d was not checked", i, count)
 			break
 		}
@@ -101,7 +101,7 @@ func TestSingleChecksThatWaitShareTheirPasses(t *testing.T) {
 		if c.open == nil {
 			return 0
 		}
-		return len(c.open.claims)
+		return len(c.open.verifications)
 	}
 	for deadline := time.Now().Add(time.Minute); shared() != callers; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {

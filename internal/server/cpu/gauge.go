@@ -11,7 +11,7 @@ const (
 	rateMemory = 50 * time.Millisecond
 	// longestGap is the most that one gap between steps counts for, so that a pause of the process does not pass for slow cores.
 	longestGap = 10 * time.Millisecond
-	// Idle cores are slow for each claim, so no forecast exceeds this many times the time for which the queue has stood.
+	// Idle cores are slow for each verification, so no forecast exceeds this many times the time for which the queue has stood.
 	foresight = 3
 )
 
@@ -24,21 +24,21 @@ type gauge struct {
 	stoodSince, stepAt time.Time
 }
 
-func (g *gauge) join(now time.Time, claims int) {
+func (g *gauge) join(now time.Time, verifications int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.waiting == 0 {
 		g.stoodSince, g.stepAt = now, now
 	}
-	g.waiting += claims
+	g.waiting += verifications
 }
 
-func (g *gauge) leave(now time.Time, claims int) {
+func (g *gauge) leave(now time.Time, verifications int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	elapsed := min(max(now.Sub(g.stepAt), 0), longestGap).Seconds()
 	kept := math.Exp(-elapsed / rateMemory.Seconds())
-	g.waiting, g.done, g.busy, g.stepAt = g.waiting-claims, kept*g.done+float64(claims), kept*g.busy+elapsed, now
+	g.waiting, g.done, g.busy, g.stepAt = g.waiting-verifications, kept*g.done+float64(verifications), kept*g.busy+elapsed, now
 }
 
 func (g *gauge) wait(now time.Time) time.Duration {

@@ -82,7 +82,7 @@ func (c *cursor) open(index, from, through uint64) (*record.Batch, error) {
 		}
 		if batch := c.inMemory(index); batch != nil {
 			if c.resumed = true; c.needsPayloads && from < through {
-				decompressAll(c.recent.claimPacked(index))
+				decompressAll(c.recent.takePacked(index))
 			}
 			return batch, nil
 		}

@@ -62,8 +62,8 @@ func (r *recent) get(index uint64) *record.Batch {
 	return nil
 }
 
-// claimPacked returns the compressed batches just after an index that no reader has claimed before.
-func (r *recent) claimPacked(after uint64) (packed []*record.Batch) {
+// takePacked returns the compressed batches just after an index that no reader has taken before.
+func (r *recent) takePacked(after uint64) (packed []*record.Batch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	slots := r.from(after + 1)

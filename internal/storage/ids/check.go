@@ -26,31 +26,31 @@ func (x *Index) AreNew(heads []record.Head, isNew []bool) {
 	}
 }
 
-// checkByHash judges up to batchKeys keys that the tops have left in doubt. It goes through one table
+// checkByHash judges up to batchKeys keys that the tops have left undecided. It goes through one table
 // or filter at a time, and first touches every key's place there, so that the cache misses overlap.
 func (x *Index) checkByHash(v *view, heads []record.Head, isNew []bool) {
 	var probes [batchKeys]probe
-	doubted := make([]uint8, 0, batchKeys)
+	undecided := make([]uint8, 0, batchKeys)
 	for i := range heads {
 		if !isNew[i] {
 			x.setProbe(&probes[i], &heads[i].Key)
-			isNew[i], doubted = true, append(doubted, uint8(i))
+			isNew[i], undecided = true, append(undecided, uint8(i))
 		}
 	}
 	for _, t := range v.tables {
-		for _, i := range doubted {
+		for _, i := range undecided {
 			t.touch(probes[i].hash)
 		}
-		for _, i := range doubted {
+		for _, i := range undecided {
 			isNew[i] = isNew[i] && !t.mayHold(probes[i].hash)
 		}
 	}
 	for _, g := range v.groups {
 		// A sender's neighbouring keys are mostly of one cell, and then get one answer from a summary.
-		exposed, previous, mayHold := make([]uint8, 0, batchKeys), ^mark(0), false
-		for _, i := range doubted {
+		exposed, previous, mayHold := make([]uint8, 0, batchKeys), ^keySketch(0), false
+		for _, i := range undecided {
 			p := &probes[i]
-			if m := p.mark(); m != previous {
+			if m := p.keySketch(); m != previous {
 				previous, mayHold = m, g.summaryMayHold(p)
 			}
 			if mayHold {

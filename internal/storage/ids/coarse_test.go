@@ -13,7 +13,7 @@ func (n *node) writeCoarseRun(e extent) {
 	}
 	var entries []entry
 	var all summary
-	all.noteAll(t.marks)
+	all.noteAll(t.keySketches)
 	for exact := entriesOf(e, t); uint64(len(entries)) < e.count(); {
 		next, _, _ := exact.next()
 		next.place = coarse.place(next.place)

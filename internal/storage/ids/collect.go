@@ -31,7 +31,7 @@ func (c derivedCollector) collect(x *Index, e extent) (read int, err error) {
 func (c derivedCollector) finish(j *job) {
 	e := extent{c.table.first, c.table.last}
 	j.entries = entriesOf(e, c.table)
-	j.noteAll(c.table.marksOf(e))
+	j.noteAll(c.table.sketchesOf(e))
 }
 
 type sealedCollector struct {
@@ -45,7 +45,7 @@ type packedEntry struct {
 	gateway, offset   uint32
 }
 
-// limitOffset marks a packed limit.
+// limitOffset flags a packed limit.
 const limitOffset = math.MaxUint32
 
 // collect shares the digests of a fast log among several cores, or they would keep the worker from writing.

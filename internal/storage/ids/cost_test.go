@@ -9,8 +9,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// doubts commits a key, and gives 1 if it would have needed a Find.
-func (n *node) doubts(key record.Key) (count int) {
+// undecided commits a key, and gives 1 if it would have needed a Find.
+func (n *node) undecided(key record.Key) (count int) {
 	if !n.IsNew(key) {
 		count++
 	}
@@ -49,7 +49,7 @@ func TestTimeOrderedIDsNeedNoFind(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			n, rng := newNode(t, newHistory(), Options{Span: 64}), seeded(1)
 			const seconds = 10_000
-			var doubts int
+			var undecided int
 			for second := range seconds {
 				now := epochMillis + uint64(second)*1000
 				for gateway := uint32(1); gateway <= 4; gateway++ {
@@ -59,7 +59,7 @@ func TestTimeOrderedIDsNeedNoFind(t *testing.T) {
 					} else if millis := c.clock(now, second); millis != notTimed {
 						key.ID = timedID(millis, rng.Uint64(), rng.Uint64())
 					}
-					doubts += n.doubts(key)
+					undecided += n.undecided(key)
 				}
 				if second%3000 == 0 {
 					n.sealAndTrim(n.Covered() / 2)
@@ -67,8 +67,8 @@ func TestTimeOrderedIDsNeedNoFind(t *testing.T) {
 					n.settle(Idle)
 				}
 			}
-			if doubts > seconds/100 {
-				t.Fatalf("%d of %d writes needed a Find", doubts, 4*seconds)
+			if undecided > seconds/100 {
+				t.Fatalf("%d of %d writes needed a Find", undecided, 4*seconds)
 			}
 		})
 	}
@@ -77,17 +77,17 @@ func TestTimeOrderedIDsNeedNoFind(t *testing.T) {
 func TestFiltersSpareMostRandomIDs(t *testing.T) {
 	n, rng := newNode(t, newHistory(), Options{Span: 1024}), seeded(1)
 	const writes = 40 * 1024
-	var doubts int
+	var undecided int
 	for i := range writes {
-		doubts += n.doubts(record.Key{Gateway: 1, ID: randomID(rng.Uint64(), rng.Uint64())})
+		undecided += n.undecided(record.Key{Gateway: 1, ID: randomID(rng.Uint64(), rng.Uint64())})
 		if i == writes/2 {
 			n.sealAndTrim(writes / 4)
 			n.open()
 			n.settle(Idle)
 		}
 	}
-	if doubts > writes/16 {
-		t.Fatalf("%d of %d writes needed a Find", doubts, writes)
+	if undecided > writes/16 {
+		t.Fatalf("%d of %d writes needed a Find", undecided, writes)
 	}
 }
 
@@ -177,7 +177,7 @@ func TestFullSizedRuns(t *testing.T) {
 func TestFiltersLastWhileAHeavyOutboxFallsBehindAndThenGo(t *testing.T) {
 	const span, spans = 512, 800
 	n, rng := newNode(t, newHistory(), Options{Span: span}), seeded(1)
-	var doubts int
+	var undecided int
 	send := func(millis uint64) {
 		heads, isNew := make([]record.Head, batchKeys), make([]bool, batchKeys)
 		for i := range heads {
@@ -186,7 +186,7 @@ func TestFiltersLastWhileAHeavyOutboxFallsBehindAndThenGo(t *testing.T) {
 		n.AreNew(heads, isNew)
 		for i := range heads {
 			if n.history.commit(heads[i].Key); !isNew[i] {
-				doubts++
+				undecided++
 			}
 		}
 		n.settle(Spare)
@@ -196,8 +196,8 @@ func TestFiltersLastWhileAHeavyOutboxFallsBehindAndThenGo(t *testing.T) {
 		send(now)
 		send(now * 2 / 3)
 	}
-	if doubts > spans*span/200 {
-		t.Errorf("%d of %d writes needed a Find", doubts, n.Covered())
+	if undecided > spans*span/200 {
+		t.Errorf("%d of %d writes needed a Find", undecided, n.Covered())
 	}
 	for ; n.Covered() < (spans+2*filteredSpans)*span; now += 300 {
 		send(now)

@@ -58,7 +58,7 @@ func (x *Index) find(l *lookup) (Match, error) {
 		}
 	}()
 	for {
-		l.view, l.failures, l.doubt, l.lacking = x.view.Load(), nil, Match{}, nil
+		l.view, l.failures, l.ifAbsent, l.lacking = x.view.Load(), nil, Match{}, nil
 		match := l.search()
 		if match != (Match{}) && l.tookPriority {
 			x.suspendPriority(l.key.Gateway)
@@ -87,7 +87,7 @@ func (x *Index) find(l *lookup) (Match, error) {
 	}
 }
 
-// noteDamage marks the run that err blames, if any, for repair.
+// noteDamage flags the run that err blames, if any, for repair.
 func (x *Index) noteDamage(err error) {
 	var damage *damageError
 	if errors.As(err, &damage) && !damage.run.damaged.Swap(true) {
@@ -105,7 +105,7 @@ type lookup struct {
 	void      bool
 	signature []byte // nil if there is none to go by
 	failures  []error
-	doubt     Match // the answer if the key is not found
+	ifAbsent  Match // the answer if the key is not found
 	lacking   *run  // the oldest outline that may hold the key
 	filtered  bool  // a sharp filter says that the key is in the group being searched
 
@@ -157,7 +157,7 @@ func (l *lookup) search() Match {
 			}
 		}
 	}
-	return l.doubt
+	return l.ifAbsent
 }
 
 var pagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
@@ -192,8 +192,8 @@ func (l *lookup) inPiece(p piece) (match Match) {
 		}
 	}
 	if c.err == nil && p.run.kind == tombstone && watermarked(key.gateway, l.probe.cell) {
-		if limit := c.limit(key.gateway); limit.holds(key) && p.last > l.doubt.Forgotten {
-			l.doubt = Match{Forgotten: p.last, Limit: limit.id()}
+		if limit := c.limit(key.gateway); limit.holds(key) && p.last > l.ifAbsent.Forgotten {
+			l.ifAbsent = Match{Forgotten: p.last, Limit: limit.id()}
 		}
 	}
 	if c.err != nil {

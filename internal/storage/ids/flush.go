@@ -62,11 +62,11 @@ func (x *Index) newFlushJob(v *view) *job {
 	}
 	for _, t := range tables {
 		j.last = t.last
-		j.noteAll(t.marksOf(j.extent))
+		j.noteAll(t.sketchesOf(j.extent))
 	}
 	if v.frozen == 0 {
 		j.last, tables = v.cut.last, []*table{v.cut.table}
-		j.noteAll(v.cut.table.marksOf(j.extent))
+		j.noteAll(v.cut.table.sketchesOf(j.extent))
 	}
 	j.entries, x.worker.flushWatermarks = entriesOf(j.extent, tables...), j.watermarks
 	x.cuts.watermarks.Store(int64(j.gateways))

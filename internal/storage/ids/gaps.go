@@ -26,13 +26,13 @@ func (x *Index) Gaps(first, last uint64, unixMilli int64) (gaps []Gap, err error
 		if !p.run.damaged.Load() {
 			continue
 		}
-		marks, err := x.readWatermarks(p.run)
+		keySketches, err := x.readWatermarks(p.run)
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
-		datedAhead := slices.ContainsFunc(marks, func(mark uint32) bool { return mark > watermarkAt(unixMilli) })
+		datedAhead := slices.ContainsFunc(keySketches, func(keySketch uint32) bool { return keySketch > watermarkAt(unixMilli) })
 		gaps = append(gaps, Gap{
-			First: p.first, Last: p.last, watermarks: marks, known: err == nil,
+			First: p.first, Last: p.last, watermarks: keySketches, known: err == nil,
 			Barred: err == nil && !p.run.cover.holdsUntimed() && !datedAhead,
 		})
 	}

@@ -84,12 +84,12 @@ func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 		return gs
 	}
 	gs = slices.Clone(gs)
-	marks := t.marksOf(extent{t.first, t.last})
-	g := &group{extent: extent{end + 1, t.last}, loaded: true, sharp: gs.exposed(marks)}
-	gs.noteNeeded(marks, t.last)
+	keySketches := t.sketchesOf(extent{t.first, t.last})
+	g := &group{extent: extent{end + 1, t.last}, loaded: true, sharp: gs.exposed(keySketches)}
+	gs.noteNeeded(keySketches, t.last)
 	var own cover
-	for i, m := range marks {
-		if i == 0 || m.cell() != marks[i-1].cell() {
+	for i, m := range keySketches {
+		if i == 0 || m.cell() != keySketches[i-1].cell() {
 			own = own.with(m.cell())
 		}
 	}
@@ -103,7 +103,7 @@ func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 		g.filter = g.newFilter()
 	}
 	g.last, g.cover = t.last, g.cover.union(own, groupIntervals)
-	for some := range slices.Chunk(marks, batchKeys) {
+	for some := range slices.Chunk(keySketches, batchKeys) {
 		g.watermarks.touch(some)
 		for _, m := range some {
 			g.watermarks = g.watermarks.withShared(m.gateway(), m.cell())
@@ -113,24 +113,24 @@ func (gs groups) absorb(t *table, forgotten, span uint64) groups {
 	return append(gs, g).fit(span)
 }
 
-func (gs groups) noteNeeded(marks []mark, position uint64) {
+func (gs groups) noteNeeded(keySketches []keySketch, position uint64) {
 	const samples, leastPart = 1024, 256
-	step := len(marks)/samples + 1
+	step := len(keySketches)/samples + 1
 	for _, g := range gs {
 		count := 0
-		for i := 0; g.sharp && g.loaded && i < len(marks); i += step {
-			if m := marks[i]; m.cell() < untimed && g.cover.holds(m.cell()) && g.watermarks.mayHold(m.gateway(), m.cell()) {
+		for i := 0; g.sharp && g.loaded && i < len(keySketches); i += step {
+			if m := keySketches[i]; m.cell() < untimed && g.cover.holds(m.cell()) && g.watermarks.mayHold(m.gateway(), m.cell()) {
 				count += step
 			}
 		}
-		if count*leastPart > len(marks) {
+		if count*leastPart > len(keySketches) {
 			g.neededAt = position
 		}
 	}
 }
 
 // exposed reports, from a sample, that neither the tops nor the watermarks showed enough of some keys to be new.
-func (gs groups) exposed(marks []mark) bool {
+func (gs groups) exposed(keySketches []keySketch) bool {
 	var latest watermarks
 	part := exposedPart
 	if len(gs) > 0 {
@@ -138,13 +138,13 @@ func (gs groups) exposed(marks []mark) bool {
 			part *= exposedPart // each change back ends a group early
 		}
 	}
-	count, step := 0, len(marks)/4096+1
-	for i := 0; i < len(marks); i += step {
-		if m := marks[i]; m&markInOrder == 0 && (latest == nil || latest.mayHold(m.gateway(), m.cell())) {
+	count, step := 0, len(keySketches)/4096+1
+	for i := 0; i < len(keySketches); i += step {
+		if m := keySketches[i]; m&sketchInOrder == 0 && (latest == nil || latest.mayHold(m.gateway(), m.cell())) {
 			count += step
 		}
 	}
-	return count*part > len(marks)
+	return count*part > len(keySketches)
 }
 
 // reach adds groups, yet to be loaded, for the part of a tiling past the end.

@@ -115,21 +115,21 @@ func (s *secret) setProbe(p *probe, key *record.Key) {
 	p.hash, p.cell = s.hash(p.sortKey), cellOf(p.sortKey)
 }
 
-// A mark is what summaries need of a key: its cell, its gateway if that has watermarks, and whether it was in order.
-type mark uint64
+// A key sketch is what summaries need of a key: its cell, its gateway if that has watermarks, and whether it was in order.
+type keySketch uint64
 
-const markGatewayShift, markInOrder = 41, 1 << 63
+const sketchGatewayShift, sketchInOrder = 41, 1 << 63
 
-func (p *probe) mark() mark {
-	m := mark(p.cell) | mark(min(p.gateway, watermarkedGateways))<<markGatewayShift
+func (p *probe) keySketch() keySketch {
+	m := keySketch(p.cell) | keySketch(min(p.gateway, watermarkedGateways))<<sketchGatewayShift
 	if p.inOrder {
-		m |= markInOrder
+		m |= sketchInOrder
 	}
 	return m
 }
 
-func (m mark) cell() cell      { return cell(m) & (2*untimed - 1) }
-func (m mark) gateway() uint32 { return uint32(m &^ markInOrder >> markGatewayShift) }
+func (m keySketch) cell() cell      { return cell(m) & (2*untimed - 1) }
+func (m keySketch) gateway() uint32 { return uint32(m &^ sketchInOrder >> sketchGatewayShift) }
 
 // keyIn is what a run would sort the key by.
 func (p probe) keyIn(r *run) sortKey {

@@ -10,12 +10,12 @@ import (
 // take over from each other at any point. Peers may differ in which keys a tombstone
 // keeps, so that comes whole from one file, which its salt names.
 //
-//	request: version | uvarints: 0, first, last | mark | tag (8)
-//	reply:   version | uvarints: 1, first, last | mark | the mark reached
+//	request: version | uvarints: 0, first, last | boundary | tag (8)
+//	reply:   version | uvarints: 1, first, last | boundary | the boundary reached
 //	         | uvarints: 1 if that is the end, count | entries | tag (8)
-//	mark:    key (20) | uvarint(position)
+//	boundary:    key (20) | uvarint(position)
 //
-// For a tombstone, the types are 2 and 3, and the salt (8) follows the first mark.
+// For a tombstone, the types are 2 and 3, and the salt (8) follows the first boundary.
 // The tag is a keyed hash, which turns away corruption and other logs.
 const (
 	messageVersion  = 1
@@ -29,15 +29,15 @@ const (
 
 var errBadMessage = errors.New("a transfer message of the ID index is malformed, or from another log")
 
-// request asks for the entries of a range that sort after a mark. With a zero
-// mark, the peer may shorten the range, and chooses the kind.
+// request asks for the entries of a range that sort after a boundary. With a zero
+// boundary, the peer may shorten the range, and chooses the kind.
 type request struct {
 	shape
 	salt  uint64
 	after entry
 }
 
-// reply holds all of a request's entries up to a further mark.
+// reply holds all of a request's entries up to a further boundary.
 type reply struct {
 	request
 	reached entry
@@ -46,16 +46,16 @@ type reply struct {
 	entries []byte
 }
 
-func appendMark(data []byte, e entry) []byte {
+func appendBoundary(data []byte, e entry) []byte {
 	key := e.bytes()
 	return binary.AppendUvarint(append(data, key[:]...), e.place)
 }
 
-func (d *decoder) mark() entry { return entry{sortKey: d.sortKey(), place: d.uvarint()} }
+func (d *decoder) boundary() entry { return entry{sortKey: d.sortKey(), place: d.uvarint()} }
 
 func (q request) header(messageType byte) []byte {
 	data := binary.AppendUvarint([]byte{messageVersion, messageType}, q.first)
-	data = appendMark(binary.AppendUvarint(data, q.last), q.after)
+	data = appendBoundary(binary.AppendUvarint(data, q.last), q.after)
 	if q.kind == tombstone {
 		data[1] |= typeOfTombstone
 		data = binary.LittleEndian.AppendUint64(data, q.salt)
@@ -74,7 +74,7 @@ func (s *secret) encodeReply(r reply) []byte {
 	if r.done {
 		done = 1
 	}
-	data := append(appendMark(r.header(typeReply), r.reached), done)
+	data := append(appendBoundary(r.header(typeReply), r.reached), done)
 	return s.tagged(append(binary.AppendUvarint(data, uint64(r.count)), r.entries...))
 }
 
@@ -89,7 +89,7 @@ func (s *secret) decodeHeader(message []byte, messageType uint64) (request, deco
 	}
 	d := decoder{data: message[1:end]}
 	stated := d.uvarint()
-	q := request{shape: shape{sealed, extent{d.uvarint(), d.uvarint()}}, after: d.mark()}
+	q := request{shape: shape{sealed, extent{d.uvarint(), d.uvarint()}}, after: d.boundary()}
 	if stated&typeOfTombstone != 0 {
 		q.kind, q.salt = tombstone, d.uint64()
 	}
@@ -99,13 +99,13 @@ func (s *secret) decodeHeader(message []byte, messageType uint64) (request, deco
 	return q, d, nil
 }
 
-// decodeReply also checks the entries: in order, in range and between the marks.
+// decodeReply also checks the entries: in order, in range and between the boundaries.
 func (s *secret) decodeReply(message []byte) (reply, error) {
 	q, d, err := s.decodeHeader(message, typeReply)
 	if err != nil {
 		return reply{}, err
 	}
-	r := reply{q, d.mark(), d.uvarint() == 1, int(min(d.uvarint(), replyEntryBytes)), d.data}
+	r := reply{q, d.boundary(), d.uvarint() == 1, int(min(d.uvarint(), replyEntryBytes)), d.data}
 	previous, entries := r.after, r.reader()
 	for entries.next() {
 		e := entries.previous

@@ -69,17 +69,17 @@ func (x *Index) spillDue(v *view) bool {
 
 // inOutline notes a piece whose entries the lookup would need. Rising IDs are in the oldest such piece.
 func (l *lookup) inOutline(p piece) {
-	marks := p.run.watermarks.Load()
-	if marks == nil {
+	keySketches := p.run.watermarks.Load()
+	if keySketches == nil {
 		read, err := l.readWatermarks(p.run)
 		if err != nil {
 			l.failures = append(l.failures, err)
 			return
 		}
-		marks = &read
-		p.run.watermarks.Store(marks)
+		keySketches = &read
+		p.run.watermarks.Store(keySketches)
 	}
-	if marks.mayHold(l.probe.gateway, l.probe.cell) {
+	if keySketches.mayHold(l.probe.gateway, l.probe.cell) {
 		l.lacking = p.run
 	}
 }

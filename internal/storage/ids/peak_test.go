@@ -66,7 +66,7 @@ func benchmarkPeak(b *testing.B, key func(uint64) record.Key, plan Plan) {
 	must(b, err)
 	var before, after runtime.MemStats
 	var check, add, work time.Duration
-	var doubts int
+	var undecided int
 	runtime.ReadMemStats(&before)
 	plan.Patient, plan.Hold, plan.Rate = true, true, 1_000_000
 	for first := uint64(1); first <= uint64(b.N); first += batch {
@@ -82,7 +82,7 @@ func benchmarkPeak(b *testing.B, key func(uint64) record.Key, plan Plan) {
 		check, add = check+checked.Sub(began), add+added.Sub(checked)
 		for _, is := range isNew {
 			if !is {
-				doubts++
+				undecided++
 			}
 		}
 		if first/batch%64 != 0 {
@@ -103,7 +103,7 @@ func benchmarkPeak(b *testing.B, key func(uint64) record.Key, plan Plan) {
 	}
 	runtime.ReadMemStats(&after)
 	for unit, total := range map[string]float64{
-		"check-ns/op": float64(check), "add-ns/op": float64(add), "upkeep-ns/op": float64(work), "doubts/M": 1e6 * float64(doubts),
+		"check-ns/op": float64(check), "add-ns/op": float64(add), "upkeep-ns/op": float64(work), "doubts/M": 1e6 * float64(undecided),
 		"written/op": float64(x.Stats().BytesWritten), "allocated/op": float64(after.TotalAlloc - before.TotalAlloc),
 	} {
 		b.ReportMetric(total/float64(b.N), unit)

@@ -14,7 +14,7 @@ type ScrubCursor struct {
 	page uint32
 }
 
-// Scrub checks about maxBytes more of one run, and marks it for repair if it is
+// Scrub checks about maxBytes more of one run, and flags it for repair if it is
 // damaged. It then fails with ErrDamaged, once, and the cursor moves on. It may
 // run beside any other work.
 func (x *Index) Scrub(at *ScrubCursor, maxBytes int) (read int, err error) {

@@ -157,8 +157,8 @@ func (f watermarks) withShared(gateway uint32, at cell) watermarks {
 }
 
 // touch starts the fetch of some watermarks, so that their cache misses overlap.
-func (f watermarks) touch(marks []mark) {
-	for _, m := range marks {
+func (f watermarks) touch(keySketches []keySketch) {
+	for _, m := range keySketches {
 		if int(m.gateway()) < len(f) {
 			atomic.LoadUint32(&f[m.gateway()])
 		}
@@ -219,12 +219,12 @@ func (s *summary) note(gateway uint32, at cell) {
 	s.watermarks = s.watermarks.with(gateway, at)
 }
 
-func (s *summary) noteAll(marks []mark) {
-	previous := ^mark(0)
-	for some := range slices.Chunk(marks, batchKeys) {
+func (s *summary) noteAll(keySketches []keySketch) {
+	previous := ^keySketch(0)
+	for some := range slices.Chunk(keySketches, batchKeys) {
 		s.watermarks.touch(some)
 		for _, m := range some {
-			if m |= markInOrder; m == previous {
+			if m |= sketchInOrder; m == previous {
 				continue
 			}
 			if previous = m; m.cell() < untimed && !s.watermarks.mayHold(m.gateway(), 0) {

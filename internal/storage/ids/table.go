@@ -21,18 +21,18 @@ const batchKeys = 64
 type table struct {
 	first, limit uint64
 	slots        []atomic.Uint64
-	// marks are in the order of the log. Work makes the summaries from them, so that Add need not.
-	marks []mark
+	// keySketches are in the order of the log. Work makes the summaries from them, so that Add need not.
+	keySketches []keySketch
 	// last belongs to whoever adds, until the table is frozen.
 	last uint64
 }
 
 func newTable(first, limit uint64) *table {
 	count := limit - first + 1
-	return &table{first: first, limit: limit, last: first - 1, slots: make([]atomic.Uint64, count*3/2+1), marks: make([]mark, count)}
+	return &table{first: first, limit: limit, last: first - 1, slots: make([]atomic.Uint64, count*3/2+1), keySketches: make([]keySketch, count)}
 }
 
-func (t *table) size() uint64 { return uint64(len(t.marks)) }
+func (t *table) size() uint64 { return uint64(len(t.keySketches)) }
 
 // nextTable starts a table at a position, and takes the spare one if there is one.
 func (x *Index) nextTable(first uint64) *table {
@@ -63,7 +63,7 @@ func (x *Index) prepareTable() {
 	t := newTable(1, size)
 	for i := 0; i < len(t.slots); i += slotsPerPage {
 		t.slots[i].Store(0)
-		t.marks[i%len(t.marks)] = 0
+		t.keySketches[i%len(t.keySketches)] = 0
 	}
 	x.spare.Store(t)
 }
@@ -98,7 +98,7 @@ func (t *table) add(probes []probe) {
 			at = t.after(at)
 		}
 		t.last++
-		t.marks[t.last-t.first] = probes[i].mark()
+		t.keySketches[t.last-t.first] = probes[i].keySketch()
 		t.slots[at].Store(probes[i].hash<<offsetBits | (t.last - t.first + 1))
 	}
 }
@@ -133,9 +133,9 @@ func (t *table) addTo(f filter) {
 	}
 }
 
-// marksOf returns those of some positions that have been added. Any goroutine may call it.
-func (t *table) marksOf(e extent) []mark {
-	return t.marks[max(e.first, t.first)-t.first : max(e.last+1, e.first, t.first)-t.first]
+// sketchesOf returns those of some positions that have been added. Any goroutine may call it.
+func (t *table) sketchesOf(e extent) []keySketch {
+	return t.keySketches[max(e.first, t.first)-t.first : max(e.last+1, e.first, t.first)-t.first]
 }
 
 // entriesOf returns the derived entries of some positions, in order. Their

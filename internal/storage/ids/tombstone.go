@@ -24,7 +24,7 @@ const (
 	// strayMillis is how long past its date a tombstone still keeps an ID that was further ahead.
 	strayMillis = 24 * 60 * 60 * 1000
 
-	// limitPlace marks the entry that holds a limit. It follows its gateway's keys.
+	// limitPlace flags the entry that holds a limit. It follows its gateway's keys.
 	limitPlace = math.MaxUint64
 )
 

@@ -21,7 +21,7 @@ func (h *history) commitNow(gateway uint32, ahead int64) {
 	h.commit(record.Key{Gateway: gateway, ID: timedID(uint64(dateAt(position)+ahead), position, position)})
 }
 
-func (n *node) doubted(key record.Key) bool {
+func (n *node) isUndecided(key record.Key) bool {
 	match, err := n.Find(key, nil)
 	must(n.t, err)
 	return match.Forgotten != 0
@@ -65,7 +65,7 @@ func TestAFastClockRaisesNoLimitAndIsForgottenInTheEnd(t *testing.T) {
 	n.history.commitNow(1, hour)
 	n.forgetAndTrim(2)
 	present := record.Key{Gateway: 1, ID: timedID(uint64(dateAt(3)), 0, 0)}
-	if !n.doubted(n.history.key(1)) || n.doubted(n.history.key(2)) || n.doubted(present) {
+	if !n.isUndecided(n.history.key(1)) || n.isUndecided(n.history.key(2)) || n.isUndecided(present) {
 		t.Fatal("only the first ID should be in doubt")
 	}
 	for range 8 { // enough tombstones for a merge
@@ -73,7 +73,7 @@ func TestAFastClockRaisesNoLimitAndIsForgottenInTheEnd(t *testing.T) {
 		n.SetPlan(Plan{Horizon: n.history.last(), HorizonMilli: dateAt(2) + hour + strayMillis})
 		n.sealAndTrim(n.history.last())
 	}
-	if n.settle(Idle); !n.doubted(n.history.key(2)) {
+	if n.settle(Idle); !n.isUndecided(n.history.key(2)) {
 		t.Error("the ID is still kept a day after its date")
 	}
 }
@@ -86,7 +86,7 @@ func TestALimitIsAWholeID(t *testing.T) {
 		n.history.commit(counted(i))
 	}
 	n.forgetAndTrim(1000)
-	if n.open(); !n.doubted(counted(999)) || n.doubted(counted(1000)) {
+	if n.open(); !n.isUndecided(counted(999)) || n.isUndecided(counted(1000)) {
 		t.Error("the limit is not the last ID")
 	}
 }
@@ -105,7 +105,7 @@ func TestDatesThatProveToBeAheadRaiseNoLimit(t *testing.T) {
 	const corrected = epochMillis - 365*24*3600_000
 	n.SetPlan(Plan{Horizon: 10, HorizonMilli: corrected})
 	n.sealAndTrim(10)
-	if n.open(); n.doubted(record.Key{Gateway: 1, ID: timedID(corrected, 0, 0)}) {
+	if n.open(); n.isUndecided(record.Key{Gateway: 1, ID: timedID(corrected, 0, 0)}) {
 		t.Error("the gateway's new IDs are too old")
 	}
 	n.checkEvery(1)
@@ -151,7 +151,7 @@ func TestThreeYearsComeInOneReply(t *testing.T) {
 	must(t, err)
 	n.open()
 	n.addKey(writes+1, record.Key{Gateway: 2})
-	if n.settle(Idle); n.Sealed() != writes || n.IsNew(last) || !n.doubted(last) || n.memory() > 0 {
+	if n.settle(Idle); n.Sealed() != writes || n.IsNew(last) || !n.isUndecided(last) || n.memory() > 0 {
 		t.Errorf("it has sealed through %d, with %d bytes of filters", n.Sealed(), n.memory())
 	}
 }
@@ -163,7 +163,7 @@ func TestNoLimitPassesTheHorizonsDate(t *testing.T) {
 	now := dateAt(1) + 16_000
 	n.SetPlan(Plan{Horizon: 1, HorizonMilli: now})
 	n.settle(Idle)
-	if n.open(); n.Forgotten() != 1 || n.doubted(record.Key{Gateway: 1, ID: timedID(uint64(now), 0, 0)}) {
+	if n.open(); n.Forgotten() != 1 || n.isUndecided(record.Key{Gateway: 1, ID: timedID(uint64(now), 0, 0)}) {
 		t.Errorf("%d IDs are forgotten, or a new one is too old", n.Forgotten())
 	}
 }

@@ -128,7 +128,7 @@ func (x *Index) answer(v *view, q request) (reply, error) {
 		if e.compare(q.after) <= 0 {
 			continue
 		}
-		// Overlapping runs can give an entry twice, once unwanted. The mark may
+		// Overlapping runs can give an entry twice, once unwanted. The boundary may
 		// only stand on it after both.
 		if passed >= stepEntries && e.compare(r.reached) > 0 {
 			break

@@ -2,7 +2,7 @@ package ids
 
 import "errors"
 
-// Verify reads and checks every run, and marks those that fail for repair.
+// Verify reads and checks every run, and flags those that fail for repair.
 func (x *Index) Verify() error {
 	x.working.Lock() // no run may be removed meanwhile
 	defer x.working.Unlock()

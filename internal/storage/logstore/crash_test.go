@@ -44,8 +44,8 @@ func (r *crashRun) open() error {
 	if err != nil {
 		return err
 	}
-	if found.Suspect != "" || found.Doubt || len(l.Damaged()) > 0 {
-		r.t.Fatalf("%s: a mere crash left suspicion %q, doubt %t and damage %v", r.name, found.Suspect, found.Doubt, l.Damaged())
+	if found.Suspect != "" || found.TailCut || len(l.Damaged()) > 0 {
+		r.t.Fatalf("%s: a mere crash left suspicion %q, doubt %t and damage %v", r.name, found.Suspect, found.TailCut, l.Damaged())
 	}
 	m, err := matching(r.allowed, l, found.State)
 	if err != nil {

@@ -38,14 +38,14 @@ func (f judgedFile) ReadAt(p []byte, offset int64) (int, error) {
 // patiently calls read, which reports whether it found a loss that would lead to a step
 // that cannot be undone. While a bad sector may be the cause, it calls it again, as disk.Lasts does.
 func (fs *judgedFS) patiently(read func() (loss bool, err error)) error {
-	inDoubt := func() (bool, error) {
+	hasTailCut := func() (bool, error) {
 		before := fs.badReads.Load()
 		loss, err := read()
 		return loss && fs.badReads.Load() != before, err
 	}
-	doubt, err := inDoubt()
-	if doubt && err == nil {
-		_, err = disk.Lasts(fs.FS, inDoubt)
+	tailCut, err := hasTailCut()
+	if tailCut && err == nil {
+		_, err = disk.Lasts(fs.FS, hasTailCut)
 	}
 	return err
 }

@@ -11,7 +11,7 @@
 //  4. A folder that shows any sign of having forgotten something opens as
 //     suspect, and stays so until the caller has taken a new identity.
 //  5. A last append that is bad in a way that no tear explains is such a sign. If no
-//     frame of it is left, the folder is in doubt, until the caller has its entries again.
+//     frame of it is left, the tail counts as cut, until the caller has its entries again.
 //
 // It has no goroutines, timers or randomness of its own. One goroutine, the
 // writer, calls Append, Sync, Prove, Rotate and Reset. Any goroutine may call

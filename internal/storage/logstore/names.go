@@ -18,7 +18,7 @@ const (
 	firstPrefix     = "log-first-"
 	trimmedPrefix   = "log-trimmed-"
 	suspectName     = "log-suspect"
-	doubtName       = "log-doubt"
+	tailCutName     = "log-doubt"
 	asidePrefix     = "log-aside-"
 
 	// maxNumberBits keeps a number from a stray name far from overflow.

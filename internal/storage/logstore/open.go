@@ -23,9 +23,9 @@ type Recovery struct {
 	// OnlyMoved means that Suspect has no cause but the birth time, as in any
 	// good backup. Vouch would clear it.
 	OnlyMoved bool
-	// Doubt means that the log ended in rubbish, which may have been a synced
-	// append. It is cut off. Every Open says so until ClearDoubt.
-	Doubt bool
+	// TailCut means that the log ended in rubbish, which may have been a synced
+	// append. It is cut off. Every Open says so until ClearTailCut.
+	TailCut bool
 	// Trimmed is the highest index that TrimAndNote has noted, or zero.
 	Trimmed uint64
 	// LostStart, unless empty, says why an Archive starts later than it once did.
@@ -123,7 +123,7 @@ func (s *survey) recovery() Recovery {
 		State:        state,
 		Suspect:      suspicion.String(),
 		OnlyMoved:    suspicion.Moved && suspicion.Cause == "",
-		Doubt:        s.garbled || slices.Contains(s.names, doubtName),
+		TailCut:      s.garbled || slices.Contains(s.names, tailCutName),
 		Trimmed:      slices.Max(append(numbersIn(s.names, trimmedPrefix), 0)),
 		LostStart:    s.lostStart,
 		UnknownStart: s.archive && len(s.firsts) == 0 && len(s.chain) > 0 && !s.chain[0].restarts,
@@ -139,7 +139,7 @@ func (l *Log) mend(found *survey) error {
 		}
 	}
 	if found.garbled {
-		if err := l.storeDoubt(); err != nil {
+		if err := l.storeTailCut(); err != nil {
 			return err
 		}
 	}

@@ -47,10 +47,10 @@ func (a *lastAppend) add(t *testing.T, payload []byte) {
 type verdict string
 
 const (
-	kept      verdict = "kept"
-	cutOff    verdict = "cut off"
-	doubted   verdict = "doubted"
-	suspected verdict = "suspected"
+	kept       verdict = "kept"
+	cutOff     verdict = "cut off"
+	tailWasCut verdict = "doubted"
+	suspected  verdict = "suspected"
 )
 
 // openAfter opens a copy of the folder whose last file has been changed.
@@ -61,8 +61,8 @@ func (a lastAppend) openAfter(t *testing.T, change func(f disk.File) error) (*me
 	switch l, found := mustOpen(t, changed, a.options); {
 	case found.Suspect != "":
 		return changed, suspected
-	case found.Doubt:
-		return changed, doubted
+	case found.TailCut:
+		return changed, tailWasCut
 	case l.Last() != a.last:
 		return changed, cutOff
 	default:
@@ -136,7 +136,7 @@ func TestGarbageInTheLastAppendIsSuspect(t *testing.T) {
 	}
 }
 
-func TestATornAppendLeavesNoDoubt(t *testing.T) {
+func TestATornAppendLeavesNoTailCut(t *testing.T) {
 	for name, payload := range awkwardPayloads {
 		a := newLastAppend(t, payload)
 		tears := map[string]func(disk.File) error{}
@@ -155,25 +155,25 @@ func TestATornAppendLeavesNoDoubt(t *testing.T) {
 	}
 }
 
-func TestDoubtOutlivesTheTailUntilItIsCleared(t *testing.T) {
+func TestTailCutOutlivesTheTailUntilItIsCleared(t *testing.T) {
 	a := newLastAppend(t, []byte("record"))
 	folder, _ := a.openAfter(t, a.rubbish())
 	for _, want := range []bool{true, false} {
 		folder.PowerLoss(a.rng)
 		l, found := mustOpen(t, folder, a.options)
-		if found.Doubt != want {
-			t.Fatalf("Doubt is %t", found.Doubt)
+		if found.TailCut != want {
+			t.Fatalf("Doubt is %t", found.TailCut)
 		}
-		check(t, l.ClearDoubt())
+		check(t, l.ClearTailCut())
 	}
 }
 
-func TestAVouchKeepsTheDoubt(t *testing.T) {
+func TestAVouchKeepsTheTailCut(t *testing.T) {
 	a := newLastAppend(t, []byte("record"))
 	check(t, disk.WithFile(a.disk, a.file, func(f disk.File, _ int64) error { return a.rubbish()(f) }))
 	moved := a.disk.Copy()
 	check(t, Vouch(moved, a.options))
-	if _, found := mustOpen(t, moved, a.options); !found.Doubt {
+	if _, found := mustOpen(t, moved, a.options); !found.TailCut {
 		t.Errorf("it opens with %+v", found)
 	}
 }
@@ -181,14 +181,14 @@ func TestAVouchKeepsTheDoubt(t *testing.T) {
 // Open closes a moved folder's last file, and a footer behind its tail would pass for damage.
 func TestACrashInOpenChangesNoVerdictOnAMovedFolder(t *testing.T) {
 	a := newLastAppend(t, awkwardPayloads["text"])
-	for wantDoubt, change := range map[bool]func(disk.File) error{false: func(f disk.File) error { return f.Truncate(a.to - 1) }, true: a.rubbish()} {
+	for wantTailCut, change := range map[bool]func(disk.File) error{false: func(f disk.File) error { return f.Truncate(a.to - 1) }, true: a.rubbish()} {
 		for step, err := 1, memdisk.ErrCrashed; err != nil; step++ {
 			moved := a.disk.Copy()
 			check(t, disk.WithFile(moved, a.file, func(f disk.File, _ int64) error { return change(f) }))
 			moved.CrashAt(step)
 			_, _, err = Open(moved, a.options)
 			moved.Restart()
-			if _, found := mustOpen(t, moved, a.options); !found.OnlyMoved || found.Doubt != wantDoubt {
+			if _, found := mustOpen(t, moved, a.options); !found.OnlyMoved || found.TailCut != wantTailCut {
 				t.Fatalf("after a crash at step %d it opens with %+v", step, found)
 			}
 		}

@@ -25,7 +25,7 @@ func (m *Marker) Blank() bool { return m.run.Load() == 0 }
 func (m *Marker) Counter() uint64 { return m.counter.Load() }
 
 // Match returns the marker's run if a folder is the one that it speaks for, and otherwise zero. The folder names the last
-// process that used it, and the one before, in case the last was killed between saving its ID and claiming the marker.
+// process that used it, and the one before, in case the last was killed between saving its ID and setting it in the marker.
 func (m *Marker) Match(run, previousRun, counter uint64) uint64 {
 	if own := m.run.Load(); (own == run || own == previousRun) && counter >= m.counter.Load() {
 		return own
@@ -46,8 +46,8 @@ func (m *Marker) Clear() {
 	m.counter.Store(0)
 }
 
-// Claim follows the sync that saved a run in the folder, and the Advance for it.
-func (m *Marker) Claim(run uint64) { m.run.Store(run) }
+// SetRun follows the sync that saved a run in the folder, and the Advance for it.
+func (m *Marker) SetRun(run uint64) { m.run.Store(run) }
 
 // Advance goes between each sync and any word of it.
 func (m *Marker) Advance(counter uint64) { m.counter.Store(counter) }
@@ -56,6 +56,6 @@ func (m *Marker) Advance(counter uint64) { m.counter.Store(counter) }
 func (m *Marker) Set(run, counter uint64) {
 	m.Clear()
 	m.Advance(counter)
-	m.Claim(run)
+	m.SetRun(run)
 	m.Settle()
 }

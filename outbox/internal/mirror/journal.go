@@ -13,9 +13,9 @@ import (
 
 // A journal is a row of frames, each of which is synced before the next is written:
 //
-//	"wjf1" number(8) bulkBytes(4) noteBytes(4) bulkChecksum(4) checksum(4) bulk note
+//	"wjf1" number(8) bulkBytes(4) changesBytes(4) bulkChecksum(4) checksum(4) bulk changes
 //
-// Numbers are big-endian. The checksum covers the rest of the head and the note. It starts from
+// Numbers are big-endian. The checksum covers the rest of the head and the changes. It starts from
 // a secret salt, so that nothing in the bulk can pass for a frame.
 //
 // An empty frame follows each sync, until the next takes its place. So a frame that has
@@ -30,13 +30,13 @@ const (
 type Frame struct {
 	Number uint64
 	// Bulk is read back in pieces, which their reader checks. Damage to it spares the frame.
-	Bulk, Note []byte
+	Bulk, Changes []byte
 }
 
-func (f *Frame) size() int { return HeadBytes + len(f.Bulk) + len(f.Note) }
+func (f *Frame) size() int { return HeadBytes + len(f.Bulk) + len(f.Changes) }
 
-func frameChecksum(salt uint32, head, note []byte) uint32 {
-	return crc32.Update(crc32.Update(salt, castagnoli, head[:HeadBytes-4]), castagnoli, note)
+func frameChecksum(salt uint32, head, changes []byte) uint32 {
+	return crc32.Update(crc32.Update(salt, castagnoli, head[:HeadBytes-4]), castagnoli, changes)
 }
 
 // Journal is open for appending.
@@ -75,10 +75,10 @@ func (j *Journal) Append(f Frame) error {
 func (j *Journal) write(f Frame) error {
 	b := binary.BigEndian.AppendUint64(append(j.buffer[:0], magic...), f.Number)
 	b = binary.BigEndian.AppendUint32(b, uint32(len(f.Bulk)))
-	b = binary.BigEndian.AppendUint32(b, uint32(len(f.Note)))
+	b = binary.BigEndian.AppendUint32(b, uint32(len(f.Changes)))
 	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(f.Bulk, castagnoli))
-	b = binary.BigEndian.AppendUint32(b, frameChecksum(j.salt, b, f.Note))
-	j.buffer = append(append(b, f.Bulk...), f.Note...)
+	b = binary.BigEndian.AppendUint32(b, frameChecksum(j.salt, b, f.Changes))
+	j.buffer = append(append(b, f.Bulk...), f.Changes...)
 	for _, file := range j.files {
 		if _, err := file.WriteAt(j.buffer, j.size); err != nil {
 			return err
@@ -112,7 +112,7 @@ type soundness int
 
 const (
 	none soundness = iota
-	noteOnly
+	changesOnly
 	whole
 )
 
@@ -121,16 +121,16 @@ func frameAt(data []byte, offset int, salt uint32) (Frame, soundness) {
 		return Frame{}, none
 	}
 	head, rest := data[offset:], data[offset+HeadBytes:]
-	bulk, note := uint64(binary.BigEndian.Uint32(head[12:])), uint64(binary.BigEndian.Uint32(head[16:]))
-	if bulk+note > uint64(len(rest)) {
+	bulk, changes := uint64(binary.BigEndian.Uint32(head[12:])), uint64(binary.BigEndian.Uint32(head[16:]))
+	if bulk+changes > uint64(len(rest)) {
 		return Frame{}, none
 	}
-	f := Frame{Number: binary.BigEndian.Uint64(head[4:]), Bulk: rest[:bulk], Note: rest[bulk : bulk+note]}
+	f := Frame{Number: binary.BigEndian.Uint64(head[4:]), Bulk: rest[:bulk], Changes: rest[bulk : bulk+changes]}
 	switch {
-	case frameChecksum(salt, head, f.Note) != binary.BigEndian.Uint32(head[24:]):
+	case frameChecksum(salt, head, f.Changes) != binary.BigEndian.Uint32(head[24:]):
 		return Frame{}, none
 	case crc32.Checksum(f.Bulk, castagnoli) != binary.BigEndian.Uint32(head[20:]):
-		return f, noteOnly
+		return f, changesOnly
 	}
 	return f, whole
 }
@@ -174,7 +174,7 @@ func accountsFor(frames []found, copies [2][]byte, unreadable [2]bool) bool {
 		if f.offset != end || f.soundness != whole {
 			return false
 		}
-		end, closed = end+f.size(), len(f.Note) == 0
+		end, closed = end+f.size(), len(f.Changes) == 0
 	}
 	// Each copy has every synced frame, unless it has been cut short.
 	return closed || !unreadable[0] && len(copies[0]) >= len(copies[1]) || !unreadable[1] && len(copies[1]) >= len(copies[0])

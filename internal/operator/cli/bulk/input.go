@@ -84,7 +84,7 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 			return
 		}
 		raw := bufio.NewReaderSize(r, 1<<20)
-		mark, err := peekMark(raw)
+		mark, err := peekBOM(raw)
 		if err != nil && !errors.Is(err, io.EOF) {
 			yield(item{}, err)
 			return
@@ -127,9 +127,9 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 	}
 }
 
-// peekMark returns the byte-order mark with which the input begins, or "". It waits for no byte
+// peekBOM returns the byte-order mark with which the input begins, or "". It waits for no byte
 // that it does not need, as the decoder would: a pipe's writer may be waiting for its first result.
-func peekMark(r *bufio.Reader) (string, error) {
+func peekBOM(r *bufio.Reader) (string, error) {
 	marks := []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"}
 	for n := 1; ; n++ {
 		head, err := r.Peek(n)

@@ -14,8 +14,8 @@ type fileState struct {
 	uncharged int64
 	handles   int
 	changing  int // writes and truncations in progress
-	// note is the file's place in the journal, while it may have unsynced bytes.
-	note *note
+	// unsyncedFile is the file's place in the journal, while it may have unsynced bytes.
+	unsyncedFile *unsyncedFile
 }
 
 func (s *fileState) takeUncharged() (bytes int64) {
@@ -23,19 +23,19 @@ func (s *fileState) takeUncharged() (bytes int64) {
 	return bytes
 }
 
-func (s *fileState) dropNote() {
-	if s.note != nil {
-		s.note.release()
-		s.note = nil
+func (s *fileState) dropUnsyncedFile() {
+	if s.unsyncedFile != nil {
+		s.unsyncedFile.release()
+		s.unsyncedFile = nil
 	}
 }
 
 func (s *fileState) setSynced(synced int64) {
 	s.synced = min(synced, s.size)
 	if s.synced == s.size && s.changing == 0 {
-		s.dropNote()
-	} else if s.note != nil {
-		s.note.synced.Store(s.synced)
+		s.dropUnsyncedFile()
+	} else if s.unsyncedFile != nil {
+		s.unsyncedFile.synced.Store(s.synced)
 	}
 }
 
@@ -51,8 +51,8 @@ type file struct {
 func (f *file) change(act func() error, account func(*fileState)) (err error) {
 	d, s := f.disk, f.state
 	d.mu.Lock()
-	if s.note == nil && s.name != "" {
-		if s.note, err = d.journal.add(s.name, s.born, s.synced); err != nil {
+	if s.unsyncedFile == nil && s.name != "" {
+		if s.unsyncedFile, err = d.journal.add(s.name, s.born, s.synced); err != nil {
 			d.mu.Unlock()
 			return err
 		}
@@ -130,7 +130,7 @@ func (f *file) Close() error {
 	d.mu.Lock()
 	if s.handles--; s.handles == 0 {
 		uncharged = s.takeUncharged()
-		if s.note == nil {
+		if s.unsyncedFile == nil {
 			d.untrack(s)
 		}
 	}

@@ -17,9 +17,9 @@ import (
 
 const (
 	journalMagic = "weirlab1"
-	// maxNotes is how many files can have unsynced bytes at once.
-	maxNotes     = 1024
-	maxNameBytes = 255
+	// maxUnsyncedFiles is how many files can have unsynced bytes at once.
+	maxUnsyncedFiles = 1024
+	maxNameBytes     = 255
 )
 
 // journal is a table in a memory-mapped file. A store to it costs no system
@@ -31,13 +31,13 @@ type journal struct {
 }
 
 type table struct {
-	magic [len(journalMagic)]byte
-	notes [maxNotes]note
+	magic         [len(journalMagic)]byte
+	unsyncedFiles [maxUnsyncedFiles]unsyncedFile
 }
 
-// note says that a file's bytes from synced on are not durable. The process can
+// unsyncedFile says that a file's bytes from synced on are not durable. The process can
 // die between any two stores, so each change takes effect with one atomic store.
-type note struct {
+type unsyncedFile struct {
 	flags  atomic.Uint64
 	synced atomic.Int64
 	born   int64
@@ -51,23 +51,23 @@ const (
 	flagRenaming
 )
 
-func (n *note) name() string {
+func (n *unsyncedFile) name() string {
 	name, _, _ := bytes.Cut(n.names[n.flags.Load()&flagSecondName][:], []byte{0})
 	return string(name)
 }
 
-func (n *note) setName(which uint64, name string) {
+func (n *unsyncedFile) setName(which uint64, name string) {
 	n.names[which][copy(n.names[which][:maxNameBytes], name)] = 0
 }
 
-func (n *note) release() { n.flags.Store(0) }
+func (n *unsyncedFile) release() { n.flags.Store(0) }
 
-func (n *note) beginRename(to string) {
+func (n *unsyncedFile) beginRename(to string) {
 	n.setName(^n.flags.Load()&flagSecondName, to)
 	n.flags.Or(flagRenaming)
 }
 
-func (n *note) endRename(renamed bool) {
+func (n *unsyncedFile) endRename(renamed bool) {
 	flags := n.flags.Load() &^ flagRenaming
 	if renamed {
 		flags ^= flagSecondName
@@ -118,9 +118,9 @@ func mapFile(path string, size int) ([]byte, error) {
 	return unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-// reconcile settles a rename that a kill interrupted, and releases the note if
+// reconcile settles a rename that a kill interrupted, and releases the unsynced file if
 // its file is gone or is another, as after a wipe or a restore.
-func (n *note) reconcile(folder disk.FS) error {
+func (n *unsyncedFile) reconcile(folder disk.FS) error {
 	f, err := folder.Open(n.name())
 	if n.flags.Load()&flagRenaming != 0 {
 		renamed := errors.Is(err, fs.ErrNotExist)
@@ -143,22 +143,22 @@ func (n *note) reconcile(folder disk.FS) error {
 	return err
 }
 
-func (j *journal) inUse() iter.Seq[*note] {
-	return func(yield func(*note) bool) {
-		for i := range j.table.notes {
-			if n := &j.table.notes[i]; n.flags.Load() != 0 && !yield(n) {
+func (j *journal) inUse() iter.Seq[*unsyncedFile] {
+	return func(yield func(*unsyncedFile) bool) {
+		for i := range j.table.unsyncedFiles {
+			if n := &j.table.unsyncedFiles[i]; n.flags.Load() != 0 && !yield(n) {
 				return
 			}
 		}
 	}
 }
 
-func (j *journal) add(name string, born, synced int64) (*note, error) {
+func (j *journal) add(name string, born, synced int64) (*unsyncedFile, error) {
 	if j.table == nil {
 		return nil, fs.ErrClosed
 	}
-	for i := range j.table.notes {
-		if n := &j.table.notes[i]; n.flags.Load() == 0 {
+	for i := range j.table.unsyncedFiles {
+		if n := &j.table.unsyncedFiles[i]; n.flags.Load() == 0 {
 			n.setName(0, name)
 			n.born = born
 			n.synced.Store(synced)
@@ -166,7 +166,7 @@ func (j *journal) add(name string, born, synced int64) (*note, error) {
 			return n, nil
 		}
 	}
-	return nil, fmt.Errorf("write %s: the lab's disk can track only %d unsynced files", name, maxNotes)
+	return nil, fmt.Errorf("write %s: the lab's disk can track only %d unsynced files", name, maxUnsyncedFiles)
 }
 
 func (j *journal) close() error {

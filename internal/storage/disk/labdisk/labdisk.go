@@ -34,8 +34,8 @@ func Wrap(folder disk.FS, journalPath string) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{FS: folder, device: newDevice(), journal: j, files: map[string]*fileState{}}
-	for note := range j.inUse() {
-		d.files[note.name()] = &fileState{name: note.name(), born: note.born, synced: note.synced.Load(), note: note}
+	for unsyncedFile := range j.inUse() {
+		d.files[unsyncedFile.name()] = &fileState{name: unsyncedFile.name(), born: unsyncedFile.born, synced: unsyncedFile.synced.Load(), unsyncedFile: unsyncedFile}
 	}
 	return d, nil
 }
@@ -45,7 +45,7 @@ func (d *Disk) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, state := range d.files {
-		state.note = nil
+		state.unsyncedFile = nil
 	}
 	return d.journal.close()
 }
@@ -160,7 +160,7 @@ func (d *Disk) unlink(name string) {
 
 // untrack leaves a file's handles working, but out of the journal. The caller holds mu.
 func (d *Disk) untrack(state *fileState) {
-	state.dropNote()
+	state.dropUnsyncedFile()
 	delete(d.files, state.name)
 	state.name = ""
 }
@@ -176,12 +176,12 @@ func (d *Disk) Rename(from, to string) error {
 	if state == nil {
 		return d.FS.Rename(from, to)
 	}
-	if state.note != nil {
-		state.note.beginRename(to)
+	if state.unsyncedFile != nil {
+		state.unsyncedFile.beginRename(to)
 	}
 	err := d.FS.Rename(from, to)
-	if state.note != nil {
-		state.note.endRename(err == nil)
+	if state.unsyncedFile != nil {
+		state.unsyncedFile.endRename(err == nil)
 	}
 	if err == nil {
 		delete(d.files, from)

@@ -108,10 +108,10 @@ func TestPowerLossTakesOnlyUnsyncedBytes(t *testing.T) {
 		"replaced by a synced file": {func(h *host, _ disk.File) {
 			check(t, errors.Join(h.create("other", 3000).Sync(), h.Rename("other", "file")))
 		}, 3000, 3000},
-		"killed before a rename": {func(h *host, _ disk.File) { h.files["file"].note.beginRename("other") }, synced, written},
+		"killed before a rename": {func(h *host, _ disk.File) { h.files["file"].unsyncedFile.beginRename("other") }, synced, written},
 		"killed after a rename": {func(h *host, _ disk.File) {
 			check(t, h.Rename("file", "other"))
-			h.files["other"].note.beginRename("file")
+			h.files["other"].unsyncedFile.beginRename("file")
 			check(t, h.folder.Rename("other", "file"))
 		}, synced, written},
 		"restarted": {func(h *host, _ disk.File) { h.stop(); h.start() }, synced, written},
@@ -122,7 +122,7 @@ func TestPowerLossTakesOnlyUnsyncedBytes(t *testing.T) {
 			check(t, err)
 			check(t, f.Sync())
 		}, written, written},
-		"restored from a backup": {func(h *host, _ disk.File) { h.files["file"].note.born-- }, written, written},
+		"restored from a backup": {func(h *host, _ disk.File) { h.files["file"].unsyncedFile.born-- }, written, written},
 	} {
 		least, most := math.MaxInt, 0
 		for seed := range uint64(16) {

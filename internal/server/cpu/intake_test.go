@@ -14,11 +14,11 @@ import (
 func TestAPeersMessageOvertakesACrowdOfRequests(t *testing.T) {
 	const crowd = 5000
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	door, err := NewDoor()
+	intake, err := NewIntake()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer door.Close()
+	defer intake.Close()
 	out, in, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +39,7 @@ func TestAPeersMessageOvertakesACrowdOfRequests(t *testing.T) {
 		done.Go(func() {
 			ready.Done()
 			<-arrive
-			if door.Enter(); served.Add(1) == 1 {
+			if intake.Enter(); served.Add(1) == 1 {
 				_, _ = in.Write([]byte{1}) // the reader would wait for ever
 			}
 		})
@@ -50,7 +50,7 @@ func TestAPeersMessageOvertakesACrowdOfRequests(t *testing.T) {
 }
 
 func TestAnswersThatGoUnheardLengthenAWaitButMakeNone(t *testing.T) {
-	var d Door
+	var d Intake
 	d.Answered(100*answerMemory, 75*answerMemory)
 	if got := d.Wait(); got != 0 {
 		t.Errorf("with idle cores, the wait is %v", got)

@@ -17,10 +17,10 @@ const (
 	answerMemory, leastHeard = 256, 1.0 / 8
 )
 
-// Door gives new requests the time that the protocol and accepted writes leave.
+// Intake gives new requests the time that the protocol and accepted writes leave.
 // Each connection has one request at a time, so the limit on connections bounds
 // its queue.
-type Door struct {
+type Intake struct {
 	turns *turns
 	// polls is for Yield.
 	polls *pollWaiter
@@ -47,8 +47,8 @@ func (l *latestWait) get() time.Duration {
 	return time.Duration(l.waited.Load())
 }
 
-// NewDoor returns a Door for all the process's cores.
-func NewDoor() (*Door, error) {
+// NewIntake returns an Intake for all the process's cores.
+func NewIntake() (*Intake, error) {
 	polls, err := newPollWaiter()
 	if err != nil {
 		return nil, err
@@ -58,27 +58,27 @@ func NewDoor() (*Door, error) {
 		polls.close()
 		return nil, err
 	}
-	return &Door{turns: turns, polls: polls}, nil
+	return &Intake{turns: turns, polls: polls}, nil
 }
 
 // Enter waits for a request's turn.
-func (d *Door) Enter() {
+func (d *Intake) Enter() {
 	arrived := time.Now()
 	d.turns.take(1)
 	d.alone.set(time.Since(arrived))
 }
 
 // Yield is the turn of the one goroutine that serves requests in rounds.
-func (d *Door) Yield() { _ = d.polls.await() } // without turns, work is merely unordered
+func (d *Intake) Yield() { _ = d.polls.await() } // without turns, work is merely unordered
 
 // Behind takes that goroutine's longest wait.
-func (d *Door) Behind(wait time.Duration) { d.inRounds.set(wait) }
+func (d *Intake) Behind(wait time.Duration) { d.inRounds.set(wait) }
 
 // Accepted takes the time for which a new connection waited in the kernel.
-func (d *Door) Accepted(wait time.Duration) { d.unaccepted.set(wait) }
+func (d *Intake) Accepted(wait time.Duration) { d.unaccepted.set(wait) }
 
 // Answered takes the number of a round's answers, and of those whose clients had hung up.
-func (d *Door) Answered(answers, unheard int) {
+func (d *Intake) Answered(answers, unheard int) {
 	part := math.Float64frombits(d.unheard.Load())
 	d.unheard.Store(math.Float64bits((part*answerMemory + float64(unheard)) / float64(answerMemory+answers)))
 }
@@ -86,13 +86,13 @@ func (d *Door) Answered(answers, unheard int) {
 // Wait is how long requests are waiting for their turns, or for their connections to be accepted.
 // A client that gave up will wait again, and it waited in a proxy too, where that cannot be seen.
 // So this is the wait for each answer that is heard. With idle cores it is short, whatever clients do.
-func (d *Door) Wait() time.Duration {
+func (d *Intake) Wait() time.Duration {
 	wait := max(d.alone.get(), d.inRounds.get(), d.unaccepted.get())
 	return time.Duration(float64(wait) / max(1-math.Float64frombits(d.unheard.Load()), leastHeard))
 }
 
 // Close lets every request in without a turn.
-func (d *Door) Close() {
+func (d *Intake) Close() {
 	d.turns.close()
 	d.polls.close()
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// twin is the template of another certificate for the same CA.
-func (a *Authority) twin() *x509.Certificate {
+// sameCATemplate is the template of another certificate for the same CA.
+func (a *Authority) sameCATemplate() *x509.Certificate {
 	return &x509.Certificate{
 		RawSubject: a.cert.RawSubject, SubjectKeyId: a.cert.SubjectKeyId,
 		KeyUsage: x509.KeyUsageCertSign, BasicConstraintsValid: true, IsCA: true,
@@ -27,14 +27,14 @@ func (a *Authority) CanEndorse() bool { return !a.cert.MaxPathLenZero }
 // Endorse returns a certificate in PEM by which a vouches for its successor. A
 // server that shows it after its own is accepted by clients that trust only a.
 func (a *Authority) Endorse(successor *Authority) ([]byte, error) {
-	return sign(successor.twin(), successor.cert.PublicKey, a.cert.NotAfter, a)
+	return sign(successor.sameCATemplate(), successor.cert.PublicKey, a.cert.NotAfter, a)
 }
 
 // ForBrowsers returns a certificate in PEM for a that is good only for servers
 // at the given hosts, and only until it expires. A browser lets any CA that it
 // trusts speak for every site, unless the CA's certificate says otherwise.
 func (a *Authority) ForBrowsers(hosts []string, expires time.Time) ([]byte, error) {
-	template := a.twin()
+	template := a.sameCATemplate()
 	template.MaxPathLenZero, template.PermittedDNSDomainsCritical = true, true
 	// A kind of name with no entry would be unconstrained, so there is one of each.
 	template.PermittedDNSDomains = []string{ServerName}

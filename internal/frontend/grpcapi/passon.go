@@ -25,13 +25,13 @@ type Validators interface {
 // reading is handler for a method that an edge passes on.
 func (s *Server) reading(method func(*call) error) grpc.StreamHandler {
 	if s.validators != nil {
-		method = (*call).relay
+		method = (*call).passOn
 	}
 	return s.handler(method)
 }
 
-// relay has a validator answer the call, and judge its token.
-func (c *call) relay() error {
+// passOn has a validator answer the call, and judge its token.
+func (c *call) passOn() error {
 	var request rawMessage
 	if err := c.stream.RecvMsg(&request); err != nil {
 		return err
@@ -44,7 +44,7 @@ func (c *call) relay() error {
 		quota = &c.Budget.Readers
 	}
 	if !quota.Take(1) {
-		return limits.ErrRelays
+		return limits.ErrPassOnLimit
 	}
 	defer quota.Give(1)
 	return c.watch(limits.SendTimeout, func() error {
@@ -57,7 +57,7 @@ func (c *call) relay() error {
 				return err
 			}
 			_ = answers.SendMsg(mem.BufferSlice{mem.SliceBuffer(*request.bytes)}) // receiving tells why it failed
-			return c.relayAnswers(answers, heard)
+			return c.copyAnswers(answers, heard)
 		})
 		if err != nil && c.running.Err() != nil {
 			return feed.ErrStopping
@@ -66,7 +66,7 @@ func (c *call) relay() error {
 	})
 }
 
-func (c *call) relayAnswers(answers grpc.ClientStream, heard func()) error {
+func (c *call) copyAnswers(answers grpc.ClientStream, heard func()) error {
 	for {
 		var answer rawMessage
 		if err := answers.RecvMsg(&answer); err != nil {

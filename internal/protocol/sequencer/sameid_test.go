@@ -26,10 +26,10 @@ func TestOneLookupSettlesAFloodOfOneCommittedWrite(t *testing.T) {
 	c.send("b", slices.Repeat([]record.Record{paid}, 1000)...)
 	c.endLookups()
 	c.expectDrained()
-	c.expectCounts("b", map[string]int{"duplicate at 1": 1 + maxTwins, "lookups_busy": 999 - maxTwins})
+	c.expectCounts("b", map[string]int{"duplicate at 1": 1 + maxRetriesOfID, "lookups_busy": 999 - maxRetriesOfID})
 }
 
-func TestATwinWithAnotherPayloadGetsItsOwnVerdict(t *testing.T) {
+func TestARetryWithAnotherPayloadGetsItsOwnVerdict(t *testing.T) {
 	c := newScript(t)
 	c.send("a", writeOf(1, 1, "paid"))
 	c.applyAll()

@@ -11,17 +11,17 @@ import (
 // Damage to the end of both copies of a journal looks just like a write that a power cut has torn.
 // So a third file names the last frame that was synced. It is not synced itself, and may lag.
 
-// syncMark is that of the present journal, which is made when it is first needed.
-type syncMark struct{ file disk.File }
+// syncPoint is that of the present journal, which is made when it is first needed.
+type syncPoint struct{ file disk.File }
 
-func encodeSyncMark(frame uint64, salt uint32) []byte {
+func encodeSyncPoint(frame uint64, salt uint32) []byte {
 	number := binary.BigEndian.AppendUint64(nil, frame)
 	return binary.BigEndian.AppendUint32(number, crc32.Update(salt, crc32.IEEETable, number))
 }
 
-func (f *syncMark) set(folder disk.FS, journal uint32, mark []byte) error {
+func (f *syncPoint) set(folder disk.FS, journal uint32, mark []byte) error {
 	if f.file == nil {
-		file, err := folder.Create(syncMarkName(journal))
+		file, err := folder.Create(syncPointName(journal))
 		if err != nil {
 			return err
 		}
@@ -31,7 +31,7 @@ func (f *syncMark) set(folder disk.FS, journal uint32, mark []byte) error {
 	return err
 }
 
-func (f *syncMark) close() (err error) {
+func (f *syncPoint) close() (err error) {
 	if f.file != nil {
 		err, f.file = f.file.Close(), nil
 	}
@@ -40,10 +40,10 @@ func (f *syncMark) close() (err error) {
 
 // lacksEnd reports that a journal has had a frame which the replay has not reached.
 func (t *tx) lacksEnd(journal uint32) bool {
-	mark, err := mirror.ReadOne(t.store.folder, syncMarkName(journal))
+	mark, err := mirror.ReadOne(t.store.folder, syncPointName(journal))
 	if t.fail(err); len(mark) < 8 {
 		return false
 	}
 	frame := binary.BigEndian.Uint64(mark)
-	return frame > t.Frames && string(mark) == string(encodeSyncMark(frame, t.store.salt()))
+	return frame > t.Frames && string(mark) == string(encodeSyncPoint(frame, t.store.salt()))
 }

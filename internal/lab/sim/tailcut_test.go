@@ -106,7 +106,7 @@ func TestBadBitsAfterAPowerCutEraseNoWrite(t *testing.T) {
 }
 
 // The write's other holder has given up its Raft ID, so it cannot refuse a shorter log.
-func TestAVoteInDoubtDoesNotCountBesideAMovedFolder(t *testing.T) {
+func TestAVoteWithItsTailCutDoesNotCountBesideAMovedFolder(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		damaged, lagging := followers[0], followers[1]
 		w.cut([]*machine{lagging}, without(w.machines, lagging), never, wire.Control, wire.Bulk)
@@ -134,7 +134,7 @@ func TestGarbledTailsHealUnaidedUnlessTheyCouldHideAWrite(t *testing.T) {
 					m.garbleTail()
 				}
 				w.healAll()
-				// The doubt is over, so a bare majority is enough again.
+				// The cut tail is made up for, so a bare majority is enough again.
 				w.blackOut(w.now + time.Second)
 				w.pass(time.Second)
 				w.healMajority()
@@ -225,17 +225,17 @@ func (w *world) recoverFrom(survivor *machine) {
 	w.ledger.beginEpoch(w.forceRecovery([]*machine{survivor}))
 }
 
-func TestNoDiskIsSparedWhileAPowerCutCouldBringBackAnothersDoubt(t *testing.T) {
+func TestNoDiskIsSparedWhileAPowerCutCouldBringBackAnothersTailCut(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		m := followers[0]
 		m.kill()
 		m.garbleTail()
 		log, found, err := logstore.Open(m.drive.disk, logstore.Options{SectorBytes: memdisk.TearBytes})
-		if err != nil || !found.Doubt {
+		if err != nil || !found.TailCut {
 			w.failf("the schedule missed its mark: %+v, %v", found, err)
 		}
 		m.drive.disk.CrashAt(2) // between the removal and its sync
-		if log.ClearDoubt() == nil {
+		if log.ClearTailCut() == nil {
 			w.failf("the schedule missed its mark: the removal was synced")
 		}
 		m.drive.disk.Restart()

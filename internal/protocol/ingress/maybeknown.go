@@ -11,8 +11,8 @@ import (
 // One write that has to wait at the leader, or is dropped there, has its whole Forward unpacked and packed again.
 // So an ingress that packs sends those which it can foresee in Forwards of their own. A wrong guess costs only time.
 
-// doubtIDs marks the candidates that this validator's index may know. It runs between steps.
-func (in *Ingress) doubtIDs(g *group) {
+// flagMaybeKnown flags the candidates that this validator's index may know. It runs between steps.
+func (in *Ingress) flagMaybeKnown(g *group) {
 	if !in.packsLately.Load() {
 		return
 	}
@@ -29,7 +29,7 @@ func (in *Ingress) doubtIDs(g *group) {
 	for i := range g.requests {
 		candidates := g.requests[i].mayRepeat()
 		for j := range candidates {
-			candidates[j].doubted = !isNew[j]
+			candidates[j].maybeKnown = !isNew[j]
 		}
 		isNew = isNew[len(candidates):]
 	}
