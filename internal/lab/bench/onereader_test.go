@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/lab/bench"
@@ -15,7 +16,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
-// BenchmarkOneReader has the Go client read a log of JSON transfers from its start, over gRPC and TLS.
+// BenchmarkOneReader has the Go client read a log of JSON transfers from its start, over TLS.
 func BenchmarkOneReader(b *testing.B) {
 	must := func(err error) {
 		if b.Helper(); err != nil {
@@ -38,15 +39,36 @@ phases: [{name: fill, for: 6s, rate: 800000}]
 	must(err)
 	transports, err := grpctransport.Dial(c.GRPCAddrs(), trust, c.Token())
 	must(err)
-	reader, err := client.New(client.Config{Transports: transports, LogID: c.LogID()})
-	must(err)
-	defer reader.Close()
-	for b.Loop() {
-		for page, err := range reader.Follow(b.Context(), client.Query{From: 1}) {
-			if must(err); page.Next > filled.LastPosition {
-				break
-			}
+	for _, way := range []struct {
+		name string
+		cfg  client.Config
+	}{{"gRPC", client.Config{Transports: transports, LogID: c.LogID()}}, {"HTTP", remote.Config}} {
+		reader, err := client.New(way.cfg)
+		must(err)
+		defer reader.Close()
+		run := func(name string, read func() error) {
+			b.Run(way.name+"/"+name, func(b *testing.B) {
+				for b.Loop() {
+					if err := read(); err != nil {
+						b.Fatal(err)
+					}
+				}
+				b.ReportMetric(float64(filled.LastPosition)*float64(b.N)/b.Elapsed().Seconds(), "records/s")
+			})
 		}
+		run("tail", func() error {
+			for page, err := range reader.Follow(b.Context(), client.Query{From: 1}) {
+				if err != nil || page.Next > filled.LastPosition {
+					return err
+				}
+			}
+			return io.ErrUnexpectedEOF
+		})
+		run("pages", func() (err error) {
+			for page := (api.Page{Next: 1}); err == nil && page.Next <= filled.LastPosition; {
+				page, err = reader.Read(b.Context(), client.Query{From: page.Next, Limit: api.MaxPageRecords})
+			}
+			return err
+		})
 	}
-	b.ReportMetric(float64(filled.LastPosition)*float64(b.N)/b.Elapsed().Seconds(), "records/s")
 }
