@@ -1,22 +1,17 @@
 package client
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net/netip"
 	"net/url"
 	"strings"
 
-	"github.com/segmentio/encoding/json"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/endpoint"
+	"github.com/weirlog/weir/internal/endpoint/recordjson"
 )
-
-const maxRecordBytes = 2 * api.MaxPayloadBytes
 
 // httpTransport is the Transport for the HTTP API.
 type httpTransport struct{ endpoint.Endpoint }
@@ -66,7 +61,10 @@ func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (r
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {
-	epoch, err = t.Call(ctx, query.target(api.PathRecords), nil, &page)
+	epoch, err = t.Fetch(ctx, query.target(api.PathRecords), nil, func(text []byte) (err error) {
+		page, err = new(recordjson.Decoder).Page(text)
+		return err
+	})
 	return page, epoch, t.unlessBlank(unlessOldRanges(err), page.Next)
 }
 
@@ -85,49 +83,6 @@ func (t *httpTransport) unlessBlank(err error, position uint64) error {
 func (t *httpTransport) Lookup(ctx context.Context, gateway string, id api.ID) (record api.Record, epoch uint64, err error) {
 	epoch, err = t.Call(ctx, withQuery(api.PathLookup, "gateway", gateway, "id", id), nil, &record)
 	return record, epoch, t.unlessBlank(err, record.Position)
-}
-
-func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
-	body, epoch, err := t.Open(ctx, query.target(api.PathTail), nil)
-	if err != nil {
-		return unlessOldRanges(err)
-	}
-	defer body.Close()
-	lines := bufio.NewScanner(body)
-	lines.Buffer(make([]byte, 64<<10), maxRecordBytes)
-	var gathered []api.Record
-	for lines.Scan() {
-		if len(lines.Bytes()) == 0 {
-			continue
-		}
-		page, ok := decodeLine(lines.Bytes())
-		if !ok {
-			// The stream was cut, or ends in an error that a new request will repeat.
-			break
-		}
-		// A worker wants whole pages, and a line of progress ends each.
-		if query.Filter.Shard.Of != 0 {
-			if gathered = append(gathered, page.Records...); page.Next == 0 && len(gathered) < api.MaxPageRecords {
-				continue
-			}
-			page.Records, gathered = gathered, nil
-		}
-		if err := deliver(page, epoch); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("%s: the tail ended: %w", t.URL, cmp.Or(lines.Err(), io.EOF))
-}
-
-// decodeLine reads a record, or a line that says how far a filtered tail has looked.
-func decodeLine(line []byte) (page api.Page, ok bool) {
-	records := make([]api.Record, 1)
-	if err := json.Unmarshal(line, &records[0]); err != nil || records[0].Position != 0 {
-		return api.Page{Records: records, Cursor: records[0].Cursor}, err == nil
-	}
-	var progress api.Page
-	err := json.Unmarshal(line, &progress)
-	return progress, err == nil && progress.Next != 0
 }
 
 // withQuery adds names and values to a path, leaving out those that are zero.

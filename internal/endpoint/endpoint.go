@@ -121,6 +121,11 @@ func (e Endpoint) Call(ctx context.Context, target string, request, answer any) 
 			return 0, api.Errorf(api.Malformed, "%v", err)
 		}
 	}
+	return e.Fetch(ctx, target, post, func(text []byte) error { return json.Unmarshal(text, answer) })
+}
+
+// Fetch is Open that hands the whole answer to decode, which must not keep it.
+func (e Endpoint) Fetch(ctx context.Context, target string, post *Post, decode func(text []byte) error) (epoch uint64, err error) {
 	body, epoch, err := e.Open(ctx, target, post)
 	if err != nil {
 		return epoch, err
@@ -130,7 +135,7 @@ func (e Endpoint) Call(ctx context.Context, target string, request, answer any) 
 	defer buffers.Put(text)
 	text.Reset()
 	if _, err = text.ReadFrom(io.LimitReader(body, maxAnswerBytes)); err == nil {
-		err = json.Unmarshal(text.Bytes(), answer)
+		err = decode(text.Bytes())
 	}
 	if err != nil {
 		return epoch, fmt.Errorf("%s: unreadable answer: %w", e.URL, err)

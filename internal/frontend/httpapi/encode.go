@@ -2,16 +2,14 @@ package httpapi
 
 import (
 	"math"
-	"slices"
 	"strconv"
 
-	"github.com/segmentio/asm/base64"
 	"github.com/segmentio/encoding/json"
 
 	"github.com/weirlog/weir/api"
 )
 
-// Results and records are encoded by hand, since they are sent by the million.
+// Results are encoded by hand, since they are sent by the million.
 // A test holds these functions to what encoding/json makes of the same values.
 
 func appendResult(dst []byte, r *api.Result) []byte {
@@ -59,26 +57,6 @@ func appendError(dst []byte, e *api.Error) []byte {
 	return append(dst, '}')
 }
 
-func appendRecord(dst []byte, r *api.Record) []byte {
-	dst = strconv.AppendUint(append(dst, `{"position":`...), r.Position, 10)
-	dst = r.Time.AppendJSON(append(dst, `,"time":`...))
-	dst = json.AppendEscape(append(dst, `,"gateway":`...), r.Gateway, json.EscapeHTML)
-	dst = append(api.AppendID(append(dst, `,"id":"`...), &r.ID), '"')
-	dst = appendNumber(dst, `,"key_version":`, uint64(r.KeyVersion))
-	dst = appendBase64(append(dst, `,"payload":"`...), r.Payload)
-	dst = append(appendBase64(append(dst, `","signature":"`...), r.Signature), '"')
-	if r.Void {
-		dst = append(dst, `,"void":true`...)
-	}
-	if r.Trimmed {
-		dst = append(dst, `,"trimmed":true`...)
-	}
-	if r.BackedUp != nil {
-		dst = strconv.AppendUint(append(dst, `,"backed_up":`...), *r.BackedUp, 10)
-	}
-	return append(appendCursor(dst, r.Cursor), '}')
-}
-
 func appendCursor(dst []byte, c api.Cursor) []byte {
 	if c.IsZero() {
 		return dst
@@ -100,11 +78,4 @@ func appendText(dst []byte, prefix, text string) []byte {
 		return dst
 	}
 	return json.AppendEscape(append(dst, prefix...), text, json.EscapeHTML)
-}
-
-func appendBase64(dst, data []byte) []byte {
-	start, n := len(dst), base64.StdEncoding.EncodedLen(len(data))
-	dst = slices.Grow(dst, n)[:start+n]
-	base64.StdEncoding.Encode(dst[start:], data)
-	return dst
 }

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint/recordjson"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 	"github.com/weirlog/weir/internal/frontend/submit"
 )
@@ -99,7 +100,7 @@ func FuzzEncode(f *testing.F) {
 		sameJSON(t, appendError(nil, &cause), cause)
 		record := api.Record{Position: uint64(n) * 3, Gateway: text, KeyVersion: n, Payload: data, Signature: data[len(data)/2:], Trimmed: flag}
 		copy(record.ID[:], data)
-		sameJSON(t, appendRecord(nil, &record), record)
+		sameJSON(t, new(recordjson.Encoder).Append(nil, &record), record)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint/recordjson"
 	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -52,7 +53,7 @@ func (s *Server) lookupOwn(ctx *fasthttp.RequestCtx) error {
 
 func (s *Server) answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) error {
 	size := 512 + base64.StdEncoding.EncodedLen(len(record.Payload))
-	return s.answerCharged(ctx, typeJSON, size, func() []byte { return append(appendRecord(make([]byte, 0, size), record), '\n') })
+	return s.answerCharged(ctx, typeJSON, size, func() []byte { return append(new(recordjson.Encoder).Append(make([]byte, 0, size), record), '\n') })
 }
 
 // records reads its first piece before it answers, so that a failure gets its
@@ -64,13 +65,14 @@ func (s *Server) records(ctx *fasthttp.RequestCtx) error {
 	if q.err != nil {
 		return q.err
 	}
+	var encoder recordjson.Encoder
 	empty := true
 	request.Encode = func(piece []byte, r *api.Record) []byte {
 		if !empty {
 			piece = append(piece, ',')
 		}
 		empty = false
-		return appendRecord(piece, r)
+		return encoder.Append(piece, r)
 	}
 	reader, err := feed.Open(s.running, s.svc, s.Budget, request)
 	if err != nil {
@@ -131,13 +133,14 @@ func appendProgress(dst []byte, reader *feed.Reader) []byte {
 
 func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 	var reader *feed.Reader
+	var encoder recordjson.Encoder
 	q := newQuery(ctx, append([]string{api.ParamCursor, "from", api.ParamEpoch, "min_position"}, api.FilterParams...)...)
 	request := feed.Request{
 		Token: bearer.Token(authorization(ctx)), Start: q.start(&ctx.Request.Header), Filter: q.filter(),
 		Encode: func(piece []byte, r *api.Record) []byte {
 			line := *r
 			line.Cursor = reader.CursorAfter(r)
-			return append(appendRecord(piece, &line), '\n')
+			return append(encoder.Append(piece, &line), '\n')
 		},
 	}
 	if q.err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint/recordjson"
 )
 
 // flushAfter is the longest that a printed line stays in the buffer.
@@ -66,9 +67,10 @@ func (f *RecordFormat) Flags(flags *pflag.FlagSet) {
 // RecordPrinter prints records, one a line.
 type RecordPrinter struct {
 	*Lines
-	format RecordFormat
-	escape bool
-	line   []byte
+	format  RecordFormat
+	escape  bool
+	line    []byte
+	encoder recordjson.Encoder
 }
 
 // Printer returns a printer to w. The caller flushes it at the end.
@@ -79,11 +81,7 @@ func (f RecordFormat) Printer(w io.Writer) *RecordPrinter {
 // Print prints one record.
 func (p *RecordPrinter) Print(r *api.Record) error {
 	if p.format.JSON {
-		// The record is embedded by value: behind a pointer, this encoder gets omitempty wrong.
-		return json.NewEncoder(p.Lines).Encode(&struct {
-			api.Record
-			Epoch uint64 `json:"epoch"`
-		}{*r, r.Epoch})
+		return p.printJSON(r)
 	}
 	if p.format.Raw && r.Void { // an empty line would pass for an empty payload
 		return nil
@@ -100,7 +98,7 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 			line = append(r.Time.AppendRFC3339(line), '\t')
 		}
 		line = append(appendPrintable(line, []byte(r.Gateway)), '\t')
-		line = append(append(line, r.ID.String()...), '\t')
+		line = append(api.AppendID(line, &r.ID), '\t')
 		if r.Void {
 			line = append(line, "(void)"...)
 		} else if r.Trimmed {
@@ -113,6 +111,21 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 		line = append(line, r.Payload...)
 	}
 	p.line = append(line, '\n')
+	_, err := p.Write(p.line)
+	return err
+}
+
+func (p *RecordPrinter) printJSON(r *api.Record) error {
+	if r.Payload == nil || r.Signature == nil || r.Cursor.IsZero() { // these print otherwise than the API sends them
+		// The record is embedded by value: behind a pointer, this encoder gets omitempty wrong.
+		return json.NewEncoder(p.Lines).Encode(&struct {
+			api.Record
+			Epoch uint64 `json:"epoch"`
+		}{*r, r.Epoch})
+	}
+	line := p.encoder.Append(p.line[:0], r)
+	line = append(line[:len(line)-len("}")], `,"epoch":`...)
+	p.line = append(strconv.AppendUint(line, r.Epoch, 10), "}\n"...)
 	_, err := p.Write(p.line)
 	return err
 }
