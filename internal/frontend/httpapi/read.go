@@ -158,20 +158,20 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 
 	ctx.Response.Header.Set("X-Accel-Buffering", "no") // or nginx would hold records back
 	s.answerStream(ctx, typeNDJSON, reader, func(w io.Writer) error {
+		sender := pieceSender{w: w}
 		send := func(piece *[]byte) error {
-			defer limits.PutBuffer(piece)
 			if reader.Filtered() {
 				*piece = appendProgress(append(*piece, '{'), reader)
 			} else if len(*piece) == 0 {
 				*piece = append(*piece, '\n')
 			}
-			_, err := w.Write(*piece)
-			return err
+			return sender.send(piece, reader.Next <= reader.Last)
 		}
 		if err := send(first); err != nil {
 			return err
 		}
 		err := reader.Follow(s.running, send)
+		err = cmp.Or(sender.wait(), err)
 		if cause, ok := errors.AsType[*api.Error](err); ok {
 			_, err = w.Write(append(appendError([]byte(`{"error":`), cause), "}\n"...))
 		}
