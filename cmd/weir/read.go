@@ -59,6 +59,7 @@ func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.R
 	}
 	// With a filter, the next record printed may lie past the positions to undo, which would then never seem to go back.
 	r.rewind = r.rewind && r.filter.IsZero()
+	aimCollector(readerHeap)
 	return r.connection.Use(func(c *client.Client) error {
 		printer := r.format.Printer(cmd.OutOrStdout())
 		return cmp.Or(read(c, printer), printer.Flush())

@@ -8,10 +8,10 @@ import (
 )
 
 // Left to its defaults, the collector lets the heap grow to twice what is live. That is too
-// often for an outbox or an edge, which keep little and make much garbage. See journal/outbox.md.
+// often for an outbox, an edge or a reader, which keep little and make much garbage. See journal/outbox.md.
 const (
 	// These are how large the heap may grow before it is collected, unless too much of it is live.
-	outboxHeap, edgeHeap = 104 << 20, 144 << 20
+	outboxHeap, edgeHeap, readerHeap = 104 << 20, 144 << 20, 64 << 20
 	// The heap may always grow by the first part of what is live, and never by more than the second.
 	leastGCPercent, mostGCPercent = 40, 400
 	// outboxCores is more than an outbox can use. Each further one only makes a collection's pause longer.

@@ -42,6 +42,9 @@ func plainPrefix(text []byte) (n int) {
 	for len(text)-n >= block && ascii.ValidPrint(text[n:n+block]) {
 		n += block
 	}
+	if len(text)-n < block && ascii.ValidPrint(text[n:]) {
+		return len(text)
+	}
 	for n < len(text) && ascii.ValidPrintByte(text[n]) {
 		n++
 	}
