@@ -33,6 +33,8 @@ type settings struct {
 	perCell   time.Duration
 	// only, unless nil, picks the rows.
 	only *regexp.Regexp
+	// nodeScript, unless empty, adds the Node client.
+	nodeScript string
 }
 
 func main() {
@@ -40,6 +42,7 @@ func main() {
 	flag.IntVar(&s.validators, "validators", 3, "how many validators to start")
 	flag.Float64Var(&s.scale, "scale", 1, "factor for the large inputs")
 	flag.IntVar(&s.leastRuns, "runs", 3, "the fewest runs of each cell")
+	flag.StringVar(&s.nodeScript, "node", "", "time the Node client too, with this `file`: clients/typescript/dist/test/timed.js, once built")
 	flag.Func("only", "time only the rows that match this `regexp`", func(text string) (err error) {
 		s.only, err = regexp.Compile(text)
 		return err
@@ -94,12 +97,18 @@ func run(ctx context.Context, s settings, c *cluster.Cluster, binary, dir string
 		return err
 	}
 	defer site.close()
+	if err = site.startServers(ctx); err == nil && s.nodeScript != "" {
+		err = site.startNode(ctx, s.nodeScript)
+	}
+	if err != nil {
+		return err
+	}
 	rows, err := site.rows(ctx, s.scale)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "%d validators on one %s/%s host of %d cores, with Ed25519, real syncs and no TLS. Medians of at least %d runs.\n"+
-		"HTTP and gRPC are single calls to one validator, with writes signed beforehand and JSON read by encoding/json. The command line includes starting it.\n\n",
+		"HTTP and gRPC are single calls to one validator, with writes signed beforehand and JSON read by encoding/json. The command line includes starting it. The edge is reached over HTTP, and the outbox is timed until the log has the last record.\n\n",
 		s.validators, runtime.GOOS, runtime.GOARCH, runtime.NumCPU(), s.leastRuns)
 	fmt.Fprintf(out, "| Operation | %s |\n| --- |%s\n", strings.Join(wayNames[:], " | "), strings.Repeat(" ---: |", ways))
 	for _, r := range rows {

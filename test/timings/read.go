@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -31,6 +32,7 @@ func (s *site) lookup(in stretch) row {
 			return err
 		})
 	}
+	r.cells[clientNode] = s.node.cell(nodeOperation{Verb: "lookup", Gateway: gateway, ID: id})
 	r.cells[commandLine] = ready(s.weir(1, "read", "--id", id))
 	return r
 }
@@ -107,6 +109,7 @@ func (s *site) read(q search) row {
 			return len(page.Records), page.Next, err
 		})
 	}
+	r.cells[clientNode] = s.node.cell(q.forNode("read"))
 	r.cells[commandLine] = ready(s.weir(q.records, slices.Concat([]any{"read", "--from", q.from}, q.flags())...))
 	return r
 }
@@ -148,6 +151,40 @@ func (s *site) tail(q search) row {
 			return nil
 		})
 	}
+	r.cells[clientNode] = s.node.cell(q.forNode("tail"))
 	r.cells[commandLine] = ready(s.weir(q.records, slices.Concat([]any{"tail", "--from", q.from}, q.flags())...))
+	return r
+}
+
+func (s *site) readAsJSON(in stretch) row {
+	return row{"Read " + in.String() + " with --json", [ways]cell{commandLine: ready(s.weir(in.records, "read", "--json", "--from", in.from, "--limit", in.records))}}
+}
+
+// consume has one worker claim a new consumer's only shard, and take a stretch from it.
+func (s *site) consume(ctx context.Context, in stretch) row {
+	const name = "books"
+	r := row{operation: "Consume " + in.String()}
+	errEnough := errors.New("the worker has had its records")
+	afresh := func(work job) cell {
+		return func() (job, error) {
+			_ = s.weir(0, "consumer", "remove", name)(ctx) // if it is still there, the next command fails
+			return work, s.weir(0, "consumer", "add", name, "--shards", 1, "--from", in.from)(ctx)
+		}
+	}
+	for way, c := range s.clients {
+		r.cells[way] = afresh(func(ctx context.Context) error {
+			got := 0
+			err := c.Consume(ctx, client.Worker{Consumer: name, Apply: func(_ context.Context, _ api.Lease, page api.Page) error {
+				if got += len(page.Records); got >= in.records {
+					return errEnough
+				}
+				return nil
+			}})
+			if errors.Is(err, errEnough) {
+				return nil
+			}
+			return err
+		})
+	}
 	return r
 }

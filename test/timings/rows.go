@@ -51,6 +51,7 @@ func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
 			rows = append(rows, way(search{name: in.String(), from: in.from, records: in.records}))
 		}
 	}
+	rows = append(rows, s.readAsJSON(small), s.consume(ctx, stretch{load: load{100, ordinary}, from: small.from}), s.consume(ctx, small))
 	rows = slices.Concat(rows, searches, s.upkeep(rareRecords+many.records+bulky.records, (rareRecords+many.records)*many.bytes+bulky.records*bulky.bytes))
 	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, many, bulky} {
 		rows = append(rows, s.write(l))

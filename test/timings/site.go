@@ -29,11 +29,14 @@ const (
 	bareGRPC
 	clientHTTP
 	clientGRPC
+	clientEdge
 	commandLine
+	clientNode
+	viaOutbox
 	ways
 )
 
-var wayNames = [ways]string{"HTTP", "gRPC", "Go client, HTTP", "Go client, gRPC", "Command line"}
+var wayNames = [ways]string{"HTTP", "gRPC", "Go client, HTTP", "Go client, gRPC", "Go client, edge", "Command line", "Node client", "Outbox"}
 
 // site is a cluster, one gateway registered in it, and each way's connection.
 type site struct {
@@ -43,6 +46,9 @@ type site struct {
 	conn        *grpc.ClientConn
 	stubs       weirpb.WeirClient
 	clients     map[int]*client.Client
+	outbox      endpoint.Endpoint
+	node        *nodeProgram
+	atClose     []func()
 }
 
 func newSite(ctx context.Context, c *cluster.Cluster, binary, dir string) (s *site, err error) {
@@ -74,6 +80,9 @@ func (s *site) close() {
 	s.conn.Close()
 	for _, c := range s.clients {
 		c.Close()
+	}
+	for _, end := range s.atClose {
+		end()
 	}
 }
 

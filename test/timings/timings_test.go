@@ -20,9 +20,12 @@ func TestEveryOperationWorksInEveryWay(t *testing.T) {
 	if err := run(t.Context(), settings{validators: c.Size(), scale: 0.01, leastRuns: 1}, c, clustertest.Binary(t), t.TempDir(), &table); err != nil {
 		t.Fatalf("%v, after\n%s", err, &table)
 	}
+	if !regexp.MustCompile(`(?m)^\| Write.*s \|$`).MatchString(table.String()) {
+		t.Errorf("no row times the outbox:\n%s", &table)
+	}
 	for _, operation := range []string{"Look up", "Read", "Tail", "Read a gateway", "Tail through a gateway", "Write"} {
-		if !regexp.MustCompile(`(?m)^\| ` + operation + `[^|]*\|( [0-9.]+ m?s \|){5}$`).MatchString(table.String()) {
-			t.Errorf("no row times %q in all five ways:\n%s", operation, &table)
+		if !regexp.MustCompile(`(?m)^\| ` + operation + `[^|]*\|( [0-9.]+ m?s \|){6}`).MatchString(table.String()) {
+			t.Errorf("no row times %q in the first six ways:\n%s", operation, &table)
 		}
 	}
 }

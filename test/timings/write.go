@@ -1,8 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -18,12 +19,17 @@ import (
 // than one request needs the pacing of a client.
 const oneRequestBytes = 1 << 20
 
-func (l load) payload() []byte { return bytes.Repeat([]byte("x"), l.bytes) }
+// payload is new text each time, so that compression flatters no way.
+func (l load) payload() []byte {
+	random := make([]byte, l.bytes)
+	rand.Read(random)
+	return base64.StdEncoding.AppendEncode(nil, random)[:l.bytes]
+}
 
 func (l load) entries() []*client.Entry {
-	entries, payload := make([]*client.Entry, l.records), l.payload()
+	entries := make([]*client.Entry, l.records)
 	for i := range entries {
-		entries[i] = &client.Entry{ID: client.NewID(), Payload: payload}
+		entries[i] = &client.Entry{ID: client.NewID(), Payload: l.payload()}
 	}
 	return entries
 }
@@ -71,8 +77,12 @@ func (s *site) write(l load) row {
 			return func(ctx context.Context) error { return gateway.Write(ctx, entries...) }, err
 		}
 	}
+	r.cells[viaOutbox] = func() (job, error) { return s.putAll(l) }
 	r.cells[commandLine] = func() (job, error) {
-		lines := bytes.Repeat(append(l.payload(), '\n'), l.records)
+		var lines []byte
+		for range l.records {
+			lines = append(append(lines, l.payload()...), '\n')
+		}
 		return s.weir(1, "write", "--file", s.path("records.txt")), os.WriteFile(s.path("records.txt"), lines, 0o600)
 	}
 	return r
