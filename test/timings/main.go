@@ -38,7 +38,7 @@ type settings struct {
 }
 
 func main() {
-	s := settings{perCell: time.Second}
+	s := settings{perCell: 200 * time.Millisecond}
 	flag.IntVar(&s.validators, "validators", 3, "how many validators to start")
 	flag.Float64Var(&s.scale, "scale", 1, "factor for the large inputs")
 	flag.IntVar(&s.leastRuns, "runs", 3, "the fewest runs of each cell")

@@ -77,6 +77,7 @@ func (s *site) write(l load) row {
 			return func(ctx context.Context) error { return gateway.Write(ctx, entries...) }, err
 		}
 	}
+	r.cells[clientNode] = s.node.cell(nodeOperation{Verb: "write", Records: l.records, Bytes: l.bytes})
 	r.cells[viaOutbox] = func() (job, error) { return s.putAll(l) }
 	r.cells[commandLine] = func() (job, error) {
 		var lines []byte
