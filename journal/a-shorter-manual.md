@@ -105,3 +105,136 @@ The log cannot recognize the repeat of a reference that version 2 has paid. So b
 | Was upgraded to level 4 | That of the upgrade |
 | Runs 0.4.0, and holds no old outbox's ID that a migrated folder lacks | The start of the search, which covers `--max-age` or at least the folder's last 256 commits |
 | Any other | The folder's first start |
+
+## One meaning for each word
+
+Seven words had several meanings in the code. Each now names one thing. Names that users see, or that are stored, stay as they were, such as the files `log-doubt` and `*.tip`, and an archive's `claims/`. Older entries of this journal keep the old words.
+
+| Word | It now means | Its other uses became |
+| --- | --- | --- |
+| horizon | The last position whose ID may be forgotten | `turnaround` in flow control |
+| mark | An entry's place in the Raft log | `keySketch` and `boundary` in the ID index, `milestone` and `syncPoint` in the outbox |
+| claim | A worker's request for a consumer's shard | `signature.Verification`, `flow.Usage`, the archive's `ownerFile`, the outbox's `takenRow` |
+| note | A fact that is written down for later | `Frame.Changes` in the outbox, `unsyncedFile` in the lab's disk |
+| twin | A second process under a validator's name | `forEarlierAttempt` in the sequencer, `sameCATemplate` |
+| doubt | Not knowing whether a write or a command took effect | `TailCut` in the log, `maybeKnown` and `maybeForgotten` for IDs |
+| relay | A validator that passes entries on | `passOn` at an edge, `Secondhand` reports of outboxes |
+
+A door is now `cpu.Intake`, ballast is padding, and a habit is a `sendPattern`.
+
+## Lines before and after
+
+The manual shrank, but the code grew: from 90,445 lines to 117,985, and its tests from 68,778 to 83,776. The table counts every line of Go, assembly, TypeScript, JavaScript and Python at `c25eb83` and at `644b846d`, but for generated protobuf code. A row includes the folders below it that have no row, and omits `internal/`. Everything in a folder `test` counts as tests.
+
+| Package | Product before | Product after | Tests before | Tests after |
+| --- | --: | --: | --: | --: |
+| `` | 0 | 0 | 54 | 54 |
+| `api` | 1,513 | 2,430 | 174 | 251 |
+| `base/atomicfile` | 23 | 23 | 0 | 0 |
+| `base/hint` | 23 | 23 | 0 | 0 |
+| `base/mailbox` | 0 | 31 | 0 | 26 |
+| `base/oldids` | 0 | 41 | 0 | 0 |
+| `base/pause` | 24 | 24 | 0 | 0 |
+| `base/protofields` | 48 | 104 | 0 | 0 |
+| `base/serial` | 0 | 83 | 0 | 62 |
+| `base/threads` | 85 | 85 | 66 | 66 |
+| `client` | 4,339 | 4,986 | 2,158 | 2,618 |
+| `clients/conformance` | 7 | 7 | 2,176 | 2,540 |
+| `clients/typescript` | 2,848 | 3,656 | 969 | 1,189 |
+| `cmd/weir` | 3,094 | 4,072 | 43 | 43 |
+| `compare` | 2,429 | 2,432 | 385 | 385 |
+| `config` | 839 | 885 | 163 | 182 |
+| `deploy` | 15 | 15 | 622 | 673 |
+| `docs` | 0 | 0 | 363 | 368 |
+| `edge` | 0 | 1,213 | 0 | 619 |
+| `endpoint` | 486 | 592 | 0 | 0 |
+| `endpoint/congestion` | 0 | 152 | 0 | 61 |
+| `endpoint/names` | 0 | 85 | 0 | 0 |
+| `endpoint/nearest` | 0 | 738 | 0 | 243 |
+| `endpoint/stripes` | 0 | 111 | 0 | 0 |
+| `examples` | 311 | 379 | 319 | 510 |
+| `frontend/bearer` | 28 | 28 | 0 | 0 |
+| `frontend/feed` | 288 | 434 | 300 | 364 |
+| `frontend/grpcapi` | 1,738 | 1,833 | 1,119 | 1,191 |
+| `frontend/httpapi` | 2,620 | 3,271 | 2,252 | 2,412 |
+| `frontend/kafka` | 0 | 2,173 | 0 | 480 |
+| `frontend/limits` | 512 | 602 | 236 | 292 |
+| `frontend/metrics` | 316 | 421 | 82 | 82 |
+| `frontend/service` | 568 | 781 | 0 | 182 |
+| `frontend/shield` | 0 | 241 | 0 | 104 |
+| `frontend/sockets` | 364 | 364 | 0 | 0 |
+| `frontend/statuspage` | 530 | 563 | 281 | 292 |
+| `frontend/submit` | 153 | 316 | 0 | 0 |
+| `lab/bench` | 2,069 | 2,611 | 580 | 1,255 |
+| `lab/check` | 570 | 944 | 200 | 393 |
+| `lab/child` | 363 | 369 | 147 | 147 |
+| `lab/cluster` | 1,234 | 1,502 | 282 | 282 |
+| `lab/dev` | 118 | 190 | 136 | 136 |
+| `lab/figure` | 92 | 92 | 37 | 37 |
+| `lab/load` | 2,321 | 3,433 | 205 | 366 |
+| `lab/payload` | 396 | 416 | 102 | 102 |
+| `lab/poll` | 128 | 115 | 0 | 0 |
+| `lab/ports` | 158 | 158 | 88 | 88 |
+| `lab/proxy` | 1,062 | 1,135 | 1,082 | 1,355 |
+| `lab/quicksign` | 0 | 417 | 0 | 109 |
+| `lab/report` | 1,301 | 1,673 | 227 | 319 |
+| `lab/scenario` | 753 | 958 | 144 | 177 |
+| `lab/sim` | 3,962 | 4,206 | 3,607 | 4,808 |
+| `lab/wan` | 0 | 326 | 0 | 0 |
+| `network/pki` | 497 | 497 | 159 | 159 |
+| `network/rawconn` | 129 | 129 | 67 | 67 |
+| `network/transport` | 1,399 | 1,476 | 652 | 590 |
+| `network/wire` | 158 | 198 | 0 | 0 |
+| `network/writepb` | 0 | 362 | 0 | 61 |
+| `operator/archive` | 0 | 3,002 | 0 | 1,478 |
+| `operator/backup` | 829 | 1,490 | 15 | 15 |
+| `operator/cli` | 5,040 | 4,487 | 2,914 | 2,340 |
+| `operator/folder` | 2,985 | 3,053 | 79 | 79 |
+| `operator/layout` | 932 | 954 | 503 | 507 |
+| `outbox` | 6,815 | 6,983 | 5,540 | 5,402 |
+| `protocol/consensus` | 1,963 | 2,400 | 478 | 575 |
+| `protocol/flow` | 1,935 | 2,644 | 1,018 | 1,183 |
+| `protocol/host` | 45 | 85 | 0 | 0 |
+| `protocol/ingress` | 1,345 | 2,095 | 660 | 934 |
+| `protocol/leader` | 1,105 | 1,399 | 360 | 393 |
+| `protocol/node` | 2,652 | 3,466 | 982 | 959 |
+| `protocol/outboxes` | 432 | 989 | 271 | 585 |
+| `protocol/peers` | 688 | 780 | 303 | 284 |
+| `protocol/rank` | 0 | 369 | 0 | 0 |
+| `protocol/reader` | 774 | 792 | 769 | 971 |
+| `protocol/retention` | 174 | 197 | 0 | 0 |
+| `protocol/sequencer` | 1,711 | 2,022 | 1,293 | 1,386 |
+| `protocol/spread` | 461 | 1,220 | 241 | 591 |
+| `protocol/state` | 2,192 | 3,129 | 848 | 1,031 |
+| `protocol/transfer` | 535 | 587 | 181 | 181 |
+| `protocol/upkeep` | 1,239 | 1,417 | 718 | 742 |
+| `server` | 1,413 | 2,245 | 267 | 270 |
+| `server/cpu` | 335 | 401 | 170 | 183 |
+| `server/logqueue` | 81 | 81 | 37 | 37 |
+| `server/spare` | 0 | 184 | 0 | 149 |
+| `signature` | 544 | 969 | 222 | 293 |
+| `storage/batches` | 326 | 437 | 254 | 290 |
+| `storage/bucket` | 0 | 311 | 0 | 93 |
+| `storage/disk` | 3,080 | 3,153 | 1,433 | 1,433 |
+| `storage/ids` | 4,969 | 5,414 | 2,346 | 2,505 |
+| `storage/logstore` | 4,359 | 4,166 | 2,242 | 2,256 |
+| `storage/marker` | 0 | 252 | 0 | 69 |
+| `storage/packedtail` | 0 | 108 | 0 | 0 |
+| `storage/record` | 1,575 | 1,728 | 768 | 815 |
+| `storage/timeindex` | 0 | 575 | 0 | 96 |
+| `test/access` | 0 | 0 | 725 | 719 |
+| `test/blackbox` | 0 | 0 | 5,651 | 5,927 |
+| `test/faults` | 0 | 0 | 2,193 | 2,199 |
+| `test/floods` | 0 | 0 | 405 | 413 |
+| `test/formats` | 0 | 0 | 1,247 | 1,625 |
+| `test/kafka` | 0 | 0 | 0 | 882 |
+| `test/known` | 0 | 0 | 2,788 | 1,421 |
+| `test/kubernetes` | 0 | 0 | 0 | 429 |
+| `test/model` | 0 | 0 | 0 | 792 |
+| `test/names` | 0 | 0 | 0 | 425 |
+| `test/operations` | 0 | 0 | 7,079 | 9,314 |
+| `test/outbox` | 0 | 0 | 1,431 | 1,757 |
+| `test/rush` | 0 | 0 | 2,024 | 2,431 |
+| `test/timings` | 0 | 0 | 846 | 848 |
+| `test/writepath` | 0 | 0 | 0 | 729 |
+| **All** | 90,445 | 117,985 | 68,778 | 83,776 |
