@@ -38,6 +38,16 @@ func DecodeNode(node *yaml.Node, into any) error {
 	return err
 }
 
+// lineError is an error whose message gives its line.
+type lineError struct{ error }
+
+func (e lineError) Unwrap() error { return e.error }
+
+// LineErrorf describes a problem at a line of a document.
+func LineErrorf(line int, format string, args ...any) error {
+	return lineError{fmt.Errorf("line %d: %w", line, fmt.Errorf(format, args...))}
+}
+
 // keyLines maps the dotted keys of a document to their lines.
 type keyLines map[string]int
 
@@ -45,7 +55,7 @@ type keyLines map[string]int
 func (l keyLines) errorf(key, format string, args ...any) error {
 	err := fmt.Errorf("%s: %w", key, fmt.Errorf(format, args...))
 	if line, ok := l[key]; ok {
-		return fmt.Errorf("line %d: %w", line, err)
+		return LineErrorf(line, "%w", err)
 	}
 	return err
 }
@@ -77,7 +87,7 @@ func decodeBytes(raw []byte, into any) (keyLines, error) {
 	}
 	// The library's own complaint about this names no line.
 	if i := slices.IndexFunc(bytes.Split(text, []byte("\n")), isBinary); i >= 0 {
-		return nil, fmt.Errorf("line %d: not UTF-8 text; save the file as UTF-8", i+1)
+		return nil, LineErrorf(i+1, "not UTF-8 text; save the file as UTF-8")
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	var document yaml.Node
@@ -94,7 +104,7 @@ func decodeBytes(raw []byte, into any) (keyLines, error) {
 		case err != nil:
 			return nil, plainError(err)
 		case extra.Content[0].ShortTag() != "!!null":
-			return nil, fmt.Errorf("line %d: a second document starts here; remove the ---", extra.Line)
+			return nil, LineErrorf(extra.Line, "a second document starts here; remove the ---")
 		}
 	}
 }
@@ -114,15 +124,19 @@ func decodeNode(node *yaml.Node, into any) (keyLines, error) {
 // plainError words the YAML library's errors like this package's.
 func plainError(err error) error {
 	failure, ok := errors.AsType[*yaml.LoadError](err)
-	switch {
-	case !ok:
+	if !ok {
 		return err
-	case failure.Mark.Line == 0, strings.HasPrefix(failure.Message, "line "): // as an UnmarshalYAML method's does
+	}
+	_, hasLine := errors.AsType[lineError](failure)
+	switch {
+	case hasLine: // as an UnmarshalYAML method's does
+		return failure.Unwrap()
+	case failure.Mark.Line == 0:
 		return errors.New(failure.Message)
 	case failure.ContextMsg != "" && failure.ContextMark.Line != failure.Mark.Line:
-		return fmt.Errorf("line %d: %s, %s that starts on line %d", failure.Mark.Line, failure.Message, failure.ContextMsg, failure.ContextMark.Line)
+		return LineErrorf(failure.Mark.Line, "%s, %s that starts on line %d", failure.Message, failure.ContextMsg, failure.ContextMark.Line)
 	}
-	return fmt.Errorf("line %d: %s", failure.Mark.Line, failure.Message)
+	return LineErrorf(failure.Mark.Line, "%s", failure.Message)
 }
 
 // checker walks a document beside its Go type. The library's own strict mode
@@ -171,7 +185,7 @@ func (c *checker) check(node *yaml.Node, as reflect.Type, key string) error {
 	if key != "" {
 		key += ": "
 	}
-	return fmt.Errorf("line %d: %swant %s, found %s", node.Line, key, describeType(as), describeNode(node))
+	return LineErrorf(node.Line, "%swant %s, found %s", key, describeType(as), describeNode(node))
 }
 
 func (c *checker) checkMapping(node *yaml.Node, as reflect.Type, parent string) error {
@@ -190,7 +204,7 @@ func (c *checker) checkMapping(node *yaml.Node, as reflect.Type, parent string) 
 		}
 		key := strings.TrimPrefix(parent+"."+name.Value, ".")
 		if first, ok := firstLine[name.Value]; ok {
-			return fmt.Errorf("line %d: key %q is already set on line %d", name.Line, key, first)
+			return LineErrorf(name.Line, "key %q is already set on line %d", key, first)
 		}
 		firstLine[name.Value], c.lines[key] = name.Line, name.Line
 
@@ -198,7 +212,7 @@ func (c *checker) checkMapping(node *yaml.Node, as reflect.Type, parent string) 
 		if fields == nil {
 			valueType = as.Elem()
 		} else if !known {
-			return fmt.Errorf("line %d: unknown key %q; %s", name.Line, key, suggest(name.Value, fields))
+			return LineErrorf(name.Line, "unknown key %q; %s", key, suggest(name.Value, fields))
 		}
 		if err := c.check(value, valueType, key); err != nil {
 			return err

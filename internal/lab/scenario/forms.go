@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -104,5 +103,5 @@ func (a *Age) UnmarshalYAML(node *yaml.Node) error {
 }
 
 func lineError(node *yaml.Node, format string, args ...any) error {
-	return fmt.Errorf("line %d: %s", node.Line, fmt.Sprintf(format, args...))
+	return config.LineErrorf(node.Line, format, args...)
 }

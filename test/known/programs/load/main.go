@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -203,7 +205,7 @@ func (g *gateway) send(ws []*write, order string) []result {
 	if len(answer.Results) != len(ws) {
 		if err != nil || answer.Outcome == "" {
 			answer.result = result{Outcome: "unknown", Reason: "no_answer"}
-			if err != nil && strings.Contains(err.Error(), "connection refused") {
+			if errors.Is(err, syscall.ECONNREFUSED) {
 				answer.result = result{Outcome: "refused", Reason: "unreachable", RetryAfter: 20}
 			}
 		}
