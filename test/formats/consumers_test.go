@@ -3,8 +3,6 @@
 package formats
 
 import (
-	"crypto/sha256"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -17,13 +15,7 @@ const consumersSample = "consumers"
 var savedPositions = [...]uint64{trimmed + 7, records}
 
 func writeConsumers(t *testing.T, set string) {
-	c, hash := start(t), sha256.Sum256([]byte(readToken))
-	admin := func(command api.Command) {
-		_, err := c.Admin(t.Context(), command)
-		must(t, err)
-	}
-	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
-	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
+	c, admin := startWithShop(t)
 	admin(api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 2, HoldRetention: true}})
 	worker := connect(t, c, 0)
 	g := gatewayOf(t, worker, keyAt(1))
@@ -46,9 +38,7 @@ func writeConsumers(t *testing.T, set string) {
 func TestSampleConsumersKeepTheirCursors(t *testing.T) {
 	for _, set := range setsWith(t, consumersSample) {
 		c := start(t)
-		must(t, c.Wipe(0))
-		must(t, c.Reboot(0)) // the marker is another log's
-		must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, consumersSample))))
+		loadFolder(t, c, set, consumersSample)
 		admit(t, c.DataDir(0), c.Token())
 		weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
 		must(t, c.Restart(0))

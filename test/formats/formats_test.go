@@ -60,9 +60,7 @@ func TestSamplesStillOpen(t *testing.T) {
 	for _, set := range setsWith(t, "data") {
 		t.Run(filepath.Base(set)+"/data", func(t *testing.T) {
 			c := start(t)
-			must(t, c.Wipe(0))
-			must(t, c.Reboot(0)) // the marker is another log's
-			must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
+			loadFolder(t, c, set, "data")
 			weir(t, "verify", c.DataDir(0))
 			weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
 			check(t, c, trimmed+1, records)
@@ -77,9 +75,7 @@ func TestSamplesStillOpen(t *testing.T) {
 // continueBackup requires the sample's backup to go on, and retention to follow that and no newer one.
 func continueBackup(t *testing.T, set string) {
 	c, backup := start(t), copyOf(t, set, "backup")
-	must(t, c.Wipe(0))
-	must(t, c.Reboot(0)) // the marker is another log's
-	must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "data"))))
+	loadFolder(t, c, set, "data")
 	admit(t, c.DataDir(0), c.Token())
 	weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
 	check(t, c, trimmed+1, records)
@@ -244,4 +240,23 @@ func must(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// loadFolder stops the validator, and gives it a sample for its data folder.
+func loadFolder(t *testing.T, c *cluster.Cluster, set, sample string) {
+	must(t, c.Wipe(0))
+	must(t, c.Reboot(0)) // the marker is another log's
+	must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, sample))))
+}
+
+// startWithShop founds a log that has the samples' token and one gateway.
+func startWithShop(t *testing.T) (c *cluster.Cluster, admin func(api.Command)) {
+	c, hash := start(t), sha256.Sum256([]byte(readToken))
+	admin = func(command api.Command) {
+		_, err := c.Admin(t.Context(), command)
+		must(t, err)
+	}
+	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
+	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
+	return c, admin
 }

@@ -3,7 +3,6 @@
 package formats
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"os"
 	"path/filepath"
@@ -43,13 +42,7 @@ func awaitTooOld(t *testing.T, c *client.Client, position int) {
 }
 
 func writeHorizon(t *testing.T, set string) {
-	c, hash := start(t), sha256.Sum256([]byte(readToken))
-	admin := func(command api.Command) {
-		_, err := c.Admin(t.Context(), command)
-		must(t, err)
-	}
-	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
-	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
+	c, admin := startWithShop(t)
 	admin(api.Command{SetRetention: api.Retention{MaxBytes: 128 << 10, RememberIDSeconds: new(int64(0))}.Change()})
 	writer := connect(t, c, 0)
 	for position := 1; position <= records; position++ {
@@ -78,9 +71,7 @@ func saveTrimmedFolder(t *testing.T, c *cluster.Cluster, to string) {
 func TestTombstonesStillOpen(t *testing.T) {
 	for _, set := range setsWith(t, "horizon") {
 		c := start(t)
-		must(t, c.Wipe(0))
-		must(t, c.Reboot(0)) // the marker is another log's
-		must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, "horizon"))))
+		loadFolder(t, c, set, "horizon")
 		admit(t, c.DataDir(0), c.Token())
 		weir(t, "verify", c.DataDir(0))
 		weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")

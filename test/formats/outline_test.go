@@ -56,7 +56,7 @@ func TestOutlinesStillOpen(t *testing.T) {
 		index := openIndex(t, copyOf(t, set, "outlines"))
 		must(t, index.Verify())
 		if index.Covered() != records || !index.IsNew(outlinedKey(records+3)) {
-			t.Fatalf("the index covers %d, or doubts a later ID", index.Covered())
+			t.Fatalf("the index covers %d, or cannot rule out a later ID", index.Covered())
 		}
 		for position := uint64(1); position <= records; position++ {
 			if _, err := index.Find(outlinedKey(position), nil); !errors.Is(err, ids.ErrRebuilding) || index.IsNew(outlinedKey(position)) {

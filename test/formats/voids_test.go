@@ -3,8 +3,6 @@
 package formats
 
 import (
-	"crypto/sha256"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -24,13 +22,7 @@ func entryOrVoidAt(position int) *client.Entry {
 }
 
 func writeVoids(t *testing.T, set string) {
-	c, hash := start(t), sha256.Sum256([]byte(readToken))
-	admin := func(command api.Command) {
-		_, err := c.Admin(t.Context(), command)
-		must(t, err)
-	}
-	admin(api.Command{AddToken: &api.AddToken{Name: "samples", Role: api.RoleRead, SHA256: hash[:]}})
-	admin(api.Command{AddGateways: []api.NewGateway{{Name: "shop", PublicKey: keyAt(1).PublicKey()}}})
+	c, admin := startWithShop(t)
 	writer := connect(t, c, 0)
 	g := gatewayOf(t, writer, keyAt(1))
 	for position := 1; position <= records; position++ {
@@ -43,9 +35,7 @@ func writeVoids(t *testing.T, set string) {
 func TestSampleVoidsStillHoldTheirIDs(t *testing.T) {
 	for _, set := range setsWith(t, voidsSample) {
 		c := start(t)
-		must(t, c.Wipe(0))
-		must(t, c.Reboot(0)) // the marker is another log's
-		must(t, os.CopyFS(c.DataDir(0), os.DirFS(filepath.Join(set, voidsSample))))
+		loadFolder(t, c, set, voidsSample)
 		admit(t, c.DataDir(0), c.Token())
 		weir(t, "verify", c.DataDir(0))
 		weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
