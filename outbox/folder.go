@@ -24,7 +24,7 @@ const (
 	// usedName lies beside the store's folder, and so outlasts a mount that has failed.
 	usedName = "used"
 	usedText = "The folder " + storeName + " holds this outbox's transfers, and it does not start without them.\n"
-	// stampName marks a store that is complete. Its name keeps release 0.2.0 from starting an empty store here.
+	// stampName shows that a store is complete. Its name keeps release 0.2.0 from starting an empty store here.
 	stampName = firststore.Barrier
 )
 
@@ -109,7 +109,7 @@ func (f *folder) open(cfg *Config, onSettled func([]string)) (*store, error) {
 	return s, nil
 }
 
-// complete leaves the marks by which the next start knows that a store must be here, and which one.
+// complete leaves the files by which the next start knows that a store must be here, and which one.
 func (f *folder) complete(s *store, dir string, stamped, used bool) error {
 	if !stamped {
 		if err := mirror.WriteOne(f, stampName, nil); err != nil {

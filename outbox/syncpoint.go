@@ -19,7 +19,7 @@ func encodeSyncPoint(frame uint64, salt uint32) []byte {
 	return binary.BigEndian.AppendUint32(number, crc32.Update(salt, crc32.IEEETable, number))
 }
 
-func (f *syncPoint) set(folder disk.FS, journal uint32, mark []byte) error {
+func (f *syncPoint) set(folder disk.FS, journal uint32, point []byte) error {
 	if f.file == nil {
 		file, err := folder.Create(syncPointName(journal))
 		if err != nil {
@@ -27,7 +27,7 @@ func (f *syncPoint) set(folder disk.FS, journal uint32, mark []byte) error {
 		}
 		f.file = file
 	}
-	_, err := f.file.WriteAt(mark, 0)
+	_, err := f.file.WriteAt(point, 0)
 	return err
 }
 
@@ -40,10 +40,10 @@ func (f *syncPoint) close() (err error) {
 
 // lacksEnd reports that a journal has had a frame which the replay has not reached.
 func (t *tx) lacksEnd(journal uint32) bool {
-	mark, err := mirror.ReadOne(t.store.folder, syncPointName(journal))
-	if t.fail(err); len(mark) < 8 {
+	point, err := mirror.ReadOne(t.store.folder, syncPointName(journal))
+	if t.fail(err); len(point) < 8 {
 		return false
 	}
-	frame := binary.BigEndian.Uint64(mark)
-	return frame > t.Frames && string(mark) == string(encodeSyncPoint(frame, t.store.salt()))
+	frame := binary.BigEndian.Uint64(point)
+	return frame > t.Frames && string(point) == string(encodeSyncPoint(frame, t.store.salt()))
 }

@@ -14,7 +14,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-var rounds = flag.Int("rounds", 400, "how many groups of claims to compare with crypto/ed25519")
+var rounds = flag.Int("rounds", 400, "how many groups of signatures to compare with crypto/ed25519")
 
 var (
 	prime    = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
@@ -114,7 +114,7 @@ func compare(t *testing.T, verifications []*Verification) (genuine int) {
 	Check(verifications)
 	for i, c := range verifications {
 		if want := ed25519.Verify(c.Key[:], slices.Concat(c.Head, c.Body), c.Signature); c.Genuine != want {
-			t.Fatalf("claim %d of %d is called %t: key %x, message %x%x, signature %x", i, len(verifications), c.Genuine, *c.Key, c.Head, c.Body, c.Signature)
+			t.Fatalf("signature %d of %d is called %t: key %x, message %x%x, signature %x", i, len(verifications), c.Genuine, *c.Key, c.Head, c.Body, c.Signature)
 		} else if want {
 			genuine++
 		}
@@ -191,7 +191,7 @@ func TestAFailedVerificationCannotSpoilAnotherPass(t *testing.T) {
 	w.compareSums(verifications)
 	for i, c := range verifications {
 		if c.Genuine != (i >= lanes) {
-			t.Errorf("claim %d is called %t", i, c.Genuine)
+			t.Errorf("signature %d is called %t", i, c.Genuine)
 		}
 	}
 }
@@ -276,7 +276,7 @@ func BenchmarkCheck(b *testing.B) {
 				for at := 0; b.Loop(); at = (at + together) % len(verifications) {
 					Check(verifications[at : at+together])
 					if !verifications[at].Genuine {
-						b.Fatal("an honest claim failed")
+						b.Fatal("an honest signature failed")
 					}
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*together), "ns/signature")

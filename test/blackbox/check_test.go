@@ -78,8 +78,8 @@ func soundHistory() *history {
 	stored := []byte("the signature of g")
 
 	h := &history{
-		Header: &header{historyVersion, []string{"http://v1"}, initial, 1, 0},
-		Marks:  []mark{{stageSteady, ms(1)}, {stageFaults, ms(1000)}, {stageCalm, ms(9000)}, {stageAudit, ms(9500)}, {stageDone, ms(99_000)}},
+		Header:      &header{historyVersion, []string{"http://v1"}, initial, 1, 0},
+		StageStarts: []stageStart{{stageSteady, ms(1)}, {stageFaults, ms(1000)}, {stageCalm, ms(9000)}, {stageAudit, ms(9500)}, {stageDone, ms(99_000)}},
 		Requests: []request{
 			reqFirst:    sent(answered(100, 110, 200), classLight, "a", 101, result{Outcome: committed, Position: 1}),
 			reqHeavy:    sent(answered(200, 210, 200), classHeavy, "b", 102, result{Outcome: committed, Position: 2}),

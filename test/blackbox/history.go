@@ -24,21 +24,21 @@ func now() instant { return instant(processStart.UnixNano()) + time.Since(proces
 
 // history is what clients sent and saw. Its file is a series of such objects, one a line, which add up.
 type history struct {
-	Header    *header   `json:"header,omitempty"`
-	Marks     []mark    `json:"marks,omitempty"`
-	Requests  []request `json:"requests,omitempty"`
-	Reads     []read    `json:"reads,omitempty"`
-	Lookups   []lookup  `json:"lookups,omitempty"`
-	Searches  []search  `json:"searches,omitempty"`
-	Strays    []stray   `json:"strays,omitempty"`
-	Replays   []replay  `json:"replays,omitempty"`
-	Silences  []silence `json:"silences,omitempty"`
-	Samples   []sample  `json:"samples,omitempty"`
-	Probes    []probe   `json:"probes,omitempty"`
-	Faults    []fault   `json:"faults,omitempty"`
-	Processes []process `json:"processes,omitempty"`
-	Ledgers   []ledger  `json:"ledgers,omitempty"`
-	Transfers []held    `json:"transfers,omitempty"` // the outboxes' records, as often as they were read
+	Header      *header      `json:"header,omitempty"`
+	StageStarts []stageStart `json:"marks,omitempty"`
+	Requests    []request    `json:"requests,omitempty"`
+	Reads       []read       `json:"reads,omitempty"`
+	Lookups     []lookup     `json:"lookups,omitempty"`
+	Searches    []search     `json:"searches,omitempty"`
+	Strays      []stray      `json:"strays,omitempty"`
+	Replays     []replay     `json:"replays,omitempty"`
+	Silences    []silence    `json:"silences,omitempty"`
+	Samples     []sample     `json:"samples,omitempty"`
+	Probes      []probe      `json:"probes,omitempty"`
+	Faults      []fault      `json:"faults,omitempty"`
+	Processes   []process    `json:"processes,omitempty"`
+	Ledgers     []ledger     `json:"ledgers,omitempty"`
+	Transfers   []held       `json:"transfers,omitempty"` // the outboxes' records, as often as they were read
 }
 
 type header struct {
@@ -59,7 +59,7 @@ const (
 	stageDone   stage = "done"
 )
 
-type mark struct {
+type stageStart struct {
 	Stage stage   `json:"stage"`
 	At    instant `json:"at"`
 }
@@ -320,9 +320,9 @@ func (w *historyWriter) add(part history) {
 	}
 }
 
-func (w *historyWriter) mark(s stage) {
+func (w *historyWriter) beginStage(s stage) {
 	fmt.Fprintf(os.Stderr, "%s %s\n", clock(now()), s)
-	w.add(history{Marks: []mark{{s, now()}}})
+	w.add(history{StageStarts: []stageStart{{s, now()}}})
 }
 
 func (w *historyWriter) close() error { return errors.Join(w.err, w.buffer.Flush(), w.file.Close()) }
@@ -358,7 +358,7 @@ func (h *history) merge(part history) {
 	if part.Header != nil {
 		h.Header = part.Header
 	}
-	h.Marks = append(h.Marks, part.Marks...)
+	h.StageStarts = append(h.StageStarts, part.StageStarts...)
 	h.Requests = append(h.Requests, part.Requests...)
 	h.Reads = append(h.Reads, part.Reads...)
 	h.Lookups = append(h.Lookups, part.Lookups...)
@@ -376,7 +376,7 @@ func (h *history) merge(part history) {
 
 // at returns when a stage began, or 0 if it never did.
 func (h *history) at(s stage) instant {
-	for _, m := range h.Marks {
+	for _, m := range h.StageStarts {
 		if m.Stage == s {
 			return m.At
 		}

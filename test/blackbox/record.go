@@ -70,9 +70,9 @@ func record(ctx context.Context, api client, out *historyWriter, l load, play sc
 	r.makeMischief(quiet)
 
 	sleep(ctx, warmUp)
-	out.mark(stageSteady)
+	out.beginStage(stageSteady)
 	sleep(ctx, steadyTime)
-	out.mark(stageFaults)
+	out.beginStage(stageFaults)
 	// These start only now, so that they take no part in the shares of the steady overload.
 	r.writeInOrder(loud)
 	r.startSearches(quiet)
@@ -95,7 +95,7 @@ func record(ctx context.Context, api client, out *historyWriter, l load, play sc
 		return err
 	}
 	loud.cancel()
-	out.mark(stageCalm)
+	out.beginStage(stageCalm)
 	sleep(ctx, calmTime)
 	quiet.stop()
 	loud.stop()
@@ -112,11 +112,11 @@ func record(ctx context.Context, api client, out *historyWriter, l load, play sc
 		out.add(history{Ledgers: []ledger{m.settle(ctx)}})
 	}
 	await(ctx, rejoinLimit, r.whole)
-	out.mark(stageAudit)
+	out.beginStage(stageAudit)
 	r.audit(ctx)
 	watchers.stop()
 	if ctx.Err() == nil {
-		out.mark(stageDone)
+		out.beginStage(stageDone)
 	}
 	return ctx.Err()
 }

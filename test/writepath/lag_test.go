@@ -107,7 +107,7 @@ func (w *world) checkAnswer(r *request) {
 // checkLog holds the final log to the requests: each record came from an attempt that
 // was not turned away, only one attempt was told that it is new, and orders were kept.
 func (w *world) checkLog() {
-	possible, claimed := make([]bool, len(w.log)+1), make([]bool, len(w.log)+1)
+	possible, answeredNew := make([]bool, len(w.log)+1), make([]bool, len(w.log)+1)
 	for _, r := range w.requests {
 		line := slices.Concat(r.earlier, r.writes)
 		for i, result := range r.results {
@@ -121,10 +121,10 @@ func (w *world) checkLog() {
 				}
 			}
 			isNew := result.Outcome == api.Committed && !result.Duplicate
-			if isNew && claimed[position] {
+			if isNew && answeredNew[position] {
 				w.failf("two attempts were told that they made position %d", position)
 			}
-			claimed[position] = claimed[position] || isNew
+			answeredNew[position] = answeredNew[position] || isNew
 			holder := w.log[position-1]
 			sent := slices.Equal(holder.Signature, r.writes[i].Signature) && slices.Equal(holder.Payload, r.writes[i].Payload)
 			possible[position] = possible[position] || sent && (isNew || result.Outcome == api.Unknown)

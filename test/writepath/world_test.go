@@ -51,8 +51,8 @@ type world struct {
 	at      map[record.Key]uint64
 	// An entry is committed, then indexed, and then applied.
 	committed, indexed, applied uint64
-	// doubts is the chance that the index cannot rule out a new ID, and drops that Raft drops an entry.
-	doubts, drops float64
+	// falseMatches is the chance that the index cannot rule out a new ID, and drops that Raft drops an entry.
+	falseMatches, drops float64
 
 	// keys is each gateway's newest key that has been proposed.
 	keys     [gateways]uint32
@@ -86,7 +86,7 @@ func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN
 
 func newWorld(t *testing.T, seed uint64, reached map[string]int) *world {
 	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), reached: reached, at: map[record.Key]uint64{}}
-	w.doubts, w.drops = pick(w.random, 0, 0, 0.05, 1), pick(w.random, 0, 0, 0.05)
+	w.falseMatches, w.drops = pick(w.random, 0, 0, 0.05, 1), pick(w.random, 0, 0, 0.05)
 	w.found()
 	w.sequencer = sequencer.New(w.now, sequencer.Options{
 		State: &w.state, Index: w, Propose: w.propose, Target: flow.DefaultTarget, FirstDelay: time.Millisecond, Distances: w,
@@ -157,7 +157,7 @@ func (w *world) indexedAt(key record.Key) (position uint64) {
 
 func (w *world) AreNew(heads []record.Head, isNew []bool) {
 	for i, h := range heads {
-		isNew[i] = w.indexedAt(h.Key) == 0 && w.random.Float64() >= w.doubts
+		isNew[i] = w.indexedAt(h.Key) == 0 && w.random.Float64() >= w.falseMatches
 	}
 }
 

@@ -57,9 +57,9 @@ func RealAtMost[N Number](t testing.TB, what string, got, most N) {
 
 func judge(t testing.TB, what string, got any, side string, limit any, held bool, by clock) {
 	t.Helper()
-	tell, mark := t.Logf, ""
+	tell, suffix := t.Logf, ""
 	if !held {
-		if mark = " **missed**"; by == simulated || QuietHost {
+		if suffix = " **missed**"; by == simulated || QuietHost {
 			tell = t.Errorf
 		}
 	}
@@ -69,7 +69,7 @@ func judge(t testing.TB, what string, got any, side string, limit any, held bool
 	}
 	file, err := os.OpenFile(filepath.Join(rowsDir, string(by)), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err == nil {
-		_, err = fmt.Fprintf(file, "| %s | %s | %s%s | %s %s |\n", t.Name(), what, brief(got), mark, side, brief(limit))
+		_, err = fmt.Fprintf(file, "| %s | %s | %s%s | %s %s |\n", t.Name(), what, brief(got), suffix, side, brief(limit))
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {

@@ -191,16 +191,16 @@ func TestHAProxyRefusesWithAHintOnceItsPoolIsFull(t *testing.T) {
 			held.Go(func() { expectEcho(t, p.Addr(), "held") })
 		}
 		servicetest.Eventually(t, "the pool is full", func() bool { return upstream.requests.Load() == pool })
-		for mark, want := range map[string]api.Outcome{"": api.Refused, "resent": api.Unknown} {
+		for header, want := range map[string]api.Outcome{"": api.Refused, "resent": api.Unknown} {
 			request, _ := http.NewRequest(http.MethodPost, "http://"+p.Addr()+api.PathWrites, strings.NewReader("one more"))
-			request.Header.Set(api.HeaderProxy, mark)
+			request.Header.Set(api.HeaderProxy, header)
 			var got api.Result
 			response, err := http.DefaultClient.Do(request)
 			if err == nil {
 				err = errors.Join(json.NewDecoder(response.Body).Decode(&got), response.Body.Close())
 			}
 			if err != nil || got.Outcome != want || got.RetryAfterMS == 0 || response.StatusCode != got.Reason.HTTPStatus() {
-				t.Errorf("with the mark %q, a write got %+v, %v", mark, got, err)
+				t.Errorf("with the header %q, a write got %+v, %v", header, got, err)
 			}
 		}
 		close(release)

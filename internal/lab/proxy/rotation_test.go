@@ -20,12 +20,12 @@ import (
 func TestAnUnansweredWriteIsNeverResentUnmarked(t *testing.T) {
 	eachKind(t, func(t *testing.T, kind Kind) {
 		var mu sync.Mutex
-		marks := map[string][]string{}
+		headers := map[string][]string{}
 		die := func(_ http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			mu.Lock()
 			defer mu.Unlock()
-			marks[string(body)] = append(marks[string(body)], r.Header.Get(api.HeaderProxy))
+			headers[string(body)] = append(headers[string(body)], r.Header.Get(api.HeaderProxy))
 			panic(http.ErrAbortHandler)
 		}
 		p := start(t, Options{Kind: kind, Upstreams: []string{newFake(t, die).address, newFake(t, die).address}, Threads: 1})
@@ -36,10 +36,10 @@ func TestAnUnansweredWriteIsNeverResentUnmarked(t *testing.T) {
 				t.Errorf("a dead upstream came back as %d", status)
 			}
 			mu.Lock()
-			copies := marks[body]
+			copies := headers[body]
 			mu.Unlock()
-			unmarked := func(mark string) bool { return mark != api.ProxyResent }
-			if len(copies) == 0 || !unmarked(copies[0]) || slices.ContainsFunc(copies[1:], unmarked) || len(copies) > 3 {
+			notResent := func(header string) bool { return header != api.ProxyResent }
+			if len(copies) == 0 || !notResent(copies[0]) || slices.ContainsFunc(copies[1:], notResent) || len(copies) > 3 {
 				t.Errorf("the copies of %.10q were marked %q", body, copies)
 			}
 		}
@@ -63,9 +63,9 @@ func TestTheMarkOfAProxyInFrontIsKept(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			marks, _ := io.ReadAll(response.Body)
-			if response.Body.Close(); string(marks) != "[resent]" {
-				t.Errorf("%s arrived with the marks %s", path, marks)
+			headers, _ := io.ReadAll(response.Body)
+			if response.Body.Close(); string(headers) != "[resent]" {
+				t.Errorf("%s arrived with the headers %s", path, headers)
 			}
 		}
 	})

@@ -19,7 +19,7 @@ func (w *world) remove(m *machine) {
 
 // Each of these would harm a validator that believed it. The run's own checks show that none does.
 func TestARemovedValidatorIsNotBelieved(t *testing.T) {
-	for name, claim := range map[string]func(said *wire.Pulse, to *process){
+	for name, alter := range map[string]func(said *wire.Pulse, to *process){
 		"a later epoch": func(said *wire.Pulse, _ *process) { said.Epoch++ },
 		"a trim":        func(said *wire.Pulse, to *process) { said.Trim = to.said.Applied },
 		"a later start": func(said *wire.Pulse, to *process) {
@@ -40,7 +40,7 @@ func TestARemovedValidatorIsNotBelieved(t *testing.T) {
 				w.pass(time.Second)
 				for _, m := range []*machine{leader, restarted} {
 					p, said := m.process, proto.CloneOf(removed.process.said)
-					claim(said, p)
+					alter(said, p)
 					for range 20 {
 						p.onLoop(func() { p.node.OnMessage(removed.name, wire.Control, &wire.Message{Pulse: said}) })
 						w.pass(10 * ms)

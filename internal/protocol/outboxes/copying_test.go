@@ -81,7 +81,7 @@ func TestEmptyOutboxesOutlastARollingRestart(t *testing.T) {
 }
 
 func TestNoValidatorClaimsToRememberAnOutboxThatItLacks(t *testing.T) {
-	var lacking, claimed int
+	var lacking, remembered int
 	for seed := range uint64(100) {
 		v, random, heard := newVoters(), rand.New(rand.NewPCG(seed, 2)), map[uint32]time.Time{}
 		for step := range uint32(60) {
@@ -107,7 +107,7 @@ func TestNoValidatorClaimsToRememberAnOutboxThatItLacks(t *testing.T) {
 					case got.KnownSeconds < v.now.Sub(at).Seconds():
 						lacking++
 					case got.Reported:
-						claimed++
+						remembered++
 					default:
 						t.Fatalf("seed %d: validator %d lacks a report that is %v old, and says %+v", seed, i, v.now.Sub(at), got)
 					}
@@ -115,8 +115,8 @@ func TestNoValidatorClaimsToRememberAnOutboxThatItLacks(t *testing.T) {
 			}
 		}
 	}
-	if lacking == 0 || claimed == 0 {
-		t.Errorf("%d reports were within a validator's memory, and %d beyond", claimed, lacking)
+	if lacking == 0 || remembered == 0 {
+		t.Errorf("%d reports were within a validator's memory, and %d beyond", remembered, lacking)
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 // A group summarises the keys at a range of positions, whichever runs hold
-// them. It may claim keys that it lacks, never the reverse.
+// them. It may report keys that it lacks, never the reverse.
 type group struct {
 	extent
 	summary

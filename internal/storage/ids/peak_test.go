@@ -103,7 +103,7 @@ func benchmarkPeak(b *testing.B, key func(uint64) record.Key, plan Plan) {
 	}
 	runtime.ReadMemStats(&after)
 	for unit, total := range map[string]float64{
-		"check-ns/op": float64(check), "add-ns/op": float64(add), "upkeep-ns/op": float64(work), "doubts/M": 1e6 * float64(undecided),
+		"check-ns/op": float64(check), "add-ns/op": float64(add), "upkeep-ns/op": float64(work), "undecided/M": 1e6 * float64(undecided),
 		"written/op": float64(x.Stats().BytesWritten), "allocated/op": float64(after.TotalAlloc - before.TotalAlloc),
 	} {
 		b.ReportMetric(total/float64(b.N), unit)

@@ -66,7 +66,7 @@ func TestAFastClockRaisesNoLimitAndIsForgottenInTheEnd(t *testing.T) {
 	n.forgetAndTrim(2)
 	present := record.Key{Gateway: 1, ID: timedID(uint64(dateAt(3)), 0, 0)}
 	if !n.isUndecided(n.history.key(1)) || n.isUndecided(n.history.key(2)) || n.isUndecided(present) {
-		t.Fatal("only the first ID should be in doubt")
+		t.Fatal("only the first ID should be undecided")
 	}
 	for range 8 { // enough tombstones for a merge
 		n.history.commitNow(2, 0)

@@ -45,7 +45,7 @@ func (r *crashRun) open() error {
 		return err
 	}
 	if found.Suspect != "" || found.TailCut || len(l.Damaged()) > 0 {
-		r.t.Fatalf("%s: a mere crash left suspicion %q, doubt %t and damage %v", r.name, found.Suspect, found.TailCut, l.Damaged())
+		r.t.Fatalf("%s: a mere crash left suspicion %q, a cut tail %t and damage %v", r.name, found.Suspect, found.TailCut, l.Damaged())
 	}
 	m, err := matching(r.allowed, l, found.State)
 	if err != nil {

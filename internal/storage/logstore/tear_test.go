@@ -49,7 +49,7 @@ type verdict string
 const (
 	kept       verdict = "kept"
 	cutOff     verdict = "cut off"
-	tailWasCut verdict = "doubted"
+	tailWasCut verdict = "tail cut"
 	suspected  verdict = "suspected"
 )
 
@@ -162,7 +162,7 @@ func TestTailCutOutlivesTheTailUntilItIsCleared(t *testing.T) {
 		folder.PowerLoss(a.rng)
 		l, found := mustOpen(t, folder, a.options)
 		if found.TailCut != want {
-			t.Fatalf("Doubt is %t", found.TailCut)
+			t.Fatalf("TailCut is %t", found.TailCut)
 		}
 		check(t, l.ClearTailCut())
 	}

@@ -13,7 +13,7 @@ func TestOnlyAFolderThatHasForgottenNothingMatches(t *testing.T) {
 	for name, c := range map[string]struct{ run, previous, counter, want uint64 }{
 		"as it was left":                     {7, 5, 100, 7},
 		"killed between a sync and its mark": {7, 5, 101, 7},
-		"killed before a new run's claim":    {9, 7, 101, 7},
+		"killed before a new run is set":     {9, 7, 101, 7},
 		"from earlier in the run":            {7, 5, 99, 0},
 		"from an earlier run":                {5, 3, 100, 0},
 		"from a release with no marker":      {0, 0, 100, 0},

@@ -8,12 +8,12 @@ LISTEN = """
 import http.client, os, socket, sys, encodings.idna
 os.setuid(65534)
 try:
-    door = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+    listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
 except OSError:
     sys.exit()
 print("listening", flush=True)
-token = door.accept()[0].recv(4096).decode().partition("Bearer ")[2].split()[0]
-door.close()
+token = listener.accept()[0].recv(4096).decode().partition("Bearer ")[2].split()[0]
+listener.close()
 sys.stdin.read()
 call = http.client.HTTPConnection("127.0.0.1", int(sys.argv[1]))
 call.request("PUT", "/v1/outbox/not-the-programs", "pay", {"Authorization": "Bearer " + token, "Weir-Created": "2099-01-01T00:00:00Z"})
