@@ -14,7 +14,7 @@ func TestARestoredLogThatStartsLateTakesAJoinerWhileAVoterIsDown(t *testing.T) {
 	s, all, backup := startAtLevel3(t), upTo(5), filepath.Join(t.TempDir(), "backup")
 	s.write(1000)
 	s.trim(900, all...)
-	s.weir("backup", backup)
+	s.backUp(backup)
 	for _, i := range all {
 		s.must(s.Wipe(i))
 	}

@@ -265,9 +265,10 @@ func (s *site) recoverAlone(flags ...string) {
 	s.await(0, "the lead", func(status api.Status) bool { return status.Phase == api.PhaseLeader })
 }
 
-// startAtLevel3 runs five validators on release 0.4.0, whose log 0.3.0 can restore. They restart on this one.
+// startAtLevel3 runs five validators on release 0.4.0, whose backups 0.3.0 can restore. They restart on this one.
 func startAtLevel3(t *testing.T) *site {
 	s := startOn040(t, 5)
+	s.oldBackups = true
 	s.install(clustertest.Binary(t))
 	return s.site
 }

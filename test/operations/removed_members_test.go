@@ -44,6 +44,7 @@ func TestNoEpochBringsBackARemovedValidator(t *testing.T) {
 				s.must(s.Wipe(1, 2))
 			case "vouch":
 				command = []string{"vouch", "--without", "v4", "--yes"}
+				s.must(s.Reboot(0, 1, 2)) // or the markers would show that the folders have gone back
 				s.must(s.Restart(0, 1, 2))
 				s.expectUnproved(0, "v4")
 			}

@@ -47,7 +47,7 @@ func TestMistakesNeedNoClusterToBeExplained(t *testing.T) {
 		"letters, digits":       {"gateway", "keygen", "../shop"},
 		"not a UUID":            {"write", "--id", "17", "hello"},
 		"weir gateway keygen":   {"sign", "hello"},
-		"must be read or":       {"token", "add", "x", "--role", "root"},
+		"read, backup or admin": {"token", "add", "x", "--role", "root"},
 		`open a\x1b[2J: no su`:  {"write", "--file", "a\x1b[2J"},
 	} {
 		u.fails(cli.ExitUsage, want, args...)

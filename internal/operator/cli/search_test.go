@@ -139,6 +139,7 @@ func TestATrimmedRangeIsRefusedAndABackupStillHasIt(t *testing.T) {
 	u.ok("trim", "--through", "42", "--yes")
 	u.eventually("(trimmed)", "read", "--id", someID)
 	late := u.writeInTurn("shop 43", "cafe 44")[1]
+	lateID := u.records("--last", "1")[0].ID.String()
 	u.ok("backup", "saved")
 
 	for _, args := range [][]string{{"read", "--since", early}, {"read", "--until", late}, {"read", "--grpc", "--since", early}, {"tail", "--since", early}, {"read", "--gateway", "cafe"}} {
@@ -152,12 +153,14 @@ func TestATrimmedRangeIsRefusedAndABackupStillHasIt(t *testing.T) {
 	u.fails(cli.ExitFailure, "no backup", "read", "--backup", t.TempDir())
 
 	// A backup that has lost its end must not pass for a shorter log.
-	segments, err := filepath.Glob(filepath.Join(u.dir, "saved", "*log*"))
-	u.must(err)
-	newest := segments[len(segments)-1]
+	var newest string
+	u.must(filepath.WalkDir(filepath.Join(u.dir, "saved", "records"), func(path string, _ os.DirEntry, err error) error {
+		newest = path
+		return err
+	}))
 	data, err := os.ReadFile(newest)
 	u.must(err, os.Truncate(newest, int64(strings.Index(string(data), "cafe 44"))))
-	for _, args := range [][]string{{}, {"--gateway", "cafe"}, {"--since", late}, {"--gateway", "cafe", "--id", someID}} {
+	for _, args := range [][]string{{}, {"--gateway", "cafe"}, {"--since", late}, {"--gateway", "cafe", "--id", lateID}, {"--gateway", "shop", "--id", lateID}} {
 		u.fails(cli.ExitFailure, "the backup is damaged", append([]string{"read", "--backup", "saved"}, args...)...)
 	}
 }
