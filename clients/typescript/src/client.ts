@@ -160,7 +160,7 @@ export class Client {
    * ApiError such as "trimmed".
    */
   tail(start: number | string = 0, { epoch, signal }: CallOptions & Pick<Query, "epoch"> = {}): AsyncIterableIterator<ReadRecord> {
-    return recordsOf(this.tailFiltered(typeof start === "string" ? { cursor: start, epoch } : { from: start, epoch }, { signal }));
+    return recordsOf(this.tailFiltered(typeof start === "string" ? { cursor: start, epoch } : { from: start, epoch }, { signal }), signal);
   }
 
   /**

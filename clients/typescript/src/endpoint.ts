@@ -121,10 +121,10 @@ export class Endpoint {
   }
 
   /**
-   * Yields the whole, non-empty lines of a 200. It reads only as fast as they are taken.
+   * Yields the whole, non-empty lines of a 200, as many at once as have arrived. It reads only as fast as they are taken.
    * onProgress hears whenever more of a long line has arrived.
    */
-  async *lines(request: Request, onProgress: () => void): AsyncGenerator<string, never> {
+  async *lines(request: Request, onProgress: () => void): AsyncGenerator<string[], never> {
     const response = await this.#open(request);
     let partial = "";
     for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
@@ -133,7 +133,7 @@ export class Endpoint {
       lines[0] = partial + lines[0];
       partial = lines.pop() ?? "";
       if (partial.length > MAX_LINE_BYTES) throw new Error(`${this.#base}: a line is longer than any record`);
-      yield* lines.filter((line) => line !== "");
+      yield lines.filter((line) => line !== "");
     }
     throw new Error(`${this.#base}: the stream ended`);
   }

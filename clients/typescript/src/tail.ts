@@ -9,8 +9,13 @@ import { onAbort, pauseAfterRound } from "./wait.js";
 
 const MAX_GATHERED = 10_000;
 
-export async function* recordsOf(pages: AsyncIterable<Page>): AsyncGenerator<ReadRecord, void> {
-  for await (const page of pages) for (const record of page.records) yield record;
+export async function* recordsOf(pages: AsyncIterable<Page>, signal: AbortSignal | undefined): AsyncGenerator<ReadRecord, void> {
+  for await (const page of pages) {
+    for (const record of page.records) {
+      signal?.throwIfAborted();
+      yield record;
+    }
+  }
 }
 
 /** Reads a record, or a line that says how far a filtered tail has looked. */
@@ -18,6 +23,29 @@ function parseLine(line: string): PageJson {
   const json = JSON.parse(line) as RecordJson | PageJson;
   return "next" in json ? json : { records: [json], next: json.position + 1, last: json.position, cursor: json.cursor };
 }
+
+/** Joins the records that arrived together, since a page costs more to deliver than a record to decode. */
+async function* pagesOf(arrivals: AsyncIterable<string[]>): AsyncGenerator<PageJson, void> {
+  for await (const lines of arrivals) {
+    const pages: PageJson[] = [];
+    try {
+      for (const line of lines) {
+        const [last, page] = [pages.at(-1), parseLine(line)];
+        if (last?.records && page.records && page.last === last.next && history(page) === history(last)) {
+          last.records.push(...page.records);
+          page.records = last.records;
+          pages.pop();
+        }
+        pages.push(page);
+      }
+    } finally {
+      yield* pages; // also those before a line that cannot be read
+    }
+  }
+}
+
+/** A cursor without its position. */
+const history = ({ cursor }: PageJson) => cursor?.slice(cursor.indexOf("."));
 
 /** See Client.tail. */
 export async function* tail(
@@ -83,9 +111,8 @@ async function* follow(
   try {
     const request = { path: "/v1/tail", query: { ...startParameters(start), ...filter }, token, logId: info.logId, signal: stream.signal };
     const gathered: RecordJson[] = [];
-    for await (const line of endpoint.lines(request, () => (quiet.refresh(), onProgress()))) {
+    for await (const json of pagesOf(endpoint.lines(request, () => (quiet.refresh(), onProgress())))) {
       caller?.throwIfAborted();
-      const json = parseLine(line);
       if (filter?.["shard"]) { // a worker wants whole pages, and a line of progress ends each
         if (json.records && gathered.push(...json.records) < MAX_GATHERED) continue;
         json.records = gathered.splice(0);
