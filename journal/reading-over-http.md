@@ -1,0 +1,36 @@
+# Reading over HTTP
+
+One reader got over a million records a second over gRPC, but half a million over HTTP, and a third of a million from the archive. `weir tail` spent 3.1 µs of CPU on a record, and the validator 1.2 µs. The Go client ran a general JSON decoder on each line, and delivered it as a page of its own, with a page's locks and timers.
+
+## What each change gained
+
+`weir tail` read 500,000 JSON transfers twice, from one validator on the same two cores of a busy machine, without TLS. Figures are for one record.
+
+| Change | Client's CPU | Elapsed |
+| --- | --- | --- |
+| Before | 3.1 µs | 2.8 to 2.9 µs |
+| The client decodes by hand, and joins the lines that arrive together into a page | 1.7 µs | 1.6 µs |
+| The encoder keeps the text of the last time and cursor | 1.8 µs | 1.8 to 1.9 µs |
+| The validator reads a piece while it sends the last, and the command collects garbage less often | 1.3 µs | 1.4 µs |
+
+The two changes within a row were not measured apart. The encoder gained nothing that we could see in the validator. But `weir read --json` now shares it, and fell from 2.35 to 1.3 µs of CPU. Collecting less often did not help `weir read`. The output of 50,000 records had the same checksum before and after.
+
+The decoder takes apart only the layout that validators write, and passes any other text to the general one. At most eight tails hold a second piece at once, so slow readers cost hardly more memory.
+
+The Node client's tail was the next gap, at twice the time of its paged read, and for the same reason. Joining lines took 50,000 records from 373 and 441 ms to 169 and 266 ms.
+
+## On 32 cores
+
+These are three alternating runs, in thousands of records a second. `BenchmarkOneReader` and `BenchmarkReadingHistory` ran side by side, on a machine that lost CPU to its host in most runs.
+
+| Go client over HTTP | Before | After |
+| --- | --- | --- |
+| A tail of JSON transfers, with TLS | 260, 219, 250 | 392, 413, 473 |
+| The same by pages | 229, 171, 218 | 273, 283, 320 |
+| A tail from the archive | 345, 277, 284 | 669, 570, 825 |
+
+## What is left
+
+HTTP still misses a million there. In a profile of the validator, decompressing payloads takes 27% of its CPU, TLS and sending 30%, and encoding 11%. The reading goroutine does about half of the decompressing itself, since other cores start only when it fetches the next 256 KiB. Fetching earlier was not tried. A gRPC tail avoids all this: it gets stored batches from several validators, and decompresses them in the client.
+
+[The table of every operation](../test/benchmarks.md#every-operation) shows two more gaps. The Node client signs on one thread, and writes 50,000 records ten times slower than the Go client on 16 cores. A worker takes about 60 ms to consume even 100 records, which was not looked into.
