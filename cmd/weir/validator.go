@@ -10,7 +10,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/cli"
-	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newValidatorCommand() *cobra.Command {
@@ -18,9 +17,24 @@ func newValidatorCommand() *cobra.Command {
 		newValidatorAddCommand(), newValidatorListCommand(), newValidatorSetCommand(), newValidatorWaitCommand(), newValidatorRemoveCommand())
 }
 
+// changeLayout asks first if the command would leave one region that the cluster cannot do without.
+func (a *admin) changeLayout(cmd *cobra.Command, confirm *cli.Confirmation, command api.Command) error {
+	overview, err := a.overview(cmd)
+	if err != nil {
+		return err
+	}
+	if warning := overview.LayoutWarning(command); warning != "" {
+		if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
+			return err
+		}
+	}
+	return a.do(cmd, command)
+}
+
 func newValidatorAddCommand() *cobra.Command {
 	var (
 		a       admin
+		confirm cli.Confirmation
 		replica bool
 		region  string
 	)
@@ -41,9 +55,10 @@ that lost its disk needs no command: start it again.`,
 			if cmd.Flags().Changed("replica") {
 				listing.Replica = &replica
 			}
-			return a.do(cmd, api.Command{AddValidator: listing})
+			return a.changeLayout(cmd, &confirm, api.Command{AddValidator: listing})
 		},
 	})
+	confirm.Flags(cmd.Flags())
 	cmd.Flags().StringVar(&region, "region", "", "the `name` of its region")
 	cmd.Flags().BoolVar(&replica, "replica", false, "keep a copy for readers, and never vote; --replica=false makes a listed replica a voter")
 	return cmd
@@ -70,20 +85,24 @@ func newValidatorListCommand() *cobra.Command {
 }
 
 func newValidatorSetCommand() *cobra.Command {
-	var region string
-	cmd := naming(&cobra.Command{
+	var (
+		a       admin
+		confirm cli.Confirmation
+		region  string
+	)
+	cmd := a.with(&cobra.Command{
 		Use:     "set NAME --region REGION",
 		Short:   "Say which region a validator is in",
 		Example: `  weir validator set v1 --region fra`,
-		PreRunE: func(cmd *cobra.Command, _ []string) error {
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
 			if !cmd.Flags().Changed("region") {
 				return cli.Usagef("give --region")
 			}
-			return nil
+			return a.changeLayout(cmd, &confirm, api.Command{SetValidator: &api.SetValidator{Name: args[0], Region: region}})
 		},
-	}, func(v *api.Named) api.Command {
-		return api.Command{SetValidator: &api.SetValidator{Name: v.Name, Region: region}}
 	})
+	confirm.Flags(cmd.Flags())
 	cmd.Flags().StringVar(&region, "region", "", "the `name` of its region, or \"\" for none")
 	return cmd
 }
@@ -128,16 +147,7 @@ It asks first if the rest could no longer survive the loss of a region.`,
 		Example: `  weir validator remove v4`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			overview, err := a.overview(cmd)
-			if err != nil {
-				return err
-			}
-			if warning := state.Lopsided(overview.VotersRegions(args[0])); warning != "" && state.Lopsided(overview.VotersRegions("")) == "" {
-				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
-					return err
-				}
-			}
-			return a.do(cmd, api.Command{RemoveValidator: &api.Named{Name: args[0]}})
+			return a.changeLayout(cmd, &confirm, api.Command{RemoveValidator: &api.Named{Name: args[0]}})
 		},
 	})
 	confirm.Flags(cmd.Flags())

@@ -1,18 +1,46 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
-// VotersRegions gives the region of each validator that is meant to vote, but for one.
-func (o *Overview) VotersRegions(without string) (regions []string) {
-	for _, v := range o.Validators {
-		if !v.Replica && v.Name != without {
+// LayoutWarning is empty unless the voters could survive the loss of any region before a command, and not after it.
+func (o *Overview) LayoutWarning(c api.Command) string {
+	if lopsided(o.Validators) != "" {
+		return ""
+	}
+	after := slices.Clone(o.Validators)
+	if add := c.AddValidator; add != nil && !slices.ContainsFunc(after, func(v api.PeerStatus) bool { return v.Name == add.Name }) {
+		after = append(after, api.PeerStatus{Name: add.Name})
+	}
+	if gone := c.RemoveValidator; gone != nil {
+		after = slices.DeleteFunc(after, func(v api.PeerStatus) bool { return v.Name == gone.Name })
+	}
+	for i := range after {
+		switch v, add, set := &after[i], c.AddValidator, c.SetValidator; {
+		case set != nil && set.Name == v.Name:
+			v.Region = set.Region
+		case add != nil && add.Name == v.Name:
+			v.Region, v.Replica = cmp.Or(add.Region, v.Region), *cmp.Or(add.Replica, &v.Replica)
+		}
+	}
+	return lopsided(after)
+}
+
+func lopsided(validators []api.PeerStatus) string {
+	var regions []string
+	for _, v := range validators {
+		if !v.Replica {
 			regions = append(regions, v.Region)
 		}
 	}
-	return regions
+	return state.Lopsided(regions)
 }
 
 func (o *Overview) printRegions(row func(label, text string)) {

@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -21,11 +22,27 @@ func TestALayoutThatNeedsOneRegionIsQuestioned(t *testing.T) {
 	u.fails(cli.ExitUsage, "a region is", "init", "--add", "new york/v5=127.0.0.1")
 }
 
+func TestAListingThatMakesOneRegionNeededIsQuestioned(t *testing.T) {
+	u := newOperator(t, cluster.Options{Lab: true, Regions: cluster.RegionsInTurn("fra", "ams", "lon")})
+	absent := httptest.NewServer(http.NotFoundHandler())
+	defer absent.Close()
+	address := absent.Listener.Addr().String()
+	u.fails(cli.ExitUsage, "2 of 3 voters in fra", "validator", "add", "v2", address, "--region", "fra")
+	u.fails(cli.ExitUsage, "2 of 4 voters in fra", "validator", "add", "v4", address, "--region", "fra")
+	u.fails(cli.ExitRejected, "v4", "validator", "set", "v4", "--region", "fra")
+	u.ok("validator", "add", "v4", address, "--region", "fra", "--replica")
+	u.ok("validator", "add", "v4", address, "--region", "lon")
+	u.ok("validator", "set", "v4", "--region", "ams")
+	u.fails(cli.ExitUsage, "2 of 4 voters in ams", "validator", "add", "v4", address, "--replica=false")
+	u.ok("validator", "add", "v4", address, "--replica=false", "--yes")
+}
+
 func TestTheStatusSaysWhichRegionsCanBeSpared(t *testing.T) {
 	u := newOperator(t, cluster.Options{Validators: 5, Lab: true, Regions: cluster.RegionsInTurn("fra", "ams", "lon")})
 	u.prints("fra may stop", "validator", "wait", "fra")
 	u.eventually("would survive the loss of any one region", "status")
 	u.fails(cli.ExitUsage, "2 of 4 voters in fra", "validator", "remove", "v3")
+	u.fails(cli.ExitUsage, "3 of 5 voters in ams", "validator", "set", "v4", "--region", "ams")
 	u.fails(cli.ExitUsage, "no validator or region", "validator", "wait", "rome")
 
 	u.fails(cli.ExitRejected, "rome", "leader", "prefer", "lon,rome")
@@ -37,7 +54,7 @@ func TestTheStatusSaysWhichRegionsCanBeSpared(t *testing.T) {
 	}
 	u.eventually("would NOT survive the loss of fra: v2 is down", "status")
 	u.fails(cli.ExitTryLater, "v2 is down", "validator", "wait", "fra", "--wait", "5s")
-	u.ok("validator", "set", "v4", "--region", "ams")
+	u.ok("validator", "set", "v4", "--region", "ams", "--yes")
 	u.eventually("ams/v4", "validator", "list")
 }
 
