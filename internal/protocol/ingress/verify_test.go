@@ -17,7 +17,7 @@ func overrun(t *testing.T, forged func(n int) bool) *wire.Forward {
 		if busy {
 			return 100 * time.Millisecond
 		}
-		return 0
+		return 27 * time.Millisecond // nine tenths full
 	}
 	for n := range 250 {
 		busy = n%4 != 0

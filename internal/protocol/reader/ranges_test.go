@@ -336,7 +336,7 @@ func TestANarrowRangeReadsLittleOfALogWithStragglers(t *testing.T) {
 		}
 		t.Logf("%s: %d of %d bytes", what, *counted.bytes, s.log.Bytes())
 	}
-	s.restart(counted, timeindex.DefaultBlock)
+	cost("by time, with no index", query{time: bounds}, 1.1) // only its batch shows that a record is dated
 	s.fillTimes(1)
 	cost("by time", query{time: bounds}, 0.03)
 	cost("by ID", query{created: bounds}, 0.15)

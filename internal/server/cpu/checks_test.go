@@ -57,7 +57,7 @@ func TestEachCheckRuns(t *testing.T) {
 	}
 	callers.Wait()
 	if small, large := c.small.waiting, c.large.waiting; small != 0 || large != 0 {
-		t.Errorf("%d and %d claims still count as waiting", small, large)
+		t.Errorf("%d and %d verifications still count as waiting", small, large)
 	}
 }
 
@@ -85,32 +85,58 @@ func TestTheForecastFollowsTheRateOfTheChecks(t *testing.T) {
 	}
 }
 
-func TestSingleChecksThatWaitShareTheirPasses(t *testing.T) {
-	callers := signature.Together() - 1
-	c := open(t)
-	if err := c.small.turns.free.Acquire(t.Context(), c.small.turns.round); err != nil {
+// takeAllTurns keeps a queue from moving.
+func takeAllTurns(t *testing.T, q *queue) (giveBack func()) {
+	if err := q.turns.free.Acquire(t.Context(), q.turns.round); err != nil {
 		t.Fatal(err)
 	}
-	var done sync.WaitGroup
-	for range callers {
-		done.Go(func() { run(t, c, 1) })
+	return func() { q.turns.free.Release(q.turns.round) }
+}
+
+func TestSingleChecksThatWaitShareTheirPasses(t *testing.T) {
+	if signature.Together() == 1 {
+		t.Skip("this processor checks one signature in a pass")
 	}
-	shared := func() int {
+	const callers = 24
+	c := open(t)
+	var done sync.WaitGroup
+	defer done.Wait()
+	defer takeAllTurns(t, &c.small)()
+	sizes := map[*sharedPass]int{}
+	waiting := func() (verifications int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.open == nil {
-			return 0
+		if c.open != nil {
+			sizes[c.open] = len(c.open.verifications)
 		}
-		return len(c.open.verifications)
+		for _, size := range sizes {
+			verifications += size
+		}
+		return verifications
 	}
-	for deadline := time.Now().Add(time.Minute); shared() != callers; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Errorf("%d claims share a pass", shared())
-			break
+	for i := range callers {
+		done.Go(func() { run(t, c, 1) })
+		for deadline := time.Now().Add(time.Minute); waiting() <= i; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("only %d verifications have joined a pass", i)
+			}
 		}
 	}
-	c.small.turns.free.Release(c.small.turns.round)
-	done.Wait()
+	if int64(len(sizes)) != passes(callers) {
+		t.Errorf("%d passes wait", len(sizes))
+	}
+}
+
+func TestACallerWithATurnWaitsInNoQueue(t *testing.T) {
+	c := open(t)
+	defer takeAllTurns(t, &c.small)()
+	defer takeAllTurns(t, &c.large)()
+	for _, count := range []int{1, piece*signature.Together() + 1} {
+		verifications := someVerifications(count)
+		if c.Run(verifications, true); !verifications[0].Genuine {
+			t.Errorf("%d verifications were not checked", count)
+		}
+	}
 }
 
 func TestChecksStillRunAfterClose(t *testing.T) {

@@ -91,23 +91,49 @@ func TestFiltersSpareMostRandomIDs(t *testing.T) {
 	}
 }
 
+// With the default span, these limits are in MiB.
 func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
-	const span = 16
-	n := newNode(t, newHistory(), Options{Span: span})
-	for rng := seeded(1); n.history.last() < (maxBareGroups+2)*bareSpans*span; {
-		n.history.grow(rng, span)
-		n.settle(Idle)
-		var bare, filtered uint64
-		for _, g := range n.view.Load().groups {
-			if filtered += uint64(len(g.filter)) * filterBlockBytes; g.filter == nil {
-				bare++
-			}
-		}
-		if bare > maxBareGroups || filtered > 2*filteredHistory*(span*sharpBits/8+filterBlockBytes/4) {
-			t.Fatalf("%d bare groups and %d bytes of filters at %d", bare, filtered, n.Covered())
+	random := func(rng *rand.Rand, _ uint64) record.Key {
+		return record.Key{Gateway: 1, ID: randomID(rng.Uint64(), rng.Uint64())}
+	}
+	outboxes := func(paces ...uint64) func(*rand.Rand, uint64) record.Key {
+		return func(rng *rand.Rand, position uint64) record.Key {
+			return record.Key{Gateway: 1, ID: timedID(epochMillis+position*paces[position%uint64(len(paces))], rng.Uint64(), rng.Uint64())}
 		}
 	}
-	n.checkEvery(37)
+	for name, c := range map[string]struct {
+		key         func(*rand.Rand, uint64) record.Key
+		span, limit uint64
+	}{
+		"in order":         {outboxes(3), 64, 64},
+		"mixed":            {mixedKey, 16, 416}, // its late IDs keep one more filter
+		"random":           {random, 16, 384},
+		"a lagging outbox": {outboxes(30, 10), 64, 4 * 384},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t, newHistory(), Options{Span: int(c.span)})
+			var most uint64
+			for rng := seeded(1); n.history.last() < (maxBareGroups+2)*bareSpans*c.span; {
+				for target := n.history.last() + c.span; n.history.last() < target; {
+					n.history.commit(c.key(rng, n.history.last()+1))
+				}
+				n.settle(Idle)
+				var bare, filtered uint64
+				for _, g := range n.view.Load().groups {
+					if g.filter == nil {
+						bare++
+					} else {
+						filtered += uint64(len(g.filter)-1) * filterBlockBytes // the last block rounds it up
+					}
+				}
+				if most = max(most, filtered); bare > maxBareGroups || filtered > c.limit*c.span {
+					t.Fatalf("%d bare groups and %d bytes of filters at %d", bare, filtered, n.Covered())
+				}
+			}
+			t.Logf("filters reached %d of %d", most/c.span, c.limit)
+			n.checkEvery(37)
+		})
+	}
 }
 
 // A random ID is looked up in every run that holds any. Runs that hold none cost only a read at each start.
