@@ -30,6 +30,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Single writes in rounds](single-writes-in-rounds.md)
 - [Edges](edge.md)
 - [Eight signatures at a time](eight-signatures-at-a-time.md)
+- [Tables for busy keys](tables-for-busy-keys.md)
 - [Order for one gateway, at speed](ordered-requests.md)
 - [Refusals first](refusals-first.md)
 - [Ordered senders at the peak](ordered-senders.md)
@@ -119,6 +120,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [What the fixes of 0.4.0 cost at month-end](cost-of-the-fixes.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Figures of release 0.2.0](figures-of-0.2.0.md)
+- [Figures of release 0.3.0](figures-of-0.3.0.md)
 - [An independent test of IDs, voids and jobs](independent-test-of-ids-and-voids.md)
 - [An independent test of the new write path and its readers](independent-test-of-the-new-write-path.md)
 - [An independent test of proved disks](independent-test-of-proved-disks.md)

@@ -34,7 +34,7 @@ It keeps no state, so a forger or a million gateways cost the same as one heavy 
 
 A pass costs the same however full it is, so the gain depends on [gathering single writes](single-writes-in-rounds.md). Callers that have a goroutine each, such as gRPC's, share a pass only while they wait for a turn, which is when it matters.
 
-Multiplication is nearly two thirds of a pass. A squaring of its own would save about a tenth, for half as much assembly again, and was not built.
+Multiplication is nearly two thirds of a pass. A squaring of its own would save about a tenth, for half as much assembly again, and was not built then. [It was later, with tables for the busiest keys](tables-for-busy-keys.md).
 
 ## Why the verdicts are the same
 

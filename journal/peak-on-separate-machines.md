@@ -78,3 +78,16 @@ At `258ed429` the leader sent 154 to 159 MB/s, and no follower over 250. `peak` 
 ## Does the peak hold for forty minutes?
 
 **Question.** The rushes so far ended before the page cache was full, and before much was trimmed. One machine can keep up only a quarter of the rate. Do goodput, waits and memory stay flat through 2.6 billion records? Short runs come first on the same machines, to check the mended election and to try a shorter queue.
+
+These hosts were the busiest yet, and withheld 1.5 to 3.2 cores from two or three of the six validators that commit. At `7b797f7c`, with one run each:
+
+| Scenario | Goodput | p50 and p99, ms | Tails' p99, ms |
+| --- | --- | --- | --- |
+| `peak-json` | 792,456 | 93 and 221 | 1,589 |
+| `peak` | 411,201 | 88 and 258 | 1,180 |
+| `peak-flood` | 936,206 | 112 and 373 | 2,654 |
+| `peak-flood`, aiming at 70% of the queue | 544,686 | 76 and 139 | 287 |
+
+The shorter queue lost, since the hosts' pauses alone fill it. After the region's pause, the gap was 452 ms, and goodput stayed between 190,000 and 350,000 until the region was current, 9 s after its return.
+
+We suspected `ed166e5b`, which expects little of a link that has been full. Without it, goodput during the pause was 375,000, but it then sank to 110,000 after the lead moved back. Validators of `258ed429` gave 1,136,837 with `peak-json` on these machines, but in a calmer minute, and with a late generator. That run's last reread failed because we stopped its validators. Three more runs of that comparison started late and were void. So the hosts probably explain the fall, but a share for the later commits is not ruled out.
