@@ -29,8 +29,10 @@ These are three alternating runs, in thousands of records a second. `BenchmarkOn
 | The same by pages | 229, 171, 218 | 273, 283, 320 |
 | A tail from the archive | 345, 277, 284 | 669, 570, 825 |
 
+On 16 cores of a faster machine, with other work beside it, that tail of JSON transfers rose from 446,000 in one run to 1,159,000, 1,047,000 and 968,000. The later runs had more of the machine, since gRPC, which did not change, rose from 3.1 to 6.4 million. One worker there replayed 680,000 a second over HTTP, 916,000 over gRPC and 849,000 over Kafka, in one run of `BenchmarkPeak/alone` in `test/kafka` at scale 0.1.
+
 ## What is left
 
-HTTP still misses a million there. In a profile of the validator, decompressing payloads takes 27% of its CPU, TLS and sending 30%, and encoding 11%. The reading goroutine does about half of the decompressing itself, since other cores start only when it fetches the next 256 KiB. Fetching earlier was not tried. A gRPC tail avoids all this: it gets stored batches from several validators, and decompresses them in the client.
+HTTP reaches a million only on the faster machine, and not in every run. In a profile of the validator, decompressing payloads takes 27% of its CPU, TLS and sending 30%, and encoding 11%. The reading goroutine does about half of the decompressing itself, since other cores start only when it fetches the next 256 KiB. Fetching earlier was not tried. A gRPC tail avoids all this: it gets stored batches from several validators, and decompresses them in the client.
 
 [The table of every operation](../test/benchmarks.md#every-operation) shows two more gaps. The Node client signs on one thread, and writes 50,000 records ten times slower than the Go client on 16 cores. A worker takes about 60 ms to consume even 100 records, which was not looked into.
