@@ -80,8 +80,10 @@ func TestNoValidatorMayStopWhileAnotherIsBehind(t *testing.T) {
 	must(c.SetDisk(t.Context(), 2, cluster.Disk{Sync: time.Hour}))
 	u.ok("bound", "--max-backlog", "5000")
 	u.eventually("its disk is", "validator", "list")
-	probe(0, http.StatusServiceUnavailable)
-	probe(2, http.StatusServiceUnavailable)
+	for i := range c.Size() { // each samples progress on its own timer
+		u.eventually("its disk is", "validator", "list", "--endpoint", c.URL(i))
+		probe(i, http.StatusServiceUnavailable)
+	}
 	u.fails(cli.ExitTryLater, "v3 is not current", "validator", "wait", "v2", "--wait", "1s")
 	u.ok("validator", "wait", "v3")
 
