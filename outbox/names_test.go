@@ -82,6 +82,34 @@ func TestThePayloadThatWonAConflictIsCalledCommitted(t *testing.T) {
 	})
 }
 
+func TestAPayloadIsNotRefusedWhileItMayCommit(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("paid", "cancelling")
+		s.log.SetDown(true)
+		s.put("on its way")
+		must(s.t, s.Close())
+		other, references := s.another(), []string{"paid", "cancelling", "on its way"}
+		for _, reference := range append(references, "nowhere") {
+			_, err := other.Put(named(reference), []byte("another"))
+			if must(s.t, err); reference == "cancelling" {
+				other.cancel(reference)
+			}
+			wantRefusal(s.t, outbox.Unconfirmed)(other.Put(named(reference), []byte(reference)))
+		}
+		must(s.t, other.Close())
+		s.log.SetDown(false)
+		s.open()
+		s.drain()
+		other.open()
+		for _, reference := range references {
+			if got, err := other.Put(named(reference), []byte(reference)); err != nil || got.State != outbox.Committed {
+				s.t.Errorf("the paid payload of %q got %+v, %v", reference, got, err)
+			}
+		}
+		wantRefusal(s.t, api.Conflict)(other.Put(named("nowhere"), []byte("nowhere")))
+	})
+}
+
 func TestAnotherPayloadIsNeverCalledCommitted(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		aged := outbox.Name{Reference: "aged", Created: time.Now().Add(time.Second - outbox.DefaultMaxAge)}

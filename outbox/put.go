@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/weirlog/weir/api"
@@ -26,8 +27,9 @@ type checkedItem struct {
 }
 
 // Put returns once the transfer is on disk. Repeating it is harmless, here or at another outbox of the
-// gateway, and returns the transfer's present state. Another payload or time under a known reference is an
-// api.Conflict. A transfer that is too old to be sent safely is api.TooOld, unless the log holds it.
+// gateway, and returns the transfer's present state. Another time under a known reference is an api.Conflict.
+// So is another payload once the log holds a different one, and until the log holds any it is Unconfirmed.
+// A transfer that is too old to be sent safely is api.TooOld, unless the log holds it.
 func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
 	taken, refused, err := o.putSome(nil, []Item{{name, payload}})
 	if err != nil {
@@ -75,19 +77,32 @@ func (o *Outbox) putSome(taken []Transfer, items []Item) ([]Transfer, Transfer, 
 	}
 	last := len(taken) - 1
 	if item := &checked[len(rows)-1]; errors.Is(refusal, errAskLog) {
-		inConflict := taken[last].State == Conflict
-		taken[last], refusal = o.askLog(item.Name, item.Payload)
-		switch missing := client.HasReason(refusal, api.NotFound); {
-		case inConflict && missing:
-			refusal = api.Errorf(Unconfirmed, "a restore has just undone the record of reference %q; repeat the request", item.Reference)
-		case !inConflict && (missing || taken[last].State == TooOld):
-			taken[last].State, refusal = TooOld, o.tooOld(item.Name, item.aged)
-		}
+		taken[last], refusal = o.answerFromLog(item, taken[last].State)
 	}
 	if refusal = cmp.Or(refusal, taken[last].Refusal()); refusal != nil {
 		return taken[:last], taken[last], refusal
 	}
 	return taken, Transfer{}, nil
+}
+
+// answerFromLog answers for an item that was not stored. held is the state of the other payload under its name, if there is one.
+func (o *Outbox) answerFromLog(item *checkedItem, held State) (Transfer, error) {
+	transfer, err := o.askLog(item.Name, item.Payload)
+	if held.Pending() && client.HasReason(err, api.NotFound) { // the other payload is probably about to commit
+		ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
+		defer giveUp()
+		if other, failed := o.Wait(ctx, item.Name); failed == nil && !other.State.Pending() {
+			transfer, err = o.askLog(item.Name, item.Payload)
+		}
+	}
+	switch missing := client.HasReason(err, api.NotFound); {
+	case held == "" && (missing || transfer.State == TooOld):
+		transfer.State, err = TooOld, o.tooOld(item.Name, item.aged)
+	case missing: // another outbox may yet commit this payload, so a refusal could get it paid twice
+		err = api.Errorf(Unconfirmed, "reference %q has another payload here, whose state is %s, and the log holds neither; "+
+			"repeat the request, or cancel the transfer", item.Reference, held)
+	}
+	return transfer, err
 }
 
 // check returns as many of the first items as one step may take, and the error of the next if it is malformed.
@@ -116,9 +131,10 @@ func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
 		return old, errAskLog
 	case old.State == "":
 		next = t.newRow(name, Waiting)
-	case old.State == Conflict && old.digest != given && !old.key.inherited(): // this may be the payload that won
-		return old, errAskLog
 	case old.digest != given && old.digest != digest{} && old.State != Cancelled:
+		if won := old.State == Committed && !old.uncompared; !won && !old.key.inherited() { // another outbox may have sent this payload
+			return old, errAskLog
+		}
 		return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
 	case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
 		next = t.newRow(name, Cancelling)

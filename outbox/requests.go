@@ -146,7 +146,7 @@ func (t *tx) rowOf(name Name) (row, error) {
 		name.Reference, r.Created.Format(time.RFC3339Nano))
 }
 
-// askLog answers for a name that has no row. It compares the payload too, if it is given one.
+// askLog answers where no row can. It compares the payload too, if it is given one.
 func (o *Outbox) askLog(name Name, payload []byte) (Transfer, error) {
 	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
 	defer giveUp()
@@ -170,5 +170,5 @@ func (o *Outbox) askLog(name Name, payload []byte) (Transfer, error) {
 			return r.transfer(), api.Errorf(api.NotFound, "neither this outbox nor the log has reference %q with that time", name.Reference)
 		}
 	}
-	return r.transfer(), api.Errorf(Unconfirmed, "the outbox does not know reference %q, and the log has not answered: %v", name.Reference, cmp.Or(cause, ctx.Err()))
+	return r.transfer(), api.Errorf(Unconfirmed, "only the log can answer for reference %q, and it has not: %v", name.Reference, cmp.Or(cause, ctx.Err()))
 }

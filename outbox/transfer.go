@@ -24,6 +24,7 @@ const (
 	// Cancelled has a void in its place in the log, so it cannot commit. Only a recovery can undo that.
 	Cancelled State = "cancelled"
 	// Conflict has another payload in its place in the log, which was put under the same name at another outbox.
+	// From Get or Wait, which take no payload, it does not show that the caller's is unpaid. Put tells that.
 	Conflict State = "conflict"
 	// Lost has no payload to send: that is damaged, or had been dropped when a recovery undid it.
 	// Putting it again sends it again.
@@ -44,7 +45,7 @@ const (
 	WasCancelled api.Reason = "cancelled"
 	// AlreadySent refuses to cancel a transfer that is in the log.
 	AlreadySent api.Reason = "already_sent"
-	// Unconfirmed means that the outbox does not know a transfer, and the log has not answered.
+	// Unconfirmed means that only the log can answer, and it has not yet.
 	Unconfirmed api.Reason = "unconfirmed"
 	// Stopped answers any call once the outbox has been closed or its disk has failed.
 	Stopped api.Reason = "stopped"

@@ -45,7 +45,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "409":
-          description: The reference has another payload or another time (conflict), or has been cancelled (cancelled).
+          description: Another payload has committed or the reference has another time (conflict), or it has been cancelled (cancelled).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "410": {$ref: "#/components/responses/TooOld"}
         "413":
@@ -58,7 +58,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/Wait"}]
       responses:
         "200":
-          description: The transfer, in whatever state.
+          description: The transfer, in whatever state. In conflict its name is paid, and only a PUT tells whether with your payload.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
