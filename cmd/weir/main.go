@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	_ "golang.org/x/crypto/x509roots/fallback" // for a host with no CAs of its own, such as the container
 
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/server"
