@@ -9,4 +9,4 @@ No cluster was at hand, so these choices follow from Kubernetes' documentation a
 | The marker is in the node's `/dev/shm`. | An `emptyDir`, or the node's `/run/weir` | The first dies with the pod. The kubelet makes the second for root alone. Without the mount, the test's writes stop when a pod is replaced while a zone is down. |
 | Each pod mounts all three secrets. | A `subPath` for its own | That never gets renewed certificates. |
 
-One risk is reasoned, and not reproduced. A volume that moves to another node leaves its marker behind. If it then goes back to a snapshot from the moment of the move, and to the first node, that marker matches an old disk. So the manifest asks for local disks, or else an `emptyDir`.
+We feared that a marker left on a former node could match a snapshot from the move, and at first asked for local disks. It does match, but [the log voids it](proved-disks.md), as `TestAFormerHostsMarkerErasesNoWrite` shows on real processes.

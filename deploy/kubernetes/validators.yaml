@@ -86,8 +86,7 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-          # For an archive in S3, put AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in this secret. The image
-          # has no CAs, so also add a file of them to the secret weir-0, and give its path as SSL_CERT_FILE.
+          # For an archive in S3, put AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in this secret.
           envFrom:
             - secretRef: {name: weir-archive, optional: true}
           ports:
@@ -143,8 +142,7 @@ spec:
     - metadata:
         name: data
       spec:
-        # A class of local disks, with volumeBindingMode WaitForFirstConsumer. If yours can move between
-        # nodes, make the marker an emptyDir: one left on an earlier node could vouch for an old snapshot.
+        # A class of fast disks, with volumeBindingMode WaitForFirstConsumer.
         storageClassName: local-ssd
         accessModes: [ReadWriteOnce]
         resources:

@@ -5,6 +5,7 @@ package operations
 import (
 	"context"
 	"encoding/base64"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -52,6 +53,39 @@ func TestARolledBackVoterErasesNoWriteWhileItsOtherHolderIsDown(t *testing.T) {
 	if epoch := s.status(1).Epoch; epoch != 1 {
 		t.Errorf("the epoch is %d", epoch)
 	}
+}
+
+func TestAFormerHostsMarkerErasesNoWrite(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	s.write(batchWrites)
+	s.must(s.Stop(s.context(), 1))
+	rollBack := clustertest.Snapshot(t, s.DataDir(1))
+	otherHost, err := os.MkdirTemp("/dev/shm", "weir-test-") //nolint:usetesting // it must be in memory
+	if err != nil {
+		t.Skipf("there is no folder in memory: %v", err)
+	}
+	defer os.RemoveAll(otherHost)
+	moved := s.serve(s.ConfigPath(1)+".moved", `{ cat "${1%.moved}"; echo 'runtime_dir: `+otherHost+`'; } > "$1"`, nil)
+	s.awaitVoters(0, 1, 2)
+	s.must(s.Kill(2))
+	s.write(batchWrites, 0, 1)
+	s.must(s.Kill(0))
+	s.must(moved.Process.Kill())
+	if <-moved.exited; !moved.said("disk is unproved") {
+		t.Fatal("the other host had the marker")
+	}
+
+	// Neither of these two holds the last writes, and the markers of both match.
+	rollBack()
+	back := s.serve(s.ConfigPath(1), "", nil)
+	s.must(s.Restart(2))
+	if s.expectUnproved(1, "v1"); !back.said("marker is void") {
+		t.Error("the former host's marker did not match")
+	}
+	s.must(s.Restart(0))
+	s.awaitVoters(0, 1, 2)
+	s.checkLog(0, 1, 2)
 }
 
 func TestAfterAPowerCutAMajorityWaitsForTheRestOrForAVouch(t *testing.T) {
