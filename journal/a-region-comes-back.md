@@ -53,4 +53,8 @@ The p99 missed its 150 ms, since flow control kept a longer queue once commits w
 
 On separate machines at `258ed429`, a pause of the leader's region gave a gap of 501 ms, and it was current after 27 s, at 378,000 a second. There too the new leader was slow to reach its rate, and took 5 s.
 
-After both power cuts the region fell behind again within seconds, by 1.6 and 2.8 s, and was still so when the run ended. That is probably the ID index's debt, which it pays all at once. It is open.
+After both power cuts the region fell behind again within seconds, by 1.6 and 2.8 s, and was still so when the run ended. That is probably the ID index's debt, which it pays all at once.
+
+Slack was only for a voter that had not been current since its return, or whose link was under a minute old. So a second lag could last for the whole rush. A voter now also gets slack if it falls behind within 30 s of a catch-up (`TestAVoterThatFallsBehindJustAfterItsCatchUpGetsSlackAgain`).
+
+With that, one run cut the near region's power for 5 s. It was current after 22 s. It stopped applying 14 s later, fell 4.3 s behind, and was current again 17 s after that, with goodput at 75% or more. The same run without the change was cut short twice, so the gain is not measured. Why it stops applying is still open.

@@ -81,6 +81,29 @@ func TestOnlyAVoterThatHasBeenAwayGetsSlackWhileOneIsToSpare(t *testing.T) {
 	}
 }
 
+func TestAVoterThatFallsBehindJustAfterItsCatchUpGetsSlackAgain(t *testing.T) {
+	var s Slack
+	now := time.Unix(1e9, 0)
+	l := Laggard{Name: "v2", LinkedAt: now, Lag: 2000, Helpable: true, Exposed: true}
+	// Once it has fallen behind for long enough, it is merely slow.
+	for spell, want := range []bool{true, true, false} {
+		for range 4 {
+			now, l.Position = now.Add(time.Second), l.Position+1000
+			s.Observe(now, []Laggard{l}, true)
+		}
+		if s.Wanted() != want {
+			t.Errorf("in spell %d behind, slack is %v", spell, s.Wanted())
+		}
+		for ; l.Lag > 0; l.Lag -= 25 {
+			now, l.Position = now.Add(time.Second), l.Position+1000
+			s.Observe(now, []Laggard{l}, true)
+		}
+		now = now.Add(5 * time.Second)
+		s.Observe(now, nil, true)
+		l.CurrentAt, l.Lag = now, 2000
+	}
+}
+
 func TestTheLastOfARegionKeepsItsSlack(t *testing.T) {
 	r := runRace(10*time.Second, sampleEvery, steady(1000))
 	if r.Observe(r.now, []Laggard{r.laggard}, true); !r.Wanted() {

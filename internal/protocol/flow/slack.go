@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	frontMemory = 3.0
 	// mostSlack keeps goodput at three quarters. leastSlack keeps slack from ending and beginning again by turns.
 	leastSlack, mostSlack = 0.01, 0.22
+	// afterCatchUp is how long a validator may need for the work that it put off while it caught up.
+	afterCatchUp = 30 * time.Second
 )
 
 // Slack follows the validators that are behind, and decides how much the cluster should hold back
@@ -29,6 +32,8 @@ type Slack struct {
 	// usual is the writes a second that the cluster committed before the slack, or since if that is more.
 	usual, part float64
 	front       step
+	// caughtUpAt has those that slack has lately brought back from an absence.
+	caughtUpAt map[string]time.Time
 }
 
 // Wanted reports whether the cluster should hold back.
@@ -62,6 +67,10 @@ func (s *Slack) NoteFront(now time.Time, position uint64) {
 
 // Observe takes all the validators that are behind, and whether a current voter is to spare.
 func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
+	if s.caughtUpAt == nil {
+		s.caughtUpAt = map[string]time.Time{}
+	}
+	maps.DeleteFunc(s.caughtUpAt, func(_ string, at time.Time) bool { return now.Sub(at) > afterCatchUp })
 	var all, needed []*catchUp
 	for _, l := range behind {
 		c := s.catchUpOf(l.Name)
@@ -69,7 +78,11 @@ func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 			c = &catchUp{first: step{at: now, lag: l.Lag}, latest: step{position: l.Position}}
 		}
 		c.observe(now, l)
-		c.needed = c.needed || !spare || l.Exposed && l.returned() // so the last of a region is not left behind
+		if l.returned() && s.Helps(l.Name) {
+			s.caughtUpAt[l.Name] = now
+		}
+		_, justBack := s.caughtUpAt[l.Name]
+		c.needed = c.needed || !spare || l.Exposed && (l.returned() || justBack) // so the last of a region is not left behind
 		if all = append(all, c); l.Helpable && (c.needed || s.straggles(now, c)) {
 			needed = append(needed, c)
 		}
