@@ -31,9 +31,9 @@ Two cores cannot reach the rates that turn on packing, parallel checks, key tabl
 | A backup holds the log. | The final log of each history was read from a backup that ran throughout. | Held |
 | Each verdict on a signature is that of `crypto/ed25519`. | Reading, and 162,000 new cases from the package's generator, on four goroutines with AVX-512. Two thirds used tables. | Held |
 
-**Kafka.** While kcat was stopped with SIGTERM, two runs lacked 7 and 1 records. With SIGKILL alone, four runs lacked none of 258,000. So kcat probably commits a record that it drops as it shuts down, but that was not traced.
+**Kafka.** While kcat was stopped with SIGTERM, two runs lacked 7 and 1 records. With SIGKILL alone, four runs lacked none of 258,000. The fault is kcat's: once a signal has come, it drops the record that its last poll returned, and commits it on closing. A later run logged what `rd_kafka_consumer_poll` returned. It lacked 7 of 43,271 records, and each had been the last that a stopping kcat was given.
 
-**Time.** In the bench, commits twice stopped for nearly 3 s when a region was lost, and otherwise for at most 0.8 s, apart from the power cut to all. Another region may still have been catching up.
+**Time.** In the bench, commits twice stopped for nearly 3 s when a region was lost, and otherwise for at most 0.8 s, apart from the power cut to all. That recurs when a region is lost while another is still catching up, since only two of six voters are then current. A later run had a gap of 3.3 s in that case, and of 0.69 and 0.59 s with all voters current. The first run's record was not kept.
 
 ## The tests that had changed
 
@@ -48,7 +48,15 @@ Two cores cannot reach the rates that turn on packing, parallel checks, key tabl
 | `65d10a54` | The settlement example was killed once instead of ten times. `6194a3be` adds twelve kills. |
 | `f6c5e7d3` | Weaker, since the backup's format is. Damage is named by object instead of by entry, and salvage past damaged IDs needs `--accept-doubles`. |
 | `792c03bd`, `18fe15b9` | They ask less, since the design has changed. A forger is refused only in a flood, and single writes that wait for their checks can now have batches refused. |
-| `ecf1130f` | A test of 21 connections replaces a flood of 5,000 a second against the probes. |
-| `e4f36725`, `1f03ffd0` | Weaker, but about cost alone. The ID index may use more memory, and a search by time with no index has no bound. |
+| `ecf1130f` | A test of 21 connections replaced a flood of 5,000 a second against the probes. `TestProbesAreAnsweredInAFloodPastTheConnectionLimit` restores the flood. It loses 47 of 90 probes if silent connections do not make way. |
+| `e4f36725` | It widened the filters' bound for all IDs. Those in order are again held to 64 MiB. Others need sharper filters, and are held to 384 MiB if random, 416 if mixed, and 1,536 while an outbox lags. |
+| `1f03ffd0` | A search by time with no index is held to 1.1 times the log. The old 0.1 needed bisection, which miscounted undated records. |
+| `18fe15b9` | It also dropped three cases, which are restored: a nearly full queue, a caller that has a turn, and more callers than one pass holds. |
+
+## Other finds
+
+- **Restore seed 534001** lacks an object at `3404e5c5`, and passes there with `099e63b0` alone applied.
+- **`out_of_order` in place of `no_space`** is what `a106e88a` mended. Before it, quick seed 7 gets that answer from a validator out of service. Since then, all 15,753 checks of a full majority's answers held.
+- **The settlement test's one timeout** is unexplained. It did not recur in 200 runs, ten at a time on four busy cores.
 
 **Not tried:** separate machines, real power cuts, the peak's rates, S3, TLS, and an upgrade. No history had a restore or a new epoch, the TypeScript client, or a Kafka client other than kcat.
