@@ -22,6 +22,8 @@ const (
 	maxSentIdle   = 256
 	// Outboxes that the peers already know can wait longer for a message to fill.
 	sendKnownEvery = 500 * time.Millisecond
+	// While new outboxes keep coming, only the first few messages go early. Each wakes every peer.
+	earlyMessages = 8
 )
 
 // gossip is what the peers have yet to be told.
@@ -34,6 +36,8 @@ type gossip struct {
 	sentIdleAt time.Time
 	// anyNew is set if an outbox in unsentIdle may be unknown to them.
 	anyNew bool
+	// spentUntil is when the idle messages so far would have ended, at one in each sendEvery.
+	spentUntil time.Time
 }
 
 // period numbers a gateway's idle periods, which begin at other times than its neighbours'.
@@ -73,13 +77,14 @@ func (t *Table) Outgoing(now time.Time) *wire.Outboxes {
 
 func (t *Table) outgoingIdle(now time.Time) *wire.Outboxes {
 	gap := sendKnownEvery
-	if t.anyNew || len(t.unsentIdle) >= maxSentIdle {
+	if t.anyNew && t.spentUntil.Sub(now) <= (earlyMessages-1)*sendEvery || len(t.unsentIdle) >= maxSentIdle {
 		gap = sendIdleEvery
 	}
 	if len(t.unsentIdle) == 0 || now.Sub(t.sentIdleAt) < gap {
 		return nil
 	}
 	t.sentIdleAt = now
+	t.spentUntil = now.Add(min(max(t.spentUntil.Sub(now), 0)+sendEvery, earlyMessages*sendEvery))
 	m := &wire.Outboxes{Secondhand: &wire.Outboxes{}}
 	for ; len(t.unsentIdle) > 0 && rowsIn(m) < maxSentIdle; t.unsentIdle = t.unsentIdle[1:] {
 		t.first(t.unsentIdle[0]).queuedIdle = false

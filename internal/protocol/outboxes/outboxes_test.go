@@ -126,6 +126,26 @@ func TestOnlyANewOutboxIsPassedOnAtOnce(t *testing.T) {
 	}
 }
 
+func TestALongRunOfNewOutboxesSharesFewMessages(t *testing.T) {
+	const gateways, apart = 1000, 10 * time.Millisecond
+	now := time.Unix(1e9, 0)
+	table, messages, rows := New(now, wallClock), 0, 0
+	for step := range uint32(gateways + sendEvery/apart) {
+		if now = now.Add(apart); step < gateways {
+			table.Take(now, step+1, api.OutboxReport{Given: true, Source: 1})
+		}
+		if m := table.Outgoing(now); m != nil {
+			messages, rows = messages+1, rows+rowsIn(m)
+			if waited := time.Duration(m.AgeMs[0]) * time.Millisecond; waited > sendEvery {
+				t.Fatalf("gateway %d waited for %v", m.Gateways[0], waited)
+			}
+		}
+	}
+	if most := earlyMessages + int(gateways*apart/sendEvery); rows != gateways || messages > most {
+		t.Errorf("%d rows went in %d messages, want %d in at most %d", rows, messages, gateways, most)
+	}
+}
+
 func TestASilentGatewayLeavesTheTotalsOnlyIfItCouldHaveSent(t *testing.T) {
 	r := newRig()
 	r.report(0, 7, 500)
