@@ -3,9 +3,9 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,9 +74,10 @@ func (d *departures) relinked() bool {
 // take returns the names since the last call, and whether those are sure to be all.
 func (d *departures) take() (names []string, all bool) {
 	for all = true; ; {
-		n, err := unix.Read(d.fd, d.buffer[:])
-		if err != nil {
-			return names, all && errors.Is(err, unix.EAGAIN)
+		// It never blocks, so it does not tell the runtime, which would wake its monitor thread before each answer.
+		n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(d.fd), uintptr(unsafe.Pointer(&d.buffer)), uintptr(len(d.buffer)))
+		if errno != 0 {
+			return names, all && errno == unix.EAGAIN
 		}
 		for events := d.buffer[:n]; len(events) > 0; {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
