@@ -101,6 +101,12 @@ func TestACutIsFlushedWithoutMakingAnotherTable(t *testing.T) {
 	n.checkEvery(1)
 }
 
+func TestASlowLogHasItsNextTableBeforeAnyFlood(t *testing.T) {
+	if n := settledNode(t, DefaultSpan, 10); n.spare.Load() == nil {
+		t.Fatal("there is no next table")
+	}
+}
+
 func TestSealOnAQuietLog(t *testing.T) {
 	n := settledNode(t, DefaultSpan, 10)
 	n.sealAndTrim(10)

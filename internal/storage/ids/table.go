@@ -44,9 +44,14 @@ func (x *Index) nextTable(first uint64) *table {
 	return t
 }
 
-// wantsSpare reports that the next table is lacking, and needed within half a table.
+// wantsSpare reports that the next table is lacking, and needed within half a table or a quarter of a span.
+// By default that is all of a slow log's table, so the memory is taken before a flood and not during one.
 func (x *Index) wantsSpare(v *view) bool {
-	return x.spare.Load() == nil && len(v.tables) > 0 && x.added.Load()+max(v.tables[0].size(), x.tableWrites)/2 > v.tables[0].limit
+	if x.spare.Load() != nil || len(v.tables) == 0 {
+		return false
+	}
+	lead := max(v.tables[0].size()/2, x.tableWrites/2, x.span/4)
+	return x.added.Load()+lead > v.tables[0].limit
 }
 
 // prepareTable makes the spare table and touches its memory. In a virtual
