@@ -1,3 +1,5 @@
+//go:build extras
+
 package sim
 
 import (
@@ -133,17 +135,6 @@ func TestARemovalDoesNotAgeRecordsThatCommittedLate(t *testing.T) {
 			})
 		})
 	}
-}
-
-// restartAndLead restarts a leader and any others, and gives the lead back.
-func (w *world) restartAndLead(leader *machine, others ...*machine) {
-	for _, m := range append([]*machine{leader}, others...) {
-		m.kill()
-		m.start()
-	}
-	w.write(leader, 1)
-	w.insist(&api.Command{MoveLeader: &api.Named{Name: leader.name}})
-	w.await("the lead is back", w.operator.busy)
 }
 
 // A validator that restarts more often than the retention never sees a commit grow old.

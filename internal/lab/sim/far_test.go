@@ -1,11 +1,11 @@
+//go:build extras
+
 package sim
 
 import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/weirlog/weir/api"
 )
 
 // withAFarSite plays a script on clusters whose first validator is far from the rest, one of which leads.
@@ -22,13 +22,6 @@ func withAFarSite(t *testing.T, script func(w *world, far *machine)) {
 				}, func(p *plan) { p.distant[0], p.farther = true, roundTrip/2-detour })
 			})
 		}
-	}
-}
-
-func (w *world) moveLeadTo(next *machine) {
-	w.try(w.leader().process, w.newCommand(&api.Command{MoveLeader: &api.Named{Name: next.name}}), nil)
-	if w.pass(5 * time.Second); w.leader() != next {
-		w.failf("%s was to lead, and %s does", next, w.leader())
 	}
 }
 

@@ -50,6 +50,24 @@ func scheduleSeeds(t *testing.T, seeds uint64, found func(*world), validators in
 	}
 }
 
+// restartAndLead restarts a leader and any others, and gives the lead back.
+func (w *world) restartAndLead(leader *machine, others ...*machine) {
+	for _, m := range append([]*machine{leader}, others...) {
+		m.kill()
+		m.start()
+	}
+	w.write(leader, 1)
+	w.insist(&api.Command{MoveLeader: &api.Named{Name: leader.name}})
+	w.await("the lead is back", w.operator.busy)
+}
+
+func (w *world) moveLeadTo(next *machine) {
+	w.try(w.leader().process, w.newCommand(&api.Command{MoveLeader: &api.Named{Name: next.name}}), nil)
+	if w.pass(5 * time.Second); w.leader() != next {
+		w.failf("%s was to lead, and %s does", next, w.leader())
+	}
+}
+
 // write commits new writes through a validator, one after another.
 func (w *world) write(through *machine, count int) {
 	for range count {
