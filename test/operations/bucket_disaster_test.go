@@ -106,7 +106,9 @@ func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) 
 	other := (uploader + 1) % 9
 	s.must(s.Kill(uploader))
 	second := s.await(other, "another uploader", func(status api.Status) bool {
-		return status.Archive.Uploader != first.Archive.Uploader && status.FirstPosition > first.Archive.Position
+		// A trim follows its manifest, so only a later one tells a restore of it.
+		return status.Archive.Uploader != first.Archive.Uploader && status.FirstPosition > first.Archive.Position &&
+			status.Archive.Position > first.LastPosition
 	})
 	down.Store(true)
 	acknowledged := s.status(other).LastPosition + 3*bound
