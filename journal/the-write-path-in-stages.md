@@ -91,4 +91,4 @@ We aimed at a third less CPU, and got 12% more: 151 s against 135, in one pair o
 
 Our mistake was to expect savings for each record to carry over. At 45,000 single HTTP writes a second, nearly all the cost is for each request or message. The rounds take 33% of a profile, over half of that in the kernel. Messages between validators take 22%, and the scheduler 7%. Admitting and applying take 7% together.
 
-The largest rises were in sending answers, in passing on outboxes' reports, and in scheduling. `99c0ae14` sends those reports in fewer messages, with no gain that these runs could show.
+The largest rises were in sending answers, in passing on outboxes' reports, and in scheduling. `99c0ae14` sends those reports in fewer messages, with no gain that these runs could show. [Later work](wake-ups.md#a-third-less-again-was-not-reached) brought the CPU to about that of `c25eb83`.

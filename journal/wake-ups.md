@@ -82,3 +82,45 @@ The first leader's machine was full: 0.6 of a core went to Weir, 0.4 to the netw
 
 In a profile of all nine with one thread each, answers take 13% of the CPU and requests 7%, both nearly all in the kernel. Appends to the log take 9%, the runtime's monitor 7% and its scheduler 6%.
 Over half of a request's receive is a bare TCP acknowledgement, which Linux sends for any answer that takes over 40 ms. The monitor polls every 20 µs after each file operation, and only a coarser timer for the whole process would slow it.
+
+## A third less again was not reached
+
+For 0.5.0 we aimed at a third less CPU than `c25eb83`, and ended about level. These builds alternated on a quiet 32-core machine, with 5 s of normal load and 60 s of rush.
+
+| Build | CPU, s | Goodput | p99, ms | p99 at normal load, ms | Most memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `c25eb83` | 313, 261, 257 | 44,245, 44,709, 44,732 | 84, 84, 83 | 45, 16, 15 | 209 |
+| `9a33e8c8` | 277, 267, 258 | 44,664, 44,677, 44,750 | 83, 83, 84 | 17, 16, 22 | 280 |
+
+Before the changes below, the nine sent these messages in one second of a rush. Each synced about 30 times, and the leader's loop turned 4,800 times.
+
+| Kind | Sent | With one for each follower and sync |
+| --- | --- | --- |
+| Forwards | 1,800 | 240 |
+| Outboxes' reports | 1,500 | |
+| Raft's heartbeats and their answers, over half of them for reads | 1,390 | |
+| Runs of entries | 1,370 | 240 |
+| Pulses, on both lanes | 1,360 | |
+| Grants | 1,090 | 240 |
+| Acknowledgements and relays' receipts | 380 | 240 |
+
+Each figure below is the median of three runs with 14 s of rush. Two clusters ran at once, on 16 cores each, and differences under 5% say little.
+
+| Build | Cores at normal load | Cores in the rush | Goodput |
+| --- | --- | --- | --- |
+| `c25eb83` | 4.71 | 3.77 | 44,337 |
+| Before | 5.09 | 3.94 | 44,553 |
+| **New outboxes share messages** (`f3582117`) | 5.20 | 4.00 | 44,486 |
+| And no timer for a Forward without writes; not kept | 5.07 | 4.09 | 44,521 |
+| **And the look for lost files does not wake the monitor** (`fa77bccf`) | 4.61 | 3.96 | 44,511 |
+| Those three, and entries gather for a fifth of the commit delay, up to 12 ms; not kept | 4.45 | 3.83 | 44,482 |
+| Those three, and rounds pause for up to 6 ms; not kept | 4.59 | 3.96 | 44,466 |
+| Those three, and appends during a sync wait for 512 KiB; not kept | 4.54 | 3.68 | 43,901 |
+
+We again expected fewer messages and timers to gain a tenth, and again they showed nothing. The first change stays because it cuts a long run of new outboxes from about 35 messages a second on each link to 4. The one clear gain, 9% at normal load, came from a single read before each grant. The last row saves 7% in the rush, but costs 1.4% of the goodput.
+
+The rounds are 32% of a profile, and 18 of those points are the kernel's receive and send for each request. The scheduler and the monitor are 15% together, so even with no wake-up at all the aim would need more.
+
+## Memory that grew in a flood
+
+One follower's live memory grew by 5 MB in every tenfold flood. A heap profile showed the ID index's next table, which was made when the present one was half full. Making it later only moved the step to another follower. It is now made at the start of a slow log's table (`9a33e8c8`), and growth is 0.4 to 1.2 MB. The price is that every validator holds those 5 MB, where half of them did. A change of table still takes more for a while.
