@@ -99,6 +99,9 @@ func (c *capacity) capped() bool {
 	return c.gap > timerNoise && c.gap < c.quick() && c.gap*c.proved > cappedSync
 }
 
+// fast reports whether syncs cost so little that less than a wait keeps the disks busy.
+func (c *capacity) fast() bool { return c.gap < hostNoise && syncsOfAim*c.sync() < c.wait() }
+
 func (c *capacity) slowSyncs() bool { return c.wait() > 2*waitOfTarget*c.target }
 
 // turnaround is about the longest that a commit takes in a rush.

@@ -301,6 +301,5 @@ func (c *Controller) steer(step float64, s Situation) {
 // the page cache, and the next fall would fill the room for bursts before it passed for overload.
 func (c *Controller) mayRelapse(now time.Time) bool {
 	k := &c.capacity
-	fast := k.gap < hostNoise && syncsOfAim*k.sync() < k.wait()
-	return fast && now.Sub(c.limitedAt).Seconds() < usualMemory && c.load.offered > k.proved/2
+	return k.fast() && now.Sub(c.limitedAt).Seconds() < usualMemory && c.load.offered > k.proved/2
 }

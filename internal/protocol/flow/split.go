@@ -46,8 +46,10 @@ func (c *Controller) Credit(usage *Usage) Credit {
 	if c.overdue {
 		longest = guessedQueue
 	}
+	shown := c.shownRate()
+	sending, shownQueue := min(rate, part*shown), shown*(c.capacity.trip+shownWaits*c.capacity.wait())
 	limit := func(queue, part float64) float64 {
-		return max(float64(usage.Held)+rate*(usage.RoundTrip.Seconds()+usage.transit)+part*(queue-held), 0)
+		return max(float64(usage.Held)+sending*(usage.RoundTrip.Seconds()+usage.transit)+part*(queue-held), 0)
 	}
 	most := min(c.mostQueue(), longest)
 	light := max(most, c.lightQueue)
@@ -71,10 +73,22 @@ func (c *Controller) Credit(usage *Usage) Credit {
 		short = 0
 	}
 	return Credit{
-		Short: limit(min(c.capacity.queue(short), longest), part),
-		Open:  limit(min(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, longest), part),
-		Most:  limit(most, amplePart), Light: limit(light, amplePart), Cut: c.cut, Rate: rate,
+		Short: limit(min(c.capacity.queue(short), longest, shownShort*shownQueue), part),
+		Open:  limit(min(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, longest, shownOpen*shownQueue), part),
+		Most:  limit(min(most, shownQueue), amplePart),
+		Light: limit(min(light, shownLight*shownQueue), amplePart),
+		Cut:   c.cut, Rate: rate,
 	}
+}
+
+// shownRate is what is committing just now, where credit must keep to that, and is otherwise infinite. Fast disks
+// on one site have hardly a queue, so their capacity is a guess that errs several times high. When they slow
+// down, the guess keeps the queue growing, and a growing queue keeps the guess from falling.
+func (c *Controller) shownRate() float64 {
+	if k := &c.capacity; k.fast() && k.leastTrip < hostNoise && c.load.offered > leastShown/2 {
+		return max(k.stage.committed, leastShown)
+	}
+	return math.Inf(1)
 }
 
 // mostQueue's last wait is reached only after a burst has overflowed, when the cut keeps it for light gateways.
