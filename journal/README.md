@@ -16,6 +16,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [The status says which outboxes it speaks for](what-the-status-knows.md)
 - [Clients stay near, and leave a silent validator together](clients-stay-near.md)
 - [Credit follows the slowest stage](the-slowest-stage.md)
+- [The queue of fast disks, and floods of the cores](queues-of-fast-disks.md)
 - [Under the cap](under-the-cap.md)
 - [Room for light and urgent gateways](room-for-light-gateways.md)
 

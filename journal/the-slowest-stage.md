@@ -42,7 +42,7 @@ This is `peak-flood` scaled down, with only the wallets beyond 2.25 times. Each 
 | The same, once a full link stops capacity being tried far higher | 85,000 | 104,000 | 93,000 |
 | Three validators on one core each, which took 166,000 at best | 146,000 | 97,000 | 98,000 |
 
-The cores miss the aim of 90%. By the last cell, a refused write takes about 0.9 µs in all, TLS included, where an accepted one takes 18. The aim needs 0.2 µs. That does not explain the whole fall at five times, which we did not trace.
+The cores miss the aim of 90%. By the last cell, a refused write takes about 0.9 µs in all, TLS included, where an accepted one takes 18. The aim needs 0.2 µs. That does not explain the whole fall at five times, which a [later trace](queues-of-fast-disks.md#floods-of-the-cores) looked into.
 
 ## What it costs elsewhere
 
