@@ -76,6 +76,13 @@ Two changes came first, by calculation, and were not measured apart. Five second
 | The same, on 32 cores | | 84,766 at 166 ms* | 4.3 s |
 | `archive-fast-log.yaml`, with trims, on 16 cores | | 117 MB/s at 87 ms | 1.1 s |
 
-The archive cost at most 0.6% of the goodput. Only one of its four runs of month-end had a p99 under 90 ms, and only one of the four without it, so these runs do not settle that.
+The archive cost at most 0.6% of the goodput. Only one of its four runs of month-end had a p99 under 90 ms, and only one of the four without it, so these runs did not settle that.
+
+On a quiet machine, `a865c9da` then ran month-end's whole rush of 60 s three times each way, alternating, with the seeds 7301 to 7303:
+
+| Archive | Goodput | p99, ms | Most lag |
+| --- | --- | --- | --- |
+| None | 44,394; 44,684; 44,742 | 83; 83; 82 | |
+| SeaweedFS | 44,534; 44,639; 44,721 | 86; 87; 85 | 4.6 s |
 
 An uploader that falls out of the page cache in a rush, as after an outage of the bucket, gets only the disk's spare time. By the code it then stays behind, and holds retention, until the rush ends. That was not measured.

@@ -43,3 +43,14 @@ One reader replayed 1.08 to 1.21 million records a second over gRPC, and 0.52 to
 - With a validator paused instead of killed, the five clients took 66 s to get every record. At a second pause kafkajs still lacked one after two minutes. It skipped none, but this is not understood.
 - A worker's own cursor means nothing once its consumer is made anew with another number of shards, so the PostgreSQL example stores that number.
 - That example's test once timed out on a crowded machine, after its paused worker woke. The cause is unknown: 177 further runs passed, and the test now prints the cursors and leases.
+
+## Eight shards at a quarter of the peak
+
+`BenchmarkPeak` ran once at `fe08408f`, on 32 otherwise idle cores with AVX-512 IFMA. The readers shared those cores with the cluster and its load.
+
+| Readers | Goodput | Their p99 delay, ms | One reader's replay, records a second |
+| --- | --- | --- | --- |
+| None | 271,630 | | |
+| HTTP | 240,571 | 201 | 743,607 |
+| gRPC | 272,525 | 108 | 1,178,761 |
+| Kafka | 260,128 | 183 | 1,253,347 |

@@ -91,3 +91,20 @@ These hosts were the busiest yet, and withheld 1.5 to 3.2 cores from two or thre
 The shorter queue lost, since the hosts' pauses alone fill it. After the region's pause, the gap was 452 ms, and goodput stayed between 190,000 and 350,000 until the region was current, 9 s after its return.
 
 We suspected `ed166e5b`, which expects little of a link that has been full. Without it, goodput during the pause was 375,000, but it then sank to 110,000 after the lead moved back. Validators of `258ed429` gave 1,136,837 with `peak-json` on these machines, but in a calmer minute, and with a late generator. That run's last reread failed because we stopped its validators. Three more runs of that comparison started late and were void. So the hosts probably explain the fall, but a share for the later commits is not ruled out.
+
+The long run then used the same machines and build, with a retention of 12 GiB. It was valid, and no promise broke.
+
+| Figure | `peak-flood` for forty minutes |
+| --- | --- |
+| Goodput | 1,002,048, which is 80% of the disk, and about 890,000 in the worst two minutes |
+| p50 and p99, ms | 72 and 217, and a p99 of 262 from the far region |
+| Refusal p99, ms | 56 |
+| Light first tries | 99.7% |
+| Changes of leader, and the longest gap | One, and 102 ms |
+| A validator's memory, MiB | 2,078 to 2,145 after two minutes, 2,193 to 2,344 at the end, and once 3,159 |
+
+Two readers got all 2,407,488,138 records, and agreed. The far region's reader averaged only 79 MB/s, and 735 million records were trimmed before it reached them. Its machine's own writes among those went unchecked. We have not found why it was slow.
+
+## A quarter of the peak on one machine
+
+At `fe08408f`, one rush of 30 s each gave 268,657 for `peak-json` at a p99 of 112 ms, and 119,891 for `peak` at 98 ms.

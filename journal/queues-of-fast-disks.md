@@ -40,3 +40,14 @@ An [earlier flood](the-slowest-stage.md#floods) left 59% of the best goodput at 
 In the first row's last step, the validators got 46% of their cores. So shared cores may explain the earlier fall too. In the second row the cores were full, so credit did not back off, as we had guessed. Its last two steps are 3.9 and 7.8 times its best, and keep 97% and **70%** of it, where the aim is 90%.
 
 The loss is the refusals' own cost, about 0.7 µs each. Over half of that is the kernel, TLS and gRPC's copies. Refusing a batch without parsing it would, by that arithmetic, keep about 80%, so it was not built. The aim needs a flooder's bytes to go unread, and then its refusals would no longer be prompt.
+
+## At the whole load
+
+`fe08408f` alternated with `c25eb83` on 32 cores, whose host was busy. A star marks a run whose generator was late.
+
+| Scenario | Build | Goodput, thousands | p99, ms |
+| --- | --- | --- | --- |
+| `loop-limit` | `c25eb83` | 388, 448, 431 | 504, 266, 229 |
+| | `fe08408f` | 1,838, 2,045, 1,605 | 107, 82, 112 |
+| `many-gateways` | `c25eb83` | 288*, 253, 263* | 565*, 365, 926* |
+| | `fe08408f` | 1,268, 1,393*, 1,300 | 170, 369*, 123 |
