@@ -18,7 +18,9 @@ import (
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
+	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -82,6 +84,16 @@ func (s *site) settle(m *merchant) (entries []*client.Entry) {
 	return entries
 }
 
+func (s *site) holdsTrimmedIDs(location, identity string) bool {
+	b, err := bucket.Open(location)
+	s.must(err)
+	identities, err := archive.ReadIdentities(identity)
+	s.must(err)
+	a, err := archive.Open(s.context(), b, identities, "")
+	s.must(err)
+	return a.IDs != nil && a.IDs.Through.Position > 0
+}
+
 func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) {
 	t.Parallel()
 	const bound = 100
@@ -106,10 +118,10 @@ func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) 
 	other := (uploader + 1) % 9
 	s.must(s.Kill(uploader))
 	second := s.await(other, "another uploader", func(status api.Status) bool {
-		// A trim follows its manifest, so only a later one tells a restore of it.
-		return status.Archive.Uploader != first.Archive.Uploader && status.FirstPosition > first.Archive.Position &&
-			status.Archive.Position > first.LastPosition
+		return status.Archive.Uploader != first.Archive.Uploader && status.FirstPosition > first.Archive.Position
 	})
+	// A restore begins at a trim only once its IDs have been sealed and uploaded.
+	s.await(other, "a trim's IDs in the bucket", func(api.Status) bool { return s.holdsTrimmedIDs(location, identity) })
 	down.Store(true)
 	acknowledged := s.status(other).LastPosition + 3*bound
 	s.await(other, "writes that the bucket lacks", func(status api.Status) bool { return status.LastPosition > acknowledged })
