@@ -105,6 +105,10 @@ The long run then used the same machines and build, with a retention of 12 GiB. 
 
 Two readers got all 2,407,488,138 records, and agreed. The far region's reader averaged only 79 MB/s, and 735 million records were trimmed before it reached them. Its machine's own writes among those went unchecked. We have not found why it was slow.
 
+## Was it the hosts, and what do the archive and the memory for IDs cost?
+
+**Question.** The fall to 790,000 came with both busier hosts and a newer build, and only runs of both builds in turn on the same machines can tell those apart. The archive, consumers and the default memory for IDs have never run at the whole rate, where they compete for real links and capped disks. What do they cost there? It takes the same fifteen machines, one for the bucket and two for the consumers.
+
 ## A quarter of the peak on one machine
 
 At `fe08408f`, one rush of 30 s each gave 268,657 for `peak-json` at a p99 of 112 ms, and 119,891 for `peak` at 98 ms.
