@@ -274,4 +274,4 @@ components:
         message: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         transfer: {$ref: "#/components/schemas/Transfer"}
-        taken: {type: integer, description: How many transfers of a POST came before the one that was turned down.}
+        taken: {type: integer, description: How many transfers of a POST came before the one that was turned down. Later ones may have been stored before that was known.}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json"
 
@@ -70,6 +72,11 @@ func parseItems(body []byte) ([]outbox.Item, error) {
 	case err != nil || len(rest) > 0 || len(request.Transfers) == 0:
 		const shape = `want one object such as {"transfers": [{"reference": "sale-1", "created": "2027-01-31T09:30:00Z", "payload": BASE64}]}`
 		return nil, api.FieldErrorf(api.Malformed, "transfers", "%s: %.200v", shape, cmp.Or[any](err, "it has no transfers, or more follows it"))
+	}
+	for _, item := range request.Transfers {
+		if strings.ContainsRune(item.Reference, utf8.RuneError) { // which the decoder puts for any bad text, so that two references could become one
+			return nil, api.FieldErrorf(api.Malformed, "reference", "%.200q has bytes that are not UTF-8, half of a surrogate pair, or U+FFFD", item.Reference)
+		}
 	}
 	return request.Transfers, nil
 }

@@ -44,3 +44,15 @@ func TestManyTransfersAreTakenInOrderUpToTheFirstThatIsTurnedDown(t *testing.T) 
 		t.Errorf("the log holds %s", got)
 	}
 }
+
+// A decoder would give both the same reference, and so pay only one.
+func TestReferencesThatAreNotUTF8AreNotTakenForOne(t *testing.T) {
+	s := newSite(t, 0)
+	item := func(reference string) string {
+		return `{"reference": "` + reference + `", "created": "` + s.header.Get(HeaderCreated) + `", "payload": "aGk="}`
+	}
+	for _, pair := range [][2]string{{"M\xfcller", "M\xf6ller"}, {`sale-\ud83d`, `sale-\ud83e`}} {
+		s.want("POST /v1/outbox?wait=60s", `{"transfers": [`+item(pair[0])+","+item(pair[1])+"]}", 400, `"field":"reference"`)
+	}
+	s.want("POST /v1/outbox?wait=60s", `{"transfers": [`+item(`Müller \ud83d\ude00`)+"]}", 200, `"position":1,`)
+}
