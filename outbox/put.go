@@ -31,28 +31,27 @@ type checkedItem struct {
 // So is another payload once the log holds a different one, and until the log holds any it is Unconfirmed.
 // A transfer that is too old to be sent safely is api.TooOld, unless the log holds it.
 func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
-	taken, refused, err := o.putSome(nil, []Item{{name, payload}})
-	if err != nil {
-		return refused, err
-	}
-	return taken[0], nil
+	answers, err := o.putSome(nil, []Item{{name, payload}})
+	return answers[0], err
 }
 
 // PutAll is Put for each item in turn, but with one sync for thousands. It stops at the
 // first error, so that no later transfer overtakes that one, and returns those before it.
 func (o *Outbox) PutAll(items []Item) (taken []Transfer, err error) {
-	for taken = make([]Transfer, 0, len(items)); err == nil && len(taken) < len(items); {
-		taken, _, err = o.putSome(taken, items[len(taken):])
+	for taken = make([]Transfer, 0, len(items)); len(taken) < len(items); {
+		if taken, err = o.putSome(taken, items[len(taken):]); err != nil {
+			return taken[:len(taken)-1], err
+		}
 	}
-	return taken, err
+	return taken, nil
 }
 
-// putSome appends at least one transfer to those taken, unless it fails.
-func (o *Outbox) putSome(taken []Transfer, items []Item) ([]Transfer, Transfer, error) {
+// putSome appends the answers for one or more of the first items. An error is the last one's.
+func (o *Outbox) putSome(answers []Transfer, items []Item) ([]Transfer, error) {
 	var refusal error
 	checked, err := o.check(items)
 	if len(checked) == 0 {
-		return taken, Transfer{}, err
+		return append(answers, Transfer{}), err
 	}
 	rows := make([]row, 0, len(checked))
 	err = o.store.do(func(t *tx) {
@@ -67,22 +66,19 @@ func (o *Outbox) putSome(taken []Transfer, items []Item) ([]Transfer, Transfer, 
 		}
 	})
 	if err != nil {
-		return taken, Transfer{}, err
+		return append(answers, Transfer{}), err
 	}
 	pause.Wake(o.sender.newTransfer)
 	for i := range rows {
-		if taken = append(taken, rows[i].transfer()); rows[i].State == Cancelling {
+		if answers = append(answers, rows[i].transfer()); rows[i].State == Cancelling {
 			pause.Wake(o.sender.newVoid)
 		}
 	}
-	last := len(taken) - 1
+	last := len(answers) - 1
 	if item := &checked[len(rows)-1]; errors.Is(refusal, errAskLog) {
-		taken[last], refusal = o.answerFromLog(item, taken[last].State)
+		answers[last], refusal = o.answerFromLog(item, answers[last].State)
 	}
-	if refusal = cmp.Or(refusal, taken[last].Refusal()); refusal != nil {
-		return taken[:last], taken[last], refusal
-	}
-	return taken, Transfer{}, nil
+	return answers, cmp.Or(refusal, answers[last].Refusal())
 }
 
 // answerFromLog answers for an item that was not stored. held is the state of the other payload under its name, if there is one.
