@@ -32,7 +32,7 @@ func (f *forwarder) answer(m *message, epoch uint64, part []api.Result) {
 			continue
 		}
 		// Positions of earlier steps keep their epoch. A later step in another epoch commits nothing.
-		if b.Epoch == 0 {
+		if b.Epoch == 0 || s.first > 0 && epoch != 0 && !slices.ContainsFunc(b.Results[:s.first], func(r api.Result) bool { return r.Position != 0 }) {
 			b.Epoch = epoch
 		}
 		if f.shield.Learn(now, &b.From.Standing, b.From, given); missing == 0 {

@@ -100,6 +100,9 @@ func inSteps(b *submit.Batch, first, count int) *message {
 	}
 	s, head := share{batch: b, first: first, count: count}, headOf(b)
 	if next := first + count; next < len(b.Writes) {
+		if w := &b.Writes[next]; !w.Outbox.Given && w.Gateway == b.Writes[0].Gateway { // a validator knows an old outbox by its report
+			w.Outbox = b.Writes[0].Outbox
+		}
 		s.then, s.thenBytes = inSteps(b, next, len(b.Writes)-next), int64(sizeOf(b.Writes[next:]))
 	}
 	if head.Sequence != (api.ID{}) {
