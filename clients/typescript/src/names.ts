@@ -24,11 +24,23 @@ export class Name {
   refresh(done: (addresses: string[]) => void, olderThanMs = LEAST_GAP_MS): void {
     if (this.busy || performance.now() - this.#endedAt < olderThanMs) return;
     this.busy = true;
-    void dns.lookup(this.host, { all: true }).catch(() => []).then((found) => {
-      if (found.length > 0) this.#addresses = [...new Set(found.map(({ address }) => address))];
+    void this.#lookUp().catch(() => []).then((found) => {
+      if (found.length > 0) this.#addresses = [...new Set(found)];
       this.busy = false;
       this.#endedAt = performance.now();
       done(this.#addresses);
     });
+  }
+
+  /** Asks again for a family that has vanished, since a resolver hides the failure of one question if the other is answered. */
+  async #lookUp(): Promise<string[]> {
+    const ask = async (family: number) => (await dns.lookup(this.host, { all: true, family })).map(({ address }) => address);
+    const found = await ask(0);
+    for (const family of [4, 6]) {
+      const old = this.#addresses.filter((address) => isIP(address) === family);
+      if (old.length === 0 || found.some((address) => isIP(address) === family)) continue;
+      found.push(...(await ask(family).catch(({ code }: NodeJS.ErrnoException) => (code === "ENOTFOUND" ? [] : old))));
+    }
+    return found;
   }
 }

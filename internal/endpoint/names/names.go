@@ -3,6 +3,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -37,12 +38,35 @@ func New(host string, lookup Lookup) *Name {
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return nil
 	}
+	n := &Name{host: host, lookup: lookup, err: &net.DNSError{Name: host, Err: "no answer yet", IsTemporary: true}}
 	if lookup == nil {
-		lookup = func(ctx context.Context, host string) ([]netip.Addr, error) {
-			return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		n.lookup = n.askSystem
+	}
+	return n
+}
+
+// askSystem asks again for a family of addresses that has vanished, since a resolver
+// hides the failure of one of its two questions if the other is answered.
+func (n *Name) askSystem(ctx context.Context, host string) ([]netip.Addr, error) {
+	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return nil, err
+	}
+	known, _ := n.Addresses()
+	for _, family := range []string{"ip4", "ip6"} {
+		if old := ofFamily(known, family); len(old) > 0 && len(ofFamily(found, family)) == 0 {
+			again, err := net.DefaultResolver.LookupNetIP(ctx, family, host)
+			if failure, ok := errors.AsType[*net.DNSError](err); ok && !failure.IsNotFound {
+				again = old
+			}
+			found = append(found, again...)
 		}
 	}
-	return &Name{host: host, lookup: lookup, err: &net.DNSError{Name: host, Err: "no answer yet", IsTemporary: true}}
+	return found, nil
+}
+
+func ofFamily(addresses []netip.Addr, family string) []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(addresses), func(a netip.Addr) bool { return a.Unmap().Is4() != (family == "ip4") })
 }
 
 // Addresses returns those of the last lookup that succeeded, sorted. It fails only if none has.
