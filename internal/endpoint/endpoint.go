@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -79,7 +78,7 @@ type Options struct {
 func New(urls []string, o Options) ([]Endpoint, error) {
 	shared := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     o.TLS,
 		TLSHandshakeTimeout: o.HandshakeTimeout,
 		MaxIdleConnsPerHost: o.IdleConnections,

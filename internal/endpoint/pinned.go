@@ -23,20 +23,19 @@ func DirectHost(text string) string {
 
 // DialAt connects to the port of hostPort at another address.
 func DialAt(ctx context.Context, address netip.Addr, hostPort string) (net.Conn, error) {
-	_, port, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return nil, err
-	}
-	return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(address.String(), port))
+	return new(net.Dialer).DialContext(ctx, "tcp", withHost(hostPort, address))
+}
+
+func withHost(hostPort string, address netip.Addr) string {
+	_, port, _ := net.SplitHostPort(hostPort) // the dial fails without one
+	return net.JoinHostPort(address.String(), port)
 }
 
 // At returns the endpoint at one of its name's so many addresses, with its own share of the connections.
 func (e Endpoint) At(address netip.Addr, among int) Endpoint {
 	e.Transport, e.statesEpoch = e.Transport.Clone(), new(atomic.Bool)
-	e.Transport.DialContext = func(ctx context.Context, _, hostPort string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		return DialAt(ctx, address, hostPort)
+	e.Transport.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		return dial(ctx, network, withHost(hostPort, address))
 	}
 	if most := e.Transport.MaxConnsPerHost; most > 0 {
 		e.Transport.MaxConnsPerHost = max(most/among, 1)

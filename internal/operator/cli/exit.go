@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -150,8 +149,7 @@ func adviceFor(err error) string {
 		return "Name the cluster's CA in the profile or with --ca, and use a host name that its certificates list."
 	case errors.As(err, new(tls.RecordHeaderError)):
 		return "That port serves plain text, so its URL starts with http://."
-	// net/http has no type for either. The second is a server that spoke before it was asked, as gRPC does.
-	case strings.Contains(err.Error(), "malformed HTTP"), strings.Contains(err.Error(), "readLoopPeekFailLocked: %!w(<nil>)"):
+	case errors.Is(err, endpoint.ErrNotHTTP):
 		return "That port does not speak HTTP. Name the validator's HTTP port, not its gRPC or peer port."
 	case errors.Is(err, client.ErrNoLogID):
 		return "Put it in the profile as log_id, or give it with --log-id or $WEIR_LOG_ID."
