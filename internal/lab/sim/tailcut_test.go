@@ -14,6 +14,17 @@ import (
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
+// cutTornWrite does what a start would. Rubbish in the place of such a write's end is damage to that write, and no garbled tail.
+func (m *machine) cutTornWrite() {
+	log, _, err := logstore.Open(m.drive.disk, logstore.Options{SectorBytes: memdisk.TearBytes})
+	if err == nil {
+		err = log.Close()
+	}
+	if err != nil {
+		m.failf("opening the log: %v", err)
+	}
+}
+
 // garbleTail adds rubbish to a stopped machine's log.
 func (m *machine) garbleTail() {
 	m.past.logFlipped = true
@@ -197,8 +208,10 @@ func TestGarbledTailsBesideTwoWipedFoldersElectNobody(t *testing.T) {
 		leader.obliterateFrom(w.blackOutAtCommit(leader, leader))
 		followers[0].wipe()
 		followers[1].wipe()
-		followers[2].garbleTail()
-		followers[3].garbleTail()
+		for _, m := range followers[2:] {
+			m.cutTornWrite()
+			m.garbleTail()
+		}
 		w.mend(w.machines)
 		w.expectNoElection(10 * time.Second)
 		w.recoverFrom(leader)

@@ -2,6 +2,7 @@ package writepb
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -58,4 +59,18 @@ func FuzzAnAnswerIsWhatGeneratedCodeWrites(f *testing.F) {
 			t.Fatalf("got %v, %v; want %v", back, err, part)
 		}
 	})
+}
+
+func TestUnlikeResultsAndUnknownOutcomesReadAsGeneratedCodeReadsThem(t *testing.T) {
+	refusal := &weirpb.Result{Outcome: weirpb.Outcome_OUTCOME_REFUSED, Reason: "over_share", RetryAfterMs: 30, Pace: 2.5, Scope: "validator"}
+	response := &weirpb.WriteResponse{Results: []*weirpb.Result{
+		{}, {Outcome: weirpb.Outcome_OUTCOME_COMMITTED, Position: 1 << 40, Duplicate: true}, refusal, refusal, {Outcome: 99},
+		{Outcome: weirpb.Outcome_OUTCOME_INVALID, Reason: "malformed", Field: "id", Message: "is short"},
+	}}
+	var answer Answer
+	got := make([]api.Result, len(response.Results))
+	message, err := proto.Marshal(response)
+	if err := errors.Join(err, answer.Parse(message), answer.Fill(got)); err != nil || !reflect.DeepEqual(got, response.APIResults()) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }
