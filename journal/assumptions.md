@@ -1,7 +1,7 @@
 # What Weir relies on
 
 Before the first release we read the code against the documents or source of what it builds on, and ran each suspicion on the network side against real servers.
-What releases [0.2.0](#added-in-020) and [0.3.0](#added-in-030) added was read in the same way.
+What releases [0.2.0](#added-in-020), [0.3.0](#added-in-030) and [0.5.0](#added-in-050) added was read in the same way.
 A row that a later release made needless has been removed.
 When one of these versions rises, read its rows again.
 
@@ -168,3 +168,32 @@ Line numbers are those of Go 1.26.8, `go.etcd.io/raft/v3` 3.7.0, fasthttp 1.80.0
 | The shipped proxies route a write with a query as a write | HAProxy 2.6, `configuration.txt` 20900–20902: `path` ends before the question mark. nginx 1.22 was only tried | `TestShippedProxiesTakeAWriteWithItsEpochForAWrite` | None |
 | A write that names its epoch is served in the rounds | Only with the header: `isPlainWrite` compares the whole URI | `TestAWriteThatNamesAnEndedEpochInEitherWayIsRefused` | `/v1/write?epoch=` goes to fasthttp, which answers the same at a higher cost. Both clients post to `/v1/writes`, which was never in the rounds. |
 | `EPOLLRDHUP` means that a stale request's client has gone | Not promised: epoll_ctl(2) gives it for a client that has only shut down its sending side, too | `TestOnceRequestsAreStaleTheNewestGoFirstAndAbandonedOnesAreNotRead` | After 500 ms in the queue, such a client gets a closed connection and no answer. Its write was not read, so sending it again is safe. |
+
+## Added in 0.5.0
+
+### The marker and tmpfs
+
+A marker that is lost too soon only counts as a reboot. One that outlived a boot, or went back, could lose writes.
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| No disk holds a file of tmpfs or ramfs, and unmounting loses it | Linux, `filesystems/tmpfs.rst` | No test reboots a kernel | None. Its pages may be swapped out, so a store to the marker can wait for swap. A snapshot of memory does hold it, which [the guarantees](../docs/guarantees.md) rule out. |
+| `statfs` tells those two from any other file system | statfs(2), `TMPFS_MAGIC` and `RAMFS_MAGIC` | `TestAFolderThatIsNotInMemoryIsRefused` | None |
+| The next process sees a store to a shared mapping, with no `msync` | mmap(2), `MAP_SHARED`; tmpfs has no copy but the page cache | `TestAMarkerOutlivesItsProcessAndServesOneAtATime` | None |
+| Closing the mapping's descriptor leaves the other's lock | flock(2): a lock belongs to an open file description | The same test | None |
+| `/run/weir` outlasts a stop of the unit, and no reboot | systemd.exec(5) of systemd 252, `RuntimeDirectoryPreserve=yes` | No test; the unit was not run again | None. Its `RemoveIPC=yes` clears only `/dev/shm`. |
+| `/dev/shm` keeps a user's folder until the reboot | Not so. By logind.conf(5), `RemoveIPC` is on by default, and `clean-ipc.c` then removes a user's folders there at the last logout. Root and system users are spared | No test | A limit: a validator that runs under a login account, outside the unit, may be unproved at its next start. |
+
+The folder on macOS was not checked.
+
+### DNS
+
+| We rely on | Promised in | Held by | Mismatch |
+| --- | --- | --- | --- |
+| A lookup that succeeds has all of a name's addresses | Not so. If only the question for A or for AAAA fails, Go gives the other's answer with no error: 1.26.8, `net/lookup.go` 140–148. So can glibc, by the table in `gaih_getanswer` | `TestAFamilyOfAddressesIsKeptWhileOnlyItsLookupsFail`, `names.test.ts` | Mended in Go and TypeScript: one failed question could drop every address that a host can reach. A family that vanishes is now asked for alone. `StrictErrors` would fail for good where AAAA is mishandled. `nginx-by-name` still takes such an answer, until its next whole one. |
+| "No such address" can be told from a failure | `DNSError.IsNotFound`. Node 20.20 gives `ENOTFOUND` for `EAI_NODATA` and `EAI_NONAME` | The same tests | Node's manual says that it also does so when descriptors run out. That costs a family only if the lookup just before was partial. |
+| Twenty seconds get past two dead name servers | `net/dnsconfig_unix.go` 22–23: five seconds each | No test | None by default, for the first name of a search list |
+| A connection to one of a name's addresses still checks the certificate against the name | `net/http/transport.go` 1718; gRPC-Go 1.85.0, `clientconn.go` 1977 and `credentials/tls.go` 121 | No test of a wrong name there | None |
+| No TXT record can turn on gRPC's retries | `internal/resolver/dns/dns_resolver.go` 144 and 360, with `WithDisableServiceConfig` | No test | None |
+| A looked-up address can be dialled | `LookupNetIP` drops an IPv6 zone: `net/lookup.go` 263–271 | No test | A limit: a name cannot stand for a link-local address. |
+| A pod that is not ready keeps its name | Kubernetes, "DNS for Services and Pods", with `publishNotReadyAddresses` | No test | None |
