@@ -13,7 +13,11 @@ var errDiskTaken = hint.Errorf(api.OverCapacity, hint.Election, "writes leave th
 
 // rationQuestions must come before the validator serves.
 func (v *validator) rationQuestions() {
-	v.spare = spare.NewDisk(v.usage, v.coldBytes)
+	v.spare = spare.NewDisk(func() spare.Usage {
+		usage := v.usage()
+		usage.QuickFor = v.QuickFor()
+		return usage
+	}, v.coldBytes)
 	v.SetRation(v.spare.Try)
 }
 

@@ -26,6 +26,10 @@ func (r *run) readsOnlyIDs() bool {
 	return s.Interface == scenario.GRPC && part.Index > 0 && part.Share(s.Readers)+part.Share(s.ReplayReaders) == 0
 }
 
+func (r *run) tailsByClient() bool {
+	return r.scenario.Interface == scenario.GRPC && len(r.scenario.Cluster.Regions) > 0 && !r.readsOnlyIDs()
+}
+
 // goClient is the source that leaves the choice of validators to package client, as a user's reader does.
 // A local cluster's distances lie only between validators, so there it is told of one region alone.
 func (r *readers) goClient(ctx context.Context, turn int, from uint64, visit func([]api.Record) bool) (err error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/report"
-	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
 const (
@@ -94,7 +93,7 @@ func (r *readers) start(ctx context.Context) {
 			if r.site.validators.at(turn).get(ctx, api.PathInfo, &info) == nil && info.Leads {
 				turn++
 			}
-		} else if r.scenario.Interface == scenario.GRPC && len(r.scenario.Cluster.Regions) > 0 {
+		} else if r.tailsByClient() {
 			from = r.goClient
 		}
 		r.workers.Go(func() {
@@ -183,9 +182,10 @@ func (r *readers) readFrom(ctx context.Context, from source, turn int, checker *
 	go func() {
 		defer cancel()
 		for {
-			// A tail must keep up with the log. Any other reader need only move.
+			// A tail of one validator must keep up with the log. Any other reader need only move:
+			// the client leaves validators by itself, and would never catch up if it kept starting anew.
 			owed := next.Load()
-			if through == math.MaxUint64 {
+			if through == math.MaxUint64 && !r.tailsByClient() {
 				owed = max(r.highestAck.Load(), r.log.Next()-1)
 			}
 			if !pause.For(ctx, staleAfter) || next.Load() <= owed {

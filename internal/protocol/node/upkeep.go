@@ -36,7 +36,7 @@ func (n *Node) keepUp(now time.Time) {
 		n.upkeep.IndexNeedsTheDisk(now) && !n.shortOfSpace()
 	s := upkeep.Situation{
 		Rush: n.ingressView().Limiting, Replaying: n.replay.reading, Replacing: n.changingFolder(), Running: n.running(),
-		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(),
+		Stalled: n.writer.Stalled() >= slowDisk, ShortOfSpace: n.shortOfSpace(), Leads: n.leading != nil,
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(), IndexPastLog: n.indexPastLog(),
 		Applied: n.applied, NeededByPeers: n.applied.Index, HasLeader: n.knownLeader().Name != "", Electing: n.progress.electing(),
 	}
@@ -54,6 +54,7 @@ func (n *Node) keepUp(now time.Time) {
 	}
 	n.Reader.SetRush(s.Rush && !s.ShortOfSpace, n.meter.Speed().Delay > fullLinkDelay) // a trim may be waiting for a backup
 	n.upkeep.Advance(now, s)
+	n.Reader.SetQuickFor(n.upkeep.QuickFor(now))
 }
 
 // commitsWithoutThisDisk reports whether the voters whose disks work and have room are a majority. While the members

@@ -1,11 +1,15 @@
 package reader
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // ration is what a server needs in order to share the disk between writes and questions.
 type ration struct {
 	rush, linksFull atomic.Bool
 	records, bytes  atomic.Uint64
+	quickFor        atomic.Int64
 	try             atomic.Pointer[func(position uint64) (done func(), ok bool)]
 }
 
@@ -17,6 +21,12 @@ func (r *ration) SetRush(rush, linksFull bool) {
 
 // Rush is what SetRush last said.
 func (r *ration) Rush() (rush, linksFull bool) { return r.rush.Load(), r.linksFull.Load() }
+
+// SetQuickFor says for how long the log's syncs have shown that the disk has room.
+func (r *ration) SetQuickFor(d time.Duration) { r.quickFor.Store(int64(d)) }
+
+// QuickFor is what SetQuickFor last said.
+func (r *ration) QuickFor() time.Duration { return time.Duration(r.quickFor.Load()) }
 
 // Taken counts what has been applied since the start, as it is stored.
 func (r *ration) Taken() (records, bytes uint64) { return r.records.Load(), r.bytes.Load() }

@@ -28,6 +28,8 @@ const (
 	longestRest = 500 * time.Millisecond
 	// calmAfter keeps a lull in a rush from passing for spare time.
 	calmAfter = time.Second
+	// A sync of slowSync shows that the disk has a queue.
+	slowSync = 15 * time.Millisecond
 	// quietAfter is how long after the last entry the jobs may have the disk to themselves.
 	quietAfter = 100 * time.Millisecond
 )
@@ -68,6 +70,8 @@ type Situation struct {
 	Stalled, ShortOfSpace bool
 	// HasLeader is false while an election may need the disk.
 	HasLeader bool
+	// Leads is true at the leader, whose disk's stalls set the pace of all.
+	Leads bool
 	// Electing is true for the first seconds of a handover or an election, whose syncs would queue behind any others.
 	Electing bool
 	// Behind is true while the validator needs its disk to catch up with the others.
@@ -118,6 +122,7 @@ type Upkeep struct {
 	turn      Turn
 	restUntil time.Time
 	rushedAt  time.Time
+	slowAt    time.Time
 	// appliedAt is the tick at which applied, the last entry's index, was first seen.
 	applied   uint64
 	appliedAt time.Time
@@ -138,7 +143,7 @@ type Upkeep struct {
 
 // New returns an Upkeep that only inspects until Install is called.
 func New(o Options) *Upkeep {
-	return &Upkeep{options: o, scrub: scrub{passedAt: o.Now()}, stateFiles: stateFiles{checkedAt: o.Now()}}
+	return &Upkeep{options: o, slowAt: o.Now(), scrub: scrub{passedAt: o.Now()}, stateFiles: stateFiles{checkedAt: o.Now()}}
 }
 
 // Install takes the snapshot that the folder now holds, and the index.
@@ -159,6 +164,9 @@ func (u *Upkeep) OnApplied(d *record.Description) {
 	u.indexing.earned += (u.indexing.payoff + u.indexing.perRecord) * float64(d.Count)
 }
 
+// QuickFor is how long the disk has had room for more reads, whether or not there is a rush.
+func (u *Upkeep) QuickFor(now time.Time) time.Duration { return now.Sub(u.slowAt) }
+
 // Trouble is the failure of a job that has not succeeded since, or nil.
 func (u *Upkeep) Trouble() error { return u.trouble }
 
@@ -167,8 +175,14 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 	if u.index != nil && !u.index.Full() {
 		u.indexing.roomAt = now
 	}
+	if s.Rush && u.calm(now) { // syncs before a rush say nothing of the room in it
+		u.slowAt = now
+	}
 	if u.turn = s.Turn; s.Rush {
 		u.rushedAt = now
+	}
+	if s.SyncDelay >= slowSync || s.Stalled || s.Behind || s.Leads {
+		u.slowAt = now
 	}
 	if u.applied != s.Applied.Index {
 		u.applied, u.appliedAt = s.Applied.Index, now

@@ -17,10 +17,13 @@ const (
 	rushPart, leastRate = 32, 32 << 10
 	// After it their rate doubles each second, so a load that only just fits is not tipped over at once.
 	doublesIn, freeAfter = time.Second, 10 * time.Second
+	// While syncs are quick they get quickGain times as much, which fits in what flow control leaves of a capped
+	// disk. After freeAfter of that, the disk is not what limits the rush, and the rate doubles as it does after one.
+	quickGain = 2.5
 	// They may save up for savedSeconds. A debt lasts owedSeconds at most, since a peer's catch-up adds to it too.
 	savedSeconds, owedSeconds = 0.25, 2
-	// After a read from the drive or a replay's turn, no other begins for spacing, and for coldFor only mostLookups
-	// run at once. Each waits behind the log's syncs, and payments need some of the same workers.
+	// After a read from the drive, no lookup begins for spacing, and for coldFor only mostLookups run at once. Each
+	// waits behind the log's syncs, and payments need some of the same workers. A replay waits that long for another's turn to end.
 	coldFor, spacing = 250 * time.Millisecond, 5 * time.Millisecond
 	mostLookups      = 3
 	// The newest recentBytes of the log are taken to be in memory, and never wait.
@@ -37,6 +40,8 @@ type Usage struct {
 	Rush bool
 	// LinksFull is true while messages to the other validators queue.
 	LinksFull bool
+	// QuickFor is how long the log's syncs have shown that the disk has room.
+	QuickFor time.Duration
 	// The log has taken so many Records and Bytes, and its last position is Last.
 	Records, Bytes, Last uint64
 }
@@ -49,12 +54,14 @@ type Disk struct {
 	turn chan struct{}
 
 	mu                              sync.Mutex
-	balance, logRate, peakRate      float64
+	balance, mostSaved              float64
+	logRate, peakRate               float64
 	written                         uint64
 	read, sent                      int64
 	measuredAt, rushedAt, allowedAt time.Time
 	coldAt, replayedAt              time.Time
 	lookups                         int  // under way
+	replaying                       bool // a turn of Wait is under way
 	ample                           bool // nothing needs rationing
 	// lead is how much more has been read after the turns of Try than after those of Wait.
 	lead      float64
@@ -86,7 +93,7 @@ func (d *Disk) Try(position uint64) (done func(), ok bool) {
 	}, true
 }
 
-// Wait is Try for a reader that can wait until ctx ends. The two kinds get equal bytes.
+// Wait is Try for a reader that can wait until ctx ends. The two kinds get equal bytes, if both want them.
 func (d *Disk) Wait(ctx context.Context, position uint64) bool {
 	if d.isRecent(position) {
 		return true
@@ -105,14 +112,14 @@ func (d *Disk) Wait(ctx context.Context, position uint64) bool {
 	return true
 }
 
-// Sent takes the size of an answer that begins at a position.
+// Sent ends a turn of Wait, with the size of an answer that begins at a position.
 func (d *Disk) Sent(position uint64, bytes int) {
 	if d.isRecent(position) {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.replayedAt = time.Now(); d.usage().LinksFull {
+	if d.replayedAt, d.replaying = time.Now(), false; d.usage().LinksFull {
 		d.sent += int64(bytes)
 	}
 }
@@ -134,11 +141,12 @@ func (d *Disk) take(trying bool) bool {
 		d.allow(now, trying)
 		return true
 	}
-	ahead := d.lead < 0 && now.Sub(d.triedAt) < triesLast
+	ahead, busy := d.lead < 0 && now.Sub(d.triedAt) < triesLast, d.replaying && now.Sub(d.replayedAt) < spacing
 	if trying {
-		d.triedAt, ahead = now, d.lead > 0 && len(d.turn) > 0 || d.lookups >= mostLookups
+		d.triedAt, ahead, busy = now, d.lead > 0 && len(d.turn) > 0, d.lookups >= mostLookups || now.Sub(d.coldAt) < spacing
 	}
-	if ahead || d.balance <= 0 || now.Sub(d.coldAt) < spacing || !d.triedLast && now.Sub(d.allowedAt) < spacing {
+	// The kind that is ahead takes only what the other leaves to pile up.
+	if busy || d.balance <= 0 || ahead && d.balance < d.mostSaved/2 {
 		return false
 	}
 	d.allow(now, trying)
@@ -149,8 +157,12 @@ func (d *Disk) allow(now time.Time, trying bool) {
 	if d.allowedAt, d.triedLast = now, trying; trying {
 		d.lookups++
 	} else {
-		d.replayedAt = now
+		d.replayedAt, d.replaying = now, true
 	}
+}
+
+func doubled(after time.Duration) float64 {
+	return math.Exp2(min(max(after, 0), freeAfter).Seconds() / doublesIn.Seconds())
 }
 
 func (d *Disk) measure(now time.Time) {
@@ -171,12 +183,17 @@ func (d *Disk) measure(now time.Time) {
 		d.coldAt = now
 	}
 	calm := min(now.Sub(d.rushedAt), freeAfter)
-	rate := max(d.logRate/rushPart, leastRate) * math.Exp2(calm.Seconds()/doublesIn.Seconds())
+	gain := doubled(calm)
+	if u.QuickFor > 0 && !u.LinksFull {
+		gain = max(gain, quickGain*doubled(u.QuickFor-freeAfter))
+	}
+	rate := max(d.logRate/rushPart, leastRate) * gain
 	if d.peakRate = max(d.logRate, d.peakRate*math.Exp(-seconds/freeAfter.Seconds())); !u.Rush {
 		rate += (d.peakRate - d.logRate) / 2 // of what writes have given up
 	}
 	mostOwed := rate * owedSeconds
-	d.balance = min(max(d.balance+rate*seconds-cold, -mostOwed), rate*savedSeconds)
+	d.mostSaved = rate * savedSeconds
+	d.balance = min(max(d.balance+rate*seconds-cold, -mostOwed), d.mostSaved)
 	if d.ample = calm == freeAfter || d.balance > 0 && now.Sub(d.coldAt) > coldFor; !d.triedLast {
 		cold = -cold
 	}

@@ -16,13 +16,14 @@ type validator struct {
 	*Disk
 	calm, linksFull    atomic.Bool
 	lookedUp, replayed atomic.Int64
+	quickFor           time.Duration
 }
 
 func newValidator() *validator {
 	v, began := &validator{}, time.Now()
 	v.Disk = NewDisk(func() Usage {
 		bytes := uint64(time.Since(began).Seconds() * logRate)
-		return Usage{Rush: !v.calm.Load(), LinksFull: v.linksFull.Load(), Bytes: bytes, Records: bytes / recordBytes, Last: bytes / recordBytes}
+		return Usage{Rush: !v.calm.Load(), LinksFull: v.linksFull.Load(), QuickFor: v.quickFor, Bytes: bytes, Records: bytes / recordBytes, Last: bytes / recordBytes}
 	}, func() int64 { return v.lookedUp.Load() + v.replayed.Load() })
 	time.Sleep(time.Minute)
 	return v
@@ -146,4 +147,47 @@ func TestAStrayReadFromTheDriveRefusesFewLookups(t *testing.T) {
 			t.Errorf("%d of 1000 were refused", refused)
 		}
 	})
+}
+
+// catchUp returns the parts of the log's rate that a tail gets, and that it reads from the drive,
+// which gives one turn in so many. It could take twice the log. Lookups from memory run beside it.
+func (v *validator) catchUp(coldEvery int) (sent, cold float64) {
+	const seconds, turnBytes, turnTime = 20, logRate / 250, 2 * time.Millisecond
+	ctx, cancel := context.WithTimeout(context.Background(), seconds*time.Second)
+	defer cancel()
+	turns := 0
+	for ; ctx.Err() == nil && v.Wait(ctx, old); turns++ {
+		if turns%coldEvery == 0 {
+			v.replayed.Add(turnBytes)
+		}
+		time.Sleep(turnTime)
+		v.Sent(old, turnBytes)
+		v.allows(old)
+	}
+	return float64(turns) * turnBytes / seconds / logRate, float64(v.replayed.Load()) / seconds / logRate
+}
+
+func TestATailThatIsBehindTakesWhatTheDiskCanSpare(t *testing.T) {
+	for name, c := range map[string]struct {
+		coldEvery           int
+		quickFor            time.Duration
+		linksFull           bool
+		leastSent, mostCold float64
+	}{
+		"a few pages are missing":      {coldEvery: 100, leastSent: 1.8, mostCold: 0.035},
+		"more are, beside quick syncs": {coldEvery: 25, quickFor: time.Second, leastSent: 1.8, mostCold: 0.09},
+		"all are, on a full disk":      {coldEvery: 1, leastSent: 0.025, mostCold: 0.035},
+		"all are, just under a cap":    {coldEvery: 1, quickFor: freeAfter, leastSent: 0.07, mostCold: 0.09},
+		"all are, on a fast disk":      {coldEvery: 1, quickFor: time.Minute, leastSent: 1.8, mostCold: 2.1},
+		"all are, beside full links":   {coldEvery: 1, quickFor: time.Minute, linksFull: true, leastSent: 0.01, mostCold: 0.035},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			v := newValidator()
+			v.quickFor = c.quickFor
+			v.linksFull.Store(c.linksFull)
+			if sent, cold := v.catchUp(c.coldEvery); sent < c.leastSent || cold > c.mostCold {
+				t.Errorf("%s: it got %.3f of the log's rate, and read %.3f from the drive", name, sent, cold)
+			}
+		})
+	}
 }
