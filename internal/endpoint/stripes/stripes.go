@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/weirlog/weir/api"
@@ -44,10 +45,10 @@ func Merge(ctx context.Context, next uint64, stripes int, tail func(context.Cont
 	defer tails.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	// Each stripe has at most one page here, and unpacks its next meanwhile.
-	arrivals, places := make(chan arrival, stripes), make([]chan struct{}, stripes)
+	// Each stripe may have a page here for each entry of a row, so that it unpacks that row during the others' turns.
+	arrivals, places := make(chan arrival, stripes*stripeEntries), make([]chan struct{}, stripes)
 	for i := range places {
-		places[i] = make(chan struct{}, 1)
+		places[i] = make(chan struct{}, stripeEntries)
 		tails.Go(func() {
 			cancel(tail(ctx, Stripe{uint32(i), uint32(stripes)}, func(page api.Page, epoch uint64) error {
 				select {
@@ -60,7 +61,7 @@ func Merge(ctx context.Context, next uint64, stripes int, tail func(context.Cont
 		})
 	}
 	var epoch uint64
-	for waiting := map[int]*api.Page{}; ; {
+	for waiting := map[int][]*api.Page{}; ; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -68,14 +69,16 @@ func Merge(ctx context.Context, next uint64, stripes int, tail func(context.Cont
 			if epoch = cmp.Or(epoch, a.epoch); a.epoch != epoch {
 				return errEpochs
 			}
-			waiting[a.stripe] = &a.page
+			waiting[a.stripe] = append(waiting[a.stripe], &a.page)
 		}
 		for len(waiting) > 0 {
 			stripe, page := earliest(waiting)
 			if start(page) > next && len(waiting) < stripes {
 				break
 			}
-			delete(waiting, stripe)
+			if waiting[stripe] = slices.Delete(waiting[stripe], 0, 1); len(waiting[stripe]) == 0 {
+				delete(waiting, stripe)
+			}
 			<-places[stripe]
 			for len(page.Records) > 0 && page.Records[0].Position < next {
 				page.Records = page.Records[1:]
@@ -93,9 +96,9 @@ func Merge(ctx context.Context, next uint64, stripes int, tail func(context.Cont
 	}
 }
 
-func earliest(pages map[int]*api.Page) (stripe int, page *api.Page) {
-	for i, p := range pages {
-		if page == nil || start(p) < start(page) {
+func earliest(queues map[int][]*api.Page) (stripe int, page *api.Page) {
+	for i, queue := range queues {
+		if p := queue[0]; page == nil || start(p) < start(page) {
 			stripe, page = i, p
 		}
 	}
