@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"net/http"
 
+	strictjson "github.com/go-json-experiment/json"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/outbox"
@@ -25,7 +27,8 @@ func tillHandler(box *outbox.Outbox) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /transfers/{reference}", func(w http.ResponseWriter, r *http.Request) {
 		var t transfer
-		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxTransferBytes)).Decode(&t)
+		// encoding/json would replace text that is not UTF-8, and so give two accounts one name.
+		err := strictjson.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxTransferBytes), &t, strictjson.MatchCaseInsensitiveNames(true))
 		if err != nil || t.From == "" || t.To == "" || t.Cents <= 0 {
 			http.Error(w, `want {"from": NAME, "to": NAME, "cents": a whole number above zero, "created": TIME}`, http.StatusBadRequest)
 			return

@@ -3,11 +3,12 @@ package outboxhttp
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
-	"strings"
-	"unicode/utf8"
 
+	strictjson "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/segmentio/encoding/json"
 
 	"github.com/weirlog/weir/api"
@@ -66,17 +67,16 @@ func parseItems(body []byte) ([]outbox.Item, error) {
 		return nil, errBatchTooLarge
 	}
 	var request listOf[outbox.Item]
-	switch rest, err := json.Parse(body, &request, json.DisallowUnknownFields); {
+	// Other decoders replace bad text, and keep the last of a repeated field. Either makes one transfer of two.
+	err := strictjson.Unmarshal(body, &request, strictjson.RejectUnknownMembers(true), strictjson.MatchCaseInsensitiveNames(true))
+	switch syntax, badSyntax := errors.AsType[*jsontext.SyntacticError](err); {
 	case len(request.Transfers) > api.MaxRequestWrites:
 		return nil, errBatchTooLarge
-	case err != nil || len(rest) > 0 || len(request.Transfers) == 0:
+	case badSyntax && syntax.JSONPointer.LastToken() == "reference":
+		return nil, api.FieldErrorf(api.Malformed, "reference", "%.200v", err)
+	case err != nil || len(request.Transfers) == 0:
 		const shape = `want one object such as {"transfers": [{"reference": "sale-1", "created": "2027-01-31T09:30:00Z", "payload": BASE64}]}`
-		return nil, api.FieldErrorf(api.Malformed, "transfers", "%s: %.200v", shape, cmp.Or[any](err, "it has no transfers, or more follows it"))
-	}
-	for _, item := range request.Transfers {
-		if strings.ContainsRune(item.Reference, utf8.RuneError) { // which the decoder puts for any bad text, so that two references could become one
-			return nil, api.FieldErrorf(api.Malformed, "reference", "%.200q has bytes that are not UTF-8, half of a surrogate pair, or U+FFFD", item.Reference)
-		}
+		return nil, api.FieldErrorf(api.Malformed, "transfers", "%s: %.200v", shape, cmp.Or[any](err, "it has no transfers"))
 	}
 	return request.Transfers, nil
 }

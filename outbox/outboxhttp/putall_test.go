@@ -55,4 +55,18 @@ func TestReferencesThatAreNotUTF8AreNotTakenForOne(t *testing.T) {
 		s.want("POST /v1/outbox?wait=60s", `{"transfers": [`+item(pair[0])+","+item(pair[1])+"]}", 400, `"field":"reference"`)
 	}
 	s.want("POST /v1/outbox?wait=60s", `{"transfers": [`+item(`Müller \ud83d\ude00`)+"]}", 200, `"position":1,`)
+	s.want("PUT /v1/outbox/%EF%BF%BD?wait=60s", "hi", 200, `"position":2,`)
+	s.want("POST /v1/outbox?wait=60s", `{"transfers": [`+item(`\ufffd`)+"]}", 200, `"position":2,`)
+}
+
+// A decoder that keeps the last would answer 200 for a transfer that it has dropped.
+func TestAFieldThatIsGivenTwiceIsRefused(t *testing.T) {
+	s := newSite(t, 0)
+	fields := `"reference": "a", "created": "` + s.header.Get(HeaderCreated) + `", "payload": "aGk="`
+	for _, more := range []string{`, "reference": "b"`, `, "Reference": "b"`, `, "payloa\u0064": "aG8="`, `}], "transfers": [{` + strings.Replace(fields, `"a"`, `"b"`, 1)} {
+		s.want("POST /v1/outbox?wait=60s", `{"transfers": [{`+fields+more+`}]}`, 400, "duplicate")
+	}
+	if got := s.log.Payloads(); len(got) > 0 {
+		t.Errorf("the log holds %q", got)
+	}
 }
