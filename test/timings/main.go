@@ -18,6 +18,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/weirlog/weir/internal/lab/cluster"
@@ -69,10 +70,13 @@ func buildAndRun(s settings) error {
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "github.com/weirlog/weir/cmd/weir").CombinedOutput(); err != nil {
 		return fmt.Errorf("build weir: %w\n%s", err, output)
 	}
-	c, err := cluster.Start(ctx, cluster.Options{
-		Binary: binary, Dir: filepath.Join(dir, "cluster"), Validators: s.validators, GRPC: true,
-		MaxProcs: max(runtime.GOMAXPROCS(0)/(s.validators+1), 2),
-	})
+	options, err := clusterOptions(dir)
+	if err != nil {
+		return err
+	}
+	options.Binary, options.Dir, options.Validators = binary, filepath.Join(dir, "cluster"), s.validators
+	options.MaxProcs = max(runtime.GOMAXPROCS(0)/(s.validators+1), 2)
+	c, err := cluster.Start(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -89,6 +93,25 @@ type cell func() (job, error)
 type row struct {
 	operation string
 	cells     [ways]cell
+}
+
+// after does something once, before the first of the rows' cells that is timed.
+func after(setUp func() error, rows []row) []row {
+	setUp = sync.OnceValue(setUp)
+	for i := range rows {
+		for way, prepare := range rows[i].cells {
+			if prepare == nil {
+				continue
+			}
+			rows[i].cells[way] = func() (job, error) {
+				if err := setUp(); err != nil {
+					return nil, err
+				}
+				return prepare()
+			}
+		}
+	}
+	return rows
 }
 
 func run(ctx context.Context, s settings, c *cluster.Cluster, binary, dir string, out io.Writer) error {
@@ -108,7 +131,8 @@ func run(ctx context.Context, s settings, c *cluster.Cluster, binary, dir string
 		return err
 	}
 	fmt.Fprintf(out, "%d validators on one %s/%s host of %d cores, with Ed25519, real syncs and no TLS. Medians of at least %d runs.\n"+
-		"HTTP and gRPC are single calls to one validator, with writes signed beforehand and JSON read by encoding/json. The command line includes starting it. The edge is reached over HTTP, and the outbox is timed until the log has the last record.\n\n",
+		"HTTP and gRPC are single calls to one validator, with writes signed beforehand and JSON read by encoding/json. The command line includes starting it. The edge is reached over HTTP, and the outbox is timed until the log has the last record. "+
+		"Kafka is plain fetches of one partition, whose batches are counted but not unpacked. The archive is an encrypted folder, which the validators cache after the first run.\n\n",
 		s.validators, runtime.GOOS, runtime.GOARCH, runtime.NumCPU(), s.leastRuns)
 	fmt.Fprintf(out, "| Operation | %s |\n| --- |%s\n", strings.Join(wayNames[:], " | "), strings.Repeat(" ---: |", ways))
 	for _, r := range rows {

@@ -110,6 +110,9 @@ func (s *site) read(q search) row {
 		})
 	}
 	r.cells[clientNode] = s.node.cell(q.forNode("read"))
+	if q.from > 0 && q.filter.Gateway == "" {
+		r.cells[bareKafka] = func() (job, error) { return s.fetch(q) }
+	}
 	r.cells[commandLine] = ready(s.weir(q.records, slices.Concat([]any{"read", "--from", q.from}, q.flags())...))
 	return r
 }
@@ -160,7 +163,7 @@ func (s *site) readAsJSON(in stretch) row {
 	return row{"Read " + in.String() + " with --json", [ways]cell{commandLine: ready(s.weir(in.records, "read", "--json", "--from", in.from, "--limit", in.records))}}
 }
 
-// consume has one worker claim a new consumer's only shard, and take a stretch from it.
+// consume has one worker lease a new consumer's only shard, and take a stretch from it.
 func (s *site) consume(ctx context.Context, in stretch) row {
 	const name = "books"
 	r := row{operation: "Consume " + in.String()}

@@ -27,6 +27,14 @@ type stretch struct {
 	sample api.ID
 }
 
+func (in stretch) first(records int) stretch {
+	return stretch{load: load{records, in.bytes}, from: in.from}
+}
+
+func (in stretch) whole() search {
+	return search{name: in.String(), from: in.from, records: in.records}
+}
+
 // rows fills the log, and lists what to time. Whatever adds to the log comes last,
 // so that the size of a backup does not depend on the machine's speed.
 func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
@@ -47,19 +55,34 @@ func (s *site) rows(ctx context.Context, scale float64) ([]row, error) {
 	}
 	rows := []row{s.status(), s.lookup(small), s.lookup(large)}
 	for _, way := range []func(search) row{s.read, s.tail} {
-		for _, in := range []stretch{{load: load{100, ordinary}, from: small.from}, small, large} {
-			rows = append(rows, way(search{name: in.String(), from: in.from, records: in.records}))
+		for _, in := range []stretch{small.first(100), small, large} {
+			rows = append(rows, way(in.whole()))
 		}
 	}
-	rows = append(rows, s.readAsJSON(small), s.consume(ctx, stretch{load: load{100, ordinary}, from: small.from}), s.consume(ctx, small))
-	rows = slices.Concat(rows, searches, s.upkeep(rareRecords+many.records+bulky.records, (rareRecords+many.records)*many.bytes+bulky.records*bulky.bytes))
-	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, many, bulky} {
-		rows = append(rows, s.write(l))
+	rows = append(rows, s.readAsJSON(small), s.consume(ctx, small.first(100)), s.consume(ctx, small))
+	held := rareRecords + many.records + bulky.records
+	upkeep := s.upkeep(held, (rareRecords+many.records)*many.bytes+bulky.records*bulky.bytes)
+	var changes []row
+	for _, l := range []load{{1, ordinary}, {1, api.MaxPayloadBytes}, {100, ordinary}, {many.records, 1}, many, {scaled(10_000), 4 << 10}, bulky} {
+		changes = append(changes, s.write(l))
 	}
-	return append(rows, s.register(scaled(35_000), ""), s.register(10, " more")), nil
+	changes = append(changes, s.writeUnderRandomIDs(many), s.writeInOrder(many), s.writeAgain(ctx, many))
+	changes = append(changes, s.register(scaled(35_000), ""), s.register(10, " more"), command("List all those gateways", ready(s.weir(2, "gateway", "list"))))
+	changes = after(func() error { return s.stopArchiving(ctx) }, changes)
+	return slices.Concat(rows, searches, upkeep, s.archive(ctx, small, large, uint64(held)), changes), nil
 }
 
 func ready(work job) cell { return func() (job, error) { return work, nil } }
+
+func command(operation string, prepare cell) row {
+	return row{operation, [ways]cell{commandLine: prepare}}
+}
+
+func (s *site) drill(source ...any) cell {
+	folder := s.path("restored")
+	restore := s.weir(1, append([]any{"restore", "--drill", folder}, source...)...)
+	return func() (job, error) { return restore, os.RemoveAll(folder) }
+}
 
 func (s *site) status() row {
 	r := row{operation: "Status"}
@@ -75,15 +98,11 @@ func (s *site) status() row {
 func (s *site) upkeep(records, payloadBytes int) []row {
 	backup := s.path("backup")
 	held := fmt.Sprintf("%s, %s", cli.Count(records, "record"), cli.Bytes(int64(payloadBytes)))
-	command := func(operation string, prepare cell) row { return row{operation, [ways]cell{commandLine: prepare}} }
 	return []row{
 		command("Back up "+held, func() (job, error) { return s.weir(1, "backup", backup), os.RemoveAll(backup) }),
 		command("Back up with nothing new", ready(s.weir(1, "backup", backup))),
 		command("Verify that backup", ready(s.weir(1, "verify", backup))),
-		command("Restore that backup", func() (job, error) {
-			drill := s.path("restored")
-			return s.weir(1, "restore", backup, "--drill", drill), os.RemoveAll(drill)
-		}),
+		command("Restore that backup", s.drill(backup)),
 		command("Compare the validators", ready(s.weir(1, "verify", "--cluster"))),
 	}
 }

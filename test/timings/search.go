@@ -11,13 +11,13 @@ import (
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
-// rareRecords is how many records the second gateway writes.
-const rareRecords = 100
+// A second gateway writes a few records.
+const rareGateway, rareRecords = "cafe", 100
 
 // searches adds the records of a rare gateway, and lists the reads by time and by gateway.
 func (s *site) searches(ctx context.Context, many stretch) ([]row, error) {
 	key := client.GenerateKey()
-	key.Gateway = "cafe"
+	key.Gateway = rareGateway
 	if err := s.AddGateways(ctx, []api.NewGateway{{Name: key.Gateway, PublicKey: key.PublicKey()}}); err != nil {
 		return nil, err
 	}

@@ -32,11 +32,12 @@ const (
 	clientEdge
 	commandLine
 	clientNode
+	bareKafka
 	viaOutbox
 	ways
 )
 
-var wayNames = [ways]string{"HTTP", "gRPC", "Go client, HTTP", "Go client, gRPC", "Go client, edge", "Command line", "Node client", "Outbox"}
+var wayNames = [ways]string{"HTTP", "gRPC", "Go client, HTTP", "Go client, gRPC", "Go client, edge", "Command line", "Node client", "Kafka", "Outbox"}
 
 // site is a cluster, one gateway registered in it, and each way's connection.
 type site struct {
@@ -48,6 +49,7 @@ type site struct {
 	clients     map[int]*client.Client
 	outbox      endpoint.Endpoint
 	node        *nodeProgram
+	archiving   bool
 	atClose     []func()
 }
 

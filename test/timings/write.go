@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -70,13 +73,7 @@ func (s *site) write(l load) row {
 			}), nil
 		}
 	}
-	for way, c := range s.clients {
-		r.cells[way] = func() (job, error) {
-			gateway, err := c.Gateway(s.key)
-			entries := l.entries()
-			return func(ctx context.Context) error { return gateway.Write(ctx, entries...) }, err
-		}
-	}
+	s.writeByClients(&r, (*client.Gateway).Write, l.entries)
 	r.cells[clientNode] = s.node.cell(nodeOperation{Verb: "write", Records: l.records, Bytes: l.bytes})
 	r.cells[viaOutbox] = func() (job, error) { return s.putAll(l) }
 	r.cells[commandLine] = func() (job, error) {
@@ -87,6 +84,66 @@ func (s *site) write(l load) row {
 		return s.weir(1, "write", "--file", s.path("records.txt")), os.WriteFile(s.path("records.txt"), lines, 0o600)
 	}
 	return r
+}
+
+func (s *site) writeByClients(r *row, write func(*client.Gateway, context.Context, ...*client.Entry) error, input func() []*client.Entry) {
+	for way, c := range s.clients {
+		r.cells[way] = func() (job, error) {
+			gateway, err := c.Gateway(s.key)
+			entries := input()
+			return func(ctx context.Context) error { return write(gateway, ctx, entries...) }, err
+		}
+	}
+}
+
+func (s *site) writeJSONLines(entries []*client.Entry) (job, error) {
+	var lines []byte
+	for _, e := range entries {
+		lines = fmt.Appendf(lines, `{"id": "%s", "text": "%s"}`+"\n", e.ID, e.Payload)
+	}
+	return s.weir(1, "write", "--format", "jsonl", "--file", s.path("records.jsonl")), os.WriteFile(s.path("records.jsonl"), lines, 0o600)
+}
+
+// writeGivenIDs times the ways that take IDs from their caller.
+func (s *site) writeGivenIDs(operation string, input func() []*client.Entry) row {
+	r := command(operation, func() (job, error) { return s.writeJSONLines(input()) })
+	s.writeByClients(&r, (*client.Gateway).Write, input)
+	return r
+}
+
+func (s *site) writeUnderRandomIDs(l load) row {
+	return s.writeGivenIDs("Write "+l.String()+" under random IDs", func() []*client.Entry {
+		entries := l.entries()
+		for _, e := range entries {
+			e.ID = api.ID(uuid.New())
+		}
+		return entries
+	})
+}
+
+func (s *site) writeInOrder(l load) row {
+	r := row{operation: "Write " + l.String() + " in order"}
+	s.writeByClients(&r, (*client.Gateway).WriteOrdered, l.entries)
+	r.cells[clientNode] = s.node.cell(nodeOperation{Verb: "writeOrdered", Records: l.records, Bytes: l.bytes})
+	return r
+}
+
+// writeAgain repeats writes that have committed, as a job does after a crash.
+func (s *site) writeAgain(ctx context.Context, l load) row {
+	first := sync.OnceValue(l.entries)
+	r := s.writeGivenIDs("Write "+l.String()+" again", func() (again []*client.Entry) {
+		for _, e := range first() {
+			again = append(again, &client.Entry{ID: e.ID, Payload: e.Payload})
+		}
+		return again
+	})
+	return after(func() error {
+		write, err := s.writeJSONLines(first())
+		if err != nil {
+			return err
+		}
+		return write(ctx)
+	}, []row{r})[0]
 }
 
 func (s *site) sign(l load) (writes []api.Write) {

@@ -5,7 +5,7 @@ import { randomBytes } from "node:crypto";
 import { Client, Entry, Key } from "../src/index.js";
 
 interface Operation {
-  verb: "lookup" | "read" | "tail" | "write";
+  verb: "lookup" | "read" | "tail" | "write" | "writeOrdered";
   id: string;
   from: number;
   gateway?: string;
@@ -37,9 +37,10 @@ async function perform({ verb, id, from, gateway, since, records, bytes }: Opera
       }
       for await (const _ of client.tail(from)) if (--records === 0) return;
       return;
-    case "write": {
+    case "write":
+    case "writeOrdered": {
       const all = randomBytes(records * bytes);
-      await writer.write(Array.from({ length: records }, (_, i) => new Entry(all.subarray(i * bytes, (i + 1) * bytes))));
+      await writer[verb](Array.from({ length: records }, (_, i) => new Entry(all.subarray(i * bytes, (i + 1) * bytes))));
     }
   }
 }
