@@ -18,9 +18,9 @@ import (
 	"github.com/weirlog/weir/client"
 )
 
-// oneRequestBytes is the most payload that the bare ways are given, since more
+// This is the most that the bare ways are given, since more
 // than one request needs the pacing of a client.
-const oneRequestBytes = 1 << 20
+const oneRequestWrites, oneRequestBytes = 1000, 1 << 20
 
 // payload is new text each time, so that compression flatters no way.
 func (l load) payload() []byte {
@@ -56,7 +56,7 @@ func (s *site) fill(ctx context.Context, key client.Key, l load) (stretch, error
 
 func (s *site) write(l load) row {
 	r := row{operation: "Write " + l.String()}
-	if l.records*l.bytes <= oneRequestBytes {
+	if l.records <= oneRequestWrites && l.records*l.bytes <= oneRequestBytes {
 		r.cells[bareHTTP] = func() (job, error) {
 			body, err := json.Marshal(api.Batch{Writes: s.sign(l)})
 			return untilCommitted(func(ctx context.Context) ([]api.Result, error) {
