@@ -4,6 +4,7 @@ import type { Entry } from "./entry.js";
 import { ApiError, EpochError } from "./errors.js";
 import type { Key } from "./key.js";
 import { waitAloneMs } from "./pacer.js";
+import { Signer } from "./signer.js";
 import { MAX_REQUEST_WRITES, wireSize, within } from "./sizes.js";
 import { type Attempt, submit, type Way } from "./submit.js";
 import type { Permit } from "./throttle.js";
@@ -18,7 +19,10 @@ const RECALL_EVERY_MS = 20;
 /** An entry within one call, which signs it only once. */
 export interface Outgoing {
   entry: Entry;
-  signed?: string;
+  /** In base64, if the Signer has made it. */
+  signature?: string | undefined;
+  /** The whole write as JSON, until it is settled. */
+  signed?: string | undefined;
   attempts: number;
   /** The end of a wait that holds back this write alone. */
   due: number;
@@ -46,7 +50,7 @@ export async function send(
   way: Way,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
-  const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, cluster.logId, outgoing.entry)));
+  const writes = group.map((outgoing) => (outgoing.signed ??= sign(key, cluster.logId, outgoing)));
   const began = performance.now();
   const report = outbox.report(throttle.inFlight, writes.length);
   const header = report && `waiting=${report.waiting}, oldest_ms=${report.oldestMs}, time_us=${report.timeUs}`;
@@ -58,13 +62,13 @@ export async function send(
   return attempt;
 }
 
-function sign(key: Key, logId: string, entry: Entry): string {
+function sign(key: Key, logId: string, { entry, signature }: Outgoing): string {
   const { id, payload } = entry;
   return JSON.stringify({
     gateway: key.gateway,
     id,
     payload: payload.toString("base64"),
-    signature: (entry.void ? key.signVoid(logId, id) : key.sign(logId, id, payload)).toString("base64"),
+    signature: signature ?? (entry.void ? key.signVoid(logId, id) : key.sign(logId, id, payload)).toString("base64"),
     key_version: key.version,
     ...(entry.void && { void: true }),
   } satisfies WriteJson);
@@ -74,6 +78,7 @@ function sign(key: Key, logId: string, entry: Entry): string {
 export function take({ outbox }: Sender, outgoing: Outgoing, result: Result, epoch: number | undefined): void {
   outgoing.entry.record(result, epoch);
   outbox.answered(outgoing.entry);
+  if (outgoing.entry.settled) outgoing.signature = outgoing.signed = undefined;
   const waitMs = waitAloneMs(result, outgoing.attempts++);
   if (waitMs > 0) outgoing.due = performance.now() + waitMs;
 }
@@ -83,6 +88,8 @@ export class Flight {
   readonly #waiting: Outgoing[]; // a stack, with the next to go last
   readonly #unsettled: Outgoing[] = [];
   readonly #aside: Outgoing[] = []; // none is due before #recall
+  readonly #signer: Signer;
+  readonly #entries: number;
   #recall = 0;
   #requests = 0;
   #writes = 0;
@@ -96,7 +103,10 @@ export class Flight {
     entries: Entry[],
     private readonly signal: AbortSignal | undefined,
   ) {
-    this.#waiting = entries.map((entry) => ({ entry, attempts: 0, due: 0 })).reverse();
+    const outgoing = entries.map((entry) => ({ entry, attempts: 0, due: 0 }));
+    this.#signer = new Signer(sender, outgoing);
+    this.#entries = entries.length;
+    this.#waiting = [...outgoing].reverse();
   }
 
   get waiting(): number {
@@ -137,6 +147,13 @@ export class Flight {
   /** The sizes of the next entries that fit in one request. */
   fit(): number[] {
     return fitRequest(this.sender, this.#waiting.slice(-MAX_REQUEST_WRITES).reverse());
+  }
+
+  /** As fit, once those entries are signed. */
+  async fitSigned(): Promise<number[]> {
+    const fit = this.fit();
+    await this.#signer.reach(this.#entries - this.waiting + fit.length);
+    return fit;
   }
 
   /** Sends the next entries, which the throttle has let through. */

@@ -159,7 +159,7 @@ export class Gateway {
     try {
       while (!flight.failed && flight.waiting + flight.aside + flight.requests > 0) {
         if (flight.waiting === 0 || flight.full) await flight.landOrRecall();
-        else flight.launch(await this.#sender.throttle.wait(flight.fit(), signal));
+        else flight.launch(await this.#sender.throttle.wait(await flight.fitSigned(), signal));
         flight.requeue();
       }
     } finally {

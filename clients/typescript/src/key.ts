@@ -1,6 +1,7 @@
 import { createHash, createPrivateKey, createPublicKey, type KeyObject, sign, verify } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { type LogRecord, parseUuid, type Scheme } from "./api.js";
+import type { Entry } from "./entry.js";
 import { messageOf } from "./errors.js";
 
 /** What a key is registered as. */
@@ -113,6 +114,13 @@ export class Key {
     return this.#sign(CHECK_IN_DOMAIN, logId, undefined, numbers);
   }
 
+  /** @internal As sign or signVoid, on Node's thread pool. It gives undefined if that fails. */
+  signInPool(logId: string, entry: Entry, done: (signature: Buffer | undefined) => void): void {
+    const signed = signedBytes(entry.void ? VOID_DOMAIN : SIGNING_DOMAIN, logId, this.gateway, entry.id, entry.payload);
+    if (Buffer.isBuffer(this.#secret)) done(syntheticSignature(this.#secret, signed));
+    else sign(null, signed, this.#secret, (error, signature) => done(error ? undefined : signature));
+  }
+
   #sign(domain: Buffer, logId: string, id: string | undefined, payload: Uint8Array): Buffer {
     const signed = signedBytes(domain, logId, this.gateway, id, payload);
     return Buffer.isBuffer(this.#secret) ? syntheticSignature(this.#secret, signed) : sign(null, signed, this.#secret);
@@ -136,9 +144,14 @@ export function verifyRecord(
   return verify(null, signed, { format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: key.toString("base64url") } }, record.signature);
 }
 
+/** One message mostly begins as the one before did. */
+let last: { domain: Buffer; logId: string; gateway: string; prefix: Buffer } | undefined;
+
 function signedBytes(domain: Buffer, logId: string, gateway: string, id: string | undefined, payload: Uint8Array): Buffer {
-  const name = [Buffer.of(gateway.length), Buffer.from(gateway), id === undefined ? Buffer.of() : uuidBytes(id)];
-  return Buffer.concat([domain, uuidBytes(logId), ...name, payload]);
+  if (last?.domain !== domain || last.logId !== logId || last.gateway !== gateway) {
+    last = { domain, logId, gateway, prefix: Buffer.concat([domain, uuidBytes(logId), Buffer.of(gateway.length), Buffer.from(gateway)]) };
+  }
+  return Buffer.concat(id === undefined ? [last.prefix, payload] : [last.prefix, uuidBytes(id), payload]);
 }
 
 function syntheticSignature(secret: Buffer, signed: Buffer): Buffer {

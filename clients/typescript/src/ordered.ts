@@ -17,6 +17,7 @@ import {
   weightOf,
 } from "./flight.js";
 import type { Turn } from "./nearest.js";
+import { Signer } from "./signer.js";
 import { MAX_REQUEST_WRITES } from "./sizes.js";
 import type { Attempt } from "./submit.js";
 import type { Permit } from "./throttle.js";
@@ -44,6 +45,7 @@ function route(endpoints: Endpoints, spread: boolean): Iterable<Turn<Endpoint>> 
 /** One call of writeOrdered or tryWriteOrdered. */
 export class OrderedCall {
   readonly #outgoing: Outgoing[];
+  readonly #signer: Signer;
   #committed = 0;
 
   /** A patient call waits for its turns, and tries again after a failure. */
@@ -55,6 +57,7 @@ export class OrderedCall {
     private readonly signal: AbortSignal | undefined,
   ) {
     this.#outgoing = entries.map((entry) => ({ entry, attempts: 0, due: 0 }));
+    this.#signer = new Signer(sender, this.#outgoing);
   }
 
   /** Starts a new sequence after each failure. */
@@ -105,8 +108,9 @@ export class OrderedCall {
         weight -= sent.shift()!.weight;
       }
       const next = this.#outgoing.slice(at, at + MAX_REQUEST_WRITES);
-      if (stop.signal.aborted) break;
       const fit = fitRequest(this.sender, next);
+      if (this.patient) await this.#signer.reach(at + fit.length);
+      if (stop.signal.aborted) break;
       const permit = this.patient ? await throttle.wait(fit, stop.signal, true).catch(() => undefined) : throttle.try(fit);
       if (!permit) break;
       const n = permit.writes;
