@@ -16,12 +16,19 @@ import (
 const maxRecordBytes = 2 * api.MaxPayloadBytes
 
 func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	body, epoch, err := t.Open(ctx, query.target(api.PathTail), nil)
 	if err != nil {
 		return unlessOldRanges(err)
 	}
 	defer body.Close()
-	arrived := bufio.NewScanner(body)
+	ahead, stop := newReadAhead(body)
+	defer func() {
+		cancel()
+		stop()
+	}()
+	arrived := bufio.NewScanner(ahead)
 	arrived.Buffer(make([]byte, 64<<10), maxRecordBytes)
 	arrived.Split(wholeLines)
 	pages := linePages{filter: query.Filter, deliver: func(page api.Page) error { return deliver(page, epoch) }}

@@ -156,9 +156,14 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 		}
 	}
 	reviewIfHeavy()
+	// A slow reader is not a quiet validator, though bytes go on arriving for a moment.
+	var yielding sync.Mutex
 	watch := func(ctx context.Context, source turn) context.Context {
 		return endpoint.WithProgress(c.naming(ctx), func() { // one record may take longer
-			quiet.Reset(c.timeout)
+			if yielding.TryLock() {
+				quiet.Reset(c.timeout)
+				yielding.Unlock()
+			}
 			source.Heard()
 		})
 	}
@@ -172,7 +177,9 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 		for _, source := range sources {
 			source.Heard()
 		}
-		quiet.Stop() // a slow reader is not a quiet validator
+		yielding.Lock()
+		defer yielding.Unlock()
+		quiet.Stop()
 		load.add(&page, query.next())
 		*query = Query{Cursor: page.Cursor, Filter: query.Filter}
 		reviewIfHeavy()
