@@ -56,7 +56,7 @@ func (s *Server) passOn(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
 		quota.Give(1)
 		return err
 	}
-	answer := &passedBody{stream: stream{running: s.running, conn: conn(ctx).Conn}, body: response.Body, quota: quota}
+	answer := &passedBody{stream: stream{running: s.running, conn: conn(ctx)}, body: response.Body, quota: quota}
 	if size := response.ContentLength; size >= 0 && size <= copiedBytes {
 		defer answer.Close()
 		body := make([]byte, size)

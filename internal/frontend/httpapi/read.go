@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/endpoint/recordjson"
@@ -187,14 +188,14 @@ func (s *Server) answerStream(ctx *fasthttp.RequestCtx, contentType string, read
 	if plain := produce; agreeToCompress(ctx) {
 		produce = func(w io.Writer) error { return plain(compressing{w}) }
 	}
-	ctx.SetBodyStream(&stream{running: s.running, conn: conn(ctx).Conn, reader: reader, produce: produce}, chunked)
+	ctx.SetBodyStream(&stream{running: s.running, conn: conn(ctx), reader: reader, produce: produce}, chunked)
 }
 
 // stream is a body that fasthttp has write itself, on the connection's own
 // goroutine. SetBodyStreamWriter would add a goroutine, a pipe and two copies.
 type stream struct {
 	running context.Context
-	conn    *limits.Conn
+	conn    *client
 	reader  *feed.Reader
 	produce func(io.Writer) error
 	chunks  io.Writer
@@ -214,6 +215,11 @@ func (s *stream) WriteTo(chunks io.Writer) (int64, error) {
 	return 0, s.produce(s)
 }
 
+// A large chunk leaves in one system call. That takes a second buffer, so only a few streams may do it at once.
+const leastJoinedBytes = 64 << 10
+
+var joins = semaphore.NewWeighted(8)
+
 // Write gives each chunk its own deadline: a stream may last, but not stall.
 func (s *stream) Write(chunk []byte) (int, error) {
 	patience := limits.SendTimeout
@@ -223,7 +229,16 @@ func (s *stream) Write(chunk []byte) (int, error) {
 	if err := s.conn.SetWriteDeadline(time.Now().Add(patience)); err != nil {
 		return 0, err
 	}
-	return s.chunks.Write(chunk)
+	if len(chunk) < leastJoinedBytes || s.conn.socket == nil || !joins.TryAcquire(1) {
+		return s.chunks.Write(chunk)
+	}
+	defer joins.Release(1)
+	buffer := limits.GetBuffer(len(chunk))
+	defer limits.PutBuffer(buffer)
+	return len(chunk), s.conn.socket.Join(buffer, func() error {
+		_, err := s.chunks.Write(chunk)
+		return err
+	})
 }
 
 func (s *stream) Close() error {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -43,6 +44,10 @@ type Socket struct {
 	// heard is set by a detached Read that gets bytes, and patience is LimitOnceHeard's.
 	heard    bool
 	patience time.Duration
+
+	// joined is set during Join. It has a lock since any goroutine may write, by closing a TLS connection.
+	joining sync.Mutex
+	joined  *[]byte
 }
 
 type listener struct{ net.Listener }
@@ -131,6 +136,9 @@ const maxUnsent = 16 << 10
 
 func (s *Socket) Write(p []byte) (n int, err error) {
 	if s.attached != nil {
+		if s.addToJoined(p) {
+			return len(p), nil
+		}
 		return s.attached.Write(p)
 	}
 	if !s.Blocked() {
@@ -143,6 +151,31 @@ func (s *Socket) Write(p []byte) (n int, err error) {
 	}
 	s.unsent = append(s.unsent, p[n:]...)
 	return len(p), nil
+}
+
+// Join gathers what write gives an attached socket in an empty buffer, and sends it at once. TLS makes a system call for every 16 KiB.
+func (s *Socket) Join(buffer *[]byte, write func() error) error {
+	s.setJoined(buffer)
+	err := write()
+	if s.setJoined(nil); err == nil {
+		_, err = s.attached.Write(*buffer)
+	}
+	return err
+}
+
+func (s *Socket) setJoined(buffer *[]byte) {
+	s.joining.Lock()
+	defer s.joining.Unlock()
+	s.joined = buffer
+}
+
+func (s *Socket) addToJoined(p []byte) bool {
+	s.joining.Lock()
+	defer s.joining.Unlock()
+	if s.joined != nil {
+		*s.joined = append(*s.joined, p...)
+	}
+	return s.joined != nil
 }
 
 // Close closes the socket, which must not be in a Set.
