@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 // tailing returns a validator that delivers the records at the given offsets from
@@ -82,6 +83,7 @@ func TestASlowReaderIsNotTakenForASilentValidator(t *testing.T) {
 		serve := validator.tail
 		validator.tail = func(ctx context.Context, from uint64, deliver func(api.Record, uint64) error) error {
 			connections++
+			time.AfterFunc(time.Second, func() { endpoint.Renew(ctx) }) // as bytes do that are read ahead
 			return serve(ctx, from, deliver)
 		}
 		c, _ := connect(t, client.Config{}, validator)
