@@ -115,7 +115,7 @@ func (s *site) writeUnderRandomIDs(l load) row {
 	return s.writeGivenIDs("Write "+l.String()+" under random IDs", func() []*client.Entry {
 		entries := l.entries()
 		for _, e := range entries {
-			e.ID = api.ID(uuid.New())
+			e.ID = uuid.New()
 		}
 		return entries
 	})
