@@ -109,6 +109,22 @@ Two readers got all 2,407,488,138 records, and agreed. The far region's reader a
 
 **Question.** The fall to 790,000 came with both busier hosts and a newer build, and only runs of both builds in turn on the same machines can tell those apart. The archive, consumers and the default memory for IDs have never run at the whole rate, where they compete for real links and capped disks. What do they cost there? It takes the same fifteen machines, one for the bucket and two for the consumers.
 
+| Run, in order | Validators of | Goodput | p50 and p99, ms |
+| --- | --- | --- | --- |
+| `peak-json`, not valid as a load machine's host starved it | `d09e2e51` | 1,122,901 | 66 and 248 |
+| `peak-json` with the default memory for IDs | `d09e2e51` | 920,131 | 94 and 207 |
+| `peak-json` | `258ed429` | 1,161,720 | 74 and 147 |
+| `peak-json` | `d09e2e51` | 1,126,072 | 84 and 197 |
+| `peak-json`, not valid as the generator ran late | `258ed429` | 1,153,684 | 80 and 174 |
+
+So on these hosts the newer build costs 3% of the goodput, and not 30%. Its p99 may be longer, but a voter lost 3.9 cores to its host in that run. While the leader's region was paused, goodput was only 54%.
+
+The run with the archive was void, as one load machine refused to start 219 ms late. The other five still showed two limits. The archive took 80 MB/s where the log grew by 100, and ended 27 s behind. Two of the eight workers fell behind, and the retention overtook one.
+
+## Does a leader that inherits the cap recover faster?
+
+**Question.** The 54% appears only with real far voters whose hosts pause. A build in which the next leader inherits the disks' cap is ready, and so is one whose leader feeds the near region itself. Do they help on the same machines?
+
 ## A quarter of the peak on one machine
 
 At `fe08408f`, one rush of 30 s each gave 268,657 for `peak-json` at a p99 of 112 ms, and 119,891 for `peak` at 98 ms.
