@@ -59,7 +59,7 @@ func (r *rig) offer(group string, rate float64, via ...int) {
 		Population: population, LogID: r.LogID(), Main: load.Route{Endpoints: endpoints}, Connections: maxConnections, Ledger: ledger, Observer: tr,
 	})
 	r.must(err)
-	tr.generator.Warm()
+	tr.generator.Warm(r.ctx)
 	tr.done, r.traffic = tr.generator.Start(r.ctx, time.Now()), tr
 	r.t.Cleanup(func() {
 		<-tr.done

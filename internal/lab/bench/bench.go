@@ -133,12 +133,16 @@ func (r *run) now() time.Duration { return time.Since(r.start) }
 
 // warm connects the gateways, late enough that no validator closes the connections as idle.
 func (r *run) warm(ctx context.Context) {
-	const ahead = 20 * time.Second
+	const ahead, spare = 20 * time.Second, 3 * time.Second
 	if r.Remote != nil && time.Until(r.Remote.StartAt) > 0 {
 		r.say("Starting in %v.", time.Until(r.Remote.StartAt).Round(time.Second))
 		pause.For(ctx, time.Until(r.Remote.StartAt)-ahead)
+		// A part that misses the start voids the whole run, which is worse than starting cold.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, r.Remote.StartAt.Add(-spare))
+		defer cancel()
 	}
-	r.generator.Warm()
+	r.generator.Warm(ctx)
 }
 
 // chooseStart leaves time for readers to connect, and for a slow disk to finish

@@ -131,8 +131,9 @@ func (g *Generator) newTransport(s *shard, r *route, shards int) (transport, err
 }
 
 // Warm gets the connections and the memory that the busiest phase should need, so that neither
-// the first second nor the start of a rush measures handshakes or page faults.
-func (g *Generator) Warm() {
+// the first second nor the start of a rush measures handshakes or page faults. It stops
+// getting memory when ctx is done.
+func (g *Generator) Warm(ctx context.Context) {
 	limits.GrowTable(g.options.Connections)
 	p := g.options.Population
 	var shards sync.WaitGroup
@@ -147,16 +148,16 @@ func (g *Generator) Warm() {
 	}
 	heap := p.peak(func(_ *group, rate float64) float64 { return rate * heapPerRate })
 	for range g.shards {
-		shards.Go(func() { touchHeap(int(min(heap, mostHeap)) / len(g.shards)) })
+		shards.Go(func() { touchHeap(ctx, int(min(heap, mostHeap)) / len(g.shards)) })
 	}
 	shards.Wait()
 	runtime.GC()
 }
 
 // touchHeap has the host supply some pages, which a virtual machine can be very slow to do.
-func touchHeap(size int) {
+func touchHeap(ctx context.Context, size int) {
 	memory := make([]byte, size)
-	for at := 0; at < size; at += os.Getpagesize() {
+	for at := 0; at < size && ctx.Err() == nil; at += os.Getpagesize() {
 		memory[at] = 1
 	}
 }
