@@ -190,7 +190,7 @@ The folder on macOS was not checked.
 
 | We rely on | Promised in | Held by | Mismatch |
 | --- | --- | --- | --- |
-| A lookup that succeeds has all of a name's addresses | Not so. If only the question for A or for AAAA fails, Go gives the other's answer with no error: 1.26.8, `net/lookup.go` 140–148. So can glibc, by the table in `gaih_getanswer` | `TestAFamilyOfAddressesIsKeptWhileOnlyItsLookupsFail`, `names.test.ts` | Mended in Go and TypeScript: one failed question could drop every address that a host can reach. A family that vanishes is now asked for alone. `StrictErrors` would fail for good where AAAA is mishandled. `nginx-by-name` still takes such an answer, until its next whole one. |
+| A lookup that succeeds has all of a name's addresses | Not so. If only the question for A or for AAAA fails, Go gives the other's answer with no error: 1.26.8, `net/lookup.go` 140–148. So can glibc, by the table in `gaih_getanswer` | `TestAFamilyOfAddressesIsKeptWhileOnlyItsLookupsFail`, `names.test.ts` | Mended in Go and TypeScript: one failed question could drop every address that a host can reach. A family that vanishes is now asked for alone. `StrictErrors` would fail for good where AAAA is mishandled. `getent` cannot tell a failure from a removal, so `nginx-by-name` keeps such a family until the name's answer changes. |
 | "No such address" can be told from a failure | `DNSError.IsNotFound`. Node 20.20 gives `ENOTFOUND` for `EAI_NODATA` and `EAI_NONAME` | The same tests | Node's manual says that it also does so when descriptors run out. That costs a family only if the lookup just before was partial. |
 | Twenty seconds get past two dead name servers | `net/dnsconfig_unix.go` 22–23: five seconds each | No test | None by default, for the first name of a search list |
 | A connection to one of a name's addresses still checks the certificate against the name | `net/http/transport.go` 1718; gRPC-Go 1.85.0, `clientconn.go` 1977 and `credentials/tls.go` 121 | No test of a wrong name there | None |
