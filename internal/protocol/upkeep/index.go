@@ -13,8 +13,11 @@ const (
 	indexStep   = 192 << 10
 	largestStep = 4 << 20
 	slowestStep = time.Second
+	// largestFastRead bounds what a step reads back of a fast log, as records and not as they are stored.
+	largestFastRead = 16 << 20
 	// On a fast disk a step is what the log takes in stepTime, or it would be all sync and no bytes.
-	stepTime = 8 * time.Millisecond
+	// One that is late may be larger.
+	stepTime, longestStepTime = 8 * time.Millisecond, 80 * time.Millisecond
 	// On top of that, each record earns this many bytes. Its 6 in a flush are then written in
 	// a third of the time to the next, which keeps restarts short.
 	flushingPace = 20
@@ -126,6 +129,10 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 	budget := ids.Budget{Write: min(int(max(x.step(s), x.earned)), largestStep), Spare: calm}
 	budget.ReadNew = max(indexStep, readLead*x.recordBytes)
 	budget.Read = min(budget.ReadNew, max(indexStep, x.readSize.bytes()))
+	if x.rate.bytes > fastLogRate { // a throttled disk may allow only a few steps a second
+		budget.Write = int(min(max(x.step(s), x.earned), max(largestStep, x.rate.bytes*longestStepTime.Seconds())))
+		budget.Read = max(budget.Read, min(x.recordBytes/2, largestFastRead))
+	}
 	// Steps are gentle while writes could notice them and nothing is falling behind.
 	gentle := calm && now.Sub(u.appliedAt) < quietAfter && index.Urgency() != ids.Pressing
 	switch {

@@ -10,6 +10,9 @@ import (
 // maxGatheredSpans bounds the entries that wait in memory for the disk, at 32 bytes each.
 const maxGatheredSpans = 2
 
+// freshSeconds of the log are taken to be in the page cache. A few stalled syncs keep the worker for over one.
+const freshSeconds = 4
+
 // ahead makes primary runs long before their records are trimmed. It collects each record
 // just after it is added, while it is still in memory, since reading it back would cost
 // the disk as much as writing it did.
@@ -83,7 +86,7 @@ func (x *Index) usable(s shape, v *view) bool {
 // gatherAhead collects the newest records. With trimWaits set, some are wanted at once.
 func (x *Index) gatherAhead(maxBytes int, trimWaits bool) (err error) {
 	a, v, covered, plan := &x.worker.ahead, x.view.Load(), x.Covered(), x.plan.Load()
-	fresh := func(position uint64) bool { return position+max(x.span/4, plan.Rate) > covered }
+	fresh := func(position uint64) bool { return position+max(x.span/4, freshSeconds*plan.Rate) > covered }
 	if a.gathering == nil && plan.RunBytes > 0 && x.hasRoomAhead(a.unwritten()) {
 		_, _, last := a.survey(v.sealed)
 		if j := x.worker.scanning; j != nil && j.repairs == nil {

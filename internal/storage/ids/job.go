@@ -7,6 +7,9 @@ const (
 	stepEntries   = 1 << 19 // read from runs
 )
 
+// A fast log's scans are so much longer. Several cores share each, wait for each other at its end, and unpack the batches at their borders twice.
+const fastScanGain = 16
+
 // A job makes one run, in steps.
 type job struct {
 	shape
@@ -157,7 +160,10 @@ func (x *Index) newScanJob(s shape, runBytes int) *job {
 			}
 			j.next = part.last + 1
 			fit := uint64(max(maxBytes-read, 0)) * (j.next - start) / uint64(read)
-			writes = min(4*writes, scanWrites, fit+1)
+			if writes = min(4*writes, scanWrites); x.fast() {
+				writes *= fastScanGain
+			}
+			writes = min(writes, fit+1)
 		}
 		if total += read; runBytes > 0 && total >= runBytes {
 			j.last = j.next - 1
