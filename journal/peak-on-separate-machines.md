@@ -125,6 +125,21 @@ The run with the archive was void, as one load machine refused to start 219 ms l
 
 **Question.** The 54% appears only with real far voters whose hosts pause. A build in which the next leader inherits the disks' cap is ready, and so is one whose leader feeds the near region itself. Do they help on the same machines?
 
+| One run each | Goodput | p50 and p99, ms |
+| --- | --- | --- |
+| The leader's region is paused | 96% from 2 s on, and 78% as it catches up | 71 and 160 |
+| `peak-json`, with the leader's neighbours on busy hosts | 923,809 | 85 and 195 |
+| `peak-json`, and the leader feeds the near region | 1,129,609 | 71 and 174 |
+| `peak`, likewise, with a shorter queue at the onset | 487,941 | 50 and 127 |
+
+The last run cut the onset's p99 from 219 to 122 ms, but only 93% of light writes got in at once during it. With the mended tails, three readers that slept for 10 s then took 150 to 238 MB/s, and caught up.
+
+Another run was void like the first. Its load machine was touching its heap at only 30 MB/s, so warming now stops before the start. That made us suspect that the withheld cores were really the hosts' page faults, caused by our own page cache. They are not: a machine loses as much at normal load as in the rush, in waves of about half a minute.
+
+## Does the release meet the target?
+
+**Question.** The release needs each line of the target measured on one build: three short runs of each scenario, a cut and a power cut of a region, a power cut to all, the archive with consumers, the default memory for IDs, and forty minutes. None fits on one machine at the whole rate, and only separate machines can lose unsynced bytes for real. It takes the same eighteen.
+
 ## A quarter of the peak on one machine
 
 At `fe08408f`, one rush of 30 s each gave 268,657 for `peak-json` at a p99 of 112 ms, and 119,891 for `peak` at 98 ms.
