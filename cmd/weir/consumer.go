@@ -68,17 +68,25 @@ func newConsumerSetCommand() *cobra.Command {
 	return cmd
 }
 
+// A restored copy knows nothing of an epoch that began from another copy, so only the operator can rule this out.
+const resumeWarning = "Workers must first undo what they applied after the listed cursors. " +
+	"If this epoch replaces another restore or recovery in which they ran, going on from those cursors may skip records; see --help."
+
 func newConsumerResumeCommand() *cobra.Command {
 	var (
-		a      admin
-		resume api.ResumeConsumer
-		shard  uint32
+		a            admin
+		resume       api.ResumeConsumer
+		shard        uint32
+		confirmation cli.Confirmation
 	)
 	cmd := a.with(&cobra.Command{
 		Use:   "resume NAME",
 		Short: "Let a consumer go on after a restore or a trim, or move it",
 		Long: `Let the shards that a new epoch has stopped go on from their saved cursors. First undo
-what their workers have applied after the positions that ` + "`weir consumer list`" + ` shows.`,
+what their workers have applied after the positions that ` + "`weir consumer list`" + ` shows.
+
+Keep those positions. If you then restore another copy instead, undo to the lowest that
+any of these epochs showed, and resume each --shard with --from the next position.`,
 		Example: `  weir consumer resume fraud
   weir consumer resume fraud --skip-trimmed
   weir consumer resume fraud --shard 3 --from 5000`,
@@ -90,12 +98,24 @@ what their workers have applied after the positions that ` + "`weir consumer lis
 			if cmd.Flags().Changed("from") && resume.From == 0 {
 				return cli.Usagef("--from must name a position, of which the first is 1")
 			}
+			if err := a.connection.Use(func(c *client.Client) error {
+				consumers, err := c.Consumers(cmd.Context(), "")
+				for _, consumer := range consumers {
+					if consumer.Name == resume.Name && consumer.States[api.ShardStopped] > 0 && resume.From == 0 {
+						return confirmation.Ask(cmd.Context(), cmd.ErrOrStderr(), resumeWarning)
+					}
+				}
+				return err
+			}); err != nil {
+				return err
+			}
 			return a.do(cmd, api.Command{ResumeConsumer: &resume})
 		},
 	})
 	cmd.Flags().Uint32Var(&shard, "shard", 0, "only the shard of this `number` (default all)")
 	cmd.Flags().BoolVar(&resume.SkipTrimmed, "skip-trimmed", false, "give up the records that were trimmed before a shard had read them")
 	cmd.Flags().Uint64Var(&resume.From, "from", 0, "go on at this `position`, whether stopped or not")
+	confirmation.Flags(cmd.Flags())
 	cli.Exclusive(cmd, "from", "skip-trimmed")
 	return cmd
 }

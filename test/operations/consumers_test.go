@@ -194,7 +194,7 @@ func TestEachRestoreStopsEveryConsumer(t *testing.T) {
 		if _, code := s.run("tail", "--consumer", "fraud"); code != cli.ExitRecovered {
 			t.Errorf("weir tail exited with %d", code)
 		}
-		s.weir("consumer", "resume", "fraud")
+		s.weir("consumer", "resume", "fraud", "--yes")
 		s.consumesExactly(fraud, kept+1, s.last())
 
 		books := client.Worker{Consumer: "books", Cursor: func(context.Context) (api.Cursor, error) { return stored, nil }}
@@ -223,6 +223,6 @@ func TestAVouchStopsEveryConsumer(t *testing.T) {
 	s.write(batchWrites, 0, 1)
 	_, err := s.consume(s.client(), fraud, s.last())
 	s.failsWith(api.ConsumerStopped, err)
-	s.weir("consumer", "resume", "fraud")
+	s.weir("consumer", "resume", "fraud", "--yes")
 	s.consumesExactly(fraud, read+1, s.last())
 }
