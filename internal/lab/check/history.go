@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // generationRecords is how many records pass, at least, before a history forgets which writes are in the log.
@@ -11,7 +12,7 @@ const generationRecords = 1 << 25
 // history is what the ledger knows of one sender.
 type history struct {
 	sync.Mutex
-	sent uint32 // one more than the highest sequence number
+	sent atomic.Uint32 // one more than the highest sequence number
 	// placed has a bit for each write from 64*firstWord that has its one place in the log. It only
 	// tells a duplicate from a refused write, since a stray record is a violation either way.
 	placed    []uint64
@@ -45,7 +46,7 @@ const (
 
 func (h *history) standing(seq uint32) standing {
 	switch word := int(seq/64) - int(h.firstWord); {
-	case seq >= h.sent:
+	case seq >= h.sent.Load():
 		return unsent
 	case word < 0:
 		return forgotten
@@ -58,7 +59,7 @@ func (h *history) standing(seq uint32) standing {
 func (h *history) setPlaced(seq, generation uint32) {
 	if generation > h.generation {
 		h.placed = slices.Delete(h.placed, 0, min(int(h.nextFirstWord-h.firstWord), len(h.placed)))
-		h.generation, h.firstWord, h.nextFirstWord = generation, h.nextFirstWord, h.sent/64
+		h.generation, h.firstWord, h.nextFirstWord = generation, h.nextFirstWord, h.sent.Load()/64
 	}
 	word := int(seq/64) - int(h.firstWord)
 	for len(h.placed) <= word {

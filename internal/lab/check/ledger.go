@@ -60,10 +60,14 @@ func (l *Ledger) report(kind Kind, key Key, format string, args ...any) {
 // Sending must be called before an attempt leaves, and Answered after it. A write has at most
 // one Honest attempt out at a time.
 func (l *Ledger) Sending(a *Attempt) {
-	h := l.lock(a.Key)
-	h.sent = max(h.sent, a.Seq+1)
-	h.Unlock()
+	sent := &l.histories[a.Sender].sent
+	for old := sent.Load(); old <= a.Seq && !sent.CompareAndSwap(old, a.Seq+1); {
+		old = sent.Load()
+	}
 }
+
+// Prefetch brings a sender's history into the processor's cache. A loop of these fetches many at once, and one of locks cannot.
+func (l *Ledger) Prefetch(sender uint32) { l.histories[sender].sent.Load() }
 
 // Answered takes the outcome of an attempt. No answer is the outcome Unknown.
 func (l *Ledger) Answered(a *Attempt, r *api.Result) {

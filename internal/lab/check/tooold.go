@@ -19,7 +19,7 @@ func (l *Ledger) leftBehind(a *Attempt, through uint64) {
 	if q.doubted {
 		q.dropped, q.barredFrom = true, through+1
 		l.weigh(h, a.Key, q)
-	} else if h.sent == a.Seq+1 && !a.Interleaved {
+	} else if h.sent.Load() == a.Seq+1 && !a.Interleaved {
 		l.report(BadTooOld, a.Key, "was too old, though it is its gateway's newest and had only been refused")
 	}
 }

@@ -45,6 +45,12 @@ func (r *request) setReady() {
 	}
 }
 
+func (r *request) prefetchHistories() {
+	for i := range r.writes {
+		r.owner.options.Ledger.Prefetch(r.writes[i].Sender)
+	}
+}
+
 // stale reports whether a request has spent half its timeout waiting to be sent.
 // Sent later still, it would time out and cost its connection, and a generator
 // that had once run short of connections would never recover.
@@ -141,6 +147,7 @@ func (r *request) finish(answer results) {
 	s := r.owner
 	now := s.now()
 	r.setReady()
+	r.prefetchHistories()
 	for i := 0; r.signed && !r.ordered() && i < len(r.writes); i++ {
 		s.options.Ledger.Answered(&r.writes[i].Attempt, answer.at(i))
 	}
