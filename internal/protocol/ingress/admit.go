@@ -183,9 +183,6 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		w := &s.Writes[c.at]
 		r.unanswered++
 		s.accepted++
-		if level < record.Level4 && api.IsRawHash(w.ID) { // from then on the leader judges it, since it may be a retry
-			in.State.Tolerates(api.OutdatedID, w.Gateway)
-		}
 		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
 		in.gate.Hold(c.gateway, c.charge)
@@ -197,6 +194,9 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 			in.chain(f, s.Order, c.at)
 		}
 	}
+	if level < record.Level4 { // from then on the leader judges them, since they may be retries
+		in.tolerateRawHashes(s)
+	}
 	if s.Order != nil && s.accepted > 0 {
 		in.chainEnds.note(s.Order, s.accepted)
 	}
@@ -205,6 +205,15 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 	if session.due {
 		session.due = false
 		in.Wake()
+	}
+}
+
+// tolerateRawHashes tells the state of such IDs among the writes that have just been accepted.
+func (in *Ingress) tolerateRawHashes(s *scratch) {
+	for _, c := range s.candidates {
+		if w := &s.Writes[c.at]; s.Results[c.at].Outcome == "" && api.IsRawHash(w.ID) {
+			in.State.Tolerates(api.OutdatedID, w.Gateway)
+		}
 	}
 }
 
