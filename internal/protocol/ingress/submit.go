@@ -103,6 +103,7 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 }
 
 func (g *group) screen() {
+	g.in.takeCharges()
 	now := g.in.Now()
 	g.in.gate.Advance(now)
 	g.screened = 0
@@ -115,6 +116,7 @@ func (g *group) screen() {
 }
 
 func (g *group) conclude() {
+	g.in.takeCharges()
 	g.concludedAt = g.in.Now()
 	for i := range g.requests {
 		g.in.afterCheck(&g.requests[i], g.concludedAt)
