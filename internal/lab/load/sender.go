@@ -1,9 +1,7 @@
 package load
 
 import (
-	"runtime"
 	"time"
-	"unsafe"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client/pace"
@@ -30,17 +28,6 @@ type sender struct {
 	checkIns pace.CheckIns
 	answered time.Duration // when the pacer last heard
 	ownLane  lane
-}
-
-// prefetch waits for all the sender's memory at once. Among a million senders, it is seldom in the processor's cache.
-func (g *sender) prefetch() {
-	const cacheLine = 64
-	memory := (*[unsafe.Sizeof(*g)]byte)(unsafe.Pointer(g))
-	fetched := memory[len(memory)-1]
-	for at := 0; at < len(memory); at += cacheLine {
-		fetched += memory[at]
-	}
-	runtime.KeepAlive(fetched)
 }
 
 // fresh counts the writes that have arrived and never been taken.

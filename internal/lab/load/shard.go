@@ -231,7 +231,6 @@ func (s *shard) arrive(now time.Duration) {
 	for i := range s.arrivals {
 		for q := &s.arrivals[i]; len(*q) > 0; {
 			g := (*q)[0].value
-			g.prefetch()
 			at := schedule.arrival(g.group, g.unborn.expectedCount)
 			if at > now {
 				break
