@@ -76,6 +76,7 @@ type Ingress struct {
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
 	checks      checkLoad
+	stepQueue   stepQueue
 	tally       tally
 	finished    []*request // to call once the step is over
 	advanced    []*request // with results for their onPart
