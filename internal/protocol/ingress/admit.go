@@ -84,13 +84,13 @@ func (in *Ingress) screenService(s *scratch) {
 
 // screen refuses the candidates that would not be admitted now.
 func (in *Ingress) screen(s *scratch, now time.Time) {
+	in.gate.Prefetch(s.numbers)
 	in.screenService(s)
 	if in.sequences.refuseBehindRefusal(s); len(s.candidates) == 0 {
 		return
 	}
 	in.session.reserved.expire(now)
 	in.session.considerRequest(len(s.candidates))
-	in.gate.Prefetch(s.numbers)
 	var passed ahead
 	var last uint32
 	var refused candidate // the last write, if the gate refused it
@@ -162,6 +162,7 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 	allMaybeKnown := s.Order != nil && (s.candidates[0].maybeKnown || in.packsLately.Load() && in.chainEnds.mayBeEarly(s.Order))
 	// The check has been paid for, so the credit that has gone meanwhile is not held against them.
 	s.room = flow.Room{Batch: s.room.Batch, Checked: true, Coming: float64(min(session.spareCredit()-s.spare, 0))}
+	in.gate.Prefetch(s.numbers) // again, since this step may run on another core
 	var r *request
 	for i := range s.candidates {
 		c := &s.candidates[i]

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,8 +9,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// maxWaitingCharges take about a millisecond to apply.
-const maxWaitingCharges = 16 << 10
+const (
+	// maxWaitingCharges take a millisecond or two to apply.
+	maxWaitingCharges = 16 << 10
+	// chargesInCache is how many have their gateways fetched together.
+	chargesInCache = 256
+)
 
 // charges is the committed writes that the gate has yet to hear of. They wait for its next step,
 // since an applier that waited for a step at each entry would fall behind whenever the cores are busy.
@@ -54,6 +59,8 @@ func (in *Ingress) takeCharges() {
 	since := c.since
 	if c.mu.Unlock(); len(c.taken) > 0 && !in.behind {
 		in.gate.Advance(since)
-		in.gate.ChargeAll(c.taken)
+		for some := range slices.Chunk(c.taken, chargesInCache) {
+			in.gate.ChargeAll(some)
+		}
 	}
 }
