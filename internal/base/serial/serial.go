@@ -5,10 +5,7 @@
 // that is running a step goes on to those that wait. See journal/the-write-path-in-stages.md.
 package serial
 
-import (
-	"runtime"
-	"sync"
-)
+import "sync"
 
 // mostForOthers bounds how long a goroutine is kept from its own work.
 const mostForOthers = 16
@@ -50,7 +47,6 @@ func (s *Steps) do(step func(), q *queue) {
 	}
 	if w := s.take(); w != nil {
 		w.ran <- false
-		runtime.Gosched() // it gets this core, or every step would wait until it found one
 	}
 }
 

@@ -94,7 +94,7 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 	var passed ahead
 	var last uint32
 	var refused candidate // the last write, if the gate refused it
-	s.room = flow.Room{Batch: len(s.Writes) > 1, Checks: in.checkQueue(now, len(s.candidates)), Coming: in.checks.genuinePart() * float64(in.checks.bytes)}
+	s.room = flow.Room{Batch: len(s.Writes) > 1, Checks: in.checkQueue(len(s.candidates)), Coming: in.checks.genuinePart() * float64(in.checks.bytes)}
 	s.spare = in.session.spareCredit()
 	s.keep(func(c *candidate) bool {
 		if c.gateway == refused.gateway {

@@ -234,7 +234,7 @@ func (in *Ingress) report(now time.Time, m *wire.Forward) {
 	m.Session, m.GrantSeen, m.Held, m.Breaks = s.id, s.grant.Number, wire.AmountOf(s.held), s.breaks
 	s.sentAt, s.breaks = now, nil
 	s.demand.Report(m)
-	m.Fullness = float32(max(s.fullness(record.Amount{}), in.checkQueue(now, api.MaxRequestWrites).Fullness()))
+	m.Fullness = float32(max(s.fullness(record.Amount{}), in.checkQueue(api.MaxRequestWrites).Fullness()))
 	in.gate.SetFullness(now, float64(m.Fullness))
 	// Forgers obey no pace, so their part of the wait would only drive the others off the cores.
 	m.CoreWaitMicros = int64(checks.genuinePart() * float64(in.gate.CoreWait().Microseconds()))

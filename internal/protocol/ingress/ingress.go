@@ -55,7 +55,6 @@ type Options struct {
 type Ingress struct {
 	Options
 	packsLately atomic.Bool
-	charges     charges
 
 	steps   serial.Steps // guards the rest
 	gate    *flow.Gate
@@ -76,11 +75,11 @@ type Ingress struct {
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
 	checks      checkLoad
-	stepQueue   stepQueue
 	tally       tally
-	finished    []*request // to call once the step is over
-	advanced    []*request // with results for their onPart
-	numbers     []uint32   // of gateways to prefetch
+	finished    []*request    // to call once the step is over
+	advanced    []*request    // with results for their onPart
+	charges     []flow.Charge // Committed's
+	numbers     []uint32      // of gateways to prefetch
 	spares      spares
 	// sendsOtherIDs holds, by gateway, the last source of reports that screenOldOutbox has cleared.
 	sendsOtherIDs map[uint32]uint32
@@ -129,4 +128,23 @@ func (in *Ingress) tellParts() {
 		r.known = r.known[:0]
 	}
 	in.advanced = nil
+}
+
+// Committed takes each committed batch, from one goroutine, and charges its gateways,
+// whichever validator their writes entered by. It answers nothing: OnGrant does that.
+func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
+	gateways := in.State.Gateways.View()
+	in.charges = in.charges[:0]
+	for i := range batch.Heads {
+		head := &batch.Heads[i]
+		if weight := gateways.Brief(head.Gateway).Weight; weight > 0 {
+			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: float32(head.Size()) / weight, Weight: weight})
+		}
+	}
+	in.steps.Do(func() {
+		if !in.behind {
+			in.gate.Advance(now)
+			in.gate.ChargeAll(in.charges)
+		}
+	})
 }

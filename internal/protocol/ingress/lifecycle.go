@@ -49,7 +49,6 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 }
 
 func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) {
-	in.takeCharges()
 	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
 	in.tally.refused.age(now)
 	in.gate.SetSenders(situation.Senders)
@@ -105,7 +104,6 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 		in.abandon() // receipts were lost, and their credit with them
 		return
 	}
-	in.takeCharges()
 	in.gate.Set(now, flow.FiguresOf(grant), flow.CreditOf(grant))
 	for _, receipt := range grant.Receipts {
 		if receipt.First > s.next || uint64(receipt.Count) > s.next-receipt.First {

@@ -29,9 +29,9 @@ type group struct {
 	keys  []record.Head
 	isNew []bool
 
-	in                    *Ingress
-	screened              int
-	queuedAt, concludedAt time.Time
+	in          *Ingress
+	screened    int
+	concludedAt time.Time
 	// If lists is set, settled gets the indexes of the first request's results that are known at once.
 	lists   bool
 	settled []int32
@@ -79,7 +79,7 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 		}
 	}
 
-	g.in, g.lists, g.settled, g.queuedAt = in, !hasTurn, settled, in.Now()
+	g.in, g.lists, g.settled = in, !hasTurn, settled
 	if in.steps.DoLast(g.screenFunc); g.screened > 0 {
 		in.verify(g, hasTurn)
 		in.flagMaybeKnown(g)
@@ -103,10 +103,8 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 }
 
 func (g *group) screen() {
-	g.in.takeCharges()
 	now := g.in.Now()
 	g.in.gate.Advance(now)
-	g.in.stepQueue.observe(now, now.Sub(g.queuedAt))
 	g.screened = 0
 	for i := range g.requests {
 		g.screened += g.in.beforeCheck(&g.requests[i], now)
@@ -117,7 +115,6 @@ func (g *group) screen() {
 }
 
 func (g *group) conclude() {
-	g.in.takeCharges()
 	g.concludedAt = g.in.Now()
 	for i := range g.requests {
 		g.in.afterCheck(&g.requests[i], g.concludedAt)

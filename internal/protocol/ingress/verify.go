@@ -102,10 +102,10 @@ func (l *checkLoad) note(now time.Time, checked, genuine int) {
 // genuinePart is the part of writes that pass. With none checked lately, it is 1.
 func (l *checkLoad) genuinePart() float64 { return (l.genuine + 1) / (l.checked + 1) }
 
-// checkQueue is what a request of so many writes would meet, at the steps and for its check.
-func (in *Ingress) checkQueue(now time.Time, writes int) flow.CheckQueue {
+// checkQueue is what a request of so many writes would meet.
+func (in *Ingress) checkQueue(writes int) flow.CheckQueue {
 	if in.CheckWait == nil {
 		return flow.CheckQueue{}
 	}
-	return flow.NewCheckQueue(in.stepQueue.wait(now)+in.CheckWait(writes), in.checks.genuinePart())
+	return flow.NewCheckQueue(in.CheckWait(writes), in.checks.genuinePart())
 }
