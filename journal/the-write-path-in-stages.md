@@ -76,6 +76,35 @@ These are from 5 s of profiles of `peak-flood` at `2d997388`, on nine separate m
 
 No core is full at the peak, so we stopped there. On those machines an append of 230 KB took 1.0 ms, against 0.08 on another virtual machine.
 
+## The ingress's steps
+
+In a trace of `many-gateways` on 17 busy threads, with the first change below, requests waited 14 to 28 ms on average for their first step. They hardly waited for a signature check. A profile before it showed the leader refusing all writes at times, as it does when too much is unapplied. We guessed that the applier fell behind because it waits for a step at each entry.
+
+So `0637bd55` left the applier's charges for the next step. Then `ca67af8f` yielded the core at each handover of the steps, and `168a79c3` counted their queue as one for checks. **They lost, and were removed.** The builds took turns on 32 cores with no IFMA, in rushes of 10 s. Every run was valid. Both variants also had the prefetches below.
+
+| Build | `many-gateways`: goodput, thousands | p99, ms | `loop-limit`: goodput, thousands | p99, ms |
+| --- | --- | --- | --- | --- |
+| `29e4454a` | 781, 1,486, 1,493 | 85, 152, 120 | 1,460, 1,799, 1,752 | 184, 227, 137 |
+| The applier does not wait | 1,463, 1,654, 1,365 | 248, 207, 442 | 1,921, 1,922, 1,970 | 221, 211, 174 |
+| All three | 1,344, 1,543, 1,670 | 201, 229, 365 | 2,001, 1,857, 1,888 | 156, 195, 182 |
+
+Flow control measures the applier's wait. That is probably how it learns that the steps are nearly full, before requests queue for them.
+
+Two prefetches stayed: of a request's gateways when it is accepted (`b232326e`), and of its senders' histories in the lab (`b750b9f5`). They were measured only together, with `many-gateways` as above.
+
+| Build | Goodput, thousands | p99, ms | p99 of the first second, ms |
+| --- | --- | --- | --- |
+| `29e4454a` | 735, 1,216, 1,348 | 229, 166, 98 | 336, 203, 252 |
+| With both | 1,051, 1,403, 1,514 | 279, 123, 135 | 295, 238, 176 |
+
+Each pair gained goodput, but by less than one build's own spread. **The p99 is still over 100 ms,** mostly because of the first second. Most later seconds are at 30 to 90 ms. In some spells commits take 30 ms in place of 5, and goodput halves. We have not found the cause of either.
+
+## What a refusal costs
+
+Three validators with one core each were offered 1,660,000 JSON writes a second over TLS. In one run they committed 112,000, against 138,000 when offered half as many. By their profiles, reading, judging and answering took about 0.6 µs for each offered write. Decrypting, the kernel's reads and gRPC's copies alone were over 0.2.
+
+Keeping 90% of the goodput at ten times capacity needs about 0.2 µs in all. So only leaving a flooder's stream unread could meet it. We did not build that. Its writes would queue silently in gRPC's window, and those that were then accepted would be late.
+
 ## Memory
 
 Validators used to collect whenever the heap had grown by 40%. That was eight times a second at an onset. They now use Go's default, which took a rush from about 4 collections a second to 1.5. The price is memory: about 1.5 GiB at the peak, where it was 1.1.
