@@ -44,6 +44,7 @@ type cluster struct {
 	// reports stands for every validator's table of the gateways' outboxes.
 	reports *outboxes.Table
 
+	lastGrant       *wire.Grant
 	uncommitted     [][]byte
 	intakeBusyUntil time.Duration
 }
@@ -76,19 +77,25 @@ func newCluster(t *testing.T, s scenario) *cluster {
 	return c
 }
 
-// boot starts every validator, with no memory of the load.
-func (c *cluster) boot() {
-	c.leader = ingress.Leader{Name: "a", Term: 1}
+// elect starts a term.
+func (c *cluster) elect(term uint64, inherited *wire.Grant) {
+	c.leader = ingress.Leader{Name: "a", Term: term}
 	c.sequencer = sequencer.New(c.time(), sequencer.Options{
-		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget,
+		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget, Inherited: inherited,
 		FirstDelay: c.emptyDelay(), Distances: c.replicas, SyncGap: c.syncGap, SyncDelay: c.syncDelay, Quota: c.disks[0].spacing.Quota,
 		Go:        func(_ host.Worker, work, done func()) { work(); done() },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send: func(peer string, _ wire.Lane, m *wire.Message) {
 			i := int(peer[0] - 'a')
+			c.lastGrant = m.Grant
 			c.fromLeader(i, func() { c.ingresses[i].OnGrant(c.time(), "a", m.Grant) })
 		},
 	})
+}
+
+// boot starts every validator, with no memory of the load.
+func (c *cluster) boot() {
+	c.elect(1, nil)
 	c.reports = outboxes.New(c.time(), func(now time.Time) time.Time { return now })
 	c.ingresses = make([]*ingress.Ingress, c.validators)
 	for i := range c.ingresses {

@@ -13,6 +13,7 @@ import (
 // The peak's random payloads, at a fifth of its size.
 const (
 	peakDisk  = 25 << 20
+	wholeDisk = 5 * peakDisk
 	peakLimit = peakDisk / float64(typicalRecord)
 )
 
@@ -129,27 +130,32 @@ func TestCreditFollowsAStageThatIsSlowerThanTheDisks(t *testing.T) {
 	}
 }
 
-// The whole peak's bytes, in records ten times as large.
+// wholePeak has all the peak's bytes, in records ten times as large, on capped disks.
+func wholePeak(seed uint64, ordered bool, jitter time.Duration) scenario {
+	s := peak(seed, 2.25/2, wallets{outboxes: 24, batch: 100, ordered: ordered})
+	s.machine, s.recordBytes, s.merchants = machine{rate: wholeDisk, sliced: true, journal: 25 << 10, jitter: jitter, busy: true}, 10*typicalRecord, 3500
+	return s
+}
+
 func TestThePeakOnCappedDisksAndBusyHosts(t *testing.T) {
-	const disk = 5 * peakDisk
 	const quiet, busy = 300 * time.Microsecond, 6 * time.Millisecond
 	for name, c := range map[string]struct {
 		ordered     bool
 		jitter, p99 time.Duration
-		use         float64
 	}{
-		"a flood":               {false, quiet, 100 * time.Millisecond, 0.87},
-		"ordered":               {true, quiet, 100 * time.Millisecond, 0.87},
-		"a flood on busy hosts": {false, busy, 170 * time.Millisecond, 0.8},
-		"ordered on busy hosts": {true, busy, 170 * time.Millisecond, 0.8},
+		"a flood":               {false, quiet, 100 * time.Millisecond},
+		"ordered":               {true, quiet, 100 * time.Millisecond},
+		"a flood on busy hosts": {false, busy, 170 * time.Millisecond},
+		"ordered on busy hosts": {true, busy, 170 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := peak(64, 2.25/2, wallets{outboxes: 24, batch: 100, ordered: c.ordered})
-			s.machine, s.recordBytes, s.merchants = machine{rate: disk, sliced: true, journal: 25 << 10, jitter: c.jitter, busy: true}, 10*typicalRecord, 3500
+			s := wholePeak(64, c.ordered, c.jitter)
 			s.phases = append(s.phases, s.phases[3])
-			f := run(t, s)[4]
-			figure.AtLeast(t, "the disks' use", f.byteRate()/disk, c.use)
+			all := run(t, s)
+			figure.AtMost(t, "p99 in the first second", all[1].wait(0.99), 300*time.Millisecond)
+			f := all[4]
+			figure.AtLeast(t, "the disks' use", f.byteRate()/wholeDisk, 0.87)
 			figure.AtMost(t, "p99 from the far region", f.far().wait(0.99), c.p99)
 			figure.AtLeast(t, "light first tries", f.lightFraction(), 0.99)
 		})

@@ -30,3 +30,24 @@ func TestThePeakStaysQuickWhenEveryCommitNeedsTheFarRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestTheNextLeaderNeedNotMeetTheCapAgain(t *testing.T) {
+	for name, ordered := range map[string]bool{"ordered": true, "a flood": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := wholePeak(67, ordered, 2*time.Millisecond)
+			rush := s.phases[3]
+			rush.length, rush.change = 5*second/2, func(m []machine) {
+				for i := 3; i < len(m); i++ {
+					m[i].roundTrip, m[i].jitter = 30*time.Millisecond, 6*time.Millisecond
+				}
+			}
+			election := rush
+			election.length, election.election = second/2, true
+			s.phases = append(s.phases, election, rush, rush)
+			f := run(t, s)
+			figure.AtLeast(t, "goodput from 3 s on", f[6].goodput(), 0.9*f[3].goodput())
+			figure.AtMost(t, "p99 from 3 s on", f[6].wait(0.99), 150*time.Millisecond)
+		})
+	}
+}

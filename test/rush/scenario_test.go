@@ -61,6 +61,8 @@ type phase struct {
 	stall time.Duration
 	// down stops every validator for the phase.
 	down bool
+	// election leaves the phase without a leader. The next has only the last grant to go by.
+	election bool
 	// unreachable fails every attempt at once, as when the proxies are down.
 	unreachable bool
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client/pace"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
@@ -91,6 +93,14 @@ func (tr *traffic) runPhase(p phase) *figures {
 	if p.down {
 		tr.leader = ingress.Leader{}
 		defer tr.boot()
+	}
+	if p.election {
+		term := tr.leader.Term
+		tr.leader = ingress.Leader{}
+		defer func(last *wire.Grant) {
+			tr.disks[0].spacing = consensus.Spacing{}
+			tr.elect(term+1, last)
+		}(tr.lastGrant)
 	}
 	if tr.burstEvery > 0 {
 		for at := time.Duration(0); at < p.length; at += time.Second {

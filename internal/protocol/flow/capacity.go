@@ -27,6 +27,7 @@ type capacity struct {
 	limiting             bool
 	disks                disks
 	quota                quota
+	standing             standing
 	cores                cores
 	stage                stage
 	// slack is the part of the usual rate to give up, so that a validator can catch up.
@@ -94,6 +95,18 @@ func (c *capacity) transit() float64 {
 	return clamp(c.disks.elsewhere, 0, stageWaits*waitOfTarget*c.target)
 }
 
+// distant reports whether round trips take much of the target.
+func (c *capacity) distant() bool { return c.trip+c.farthest > roomyDistance*c.target }
+
+// pauses is the part of the recent delay, beyond the transit, that comes and goes and is not the disks'.
+// Between regions an entry passes through several hosts, and waits out the pauses of each at any load.
+func (c *capacity) pauses() float64 {
+	if !c.distant() || c.disks.delay == 0 || c.standing.longFor > 0 {
+		return 0
+	}
+	return clamp(c.recent.delay()-max(c.standing.delay(), c.disks.delay)-c.transit(), 0, c.disks.elsewhere)
+}
+
 // capped reports whether the disks are quick and then stall, under a load so heavy that it closes the gap between syncs.
 func (c *capacity) capped() bool {
 	return c.gap > timerNoise && c.gap < c.quick() && c.gap*c.proved > cappedSync
@@ -115,9 +128,17 @@ func (c *capacity) quick() float64 { return quickWaits * c.wait() }
 func (c *capacity) usable() float64 {
 	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate), cmp.Or(c.stage.rate, c.rate), cmp.Or(c.quota.rate, c.rate))
 	if c.slack > 0 {
-		return min(rate, (1-c.slack)*cmp.Or(c.usual, c.rate))
+		return min(rate, (1-c.slack)*cmp.Or(c.known(), c.rate))
 	}
 	return rate
+}
+
+// known is the rate that the cluster is known to manage, while the leader holds commits under it. Otherwise it is zero.
+func (c *capacity) known() float64 {
+	if c.slack > 0 {
+		return cmp.Or(c.quota.rate, c.usual)
+	}
+	return c.quota.rate
 }
 
 // work is the bytes that commit in so many waits.
@@ -183,16 +204,22 @@ func (c *capacity) learn(s sample) {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
 	}
-	if c.transit() > hostNoise && (c.gap < c.quick()/2 || c.capped()) && max(s.delay(), delay) < wait {
+	pauses := c.pauses()
+	c.follow(s, delay-pauses, s.delay()-pauses, least, most)
+}
+
+// follow moves the rate toward what commits show, which is from least to most. The delays are the recent one and the latest.
+func (c *capacity) follow(s sample, delay, latest, least, most float64) {
+	wait, known := c.aim(), c.known()
+	if c.transit() > hostNoise && (c.gap < c.quick()/2 || c.capped()) && max(latest, delay) < wait {
 		// A delay elsewhere says nothing of how much more would commit, so more must be tried.
 		least *= math.Pow(min(wait/delay, mostHeadroom), probeGain*min(c.transit()/delay, 1))
 		most = max(most, least)
 	}
 	switch {
-	case c.slack > 0 && delay < wait:
-		// The leader is holding back, so commits cannot show that a fall, as from a checkpoint, is over.
-		c.rate = max(c.rate, toward(c.rate, c.usual, s.busy, c.turnaround()))
-	case c.quota.rate > 0 && delay < wait && least < c.rate: // it is the leader that holds them back
+	case delay < wait && (c.slack > 0 || known > 0 && (least < c.rate || c.rate < known)):
+		// It is the leader that holds commits back, so they cannot show that a fall, as from a checkpoint, is over.
+		c.rate = max(c.rate, toward(c.rate, beyondProved*known, s.busy, c.turnaround()+max(c.disks.waryFor, 0)))
 	case least > c.rate:
 		if c.limiting && (c.capped() || c.disks.waryFor > 0) || c.quota.rate > 0 { // a cap or a link is quick until it is full
 			least = clamp(beyondProved*c.proved, c.rate, least)

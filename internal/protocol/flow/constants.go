@@ -68,11 +68,12 @@ const (
 	lightPatience = time.Second            // of a stall, after which more writes would only time out
 
 	// The queue of fast disks, by what is committing.
-	leastShown = 134217728.0 // bytes a second; a load of under half that keeps all its room for bursts
-	shownWaits = 1.15        // waits, which is enough to show overload
-	shownShort = 0.5         // of that, for any write
-	shownOpen  = 0.8         // of that, before the cut applies
-	shownLight = 1.2         // times that, for light gateways
+	leastShown   = 134217728.0 // bytes a second; a load of under half that keeps all its room for bursts
+	shownWaits   = 1.15        // waits, which is enough to show overload
+	shownShort   = 0.5         // of that, for any write
+	shownOpen    = 0.8         // of that, before the cut applies
+	shownLight   = 1.2         // times that, for light gateways
+	shownStarved = 0.05        // of the demand, whose refusal shows overload between regions
 
 	// The cut.
 	quickWaits   = 0.35  // waits

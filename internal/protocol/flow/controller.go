@@ -63,6 +63,8 @@ type Figures struct {
 	// Weight is that of the gateways that are writing, and Packed what a byte took on disk in the commits that
 	// showed the Window. Zero stands for 1 in both.
 	Weight, Packed float64
+	// Quota is the stored bytes a second to which the disks are throttled, or zero.
+	Quota float64
 	// Lull is set while the cluster has room, and keeps the fair rate only in case the rush resumes.
 	Lull bool
 }
@@ -89,12 +91,13 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 		c.capacity.earned, c.dip.knownAt, c.dip.knownRate = math.Inf(1), now, c.capacity.rate
 		c.stalledAt = now.Add(last.Turnaround) // the first commits meet empty disks, and would flatter them
 	}
+	c.capacity.quota = quota{inherited: last.Quota}
 	if last.FairRate > 0 {
 		c.pace = pace{
 			rate: last.FairRate, following: 1, hold: hold{rate: last.FairRate, demand: c.capacity.rate, left: longestHold},
 			heaviest: last.FairRate / mostFairRate, // they may be the last to return
 		}
-		c.load.wanted, c.capacity.quota.inherited = c.capacity.rate, c.capacity.packed*c.capacity.rate
+		c.load.wanted, c.capacity.usual, c.capacity.queuedFor = c.capacity.rate, c.capacity.rate, longestHold
 	}
 	return c
 }
@@ -104,7 +107,7 @@ func (c *Controller) Figures() Figures {
 	return Figures{
 		Window: c.capacity.usable() * c.capacity.turnaround(), Turnaround: duration(c.capacity.turnaround()), Fixed: duration(c.capacity.fixed),
 		FairRate: c.pace.rate, WriteBytes: c.load.writeBytes, Lull: c.pace.lull(),
-		Weight: c.load.weight(), Packed: c.capacity.packed,
+		Weight: c.load.weight(), Packed: c.capacity.packed, Quota: c.capacity.quota.stored,
 	}
 }
 
@@ -189,6 +192,7 @@ func (c *Controller) OnCommits(now time.Time, commits []Commit) {
 		if c.dip.found == 0 { // the first entry may have met a disk that was busy with other work
 			c.capacity.fixed = min(c.capacity.fixed, s.delay())
 		}
+		c.capacity.standing.take(s.busy, c.lastDelay.Seconds()-c.capacity.trip, &c.capacity)
 		c.capacity.learn(s)
 		c.dip.startIfDue(now, &c.capacity)
 	}
@@ -289,8 +293,10 @@ func (c *Controller) steer(step float64, s Situation) {
 	}
 	overloaded := slow && load.waits > 1 && (load.standing > tooLong || load.fits(capacity, load.waits) < overloadFits) || load.fullness > targetFullness ||
 		capacity.cores.standing() && capacity.cores.waits > 1
+	// Where hops use up the credit of the shown rate, it refuses writes before any queue is long.
+	starving := capacity.distant() && !math.IsInf(c.shownRate(), 1) && load.starved > shownStarved*load.wanted
 	switch {
-	case overloaded && !c.pace.limiting():
+	case (overloaded || starving) && !c.pace.limiting():
 		c.pace.start(capacity, load)
 	case c.pace.rate > 0:
 		c.pace.steer(step, capacity, load, s.Weight)

@@ -42,7 +42,7 @@ func (d *disks) hear(elapsed float64, usages []*Usage, c *capacity) {
 }
 
 func (d *disks) onCommits(s sample, c *capacity) {
-	if d.waryFor -= s.busy; c.limiting && d.delay > 0 && d.delay < c.quick() && c.recent.delay() > c.wait() {
+	if d.waryFor -= s.busy; c.limiting && d.delay > 0 && d.delay < c.quick() && c.recent.delay()-c.pauses() > c.wait() {
 		d.waryFor = useMemory
 	}
 	// Reports lag behind a burst or a stall.

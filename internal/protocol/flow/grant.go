@@ -15,7 +15,7 @@ func (c *Controller) Fill(grant *wire.Grant, usage *Usage) {
 	grant.LightBytes = int64(credit.Light - credit.Most)
 	grant.WindowBytes, grant.TurnaroundMicros, grant.FixedMicros = int64(f.Window), f.Turnaround.Microseconds(), f.Fixed.Microseconds()
 	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
-	grant.Weight, grant.Packed = float32(f.Weight), float32(f.Packed)
+	grant.Weight, grant.Packed, grant.Quota = float32(f.Weight), float32(f.Packed), float32(f.Quota)
 	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack > 0
 }
 
@@ -34,6 +34,6 @@ func FiguresOf(grant *wire.Grant) Figures {
 		Window: float64(grant.GetWindowBytes()), Turnaround: time.Duration(grant.GetTurnaroundMicros()) * time.Microsecond,
 		Fixed:    time.Duration(grant.GetFixedMicros()) * time.Microsecond,
 		FairRate: grant.GetFairRate(), WriteBytes: float64(grant.GetWriteBytes()), Lull: grant.GetLull(),
-		Weight: float64(grant.GetWeight()), Packed: float64(grant.GetPacked()),
+		Weight: float64(grant.GetWeight()), Packed: float64(grant.GetPacked()), Quota: float64(grant.GetQuota()),
 	}
 }

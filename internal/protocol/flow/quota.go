@@ -1,6 +1,9 @@
 package flow
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// leastStall is the seconds from which the disks' delay shows that their quota is spent.
@@ -23,7 +26,7 @@ type quota struct {
 	rate float64
 	// stored is the cap, and most the highest measure of it.
 	stored, most float64
-	// inherited is the last leader's rate of stored bytes, until the first step.
+	// inherited is the last leader's cap, until the first step.
 	inherited float64
 	// In seconds: since the disks last stalled, and until a cap is believed again.
 	calmFor, ignoredFor float64
@@ -32,11 +35,13 @@ type quota struct {
 // learn takes a step of some seconds, and the cap that the leader's own disk has shown.
 func (q *quota) learn(step, shown float64, c *capacity) {
 	packed := (c.lasting.stored + c.packed) / (c.lasting.bytes + 1)
-	if q.inherited > sameQuota*shown && sameQuota*q.inherited < shown { // it had met the same cap
-		q.stored = shown
+	if own := cmp.Or(shown, q.inherited); q.inherited > sameQuota*own && sameQuota*q.inherited < own { // unless its own disk disagrees
+		q.stored = own
 	}
 	q.inherited = 0
-	q.calmFor, q.ignoredFor = q.calmFor+step, q.ignoredFor-step
+	if q.ignoredFor -= step; c.usable() >= sameQuota*q.rate { // far under the cap, calm is no sign that it has gone
+		q.calmFor += step
+	}
 	if c.capped() && c.disks.delay > leastStall && shown > 0 && q.ignoredFor < 0 {
 		q.stored, q.most, q.calmFor = shown, max(q.most, shown), 0
 		// Stalls that have another cause, such as a cap on syncs, show whatever rate is being kept to.
@@ -44,11 +49,11 @@ func (q *quota) learn(step, shown float64, c *capacity) {
 			*q = quota{ignoredFor: quotaProbeTime}
 		}
 	}
-	tried := quotaUsed + (1-quotaUsed)*math.Pow(q.calmFor/quotaProbeTime, 4)
+	tried := quotaUsed + (1-quotaUsed)*math.Pow(q.calmFor/quotaProbeTime, 12)
 	if tried > dipChange {
 		*q = quota{}
 	}
-	if q.rate = 0; c.limiting && c.trip+c.farthest > roomyDistance*c.target {
+	if q.rate = 0; c.limiting && c.distant() {
 		q.rate = tried * q.stored / packed
 	}
 }

@@ -56,6 +56,9 @@ func (c *Controller) Credit(usage *Usage) Credit {
 	if !c.overdue { // a rush, or a few large writes, can fill the queue before the gates hear of any cut
 		light = max(light, (1+lightPart)*most+float64(len(c.usages))*c.load.heavyBytes)
 	}
+	if !c.capacity.distant() { // where only the onset is held to it, light gateways keep their room
+		light = min(light, shownLight*shownQueue)
+	}
 	// A heavy sender may turn to a quiet ingress at any time, and must not be refused there while the disks have room.
 	amplePart := max(part, 1/float64(max(len(c.usages), 1)))
 	// The less of the demand fits, the more closely the queue keeps to its limit, and so the lower that is.
@@ -76,7 +79,7 @@ func (c *Controller) Credit(usage *Usage) Credit {
 		Short: limit(min(c.capacity.queue(short), longest, shownShort*shownQueue), part),
 		Open:  limit(min(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, longest, shownOpen*shownQueue), part),
 		Most:  limit(min(most, shownQueue), amplePart),
-		Light: limit(min(light, shownLight*shownQueue), amplePart),
+		Light: limit(light, amplePart),
 		Cut:   c.cut, Rate: rate,
 	}
 }
@@ -84,9 +87,14 @@ func (c *Controller) Credit(usage *Usage) Credit {
 // shownRate is what is committing just now, where credit must keep to that, and is otherwise infinite. Fast disks
 // on one site have hardly a queue, so their capacity is a guess that errs several times high. When they slow
 // down, the guess keeps the queue growing, and a growing queue keeps the guess from falling.
+// Between regions that holds only at the onset of a rush, since the hosts' pauses would wear the rate down.
 func (c *Controller) shownRate() float64 {
-	if k := &c.capacity; k.fast() && k.leastTrip < hostNoise && c.load.offered > leastShown/2 {
+	switch k := &c.capacity; {
+	case c.load.offered <= leastShown/2:
+	case k.fast() && k.leastTrip < hostNoise:
 		return max(k.stage.committed, leastShown)
+	case k.distant() && (!k.limiting || c.pace.age < burstPeriod) && k.disks.quickest > 0 && k.disks.quickest < k.quick():
+		return max(k.stage.committed, k.proved, leastShown)
 	}
 	return math.Inf(1)
 }
