@@ -180,7 +180,7 @@ func (p *Place) pass(refs []Ref, through uint64) (next Ref, needed bool) {
 		if p.lookup {
 			undated, skippable = 0, !times.MayMatch(&p.filter, p.gateway)
 		}
-		if !skippable || undated > 0 && (!whole || p.filter.Shard.Of > 1) {
+		if !skippable || undated > 0 && !whole {
 			return ref, true
 		}
 		p.page.Next, p.page.Undated = min(ref.Through.Position, through)+1, p.page.Undated+undated

@@ -73,9 +73,10 @@ func (s *Summary) Skippable(f *api.Filter, gateway uint32) (undated uint64, ok b
 		return 0, false
 	case !noTime && !s.time.mayPass(byTime), !noCreated && !s.created.mayPass(byID):
 		return 0, true
-	case f.Gateway == "" && byID.IsZero():
+	case f.Gateway != "" || f.Shard.Of > 1: // the counts are of all gateways
+	case byID.IsZero():
 		return s.time.undated, true
-	case f.Gateway == "" && byTime.IsZero():
+	case byTime.IsZero():
 		return s.created.undated, true
 	}
 	return 0, false
