@@ -2,12 +2,15 @@ package bucket
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -89,5 +92,53 @@ func TestNoErrorRepeatsASessionTokenThatTheStoreQuotes(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "bad token") || strings.Contains(err.Error(), part) {
 			t.Errorf("the error is %v", err)
 		}
+	}
+}
+
+// listing starts a store that lists the names as they are given.
+func listing(t *testing.T, names ...string) (endpoint string) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "archivist")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("AWS_SESSION_TOKEN", "")
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		most, err := strconv.ParseInt(r.FormValue("max-keys"), 10, 32)
+		if err != nil {
+			http.Error(w, "max-keys is no integer of 32 bits", http.StatusBadRequest)
+			return
+		}
+		fmt.Fprint(w, "<ListBucketResult>")
+		for _, name := range names[:min(len(names), int(most))] {
+			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", name)
+		}
+		fmt.Fprint(w, "</ListBucketResult>")
+	}))
+	t.Cleanup(store.Close)
+	return store.URL
+}
+
+func first(t *testing.T, location string, limit int) ([]string, error) {
+	b, err := Open(location)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b.First(t.Context(), "a", limit)
+}
+
+func TestAStoreThatListsOutOfOrderIsRefused(t *testing.T) {
+	if names, err := first(t, "s3://vault?region=r&endpoint="+listing(t, "a/2", "a/3", "a/1"), 1); err == nil {
+		t.Errorf("the first name is said to be %s", names)
+	}
+	for limit, want := range map[int][]string{1: {"a/1"}, math.MaxInt: {"a/1", "a/2"}} {
+		if names, err := first(t, "s3://vault?region=r&endpoint="+listing(t, "a/1", "a/", "a/2"), limit); err != nil || !slices.Equal(names, want) {
+			t.Errorf("the first %d are %s, %v", limit, names, err)
+		}
+	}
+}
+
+func TestTheEndpointForS3GoesBeforeThatForAllServices(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL", listing(t, "a/other"))
+	t.Setenv("AWS_ENDPOINT_URL_S3", listing(t, "a/s3"))
+	if names, err := first(t, "s3://vault?region=r", 1); !slices.Equal(names, []string{"a/s3"}) {
+		t.Errorf("got %s, %v", names, err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -24,9 +25,14 @@ const (
 	// requestTimeout covers all the attempts at one request.
 	requestTimeout = 2 * time.Minute
 	attempts       = 4
+	// A listing reads at least orderedNames, to see that the store sorts them. S3 gives at most pageNames at a time.
+	orderedNames, pageNames = 16, 1000
 )
 
-var errNoCredentials = errors.New("there are no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a readable file in AWS_SHARED_CREDENTIALS_FILE")
+var errNoCredentials = errors.New("there are no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a readable file in AWS_SHARED_CREDENTIALS_FILE; " +
+	"a credential_process there must succeed, and have at least one argument and no quotes")
+
+var errUnordered = errors.New("the store does not list names in order, so the newest upload cannot be found; on AWS, use a general purpose bucket")
 
 // transport is shared, so that a bucket can be opened anew for fresh credentials and keep its connections.
 var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
@@ -50,7 +56,7 @@ func (s *s3) hide(err error) error {
 }
 
 func openS3(l Location) (Bucket, error) {
-	endpoint, err := parseEndpoint(cmp.Or(l.endpoint, os.Getenv("AWS_ENDPOINT_URL"), amazon))
+	endpoint, err := parseEndpoint(cmp.Or(l.endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), amazon))
 	if err != nil {
 		return nil, err
 	}
@@ -96,16 +102,20 @@ func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
 func (s *s3) First(ctx context.Context, folder string, limit int) (names []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder + "/", Recursive: true, MaxKeys: limit}) {
+	wanted := max(limit, orderedNames)
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder + "/", Recursive: true, MaxKeys: min(wanted, pageNames)}) {
 		if object.Err != nil {
 			return nil, s.hide(object.Err)
 		}
 		if strings.HasSuffix(object.Key, "/") { // some stores and tools make these for folders
 			continue
 		}
-		if names = append(names, strings.TrimPrefix(object.Key, s.prefix)); len(names) == limit {
+		if names = append(names, strings.TrimPrefix(object.Key, s.prefix)); len(names) == wanted {
 			break
 		}
 	}
-	return names, ctx.Err()
+	if !slices.IsSorted(names) {
+		return nil, errUnordered
+	}
+	return names[:min(len(names), limit)], ctx.Err()
 }
