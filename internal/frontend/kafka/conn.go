@@ -50,6 +50,8 @@ type conn struct {
 	ahead func()
 	// confirmed is when the validator last proved to be current, and drained when a fetch last took all that there was.
 	confirmed, drained time.Time
+	// ports are those that served readers when it was confirmed.
+	ports map[string]string
 }
 
 func (s *Server) serve(socket *limits.Conn) {

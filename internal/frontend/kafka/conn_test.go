@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -26,7 +27,10 @@ import (
 )
 
 // fake has every consumer, with eight shards at the log's start.
-type fake struct{ *servicetest.Fake }
+type fake struct {
+	*servicetest.Fake
+	ports map[string]string
+}
 
 func (fake) ListConsumers(context.Context, string) ([]api.ConsumerStatus, error) {
 	return []api.ConsumerStatus{{Shards: api.DefaultShards, Each: make([]api.ShardStatus, api.DefaultShards)}}, nil
@@ -44,8 +48,8 @@ func (fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed err
 
 func (fake) First() uint64                    { return 1 }
 func (fake) PassOthers([]uint64, []bool) bool { return false }
-func (fake) KafkaPorts(context.Context) (map[string]string, error) {
-	return map[string]string{"v1": "127.0.0.1:7404"}, nil
+func (f fake) KafkaPorts(context.Context) (map[string]string, error) {
+	return maps.Clone(f.ports), nil
 }
 
 // pipes is a listener with no sockets, so that the tests run on a fake clock.
@@ -78,7 +82,7 @@ var smallLimits = config.Limits{Connections: 40, Readers: 32, BufferedBytes: 32 
 // withPort serves so many records of 1 KiB, and checks at the end that every quota is given back.
 func withPort(t *testing.T, records int, test func(*port)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &port{fake{servicetest.New()}, limits.New(smallLimits), t, pipes{next: make(chan net.Conn)}}
+		p := &port{fake{servicetest.New(), map[string]string{"v1": "127.0.0.1:7404"}}, limits.New(smallLimits), t, pipes{next: make(chan net.Conn)}}
 		p.pipes.closed, p.pipes.close = context.WithCancel(t.Context())
 		p.Submit(servicetest.Writes(records, 1<<10), make([]api.Result, records), func() {})
 		s, served := New(p.fake, Options{Budget: p.Budget, Log: slog.New(slog.DiscardHandler)}), make(chan error)
@@ -178,6 +182,19 @@ func TestAClientThatIsTooNewLearnsTheVersions(t *testing.T) {
 	})
 }
 
+func TestUnknownTagsInAHeaderArePassedOver(t *testing.T) {
+	h, tags := header{Key: kmsg.Metadata, Version: 9}, []byte{1, 7, 2, 'h', 'i'}
+	body := (&kmsg.MetadataRequest{Version: 9, Topics: []kmsg.MetadataRequestTopic{{Topic: new(mainTopic)}}}).AppendTo(nil)
+	if r, err := h.parse(slices.Concat(tags, body)); err != nil || !bytes.Equal(r.AppendTo(nil), body) {
+		t.Errorf("got %+v, %v", r, err)
+	}
+	for cut := range len(tags) {
+		if _, err := h.parse(tags[:cut]); err == nil {
+			t.Errorf("%d bytes of tags pass for a request", cut)
+		}
+	}
+}
+
 func TestConnectionsAreLimitedAndSilentOnesMakeRoom(t *testing.T) {
 	withPort(t, 0, func(p *port) {
 		for range smallLimits.Connections {
@@ -241,6 +258,24 @@ func TestAReplayIsWholeWhateverComesBetweenItsFetches(t *testing.T) {
 			}
 			asked.FetchOffset += int64(batch.NumRecords)
 		}
+	})
+}
+
+func TestAClientIsSentForNewMetadataOnceABrokerHasGone(t *testing.T) {
+	withPort(t, 1, func(p *port) {
+		c := p.logIn()
+		expect := func(want code, when string) {
+			time.Sleep(confirmEvery + time.Millisecond)
+			if got := c.ask(fetchOf("weir-1", 1)).(*kmsg.FetchResponse).Topics[0].Partitions[0].ErrorCode; got != want {
+				t.Errorf("%s, a fetch got error %d", when, got)
+			}
+		}
+		expect(noError, "at first")
+		p.ports["v2"] = "127.0.0.1:7414"
+		expect(noError, "with a new broker")
+		delete(p.ports, "v2")
+		expect(notLeader, "once that had gone")
+		expect(noError, "afterwards")
 	})
 }
 

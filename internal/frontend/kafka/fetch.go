@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 	// Partitions within so many records of each other go on together, so that each batch is unpacked once.
 	abreast = 1 << 14
 )
+
+var errBrokerGone = errors.New("a validator no longer serves readers")
 
 // fetching is one partition's part in a fetch.
 type fetching struct {
@@ -110,10 +113,7 @@ func layOut(r *kmsg.FetchRequest) (response *kmsg.FetchResponse, parts []*fetchi
 
 // open goes on with each partition that is asked for from where the last fetch ended, and opens the rest anew.
 func (c *conn) open(parts []*fetching) {
-	var stale error
-	if time.Since(c.confirmed) > confirmEvery && len(c.partitions) > 0 {
-		stale, c.confirmed = c.svc.Await(c.running, 0), time.Now()
-	}
+	stale := c.confirm()
 	kept := map[api.Shard]*partition{}
 	for _, f := range parts {
 		if p := c.partitions[f.shard]; stale == nil && p != nil && p.from == f.asked.FetchOffset {
@@ -131,6 +131,25 @@ func (c *conn) open(parts []*fetching) {
 			f.partition, f.err = c.openPartition(f.shard, f.asked.FetchOffset, consumers)
 		}
 	}
+}
+
+// confirm fails, which sends the client for new metadata, if this validator is cut off or another has gone.
+// After a timeout, kafkajs would otherwise go back to one that is frozen for five minutes.
+func (c *conn) confirm() (err error) {
+	if time.Since(c.confirmed) <= confirmEvery {
+		return nil
+	}
+	defer func() { c.confirmed = time.Now() }()
+	before := c.ports
+	if c.ports, err = c.svc.KafkaPorts(c.running); err != nil || len(c.partitions) == 0 {
+		return err
+	}
+	for name := range before {
+		if c.ports[name] == "" {
+			return errBrokerGone
+		}
+	}
+	return c.svc.Await(c.running, 0)
 }
 
 // fill reads until the client has as much as it wants to wait for, or a partition fails.

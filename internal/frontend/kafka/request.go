@@ -58,15 +58,32 @@ func (h header) String() string {
 func (h header) parse(rest []byte) (kmsg.Request, error) {
 	request := h.Key.Request()
 	if request.SetVersion(h.Version); request.IsFlexible() {
-		if len(rest) == 0 || rest[0] != 0 { // no version of the header has tagged fields
-			return nil, errMalformed
-		}
-		rest = rest[1:]
+		rest = afterTags(rest)
 	}
 	if request.ReadFrom(rest) != nil {
 		return nil, errMalformed
 	}
 	return request, nil
+}
+
+// afterTags passes over a header's tagged fields, which Kafka may add to any version. It returns nil if they are malformed.
+func afterTags(rest []byte) []byte {
+	number := func() uint64 {
+		value, n := binary.Uvarint(rest)
+		if n <= 0 {
+			n = len(rest)
+		}
+		rest = rest[n:]
+		return value
+	}
+	for count := number(); count > 0; count-- {
+		_, size := number(), number()
+		if size >= uint64(len(rest)) {
+			return nil
+		}
+		rest = rest[size:]
+	}
+	return rest
 }
 
 // appendFrame encodes the response to a request with this header.
