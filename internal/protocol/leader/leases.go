@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -20,6 +21,7 @@ const (
 // renewed. Its clock decides only when a standby gets its turn: the log's order decides who holds a shard.
 type leases struct {
 	queued []*wire.ShardUpdate
+	urgent bool // one of those changes a holder
 	// waiting are the requests of those updates, and proposed those of the entry at index.
 	waiting, proposed     []command
 	index                 uint64
@@ -50,7 +52,7 @@ func (l *Leader) onShardUpdates(now time.Time, c command) {
 			ls.renewed[leaseKey{u.Consumer, u.Shard, u.Fence}] = now
 		}
 		if !s.Consumers().OnlyRenews(u) {
-			ls.queued = append(ls.queued, u)
+			ls.queued, ls.urgent = append(ls.queued, u), ls.urgent || state.ChangesHolder(u)
 		}
 	}
 	if len(ls.queued) == before {
@@ -62,7 +64,7 @@ func (l *Leader) onShardUpdates(now time.Time, c command) {
 
 func (l *Leader) proposeShardUpdates(now time.Time) {
 	ls := &l.leases
-	if ls.index != 0 || l.handover.asked() || l.promoting && now.Before(l.commandsPauseEnds) || now.Sub(ls.proposedAt) < shardEntryEvery {
+	if ls.index != 0 || l.handover.asked() || l.promoting && now.Before(l.commandsPauseEnds) || !ls.urgent && now.Sub(ls.proposedAt) < shardEntryEvery {
 		return
 	}
 	updates := ls.queued
@@ -72,7 +74,7 @@ func (l *Leader) proposeShardUpdates(now time.Time) {
 	if len(updates) == 0 {
 		return
 	}
-	ls.proposedAt = now
+	ls.proposedAt, ls.urgent = now, false
 	if index, ok := l.propose(&wire.Command{ShardUpdates: &wire.ShardUpdates{Epoch: l.options.State.Cluster().Epoch, Updates: updates}}); ok {
 		ls.index, ls.proposed, ls.waiting, ls.queued = index, ls.waiting, nil, nil
 	}

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (
@@ -30,7 +32,8 @@ type ShardRequest struct {
 // shardRequests sends the leader one batch at a time.
 type shardRequests struct {
 	waiting []ShardRequest
-	updates int // among those
+	updates int  // among those
+	urgent  bool // one of those changes a holder
 	sent    *shardBatch
 	sentAt  time.Time
 }
@@ -46,6 +49,7 @@ func (n *Node) UpdateShards(r ShardRequest) {
 		r.Done(nil, errShardsBusy)
 	} else {
 		q.waiting, q.updates = append(q.waiting, r), q.updates+len(r.Updates)
+		q.urgent = q.urgent || slices.ContainsFunc(r.Updates, state.ChangesHolder)
 	}
 }
 
@@ -54,7 +58,7 @@ func (n *Node) tendShards(now time.Time) {
 	if q.sent != nil && (q.sent.term != n.knownLeader().Term || now.Sub(q.sentAt) > shardBatchWait) {
 		n.finishShards(q.sent, errShardsUnsure)
 	}
-	if q.sent != nil || len(q.waiting) == 0 || now.Sub(q.sentAt) < shardBatchEvery {
+	if q.sent != nil || len(q.waiting) == 0 || !q.urgent && now.Sub(q.sentAt) < shardBatchEvery {
 		return
 	}
 	batch, updates := &shardBatch{q.waiting, n.knownLeader().Term}, &wire.ShardUpdates{Epoch: n.State.Cluster().GetEpoch()}

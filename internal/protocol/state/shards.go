@@ -95,6 +95,9 @@ func (all Consumers) OnlyRenews(u *wire.ShardUpdate) bool {
 	return u.Claim == nil && !u.Release && u.Position == all.Shard(u.Consumer, u.Shard).GetPosition()
 }
 
+// ChangesHolder reports whether an update begins or ends a lease. A worker waits for those, so they are not held back to fill an entry.
+func ChangesHolder(u *wire.ShardUpdate) bool { return u.Claim != nil || u.Release }
+
 func (s *State) updateShards(batch *wire.ShardUpdates) {
 	cluster, before := s.Cluster(), s.Consumers()
 	all, trim := before, cluster.Trim.GetPosition()
