@@ -188,7 +188,7 @@ func TestUnknownTagsInAHeaderArePassedOver(t *testing.T) {
 	if r, err := h.parse(slices.Concat(tags, body)); err != nil || !bytes.Equal(r.AppendTo(nil), body) {
 		t.Errorf("got %+v, %v", r, err)
 	}
-	for cut := range len(tags) {
+	for cut := range tags {
 		if _, err := h.parse(tags[:cut]); err == nil {
 			t.Errorf("%d bytes of tags pass for a request", cut)
 		}
