@@ -154,6 +154,9 @@ func TestThePeakOnCappedDisksAndBusyHosts(t *testing.T) {
 			s.phases = append(s.phases, s.phases[3])
 			all := run(t, s)
 			figure.AtMost(t, "p99 in the first second", all[1].wait(0.99), 300*time.Millisecond)
+			if c.jitter == quiet {
+				figure.AtLeast(t, "light first tries in it", all[1].lightFraction(), 0.99)
+			}
 			f := all[4]
 			figure.AtLeast(t, "the disks' use", f.byteRate()/wholeDisk, 0.87)
 			figure.AtMost(t, "p99 from the far region", f.far().wait(0.99), c.p99)

@@ -275,6 +275,9 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 		// Reports wait in that stage's queue too, and so show no more demand than it takes. Only credit can hold the heavy gateways.
 		c.cut = min(c.load.cut(&c.capacity), c.load.byRank.cut(1-leastFollowing)-ranksToDouble)
 	}
+	if shown := c.shownRate(); c.capacity.distant() && !math.IsInf(shown, 1) {
+		c.cut = min(c.cut, c.load.byRank.cut(lightPart*min(shown/max(c.load.heard, 1), 1)))
+	}
 	if c.keepLightRoom(s.Oldest); c.pace.limiting() && (c.overdue || c.load.queue > c.mostQueue()) {
 		// The cut goes by a capacity that may be gone, and heavy gateways would fill the room that is kept for light ones.
 		c.cut = min(c.cut, rankOf(lightRate*c.pace.rate*useMemory+c.load.heavyBytes/c.load.usualWeight()))

@@ -56,8 +56,8 @@ func (c *Controller) Credit(usage *Usage) Credit {
 	if !c.overdue { // a rush, or a few large writes, can fill the queue before the gates hear of any cut
 		light = max(light, (1+lightPart)*most+float64(len(c.usages))*c.load.heavyBytes)
 	}
-	if !c.capacity.distant() { // where only the onset is held to it, light gateways keep their room
-		light = min(light, shownLight*shownQueue)
+	if !c.capacity.distant() { // between regions the cut keeps that room for light gateways
+		most, light = min(most, shownQueue), min(light, shownLight*shownQueue)
 	}
 	// A heavy sender may turn to a quiet ingress at any time, and must not be refused there while the disks have room.
 	amplePart := max(part, 1/float64(max(len(c.usages), 1)))
@@ -78,7 +78,7 @@ func (c *Controller) Credit(usage *Usage) Credit {
 	return Credit{
 		Short: limit(min(c.capacity.queue(short), longest, shownShort*shownQueue), part),
 		Open:  limit(min(c.capacity.queue(open)+c.load.heavyBytes+c.load.burst.bytes, longest, shownOpen*shownQueue), part),
-		Most:  limit(min(most, shownQueue), amplePart),
+		Most:  limit(most, amplePart),
 		Light: limit(light, amplePart),
 		Cut:   c.cut, Rate: rate,
 	}
