@@ -84,6 +84,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [An epoch is an identity, and a position needs one](epochs-as-identities.md)
 - [What a client may believe](strangers-and-recoveries.md)
 - [Named consumers, and a Kafka port](consumers.md)
+- [What the code assumes of S3 and of Kafka](assumptions-of-s3-and-kafka.md)
 - [Reading over HTTP](reading-over-http.md)
 
 ## Outboxes and clients

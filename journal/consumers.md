@@ -40,7 +40,7 @@ One reader replayed 1.08 to 1.21 million records a second over gRPC, and 0.52 to
 
 - kmsg believes a list's length up to the bytes that remain, so it may allocate many times a request's size. Requests are capped at 128 KiB and charged for that, and a Produce is refused without being held.
 - The fuzzer's one find was a shutdown that could return before a connection's place was free.
-- With a validator paused instead of killed, the five clients took 66 s to get every record. At a second pause kafkajs still lacked one after two minutes. It skipped none, but this is not understood.
+- With a validator paused instead of killed, the five clients took 66 s to get every record. At a second pause kafkajs still lacked one after two minutes. It skipped none, and [the cause is its old metadata](assumptions-of-s3-and-kafka.md#kafkajs-beside-a-frozen-validator).
 - A worker's own cursor means nothing once its consumer is made anew with another number of shards, so the PostgreSQL example stores that number.
 - That example's test once timed out on a crowded machine, after its paused worker woke. The cause is unknown: 177 further runs passed, and the test now prints the cursors and leases.
 
