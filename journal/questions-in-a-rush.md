@@ -15,6 +15,7 @@ In a rush they now share a thirty-second of the log's rate (`da8ec599`). Only by
 | The ration alone (`cf67a949`) | 89,291 | 88,907 | 88.2% | 262, and 590 in its worst second |
 | With filters of the newest runs, and no merge forced by questions | 90,366 | 89,233 | 88.6% | 89 |
 | `adfc81bb`, on 32 other cores | 89,813 | 90,094 | 89.5% | 92 |
+| `e4ac3387`, in which [replays take what lookups leave](tails-at-the-peak.md#a-tail-that-never-caught-up) | 90,230 | 88,756 | 88.0% | 88 |
 
 With the ration alone, each resend searched a dozen new runs for free before it was refused, and those reads in vain forced a merge. The price of it all is that about 50 old resends a second are answered in such a storm, and the rest get `lookups_busy`.
 

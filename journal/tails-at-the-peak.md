@@ -19,6 +19,24 @@ On one machine at a quarter of the peak, with nine validators, the p99 was 40 ms
 
 Two stripes were chosen over three because a striped tail is as late as its latest validator. Judging lag by the wait for the due stripe was dropped on paper: a follower that is steadily 600 ms late never keeps the merge waiting for long.
 
+## A tail that never caught up
+
+Twenty minutes into the first long run, the far reader's host withheld three or four of its cores for 20 s. It then got 70 to 90 MB/s, and later 35, of a log of over 110. Two things held it back.
+
+- The bench gave any tail that was 2 s behind a new client, every 2 s.
+- A few percent of its records came from the drive. After each such read, [the ration](questions-in-a-rush.md) spaced all turns by 5 ms, and had the replay wait until lookups had read as much. Lookups from memory never did.
+
+Since `e4ac3387`, a replay takes what lookups leave, and waits only for another's turn. A follower whose syncs are quick also allows 2.5 times the ration, and doubles that each second once they have been quick for ten. These gains were not measured apart.
+
+| One run each, at about a million a second | Before | After |
+| --- | --- | --- |
+| One machine, a reader that sleeps for 6 s, and 3% of reads made cold | 16 million behind after 11 s | Current in 7 s |
+| Separate machines, three readers that sleep for 10 s | Not run | Current in 11, 14 and 24 s |
+
+With the whole log in the page cache, the old build caught up too, which is why short runs had hidden it. A tail that is wholly beyond the cache still cannot gain beside a full disk, since payments go first.
+
+Unpacking takes about 700 ns a record, and each stripe could keep only one page waiting. A current validator sends one entry to a page, so the stripes mostly took turns. Each may now keep a row (`047e2941`). In a test with simulated time, 320 pages of a millisecond took 242 ms before, and take at most 168 now. Real runs on a busy machine were too noisy to show it: the p99 was 352 and 40 ms before, and 117 and 67 after.
+
 ## A gap
 
 The first version skipped records. A page's cursor jumped over the other stripe's batches if its own row of entries ended in a command, and the client resumed from there. The tests' logs held only batches. A region's return and consumers' cursors both showed it. The validator now ends a page at its last record, and the client goes by the records in any case (`adfc81bb`).

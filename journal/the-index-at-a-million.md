@@ -31,7 +31,15 @@ A JSON record takes 110 bytes, and its sealed ID 24. So a disk of 125 MiB/s hold
 
 Before the digests were shared out, three validators on a machine that lost three or four cores to its host committed 621,000 and 731,000, against 656,000 and 791,000 with `remember_ids: 0`. Sealing there fell up to 13 million records behind the trims.
 
+On separate machines, a rush of 30 s gave 920,131 a second. Records took 102 bytes there and the index 23, which puts the ceiling at 1,040,000. But that was no steady state: the validators had written only 330 to 620 MB of about 610.
+
+The worker gave up records that it had not gathered within a second, and a few stalled syncs take that long. Since `5d3f1dab` it has four seconds, and a fast log gets larger scans and late steps. With one validator and syncs of 40 ms, the old build left a gap to read back, and the new one none. On a disk capped at 100 MiB/s both kept up, at 789,000 and 788,000 a second, which filled it. So no gain of the larger steps has been shown. Each figure is one run.
+
 A long retention seals nothing until the rush ends. But 128 GiB counted as long, and the peak fills that in 19 minutes, after which every record would be read back. A retention must now also hold three hours at the log's present rate.
+
+## Why random IDs take more than 64 MiB
+
+Filters once held 50 million IDs at 10 bits each, in 64 MiB. A false hit then cost a read. Under the ration it passes for a resend, and is refused in a storm. By calculation, no filter of that size can have fewer than one in 1,600. Sharp filters of that size would cover only 17 million IDs, after which every new one would need a read. So random IDs take 4 bytes each, up to 384 MiB, and IDs in order keep the old limit.
 
 ## Forty minutes
 
