@@ -12,7 +12,7 @@ The archive had met only SeaweedFS, and the Kafka port five clients. So their as
 | Any number of names can be asked for. | ListObjectsV2 | A page has 1,000 at most, and the request now says no more. minio-go follows the pages. |
 | A listing that is cut short fails. | `api-list.go` | It ends in silence when its context does, and the code already checks that. |
 | A missing object gives `NoSuchKey`. | GetObject | Only with `s3:ListBucket`, which Weir needs anyway. Otherwise the archive counts as unavailable, which holds retention. |
-| Only the store says `NoSuchKey`. | `api-error-response.go` | False: a proxy's bare 404 reads the same. An uploader then replaces the object, and a restore stops. A salvage would report it as lost. This is unchanged. |
+| Only the store says `NoSuchKey`. | `api-error-response.go` | False: a proxy's bare 404 reads the same. A salvage would have reported the object as lost. Now only the store's own error document counts. |
 | `AWS_ENDPOINT_URL` names the endpoint. | Service-specific endpoints | **`AWS_ENDPOINT_URL_S3` goes first.** With only that set, requests went to Amazon. It is now obeyed. |
 | Any `credential_process` works. | `file_aws_credentials.go` | It needs an argument, and is split at spaces with no quoting. The error now says so. It also has no timeout, which is unchanged: another validator takes over from an uploader that hangs. |
 

@@ -142,3 +142,28 @@ func TestTheEndpointForS3GoesBeforeThatForAllServices(t *testing.T) {
 		t.Errorf("got %s, %v", names, err)
 	}
 }
+
+func TestOnlyTheStoresOwnWordMakesAnObjectMissing(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "archivist")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	for body, missing := range map[string]bool{
+		"<Error><Code>NoSuchKey</Code></Error>":    true,
+		"<Error><Code>NoSuchBucket</Code></Error>": false,
+		"<html><h1>404 Not Found</h1></html>":      false,
+		"no route":                                 false,
+		"":                                         false,
+	} {
+		store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(w, body)
+		}))
+		t.Cleanup(store.Close)
+		b, err := Open("s3://vault?region=r&endpoint=" + store.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := b.Get(t.Context(), "a/1", io.Discard); err == nil || errors.Is(err, ErrNotFound) != missing {
+			t.Errorf("a 404 with %q gave %v", body, err)
+		}
+	}
+}

@@ -34,6 +34,8 @@ var errNoCredentials = errors.New("there are no S3 credentials: set AWS_ACCESS_K
 
 var errUnordered = errors.New("the store does not list names in order, so the newest upload cannot be found; on AWS, use a general purpose bucket")
 
+var errBareNotFound = errors.New("the endpoint answered 404 without an S3 error, as a proxy with no route to the store does")
+
 // transport is shared, so that a bucket can be opened anew for fresh credentials and keep its connections.
 var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
 
@@ -89,7 +91,11 @@ func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if answer := minio.ToErrorResponse(err); answer.Code == minio.NoSuchKey {
+		// The library gives that code to a proxy's 404 too, for which a salvage must not give records up.
+		if answer.XMLName.Local == "" {
+			return errBareNotFound
+		}
 		return fmt.Errorf("%s: %w", name, ErrNotFound)
 	} else if err != nil {
 		return s.hide(err)
