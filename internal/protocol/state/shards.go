@@ -57,8 +57,12 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 	if position >= trim {
 		return nil
 	}
+	skip := "with `weir consumer resume " + c.Name + " --skip-trimmed`"
+	if u.Claim.OwnPosition {
+		skip = "by storing this error's cursor as the worker's own"
+	}
 	failure := api.Errorf(api.Trimmed, "shard %d has read through position %d, and the log now starts at %d; read the records between from a validator that has the archive's key, "+
-		"or give them up with `weir consumer resume %s --skip-trimmed`", u.Shard, position, trim+1, c.Name)
+		"or give them up %s", u.Shard, position, trim+1, skip)
 	failure.FirstPosition, failure.Cursor = trim+1, api.Cursor{Log: api.LogID(cluster.LogId), Epoch: epoch, Position: trim}
 	return failure
 }
