@@ -148,7 +148,7 @@ func (g *Generator) Warm(ctx context.Context) {
 	}
 	heap := p.peak(func(_ *group, rate float64) float64 { return rate * heapPerRate })
 	for range g.shards {
-		shards.Go(func() { touchHeap(ctx, int(min(heap, mostHeap)) / len(g.shards)) })
+		shards.Go(func() { touchHeap(ctx, int(min(heap, mostHeap))/len(g.shards)) })
 	}
 	shards.Wait()
 	runtime.GC()
