@@ -145,11 +145,11 @@ func TestUncommittedTailStaysBoundedAcrossElections(t *testing.T) {
 		for _, i := range slices.Backward(pair) {
 			r.must(r.MuteBulk(r.ctx, i, r.except(pair...)))
 		}
-		won, committed := r.passTheLead(pair)
+		won, committed, lostIn := r.passTheLead(pair)
 
 		r.must(r.Kill(pair...))
 		for _, i := range pair {
-			tail := int64(r.lastOnDisk(i)) - int64(committed)
+			tail := int64(r.lastOnDisk(i, lostIn)) - int64(committed)
 			if tail > tightBound.MaxBacklog {
 				t.Fatalf("after %d elections, the disk of %s holds %d uncommitted writes, and the bound is %d", won, r.Name(i), tail, tightBound.MaxBacklog)
 			}
@@ -165,14 +165,14 @@ func TestUncommittedTailStaysBoundedAcrossElections(t *testing.T) {
 }
 
 // passTheLead has two validators hand over to each other until neither leads. It
-// counts the terms that they won, and gives the last position committed by then.
-func (r *rig) passTheLead(pair []int) (won int, committed uint64) {
+// counts the terms that they won, and gives the last position committed by then, and their successor's term.
+func (r *rig) passTheLead(pair []int) (won int, committed, lostIn uint64) {
 	r.t.Helper()
 	var firstTerm, term uint64
 	// A move can wait for its voter, and the commits must be followed meanwhile.
 	var asking sync.WaitGroup
 	var busy atomic.Bool
-	r.await("the others to take over", func(v view) bool {
+	after := r.await("the others to take over", func(v view) bool {
 		at := slices.Index(pair, v.leader())
 		if at >= 0 || committed == 0 {
 			committed = max(committed, v.front())
@@ -192,11 +192,12 @@ func (r *rig) passTheLead(pair []int) (won int, committed uint64) {
 		return v.leader() >= 0 && at < 0
 	})
 	asking.Wait()
-	return won, committed
+	return won, committed, after.term()
 }
 
-// lastOnDisk is the last position in the log of a validator that is down.
-func (r *rig) lastOnDisk(node int) uint64 {
+// lastOnDisk is the last position from before a term in the log of a validator that is down.
+// A deposed leader goes on to store what its successor commits.
+func (r *rig) lastOnDisk(node int, before uint64) uint64 {
 	r.t.Helper()
 	folder, err := disk.OpenDir(r.DataDir(node))
 	r.must(err)
@@ -204,5 +205,10 @@ func (r *rig) lastOnDisk(node int) uint64 {
 	log, _, err := logstore.OpenReadOnly(folder, logstore.Options{})
 	r.must(err)
 	defer log.Close()
-	return log.Last().Position
+	last := log.Last()
+	for last.Term >= before {
+		last, err = log.MarkAt(last.Index - 1)
+		r.must(err)
+	}
+	return last.Position
 }
