@@ -136,6 +136,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Old and new outboxes take turns](old-and-new-outboxes.md)
 - [The peak's baseline: release 0.4.0](peak-baseline.md)
 - [The promises, checked against what clients saw](promises-checked-against-what-clients-saw.md)
+- [The promises of 0.5.0, checked against what clients saw](promises-of-0.5.0.md)
 - [Reading the manual's caveats](reading-the-caveats.md)
 - [The release check](release-check.md)
 - [The simulation](simulation.md)

@@ -1,0 +1,86 @@
+# The promises of 0.5.0, checked against what clients saw
+
+No recorded history had had a new epoch, the TypeScript client, TLS or a bucket that fails. A model that had not written the code listed the promises of the brief and the manual, and checked 17 histories against them, from `1abcc2dc` to `2b47bb73`. None lost or doubled a write. Reading found one way for a consumer to skip records, which a further history then showed.
+
+## The find: a restore that replaces another
+
+An operator restores an early copy, undoes a consumer's work after the listed cursor, and resumes it. Then a later copy turns up, and is restored instead. That lists a cursor past records which the workers no longer hold. Following the manual's steps, a Kafka group missed 295 records, a Go worker 654 and `weir tail --consumer` 2,303, with no error. Workers with their own cursors were right.
+
+| Option | Verdict |
+| --- | --- |
+| The restore takes the abandoned epoch's cursors. | A backup cannot know them, nor can an archive to which that epoch never uploaded. |
+| A resume always needs `--from`. | One position above a lagging shard's cursor would skip records after an ordinary restore. |
+| A resume of stopped shards asks, and the manual gives the step. | Chosen, in `2b47bb73`. A history with that step missed nothing. |
+
+A wrong `--yes` still skips records, and HTTP's `resume_consumer` does not ask.
+
+## The histories
+
+All ran as real processes on three cores of one host, with modelled disks that were too slow for the load. Some builds had lower thresholds for packing, key tables and striped tails.
+
+**Eleven histories had 27 new epochs,** and ended with 354,172 records. They had 3, 5 or 9 voters in three regions, TLS, and an encrypted archive in SeaweedFS.
+
+| Part | Faults |
+| --- | --- |
+| Epochs | Restores from the newest manifest, an earlier one and a backup; two in a row; an upload that lands after the restore; a validator that returns with its old folder; a recovery from a lagging survivor; a vouch, also after one region went back to snapshots |
+| Validators and regions | Kills, pauses, cuts, wipes, slow disks, handovers, and staged power cuts to one region or all |
+| The bucket | It hangs, fails, resets, drops or does not answer uploads, hides objects, cuts or flips bytes, lists stale names, and loses objects for good. |
+| Edges, outboxes and workers | Kills and pauses. One outbox of a pair lost its folder, or went back to a copy. |
+
+In the later runs, disks became 20 times faster once a catch-up had taken 8 s, so these histories say nothing of how long one takes.
+
+**Six histories stayed in one epoch,** with 488,056 records. They added full and hung disks, old copies, thin and one-way links, wrong clocks, forgeries, and changes of members, keys and tokens.
+
+The two checkers caught the 27 and 24 kinds of fault that were planted in records. One was first missed: it emptied a filtered page without checking that any of its records was owed. It now picks such a page, and is caught in that same record.
+
+## Promises across epochs
+
+The counts come from nine of the eleven histories, in which epochs undid 63,407 records.
+
+| Promise | Evidence | Result |
+| --- | --- | --- |
+| An acknowledged write stays at its position, unless an epoch says that it was undone. All readers agree. | 5,379,491 comparisons | Held |
+| The log has no gap from the archive into the validators, and each record was sent. | 314,176 records | Held |
+| An ID commits again only if an epoch undid it. | 30,630 pairs of commits | Held |
+| A refused write never commits, also by the Go and TypeScript clients' word. | 1,404,531 refusals | Held |
+| A refusal has a hint. | 1,296,542 refusals | Held |
+| A write commits only in the epoch that it names, and only once keys are confirmed. | 146,465 answers | Held |
+| Clients that follow the manual, and outboxes, get every undone write and void back into the log. | 136,006 writes | Held |
+| Ordered writes and one outbox's transfers keep their order through epochs. | 79,884 writes | Held |
+| Two outboxes pay one name once, with rival payloads and cancellations. | The first and third rows, with 33 lost folders | Held |
+| A job that is killed and repeated writes each line once, in order. | 12,560 lines | Held |
+| A lookup finds an acknowledged or archived write. | 10,723 lookups and reads | Held |
+| A `too_old` write committed by that position, or never does in that epoch. | 65 answers | Held |
+| Tails, pages and workers with a cursor end with each record once, and nothing undone. | 11 readers in each history, over HTTP, gRPC, edges and TypeScript | Held |
+| They undo nothing that the epoch kept. | 376,477 undone deliveries | Held |
+| Other consumers and Kafka groups stop at an epoch, and miss no record. | 168 stopped shards, and 1,236,406 records | **The find;** otherwise held |
+| No Kafka offset is used twice. | 811,603 records, through franz-go | Held |
+| Readers cross from the archive to the live log, and a failing bucket never reads as `trimmed`. | 1,010,780 deliveries from behind the trim point | Held |
+| No trim passes the archive, and it goes on after faults and epochs. | 20,030 statuses, 136 faults, and `weir verify` at each end | Held |
+| A lost object is replaced while the cluster holds its records. | 9 objects | Held |
+| A restore keeps all that a status showed as archived. | 4 restores | Held |
+| The backlog keeps to its bound, and drains within 60 s. | 25,613 statuses, and each history's end | Held |
+
+## Promises within an epoch
+
+| Promise | Evidence | Result |
+| --- | --- | --- |
+| Acknowledged writes survive a minority's lost and old disks, and no ID commits twice. | All six histories | Held |
+| Order follows real time, and reads and lookups are linearizable. | The same | Held |
+| An ordered request or sequence commits a prefix. | The same | Held |
+| Filters omit nothing, and records' times rise. | The same | Held |
+| Forgeries, retired keys and removed tokens open nothing, and no command acts after a later one. | The same | Held |
+| A backup holds all that was acknowledged before it, and no trim passes it. | The same | Held |
+| An answer comes within about 5 s, and commits resume within 5 s of a minority's fault. | The same | Held |
+| A refusal comes at once, given cores to spare. | A limit of 1.5 s | **Missed in one history** |
+
+In that history, 6 of 7,001 refusals took up to 1.7 s. It shared its cores with two other histories and a compiler, and even a status took up to 0.8 s, so it had none to spare. The four that were examined waited on one `WriteInParts` stream, whose answers all came together. Whether the validator or the test's client stalled is not known. The same load on cores of its own, with another seed, kept the limit.
+
+## Not tried
+
+- Separate machines, real disks and power cuts, peak rates, and any cloud's S3.
+- Upgrades, salvage, drills, imported backups, and moving an archive.
+- Fair shares, the shipped proxies, alerts, renewing certificates, and the limits on floods and sizes.
+- Across an epoch: revoked keys, dropped tokens, changed members, and an outbox's expiry and pruning.
+- Losing an object whose records are trimmed, and `--hold-retention`.
+- Kafka clients other than franz-go and kcat.
