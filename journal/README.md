@@ -132,6 +132,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [The lab's proxy](lab-proxy.md)
 - [What level 4 costs at month-end](month-end-after-level-4.md)
 - [Tests that failed now and then](occasional-failures.md)
+- [The known issues, tried again](known-issues-tried-again.md)
 - [An independent test of the outbox](outboxes-tested-independently.md)
 - [Old and new outboxes take turns](old-and-new-outboxes.md)
 - [The peak's baseline: release 0.4.0](peak-baseline.md)

@@ -18,7 +18,7 @@ That is no gain, and it was dropped. A fix must refuse before a request reaches 
 
 ## forgeries-stop-commits-on-few-cores
 
-Half a core has 20 µs for each of the script's 25,000 forgeries a second, which is less than reading and refusing one costs. Until its signature is checked, nothing tells a forgery from a genuine write, and the script sends both on the same connections, as a proxy does. So even a validator that lost no time to timeouts would serve genuine writes only in proportion.
+Half a core has 10 µs for each of the script's 50,000 forgeries a second, which is less than reading and refusing one costs. Until its signature is checked, nothing tells a forgery from a genuine write, and the script sends both on the same connections, as a proxy does. So even a validator that lost no time to timeouts would serve genuine writes only in proportion.
 
 Refusing everything while the queue is stale left 0 genuine writes a second of 1,000, against 4. Putting last the names that were lately forged would let anyone demote a gateway. [Pacing forgers' connections](../edge.md#forgers) has since mended it for gateways that connect directly or through an edge.
 
@@ -59,4 +59,4 @@ A slower sync on a faster disk gives the same commits as before, so only a dip c
 
 ## refusals-under-capacity-on-rationed-syncs
 
-It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried. On four idle cores it did not show in six runs.
+It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried. On four idle cores it did not show in six runs. [A larger jump](../known-issues-tried-again.md) shows it every time.

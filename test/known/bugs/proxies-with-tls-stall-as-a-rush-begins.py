@@ -38,9 +38,9 @@ need(wait(lambda: proxy.call("/v1/records?limit=1")[0] == 200, 60), "the proxy r
 time.sleep(3)
 
 shops = {"mode": "once", "size": 160, "window": 4, "to": END}
-rush = Rush(cluster, [shops | {"name": "calm", "count": 100, "rate": 5}, shops | {"name": "rush", "count": 1000, "rate": 6, "from": JUMP}], among=[proxy])
+rush = Rush(cluster, [shops | {"name": "calm", "count": 100, "rate": 5}, shops | {"name": "rush", "count": 3000, "rate": 4, "from": JUMP}], among=[proxy])
 seconds = (rush.report()["groups"]["rush"] or [])[JUMP:END]
 slowest = [round(second.get("slowest", 0), 1) for second in seconds]
-figure = f"in each second after the load jumped to 6,500 writes a second, the slowest answer took {slowest} s"
+figure = f"in each second after the load jumped to 12,500 writes a second, the slowest answer took {slowest} s"
 want(max(slowest, default=0) < 1.5, figure)
 finish(figure)

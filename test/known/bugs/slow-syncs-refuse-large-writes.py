@@ -13,5 +13,5 @@ rush.report()
 total = rush.total("light", END - 20)
 part = total["committed"] / total["sent"]
 figure = f"22 to 42 s after syncs slowed to {SYNC} ms, {part:.0%} of the writes of {SIZE} bytes were taken"
-want(part > 0.9, figure)
+want(part > 0.99, figure)
 finish(figure)
