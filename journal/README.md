@@ -86,6 +86,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Named consumers, and a Kafka port](consumers.md)
 - [What the code assumes of S3 and of Kafka](assumptions-of-s3-and-kafka.md)
 - [Reading over HTTP](reading-over-http.md)
+- [Timing every interface](timing-every-interface.md)
 
 ## Outboxes and clients
 

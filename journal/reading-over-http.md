@@ -31,8 +31,23 @@ These are three alternating runs, in thousands of records a second. `BenchmarkOn
 
 On 16 cores of a faster machine, with other work beside it, that tail of JSON transfers rose from 446,000 in one run to 1,159,000, 1,047,000 and 968,000. The later runs had more of the machine, since gRPC, which did not change, rose from 3.1 to 6.4 million. One worker there replayed 680,000 a second over HTTP, 916,000 over gRPC and 849,000 over Kafka, in one run of `BenchmarkPeak/alone` in `test/kafka` at scale 0.1.
 
+## The slowest goroutines
+
+We had guessed that decompressing in the validator came next. Profiles of both ends showed that it did not. At 714,000 records a second, the client's one goroutine was busy 85% of the time, two fifths of that with the socket and TLS. The validator's sending goroutine was busy 63%, mostly with a system call for each 16 KiB of TLS. The one that reads and decompresses was busy only 44%.
+
+So the client now receives on a second goroutine, and the validator sends a large piece in one system call. These are three alternating rounds of `BenchmarkOneReader`'s tail on one log, in thousands of records a second, on 16 cores with other work beside them.
+
+| Change | Rounds |
+| --- | --- |
+| Neither | 870, 830, 872 |
+| The client receives apart | 901, 868, 940 |
+| One system call for a piece | 928, 942, 951 |
+| Both | 1,056, 1,020, 1,062 |
+
+On 32 slower cores, without IFMA and with some CPU lost to the host, three alternating runs gave 415, 403 and 432 at `8d7da161`, and 476, 511 and 532 at `6060c99b`. There `BenchmarkReadingHistory` read 642, 644 and 654 from the archive over HTTP, and 1,678 to 1,733 over gRPC. The archive was not measured before the change on that machine.
+
+Reading ahead had one trap. Bytes that arrived while the caller was busy would have restarted the timer for a silent validator, and so ended a slow reader's stream.
+
 ## What is left
 
-HTTP reaches a million only on the faster machine, and not in every run. In a profile of the validator, decompressing payloads takes 27% of its CPU, TLS and sending 30%, and encoding 11%. The reading goroutine does about half of the decompressing itself, since other cores start only when it fetches the next 256 KiB. Fetching earlier was not tried. A gRPC tail avoids all this: it gets stored batches from several validators, and decompresses them in the client.
-
-[The table of every operation](../test/benchmarks.md#every-operation) shows two more gaps. The Node client signs on one thread, and writes 50,000 records ten times slower than the Go client on 16 cores. A worker takes about 60 ms to consume even 100 records, which was not looked into.
+HTTP reaches a million only on the faster machine. A gRPC tail avoids these costs: it gets stored batches from several validators, and decompresses them in the client. [Timing every interface](timing-every-interface.md) has the other gaps.
