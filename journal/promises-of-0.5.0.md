@@ -71,7 +71,7 @@ The counts come from nine of the eleven histories, in which epochs undid 63,407 
 | Filters omit nothing, and records' times rise. | The same | Held |
 | Forgeries, retired keys and removed tokens open nothing, and no command acts after a later one. | The same | Held |
 | A backup holds all that was acknowledged before it, and no trim passes it. | The same | Held |
-| An answer comes within about 5 s, and commits resume within 5 s of a minority's fault. | The same | Held |
+| An answer comes within about 5 s, and commits resume within 5 s of a minority's fault. | The same, with 7 such faults timed | Held |
 | A refusal comes at once, given cores to spare. | A limit of 1.5 s | **Missed in one history** |
 
 In that history, 6 of 7,001 refusals took up to 1.7 s. It shared its cores with two other histories and a compiler, and even a status took up to 0.8 s, so it had none to spare. The four that were examined waited on one `WriteInParts` stream, whose answers all came together. Whether the validator or the test's client stalled is not known. The same load on cores of its own, with another seed, kept the limit.
