@@ -124,6 +124,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Fault tests on real processes](fault-tests.md)
 - [Figures of release 0.2.0](figures-of-0.2.0.md)
 - [Figures of release 0.3.0](figures-of-0.3.0.md)
+- [Figures of 0.5.0](figures-of-0.5.0.md)
 - [An independent test of IDs, voids and jobs](independent-test-of-ids-and-voids.md)
 - [An independent test of the new write path and its readers](independent-test-of-the-new-write-path.md)
 - [An independent test of proved disks](independent-test-of-proved-disks.md)
