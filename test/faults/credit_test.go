@@ -145,13 +145,13 @@ func TestUncommittedTailStaysBoundedAcrossElections(t *testing.T) {
 		for _, i := range slices.Backward(pair) {
 			r.must(r.MuteBulk(r.ctx, i, r.except(pair...)))
 		}
-		won, committed, lostIn := r.passTheLead(pair)
+		won, committed, logged, lostIn := r.passTheLead(pair)
 
 		r.must(r.Kill(pair...))
 		for _, i := range pair {
-			tail := int64(r.lastOnDisk(i, lostIn)) - int64(committed)
+			tail := max(logged[i], int64(r.lastOnDisk(i, lostIn))) - int64(committed)
 			if tail > tightBound.MaxBacklog {
-				t.Fatalf("after %d elections, the disk of %s holds %d uncommitted writes, and the bound is %d", won, r.Name(i), tail, tightBound.MaxBacklog)
+				t.Fatalf("after %d elections, the log of %s held %d uncommitted writes, and the bound is %d", won, r.Name(i), tail, tightBound.MaxBacklog)
 			}
 			longest = max(longest, tail)
 		}
@@ -165,9 +165,11 @@ func TestUncommittedTailStaysBoundedAcrossElections(t *testing.T) {
 }
 
 // passTheLead has two validators hand over to each other until neither leads. It
-// counts the terms that they won, and gives the last position committed by then, and their successor's term.
-func (r *rig) passTheLead(pair []int) (won int, committed, lostIn uint64) {
+// counts the terms that they won, and gives the last position committed by then,
+// the last that each had logged as leader, and their successor's term.
+func (r *rig) passTheLead(pair []int) (won int, committed uint64, logged map[int]int64, lostIn uint64) {
 	r.t.Helper()
+	logged = map[int]int64{}
 	var firstTerm, term uint64
 	// A move can wait for its voter, and the commits must be followed meanwhile.
 	var asking sync.WaitGroup
@@ -176,6 +178,10 @@ func (r *rig) passTheLead(pair []int) (won int, committed, lostIn uint64) {
 		at := slices.Index(pair, v.leader())
 		if at >= 0 || committed == 0 {
 			committed = max(committed, v.front())
+		}
+		if at >= 0 { // the successor may cut the tail before the disk can be read
+			i := pair[at]
+			logged[i] = max(logged[i], int64(v[i].LastPosition)+v[i].Storage.UncommittedWrites)
 		}
 		if at >= 0 && !busy.Load() && v.term() > term {
 			busy.Store(true)
@@ -192,7 +198,7 @@ func (r *rig) passTheLead(pair []int) (won int, committed, lostIn uint64) {
 		return v.leader() >= 0 && at < 0
 	})
 	asking.Wait()
-	return won, committed, after.term()
+	return won, committed, logged, after.term()
 }
 
 // lastOnDisk is the last position from before a term in the log of a validator that is down.
