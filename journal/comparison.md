@@ -232,3 +232,34 @@ cd compare && ./build ../bin && ../bin/compare local plans/one-machine.yaml --se
 **Some modes were left out.** NATS's atomic batches, and single etcd puts on the slowed disk, were the slower choices in earlier runs.
 
 **The slow disks are a model.** The delay comes from outside the servers, and Weir's own disk model is off. It charges for the bytes that each sync covers, and skips the real sync. No power cut was tried on any peer.
+
+## Release 0.5.0 on one machine
+
+The build is `31ac27b1`, and the method is that of 0.3.0. Five modes on bare disks got a larger window too, since the first ones were chosen on four cores. That gained the peers 5% to 14%, and Weir a half. The plan's syncs of 50 ms were not run.
+
+A cell is records a second, with the p99 in ms in brackets. Every run was read back with no fault.
+
+| Disk | System and mode | Batch × window | First run | Second | Third | Median CPU, µs a record |
+| --- | --- | --- | --- | --- | --- | --- |
+| Slowed | Weir, gRPC stream | 1 × 2,048 | 41,644 (64) | 41,940 (62) | 41,820 (63) | 44 |
+| Slowed | NATS publish | 1 × 2,048 | 12,117 (828) | 11,944 (823) | 11,693 (824) | 106 |
+| Slowed | Weir, gRPC stream | 128 × 16 | 42,342 (61) | 42,650 (57) | 42,778 (57) | 26 |
+| Slowed | etcd transaction | 128 × 32 | 16,922 (875) | 16,691 (863) | 15,821 (902) | 75 |
+| Slowed | etcd, packed | 128 × 32 | 20,506 (419) | 20,173 (355) | 20,480 (321) | 31 |
+| Slowed | NATS, packed | 1,000 × 12 | 22,400 (1,277) | 22,000 (1,361) | 25,400 (1,326) | 13 |
+| Bare | Weir, gRPC stream | 1 × 2,048 | 161,502 (35) | 168,048 (33) | 143,120 (36) | 67 |
+| Bare | Weir, HTTP | 1 × 1,536 | 155,297 (25) | 152,143 (26) | 133,788 (29) | 66 |
+| Bare | etcd put | 1 × 3,072 | 51,929 (117) | 52,377 (131) | 48,331 (149) | 293 |
+| Bare | NATS publish | 1 × 1,024 | 36,408 (53) | 35,330 (50) | 33,972 (59) | 137 |
+| Bare | NATS publish | 1 × 4,096 | 37,044 (140) | 39,169 (141) | 29,910 (290) | 133 |
+| Bare | Weir, gRPC stream | 100 × 128 | 588,567 (38) | 1,034,233 (30) | 807,800 (50) | 16 |
+| Bare | Weir, gRPC stream | 500 × 64 | 724,581 (75) | 1,236,891 (79) | 1,230,333 (65) | 13 |
+| Bare | etcd transaction | 128 × 24 | 111,915 (82) | 114,731 (76) | 108,544 (97) | 74 |
+| Bare | etcd transaction | 500 × 24 | 121,667 (214) | 127,667 (188) | 124,333 (215) | 56 |
+| Bare | NATS atomic batch | 250 × 16 | 83,250 (67) | 73,917 (72) | 74,917 (79) | 66 |
+| Bare | etcd, packed | 128 × 32 | 358,528 (41) | 348,843 (41) | 340,608 (47) | 18 |
+| Bare | etcd, packed | 1,000 × 16 | 219,000 (202) | 390,333 (191) | 500,000 (157) | 18 |
+| Bare | NATS, packed | 1,000 × 8 | 456,667 (35) | 420,333 (38) | 384,000 (37) | 8 |
+| Bare | NATS, packed | 1,000 × 32 | 477,333 (94) | 502,000 (84) | 426,667 (108) | 8 |
+
+We aimed at twice the best peer. The medians meet that, except against packed NATS on slowed disks, where Weir leads by 1.9 times and is near the disk's limit. On bare disks, Weir's worst run at 500 × 64 is only 1.4 times the best of packed NATS. At that window it also refused 700 to 9,100 writes a second, which the driver sent again.

@@ -10,7 +10,8 @@ Each release ran its own bench, with 4 s of normal load and 30 s of rush, on see
 | --- | --- | --- | --- | --- | --- | --- |
 | 0.5.0 | 44,669 | 85 | 17 | 21 | 151 | 250 |
 | | 44,678 | 85 | 12 | 23 | 148 | 249 |
-| The same, on a busy host | 40,210 | 172 | 215 | 65 | 178 | 244 |
+| `31ac27b1`, on another machine | 44,668 | 84 | 9 | 24 | 150 | 252 |
+| 0.5.0, on a busy host | 40,210 | 172 | 215 | 65 | 178 | 244 |
 | 0.4.0 | 44,659 | 86 | 8 | 16 | 147 | 203 |
 | | 44,544 | 109 | 24 | 15 | 148 | 211 |
 | | 44,425 | 176 | 114 | 22 | 154 | 207 |
@@ -30,6 +31,19 @@ The bench of `092da32b` drove both releases, with `--max-procs 8` and the whole 
 | `many-gateways` | 1,376,793 (102) and 1,585,735 (90) | 431,118 (4,653) | 352,588 (295) |
 
 Memory peaked at 1.3 and 1.9 GiB, against 0.4 and 1.0. The tails' p99 was 172 to 377 ms, against 18 and 24 at a quarter of the rate. The longest gap of `loop-limit` was 323 and 367 ms, against 146.
+
+## The quarter peak
+
+These are three runs of `31ac27b1` at `--scale 0.25`, with 4 s of normal load, the onset, and 12 s of rush. All were valid.
+
+| Scenario | Target | Goodput | p99, ms | Refusals' p99, ms | Light first tries | 0.4.0's goodput and p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak-json` | 250,000 | 199,953, 190,245 and 199,178 | 123, 123 and 122 | 17 to 20 | 0.97 to 0.98 | 97,200 at 426 ms |
+| `peak` | 120,000 | 119,577, 119,070 and 119,424 | 99, 100 and 99 | 22, in the one run with refusals | 1 | 63,000 at 162 ms |
+
+Both miss the target. Without AVX-512 a signature costs several times as much to check, which is the likely limit of `peak-json`.
+
+The last column is from [the baseline](peak-baseline.md), on a like machine with whole phases, so these runs did not alternate. The bench now writes `regions` into each validator's settings, and 0.4.0 refuses that key.
 
 ## Every scenario that both releases ship
 
@@ -73,7 +87,7 @@ Each figure is one run, of the phase `rush` unless another is named. The host wi
 | `one-cut-off`, `cut`, 20 | 995 | 994 | 311 | 225 | 0.997 | 0.997 | 111 | 137 |
 | `wiped-in-a-rush`, `wiped`, 160 | 930 | 1,014 | 94 | 98 | 0.973 | 0.981 | 306 | 313 |
 
-The last two rows ran on one core of a shared machine. `late-retries`, `month-end-full` and `month-end-full-json` were not run.
+The last two rows ran on one core of a shared machine with IFMA. `late-retries`, `month-end-full` and `month-end-full-json` were not run.
 
 | What is worse | Cause |
 | --- | --- |
