@@ -1,6 +1,6 @@
-# The upgrade from 0.1.0
+# The upgrades from 0.1.0 and 0.4.0
 
-Everything here used the real 0.1.0, built from commit `f0506b4`.
+All but the last section used the real 0.1.0, built from commit `f0506b4`.
 
 ## Under overload, on disks limited in bytes
 
@@ -38,3 +38,18 @@ In the second run, each validator took 21 to 65 s to become current again, since
 | A folder from the old `weir dev`, and a layout from the old `weir init` | the new program | Both run. |
 
 Each break has its step in [the changelog](../CHANGELOG.md).
+
+## From 0.4.0 to 0.5.0
+
+Five validators of `c25eb83` moved to `092da32b` one at a time, as processes that shared three cores. They had trimmed history, a backup, and two outboxes with about 1,200 transfers waiting in each. Syncs of 20 ms and a bound of 200 kept them overloaded.
+
+| Test in `test/operations` | Longest gap | Lost or doubled |
+| --- | --- | --- |
+| `TestAnUpgradeFromTheLastReleaseLosesNothing` | 235 ms | None |
+| `TestTheChangelogsStepsUpgradeAnOverloadedCluster`, two runs | 272 and 683 ms | None |
+
+The second test runs the changelog's commands, waits only for `weir validator wait`, and lets the level rise by itself. No step needed a correction. Its first run stopped at the final restore, to which the test gave two flags that exclude each other.
+
+These runs left out rclone, the service file, the proxies, the alerts, `trust_own_disk`, the changes to clients' code, high rates and distance.
+
+The samples `went-back` and `stopped-shard` were added for two stored fields that had none.

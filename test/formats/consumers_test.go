@@ -50,3 +50,40 @@ func TestSampleConsumersKeepTheirCursors(t *testing.T) {
 		}
 	}
 }
+
+// The sample "stopped-shard" is a data folder that was restored from a backup, which stopped the one shard of "books".
+const stoppedShardSample = "stopped-shard"
+
+func writeStoppedShard(t *testing.T, set string) {
+	c, admin := startWithShop(t)
+	admin(api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 1}})
+	worker, backup := connect(t, c, 0), t.TempDir()
+	commitBatches(t, worker, 1, rotatedAt)
+	lease, err := worker.Claim(t.Context(), api.Claim{Consumer: "books", Worker: "clerk"})
+	must(t, err)
+	must(t, worker.Save(t.Context(), lease.Save(lease.Cursor.At(rotatedAt))))
+	weir(t, "backup", backup, "--profile", c.ProfilePath())
+	must(t, c.Wipe(0))
+	weir(t, c.KeepingRights("restore", backup, "--config", c.ConfigPath(0))...)
+	must(t, c.Restart(0))
+	must(t, c.WaitReady(t.Context(), 0))
+	saveFolder(t, c, filepath.Join(set, stoppedShardSample))
+}
+
+func TestASampleShardStaysStopped(t *testing.T) {
+	for _, set := range setsWith(t, stoppedShardSample) {
+		c := start(t)
+		loadFolder(t, c, set, stoppedShardSample)
+		admit(t, c.DataDir(0), readToken)
+		weir(t, "verify", c.DataDir(0))
+		weir(t, "vouch", "--config", c.ConfigPath(0), "--yes")
+		must(t, c.Restart(0))
+		reader := connect(t, c, 0)
+		awaitStatus(t, reader, func(status api.Status) bool { return status.Ready })
+		found, err := reader.Consumers(t.Context(), "books")
+		must(t, err)
+		if shard := found[0].Each[0]; shard.State != api.ShardStopped || shard.Cursor.Position != rotatedAt {
+			t.Errorf("%s: got %+v", set, shard)
+		}
+	}
+}

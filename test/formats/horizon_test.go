@@ -4,7 +4,6 @@ package formats
 
 import (
 	"encoding/binary"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
 
 // The sample "horizon" is a data folder with tombstones, some of which wait for their trims.
@@ -59,13 +57,7 @@ func saveTrimmedFolder(t *testing.T, c *cluster.Cluster, to string) {
 		oldest, err := filepath.Glob(filepath.Join(c.DataDir(0), "log-segment-*01"))
 		return err == nil && len(oldest) == 0
 	})
-	must(t, c.Stop(t.Context(), 0))
-	reserved, err := filepath.Glob(filepath.Join(c.DataDir(0), reserve.Prefix+"*"))
-	must(t, err)
-	for _, path := range reserved {
-		must(t, os.Remove(path))
-	}
-	must(t, os.CopyFS(to, os.DirFS(c.DataDir(0))))
+	saveFolder(t, c, to)
 }
 
 func TestTombstonesStillOpen(t *testing.T) {

@@ -30,6 +30,8 @@ func TestWriteSamples(t *testing.T) {
 	writeHorizon(t, set)
 	writeVoids(t, set)
 	writeConsumers(t, set)
+	writeStoppedShard(t, set)
+	writeWentBack(t, set)
 	writeRegions(t, set)
 	writeArchive(t, set)
 	writeOutlines(t, set)
