@@ -140,6 +140,36 @@ Another run was void like the first. Its load machine was touching its heap at o
 
 **Question.** The release needs each line of the target measured on one build: three short runs of each scenario, a cut and a power cut of a region, a power cut to all, the archive with consumers, the default memory for IDs, and forty minutes. None fits on one machine at the whole rate, and only separate machines can lose unsynced bytes for real. It takes the same eighteen.
 
+No promise broke, and no record went unchecked. The first four runs used a build of `43798a05` without the two prefetches of [the write path](the-write-path-in-stages.md). The rest used `fc92df9d`, whose onset keeps more room for light gateways.
+
+| Run | Goodput | p50, p99 and the far region's p99, ms | Refusals' and tails' p99, ms | Goodput in the onset, and its light first tries |
+| --- | --- | --- | --- | --- |
+| The leader's region is cut off | 451,266 | 70, 182, 190 | 909 and 1,442 | 546,468 and 99.0% |
+| It loses power | 418,941 | 83, 152, 160 | 299 and 582 | 517,192 and 99.4% |
+| JSON, and all lose power; not valid, as the generator ran late | 855,184 | 93, 233, 242 | 573 and 283 | 1,051,688 and 97.7% |
+| `peak-flood` for forty minutes | 1,040,549 | 63, 143, 152 | 49 and 520 | 1,205,880 and 99.6% |
+| `peak-json` | 1,116,344 | 76, 182, 195 | 56 and 1,360 | 1,040,663 and 99.7% |
+| | 1,150,495 | 72, 174, 174 | 109 and 762 | 976,238 and 98.6% |
+| | 1,083,007 | 53, 117, 131 | 56 and 664 | 1,133,360 and 99.3% |
+| `peak` | 473,498 | 49, 180, 193 | 17 and 97 | 543,932 and 100% |
+| | 490,516 | 38, 74, 80 | 34 and 188 | 556,730 and 100% |
+| | 489,280 | 39, 88, 101 | 21 and 786 | 555,678 and 99.9% |
+| JSON with the archive and consumers | 1,089,113 | 72, 152, 160 | 81 and 373 | 1,124,133 and 98.8% |
+| JSON with the default memory for IDs | 942,097 | 61, 172, 182 | 74 and 133 | 780,036 and 96.8% |
+| The leader's region is paused | 453,129 | 67, 133, 143 | 71 and 1,081 | 538,347 and 99.9% |
+
+| The region's fault | Gap, ms | Goodput from 3 s on, and the worst second's p99 | Current after | Goodput until then, and the median second's p99 |
+| --- | --- | --- | --- | --- |
+| Pause | 397 | 99% and 131 ms | 27 s | 80% and 131 ms |
+| Cut | 346 | 98% and 147 ms | 31 s | 81% and 164 ms |
+| Power | 483 | 101% and 147 ms | 45 s | 80% and 147 ms |
+
+After the power cut, the validators took 2 s more to start, and so had 10 s of the log to fetch.
+
+The forty minutes had 2,500,939,918 records, no change of leader, and no minute under 1,008,000 a second. With the default memory for IDs, sealing kept up, and the disks were the limit.
+
+The archive ended 46 s behind. Its uploader takes in the log, reads each upload back, and reads it again before the trim, which is nearly all that one machine's link carries. The six light shards stayed within a second. Each wallet's shard comes over one stream, and its `weir tail` fell behind. We did not show why.
+
 ## A quarter of the peak on one machine
 
 At `fe08408f`, one rush of 30 s each gave 268,657 for `peak-json` at a p99 of 112 ms, and 119,891 for `peak` at 98 ms.
