@@ -59,3 +59,5 @@ A queue delays every entry, and a host's pauses only some. So a delay that is ne
 In the next run the leader fed the near region itself, and not through a neighbour. That gave 1,129,609 at 174 ms, but the hosts withheld only 1.4 and 0.5 cores, and the leader sent 250 MB/s. One such pair decides nothing, so the tree is unchanged.
 
 Floods behind links of 100 Mbit/s did not improve: 97,000 and 83,000 a second at 2.25 and 5 times before, and 97,000 and 85,000 after, with best seconds of 115,000. The onset fell from 72,000 to 57,000. When the link fills, commits fall to a third of its rate or less for some tenths of a second. We suspect entries that are sent again.
+
+The model's pauses of hosts are in `a637790b`. No test used them, so they were removed.

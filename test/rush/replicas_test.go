@@ -33,9 +33,6 @@ type machine struct {
 	jitter time.Duration
 	// busy makes the jitter show in the measure of a majority's round trip.
 	busy bool
-	// Its host withholds its cores for pause on average, a part of the time.
-	pause      time.Duration
-	pausedPart float64
 }
 
 // replicas models Raft: each disk syncs, as one group, all that it has received,
@@ -64,8 +61,6 @@ type disk struct {
 	oldestAt, queuedAt, delay, finishedAt time.Duration
 	// Messages on a link stay in order when its delay changes.
 	toDisk, toLeader time.Duration
-	// The present or next pause of its host.
-	pausesAt, resumesAt time.Duration
 }
 
 func newReplicas(c *clock, seed uint64, machines []machine, onCommit func(count int)) *replicas {
@@ -78,21 +73,7 @@ func newReplicas(c *clock, seed uint64, machines []machine, onCommit func(count 
 // send runs do after half a validator's round trip, and after what was sent that way before.
 func (r *replicas) send(i int, last *time.Duration, do func()) {
 	*last = max(*last, r.now+r.machines[i].roundTrip/2+seconds(r.random.ExpFloat64()*r.machines[i].jitter.Seconds()))
-	*last = r.runsAt(i, r.runsAt(0, *last))
 	r.after(*last-r.now, do)
-}
-
-// runsAt is the first time from at on, at which a validator's host lets it run.
-func (r *replicas) runsAt(i int, at time.Duration) time.Duration {
-	m, d := &r.machines[i], &r.disks[i]
-	for m.pause > 0 && d.resumesAt < at {
-		d.pausesAt = d.resumesAt + seconds(r.random.ExpFloat64()*m.pause.Seconds()*(1/m.pausedPart-1))
-		d.resumesAt = d.pausesAt + seconds(2*r.random.Float64()*m.pause.Seconds())
-	}
-	if at >= d.pausesAt {
-		return max(at, d.resumesAt)
-	}
-	return at
 }
 
 func (r *replicas) fromLeader(i int, do func()) { r.send(i, &r.disks[i].toDisk, do) }
