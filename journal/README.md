@@ -111,7 +111,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Secrets, certificates and alerts](secrets-and-alerts.md)
 - [Safeguards by default](safeguards-by-default.md)
 - [Late commands](late-commands.md)
-- [The upgrade from 0.1.0](upgrade.md)
+- [The upgrades from 0.1.0 and 0.4.0](upgrade.md)
 - [When level 4 begins](raising-level-four.md)
 
 ## Tests and measurements

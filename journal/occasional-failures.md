@@ -41,3 +41,9 @@ We had guessed that the cores explained both. The first lies with flow control's
 These runs showed two more ways in which the host could fail the floods, once each: live memory grew, and a validator still got credit after a second of refusals.
 
 The limits of both tests now bind in the benchmarks. See [three tiers of test](test-tiers.md).
+
+## Still open in 0.5.0
+
+`TestTenfoldFloodKeepsTheDiskBusy` failed once at `3392e841`. Nine validators' peak memory grew by 100 MiB in all, where the limit was 96, while none's live memory grew by over 1.5 MB. Twelve more runs grew by 0 to 37 MiB. Our guess is the collector, which now lets a heap double where it once allowed 40%.
+
+`TestSlowSyncsEverywhereCauseNoElection` saw one election at `092da32b`, beside other work, and none in eight runs on a quiet machine. We have no cause. Neither test was changed, and neither fault is fixed.

@@ -90,4 +90,4 @@ In that history, 6 of 7,001 refusals took up to 1.7 s. It shared its cores with 
 Eleven more histories ran at once on `b13094b5`, with new seeds, 463,882 records, 721 faults and 15 new epochs. Nine held, and neither of the others was run again.
 
 - One broke the rule that a reader undoes nothing that an epoch kept. That reader's cursor was in a restore that had been given up. The next restore could not know that epoch, and sent it back to the start, as [the manual says](../docs/epochs.md). The checker had judged by the reader's last record, and not by its cursor.
-- In the other, the final `weir read` exited with 3 after 10 s, so that history's log went unchecked. We did not find the cause.
+- In the other, the final `weir read` exited with 3 after 10 s, so that history's log went unchecked. Its bucket loses objects on purpose, and had deleted one 1.2 s after a trim. We judged from the object's name that the trim covered it, but did not prove that.
