@@ -10,6 +10,14 @@ go build -o weir ./cmd/weir
 ./weir bench scenarios/FILE.yaml FLAGS --binary "$PWD/../weir-0.4.0/weir" --dir /dev/shm --report out.json
 ```
 
+The bench has since begun to name the regions in `weir.yaml`, and 0.4.0 refuses that key. So give `--binary` this script, placed beside that program. The delays between regions stay, since the bench sets them for each peer. Writes meant for edges go straight to the validators, and the report says so.
+
+```sh
+#!/bin/sh
+for a; do case $a in *.yaml) sed -i '/^regions:/,/^[^ ]/{/^regions:/d;/^ /d}' "$a";; esac; done
+exec "$(dirname "$0")/weir" "$@"
+```
+
 Figures are of the `rush` phase. "Bench" is the cores of the generator and the checker.
 
 | File | Flags | Offered | Goodput | Of disk | p99 ms | Refusals' p99 ms | Light first try | Bench |
