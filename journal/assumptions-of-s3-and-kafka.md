@@ -14,7 +14,7 @@ The archive had met only SeaweedFS, and the Kafka port five clients. So their as
 | A missing object gives `NoSuchKey`. | GetObject | Only with `s3:ListBucket`, which Weir needs anyway. Otherwise the archive counts as unavailable, which holds retention. |
 | Only the store says `NoSuchKey`. | `api-error-response.go` | False: a proxy's bare 404 reads the same. A salvage would have reported the object as lost. Now only the store's own error document counts. |
 | `AWS_ENDPOINT_URL` names the endpoint. | Service-specific endpoints | **`AWS_ENDPOINT_URL_S3` goes first.** With only that set, requests went to Amazon. It is now obeyed. |
-| Any `credential_process` works. | `file_aws_credentials.go` | It needs an argument, and is split at spaces with no quoting. The error now says so. It also has no timeout, which is unchanged: another validator takes over from an uploader that hangs. |
+| Any `credential_process` works. | `file_aws_credentials.go` | The library gives it no timeout, so Weir runs it itself, and kills it after 30 s. It is split at spaces with no quoting, and the error says so. |
 
 ## Kafka
 

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestEqualLocationsHaveOneSpelling(t *testing.T) {
@@ -57,13 +58,46 @@ func TestAFolderListsInOrderAndKeepsToItself(t *testing.T) {
 	}
 }
 
-func TestWithNoCredentialsNothingIsAsked(t *testing.T) {
+// onlyCredentialsFile names a file, not yet made, and hides every other source of credentials.
+func onlyCredentialsFile(t *testing.T) string {
 	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_PROFILE"} {
 		t.Setenv(name, "")
 	}
 	file := filepath.Join(t.TempDir(), "credentials")
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
 	t.Setenv("AWS_CONFIG_FILE", file)
+	return file
+}
+
+func TestACredentialProcessAnswersOrIsEnded(t *testing.T) {
+	file := onlyCredentialsFile(t)
+	open := func(section, command string) (Bucket, error) {
+		if err := errors.Join(
+			os.WriteFile(file, fmt.Appendf(nil, "[%s]\ncredential_process = %s\n", section, command), 0o600),
+			os.WriteFile(file+".json", []byte(`{"Version": 1, "AccessKeyId": "a", "SecretAccessKey": "b", "SessionToken": "c"}`), 0o600),
+		); err != nil {
+			t.Fatal(err)
+		}
+		t.Setenv("AWS_PROFILE", strings.TrimPrefix(section, "profile "))
+		return Open("s3://vault?endpoint=http://127.0.0.1:1")
+	}
+	sections := []string{"default", "archive", "profile archive"}
+	for _, section := range sections {
+		if b, err := open(section, "cat "+file+".json"); err != nil || b.(*s3).sessionToken != "c" {
+			t.Errorf("[%s] gave %+v, %v", section, b, err)
+		}
+	}
+	defer func(usual time.Duration) { processTimeout = usual }(processTimeout)
+	processTimeout = 10 * time.Millisecond
+	for _, section := range sections {
+		if _, err := open(section, "sleep 3600"); !errors.Is(err, errNoCredentials) {
+			t.Errorf("[%s] gave %v", section, err)
+		}
+	}
+}
+
+func TestWithNoCredentialsNothingIsAsked(t *testing.T) {
+	file := onlyCredentialsFile(t)
 	const location = "s3://vault?endpoint=http://127.0.0.1:1"
 	if _, err := Open(location); !errors.Is(err, errNoCredentials) {
 		t.Fatal(err)

@@ -29,9 +29,6 @@ const (
 	orderedNames, pageNames = 16, 1000
 )
 
-var errNoCredentials = errors.New("there are no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or name a readable file in AWS_SHARED_CREDENTIALS_FILE; " +
-	"a credential_process there must succeed, and have at least one argument and no quotes")
-
 var errUnordered = errors.New("the store does not list names in order, so the newest upload cannot be found; on AWS, use a general purpose bucket")
 
 var errBareNotFound = errors.New("the endpoint answered 404 without an S3 error, as a proxy with no route to the store does")
@@ -63,7 +60,7 @@ func openS3(l Location) (Bucket, error) {
 		return nil, err
 	}
 	// Neither provider asks a cloud's metadata address.
-	secrets := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	secrets := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &sharedFiles{}})
 	found, err := secrets.GetWithContext(nil)
 	if err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, errNoCredentials
