@@ -74,14 +74,20 @@ type SetConsumer struct {
 	HoldRetention bool   `json:"hold_retention"`
 }
 
-// ResumeConsumer lets the shards that an epoch has stopped go on from their saved cursors.
+// ResumeConsumer lets shards go on after a trim or a new epoch, or moves them.
 type ResumeConsumer struct {
 	Name string `json:"name"`
 	// Shard, if set, picks one.
 	Shard *uint32 `json:"shard,omitempty"`
+	// Cursor is that of the last record whose work the shard's worker still holds. It ends a stop if the log
+	// has kept that record. The shard goes on after it, or after its saved cursor if that is lower.
+	Cursor Cursor `json:"cursor,omitzero"`
+	// Position and Epoch, as in a Kafka record's headers, can stand for Cursor.
+	Position uint64 `json:"position,omitempty"`
+	Epoch    uint64 `json:"epoch,omitempty"`
 	// SkipTrimmed moves the shards that a trim has passed to the oldest record, and no others.
 	SkipTrimmed bool `json:"skip_trimmed,omitempty"`
-	// From, unless zero, moves the shards to that position, stopped or not.
+	// From, unless zero, moves the shards to that position. It moves a stopped one only back, or past trimmed records.
 	From uint64 `json:"from,omitempty"`
 }
 

@@ -1044,7 +1044,10 @@ components:
             name: {$ref: "#/components/schemas/Name"}
             shard: {$ref: "#/components/schemas/Uint32"}
             skip_trimmed: {type: boolean, description: Moves the shards that a trim has passed to the oldest record.}
-            from: {type: integer, format: int64, description: "Moves the shards to this position, stopped or not."}
+            from: {type: integer, format: int64, description: "Moves the shards to this position, but a stopped one only back, or past trimmed records."}
+            cursor: {type: string, description: "That of the last record whose work the shard's worker holds. It ends a stop, if the log has kept that record."}
+            position: {type: integer, format: int64, description: "With epoch, stands for cursor."}
+            epoch: {type: integer, format: int64}
         remove_consumer: {$ref: "#/components/schemas/Named"}
         raise_level: {type: integer, description: "Takes the log to this level, although clients hold it back. It needs no ticket."}
         set_bound: {$ref: "#/components/schemas/Bound"}

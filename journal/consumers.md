@@ -19,6 +19,21 @@ A client commits only what it has been sent, and filler batches broke two client
 
 A group's members are known only to the validator that holds its leases. Replicating them would save a rebalance when it dies, at the cost of an entry for every join.
 
+## A stopped shard needs its worker's word
+
+A resume used to go on from the saved cursors, which [skipped records when one restore replaced another](promises-of-0.5.0.md#the-find-a-restore-that-replaces-another). A restored copy has the same bytes whether or not workers undid their work for another restore meanwhile. So no rule that reads only the cluster's state can be right in both cases, short of reading everything again.
+
+| Option | Verdict |
+| --- | --- |
+| Go back to the oldest record. | It misses nothing, but repeats the whole log after every restore or vouch. `--from` offers it. |
+| The operator names the epoch in which the workers last ran. | Work may have been undone for an epoch in which they never ran. |
+| The operator gives one position for all shards. | It hides a shard that holds less, or that holds an abandoned epoch's records. |
+| The operator names each shard's last record, with its epoch. | Chosen. The state checks it as it does a worker's own cursor, so every route gets the same answer. |
+
+The shard goes on from the lower of that record and its saved cursor. A cursor of the present epoch is refused, since it was most likely copied from the list. `--from` cannot move a stopped shard forward over records that the log holds, and `--skip-trimmed` ends a stop only where it leads to the oldest record.
+
+Two limits remain, for workers that store no cursor. The cluster must believe the record or the `--from` that an operator gives. And old data folders that start again after an abandoned restore begin no epoch, so they cannot tell that from an ordinary restart, and stop no shard.
+
 ## Figures
 
 `go test -tags extras -run '^$' -bench . -benchtime 1x` in `test/kafka` plays a scenario with readers beside it. Their delay runs from a record's time, so it includes the commit. Kafka's client is franz-go.

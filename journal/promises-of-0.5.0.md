@@ -10,9 +10,9 @@ An operator restores an early copy, undoes a consumer's work after the listed cu
 | --- | --- |
 | The restore takes the abandoned epoch's cursors. | A backup cannot know them, nor can an archive to which that epoch never uploaded. |
 | A resume always needs `--from`. | One position above a lagging shard's cursor would skip records after an ordinary restore. |
-| A resume of stopped shards asks, and the manual gives the step. | Chosen, in `2b47bb73`. A history with that step missed nothing. |
+| A resume of stopped shards asks, and the manual gives the step. | Tried, in `2b47bb73`. A history with that step missed nothing. |
 
-A wrong `--yes` still skips records, and HTTP's `resume_consumer` does not ask.
+A wrong `--yes` still skipped records, and HTTP's `resume_consumer` did not ask. So a resume now [names the worker's last record](consumers.md#a-stopped-shard-needs-its-workers-word).
 
 ## The histories
 

@@ -68,26 +68,24 @@ func newConsumerSetCommand() *cobra.Command {
 	return cmd
 }
 
-// A restored copy knows nothing of an epoch that began from another copy, so only the operator can rule this out.
-const resumeWarning = "Workers must first undo what they applied after the listed cursors. " +
-	"If this epoch replaces another restore or recovery in which they ran, going on from those cursors may skip records; see --help."
-
 func newConsumerResumeCommand() *cobra.Command {
 	var (
-		a            admin
-		resume       api.ResumeConsumer
-		shard        uint32
-		confirmation cli.Confirmation
+		a      admin
+		resume api.ResumeConsumer
+		shard  uint32
+		cursor string
 	)
 	cmd := a.with(&cobra.Command{
 		Use:   "resume NAME",
 		Short: "Let a consumer go on after a restore or a trim, or move it",
-		Long: `Let the shards that a new epoch has stopped go on from their saved cursors. First undo
-what their workers have applied after the positions that ` + "`weir consumer list`" + ` shows.
+		Long: `Let a consumer go on after a restore or a trim, or move it.
 
-Keep those positions. If you then restore another copy instead, undo to the lowest that
-any of these epochs showed, and resume each --shard with --from the next position.`,
-		Example: `  weir consumer resume fraud
+After a new epoch, only a shard's worker knows how far its work stands. So end the worker,
+and name the last record whose work it holds. If the log has lost that record, the command
+says what to undo first. Otherwise the shard goes on after it, or after its saved cursor if
+that is lower. A worker that cannot tell must read again, with --from.`,
+		Example: `  weir consumer resume fraud --shard 3 --cursor "$LAST_APPLIED"
+  weir consumer resume fraud --shard 3 --position 4999 --epoch 1
   weir consumer resume fraud --skip-trimmed
   weir consumer resume fraud --shard 3 --from 5000`,
 		Args: cobra.ExactArgs(1),
@@ -98,25 +96,21 @@ any of these epochs showed, and resume each --shard with --from the next positio
 			if cmd.Flags().Changed("from") && resume.From == 0 {
 				return cli.Usagef("--from must name a position, of which the first is 1")
 			}
-			if err := a.connection.Use(func(c *client.Client) error {
-				consumers, err := c.Consumers(cmd.Context(), "")
-				for _, consumer := range consumers {
-					if consumer.Name == resume.Name && consumer.States[api.ShardStopped] > 0 && resume.From == 0 {
-						return confirmation.Ask(cmd.Context(), cmd.ErrOrStderr(), resumeWarning)
-					}
-				}
-				return err
-			}); err != nil {
-				return err
+			var err error
+			if resume.Cursor, err = api.ParseCursor(cursor); err != nil {
+				return cli.Usagef("--cursor %s", api.ErrBadCursor.Message)
 			}
 			return a.do(cmd, api.Command{ResumeConsumer: &resume})
 		},
 	})
 	cmd.Flags().Uint32Var(&shard, "shard", 0, "only the shard of this `number` (default all)")
 	cmd.Flags().BoolVar(&resume.SkipTrimmed, "skip-trimmed", false, "give up the records that were trimmed before a shard had read them")
-	cmd.Flags().Uint64Var(&resume.From, "from", 0, "go on at this `position`, whether stopped or not")
-	confirmation.Flags(cmd.Flags())
+	cmd.Flags().StringVar(&cursor, "cursor", "", "the `cursor` of the last record whose work the shard's worker holds")
+	cmd.Flags().Uint64Var(&resume.Position, "position", 0, "that record's `position`, in place of its cursor")
+	cmd.Flags().Uint64Var(&resume.Epoch, "epoch", 0, "the `epoch` that goes with --position")
+	cmd.Flags().Uint64Var(&resume.From, "from", 0, "go on at this `position`, whatever the workers hold")
 	cli.Exclusive(cmd, "from", "skip-trimmed")
+	cli.Exclusive(cmd, "from", "cursor", "position")
 	return cmd
 }
 

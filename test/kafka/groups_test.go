@@ -220,7 +220,9 @@ func TestGroupsMissNothingThroughKillsTrimsAndRestores(t *testing.T) {
 		s.write()
 		s.write()
 		each(func(g *group) { g.awaitRefusal(kept) }, func(g *group) {
-			s.command(api.Command{ResumeConsumer: &api.ResumeConsumer{Name: g.name}})
+			for shard := range uint32(api.DefaultShards) {
+				s.command(api.Command{ResumeConsumer: &api.ResumeConsumer{Name: g.name, Shard: &shard, Position: uint64(kept), Epoch: api.FirstEpoch}})
+			}
 		}, (*group).awaitRecords)
 	}
 }

@@ -3,7 +3,6 @@
 package operations
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -14,7 +13,7 @@ import (
 )
 
 // The later backup lists a cursor past records that the worker has undone for the first restore.
-func TestAConsumerGoesOnFromTheLowestCursorAfterARestoreIsReplaced(t *testing.T) {
+func TestAConsumerMissesNothingAfterARestoreIsReplaced(t *testing.T) {
 	t.Parallel()
 	s, fraud := start(t, cluster.Options{Validators: 1}), client.Worker{Consumer: "fraud"}
 	s.weir("consumer", "add", "fraud", "--shards", "1")
@@ -25,24 +24,33 @@ func TestAConsumerGoesOnFromTheLowestCursorAfterARestoreIsReplaced(t *testing.T)
 		s.backUp(dir)
 		return dir, s.through(s.last())
 	}
-	listed := func() uint64 {
-		return weirJSON[api.ConsumerList](s, "consumer", "list", "fraud").Consumers[0].Each[0].Cursor.Position
+	listed := func() string {
+		return weirJSON[api.ConsumerList](s, "consumer", "list", "fraud").Consumers[0].Each[0].Cursor.String()
 	}
 	earlier, inEarlier := readAndBackUp()
+	common := s.lastCursor().String()
 	later, inLater := readAndBackUp()
 
 	s.restore(earlier, inEarlier)
-	first := listed()
 	s.write(batchWrites)
-	s.weir("consumer", "resume", "fraud", "--yes")
+	s.weir("consumer", "resume", "fraud", "--cursor", common)
 	s.consumesExactly(fraud, batchWrites+1, s.last())
+	abandoned := s.lastCursor().String()
 
 	s.restore(later, inLater)
-	if _, code := s.run("consumer", "resume", "fraud"); code != cli.ExitUsage {
-		t.Fatalf("a plain resume, which would skip records, exited with %d", code)
+	_, refusal := s.Admin(s.context(), api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "fraud"}})
+	s.write(batchWrites)
+	records, err := s.consume(s.client(), fraud, s.last())
+	if len(records) > 0 {
+		t.Fatalf("a worker that holds %d records went on at position %d", batchWrites, records[0].Position)
 	}
-	_, err := s.consume(s.client(), fraud, s.last())
+	s.failsWith(api.Rejected, refusal)
 	s.failsWith(api.ConsumerStopped, err)
-	s.weir("consumer", "resume", "fraud", "--shard", "0", "--from", fmt.Sprint(min(first, listed())+1))
+	for _, cursor := range []string{listed(), abandoned} {
+		if output, code := s.run("consumer", "resume", "fraud", "--cursor", cursor); code != cli.ExitRejected {
+			t.Fatalf("a resume from %q, which would skip records, exited with %d: %s", cursor, code, output)
+		}
+	}
+	s.weir("consumer", "resume", "fraud", "--cursor", common)
 	s.consumesExactly(fraud, batchWrites+1, s.last())
 }

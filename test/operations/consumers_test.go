@@ -49,6 +49,14 @@ func (s *site) consumesExactly(w client.Worker, from, through uint64) {
 	}
 }
 
+// lastCursor is the one that a worker gets with the log's last record.
+func (s *site) lastCursor() api.Cursor {
+	s.t.Helper()
+	page, err := s.client().Read(s.context(), client.Query{})
+	s.must(err)
+	return page.Records[s.last()-1].Cursor
+}
+
 func (s *site) failsWith(reason api.Reason, err error) {
 	s.t.Helper()
 	if !client.HasReason(err, reason) {
@@ -194,7 +202,7 @@ func TestEachRestoreStopsEveryConsumer(t *testing.T) {
 		if _, code := s.run("tail", "--consumer", "fraud"); code != cli.ExitRecovered {
 			t.Errorf("weir tail exited with %d", code)
 		}
-		s.weir("consumer", "resume", "fraud", "--yes")
+		s.weir("consumer", "resume", "fraud", "--position", fmt.Sprint(kept), "--epoch", "1")
 		s.consumesExactly(fraud, kept+1, s.last())
 
 		books := client.Worker{Consumer: "books", Cursor: func(context.Context) (api.Cursor, error) { return stored, nil }}
@@ -216,6 +224,7 @@ func TestAVouchStopsEveryConsumer(t *testing.T) {
 	s.write(batchWrites)
 	read, fraud := s.last(), client.Worker{Consumer: "fraud"}
 	s.consumesExactly(fraud, 1, read)
+	applied := s.lastCursor()
 	s.must(s.Reboot(0, 1, 2))
 	s.must(s.Restart(0, 1))
 	clustertest.Vouch(t, s.Cluster, 0, 2)
@@ -223,6 +232,6 @@ func TestAVouchStopsEveryConsumer(t *testing.T) {
 	s.write(batchWrites, 0, 1)
 	_, err := s.consume(s.client(), fraud, s.last())
 	s.failsWith(api.ConsumerStopped, err)
-	s.weir("consumer", "resume", "fraud", "--yes")
+	s.weir("consumer", "resume", "fraud", "--cursor", applied.String())
 	s.consumesExactly(fraud, read+1, s.last())
 }

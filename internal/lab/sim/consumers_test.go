@@ -70,8 +70,6 @@ func (k *shardWorker) claim(p *process) {
 		switch api.ReasonOf(err) {
 		case api.Trimmed:
 			k.failf("a trim has passed a consumer that holds retention: %v", err)
-		case api.ConsumerStopped:
-			k.after(0, func() { k.sendOnce(&api.Command{ResumeConsumer: &api.ResumeConsumer{Name: theConsumer}}, nil) })
 		}
 		if err != nil {
 			return

@@ -115,11 +115,11 @@ func consumerIn(c *api.Command) (name string, from uint64, ok bool) {
 }
 
 func validateConsumer(c *api.Command) error {
-	switch name, from, _ := consumerIn(c); {
+	switch name, _, _ := consumerIn(c); {
 	case c.AddConsumer != nil && c.AddConsumer.Shards > api.MaxShards:
 		return malformed("add_consumer.shards", "must be from 1 to %d", api.MaxShards)
-	case c.ResumeConsumer != nil && c.ResumeConsumer.SkipTrimmed && from != 0:
-		return malformed("resume_consumer.from", "does not go with skip_trimmed")
+	case c.ResumeConsumer != nil:
+		return cmp.Or(validateName("resume_consumer.name", name), validateResume(c.ResumeConsumer))
 	default:
 		return validateName(Kind(c)+".name", name)
 	}
@@ -186,27 +186,4 @@ func describeConsumer(c *wire.Consumer) (api.CommandResult, error) {
 		waits = "waits"
 	}
 	return done("consumer %s has shards 0 to %d, and retention %s for it", c.Name, len(c.Shards)-1, waits)
-}
-
-// resumeConsumer fences the worker of each shard that it changes.
-func (s *State) resumeConsumer(c *wire.Consumer, r *api.ResumeConsumer, first uint64) (api.CommandResult, error) {
-	if valueOr(r.Shard, 0) >= uint32(len(c.Shards)) {
-		return reject("consumer %s has shards 0 to %d", c.Name, len(c.Shards)-1)
-	}
-	resumed := 0
-	for i, shard := range c.Shards {
-		switch trimmed := shard.Position+1 < first && (r.SkipTrimmed || shard.Position+1 < OldestKept(s.Cluster())); {
-		case r.Shard != nil && *r.Shard != uint32(i):
-		case trimmed && r.From == 0 && !r.SkipTrimmed:
-			return reject("shard %d has read through position %d, and the log starts at %d; give --skip-trimmed to go on without the records between", i, shard.Position, first)
-		case trimmed || r.From != 0:
-			c.Shards[i] = &wire.Shard{Position: cmp.Or(r.From, first) - 1}
-			resumed++
-		case shard.Stopped:
-			c.Shards[i] = &wire.Shard{Position: shard.Position}
-			resumed++
-		}
-	}
-	s.setConsumers(s.Consumers().with(c))
-	return done("shards of consumer %s that were resumed: %d", c.Name, resumed)
 }

@@ -45,7 +45,7 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 		return errHeld(shard)
 	case shard.Stopped && !u.Claim.OwnPosition:
 		return api.Errorf(api.ConsumerStopped, "a new epoch may have undone records that shard %d has applied; claim it with the worker's own cursor, "+
-			"or undo what it applied after position %d and run `weir consumer resume %s`", u.Shard, shard.Position, c.Name)
+			"or see `weir consumer resume --help`", u.Shard)
 	}
 	position, trim := shard.Position, cluster.Trim.GetPosition()
 	if u.Claim.OwnPosition {
