@@ -99,7 +99,7 @@ func (f rigFile) ReadAt(p []byte, offset int64) (int, error) {
 // start opens the node, with some of its settings.
 func (r *rig) start(o Options) {
 	o.Name, o.Seeds, o.Disk, o.Host, o.Wake = "a", map[string]string{"a": "a:1"}, r, r, func() {}
-	o.Now, o.Random, o.Log = func() time.Time { return r.now }, rand.New(rand.NewPCG(1, 2)), slog.New(slog.DiscardHandler)
+	o.Now, o.Random, o.Log = func() time.Time { return r.now }, cmp.Or(o.Random, rand.New(rand.NewPCG(1, 2))), slog.New(slog.DiscardHandler)
 	o.Marker, o.WakeIngress = &r.marker, func() {}
 	o.FoundingTokenSHA256 = make([]byte, sha256.Size)
 	o.RunChecks = func(verifications []*signature.Verification, _ bool) {

@@ -168,8 +168,12 @@ func (n *Node) obstacle(now time.Time) string {
 	case !n.running():
 		return "it is replaying its log"
 	case n.knownLeader().Name == "" && n.intactVoters(now) < roster.Majority():
-		return fmt.Sprintf("only %d of %d voters are in reach with their data intact, and %d are needed; missing: %s",
+		why := fmt.Sprintf("only %d of %d voters are in reach with their data intact, and %d are needed; missing: %s",
 			n.intactVoters(now), roster.Voters(), roster.Majority(), strings.Join(n.missingVoters(now), ", "))
+		if n.awaitsVouchForMove(now) {
+			why += "; " + vouchForMove
+		}
+		return why
 	case n.knownLeader().Name == "" && earlier > 0 && earlierIntact <= earlier/2:
 		return fmt.Sprintf("a change of members is half done, and only %d of the %d earlier voters are in reach with their data intact; %d are needed",
 			earlierIntact, earlier, earlier/2+1)

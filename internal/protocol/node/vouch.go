@@ -69,9 +69,22 @@ func (n *Node) membersToVouchFor(now time.Time) (listed, inReach []string) {
 	return listed, inReach
 }
 
+const vouchForMove = "this validator's folder was moved or copied, so it has no vote; if no other copy is in use, stop it and run `weir vouch` with no --without"
+
+// awaitsVouchForMove reports whether a move has cost this validator its vote, and too few others have theirs to admit it again.
+func (n *Node) awaitsVouchForMove(now time.Time) bool {
+	if n.identity.movedID == 0 {
+		return false
+	}
+	a := n.takeAttendance(now)
+	return !a.enoughPresent() && isMajority(a.lost, a.conf[0])
+}
+
 func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {
 	switch a := n.takeAttendance(now); {
 	case !a.needsAll():
+	case n.awaitsVouchForMove(now):
+		return vouchForMove
 	case !a.enoughPresent():
 		return "only a minority of the voters can be done without; start more of them, or see `weir recover`"
 	case a.mostHaveLost():

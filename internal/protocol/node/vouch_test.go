@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -25,6 +27,22 @@ func TestAnEpochShowsWhichPeersHoldWhatItUndid(t *testing.T) {
 		r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: r.State.Cluster().LogId, Epoch: 1, Applied: wire.MarkOf(theirs)}})
 		if forked := r.ForkedFrom(); uint64(len(forked)) != beyond {
 			t.Errorf("with a peer %d records beyond what was kept, it has forked from %v", beyond, forked)
+		}
+	}
+}
+
+func TestASoleVoterOnACopiedFolderSaysToStopItAndVouch(t *testing.T) {
+	r := newRig(t)
+	r.restartBeforeACheckpoint()
+	r.await("it takes writes", r.Ingress.Ready)
+	r.must(r.Close())
+	r.Disk = r.Copy()
+	r.start(Options{IndexSpan: 32, Random: rand.New(rand.NewPCG(3, 4))}) // for another Raft ID
+	r.await("it runs", r.running)
+	answer := r.Vouch(&wire.Vouch{})
+	for _, said := range []string{answer.Refusal, answer.Waiting} {
+		if !strings.Contains(said, "stop it and run `weir vouch`") {
+			t.Errorf("it says %q", said)
 		}
 	}
 }
