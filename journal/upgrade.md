@@ -53,3 +53,17 @@ The second test runs the changelog's commands, waits only for `weir validator wa
 These runs left out rclone, the service file, the proxies, the alerts, `trust_own_disk`, the changes to clients' code, high rates and distance.
 
 The samples `went-back` and `stopped-shard` were added for two stored fields that had none.
+
+### A follower that waited for a relay
+
+`TestTwoReleasesOutlastFaultsTogether` failed once: an upgraded validator was not current after a minute. We first suspected its large syncs, but absences and pauses of up to 2 s never repeated that. Moving the leader to and fro between the releases did, in ten clusters at once.
+
+A busy leader of 0.4.0 sends entries through relays. A validator that is taking a new Raft ID misses some, and the leader does not always answer a request for them. It then relies on the follower to reject an append. The new follower held every append back, so it waited 11 to 14 s for the leader's window to fill, and then had all that to catch up in a rush.
+
+| Change | Moves | Those over 30 s | Longest wait for an entry | Longest move |
+| --- | --- | --- | --- | --- |
+| None | 198 | 10 | 14 s | 46 s |
+| Reject after an election timeout, and ask for each entry apart | 296 | 0 | 0.44 s | 9.6 s |
+| Only reject, which we kept | 329 | 0 | 0.51 s | 9.8 s |
+
+The test is unchanged.

@@ -36,10 +36,7 @@ type receiver struct {
 	rises                 []rise
 	lateSince, lastLateAt time.Time
 	requests              requests
-
-	// named is the last entry that a leader of release 0.4.0 has left to a relay.
-	named   uint64
-	namedAt time.Time
+	old                   oldAppends
 }
 
 // ends is what is known of the leader's log. It has sent the entries through sent. Those through
@@ -111,6 +108,7 @@ func (r *receiver) advance(now time.Time) {
 		r.log.Append(now, s.Matched, entries, r.commit)
 	}
 	r.noteDue(now, s)
+	r.rejectOldGap(now, s)
 	if s.Leader == nil || s.Full {
 		return
 	}

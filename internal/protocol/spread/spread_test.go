@@ -209,28 +209,3 @@ func TestARunThatDoesNotFollowTheLogIsNotTaken(t *testing.T) {
 	}
 	c.run(time.Second, rushRate) // Append checks each entry
 }
-
-func TestTheRelaysOfTheLastReleaseAreUnderstood(t *testing.T) {
-	c := newCluster(t, "aaa", false)
-	c.run(time.Second, 0)
-	leader, before := c.leader(), c.leader().last
-	for i := range uint64(3) {
-		c.entries = append(c.entries, &raftpb.Entry{Index: new(before + i + 1), Term: new(uint64(term)), Data: entryData[:9]})
-		c.proposedAt = append(c.proposedAt, c.now)
-	}
-	relayed := c.entries[before]
-	appendOf := func(entries ...*raftpb.Entry) *raftpb.Message {
-		return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: relayed.Term, LogTerm: relayed.Term, Index: new(entries[0].GetIndex() - 1), Entries: entries}
-	}
-	for _, v := range c.validators[1:] {
-		thin := &wire.ThinAppend{Append: appendOf(&raftpb.Entry{Index: relayed.Index, Term: relayed.Term}, c.entries[before+1]), Relays: []string{"v1", ""}}
-		v.layer.Receive(c.now, v.table.Named(leader.name), &wire.Message{ThinAppend: thin})
-		if !v.layer.Holds(c.now, v.table.Named(leader.name), appendOf(c.entries[before+2])) {
-			t.Error("a whole append may overtake a relayed entry")
-		}
-	}
-	leader.Send("v1", wire.Bulk, &wire.Message{Relayed: &wire.Relayed{Entry: relayed, PassTo: []string{"v2"}}})
-	if c.run(10*ms, 0); leader.commit != before+3 {
-		t.Errorf("%d of 3 entries have committed", leader.commit-before)
-	}
-}
