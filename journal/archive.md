@@ -86,3 +86,30 @@ On a quiet machine, `a865c9da` then ran month-end's whole rush of 60 s three tim
 | SeaweedFS | 44,534; 44,639; 44,721 | 86; 87; 85 | 4.6 s |
 
 An uploader that falls out of the page cache in a rush, as after an outage of the bucket, gets only the disk's spare time. By the code it then stays behind, and holds retention, until the rush ends. That was not measured.
+
+## Across a real link
+
+[On separate machines](peak-on-separate-machines.md) the archive fell 46 s behind a log of 105 MiB/s in two minutes, so it took about 65. Those links carry about 330 MB/s each way, of which a log of 125 MiB/s leaves 200, or 191 MiB/s. Reading each byte twice caps the archive at 95 MiB/s there, and reading it once at 191. With IDs of 16% of the log, which are read once, the caps are 88 and 164.
+
+`BenchmarkUploadAcrossALink` runs the uploader and its S3 client against a store in memory, which delays each request and caps each connection and direction. Each round uploads 512 MiB and reads as much for a trim. The figures are MiB/s of log, from one run each on three cores that the store shares. Each row adds one change.
+
+| | 10 ms, 200 MB/s | 30 ms, 200 MB/s | The same, with IDs | With IDs, at 1,000 MB/s |
+| --- | --- | --- | --- | --- |
+| Before, with 2.01 bytes of records read for each one uploaded | 70 | 69 | 48 | 73 |
+| Records, IDs and the reads for a trim travel together | 86 | 83 | 70 | 153 |
+| A receipt stands for the first read | 172 | 160 | 102 | 155 |
+| Four objects of IDs travel at once | 160 | 153 | 136 | 275 |
+
+The last change does nothing in the first two columns, so their fall shows the noise. None of this has run on separate machines.
+
+**The read before a trim stays.** Amazon's API reference says that HeadObject returns metadata, and that a checksum there is the one stored at the upload. So neither shows that the bytes can still be read.
+
+**The read after an upload may go.** The reference says that a PutObject which succeeds has added the whole object, and that its ETag is the MD5 of the bytes, unless a key of KMS or of the customer encrypts them. So a matching ETag is a receipt. With any other answer, and in a folder, the object is read back as before, at the second row's speed. A store whose receipts lie can now make the status show records that it lacks, until the scrub or the read for a trim mends them.
+
+No trim rests on a receipt. Manifests, lists, state and IDs are always read back. So are objects under 16 MiB, which are all that a slow log makes. Three more cases would have escaped the read for a trim, and a test fails without the rule for each:
+
+- A mend is uploaded after that read, so it is read back.
+- An object may begin with commands, which a trim through the record before them takes too, so it is read back.
+- An uploader that lost a race may list its own copies of records that were read for a trim, so its manifest is not continued.
+
+The scrub now comes first in a round, since it changes the manifest. That showed an older gap: a round that had to add to a damaged list reported `damaged`, and only the next mended it. It now mends the list at once.

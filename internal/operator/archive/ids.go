@@ -7,6 +7,8 @@ import (
 	"iter"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/weirlog/weir/internal/storage/ids"
 )
 
@@ -133,14 +135,12 @@ func (r *round) saveIDs(ctx context.Context) (changed bool, err error) {
 	if r.Index.Sealed() < c.last { // sealing follows a trim
 		return false, nil
 	}
-	for uploaded := 0; c.next <= c.last; uploaded++ {
-		if uploaded > r.Round/4 {
-			r.more = true
-			return false, nil
-		}
-		if err := r.copyIDs(ctx, c); err != nil {
-			return false, err
-		}
+	if err := r.copyIDs(ctx, c); err != nil {
+		return false, err
+	}
+	if c.next <= c.last {
+		r.more = true
+		return false, nil
 	}
 	saved := c.result
 	saved.Reach = max(saved.Through.Position, r.Index.Forgotten())
@@ -153,31 +153,54 @@ func (r *round) saveIDs(ctx context.Context) (changed bool, err error) {
 	return true, nil
 }
 
-// copyIDs uploads one object. After an error the copy can go on from where it was.
+// copyIDs uploads a round's share of objects. After an error the copy can go on from where it was.
 func (r *round) copyIDs(ctx context.Context, c *idCopy) error {
-	var parts [][]byte
-	at := c.at
+	uploads, uploading := errgroup.WithContext(ctx)
+	uploads.SetLimit(max(r.AtOnce/2, 1))
+	done, next, at := slices.Clone(c.done), c.next, c.at
+	var added []*idObject
+	for count := 0; count <= r.Round/4 && next <= c.last && uploading.Err() == nil; count++ {
+		parts, after, err := r.exportIDs(at)
+		if errors.Is(err, ids.ErrRunReplaced) {
+			done = slices.DeleteFunc(done, func(o idObject) bool { return o.First == next })
+			added = slices.DeleteFunc(added, func(o *idObject) bool { return o.First == next })
+			at = ids.NewExport(next, c.last)
+			continue
+		} else if err != nil {
+			_ = uploads.Wait() // the round has failed either way
+			return err
+		}
+		o := &idObject{First: next, Last: after.Last()}
+		uploads.Go(func() (err error) {
+			o.Object, err = r.putSecret(uploading, idsFolder, c.result.Through.Index, parts)
+			return err
+		})
+		if added, at = append(added, o), after; at.Done {
+			next = at.Last() + 1
+			at = ids.NewExport(next, c.last)
+		}
+	}
+	if err := uploads.Wait(); err != nil {
+		return err
+	}
+	for _, o := range added {
+		done = append(done, *o)
+	}
+	c.done, c.next, c.at = done, next, at
+	return ctx.Err()
+}
+
+// exportIDs reads the pieces for one object.
+func (r *round) exportIDs(at ids.Export) (parts [][]byte, after ids.Export, err error) {
 	for size := 0; !at.Done && size < r.ObjectBytes; {
 		piece, next, err := r.Index.Export(at)
-		if errors.Is(err, ids.ErrRunReplaced) {
-			c.done = slices.DeleteFunc(c.done, func(o idObject) bool { return o.First == c.next })
-			c.at = ids.NewExport(c.next, c.last)
-			return nil
-		} else if err != nil {
-			return err
+		if err != nil {
+			return nil, at, err
 		}
 		at, size = next, size+len(piece)
 		parts = append(parts, binary.LittleEndian.AppendUint32(nil, uint32(len(piece))), piece)
 	}
-	o, err := r.putSecret(ctx, idsFolder, c.result.Through.Index, parts)
-	if err != nil {
-		return err
-	}
-	if c.done, c.at = append(c.done, idObject{o, c.next, at.Last()}), at; at.Done {
-		c.next = at.Last() + 1
-		c.at = ids.NewExport(c.next, c.last)
-	}
-	return nil
+	return parts, at, nil
 }
 
 // IDPieces yields what ids.Index.Accept takes, in order, but for the runs that are known to be lost.

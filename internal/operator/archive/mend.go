@@ -40,6 +40,18 @@ func (r *round) readOrMend(ctx context.Context, ref Ref, failure error) error {
 	return err
 }
 
+// mendLists takes those that the manifest names itself. No upload gets past a list that it must add to.
+func (r *round) mendLists(ctx context.Context) error {
+	for _, ref := range r.manifest.Records {
+		if ref.Height > 0 {
+			if err := r.readOrMend(ctx, ref, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (r *round) noteMend(damage error) {
 	r.manifest.Mend, r.changed = rand.Text(), true
 	if r.OnMend != nil {

@@ -68,15 +68,38 @@ func (s store) put(ctx context.Context, folder string, index uint64, data []byte
 }
 
 func (s store) putRanked(ctx context.Context, folder string, index uint64, rank uint32, data []byte) (Object, error) {
-	o := Object{fmt.Sprintf("%s/%s-%08x-%x", folder, spread(index), rank, sha256.Sum256(data)), len(data)}
+	o := newObject(folder, index, rank, data)
 	if err := s.Put(ctx, o.Name, data); err != nil {
 		return o, fmt.Errorf("uploading to %s: %w", folder, err)
 	}
+	return o, s.readBack(ctx, o)
+}
+
+// putOnReceipt is put, but takes a receipt in place of reading back. It is only for objects that will be read before a trim relies on them.
+func (s store) putOnReceipt(ctx context.Context, folder string, index uint64, data []byte) (Object, error) {
+	giver, gives := s.Bucket.(bucket.ReceiptGiver)
+	if !gives {
+		return s.put(ctx, folder, index, data)
+	}
+	o := newObject(folder, index, rand.Uint32(), data)
+	if matches, err := giver.PutWithReceipt(ctx, o.Name, data); err != nil {
+		return o, fmt.Errorf("uploading to %s: %w", folder, err)
+	} else if matches {
+		return o, nil
+	}
+	return o, s.readBack(ctx, o)
+}
+
+func newObject(folder string, index uint64, rank uint32, data []byte) Object {
+	return Object{fmt.Sprintf("%s/%s-%08x-%x", folder, spread(index), rank, sha256.Sum256(data)), len(data)}
+}
+
+func (s store) readBack(ctx context.Context, o Object) error {
 	if err := s.read(ctx, o, io.Discard); err != nil {
 		// Nothing lists the object yet, so this is no damage to the archive.
-		return o, problemf(api.ArchiveUnavailable, "reading back an upload: %v", err)
+		return problemf(api.ArchiveUnavailable, "reading back an upload: %v", err)
 	}
-	return o, nil
+	return nil
 }
 
 func (s store) putJSON(ctx context.Context, folder string, index uint64, value any) (Object, error) {

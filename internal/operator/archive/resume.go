@@ -55,9 +55,9 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	}
 	switch {
 	case newest == nil || !r.further(newest, known):
-	case known.Epoch != r.cluster.Epoch || newest.Mend == known.Mend:
+	case known.Epoch != r.cluster.Epoch || newest.Mend == known.Mend && r.shareChecked(ctx, newest, known):
 		known = newest
-	default: // its uploader lost a race with a mend, and may list the damaged object
+	default: // its uploader lost a race with a mend or a trim, and may list an object that is damaged or was never read
 		if err := r.checkJoin(newest); err != nil {
 			return nil, err
 		}
@@ -105,6 +105,20 @@ func (r *round) further(a, b *Manifest) bool {
 		return a.End.Index > b.End.Index
 	}
 	return b.Epoch != r.cluster.Epoch && (a.Epoch == r.cluster.Epoch || r.shared(a) > r.shared(b))
+}
+
+// shareChecked reports whether two manifests list the same objects as far as a trim may go.
+// Names are random, so with the same Mend they do if the last of those is the same.
+func (r *round) shareChecked(ctx context.Context, a, b *Manifest) bool {
+	last := func(m *Manifest) (name string, err error) {
+		for ref, err := range r.objects(ctx, m.Records, func(ref *Ref) bool { return ref.After.Position < r.checked && r.checked <= ref.Through.Position }) {
+			return ref.Name, err
+		}
+		return "", nil
+	}
+	inA, errA := last(a)
+	inB, errB := last(b)
+	return inA == inB && errA == nil && errB == nil
 }
 
 func (r *round) shared(m *Manifest) uint64 { return m.sharedWith(r.cluster) }

@@ -14,11 +14,20 @@ import (
 // These bound the requests with which one round scrubs, and checks for a trim. Sizes bound what they read.
 const scrubObjects, checkObjects = 8, 64
 
-// checkDue reads again the records that are about to be trimmed. The bucket may have lost them since their upload.
-func (r *round) checkDue(ctx context.Context) error {
+// reread is what came of reading parts again, through a position.
+type reread struct {
+	parts   []*Part
+	reached uint64
+	more    bool
+	err     error
+}
+
+// readDue reads again the records that are about to be trimmed. The bucket may have lost them since their upload.
+// It changes nothing in the round, so it can run beside the uploads.
+func (r *round) readDue(ctx context.Context) reread {
 	from, due := r.checked, min(r.TrimDue, r.manifest.End.Position)
 	if from >= due {
-		return nil
+		return reread{reached: from}
 	}
 	var parts []*Part
 	reads, reading := errgroup.WithContext(ctx)
@@ -42,33 +51,36 @@ func (r *round) checkDue(ctx context.Context) error {
 			})
 		}
 	}
-	if err := reads.Wait(); err != nil {
-		return err
+	err := reads.Wait()
+	return reread{parts, reached, reached < due, err}
+}
+
+// clearForTrim lets a trim pass the parts that were intact, or that it can mend.
+func (r *round) clearForTrim(ctx context.Context, due reread) error {
+	if due.err != nil {
+		return due.err
 	}
-	for _, part := range parts {
+	from := r.checked
+	for _, part := range due.parts {
 		if r.checked = max(from+1, part.After.Position) - 1; part.Err != nil {
 			if err := r.readOrMend(ctx, part.Ref, part.Err); err != nil {
 				return err
 			}
 		}
 	}
-	r.checked, r.more = reached, r.more || reached < due
+	r.checked, r.more = due.reached, r.more || due.more
 	return nil
 }
 
 // scrub reads a little more of the archive, and notes how far it came. It stops before
 // damage that it cannot mend, so every round reports that until the object is back.
 func (r *round) scrub(ctx context.Context) error {
-	m := r.manifest
-	if r.setting.Problem == nil && (r.Busy || r.more) {
-		return nil
-	}
-	for _, ref := range m.Records {
-		if ref.Height > 0 && r.setting.Problem != nil { // no upload gets past a list that it must add to
-			if err := r.readOrMend(ctx, ref, nil); err != nil {
-				return err
-			}
+	if r.setting.Problem != nil {
+		if err := r.mendLists(ctx); err != nil {
+			return err
 		}
+	} else if r.Busy || r.behind {
+		return nil
 	}
 	return cmp.Or(r.scrubRecords(ctx), r.scrubOthers(ctx))
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/bucket"
@@ -28,7 +30,7 @@ type Sizes struct {
 	ObjectBytes int
 	// ObjectTime, unless zero, ends an object whose entries take so long to read, so that an interruption on a thin link loses little.
 	ObjectTime time.Duration
-	// These count objects: those that are on their way at once, that one round uploads, that a manifest names by itself, and that fill a list.
+	// These count objects: those of one kind that are on their way at once, that one round uploads, that a manifest names by itself, and that fill a list.
 	AtOnce, Round, Loose, List int
 }
 
@@ -80,6 +82,8 @@ type Uploader struct {
 	OnMend func(damage error)
 
 	ids *idCopy
+	// behind says that the last round left work.
+	behind bool
 }
 
 // round takes the archive from one manifest to the next.
@@ -108,12 +112,26 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 	if err := r.open(ctx); err != nil {
 		return Failure(cluster, err), false
 	}
-	damage := cmp.Or(r.checkDue(ctx), r.scrub(ctx)) // which keeps no new record out
-	if err := r.extend(ctx); err != nil {
+	damage := r.scrub(ctx) // which keeps no new record out
+
+	// Together these fill both directions of the link.
+	var due reread
+	var added additions
+	transfers, moving := errgroup.WithContext(ctx)
+	transfers.SetLimit(r.AtOnce)
+	transfers.Go(func() error { due = r.readDue(moving); return nil })
+	transfers.Go(func() (err error) { added.ids, err = r.saveIDs(moving); return err })
+	transfers.Go(func() (err error) { added.records, err = r.putNews(moving); return err })
+	if err := transfers.Wait(); err != nil {
+		return Failure(cluster, err), false
+	}
+
+	damage = cmp.Or(r.clearForTrim(ctx, due), damage)
+	if err := r.publish(ctx, added); err != nil {
 		return Failure(cluster, err), false
 	}
 	report = Failure(cluster, damage)
-	report.Progress = r.progress()
+	report.Progress, u.behind = r.progress(), r.more
 	return report, r.more
 }
 
@@ -143,20 +161,41 @@ func (r *round) open(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *round) extend(ctx context.Context) error {
+// additions are in the bucket, but in no stored manifest.
+type additions struct {
+	ids     bool
+	records []Ref
+}
+
+// extend asks the source for one thing at a time.
+func (r *round) extend(ctx context.Context) (err error) {
+	var added additions
+	if added.ids, err = r.saveIDs(ctx); err != nil {
+		return err
+	}
+	return r.publish(ctx, added)
+}
+
+// putNews uploads a round's share of the entries, if they are a reason for a manifest.
+func (r *round) putNews(ctx context.Context) ([]Ref, error) {
+	end := r.manifest.End
+	if !r.Exceeds(end.Index, end.Position) {
+		return nil, nil
+	}
+	return r.putEntries(ctx, end, r.Applied.Index, r.Round)
+}
+
+// publish stores the next manifest, if there is a reason for one.
+func (r *round) publish(ctx context.Context, added additions) error {
 	m := r.manifest
 	if m.TimesBefore == nil && m.Start.Position > 0 && r.TimesThrough != nil {
 		m.TimesBefore = r.TimesThrough(m.Start.Position)
 	}
-	newIDs, err := r.saveIDs(ctx)
-	if err != nil {
-		return err
-	}
 	// Each report is an entry too, and is no reason for another manifest.
-	if !newIDs && !r.changed && r.inPlace() && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
+	if !added.ids && !r.changed && r.inPlace() && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
 		return r.confirm(ctx)
 	}
-	if err := r.saveEntries(ctx); err != nil {
+	if err := r.saveEntries(ctx, added.records); err != nil {
 		return err
 	}
 	if m.End.Index < r.Applied.Index {
@@ -182,14 +221,21 @@ func (s *Source) Exceeds(index, position uint64) bool {
 	return s.Applied.Position > position || max(s.Commanded, s.State.Checkpoint.Cluster.Roster.GetIndex()) > index
 }
 
-func (r *round) saveEntries(ctx context.Context) error {
+// saveEntries lists the round's entries in the manifest, and first uploads them unless that is done.
+func (r *round) saveEntries(ctx context.Context, added []Ref) (err error) {
 	m := r.manifest
-	added, err := r.putEntries(ctx, m.End, r.Applied.Index, r.Round)
-	if err == nil && len(added) > 0 {
-		m.End = added[len(added)-1].Through
-		m.LastBatch = lastBatch(r.Log, m.End)
-		m.Records, err = r.fold(ctx, append(m.Records, added...), r.Sizes)
+	if len(added) == 0 {
+		added, err = r.putEntries(ctx, m.End, r.Applied.Index, r.Round)
 	}
+	if err != nil || len(added) == 0 {
+		return err
+	}
+	records, err := r.fold(ctx, slices.Concat(m.Records, added), r.Sizes)
+	if ReasonOf(err) == api.ArchiveDamaged && r.mendLists(ctx) == nil {
+		records, err = r.fold(ctx, slices.Concat(m.Records, added), r.Sizes)
+	}
+	m.Records, m.End = records, added[len(added)-1].Through
+	m.LastBatch = lastBatch(r.Log, m.End)
 	return err
 }
 
@@ -208,7 +254,7 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limi
 		added, after = append(added, ref), s.through
 		uploads.Go(func() (err error) {
 			if ref.Times, err = timesOf(s.entries); err == nil {
-				ref.Object, err = r.putSecret(uploading, recordsFolder, s.after.Index+1, s.encode())
+				ref.Object, err = r.putStretch(uploading, s)
 			}
 			return err
 		})
@@ -218,6 +264,20 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limi
 		refs = append(refs, *ref)
 	}
 	return refs, err
+}
+
+// putStretch spares a fast log's link one of two reads. A later round's readDue comes before any trim
+// of new records. That is not so for a mend, or for commands that follow a record which has been read again.
+func (r *round) putStretch(ctx context.Context, s *stretch) (Object, error) {
+	data, err := encrypt(r.recipients, s.encode())
+	if err != nil {
+		return Object{}, err
+	}
+	isNew, beginsWithRecord := s.after.Index >= r.manifest.End.Index, s.ends[0] > s.after.Position
+	if isNew && beginsWithRecord && s.bytes >= r.ObjectBytes {
+		return r.putOnReceipt(ctx, recordsFolder, s.after.Index+1, data)
+	}
+	return r.put(ctx, recordsFolder, s.after.Index+1, data)
 }
 
 // readAfter reads the entries for one object.

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5" // buckets with Object Lock demand it, and nothing relies on it
+	"crypto/md5" // buckets with Object Lock demand it, and no trim relies on it
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -76,12 +77,18 @@ func openS3(l Location) (Bucket, error) {
 }
 
 func (s *s3) Put(ctx context.Context, name string, data []byte) error {
+	_, err := s.PutWithReceipt(ctx, name, data)
+	return err
+}
+
+// PutWithReceipt compares the ETag. That is no MD5 in some stores, or where S3 encrypts with a key in KMS.
+func (s *s3) PutWithReceipt(ctx context.Context, name string, data []byte) (matches bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	sum := md5.Sum(data)
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
+	stored, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
 		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
-	return s.hide(err)
+	return err == nil && strings.EqualFold(stored.ETag, hex.EncodeToString(sum[:])), s.hide(err)
 }
 
 func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
