@@ -41,7 +41,8 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		}
 		source := archive.Source{
 			Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded,
-			Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, Busy: view.Limiting, Taken: v.usage().Bytes, TimesThrough: v.TimesOfExactly,
+			Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, CheckExpired: view.CheckExpired,
+			Busy: view.Limiting, Taken: v.usage().Bytes, TimesThrough: v.TimesOfExactly,
 			Pace: func(position uint64, bytes int) {
 				_ = v.AwaitDisk(ctx, position)
 				v.Sent(position, bytes)

@@ -37,11 +37,14 @@ func (v *validator) awaitChecked(ctx context.Context, position uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveWait)
 	defer cancel()
 	for ok := true; ok; ok = pause.For(ctx, lookAtArchiveEvery/10) {
-		if cluster := v.node.State.Cluster(); position <= state.Checked(cluster) || position > state.BackupLimit(cluster) {
+		hold, _ := v.node.State.Consumers().Hold()
+		if cluster := v.node.State.Cluster(); cluster.Archive == nil || position > min(state.BackupLimit(cluster), hold) {
 			return nil
 		}
-		ask(ctx, v.loop, func(answer func(bool)) { v.node.ExpectTrim(position); answer(true) })
+		if checked, _ := ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.ExpectTrim(position)) }); position <= checked {
+			return nil
+		}
 	}
 	return hint.Errorf(api.CatchingUp, hint.Election,
-		"the records are first read again from the archive, which has reached position %d; repeat the trim", state.Checked(v.node.State.Cluster()))
+		"the records are first read again from the archive, which has reached position %d; repeat the trim at once, and it goes on from there", state.Checked(v.node.State.Cluster()))
 }

@@ -204,3 +204,22 @@ func TestNoTrimPassesRecordsThatTheBucketHasLostSinceTheirUpload(t *testing.T) {
 	s.restore("file://"+vault, s.ledger, "--all-history")
 	s.checkWholeHistory()
 }
+
+func TestATrimThatIsRepeatedLaterReadsTheArchiveAnew(t *testing.T) {
+	t.Parallel()
+	s, vault, away := start(t, cluster.Options{}), t.TempDir(), t.TempDir()+"/away"
+	s.weir("archive", "set", "file://"+vault, "--no-encryption")
+	s.write(400)
+	s.awaitArchived()
+	trim := []string{"trim", "--through", "400", "--yes"}
+	s.must(os.Rename(vault, away))
+	s.fails(trim...)
+	s.awaitArchiveProblem(api.ArchiveUnavailable)
+	s.must(os.Rename(away, vault))
+	s.awaitArchiveProblem("")    // and that round has read for the trim that failed
+	time.Sleep(15 * time.Second) // a reading counts for ten
+	s.must(os.Rename(vault+"/records", away))
+	s.weir(trim...)
+	s.restore("file://"+vault, s.ledger, "--all-history")
+	s.checkWholeHistory()
+}

@@ -46,7 +46,7 @@ func (d *Duty) Due(now time.Time, source *Source, candidates []string, leader st
 	if cluster.Archive.Version != d.version {
 		d.version, d.reportedAt, d.workSince = cluster.Archive.Version, now, now
 	}
-	progress, trimWaits := state.Archived(cluster), source.TrimDue > state.Checked(cluster)
+	progress, trimWaits := state.Archived(cluster), source.TrimDue > state.Checked(cluster) || source.CheckExpired
 	if !more && !trimWaits && cluster.Archive.Problem == nil && progress.GetIndex() > 0 && !source.Exceeds(progress.Index, progress.Position) && now.Sub(d.reportedAt) < idleRoundEvery {
 		d.workSince = now
 		return false

@@ -58,6 +58,19 @@ func TestAnObjectThatIsLostBeforeItsTrimIsUploadedAgain(t *testing.T) {
 	}
 }
 
+func TestAnObjectThatIsLostAfterAReadingWhichNoTrimFollowedIsUploadedAgain(t *testing.T) {
+	w := untrimmed(t)
+	w.keeps = false
+	w.wantProblem("")
+	delete(w.bucket.objects, w.bucket.below("records/")[0])
+	source := w.busy()
+	source.CheckExpired = true
+	report, _ := (&archive.Uploader{Name: "v1", Sizes: tiny}).Step(t.Context(), w.bucket, source)
+	w.report(report)
+	w.trim()
+	w.trimAll()
+}
+
 func TestAnUploaderThatLosesARaceDoesNotUndoAMend(t *testing.T) {
 	w := untrimmed(t)
 	delete(w.bucket.objects, w.bucket.below("records/")[0])

@@ -66,6 +66,8 @@ type Source struct {
 	TimesThrough func(position uint64) []byte
 	// TrimDue is the position through which a trim waits for its records to be read again.
 	TrimDue uint64
+	// CheckExpired has that reading begin anew, since what it found is too old.
+	CheckExpired bool
 	// Taken counts the bytes that a validator has applied since it started.
 	Taken uint64
 	// Busy puts off the scrub.
@@ -111,6 +113,9 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 	r.checked, r.scrubbed, r.scrubbedOthers = state.Checked(cluster), r.setting.Progress.GetScrubbed(), r.setting.Progress.GetScrubbedOthers()
 	if err := r.open(ctx); err != nil {
 		return Failure(cluster, err), false
+	}
+	if r.CheckExpired { // The next round reads, so that every validator sees the position move.
+		r.checked, r.more, r.TrimDue = r.Trim.Position, r.TrimDue > r.Trim.Position, 0
 	}
 	damage := r.scrub(ctx) // which keeps no new record out
 

@@ -15,6 +15,8 @@ type ArchiveView struct {
 	Trim      record.Mark
 	TrimDue   uint64
 	Limiting  bool
+	// CheckExpired says that no trim may rely on what has been read again so far.
+	CheckExpired bool
 	// Current are the validators that are: replicas, then followers, then the Leader.
 	Current []string
 	Leader  string
@@ -33,6 +35,8 @@ func (n *Node) ArchiveView() *ArchiveView {
 	}
 	view.TrimDue = n.retention.WaitingAnywhere()
 	inPhase, now := map[api.Phase][]string{}, n.options.Now()
+	n.retention.NoteCheck(now, n.applied.Term, false) // the next round may begin before the next tick
+	view.CheckExpired = n.retention.Checked(now) < state.Checked(n.State.Cluster())
 	for _, m := range n.listed() {
 		if status := n.peerStatus(now, m); status.Current || status.Reachable && n.lacksSpace(m.Name) { // only an upload can make room
 			inPhase[status.Phase] = append(inPhase[status.Phase], m.Name)
@@ -42,8 +46,10 @@ func (n *Node) ArchiveView() *ArchiveView {
 	return view
 }
 
-// ExpectTrim has the archive read again through a position.
-func (n *Node) ExpectTrim(position uint64) { n.retention.Waiting = max(n.retention.Waiting, position) }
+// ExpectTrim has the archive read again through a position, and returns how far a trim may go now.
+func (n *Node) ExpectTrim(position uint64) (checked uint64) {
+	return n.retention.AskForCheck(n.options.Now(), position)
+}
 
 func (n *Node) lacksSpace(name string) bool {
 	if name == n.options.Name {

@@ -38,6 +38,9 @@ type Keeper struct {
 	// Waiting is for the pulses too. A trim through that position waits for the archive to be read again.
 	Waiting uint64
 
+	waitingAt time.Time
+	check     check
+
 	ages    upkeep.Ages
 	votedAt time.Time
 	logged  uint64 // the trim point last logged
@@ -58,6 +61,7 @@ func (k *Keeper) SegmentDate() time.Time {
 
 // Tend renews the vote, and logs a trim unless the validator is replaying its log.
 func (k *Keeper) Tend(now time.Time, applied record.Mark, durableCommit uint64, replaying bool) {
+	k.NoteCheck(now, applied.Term, replaying)
 	cluster := k.State.Cluster()
 	if now.Sub(k.votedAt) < voteEvery {
 		return
@@ -91,8 +95,9 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 			through = limits.TrimPoint(k.Log.Segments(), applied)
 		}
 	}
-	if checked := state.Checked(cluster); through.Position > checked {
-		k.Waiting, limits.Needed = max(k.Waiting, through.Position), checked
+	k.NoteCheck(now, applied.Term, false)
+	if checked := k.AskForCheck(now, through.Position); through.Position > checked {
+		limits.Needed = checked
 		through = limits.TrimPoint(k.Log.Segments(), applied)
 	}
 	if through.Position <= cluster.Trim.GetPosition() {

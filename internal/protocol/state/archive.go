@@ -72,8 +72,6 @@ func checkArchived(c *wire.Cluster, through *wire.Mark) error {
 		return api.Errorf(api.Rejected, "nothing is trimmed while the archive has a problem: %s", c.Archive.Problem.Message)
 	case through.Index > progress.GetIndex():
 		return api.Errorf(api.Rejected, "the archive reaches only position %d, and no trim may pass it", progress.GetPosition())
-	case through.Position > Checked(c):
-		return api.Errorf(api.Rejected, "the archive has been read again only through position %d; repeat the trim", Checked(c))
 	}
 	return nil
 }

@@ -64,6 +64,9 @@ func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
 			"let it catch up, or run `weir consumer set %[1]s --hold-retention=false`", by, hold)
 	}
 	if through.Index > draft.Trim.GetIndex() {
+		if through.Position > Checked(draft) { // which is tried only for a trim that nothing else forbids
+			return reject("the archive has been read again only through position %d; repeat the trim", Checked(draft))
+		}
 		draft.Trim = through
 		MoveHorizon(draft, s.Date())
 		s.cluster.Store(draft)
