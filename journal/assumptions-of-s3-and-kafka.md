@@ -41,7 +41,16 @@ So a validator now fails one fetch with `NOT_LEADER_OR_FOLLOWER` when another ha
 | Second | Not reached | At most 94 s |
 | Third | Not reached | A group still lacked records after two minutes. |
 
-This is only part of a cure. In the third pause, the member that was examined fetched from the frozen validator alone, so no other could tell it. A lower `metadataMaxAge` should bound that, and was not tried. No run skipped a record.
+This is only part of a cure. In the third pause, the member that was examined fetched from the frozen validator alone, so no other could tell it. No run skipped a record.
+
+The rest is the client's. In twelve more pauses, another validator's metadata dropped the frozen one within 0.6 s. Each row is one run of six pauses, with the same groups:
+
+| kafkajs's settings | Seconds until every group had every record |
+| --- | --- |
+| The consumer's `metadataMaxAge: 5000` | 62, 33, 63, 42, 33, 93 |
+| Also the client's `requestTimeout: 10000` | 22, 32, 61, 11, 32, 61 |
+
+The manual gives both. Why some waits still come in steps of 30 s was not examined.
 
 ## Other finds of the same reading
 
