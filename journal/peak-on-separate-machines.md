@@ -170,6 +170,10 @@ The forty minutes had 2,500,939,918 records, no change of leader, and no minute 
 
 The archive ended 46 s behind. Its uploader takes in the log, reads each upload back, and reads it again before the trim, which is nearly all that one machine's link carries. The six light shards stayed within a second. Each wallet's shard comes over one stream, and its `weir tail` fell behind. We did not show why.
 
+## Does the archive keep up, and do the figures hold on the last build?
+
+**Question.** The uploader now overlaps its work, and only real links can show whether it keeps up with the whole peak. The release's figures also came from two builds, and faults have been mended since. So every run above is repeated on one commit. The forty minutes run meanwhile on fifteen more machines, which costs the same as running them afterwards.
+
 ## A quarter of the peak on one machine
 
 At `fe08408f`, one rush of 30 s each gave 268,657 for `peak-json` at a p99 of 112 ms, and 119,891 for `peak` at 98 ms.
