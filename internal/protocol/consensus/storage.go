@@ -16,6 +16,8 @@ import (
 const (
 	// keptApplied of the applied entries stay in memory, for followers a little behind.
 	keptApplied = 16 << 20
+	// mostDropped of older ones may wait to be freed. The collector doubles that swing in the process's memory.
+	mostDropped = 1 << 20
 
 	chunkBytes = 2 << 20
 	maxChunks  = 24
@@ -187,7 +189,7 @@ func (s *storage) markApplied(entries []*raftpb.Entry) {
 	// Messages on their way out may share the array, so it is never overwritten;
 	// a copy now and then frees what was dropped.
 	s.recent, s.droppedBytes = s.recent[drop:], s.droppedBytes+size(s.recent[:drop])
-	if s.droppedBytes > keptApplied/2 {
+	if s.droppedBytes > mostDropped {
 		s.recent, s.droppedBytes = slices.Clone(s.recent), 0
 	}
 }

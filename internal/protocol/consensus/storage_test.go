@@ -2,8 +2,11 @@ package consensus
 
 import (
 	"log/slog"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -107,5 +110,23 @@ func TestEntriesThatWereSlowToReadAreKeptUntilAskedFor(t *testing.T) {
 	s.expireChunks(now.Add(chunkLife))
 	if entries, err := s.Entries(1, 6, maxMessageBytes); len(entries) != 5 {
 		t.Fatalf("got %d of the 5 entries that were read, and %v", len(entries), err)
+	}
+}
+
+func TestAppliedEntriesAreFreedEvenly(t *testing.T) {
+	const entryBytes = 64 << 10
+	var s storage
+	var entries []weak.Pointer[raftpb.Entry]
+	for index := range uint64(2 * keptApplied / entryBytes) {
+		next := []*raftpb.Entry{{Index: new(index + 1), Term: new(uint64(1)), Data: make([]byte, entryBytes)}}
+		s.add(next)
+		s.markApplied(next)
+		if entries = append(entries, weak.Make(next[0])); index%10 == 0 {
+			runtime.GC()
+			entries = slices.DeleteFunc(entries, func(e weak.Pointer[raftpb.Entry]) bool { return e.Value() == nil })
+			if held := len(entries) * entryBytes; held > keptApplied*9/8 {
+				t.Fatalf("%d KiB are held after %d entries", held>>10, s.last)
+			}
+		}
 	}
 }
