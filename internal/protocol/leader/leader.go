@@ -67,6 +67,8 @@ type Leader struct {
 	term       uint64
 	began      time.Time
 	firstDelay time.Duration
+	// awaitedDisksAt is when the first entry was last seen to be missing from a majority's disks, or its own.
+	awaitedDisksAt time.Time
 
 	// sequencer is nil until the term's first entry has been applied, which settles all
 	// older terms and makes the ID index current. Sessions wait for it.
@@ -110,7 +112,7 @@ type opener struct {
 
 // New begins the term that Raft has just won.
 func New(now time.Time, o Options) *Leader {
-	return &Leader{options: o, term: o.Raft.Term(), began: now, idsAgedAt: now, returns: returns{}}
+	return &Leader{options: o, term: o.Raft.Term(), began: now, awaitedDisksAt: now, idsAgedAt: now, returns: returns{}}
 }
 
 // Term is the term that it leads.
@@ -193,10 +195,23 @@ func (l *Leader) view(now time.Time) *View {
 	v.Tenure = Tenure{Length: now.Sub(l.began), Drained: true}
 	if s := l.sequencer; s != nil {
 		v.Sequencing, v.Drained, v.CommitsStalled, v.LookupsFailing = true, s.Drained(), s.Stalled(now), s.LookupsFailing(now)
-	} else if l.options.Raft.Established() {
-		v.Unapplied = v.Length
+	} else {
+		v.Unapplied = l.unapplied(now, v.Durable)
 	}
 	return &v
+}
+
+// unapplied is zero until the first entry is committed. It leaves out the wait for disks, which any successor would have too.
+func (l *Leader) unapplied(now time.Time, durable uint64) time.Duration {
+	raft := l.options.Raft
+	if !raft.Established() {
+		l.awaitedDisksAt = now
+		return 0
+	}
+	if durable < raft.FirstOfTerm() {
+		l.awaitedDisksAt = now
+	}
+	return max(now.Sub(l.awaitedDisksAt), 1)
 }
 
 func (l *Leader) decide(v *View) {
