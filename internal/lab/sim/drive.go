@@ -67,7 +67,11 @@ func (p *process) change(operation func() error) error {
 // sync makes the running task wait for the drive, and only then syncs.
 func (p *process) sync(bytes int, operation func() error) error {
 	if t, d := p.workers.running, &p.drive; t != nil && t.waits {
-		took := p.between(p.plan.syncDelay/2, p.plan.syncDelay*3/2) + time.Duration(bytes)*time.Second/time.Duration(p.plan.bytesPerSecond)
+		took := p.plan.syncDelay
+		if !p.plan.evenSyncs {
+			took = p.between(took/2, took*3/2)
+		}
+		took += time.Duration(bytes) * time.Second / time.Duration(p.plan.bytesPerSecond)
 		if p.now < d.slowUntil {
 			took += p.between(d.slowBy/2, d.slowBy)
 		}

@@ -34,6 +34,7 @@ type plan struct {
 	encode bool
 
 	syncDelay      time.Duration
+	evenSyncs      bool // or else each takes up to half more or less
 	bytesPerSecond int
 
 	payloadBytes int

@@ -39,3 +39,21 @@ func TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt(t *testing.T
 		w.plan.syncDelay = 10 * ms
 	}, slowDisks)
 }
+
+// With few writes the followers' disks are idle, and show one sync where the leader's may need several.
+func TestOnEquallySlowDisksTheLeaderStays(t *testing.T) {
+	t.Parallel()
+	const perSecond = 0.5
+	schedule(t, 5, func(w *world, leader *machine, _ []*machine) {
+		for range 3 {
+			w.offerFor(perSecond, 3*time.Second)
+			w.plan.syncDelay = 2 * time.Second
+			w.offerFor(perSecond, 20*time.Second)
+			w.plan.syncDelay = 10 * ms
+		}
+		w.offerFor(perSecond, 3*time.Second)
+		if blamed := w.report.Reached["handing over: its disk is stalled"]; blamed > 0 || w.leader() != leader {
+			w.failf("%s led, %s leads, and a disk was blamed %d times", leader, w.leader(), blamed)
+		}
+	}, slowDisks, func(p *plan) { p.evenSyncs = true })
+}

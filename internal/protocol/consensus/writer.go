@@ -98,6 +98,9 @@ func (w *Writer) Delay() time.Duration {
 	return max(w.lastDelay, min(w.Stalled(), w.now().Sub(w.startedAt)))
 }
 
+// LastSync is when the last write that succeeded began and ended.
+func (w *Writer) LastSync() (began, ended time.Time) { return w.startedAt, w.finishedAt }
+
 // Gap is how far apart the syncs are being kept, for a throttled disk, and how much of that each takes.
 func (w *Writer) Gap() (gap, sync time.Duration) {
 	w.handoff.mu.Lock()

@@ -91,10 +91,14 @@ func (n *Node) leaderView(now time.Time) leader.View {
 func (n *Node) health(now time.Time) rank.Health {
 	disk := n.writer.Delay()
 	median := n.peers.MedianSyncDelay(now, disk)
+	var queued bool
 	if n.raft.Leading() { // it goes only for a stall that still lasts, or a backlog that no other disk has
-		if waited := n.writer.Stalled(); waited < disk || waited > 4*median {
+		waited := n.writer.Stalled()
+		if waited < disk || waited > 4*median {
 			disk = waited
 		}
+		began, ended := n.writer.LastSync()
+		queued = n.diskQueue.Explains(now, rank.Wait{Length: waited, Turn: min(waited, now.Sub(ended)), LastSync: ended.Sub(began)}, median)
 	}
 	// The durations are counted by ticks, and are zero at the first.
 	lasted := func(present bool, since time.Duration) time.Duration {
@@ -104,7 +108,7 @@ func (n *Node) health(now time.Time) rank.Health {
 		return since
 	}
 	return rank.Health{
-		DiskStalled: disk, MedianSyncDelay: median,
+		DiskStalled: disk, MedianSyncDelay: median, Queued: queued,
 		IndexDamaged: n.index.Damaged(), IndexFull: lasted(n.index.Full(), n.upkeep.IndexFullFor(now)),
 		LogDamaged: lasted(n.upkeep.LogDamaged() || n.transfers.LacksStart(), max(n.upkeep.LogDamagedFor(now), n.transfers.LackedStartFor(now))),
 		Cramped:    n.shortOfSpace() && n.votersWithRoom(now) > 0, Deaf: len(n.peers.Voters(now))+1 < n.peers.Roster().Majority(),

@@ -151,6 +151,7 @@ type Node struct {
 	// Decided at each tick.
 	candidacy consensus.Candidacy
 	meter     rank.Meter
+	diskQueue rank.Queue
 	// movedInTerm is the term whose leader an operator last asked to hand over.
 	movedInTerm uint64
 	holdEntries bool

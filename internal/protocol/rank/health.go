@@ -27,7 +27,9 @@ type Health struct {
 	// Cramped is set if it is short of space, and some voter is not. Deaf is set if it hears no majority.
 	Cramped, Deaf bool
 
-	// Only a leader has the rest. Unapplied is set while it has committed its first entry, and not applied it.
+	// Only a leader has the rest. Queued is set while its Queue explains DiskStalled.
+	Queued bool
+	// Unapplied is set while it has committed its first entry, and not applied it.
 	Unapplied, CommitsStalled, LookupsFailing time.Duration
 }
 
@@ -41,7 +43,7 @@ type fault struct {
 func (h *Health) faults() [6]fault {
 	stalled := Stalled(h.DiskStalled, h.MedianSyncDelay)
 	return [...]fault{
-		{stalled, stalled && (h.DiskStalled > toleratedLag || h.Unapplied > 0 || h.CommitsStalled > SlowDisk), "its disk is stalled"},
+		{stalled, stalled && !h.Queued && (h.DiskStalled > toleratedLag || h.Unapplied > 0 || h.CommitsStalled > SlowDisk), "its disk is stalled"},
 		{h.IndexDamaged || h.IndexFull > 0, h.IndexDamaged || h.IndexFull > sessionsDue, "its ID index is damaged or behind"},
 		{h.Unapplied > 0, h.Unapplied > sessionsDue && h.DiskStalled <= SlowDisk, "it is too far behind to open sessions"},
 		{h.LogDamaged > 0, h.LogDamaged > repairDue, "its log is damaged, and no peer has mended it"},

@@ -1,0 +1,46 @@
+package rank
+
+import "time"
+
+const (
+	// The log's sync may wait for one of upkeep, and a change waits for two such turns: the one under way, and its own.
+	syncsPerTurn, syncsPerWait = 2, 4
+	// mostRemembered leaves time to replace a leader whose disk stays hung when the others recover.
+	mostRemembered = 2 * time.Second
+)
+
+// Wait describes the oldest change that a disk has yet to store.
+type Wait struct {
+	// Length is all of it, and Turn the part since the disk last finished a sync. LastSync is how long that one took.
+	Length, Turn, LastSync time.Duration
+}
+
+// Queue tells a leader's place in a queue of slow syncs from a fault of its disk. The median alone
+// cannot, since it may show one sync while an equal disk needs four. See journal/occasional-failures.md.
+type Queue struct {
+	// peak is a past median, which fades from peakAt on.
+	peak   time.Duration
+	peakAt time.Time
+	// syncs are the latest, newest first. The shortest is the least likely to have waited for upkeep.
+	syncs [4]time.Duration
+}
+
+// Explains reports whether a disk like the others could cause a wait, given the median of the voters' delays.
+func (q *Queue) Explains(now time.Time, w Wait, median time.Duration) bool {
+	// A wait that began while all were slow outlasts their recovery.
+	usual := q.peak - max(now.Add(-w.Length).Sub(q.peakAt), 0)
+	if median >= usual {
+		usual, q.peak, q.peakAt = median, min(median, mostRemembered), now
+	}
+	if w.LastSync != q.syncs[0] {
+		copy(q.syncs[1:], q.syncs[:])
+		q.syncs[0] = w.LastSync
+	}
+	sync := usual
+	for _, took := range q.syncs {
+		if took >= usual/syncsPerWait { // or else the disks have slowed since
+			sync = min(sync, took)
+		}
+	}
+	return w.Turn <= syncsPerTurn*sync+SlowDisk && w.Length <= syncsPerWait*sync+SlowDisk
+}

@@ -1,0 +1,33 @@
+package rank
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhichWaitsAQueueExplains(t *testing.T) {
+	ms := func(n int) time.Duration { return time.Duration(n) * time.Millisecond }
+	type moment struct{ at, length, turn, lastSync, median int } // in milliseconds
+	for when, c := range map[string]struct {
+		moments []moment
+		want    bool
+	}{
+		"it waits for two syncs, and the others for one": {[]moment{{0, 4148, 2100, 2010, 2093}}, true},
+		"upkeep goes before both of its syncs":           {[]moment{{0, 8000, 4000, 4020, 2010}}, true},
+		"the others have just recovered":                 {[]moment{{0, 3000, 1000, 2010, 2010}, {2000, 5000, 3000, 2010, 20}}, true},
+		"it hangs beside fast disks":                     {[]moment{{0, 600, 600, 10, 20}}, false},
+		"it hangs beside slow disks with queues":         {[]moment{{0, 0, 0, 600, 1800}, {4000, 2500, 2000, 1200, 1800}}, false},
+		"its syncs alone are slow":                       {[]moment{{0, 1600, 100, 1500, 100}}, false},
+		"it hangs after all have recovered":              {[]moment{{0, 0, 0, 2010, 4000}, {4000, 1600, 1600, 10, 20}}, false},
+		"all hung, and it alone still does":              {[]moment{{0, 4000, 4000, 10, 4000}, {600, 4600, 4600, 10, 20}}, false},
+	} {
+		var q Queue
+		var got bool
+		for _, m := range c.moments {
+			got = q.Explains(time.Unix(0, 0).Add(ms(m.at)), Wait{Length: ms(m.length), Turn: ms(m.turn), LastSync: ms(m.lastSync)}, ms(m.median))
+		}
+		if got != c.want {
+			t.Errorf("when %s: got %t", when, got)
+		}
+	}
+}
