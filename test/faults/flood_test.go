@@ -63,15 +63,11 @@ func flood(r *rig, disk cluster.Disk, usual float64) {
 	r.setDisks(disk, r.all()...)
 	r.awaitAcks(3 * floodedLimit)
 	before := r.leastLiveMemory()
-	peak, refused := r.peakMemory(r.all()...), r.traffic.tally().Refused
+	refused := r.traffic.tally().Refused
 	writes := size(10, 120) * floodedLimit
 	goodput := r.awaitAcks(writes)
-	grown, refusedBytes := r.peakMemory(r.all()...)-peak, (r.traffic.tally().Refused-refused)*bulkyBytes
+	refusedBytes := (r.traffic.tally().Refused - refused) * bulkyBytes
 
-	t.Logf("peak memory grew by %d MiB in all, while %d MiB was refused", grown/mebibyte, refusedBytes/mebibyte)
-	if grown >= refusedBytes/2 {
-		t.Error("peak memory grows with what is refused")
-	}
 	// The peak moves with the collector's timing. What survives a collection must not,
 	// unless the host falls behind, and leaves requests waiting.
 	const noise, bytesPerID = 4 * mebibyte, 100
@@ -81,6 +77,16 @@ func flood(r *rig, disk cluster.Disk, usual float64) {
 		most = max(most, after-before[i])
 	}
 	figure.RealAtMost(t, "bytes by which live memory grew", most, int64(noise+writes*bytesPerID))
+
+	// A heap peaks just before it is collected unasked, and so far none need have got there with full caches.
+	r.awaitAcks(cacheFill)
+	peak := r.peakMemory(r.all()...)
+	r.awaitAcks(writes + cacheFill/2) // what is kept shows only at the next peak
+	grown := r.peakMemory(r.all()...) - peak
+	t.Logf("peak memory grew by %d MiB in all, and %d MiB was refused for each %d writes", grown/mebibyte, refusedBytes/mebibyte, writes)
+	if grown >= refusedBytes/2 {
+		t.Error("peak memory grows with what is refused")
+	}
 	t.Logf("the answers were %v", r.traffic.tally().Reasons)
 	figure.RealAtMost(t, "writes neither committed nor refused", r.traffic.tally().Unknown, 0)
 	r.wantNoElectionSince(term)
