@@ -42,8 +42,30 @@ These runs showed two more ways in which the host could fail the floods, once ea
 
 The limits of both tests now bind in the benchmarks. See [three tiers of test](test-tiers.md).
 
-## Still open in 0.5.0
+## Elections on equally slow disks
 
-`TestTenfoldFloodKeepsTheDiskBusy` failed once at `3392e841`. Nine validators' peak memory grew by 100 MiB in all, where the limit was 96, while none's live memory grew by over 1.5 MB. Twelve more runs grew by 0 to 37 MiB. Our guess is the collector, which now lets a heap double where it once allowed 40%.
+`TestSlowSyncsEverywhereCauseNoElection` failed in 2 of its first 16 runs, six at a time on eight cores. Both leaders handed over because "its disk is stalled". Traces of more runs showed three causes.
 
-`TestSlowSyncsEverywhereCauseNoElection` saw one election at `092da32b`, beside other work, and none in eight runs on a quiet machine. We have no cause. Neither test was changed, and neither fault is fixed.
+| Cause | Seen | Change |
+| --- | --- | --- |
+| A change waits for two of the log's syncs, and upkeep may get one in before each. An idle follower reports one | A wait of 4,148 ms beside a median of 2,093 | A leader stays while a sync ends within the time of two, and a change within that of four, plus 0.5 s (`rank.Queue`) |
+| When all disks recover, the median falls before the leader's wait has ended | 6,850 ms, beside a median that had just fallen from 8,356 to 1,745 | Up to 2 s of the median counts until that wait ends |
+| A successor counted its first entry's syncs as lag in applying | It handed over again as soon as that entry was stored | Lag counts from then |
+
+With these, none of 48 such runs had an election. In the simulation, with a write every two seconds, a leader blamed its disk in 15 seeds of 20 before, and in none after. A hung leader beside syncs of 600 ms is replaced at the same moment in 23 seeds of 24, and 0.3 s later in the other.
+
+Judging by the last sync alone delayed 8 of those 24 by up to 3.5 s, so the shortest of four counts. Letting the median fade during the wait left 3 of the 20.
+
+With sixteen runs at a time on eight cores, starved leaders also gave way for slow cores, or for a wait of 0.6 to 0.8 s beside quick disks. We left those rules alone, and did not reproduce the flood's one election.
+
+## A flood's peak memory
+
+`TestTenfoldFloodKeepsTheDiskBusy` once saw nine validators' peaks grow by 100 MiB, against a limit of 96. The collector's trace showed that the baseline came too early. The followers' heaps had reached 81 to 94 MB, and their first collection in the steady flood came at 102 to 109. The test counted that first climb as growth.
+
+Live memory also swung by 8 MiB, on all validators in step, since applied entries were freed in such lots. They now go 1 MiB at a time. In one run each, that took three followers' peaks from 141–147 MiB to 131–133, and the leader's from 179 to 155. By itself it made the test's figure worse: ten runs grew by 36 to 71 MiB, against 15 to 43, as more of the climb then fell inside the test's window.
+
+The test now writes 48 MiB more before its baseline, and holds 2.2 times as long a flood to the same limit. In 8 runs of the two floods, peaks grew by 5 to 20 MiB. A planted leak, as large as a quarter of what is refused, gives 184 MiB, where the old test saw 137.
+
+Those runs shared eight cores of an overloaded host, three or four at a time. Three that ran together failed, with 35 to 806 writes answered `leader_lost` and no election. We suspect the host, and did not trace it.
+
+Stretching the check of live memory in the same way failed: one validator's first ID table filled, which takes 6.5 MB for the next table and a filter. That check keeps its span.
