@@ -79,7 +79,7 @@ type ResumeConsumer struct {
 	Name string `json:"name"`
 	// Shard, if set, picks one.
 	Shard *uint32 `json:"shard,omitempty"`
-	// Cursor is that of the last record whose work the shard's worker still holds. It ends a stop if the log
+	// Cursor is that of the highest record whose work the shard's worker still holds. It ends a stop if the log
 	// has kept that record. The shard goes on after it, or after its saved cursor if that is lower.
 	Cursor Cursor `json:"cursor,omitzero"`
 	// Position and Epoch, as in a Kafka record's headers, can stand for Cursor.

@@ -81,7 +81,7 @@ func newConsumerResumeCommand() *cobra.Command {
 		Long: `Let a consumer go on after a restore or a trim, or move it.
 
 After a new epoch, only a shard's worker knows how far its work stands. So end the worker,
-and name the last record whose work it holds. If the log has lost that record, the command
+and name the highest record whose work it holds. If the log has lost that record, the command
 says what to undo first. Otherwise the shard goes on after it, or after its saved cursor if
 that is lower. A worker that cannot tell must read again, with --from.`,
 		Example: `  weir consumer resume fraud --shard 3 --cursor "$LAST_APPLIED"
@@ -105,7 +105,7 @@ that is lower. A worker that cannot tell must read again, with --from.`,
 	})
 	cmd.Flags().Uint32Var(&shard, "shard", 0, "only the shard of this `number` (default all)")
 	cmd.Flags().BoolVar(&resume.SkipTrimmed, "skip-trimmed", false, "give up the records that were trimmed before a shard had read them")
-	cmd.Flags().StringVar(&cursor, "cursor", "", "the `cursor` of the last record whose work the shard's worker holds")
+	cmd.Flags().StringVar(&cursor, "cursor", "", "the `cursor` of the highest record whose work the shard's worker holds")
 	cmd.Flags().Uint64Var(&resume.Position, "position", 0, "that record's `position`, in place of its cursor")
 	cmd.Flags().Uint64Var(&resume.Epoch, "epoch", 0, "the `epoch` that goes with --position")
 	cmd.Flags().Uint64Var(&resume.From, "from", 0, "go on at this `position`, whatever the workers hold")

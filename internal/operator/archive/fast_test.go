@@ -102,6 +102,23 @@ func TestNoTrimReliesOnAReceipt(t *testing.T) {
 	}
 }
 
+func TestNoImportReliesOnAReceipt(t *testing.T) {
+	w := newWorld(t, 0)
+	w.write(30)
+	b := receipts{w.bucket, true, &sync.Map{}}
+	_, err := (&archive.Uploader{Name: "import", Sizes: together}).Import(t.Context(), b, w.source(), nil, func(uint64) {})
+	w.must(err)
+	objects := b.below("records/")
+	if len(objects) < 2 {
+		t.Fatalf("the import made only %v", objects)
+	}
+	for _, name := range objects {
+		if _, read := b.read.Load(name); !read {
+			t.Errorf("%s was never read", name)
+		}
+	}
+}
+
 func TestAnUploaderThatLosesARaceDoesNotReplaceObjectsThatWereRead(t *testing.T) {
 	w, b := onReceipts(t, 0)
 	before, late := maps.Clone(b.objects), w.busy()

@@ -99,6 +99,8 @@ type round struct {
 	manifest   *Manifest
 	// With changed, the manifest must be stored even if it gains no entry.
 	more, changed, isBackup bool
+	// readBeforeTrim says that a later round reads the records again, while the source still holds them.
+	readBeforeTrim bool
 	// listedFirst is the manifest that a restore would have taken as the round began.
 	listedFirst string
 	// These are as in wire.ArchiveProgress.
@@ -109,7 +111,7 @@ type round struct {
 // Step does one round, and returns what the log is to be told. With more, the next should follow at once.
 func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (report *wire.ArchiveReport, more bool) {
 	cluster := source.State.Checkpoint.Cluster
-	r := &round{Uploader: u, Source: source, store: store{b}, cluster: cluster, setting: cluster.Archive}
+	r := &round{Uploader: u, Source: source, store: store{b}, cluster: cluster, setting: cluster.Archive, readBeforeTrim: true}
 	r.checked, r.scrubbed, r.scrubbedOthers = state.Checked(cluster), r.setting.Progress.GetScrubbed(), r.setting.Progress.GetScrubbedOthers()
 	if err := r.open(ctx); err != nil {
 		return Failure(cluster, err), false
@@ -279,7 +281,7 @@ func (r *round) putStretch(ctx context.Context, s *stretch) (Object, error) {
 		return Object{}, err
 	}
 	isNew, beginsWithRecord := s.after.Index >= r.manifest.End.Index, s.ends[0] > s.after.Position
-	if isNew && beginsWithRecord && s.bytes >= r.ObjectBytes {
+	if r.readBeforeTrim && isNew && beginsWithRecord && s.bytes >= r.ObjectBytes {
 		return r.putOnReceipt(ctx, recordsFolder, s.after.Index+1, data)
 	}
 	return r.put(ctx, recordsFolder, s.after.Index+1, data)
