@@ -19,6 +19,8 @@ type Gate struct {
 	turnaround float64
 	// Limiting began limitedFor seconds ago, at sinceClock on the virtual clock.
 	limitedFor, sinceClock float64
+	// usualRate is the fair rate of late. It is zero as limiting begins.
+	usualRate float64
 
 	clock   float64
 	clockAt time.Time
@@ -53,7 +55,7 @@ func NewGate(random *rand.Rand) *Gate {
 func (g *Gate) Set(now time.Time, figures Figures, credit Credit) {
 	g.Advance(now)
 	if !g.Limiting() {
-		g.limitedFor, g.sinceClock = 0, g.clock
+		g.limitedFor, g.sinceClock, g.usualRate = 0, g.clock, 0
 	}
 	g.figures, g.credit, g.limiting, g.turnaround = figures, credit, figures.OverCapacity(), figures.Turnaround.Seconds()
 	g.rankGain = float32(1 / max(credit.Rate*g.turnaround, 1))
@@ -64,6 +66,7 @@ func (g *Gate) Advance(now time.Time) {
 	if elapsed := now.Sub(g.clockAt); elapsed > 0 {
 		g.clock += g.figures.FairRate * elapsed.Seconds()
 		g.clockAt, g.limitedFor = now, g.limitedFor+elapsed.Seconds()
+		g.usualRate += (g.figures.FairRate - g.usualRate) * min(elapsed.Seconds()/useMemory, 1)
 		g.regularWork = max(g.regularWork-elapsed.Seconds(), 0)
 		g.step = uint32(now.UnixNano() / int64(useStep))
 	}

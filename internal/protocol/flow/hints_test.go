@@ -31,3 +31,22 @@ func TestOnlyACrowdIsSpreadOutWhileTheClusterHasRoom(t *testing.T) {
 		t.Errorf("a lone sender waits up to %d ms, and a crowd up to %d", alone, crowd)
 	}
 }
+
+// The rate is back within a few turnarounds, and flooders would have it to themselves.
+func TestADipInTheRateDoesNotSendLargeGatewaysAwayForLong(t *testing.T) {
+	const write, turnaround = 250, 60 * time.Millisecond
+	g, now := NewGate(rand.New(rand.NewPCG(1, 2))), time.Now()
+	hintAfter := func(length time.Duration, perSecond float64) int64 {
+		for end := now.Add(length); now.Before(end); now = now.Add(turnaround) {
+			g.Set(now, Figures{FairRate: perSecond * write, Window: 100 * write, Turnaround: turnaround, WriteBytes: write}, Credit{})
+		}
+		for range 20 {
+			g.Charge(0, write)
+		}
+		return g.Refuse(api.OverShare, 0, write).RetryAfterMS
+	}
+	hintAfter(10*time.Second, 150)
+	if dip, lasting := hintAfter(2*turnaround, 25), hintAfter(10*time.Second, 25); dip > 200 || lasting < 500 {
+		t.Errorf("the hint is %d ms in a dip, and %d once the rate has stayed low", dip, lasting)
+	}
+}
