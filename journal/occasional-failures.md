@@ -69,3 +69,18 @@ The test now writes 48 MiB more before its baseline, and holds 2.2 times as long
 Those runs shared eight cores of an overloaded host, three or four at a time. Three that ran together failed, with 35 to 806 writes answered `leader_lost` and no election. We suspect the host, and did not trace it.
 
 Stretching the check of live memory in the same way failed: one validator's first ID table filled, which takes 6.5 MB for the next table and a filter. That check keeps its span.
+
+## Shares in the black box, which is only partly mended
+
+The quick black-box run failed once at `5095b842`. In the six seconds after its faults, a flooder got 2.04 times what an obedient gateway got, and the limit is 2. Histories of other runs showed two ways to such a gain.
+
+- A stall takes the fair rate from 150 writes a second to 25 for a moment. Hints that were worked out then sent obedient gateways away for up to 0.9 s. A large gateway's hint now assumes half of the usual rate at least, which in a unit test shortens it from 684 to 240 ms.
+- A validator that applies nothing for half a second charges no gateway meanwhile, and admits three times as much of the flood. That is not mended. A follower with steady syncs of 400 ms gave a flooder only 1.2 shares, so we have no test that shows it.
+
+| Least rate for a hint | Runs | Median and worst shares | The model's throttled disk, whose limit is 1.5 |
+| --- | --- | --- | --- |
+| None | 15 | 1.35 and 1.73 | 1.39 |
+| The usual rate (`dd13a9d8`) | 36 | 1.36 and 1.88 | 1.56 |
+| Half of it, which we kept | 10 | 1.41 and 1.80 | 1.39 |
+
+These runs show no gain, so the check may fail again. It is unchanged.

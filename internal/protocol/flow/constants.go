@@ -129,6 +129,7 @@ const (
 
 	// Hints.
 	foresight     = 5.0                    // times as long as limiting has lasted, that a hint trusts it to last
+	dippedRate    = 0.5                    // of the usual fair rate, under which a hint takes it to be in a dip
 	longestHint   = 60.0                   // seconds
 	returnRate    = 0.4                    // of capacity, for gateways told to come back for credit
 	outageSpacing = 500 * time.Microsecond // between those told to come back after an outage

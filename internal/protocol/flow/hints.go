@@ -87,7 +87,7 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 		// After a burst or a stall, a low rate is gone again in a moment.
 		trusted := foresight * g.limitedFor
 		if g.isMuchOfTheLoad(b, g.usualRate*useMemory) { // such gateways are few, so an early return costs little
-			rate = max(rate, g.usualRate)
+			rate = max(rate, dippedRate*g.usualRate)
 		}
 		drain := clamp((g.fill(b)-g.depth(b)/2)/rate, 0, trusted)
 		// The cut is low only while a queue is mended. A longer pause would idle the disks, or pass for a lull.

@@ -46,7 +46,7 @@ func TestADipInTheRateDoesNotSendLargeGatewaysAwayForLong(t *testing.T) {
 		return g.Refuse(api.OverShare, 0, write).RetryAfterMS
 	}
 	hintAfter(10*time.Second, 150)
-	if dip, lasting := hintAfter(2*turnaround, 25), hintAfter(10*time.Second, 25); dip > 200 || lasting < 500 {
+	if dip, lasting := hintAfter(2*turnaround, 25), hintAfter(10*time.Second, 25); dip > 300 || lasting < 500 {
 		t.Errorf("the hint is %d ms in a dip, and %d once the rate has stayed low", dip, lasting)
 	}
 }
