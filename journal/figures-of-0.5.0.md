@@ -45,6 +45,25 @@ Both miss the target. Without AVX-512 a signature costs several times as much to
 
 The last column is from [the baseline](peak-baseline.md), on a like machine with whole phases, so these runs did not alternate. The bench now writes `regions` into each validator's settings, and 0.4.0 refuses that key.
 
+## The last fixes
+
+Release 0.4.0 can run the quarter peak [through a wrapper](peak-baseline.md), though its merchants then bypass the edges. It took turns with `5095b842`, on seeds 9801 to 9803, with 20 s of rush, and 30 in month-end. All runs were valid. A cell is goodput, with the p99 in ms in brackets.
+
+| Scenario | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| A quarter of `peak-json` | 109,579 (393), 115,569 (487), 105,446 (442) | 180,715 (127), 158,745 (130), 182,589 (123) |
+| A quarter of `peak` | 76,422 (178), 78,029 (219), 83,614 (201) | 119,148 (100), 118,506 (102), 119,511 (100) |
+| `month-end` | 44,579 (85), 44,469 (88), 44,495 (92) | 44,698 (84), 44,591 (89), 44,677 (84) |
+| Its validators' CPU, s | 162, 184, 176 | 160, 170, 156 |
+| Its peak memory, MiB | 222, 209, 215 | 243, 242, 248 |
+
+To see whether those fixes had cost speed, two builds of 0.5.0 took turns, on seeds 9811 to 9813. In the first pair the host withheld 0.7 and 1.5 cores.
+
+| Scenario | `fc92df9d` | `dd13a9d8` |
+| --- | --- | --- |
+| A quarter of `peak-json`, for 15 s | 158,920 (131), 183,442 (126), 185,443 (128) | 146,076 (133), 182,830 (125), 192,340 (126) |
+| `loop-limit` | 1,444,978 (102), 1,924,724 (45), 2,007,088 (47) | 1,826,633 (53), 1,970,678 (46), 2,072,554 (71) |
+
 ## Every scenario that both releases ship
 
 The aim was that none is over 5% worse, and **it is missed.** Each release ran its own bench. The builds are `d09e2e51`, on seeds 9700 to 9702, and `29e4454a`, on 9710 to 9712. Two scenarios ran at once, on 16 cores each, but `verify`, `steady` and `one-core` ran alone.

@@ -174,6 +174,51 @@ The archive ended 46 s behind. Its uploader takes in the log, reads each upload 
 
 **Question.** The uploader now overlaps its work, and only real links can show whether it keeps up with the whole peak. The release's figures also came from two builds, and faults have been mended since. So every run above is repeated on one commit. The forty minutes run meanwhile on fifteen more machines, which costs the same as running them afterwards.
 
+The build was `5095b842`, and the hosts were the busiest yet. They withheld 0.7 to 2.0 cores from the average validator, and up to 4.4 from one. Even at normal load a second's p99 was 80 to 230 ms. No check that finished found a broken promise.
+
+| Run, in order | Goodput | p50, p99 and the far region's p99, ms | Refusals' and tails' p99, ms |
+| --- | --- | --- | --- |
+| The leader's region is cut off | 406,815 | 101, 244, 242 | 180 and 614 |
+| JSON, and all lose power; the generator ran late | 348,516 | 89, 631, 508 | 631 and 193 |
+| `peak-json` | 897,005 | 122, 291, 299 | 152 and 614 |
+| `peak` | 412,712 | 89, 252, 262 | 70 and 231 |
+| `peak-json` | 711,415 | 105, 287, 295 | 67 and 647 |
+| `peak` | 442,767 | 74, 229, 236 | 117 and 236 |
+| `peak-json` | 971,762 | 106, 360, 381 | 60 and 254 |
+| `peak` | 380,759 | 86, 270, 283 | 56 and 1,147 |
+| The leader's region is paused | 365,259 | 97, 256, 250 | 88 and 5,112 |
+| JSON with the default memory for IDs | 739,264 | 121, 344, 434 | 137 and 7,799 |
+| The leader's region loses power | 405,424 | 90, 225, 229 | 101 and 1,024 |
+| JSON with the archive and consumers; the generator ran late in the onset | 865,602 | 114, 287, 332 | 131 and 2,490 |
+
+| The region's fault | Gap, ms | Goodput from 3 s on | Current after | Goodput until then |
+| --- | --- | --- | --- | --- |
+| Cut | 669 | 97% | Two in 40 s. The third had lost 3.4 cores, and was behind when the run ended, 58 s on. | 91% |
+| Pause | 537 | 88% | 41 s | 63% |
+| Power | 621 | 101% | 26 s | 94% |
+
+**The archive was at most 5.5 s behind,** where it had ended 46 s behind. But the log grew a fifth more slowly, so a million a second is not shown. The larger wallet's worker fell 29 s behind, and then read about 750,000 positions a second. In the run before, it had used under half a core, so its one stream is the likely limit.
+
+**The forty minutes** had 1,644,801,437 records, at 683,367 a second, and 329,000 in the worst minute. The lead changed seven times, and no gap that we saw was over 0.7 s. Memory was 1,982 to 2,178 MiB after two minutes, 2,070 to 2,275 at the end, and once 3,051. One generator ran late. Our script stopped two of the six parts before they had checked the log, so there is no whole verdict.
+
+Two runs were void, and are repeated in the table. A load machine started late in the first with the archive. The first power cut of the region was stopped before its checks, and there the lead came home only after 76 s.
+
+### Was it the hosts again?
+
+Validators of `fc92df9d` and of `5095b842` then took turns with `peak-json`. The second run never started, and the first and third were not checked to the end.
+
+| Run | Build | Goodput | Cores withheld from the nine |
+| --- | --- | --- | --- |
+| 1 | Older | 1,068,000 | |
+| 3 | Older | 882,000 | |
+| 4 | Newer | 490,636 | 11.1 |
+| 5 | Older | 579,780 | 13.4 |
+| 6, whose generator ran late | Newer | 337,351 | 18.2 |
+
+So the hosts halve the older build too. But the newer lost both pairs, as the hosts grew worse, and a share for it is not ruled out. [On one machine](figures-of-0.5.0.md#the-last-fixes) the two are equal. Nor do we know whether our second cluster added to the hosts' load, though runs 5 and 6 came after it had stopped.
+
+Goodput falls much further than the cores do. Our reading is that each pause on a commit's path looks like a queue, and so credit backs off.
+
 ## A quarter of the peak on one machine
 
 At `fe08408f`, one rush of 30 s each gave 268,657 for `peak-json` at a p99 of 112 ms, and 119,891 for `peak` at 98 ms.
