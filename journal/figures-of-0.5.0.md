@@ -64,6 +64,13 @@ To see whether those fixes had cost speed, two builds of 0.5.0 took turns, on se
 | A quarter of `peak-json`, for 15 s | 158,920 (131), 183,442 (126), 185,443 (128) | 146,076 (133), 182,830 (125), 192,340 (126) |
 | `loop-limit` | 1,444,978 (102), 1,924,724 (45), 2,007,088 (47) | 1,826,633 (53), 1,970,678 (46), 2,072,554 (71) |
 
+The last build, `11a44a6f`, then took turns with 0.4.0, on seeds 9821 to 9823. In the first pair the host withheld about a core. The p99 of `loop-limit` is either near 46 ms or near 100, and we have not found why.
+
+| Scenario | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| `loop-limit` | 343,576 (340), 466,390 (246), 459,516 (242) | 1,644,706 (102), 2,099,068 (109), 1,915,835 (46) |
+| `many-gateways` | 276,580 (410), 334,796 (336), 291,478 (418) | 1,243,916 (120), 1,454,019 (104), 1,538,819 (89) |
+
 ## Every scenario that both releases ship
 
 The aim was that none is over 5% worse, and **it is missed.** Each release ran its own bench. The builds are `d09e2e51`, on seeds 9700 to 9702, and `29e4454a`, on 9710 to 9712. Two scenarios ran at once, on 16 cores each, but `verify`, `steady` and `one-core` ran alone.
