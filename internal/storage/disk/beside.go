@@ -18,7 +18,8 @@ type SharedDir struct {
 	writer *os.File
 }
 
-// OpenDirBesideReaders locks the folder at path against other writers only, after making it if it is missing.
+// OpenDirBesideReaders locks the folder at path against other writers only, after making it if it is missing,
+// and syncs all that is in it.
 func OpenDirBesideReaders(path string) (*SharedDir, error) {
 	path, err := filepath.Abs(path)
 	if err == nil {
@@ -37,6 +38,9 @@ func OpenDirBesideReaders(path string) (*SharedDir, error) {
 	}
 	if err == nil {
 		err = flock(d.writer, unix.LOCK_EX)
+	}
+	if err == nil {
+		err = SyncTree(path)
 	}
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		err = fmt.Errorf("folder %s: %w", path, ErrLocked)

@@ -26,7 +26,7 @@ type Dir struct {
 	syncErr error
 }
 
-// OpenDir locks the folder at path, after making it if it is missing.
+// OpenDir locks the folder at path, after making it if it is missing, and syncs all that is in it.
 func OpenDir(path string) (*Dir, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
@@ -35,7 +35,14 @@ func OpenDir(path string) (*Dir, error) {
 	if err := makeDurably(path); err != nil {
 		return nil, fmt.Errorf("make data folder: %w", err)
 	}
-	return lock(path, unix.LOCK_EX)
+	d, err := lock(path, unix.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	if err := SyncTree(path); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
 }
 
 // OpenDirToRead locks the folder at path against writers only.
@@ -49,11 +56,7 @@ func OpenDirToRead(path string) (*Dir, error) {
 
 // makeDurably makes path and its missing parents, and syncs each new name.
 func makeDurably(path string) error {
-	if _, err := os.Stat(path); err == nil {
-		// Whoever made it may not have synced its name. The parent may be closed to us.
-		_ = syncParent(path)
-		return nil
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := makeDurably(filepath.Dir(path)); err != nil {
