@@ -234,7 +234,7 @@ func TestAWriterFollowsRestoresOfTheLastReleaseAndOldRequestsHoldItsUpgrade(t *t
 		return len(status.Format.HeldBy) > 0 && status.Format.HeldBy[0].What == api.OutdatedEpoch
 	})
 	s.weir("upgrade", "finish")
-	s.await(0, "level 4", func(status api.Status) bool { return status.Level == 4 })
+	s.await(0, "level 4", func(status api.Status) bool { return status.Level >= 4 })
 	if _, err := s.client(0).Read(s.context(), bare); !errors.As(err, new(*client.EpochError)) {
 		t.Fatalf("at level 4, a position with no epoch gave %v", err)
 	}

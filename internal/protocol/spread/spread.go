@@ -65,7 +65,7 @@ func New(table *peers.Table, log Log) *Layer {
 }
 
 // Serves reports whether a peer takes runs. Raft must send an older release each entry itself.
-func Serves(p *peers.Peer) bool { return p.Pulse.Reads() >= record.NewestLevel }
+func Serves(p *peers.Peer) bool { return p.Pulse.Reads() >= record.NewestBatchLevel }
 
 // OnLeaderChange takes each change of Raft's term or leader.
 func (l *Layer) OnLeaderChange(term uint64) {

@@ -15,7 +15,7 @@ import (
 )
 
 // Level is that of the newest batches that Unpack reads.
-const Level = uint32(record.NewestLevel)
+const Level = uint32(record.NewestBatchLevel)
 
 // NameEnd follows each of a Batch's names, none of which can hold it.
 const NameEnd = ","

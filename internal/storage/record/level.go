@@ -14,9 +14,13 @@ const (
 	Level3 Level = 3
 	// Level4 is what release 0.5.0 adds. docs/format-entries.md lists it.
 	Level4 Level = 4
+	// Level5 is what release 0.6.0 adds: corrected rules for the replicated state, and no kind of batch.
+	Level5 Level = 5
 	// OldestLevelInService is that of the oldest release that may run beside this one.
 	// A stored log of a lower level is raised to it as soon as it has a leader.
 	OldestLevelInService = Level3
 	// NewestLevel is the highest that this release reads.
-	NewestLevel = Level4
+	NewestLevel = Level5
+	// NewestBatchLevel is the highest that any batch needs.
+	NewestBatchLevel = Level4
 )
