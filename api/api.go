@@ -15,7 +15,7 @@ const (
 	PathTail    = "/v1/tail"    // read: GET ?from=&min_position=, one Record a line; an empty line is a keep-alive
 	PathStatus  = "/v1/status"  // read: GET, answered by Status
 
-	PathInfo    = "/v1/info" // GET, answered by Info
+	PathInfo    = "/v1/info" // GET ?confirm=, answered by Info
 	PathHealth  = "/healthz" // GET: 200 while the process serves
 	PathReady   = "/readyz"  // GET: 200 while the validator can take writes, full or not
 	PathSpare   = "/sparez"  // GET: 200 while the validator is current, and any one voter may stop
@@ -35,6 +35,9 @@ const HeaderEpoch = "Weir-Epoch"
 
 // ParamEpoch is HeaderEpoch as a query parameter, which passes a proxy that drops headers.
 const ParamEpoch = "epoch"
+
+// ParamConfirm, set to true, asks for an Info that is Confirmed.
+const ParamConfirm = "confirm"
 
 // Limits on what a client may send or ask for.
 const (
@@ -61,6 +64,9 @@ type Info struct {
 	// UpgradedAt is when a log that was founded below level 4 reached it. A transfer that was created
 	// before then may have been paid under an ID that was not derived from its reference.
 	UpgradedAt Time `json:"upgraded_at"`
+	// Confirmed comes only when asked for. It says that, after the question came, the validator made sure that it was
+	// current in a cluster that takes writes. Any other Info is one validator's own view, which may be old.
+	Confirmed bool `json:"confirmed,omitempty"`
 	// EpochUnconfirmed says that the validator is in no cluster that takes writes just now. Its epoch may then be one
 	// that has ended, or one that a restore began by mistake, so no client should move to it.
 	EpochUnconfirmed bool `json:"epoch_unconfirmed,omitempty"`

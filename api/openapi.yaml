@@ -306,6 +306,8 @@ paths:
       operationId: info
       summary: What a client must know before it can sign
       security: []
+      parameters:
+        - {name: confirm, in: query, schema: {type: boolean}, description: "Asks for an answer that is confirmed. A validator that cannot give one fails with 503."}
       responses:
         "200":
           description: The log's identity, which is all zeros until this validator has a log.
@@ -752,6 +754,7 @@ components:
       properties:
         log_id: {$ref: "#/components/schemas/UUID"}
         epoch: {type: integer, format: int64, description: "Changes only when an operator does something that may lose writes. Compare it only for equality."}
+        confirmed: {type: boolean, description: "After the question came, the validator made sure that it was current in a cluster that takes writes. Any other answer is its own view, which may be old."}
         behind: {type: boolean, description: "The validator has a leader but is not current, so a client does better at another."}
         leads: {type: boolean, description: "The validator is the leader, so a heavy tail does better at another."}
         epoch_unconfirmed: {type: boolean, description: "The validator is in no cluster that takes writes just now, so no client should move to its epoch."}

@@ -73,9 +73,6 @@ func (c *Client) meet(ctx context.Context, t Transport) (api.Info, error) {
 	if err != nil {
 		return info, err
 	}
-	if info.LogID == (api.LogID{}) {
-		return info, api.Errorf(api.CatchingUp, "validator %s has no log yet; a new cluster needs `weir found`", info.Validator)
-	}
 	return info, c.learn(info)
 }
 
@@ -85,9 +82,20 @@ func (c *Client) learned() api.Info {
 	return c.info
 }
 
+// checkLog fails unless a validator holds the client's log.
+func (c *Client) checkLog(info api.Info) error {
+	switch info.LogID {
+	case api.LogID{}:
+		return api.Errorf(api.CatchingUp, "validator %s has no log yet; a new cluster needs `weir found`", info.Validator)
+	case c.log:
+		return nil
+	}
+	return strangerError{fmt.Sprintf("validator %s holds log %s, not %s", info.Validator, info.LogID, c.log)}
+}
+
 func (c *Client) learn(info api.Info) error {
-	if info.LogID != c.log {
-		return strangerError{fmt.Sprintf("validator %s holds log %s, not %s", info.Validator, info.LogID, c.log)}
+	if err := c.checkLog(info); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

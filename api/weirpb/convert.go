@@ -10,7 +10,7 @@ import (
 func FromInfo(i api.Info) *InfoResponse {
 	x := &InfoResponse{
 		LogId: i.LogID[:], Epoch: i.Epoch, EpochUnconfirmed: i.EpochUnconfirmed, Behind: i.Behind, Signatures: string(i.Signatures),
-		Validator: i.Validator, Version: i.Version, Level: i.Level, Leads: i.Leads, UpgradedUnixMs: i.UpgradedAt.Milliseconds(),
+		Validator: i.Validator, Version: i.Version, Level: i.Level, Leads: i.Leads, Confirmed: i.Confirmed, UpgradedUnixMs: i.UpgradedAt.Milliseconds(),
 	}
 	for _, r := range i.Recoveries {
 		x.Recoveries = append(x.Recoveries, &Recovery{
@@ -29,7 +29,7 @@ func (x *InfoResponse) API() (api.Info, error) {
 	}
 	info := api.Info{
 		LogID: logID, Epoch: x.GetEpoch(), EpochUnconfirmed: x.GetEpochUnconfirmed(), Behind: x.GetBehind(), Signatures: api.Scheme(x.GetSignatures()),
-		Validator: x.GetValidator(), Version: x.GetVersion(), Level: x.GetLevel(), Leads: x.GetLeads(), UpgradedAt: api.TimeOf(x.GetUpgradedUnixMs()),
+		Validator: x.GetValidator(), Version: x.GetVersion(), Level: x.GetLevel(), Leads: x.GetLeads(), Confirmed: x.GetConfirmed(), UpgradedAt: api.TimeOf(x.GetUpgradedUnixMs()),
 	}
 	for _, r := range x.GetRecoveries() {
 		info.Recoveries = append(info.Recoveries, api.Recovery{

@@ -85,7 +85,9 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 }
 
 type InfoRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for an answer that is confirmed. Validators before release 0.6.0 ignore it.
+	Confirm       bool `protobuf:"varint,1,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (*InfoRequest) Descriptor() ([]byte, []int) {
 	return file_weir_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *InfoRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
 type InfoResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes, which every signature covers.
@@ -142,7 +151,9 @@ type InfoResponse struct {
 	// It has a leader but is not current, so a client does better at another.
 	Behind bool `protobuf:"varint,130,opt,name=behind,proto3" json:"behind,omitempty"`
 	// It is the leader, so a heavy tail does better at another.
-	Leads         bool `protobuf:"varint,105,opt,name=leads,proto3" json:"leads,omitempty"`
+	Leads bool `protobuf:"varint,105,opt,name=leads,proto3" json:"leads,omitempty"`
+	// After the question came, the validator made sure that it was current in a cluster that takes writes.
+	Confirmed     bool `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +261,13 @@ func (x *InfoResponse) GetBehind() bool {
 func (x *InfoResponse) GetLeads() bool {
 	if x != nil {
 		return x.Leads
+	}
+	return false
+}
+
+func (x *InfoResponse) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -2440,8 +2458,9 @@ var File_weir_proto protoreflect.FileDescriptor
 const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"weir.proto\x12\aweir.v1\"\r\n" +
-	"\vInfoRequest\"\xe2\x02\n" +
+	"weir.proto\x12\aweir.v1\"'\n" +
+	"\vInfoRequest\x12\x18\n" +
+	"\aconfirm\x18\x01 \x01(\bR\aconfirm\"\x80\x03\n" +
 	"\fInfoResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -2457,7 +2476,8 @@ const file_weir_proto_rawDesc = "" +
 	"\x10upgraded_unix_ms\x18) \x01(\x03R\x0eupgradedUnixMs\x12+\n" +
 	"\x11epoch_unconfirmed\x187 \x01(\bR\x10epochUnconfirmed\x12\x17\n" +
 	"\x06behind\x18\x82\x01 \x01(\bR\x06behind\x12\x14\n" +
-	"\x05leads\x18i \x01(\bR\x05leads\"\xcd\x01\n" +
+	"\x05leads\x18i \x01(\bR\x05leads\x12\x1c\n" +
+	"\tconfirmed\x18\a \x01(\bR\tconfirmed\"\xcd\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

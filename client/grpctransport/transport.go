@@ -162,7 +162,11 @@ func naming(ctx context.Context, log string) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, api.HeaderLog, log)
 }
 
-func (t *transport) Info(ctx context.Context) (api.Info, error) {
+func (t *transport) Info(ctx context.Context) (api.Info, error) { return t.info(ctx, false) }
+
+func (t *transport) ConfirmInfo(ctx context.Context) (api.Info, error) { return t.info(ctx, true) }
+
+func (t *transport) info(ctx context.Context, confirm bool) (api.Info, error) {
 	if err := t.connect(ctx); err != nil {
 		return api.Info{}, err
 	}
@@ -170,7 +174,7 @@ func (t *transport) Info(ctx context.Context) (api.Info, error) {
 	if t.uploads.Load() > 0 {
 		weir = weirpb.NewWeirClient(t.spare)
 	}
-	answer, err := weir.Info(ctx, &weirpb.InfoRequest{})
+	answer, err := weir.Info(ctx, &weirpb.InfoRequest{Confirm: confirm})
 	if err != nil {
 		return api.Info{}, weirpb.APIError(err)
 	}

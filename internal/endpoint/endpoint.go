@@ -193,7 +193,7 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 }
 
 func (e Endpoint) sendsToken(target string) bool {
-	return e.Token != "" && target != api.PathWrites && target != api.PathOwnLookup && target != api.PathCheckIn && target != api.PathInfo
+	return e.Token != "" && target != api.PathWrites && target != api.PathOwnLookup && target != api.PathCheckIn && !strings.HasPrefix(target, api.PathInfo)
 }
 
 // confirmPlain asks, with no token, whether an http:// URL really serves plain text.

@@ -19,10 +19,17 @@ import (
 )
 
 func (c *call) info() error {
-	if err := c.stream.RecvMsg(new(weirpb.InfoRequest)); err != nil {
+	var request weirpb.InfoRequest
+	if err := c.stream.RecvMsg(&request); err != nil {
 		return err
 	}
-	return c.sendMessage(weirpb.FromInfo(c.svc.Info()))
+	ctx, cancel := c.context()
+	defer cancel()
+	info, err := service.Info(ctx, c.svc, request.GetConfirm())
+	if err != nil {
+		return err
+	}
+	return c.sendMessage(weirpb.FromInfo(info))
 }
 
 func (c *call) lookup() error {

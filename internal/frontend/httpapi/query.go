@@ -77,6 +77,15 @@ func (q *query) number(name string, most uint64) uint64 {
 	return n
 }
 
+// flag returns a parameter, or false if it is absent.
+func (q *query) flag(name string) bool {
+	text := string(q.args.Peek(name))
+	if q.args.Has(name) && text != "true" && text != "false" {
+		q.fail(name, "must be true or false")
+	}
+	return text == "true"
+}
+
 // text returns a parameter that must be there.
 func (q *query) text(name string) []byte {
 	if !q.args.Has(name) {

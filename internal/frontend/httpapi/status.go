@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/bearer"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 func (s *Server) status(ctx *fasthttp.RequestCtx) error {
@@ -17,7 +18,18 @@ func (s *Server) status(ctx *fasthttp.RequestCtx) error {
 	return s.answerJSON(ctx, s.svc.Status())
 }
 
-func (s *Server) info(ctx *fasthttp.RequestCtx) error { return s.answerJSON(ctx, s.svc.Info()) }
+func (s *Server) info(ctx *fasthttp.RequestCtx) error {
+	q := newQuery(ctx, api.ParamConfirm)
+	confirm := q.flag(api.ParamConfirm)
+	if q.err != nil {
+		return q.err
+	}
+	info, err := service.Info(s.running, s.svc, confirm)
+	if err != nil {
+		return err
+	}
+	return s.answerJSON(ctx, info)
+}
 
 func (s *Server) members(ctx *fasthttp.RequestCtx) error {
 	members, err := s.svc.Members(s.running)
