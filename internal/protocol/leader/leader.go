@@ -6,6 +6,7 @@ package leader
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type Options struct {
 	State *state.State
 	Log   *slog.Logger
 	Send  func(peer string, lane wire.Lane, m *wire.Message)
+	// Random must be unpredictable, since it keys the tickets.
+	Random *rand.Rand
 	// Rest is rank.Meter.Rest.
 	Rest func(now time.Time, wasSlow bool)
 	// Fail stops the validator.
