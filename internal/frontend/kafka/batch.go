@@ -15,6 +15,9 @@ import (
 // Places in a batch. Its length counts from lengthFrom, and its checksum covers all that follows that field.
 const lengthFrom, checksumAt, recordsAt = 12, 17, 61
 
+// noTime is the protocol's timestamp for a record that has none.
+const noTime = -1
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // batcher encodes records in version 2 of Kafka's batches. It allocates nothing for a record, unlike kmsg.Record.
@@ -33,11 +36,12 @@ func (b *batcher) add(piece []byte, r *api.Record) []byte {
 	if r.Void {
 		return piece
 	}
-	offset, time := b.numbering.offset(r.Position), int64(-1)
+	offset, time := b.numbering.offset(r.Position), int64(noTime)
 	if !r.Time.IsZero() {
 		time = r.Time.UnixMilli()
 	}
-	if offset-b.open.FirstOffset > math.MaxInt32 {
+	// Times are differences from the batch's first, so records that have none need a batch of their own.
+	if offset-b.open.FirstOffset > math.MaxInt32 || (time == noTime) != (b.open.FirstTimestamp == noTime) {
 		b.seal(piece)
 	}
 	if b.open.NumRecords == 0 {
@@ -64,12 +68,16 @@ func (b *batcher) add(piece []byte, r *api.Record) []byte {
 // seal completes the batch at the end of a piece, unless the feed has taken its records back.
 func (b *batcher) seal(piece []byte) {
 	if b.open.NumRecords > 0 && len(piece) > b.openAt {
-		batch := piece[b.openAt:]
-		b.open.Length = int32(len(batch) - lengthFrom)
-		b.open.AppendTo(batch[:0])
-		binary.BigEndian.PutUint32(batch[checksumAt:], crc32.Checksum(batch[checksumAt+4:], castagnoli))
+		putHeader(piece[b.openAt:], &b.open)
 	}
 	b.open.NumRecords = 0
+}
+
+// putHeader fills the room before a batch's records.
+func putHeader(batch []byte, header *kmsg.RecordBatch) {
+	header.Length = int32(len(batch) - lengthFrom)
+	header.AppendTo(batch[:0])
+	binary.BigEndian.PutUint32(batch[checksumAt:], crc32.Checksum(batch[checksumAt+4:], castagnoli))
 }
 
 // appendHeaders gives each value as the text that it has in JSON.

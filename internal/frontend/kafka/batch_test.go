@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -16,5 +17,20 @@ func BenchmarkEncodeRecord(b *testing.B) {
 			piece = piece[:0]
 		}
 		piece = batches.add(piece, &r)
+	}
+}
+
+func TestARecordWithNoTimeSharesNoBatchWithOneThatHas(t *testing.T) {
+	batches, piece := batcher{numbering: numberingOf(api.Info{Epoch: api.FirstEpoch})}, []byte(nil)
+	for i, at := range []api.Time{{}, api.TimeOf(19e11), api.TimeOf(19e11 + 1), {}} {
+		piece = batches.add(piece, &api.Record{Position: uint64(i + 1), Time: at})
+	}
+	batches.seal(piece)
+	var firsts []int64
+	for _, batch := range batchesIn(t, piece) {
+		firsts = append(firsts, batch.FirstTimestamp)
+	}
+	if !slices.Equal(firsts, []int64{-1, 19e11, -1}) {
+		t.Errorf("the batches' times count from %v", firsts)
 	}
 }

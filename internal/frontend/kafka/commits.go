@@ -42,12 +42,14 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest) (failure code) {
 	}
 	last, _ := s.svc.Applied()
 	numbering, done := numberingOf(s.svc.Info()), make(chan error, 1)
-	c := commit{numbering.epoch(), map[uint32]uint64{}, done}
+	c := commit{epoch: numbering.epoch(), positions: map[uint32]uint64{}, done: done}
 	for _, p := range topic.Partitions {
 		if shard, exists := shardOf(topic.Topic, p.Partition); !exists || shard.Of != g.shards {
 			return unknownTopicOrPartition
-		} else if position, ok := numbering.readThrough(p.Offset, last); ok || p.Offset == oldestOffset {
+		} else if position, ok := numbering.readThrough(p.Offset, last); ok {
 			c.positions[shard.Index] = position
+		} else if p.Offset == oldestOffset {
+			c.atOldest = append(c.atOldest, shard.Index)
 		} else if p.Offset > oldestOffset {
 			s.warn("refused a Kafka group's commit", "group", r.Group, "cause", errUndone)
 			return offsetLost
@@ -76,10 +78,10 @@ func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 	for _, asked := range topics {
 		topic := kmsg.OffsetFetchResponseTopic{Topic: asked.Topic}
 		for _, partition := range asked.Partitions {
-			answer := kmsg.OffsetFetchResponseTopicPartition{Partition: partition, Offset: oldestOffset, LeaderEpoch: -1, Metadata: new(string)}
+			answer := kmsg.OffsetFetchResponseTopicPartition{Partition: partition, LeaderEpoch: -1, Metadata: new(string)}
 			if shard, exists := shardOf(asked.Topic, partition); failure != noError || !exists {
 				answer.Offset, answer.ErrorCode = -1, cmp.Or(failure, unknownTopicOrPartition)
-			} else if consumer.Shards > 0 {
+			} else {
 				answer.Offset = numbering.after(consumer.Each[shard.Index].Cursor.Position)
 			}
 			topic.Partitions = append(topic.Partitions, answer)
@@ -90,15 +92,25 @@ func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 }
 
 // readableConsumer fails for the whole group if a trim or an epoch has stopped any of its shards.
+// It makes a new group's consumer, so that no client reads from a place that the cluster does not keep.
 func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest) (api.ConsumerStatus, code) {
 	if !api.ValidName(r.Group) {
 		return api.ConsumerStatus{}, invalidGroupID
 	}
 	consumer, err := s.consumer(r.Group)
+	if err == nil && consumer.Shards == 0 && len(r.Topics) > 0 {
+		shards := shardsOf(r.Topics[0].Topic)
+		if shards == 0 {
+			return consumer, unknownTopicOrPartition
+		} else if g, failure := s.openGroup(r.Group, shards); g == nil {
+			return consumer, failure
+		}
+		consumer, err = s.consumer(r.Group)
+	}
 	isOther := func(t kmsg.OffsetFetchRequestTopic) bool { return shardsOf(t.Topic) != consumer.Shards }
 	if consumer.States[api.ShardStopped]+consumer.States[api.ShardTrimmed] > 0 {
 		err = api.Errorf(api.ConsumerStopped, "a trim or a new epoch has stopped it; see `weir consumer list`")
-	} else if consumer.Shards > 0 && slices.ContainsFunc(r.Topics, isOther) {
+	} else if err == nil && slices.ContainsFunc(r.Topics, isOther) {
 		err = errOtherTopic(consumer.Shards)
 	}
 	return consumer, s.codeOfGroup(r.Group, err)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -21,36 +20,9 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
-
-// fake has every consumer, with eight shards at the log's start.
-type fake struct {
-	*servicetest.Fake
-	ports map[string]string
-}
-
-func (fake) ListConsumers(context.Context, string) ([]api.ConsumerStatus, error) {
-	return []api.ConsumerStatus{{Shards: api.DefaultShards, Each: make([]api.ShardStatus, api.DefaultShards)}}, nil
-}
-
-func (fake) Claim(_ context.Context, wanted ...api.Claim) ([]api.Lease, error) {
-	return slices.Repeat([]api.Lease{{Epoch: servicetest.Epoch}}, len(wanted)), nil
-}
-
-func (fake) Save(context.Context, ...api.Save) ([]api.Lease, error) { return nil, nil }
-
-func (fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed error) (feed.Scanner, error) {
-	return nil, trimmed
-}
-
-func (fake) First() uint64                    { return 1 }
-func (fake) PassOthers([]uint64, []bool) bool { return false }
-func (f fake) KafkaPorts(context.Context) (map[string]string, error) {
-	return maps.Clone(f.ports), nil
-}
 
 // pipes is a listener with no sockets, so that the tests run on a fake clock.
 type pipes struct {
@@ -71,7 +43,7 @@ func (p pipes) Accept() (net.Conn, error) {
 }
 
 type port struct {
-	fake
+	*fake
 	*limits.Budget
 	t     *testing.T
 	pipes pipes
@@ -82,7 +54,7 @@ var smallLimits = config.Limits{Connections: 40, Readers: 32, BufferedBytes: 32 
 // withPort serves so many records of 1 KiB, and checks at the end that every quota is given back.
 func withPort(t *testing.T, records int, test func(*port)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &port{fake{servicetest.New(), map[string]string{"v1": "127.0.0.1:7404"}}, limits.New(smallLimits), t, pipes{next: make(chan net.Conn)}}
+		p := &port{newFake(), limits.New(smallLimits), t, pipes{next: make(chan net.Conn)}}
 		p.pipes.closed, p.pipes.close = context.WithCancel(t.Context())
 		p.Submit(servicetest.Writes(records, 1<<10), make([]api.Result, records), func() {})
 		s, served := New(p.fake, Options{Budget: p.Budget, Log: slog.New(slog.DiscardHandler)}), make(chan error)
@@ -342,5 +314,13 @@ func FuzzConnection(f *testing.F) {
 				p.t.Error("the connection was never closed")
 			}
 		})
+	})
+}
+
+func TestMetadataOfVersionZeroListsEveryTopic(t *testing.T) {
+	withPort(t, 0, func(p *port) {
+		if r, ok := p.logIn().ask(&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{}}).(*kmsg.MetadataResponse); !ok || *r.Topics[0].Topic != mainTopic {
+			t.Errorf("got %+v", r)
+		}
 	})
 }

@@ -58,13 +58,16 @@ func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
 			f.answer.ErrorCode = c.codeOfRead(f.err)
 			continue
 		}
+		if f.answer.RecordBatches = f.fetched(); len(f.fetched()) == 0 && r.Version >= markersFrom {
+			f.answer.RecordBatches = f.markPlace()
+		}
 		// A client knows that it has caught up only if the end is its own next offset.
 		end := f.next
 		if f.reader.Next <= f.end {
 			end = f.batcher.numbering.after(f.end)
 			c.ahead = func() { c.readAhead(parts, r) }
 		}
-		f.answer.ErrorCode, f.answer.RecordBatches = noError, f.fetched()
+		f.answer.ErrorCode = noError
 		f.answer.HighWatermark, f.answer.LastStableOffset, f.answer.LogStartOffset = end, end, oldestOffset
 	}
 	if c.closeFailed(parts); bytes == 0 && len(c.partitions) < len(parts) {
@@ -77,7 +80,11 @@ func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
 func (c *conn) readAhead(parts []*fetching, r *kmsg.FetchRequest) {
 	last, _ := c.svc.Applied()
 	c.readThrough(last, parts, new(0), r)
-	c.closeFailed(parts)
+	for _, f := range parts {
+		if f.partition != nil {
+			f.failedAhead = f.err
+		}
+	}
 }
 
 func (c *conn) closeFailed(parts []*fetching) {
@@ -123,7 +130,10 @@ func (c *conn) open(parts []*fetching) {
 	c.keepOnly(kept)
 	list := sync.OnceValues(func() ([]api.ConsumerStatus, error) { return c.svc.ListConsumers(c.running, "") })
 	for _, f := range parts {
-		if f.err = stale; f.partition != nil || stale != nil {
+		if f.partition != nil {
+			f.err = f.failedAhead
+			continue
+		} else if f.err = stale; stale != nil {
 			continue
 		}
 		var consumers []api.ConsumerStatus

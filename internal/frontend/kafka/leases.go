@@ -16,7 +16,7 @@ const (
 	releaseWait = time.Second
 )
 
-var errBackPastTrim = api.Errorf(api.Trimmed, "a commit cannot take a cursor back behind the trim point; see `weir consumer resume --from`")
+var errBackPastTrim = api.Errorf(api.Trimmed, "a commit cannot take a cursor back to records that are gone")
 
 // leases is a group's hold on its shards. One goroutine makes every save, so none overtakes another.
 type leases struct {
@@ -31,7 +31,9 @@ type leases struct {
 type commit struct {
 	epoch     uint64
 	positions map[uint32]uint64
-	done      chan<- error // with room
+	// atOldest has the shards for which it gave oldestOffset instead.
+	atOldest []uint32
+	done     chan<- error // with room
 }
 
 func (s *Server) takeLeases(g *group) (*leases, error) {
@@ -132,10 +134,17 @@ func (l *leases) saveCommits(first commit) error {
 
 // take moves the cursors of a commit, and adds their saves to changed.
 func (l *leases) take(c commit, changed map[uint32]api.Save) error {
+	beforeOldest, err := l.beforeOldest()
+	if err != nil {
+		return err
+	}
+	for _, shard := range c.atOldest {
+		c.positions[shard] = min(beforeOldest, l.saves[shard].Cursor.Position) // only an operator gives records up
+	}
 	for shard, position := range c.positions {
 		if save := l.saves[shard]; c.epoch != save.Epoch {
 			return errEpochUnsure
-		} else if position < min(save.Cursor.Position-save.Passed, l.svc.First()-1) {
+		} else if position < min(save.Cursor.Position-save.Passed, beforeOldest) {
 			return errBackPastTrim
 		}
 	}

@@ -55,7 +55,8 @@ func (c *conn) offsetAt(ctx context.Context, unixMilli int64) (offset, itsTime i
 		return offset, itsTime, err
 	}
 	if last, _ := c.svc.Applied(); unixMilli == timeOfEnd {
-		return numberingOf(c.svc.Info()).after(last), itsTime, nil
+		// The next record's offset is above every undone one, which sarama would otherwise call out of range.
+		return numberingOf(c.svc.Info()).offset(last + 1), itsTime, nil
 	}
 	reader, err := feed.Open(ctx, c.svc, c.options.Budget, feed.Request{
 		Token: c.token, Filter: api.Filter{Since: time.UnixMilli(unixMilli)},

@@ -99,7 +99,7 @@ func (s *Server) topicsAskedFor(r *kmsg.MetadataRequest) (topics []string, err e
 	for _, topic := range r.Topics {
 		topics = append(topics, *cmp.Or(topic.Topic, new(string)))
 	}
-	if r.Topics != nil {
+	if len(topics) > 0 || r.Topics != nil && r.Version > 0 { // in version 0 an empty list means all
 		err = s.svc.Await(s.running, 0)
 	} else {
 		var consumers []api.ConsumerStatus

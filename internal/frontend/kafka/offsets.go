@@ -8,13 +8,19 @@ import (
 
 const (
 	// oldestOffset stands for the oldest record, whichever that is. As it is below every other,
-	// no client finds its offset out of range, and resets it unasked.
+	// no client finds its offset out of range, and resets it unasked. Its first fetch gives it a real one.
 	oldestOffset = 0
 
 	// Each epoch's offsets lie at least leastGap above its parent's, which is more records than one can undo.
 	// The rest of the gap comes from its random number, and keeps two restores of one backup apart.
 	leastGap, gapSpread = 1 << 46, 1 << 48
 )
+
+// beforeOldest is the position that a client at oldestOffset has read through.
+func (s *Server) beforeOldest() (uint64, error) {
+	oldest, err := s.svc.OldestServed()
+	return oldest - 1, err
+}
 
 // numbering maps positions to offsets, none of which is ever used for two records. It lists the log's
 // epochs, oldest first. A record keeps its offset, which in the first epoch is its position.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
@@ -45,4 +47,21 @@ func TestEachNumberOfShardsHasOneTopic(t *testing.T) {
 			t.Errorf("%q has %d shards", topic, got)
 		}
 	}
+}
+
+func TestTheLatestOffsetIsAboveUndoneOnesAndEveryPartitionReachesIt(t *testing.T) {
+	withPort(t, 20, func(p *port) {
+		p.restored = true
+		c, r := p.logIn(), &kmsg.ListOffsetsRequest{Version: 1}
+		r.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: "weir-2", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timeOfEnd}}}}
+		latest := c.ask(r).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0].Offset
+		if latest < leastGap {
+			t.Errorf("the latest offset is %d, which an undone record may have had", latest)
+		}
+		for partition := range int32(2) {
+			if got := p.fetch(c, newFetch, partition, p.fetch(c, newFetch, partition, 1).next); got.next != latest {
+				t.Errorf("partition %d ends at %d, and not %d", partition, got.next, latest)
+			}
+		}
+	})
 }

@@ -1,8 +1,6 @@
 package kafka
 
 import (
-	"errors"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -14,51 +12,75 @@ var (
 	errEpochUnsure = api.Errorf(api.CatchingUp, "the epoch has just changed, or is not confirmed")
 )
 
-// partition is a connection's place in one shard. A client learns only of the shard's own
-// records, so it is the reader that remembers how far the log has none.
+// partition is a connection's place in one shard. conn.partitions owns it, from its opening until keepOnly leaves it out.
 type partition struct {
+	shard   api.Shard
 	reader  *feed.Reader
 	batcher batcher
 	// batches has what is yet to be sent, if anything. It answers a fetch at the offset from, and ends just before next.
 	batches    *[]byte
 	from, next int64
+	// failedAhead is for the next fetch to report.
+	failedAhead error
 }
 
 // openPartition needs a validator that has just proved current, by listing the consumers.
-func (c *conn) openPartition(shard api.Shard, offset int64, consumers []api.ConsumerStatus) (*partition, error) {
+func (c *conn) openPartition(shard api.Shard, offset int64, consumers []api.ConsumerStatus) (_ *partition, err error) {
 	end, info := c.svc.End(), c.svc.Info()
-	p := &partition{from: offset, next: offset, batcher: batcher{numbering: numberingOf(info)}}
+	p := &partition{shard: shard, from: offset, next: offset, batcher: batcher{numbering: numberingOf(info)}}
 	position, ok := p.batcher.numbering.readThrough(offset, end.Position)
-	if end.Epoch != info.Epoch || !ok && info.EpochUnconfirmed {
+	switch {
+	case end.Epoch != info.Epoch || !ok && info.EpochUnconfirmed:
 		return nil, errEpochUnsure
-	} else if !ok && offset != oldestOffset {
+	case offset == oldestOffset:
+		if position, err = c.beforeOldest(); err != nil {
+			return nil, err
+		}
+	case !ok:
 		return nil, errUndone
 	}
-	// A group may know that the shard has nothing for a long way, even in what has been trimmed since.
+	p.reader, err = feed.Open(c.running, c.svc, c.options.Budget, feed.Request{
+		Token: c.token, Filter: api.Filter{Shard: shard}, Encode: p.batcher.add,
+		Start: service.Start{From: p.quietThrough(position, consumers) + 1, Epoch: info.Epoch, MinPosition: end.Position},
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.partitions[shard] = p
+	return p, nil
+}
+
+// quietThrough moves a position on if a group knows that the shard has nothing after it, even in what has been trimmed since.
+func (p *partition) quietThrough(position uint64, consumers []api.ConsumerStatus) uint64 {
 	for _, consumer := range consumers {
-		if consumer.Shards != shard.Of {
+		if consumer.Shards != p.shard.Of {
 			continue
 		}
-		if s := consumer.Each[shard.Index]; s.Cursor.Epoch == info.Epoch && s.Cursor.Position-s.Passed <= position {
+		if s := consumer.Each[p.shard.Index]; s.Cursor.Epoch == p.batcher.numbering.epoch() && s.Cursor.Position-s.Passed <= position {
 			position = max(position, s.Cursor.Position)
 		}
 	}
-	var err error
-	p.reader, err = feed.Open(c.running, c.svc, c.options.Budget, feed.Request{
-		Token: c.token, Filter: api.Filter{Shard: shard}, Encode: p.batcher.add,
-		Start: service.Start{From: position + 1, Epoch: info.Epoch, MinPosition: end.Position},
-	})
-	return p, err
+	return position
+}
+
+// nextPiece reports a trim only if that may have taken a record of the shard.
+func (c *conn) nextPiece(p *partition) (*[]byte, error) {
+	piece, failure := p.reader.Piece(c.running)
+	if api.ReasonOf(failure) != api.Trimmed {
+		return piece, failure
+	}
+	consumers, err := c.svc.ListConsumers(c.running, "")
+	if err != nil {
+		return nil, err
+	}
+	p.reader.Next = p.quietThrough(p.reader.Next-1, consumers) + 1
+	return p.reader.Piece(c.running)
 }
 
 // read adds the next piece to the batches, and returns its size.
 func (c *conn) read(p *partition) (bytes int, err error) {
-	piece, err := p.reader.Piece(c.running)
+	piece, err := c.nextPiece(p)
 	if err != nil {
-		p.batcher.seal(nil)
-		if failure, _ := errors.AsType[*api.Error](err); api.ReasonOf(err) == api.Trimmed && p.next == oldestOffset && failure.FirstPosition > p.reader.Next {
-			p.reader.Next, err = failure.FirstPosition, nil
-		}
 		return 0, err
 	}
 	defer limits.PutBuffer(piece)
@@ -76,6 +98,17 @@ func (c *conn) read(p *partition) (bytes int, err error) {
 	}
 	*p.batches, p.next = append(*p.batches, *piece...), p.batcher.last+1
 	return len(*piece), nil
+}
+
+// markPlace returns a batch that takes a client as far as the reader has found no record, if that is any further.
+// With its true place, the client can tell any validator whether a trim has passed it.
+func (p *partition) markPlace() []byte {
+	place := p.batcher.numbering.offset(p.reader.Next)
+	if place <= p.next {
+		return []byte{}
+	}
+	p.next = place
+	return markerAt(place - 1)
 }
 
 // fetched is never nil, which some clients cannot parse.

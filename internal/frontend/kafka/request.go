@@ -16,7 +16,7 @@ var versions = map[kmsg.Key][2]int16{
 	kmsg.ApiVersions:      {0, 3},
 	kmsg.SASLHandshake:    {0, 1},
 	kmsg.SASLAuthenticate: {0, 1},
-	kmsg.Metadata:         {1, 9},
+	kmsg.Metadata:         {0, 9}, // kafka-python tries version 0 as it starts
 	kmsg.ListOffsets:      {1, 5},
 	kmsg.Fetch:            {4, 11},
 	kmsg.FindCoordinator:  {0, 2},

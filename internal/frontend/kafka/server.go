@@ -25,6 +25,8 @@ type Service interface {
 	feed.Archived
 	// KafkaPorts maps the names of the validators that can serve readers to the host:port of their Kafka ports.
 	KafkaPorts(ctx context.Context) (map[string]string, error)
+	// OldestServed is the first position that can be read, in the log or its archive.
+	OldestServed() (uint64, error)
 	// First and PassOthers are reader.Reader's.
 	First() uint64
 	PassOthers(positions []uint64, stopped []bool) (more bool)

@@ -1,0 +1,63 @@
+package kafka
+
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// committed is about the busy partition.
+func (c client) committed() (int64, code) {
+	r := &kmsg.OffsetFetchRequest{Version: 5, Group: "fraud", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "weir-2", Partitions: []int32{busy}}}}
+	answer := c.ask(r).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0]
+	return answer.Offset, answer.ErrorCode
+}
+
+// commit is that of a client which assigns itself the busy partition.
+func (c client) commit(offset int64) code {
+	r := &kmsg.OffsetCommitRequest{Version: 7, Group: "fraud", Generation: -1}
+	r.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "weir-2", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: busy, Offset: offset}}}}
+	return c.ask(r).(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
+}
+
+func (p *port) commitLeadsTo(c client, offset, want int64) {
+	p.t.Helper()
+	refusal := c.commit(offset)
+	if got, failure := c.committed(); got != want || refusal != noError {
+		p.t.Errorf("a commit of %d got error %d, and led to offset %d with error %d", offset, refusal, got, failure)
+	}
+}
+
+func TestAGroupKeepsItsPlaceInTheArchive(t *testing.T) {
+	withPort(t, 60, func(p *port) {
+		p.archiveAll()
+		p.trim(50)
+		c := p.logIn()
+		if offset, failure := c.committed(); offset != 1 {
+			t.Errorf("a new group starts at %d, with error %d", offset, failure)
+		}
+		p.commitLeadsTo(c, 11, 11)
+		p.commitLeadsTo(c, 61, 61)
+		p.commitLeadsTo(c, 5, 5)
+	})
+}
+
+func TestACommitOfOffsetZeroGoesBackToTheOldestRecordAndNeverForward(t *testing.T) {
+	withPort(t, 30, func(p *port) {
+		p.trim(20)
+		c := p.logIn()
+		p.commitLeadsTo(c, 25, 25)
+		p.commitLeadsTo(c, oldestOffset, 21)
+		p.trim(28)
+		p.commitLeadsTo(c, oldestOffset, 21)
+	})
+}
+
+func TestAGroupThatMayHaveBeenUndoneGetsNoOffset(t *testing.T) {
+	withPort(t, 3, func(p *port) {
+		p.restored = true
+		if offset, failure := p.logIn().committed(); failure != groupStopped {
+			t.Errorf("got offset %d and error %d", offset, failure)
+		}
+	})
+}

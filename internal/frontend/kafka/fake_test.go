@@ -1,0 +1,111 @@
+package kafka
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+)
+
+// fake has every record in the first shard, and one consumer at most, whatever its name.
+type fake struct {
+	*servicetest.Fake
+	ports map[string]string
+	// first is the log's own start. The archive, if there is one, has all before it.
+	first   uint64
+	archive *servicetest.Fake
+	// restored begins an epoch at the log's end, in which no consumer can make itself.
+	restored bool
+
+	mu     sync.Mutex
+	shards []api.ShardStatus
+}
+
+var errNoConsumer = api.Errorf(api.NotFound, "no consumer has that name")
+
+func newFake() *fake {
+	return &fake{Fake: servicetest.New(), ports: map[string]string{"v1": "127.0.0.1:7404"}, first: 1}
+}
+
+func (f *fake) trim(through uint64) {
+	f.first = through + 1
+	f.Trim(through)
+}
+
+func (f *fake) archiveAll() {
+	f.archive = servicetest.New()
+	f.archive.Replace(f.Records())
+}
+
+func (f *fake) Info() api.Info {
+	info := f.Fake.Info()
+	if f.restored {
+		info.Recoveries = []api.Recovery{{Epoch: info.Epoch, FromEpoch: api.FirstEpoch, KeptThrough: f.End().Position}}
+	}
+	return info
+}
+
+func (f *fake) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+	if filter.Shard.Index != 0 {
+		visit = func(*api.Record) {}
+	}
+	return f.Fake.Scan(from, limit, filter, visit)
+}
+
+func (f *fake) ListConsumers(_ context.Context, name string) ([]api.ConsumerStatus, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.Failure.Load(); err != nil {
+		return nil, err
+	} else if f.shards == nil && name != "" {
+		return nil, errNoConsumer
+	}
+	return []api.ConsumerStatus{{Shards: uint32(len(f.shards)), Each: slices.Clone(f.shards)}}, nil
+}
+
+func (f *fake) Claim(_ context.Context, wanted ...api.Claim) (given []api.Lease, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.shards == nil && f.restored {
+		return nil, errNoConsumer
+	} else if oldest, _ := f.OldestServed(); f.shards == nil {
+		f.shards = slices.Repeat([]api.ShardStatus{{Cursor: f.End().At(oldest - 1)}}, len(wanted))
+	}
+	for _, c := range wanted {
+		given = append(given, api.Lease{Shard: c.Shard, Epoch: servicetest.Epoch, Cursor: f.shards[c.Shard].Cursor})
+	}
+	return given, nil
+}
+
+func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, s := range saves {
+		f.shards[s.Shard] = api.ShardStatus{Cursor: s.Cursor, Passed: s.Passed}
+	}
+	return nil, nil
+}
+
+func (f *fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed error) (feed.Scanner, error) {
+	if f.archive == nil {
+		return nil, trimmed
+	}
+	return f.archive, nil
+}
+
+func (f *fake) OldestServed() (uint64, error) {
+	if f.archive != nil {
+		return 1, nil
+	}
+	return f.first, nil
+}
+
+func (f *fake) First() uint64                  { return f.first }
+func (*fake) PassOthers([]uint64, []bool) bool { return false }
+func (f *fake) KafkaPorts(context.Context) (map[string]string, error) {
+	return maps.Clone(f.ports), nil
+}

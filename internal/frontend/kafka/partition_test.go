@@ -1,0 +1,103 @@
+package kafka
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+)
+
+const busy, quiet = 0, 1 // the partitions of weir-2
+
+func batchesIn(t *testing.T, encoded []byte) (batches []kmsg.RecordBatch) {
+	for len(encoded) > 0 {
+		var batch kmsg.RecordBatch
+		if err := batch.ReadFrom(encoded); err != nil {
+			t.Fatal(err)
+		}
+		batches, encoded = append(batches, batch), encoded[lengthFrom+batch.Length:]
+	}
+	return batches
+}
+
+// fetched is what a client makes of one answer.
+type fetched struct {
+	records, markers int32
+	next             int64
+	failure          code
+}
+
+func (p *port) fetch(c client, version int16, partition int32, offset int64) fetched {
+	r := fetchOf("weir-2", 1)
+	r.Version, r.Topics[0].Partitions[0] = version, kmsg.FetchRequestTopicPartition{Partition: partition, FetchOffset: offset, PartitionMaxBytes: 64 << 10}
+	answer := c.ask(r).(*kmsg.FetchResponse).Topics[0].Partitions[0]
+	synctest.Wait()
+	got := fetched{next: offset, failure: answer.ErrorCode}
+	for _, batch := range batchesIn(p.t, answer.RecordBatches) {
+		if got.next = batch.FirstOffset + int64(batch.LastOffsetDelta) + 1; batch.Attributes == 0 {
+			got.records += batch.NumRecords
+		} else {
+			got.markers++
+		}
+	}
+	return got
+}
+
+const oldFetch, newFetch = 10, 11
+
+func TestAFetchThatFailsKeepsNoReader(t *testing.T) {
+	withPort(t, 10, func(p *port) {
+		p.trim(5)
+		c := p.logIn()
+		for range 2 * smallLimits.Readers {
+			if got := p.fetch(c, newFetch, busy, 2); got.failure != offsetLost || p.Readers.Used() != 0 {
+				p.t.Fatalf("got %+v, and %d readers remain", got, p.Readers.Used())
+			}
+		}
+	})
+}
+
+func TestAClientWithNoRecordYetIsToldOfATrim(t *testing.T) {
+	for version, reconnects := range map[int16]bool{oldFetch: false, newFetch: true} {
+		withPort(t, 0, func(p *port) {
+			c := p.logIn()
+			place := p.fetch(c, version, busy, oldestOffset).next
+			p.Commit(servicetest.Writes(30, 10))
+			if p.trim(20); reconnects {
+				c = p.logIn()
+			}
+			if got := p.fetch(c, version, busy, place); got.failure != offsetLost {
+				t.Errorf("version %d got %+v", version, got)
+			}
+		})
+	}
+}
+
+func TestAQuietPartitionOutlastsATrimOfWhatItHasPassed(t *testing.T) {
+	withPort(t, 30, func(p *port) {
+		if got := p.fetch(p.logIn(), oldFetch, quiet, 1); got != (fetched{next: 1}) {
+			t.Errorf("a client that takes markers for records got %+v", got)
+		}
+		place := p.fetch(p.logIn(), newFetch, quiet, 1).next
+		p.trim(20)
+		if got := p.fetch(p.logIn(), newFetch, quiet, place); got != (fetched{next: 31}) {
+			t.Errorf("after the trim, a new connection got %+v", got)
+		}
+	})
+}
+
+func TestAPausedReaderPassesWhatItsGroupKnowsToBeQuiet(t *testing.T) {
+	withPort(t, 0, func(p *port) {
+		c := p.logIn()
+		p.fetch(c, newFetch, quiet, 1)
+		p.Commit(servicetest.Writes(21, 10))
+		p.shards = []api.ShardStatus{busy: {Cursor: p.End()}, quiet: {Cursor: p.End(), Passed: 21}}
+		p.trim(20)
+		if got := p.fetch(c, newFetch, quiet, 1); got.failure != noError {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
