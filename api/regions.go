@@ -24,15 +24,17 @@ type RegionStatus struct {
 	Spare bool `json:"spare"`
 }
 
-// Spares reports whether the voters that are current would be a majority without the named validators.
+// Spares reports whether, without the named validators, some current voter could lead a majority of current ones.
 func (s *Status) Spares(names ...string) bool {
-	left := 0
-	for _, v := range s.Validators {
-		if v.Voter && v.Current && !slices.Contains(names, v.Name) {
-			left++
-		}
-	}
-	return 2*left > s.Voters
+	left := slices.DeleteFunc(slices.Clone(s.Validators), func(v PeerStatus) bool { return !v.Voter || !v.Current || slices.Contains(names, v.Name) })
+	return slices.ContainsFunc(left, func(leader PeerStatus) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(left), leader.CutOffFrom)) > s.Voters
+	})
+}
+
+// CutOffFrom reports whether either of two voters says that their link does not work.
+func (v PeerStatus) CutOffFrom(other PeerStatus) bool {
+	return slices.Contains(v.NoLinkTo, other.Name) || slices.Contains(other.NoLinkTo, v.Name)
 }
 
 // SparesAny reports whether Spares holds for each validator by itself.

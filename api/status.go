@@ -156,4 +156,6 @@ type PeerStatus struct {
 	CatchUpSeconds float64 `json:"catch_up_seconds,omitempty"`
 	// Why says in words why it is not current.
 	Why string `json:"why,omitempty"`
+	// NoLinkTo names the voters with which it has no link that works both ways.
+	NoLinkTo []string `json:"no_link_to,omitempty"`
 }

@@ -67,9 +67,12 @@ func (o *Overview) printRegions(row func(label, text string)) {
 // shortfall says why some voters cannot be spared.
 func (o *Overview) shortfall() string {
 	var down, behind, causes []string
+	var current []api.PeerStatus
 	for _, v := range o.Validators {
 		switch {
-		case v.Replica || v.Voter && v.Current:
+		case v.Replica:
+		case v.Voter && v.Current:
+			current = append(current, v)
 		case v.Reachable:
 			behind = append(behind, v.Name)
 		default:
@@ -77,15 +80,38 @@ func (o *Overview) shortfall() string {
 		}
 	}
 	add := func(names []string, state string) {
-		if last := len(names) - 1; last == 0 {
+		if len(names) == 1 {
 			causes = append(causes, names[0]+" is "+state)
-		} else if last > 0 {
-			causes = append(causes, strings.Join(names[:last], ", ")+" and "+names[last]+" are "+state)
+		} else if len(names) > 1 {
+			causes = append(causes, listNames(names)+" are "+state)
 		}
 	}
 	add(down, "down")
-	if add(behind, "not current"); len(causes) == 0 {
-		return "the other voters are no majority"
+	add(behind, "not current")
+	return cmp.Or(strings.Join(append(causes, missingLinks(current)...), "; "), "the other voters are no majority")
+}
+
+// missingLinks names each link once.
+func missingLinks(voters []api.PeerStatus) (phrases []string) {
+	for i, v := range voters {
+		var others []string
+		for _, other := range voters[i+1:] {
+			if v.CutOffFrom(other) {
+				others = append(others, other.Name)
+			}
+		}
+		if others != nil {
+			phrases = append(phrases, v.Name+" has no link to "+listNames(others))
+		}
 	}
-	return strings.Join(causes, "; ")
+	return phrases
+}
+
+// listNames needs at least one.
+func listNames(names []string) string {
+	last := len(names) - 1
+	if last == 0 {
+		return names[0]
+	}
+	return strings.Join(names[:last], ", ") + " and " + names[last]
 }

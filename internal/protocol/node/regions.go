@@ -27,3 +27,15 @@ func describeRegions(s *api.Status) (regions []api.RegionStatus) {
 	}
 	return regions
 }
+
+// unlinkedVoters is this validator's api.PeerStatus.NoLinkTo.
+func (n *Node) unlinkedVoters() (names []string) {
+	now := n.options.Now()
+	for _, m := range n.peers.Roster().GetMembers() {
+		p := n.peers.Named(m.Name)
+		if linked := n.peers.Reachable(now, p) && p.Pulse.Trusts; !linked && m.Voter != 0 && m.Name != n.options.Name {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
