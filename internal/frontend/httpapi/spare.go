@@ -22,7 +22,7 @@ func (s *Server) spare() func(*fasthttp.RequestCtx) error {
 			return api.Errorf(api.CatchingUp, "this validator is not current; %s says why", api.PathStatus)
 		}
 		if !status.SparesAny() {
-			return api.Errorf(api.CatchingUp, "too few voters are current for one to stop; %s says why", api.PathStatus)
+			return api.Errorf(api.CatchingUp, "too few voters are current and linked for one to stop; %s says why", api.PathStatus)
 		}
 		return s.ready(ctx)
 	}
