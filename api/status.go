@@ -158,4 +158,6 @@ type PeerStatus struct {
 	Why string `json:"why,omitempty"`
 	// NoLinkTo names the voters with which it has no link that works both ways.
 	NoLinkTo []string `json:"no_link_to,omitempty"`
+	// TrustsOwnDisk is set if it runs with trust_own_disk, so that a snapshot of its disk could erase writes.
+	TrustsOwnDisk bool `json:"trusts_own_disk,omitempty"`
 }
