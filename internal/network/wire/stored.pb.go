@@ -153,10 +153,16 @@ type Local struct {
 	Epoch            uint64 `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	AgeClockUnixNano int64  `protobuf:"varint,22,opt,name=age_clock_unix_nano,json=ageClockUnixNano,proto3" json:"age_clock_unix_nano,omitempty"` // a reading of upkeep.AgeClock
 	// The last process that used the folder, and the one whose marker that had found. See marker.Match.
-	Run           uint64 `protobuf:"varint,45,opt,name=run,proto3" json:"run,omitempty"`
-	PreviousRun   uint64 `protobuf:"varint,46,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
-	Start         *Start `protobuf:"bytes,47,opt,name=start,proto3" json:"start,omitempty"`                         // void unless the marker matches
-	WentBack      bool   `protobuf:"varint,120,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a marker has shown that the folder is an old one, and no proof has made up for that
+	Run         uint64 `protobuf:"varint,45,opt,name=run,proto3" json:"run,omitempty"`
+	PreviousRun uint64 `protobuf:"varint,46,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	Start       *Start `protobuf:"bytes,47,opt,name=start,proto3" json:"start,omitempty"`                         // void unless the marker matches
+	WentBack    bool   `protobuf:"varint,120,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a marker has shown that the folder is an old one, and no proof has made up for that
+	// A request that holds level 4 back, and until when by this host's clock.
+	HoldUntilUnix int64    `protobuf:"varint,121,opt,name=hold_until_unix,json=holdUntilUnix,proto3" json:"hold_until_unix,omitempty"`
+	HoldWhat      string   `protobuf:"bytes,122,opt,name=hold_what,json=holdWhat,proto3" json:"hold_what,omitempty"`
+	HoldGateway   string   `protobuf:"bytes,123,opt,name=hold_gateway,json=holdGateway,proto3" json:"hold_gateway,omitempty"`
+	HoldValidator string   `protobuf:"bytes,124,opt,name=hold_validator,json=holdValidator,proto3" json:"hold_validator,omitempty"`
+	ForkedFrom    []string `protobuf:"bytes,125,rep,name=forked_from,json=forkedFrom,proto3" json:"forked_from,omitempty"` // members whose logs have proved to differ from this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +279,41 @@ func (x *Local) GetWentBack() bool {
 		return x.WentBack
 	}
 	return false
+}
+
+func (x *Local) GetHoldUntilUnix() int64 {
+	if x != nil {
+		return x.HoldUntilUnix
+	}
+	return 0
+}
+
+func (x *Local) GetHoldWhat() string {
+	if x != nil {
+		return x.HoldWhat
+	}
+	return ""
+}
+
+func (x *Local) GetHoldGateway() string {
+	if x != nil {
+		return x.HoldGateway
+	}
+	return ""
+}
+
+func (x *Local) GetHoldValidator() string {
+	if x != nil {
+		return x.HoldValidator
+	}
+	return ""
+}
+
+func (x *Local) GetForkedFrom() []string {
+	if x != nil {
+		return x.ForkedFrom
+	}
+	return nil
 }
 
 // Start is a stretch of a Raft ID's life in which it has forgotten nothing. It lasts through
@@ -2765,7 +2806,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xe1\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x91\x04\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -2778,7 +2819,13 @@ const file_stored_proto_rawDesc = "" +
 	"\x03run\x18- \x01(\x04R\x03run\x12!\n" +
 	"\fprevious_run\x18. \x01(\x04R\vpreviousRun\x12&\n" +
 	"\x05start\x18/ \x01(\v2\x10.weir.wire.StartR\x05start\x12\x1b\n" +
-	"\twent_back\x18x \x01(\bR\bwentBackJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"W\n" +
+	"\twent_back\x18x \x01(\bR\bwentBack\x12&\n" +
+	"\x0fhold_until_unix\x18y \x01(\x03R\rholdUntilUnix\x12\x1b\n" +
+	"\thold_what\x18z \x01(\tR\bholdWhat\x12!\n" +
+	"\fhold_gateway\x18{ \x01(\tR\vholdGateway\x12%\n" +
+	"\x0ehold_validator\x18| \x01(\tR\rholdValidator\x12\x1f\n" +
+	"\vforked_from\x18} \x03(\tR\n" +
+	"forkedFromJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"W\n" +
 	"\x05Start\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
