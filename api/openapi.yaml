@@ -978,10 +978,12 @@ components:
         voter: {type: boolean}
         replica: {type: boolean}
         reachable: {type: boolean}
+        no_link_to: {type: array, items: {type: string}, description: The voters with which it has no link that works both ways.}
         phase: {$ref: "#/components/schemas/Phase"}
         lag: {type: integer, format: int64, description: Writes behind the most advanced validator.}
         catch_up_per_second: {type: number, description: How many writes a second it takes in. Present only while it is behind and advancing.}
         catch_up_seconds: {type: number, description: How long it needs to be current. Present only while it gains on the others.}
+        trusts_own_disk: {type: boolean, description: "It runs with `trust_own_disk`, so a snapshot of its disk could erase writes."}
         current: {type: boolean}
         sync_delay_ms: {type: number}
         round_trip_ms: {type: number}
