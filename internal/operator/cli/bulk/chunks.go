@@ -18,8 +18,8 @@ const (
 	chunksAhead = 64
 )
 
-// signalWait holds back a whole payload from a pipe, which has no line break to show that it is
-// complete. Ctrl-C also kills what writes to the pipe, whose end may be seen before the signal.
+// signalWait holds back a pipe's end, which would finish the job. Ctrl-C also kills
+// what writes to the pipe, and the end may be seen before the signal.
 const signalWait = 100 * time.Millisecond
 
 // chunk is some of the input's writes, and the error that follows them, if any.
@@ -80,12 +80,13 @@ func (j *Job) read(ctx context.Context, chunks chan<- chunk) {
 	}
 	input := readerFunc(func(p []byte) (int, error) {
 		flush()
-		return j.Input.Read(p)
-	})
-	for next, err := range j.Format.items(input, j.pipe) {
-		if j.pipe && j.Format == Whole {
+		n, err := j.Input.Read(p)
+		if j.pipe && err != nil {
 			pause.For(ctx, signalWait)
 		}
+		return n, err
+	})
+	for next, err := range j.Format.items(input, j.pipe) {
 		if ctx.Err() != nil {
 			return
 		}

@@ -244,6 +244,22 @@ func TestAWholePayloadThatASignalCutShortIsNotSent(t *testing.T) {
 	})
 }
 
+func TestASignalThatIsSeenAfterThePipesEndFailsTheJob(t *testing.T) {
+	for format, line := range map[Format]string{Lines: "pay", JSONLines: `{"id": "019a3f5e-7c20-7000-8000-000000000001", "text": "pay"}`} {
+		synctest.Test(t, func(t *testing.T) {
+			log := newMemoryLog()
+			ctx, interrupt := context.WithCancel(t.Context())
+			time.AfterFunc(time.Millisecond, interrupt)
+			job := log.job(pipeOf([]string{line}))
+			job.Format = format
+			if err := job.Run(ctx, io.Discard, false); !errors.Is(err, context.Canceled) {
+				t.Errorf("a job of %v ended with %v", format, err)
+			}
+			log.want(t, "pay")
+		})
+	}
+}
+
 func TestPatienceCountsFromTheLastCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, began := newMemoryLog(), time.Now()
