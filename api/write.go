@@ -138,6 +138,17 @@ func (r Reason) HTTPStatus() int {
 	return http.StatusInternalServerError
 }
 
+// Outcome is what a failure of a whole request, for this reason, means for each write in it.
+func (r Reason) Outcome() Outcome {
+	switch status := r.HTTPStatus(); {
+	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
+		return Refused
+	case status < http.StatusInternalServerError:
+		return Invalid
+	}
+	return Unknown
+}
+
 // Result answers one attempt at a write.
 type Result struct {
 	Outcome Outcome `json:"outcome"`

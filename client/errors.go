@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -88,17 +87,10 @@ func outcomeOf(err error) api.Result {
 	case !errors.As(err, &answer):
 		return api.Result{Outcome: api.Unknown, Reason: NoAnswer, Message: err.Error()}
 	}
-	result := api.Result{
-		Outcome: api.Unknown, Reason: answer.Reason, Field: answer.Field,
+	return api.Result{
+		Outcome: answer.Reason.Outcome(), Reason: answer.Reason, Field: answer.Field,
 		Message: answer.Message, RetryAfterMS: answer.RetryAfterMS, Scope: answer.Scope,
 	}
-	switch status := answer.Reason.HTTPStatus(); {
-	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
-		result.Outcome = api.Refused
-	case status < http.StatusInternalServerError:
-		result.Outcome = api.Invalid
-	}
-	return result
 }
 
 // permanent reports whether asking again, or elsewhere, cannot help.

@@ -23,8 +23,10 @@ const (
 )
 
 var (
-	errTooLarge = api.Errorf(api.TooLarge, "the request's body is over %d bytes", api.MaxRequestBytes)
-	errCutShort = api.Errorf(api.Malformed, "the request's body was cut short, or its chunks are malformed")
+	errTooLarge  = api.Errorf(api.TooLarge, "the request's body is over %d bytes", api.MaxRequestBytes)
+	errBadChunks = api.Errorf(api.Malformed, "the chunks of the request's body are malformed")
+	// Only a whole request can be invalid. And a proxy that broke this one off may have passed on another copy.
+	errCutShort = hint.Errorf(api.TimedOut, hint.Moment, "the request was cut short")
 	// A retry may be quicker, so a write that was too slow is refused, not invalid.
 	errSlowRequest = hint.Errorf(api.OverCapacity, hint.Vacancy, "the request took too long to arrive")
 
@@ -100,8 +102,10 @@ func readBody(ctx *fasthttp.RequestCtx, lease *limits.Lease) (buffer, error) {
 		return buffer{}, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return buffer{}, errSlowRequest
+	case conn(ctx).broken:
+		return buffer{}, errCutShort
 	}
-	return buffer{}, errCutShort
+	return buffer{}, errBadChunks
 }
 
 func (b buffer) grow(lease *limits.Lease, n int) (buffer, error) {

@@ -24,6 +24,8 @@ type client struct {
 	unread []byte
 	// single is whether its last request was one for the rounds, and idle whether that has been answered.
 	single, idle bool
+	// broken is whether its last read failed, which fasthttp's errors do not always tell from bad syntax.
+	broken bool
 	// moving is set from when it tells fasthttp that it has ended until fasthttp has let go.
 	moving atomic.Bool
 
@@ -67,6 +69,7 @@ func (c *client) Read(p []byte) (int, error) {
 	}
 	first := !c.Heard()
 	n, err := c.Conn.Read(p)
+	c.broken = err != nil
 	if first && err == nil && c.socket != nil && !c.Surplus() && bytes.HasPrefix(p[:n], singleWrite) {
 		// In a rush connections come by the thousand, and each would hold its buffers until a commit.
 		c.unread = bytes.Clone(p[:n])

@@ -206,12 +206,29 @@ func TestSpentBudgetRefusesLargeRequestsOnly(t *testing.T) {
 	}
 }
 
-func TestBodyCutShortCommitsNothing(t *testing.T) {
+func TestBodyCutShortCommitsNothingAndIsNotInvalid(t *testing.T) {
 	d := open(t, config.Limits{})
 	body := `{"writes":[` + goodWrite + `]}` + strings.Repeat(" ", 2*prefetchBytes)
-	c := d.dial(writeHeader(len(body)+1) + body)
-	check(t, c.(*net.TCPConn).CloseWrite())
-	checkInvalid(t, decode[api.Result](t, readAnswer(t, c).body), api.Malformed, "", "cut short")
+	const inChunks = "POST /v1/writes HTTP/1.1\r\nHost: weir\r\nTransfer-Encoding: chunked\r\n\r\n"
+	for _, request := range []string{
+		writeHeader(len(body)) + body,
+		strings.Replace(writeHeader(len(goodWrite)), api.PathWrites, api.PathWrite, 1) + goodWrite,
+		fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", inChunks, len(body), body),
+	} {
+		for sent := 1; sent < len(request); sent++ {
+			if sent > 100 && sent < len(request)-10 {
+				continue
+			}
+			c := d.dial(request[:sent])
+			check(t, c.(*net.TCPConn).CloseWrite())
+			said, err := io.ReadAll(c)
+			check(t, err)
+			if c.Close(); len(said) > 0 && !strings.Contains(string(said), `"outcome":"unknown"`) {
+				t.Fatalf("after %d of %d bytes the answer was %s", sent, len(request), said)
+			}
+		}
+	}
+	checkInvalid(t, decode[api.Result](t, readAnswer(t, d.dial(inChunks+"no size\r\n")).body), api.Malformed, "", "chunks")
 	if len(d.fake.Records()) != 0 {
 		t.Error("the write was stored")
 	}

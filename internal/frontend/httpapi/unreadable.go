@@ -3,7 +3,6 @@ package httpapi
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -33,8 +32,8 @@ func (s *Server) unreadable(ctx *fasthttp.RequestCtx, err error) {
 		s.fail(ctx, true, api.Errorf(api.TooLarge, "the request's header is over %d bytes", maxHeaderBytes))
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.As(err, &timeout) && timeout.Timeout():
 		answerInDoubt(ctx, errSlowRequest.Message)
-	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
-		answerInDoubt(ctx, "the request was cut short")
+	case conn(ctx).broken:
+		answerInDoubt(ctx, errCutShort.Message)
 	default:
 		s.fail(ctx, true, api.Errorf(api.Malformed, "the request is not valid HTTP/1.1"))
 	}

@@ -158,13 +158,8 @@ func (b *Batch) Release() {
 // Failure is the result of a write that a front end turned away by itself: a
 // refusal if it had no room, was stopping or lacks the log meant, and otherwise invalid.
 func Failure(cause *api.Error) api.Result {
-	outcome := api.Invalid
-	switch cause.Reason {
-	case api.OverCapacity, api.NoLeader, api.CatchingUp, api.WrongLog, api.WrongEpoch:
-		outcome = api.Refused
-	}
 	return api.Result{
-		Outcome: outcome, Reason: cause.Reason, RetryAfterMS: cause.RetryAfterMS,
+		Outcome: cause.Reason.Outcome(), Reason: cause.Reason, RetryAfterMS: cause.RetryAfterMS,
 		Field: cause.Field, Message: cause.Message,
 	}
 }
