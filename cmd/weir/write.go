@@ -18,7 +18,7 @@ func newWriteCommand() *cobra.Command {
 	var (
 		writer        writerFlags
 		name, created string
-		asJSON        bool
+		asJSON, isNew bool
 		job           = bulk.Job{Format: bulk.Lines}
 	)
 	cmd := &cobra.Command{
@@ -31,13 +31,13 @@ A job has a name and a time, from which its IDs follow. With the same --job and
 --created, a repeat on any host writes only the lines that are missing, and stops at
 a line that has changed. Another name or time is another job.
 
-Without them the command is always a new job, even on the same input. It then makes
-both and prints them before it sends anything. A script that may run twice must give
-its own.`,
+A file or a pipe is refused without them, since a repeat would write every line again.
+--new-job accepts that. The command then makes a name and a time, as it does for a TEXT,
+and prints them before it sends anything. A script that may run twice must give its own.`,
 		Example: `  weir write hello
   weir write --job payroll --created 2030-01-31T18:00:00Z --file transfers.txt --key shop-17.key
-  seq 1000000 | weir write
-  weir write --format whole --file receipt.pdf
+  seq 1000000 | weir write --new-job
+  weir write --new-job --format whole --file receipt.pdf
   echo '{"id": "019a3f5e-7c20-7000-8000-000000000001", "text": "hello"}' | weir write --format jsonl
   weir write --void --id 019a3f5e-7c20-7000-8000-000000000002`,
 		Args: cobra.MaximumNArgs(1),
@@ -56,6 +56,10 @@ its own.`,
 				return err
 			}
 			defer input.Close()
+			if typed := len(args) == 1 || cli.IsTerminal(input); !typed && !isNew && job.IDs == nil && job.Format != bulk.JSONLines {
+				return cli.Usagef("%s needs a job, or repeating this command would write it all again. Nothing was sent.\n"+
+					"Add --job NAME --created TIME, and give the same two in every repeat. If it will never be repeated, add --new-job", inputName)
+			}
 			if writer.void {
 				job.Format = bulk.Void
 			} else if len(args) == 1 && job.Format == bulk.Lines {
@@ -68,7 +72,8 @@ its own.`,
 	flags := cmd.Flags()
 	writer.declare(cmd, "`UUID` of the first write, in place of --job; later ones count up from it")
 	writer.connection.GRPCFlag(flags)
-	flags.StringVar(&name, "job", "", "the job's `name` (default a new one)")
+	flags.StringVar(&name, "job", "", "the job's `name`")
+	flags.BoolVar(&isNew, "new-job", false, "make a name and a time unless --job is given, so that every run writes all of its input")
 	flags.StringVar(&created, "created", "", "the `time` at which the job was made, the same in every repeat; with no zone it is UTC")
 	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")
 	flags.DurationVar(&job.Patience, "wait", time.Minute, "give up when nothing commits for this long; 0 tries each write once")

@@ -48,7 +48,7 @@ func timeOrder(b *testing.B, options cluster.Options, way int, ordered bool, l l
 		b.Fatal(err)
 	}
 	defer s.close()
-	write := s.weir(1, "write", "--file", s.path("records.txt"))
+	write := s.weir(1, "write", "--new-job", "--file", s.path("records.txt"))
 	if way != commandLine {
 		write = func(ctx context.Context) error {
 			gateway, err := s.clients[way].Gateway(s.key)

@@ -81,7 +81,7 @@ func (s *site) write(l load) row {
 		for range l.records {
 			lines = append(append(lines, l.payload()...), '\n')
 		}
-		return s.weir(1, "write", "--file", s.path("records.txt")), os.WriteFile(s.path("records.txt"), lines, 0o600)
+		return s.weir(1, "write", "--new-job", "--file", s.path("records.txt")), os.WriteFile(s.path("records.txt"), lines, 0o600)
 	}
 	return r
 }

@@ -32,7 +32,7 @@ var (
 
 // repeatOf returns the command that repeats a job, by what that printed. If it printed no name, the job is new.
 func repeatOf(stderr string) []string {
-	return append([]string{"write"}, strings.Fields(jobFlags.FindString(stderr))...)
+	return append([]string{"write", "--new-job"}, strings.Fields(jobFlags.FindString(stderr))...)
 }
 
 // elsewhere returns a user who shares nothing with this one but the cluster and the key.
@@ -46,12 +46,12 @@ func TestAJobThatIsKilledAnywhereIsFinishedFromAnotherHost(t *testing.T) {
 	u, random := newOperator(t, cluster.Options{}), rand.New(rand.NewPCG(1, 1))
 	text := repeating(2000)
 	began := time.Now()
-	u.expect(0, text, "write")
+	u.expect(0, text, "write", "--new-job")
 	whole := time.Since(began)
 
 	const jobs = 10 // of the same text, which are not repeats of one another
 	for range jobs {
-		command := []string{"write"}
+		command := repeatOf("")
 		for range 3 {
 			host, stderr := u.elsewhere(), new(bytes.Buffer)
 			cmd := host.command(command...)
@@ -62,7 +62,7 @@ func TestAJobThatIsKilledAnywhereIsFinishedFromAnotherHost(t *testing.T) {
 			host.start(cmd)
 			time.Sleep(time.Duration(random.Float64() * 1.2 * float64(whole))) // which may be past its end
 			_, _ = cmd.Process.Kill(), cmd.Wait()
-			if len(command) == 1 {
+			if !slices.Contains(command, "--job") {
 				command = repeatOf(stderr.String())
 			}
 		}
@@ -78,7 +78,7 @@ func TestAJobThatIsKilledAnywhereIsFinishedFromAnotherHost(t *testing.T) {
 func TestAJobIsHarmlessToRepeatHoweverItEnded(t *testing.T) {
 	u := newOperator(t, cluster.Options{Validators: 1})
 	text := repeating(12_000)
-	_, stderr := u.expect(0, repeating(10), "write") // as when the pipe's writer dies between two lines
+	_, stderr := u.expect(0, repeating(10), "write", "--new-job") // as when the pipe's writer dies between two lines
 	repeat := repeatOf(stderr)
 	u.interrupt(syscall.SIGKILL, repeating(600), repeat[1:]...)
 	if code := u.interrupt(syscall.SIGINT, repeating(900), repeat[1:]...); code != cli.ExitInterrupted {
@@ -121,10 +121,20 @@ func TestFlagsThatCouldDoubleOrEmptyAJobAreRefused(t *testing.T) {
 	for _, args := range [][]string{
 		{"--job", "payroll", "pay"}, {"--created", "2026-01-31", "pay"}, {"--job", "payroll", "--created", "now", "pay"},
 		{"--job", someID, "--created", "2026-01-31", "pay"}, {"--job", someID, "--id", someID, "pay"}, {"--job", someID, "--format", "jsonl"},
-		{"--format", "whole"}, {""}, {"--void"}, {"--void", "--id", someID, "pay"},
+		{"--new-job", "--format", "whole"}, {""}, {"--void"}, {"--void", "--id", someID, "pay"},
 		{"--job", "", "pay"}, {"--job", "", "--created", "", "pay"}, {"--id", "", "pay"}, {"--job", someID, "--file", ""},
 	} {
 		u.expect(cli.ExitUsage, "", append([]string{"write"}, args...)...)
+	}
+	u.wantLogToHold("")
+}
+
+func TestAFileOrAPipeWithNoJobIsRefused(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	file := u.save("payroll.txt", "pay\n")
+	for _, args := range [][]string{nil, {"--file", "-"}, {"--file", file}, {"--format", "whole"}, {"--format", "whole", "--file", file}} {
+		_, stderr := u.expect(cli.ExitUsage, "pay\n", append([]string{"write"}, args...)...)
+		wantText(t, stderr, "--job NAME --created TIME")
 	}
 	u.wantLogToHold("")
 }
@@ -137,7 +147,7 @@ func TestARunThatAnEarlierReleaseLeftUnfinishedIsNotWrittenAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	note := filepath.Join(u.dir, u.save(filepath.Join(notes, someID+".run"), ""))
-	for _, command := range [][]string{{"write"}, payroll} {
+	for _, command := range [][]string{{"write", "--new-job"}, payroll} {
 		_, stderr := u.expect(cli.ExitUsage, repeating(20), command...)
 		wantText(t, stderr, "--id "+someID)
 		wantText(t, stderr, note)
@@ -201,7 +211,7 @@ func TestATransferIsFoundByItsReferenceAndGivenUpByAVoid(t *testing.T) {
 
 func TestAJobThatLaterWritesAndATrimOvertakeIsStillFinished(t *testing.T) {
 	u := newOperator(t, cluster.Options{Validators: 1})
-	_, stderr := u.expect(0, "first\n", "write")
+	_, stderr := u.expect(0, "first\n", "write", "--new-job")
 	u.ok("write", "later")
 	u.ok("trim", "--through", "2", "--yes")
 	u.eventually("trimmed", "read", "--from", "1")

@@ -17,8 +17,8 @@ func TestLinesKeepTheirOrderAndEndAtAFailure(t *testing.T) {
 	for i := range 3000 {
 		fmt.Fprintln(&lines, i)
 	}
-	u.expect(0, lines.String(), "write")
-	u.expect(0, lines.String(), "write", "--grpc", "--ordered") // as scripts for release 0.4.0 say
+	u.expect(0, lines.String(), "write", "--new-job")
+	u.expect(0, lines.String(), "write", "--new-job", "--grpc", "--ordered") // as scripts for release 0.4.0 say
 	u.expect(0, "a\nb\n", "write", "--wait", "0", "--id", someID)
 	u.expect(cli.ExitRejected, "a\nnot b\n"+lines.String(), "write", "--id", someID)
 	if got := u.ok("read", "--raw"); got != lines.String()+lines.String()+"a\nb\n" {

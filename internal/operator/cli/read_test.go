@@ -26,11 +26,11 @@ func (u *user) must(errs ...error) {
 
 func TestAReaderIsStoppedByARecoveryOrRewinds(t *testing.T) {
 	u, ctx := newOperator(t, cluster.Options{Validators: 1, GRPC: true}), t.Context()
-	u.expect(0, strings.Repeat("kept\n", 5), "write")
+	u.expect(0, strings.Repeat("kept\n", 5), "write", "--new-job")
 	u.must(u.cluster.Stop(ctx, 0))
 	saved, err := u.cluster.CopyDisk(0)
 	u.must(err, u.cluster.Restart(0), u.cluster.WaitReady(ctx))
-	u.expect(0, strings.Repeat("lost\n", 13), "write")
+	u.expect(0, strings.Repeat("lost\n", 13), "write", "--new-job")
 	follow := func(args ...string) (lines *bufio.Scanner, wait func() int) {
 		cmd := u.command(append([]string{"tail", "--last", "1", "--raw"}, args...)...)
 		stdout, _ := cmd.StdoutPipe()
@@ -48,7 +48,7 @@ func TestAReaderIsStoppedByARecoveryOrRewinds(t *testing.T) {
 	u.must(u.cluster.RestoreDisk(saved, false))
 	u.ok(u.cluster.KeepingRights("recover", "--config", u.cluster.ConfigPath(0), "--yes")...)
 	u.must(u.cluster.Restart(0), u.cluster.WaitReady(ctx))
-	u.expect(0, repeating(20), "write", "--ordered")
+	u.expect(0, repeating(20), "write", "--new-job", "--ordered")
 	if code := stopped(); code != cli.ExitRecovered || !rewinding.Scan() || rewinding.Text() != "transfer 0" {
 		t.Fatalf("one running tail ended with code %d, and the other went on with %q", code, rewinding.Text())
 	}
@@ -78,7 +78,7 @@ func TestALookupNamesAMistypedGatewayAndATrimmedPayload(t *testing.T) {
 	u.ok("write", "--id", someID, "pay")
 	u.fails(cli.ExitRejected, "unknown_gateway", "read", "--gateway", "shpo", "--id", someID)
 
-	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--ordered")
+	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--new-job", "--ordered")
 	u.ok("trim", "--through", "40", "--yes")
 	u.eventually("(trimmed)", "read", "--id", someID)
 	line := u.ok("read", "--id", someID, "--json")

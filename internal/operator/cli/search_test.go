@@ -134,7 +134,7 @@ func TestATrimmedRangeIsRefusedAndABackupStillHasIt(t *testing.T) {
 	u.ok("retention", "--remember-ids", "forever") // or the lookup below would race with the forgetting
 	u.ok("write", "--id", someID, "shop 1")
 	early := u.writeInTurn("cafe 2")[0]
-	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--ordered")
+	u.expect(0, strings.Repeat(strings.Repeat("x", 8<<10)+"\n", 40), "write", "--new-job", "--ordered")
 	u.ok("backup", "saved")
 	u.ok("trim", "--through", "42", "--yes")
 	u.eventually("(trimmed)", "read", "--id", someID)

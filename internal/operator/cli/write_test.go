@@ -40,7 +40,7 @@ func (u *user) wantLogToHold(text string) {
 // finished by then: either its input is still open, or its results fill the pipe.
 func (u *user) interrupt(signal os.Signal, input string, args ...string) (code int) {
 	u.t.Helper()
-	cmd := u.command(append([]string{"write", "--json"}, args...)...)
+	cmd := u.command(append([]string{"write", "--new-job", "--json"}, args...)...)
 	stdin, _ := cmd.StdinPipe()
 	stdout, _ := cmd.StdoutPipe()
 	u.start(cmd)
@@ -61,7 +61,7 @@ func TestALineThatAPipeCutShortIsLeftForTheRerun(t *testing.T) {
 	wantText(t, stderr, "line 2: the pipe ended in the middle")
 	u.wantLogToHold("pay cafe\n")
 	u.ok(append(payroll, "--file", u.save("whole.txt", "pay cafe\npay shop"))...)
-	u.expect(0, "hello", "write", "--format", "whole")
+	u.expect(0, "hello", "write", "--new-job", "--format", "whole")
 	u.wantLogToHold("pay cafe\npay shop\nhello\n")
 }
 
@@ -69,7 +69,7 @@ func TestAWriteOutlastsItsLeaderAndASmallBound(t *testing.T) {
 	for _, flags := range [][]string{nil, {"--grpc"}} {
 		u := newOperator(t, cluster.Options{GRPC: true, Bound: api.Bound{MaxBacklog: 900}})
 		text := repeating(6000)
-		cmd := u.command(append([]string{"write", "--json", "--file", u.save("transfers.txt", text)}, flags...)...)
+		cmd := u.command(append([]string{"write", "--new-job", "--json", "--file", u.save("transfers.txt", text)}, flags...)...)
 		stdout, _ := cmd.StdoutPipe()
 		cmd.Stderr = t.Output()
 		u.start(cmd)
@@ -97,9 +97,9 @@ func TestFormatsAndReads(t *testing.T) {
 	if got := u.ok("read") + u.ok("read", "--last", "5"); got != "" {
 		t.Fatalf("an empty log printed %q", got)
 	}
-	u.prints("nothing to write", "write")
-	u.expect(0, "\ufeffone\r\n\r\ntwo\r\nthree\r\n", "write")
-	u.expect(0, "a\x1b[2J\nb\xff", "write", "--format", "whole")
+	u.prints("nothing to write", "write", "--new-job")
+	u.expect(0, "\ufeffone\r\n\r\ntwo\r\nthree\r\n", "write", "--new-job")
+	u.expect(0, "a\x1b[2J\nb\xff", "write", "--new-job", "--format", "whole")
 	own := fmt.Sprintf(`{"id": %q, "text": "mine"}`, strings.ToUpper(someID))
 	for _, want := range []string{"committed at position 5", "already at position 5"} {
 		stdout, _ := u.expect(0, own, "write", "--format", "jsonl")
@@ -137,7 +137,7 @@ func TestBadWritesNameTheCauseAndChangeNothing(t *testing.T) {
 	u.fails(cli.ExitRejected, "conflict", "write", "--id", someID, "other")
 	u.fails(cli.ExitRejected, "weir gateway add", "write", "--key", "stranger.key", "hello")
 	u.fails(cli.ExitRejected, "bad_signature", "write", "--key", "stranger.key", "--gateway", "shop", "hello")
-	u.fails(cli.ExitUsage, "line 2: over 262144 bytes", "write", "--file", u.save("big.txt", "fine\n"+strings.Repeat("x", api.MaxPayloadBytes+1)))
+	u.fails(cli.ExitUsage, "line 2: over 262144 bytes", "write", "--new-job", "--file", u.save("big.txt", "fine\n"+strings.Repeat("x", api.MaxPayloadBytes+1)))
 	u.fails(cli.ExitUsage, "line 1: want", "write", "--format", "jsonl", "--file", u.save("no-id.jsonl", `{"text": "x"}`))
 	u.wantLogToHold("mine\n")
 }
