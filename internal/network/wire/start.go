@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -26,6 +27,9 @@ func (s *Start) Voids(other *Start) bool {
 
 // At returns the same start, admitted by another entry, or by none.
 func (s *Start) At(entry *Mark) *Start { return &Start{RaftId: s.RaftId, Id: s.Id, Entry: entry} }
+
+// TakesPart reports whether the sender can acknowledge entries, and vote in an ordinary election.
+func (p *Pulse) TakesPart() bool { return !p.Unproved && p.Phase != string(api.PhaseRecovering) }
 
 // Last is the end of the sender's log.
 func (p *Pulse) Last() record.Mark {

@@ -351,6 +351,9 @@ func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries [
 
 func (r *Raft) onDurable(entries []*raftpb.Entry, responses []*raftpb.Message) {
 	r.storage.add(entries)
+	if slices.ContainsFunc(responses, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVote }) {
+		r.awaitVotes(r.Writer.now()) // a slow candidate's own sync may have used up the election's time
+	}
 	for _, m := range responses {
 		r.deliver(m)
 	}

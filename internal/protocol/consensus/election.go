@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,8 +26,9 @@ const (
 	silenceMargin   = 2
 	silenceHalfLife = 10 * time.Second
 
-	maxBackoff = 3 // doublings
-	// maxSyncWait keeps a hung disk's delay from putting elections off for as long.
+	// These count doublings.
+	maxBackoff, maxSyncBackoff = 3, 10
+	// maxSyncWait is how long a disk may stall, and its validator still grant pre-votes.
 	maxSyncWait = 5 * time.Second
 )
 
@@ -210,10 +212,15 @@ func (r *Raft) hearCandidate(now time.Time, from *peers.Peer, m *raftpb.Message)
 	}
 	if !e.yielded {
 		e.yielded = true
-		delay := r.syncDelay(now)
-		if until := now.Add(r.turnLength() + 2*delay); until.After(e.turnsFrom) {
-			e.turnsFrom, e.syncs = until, syncWait{2, delay}
-		}
+		r.awaitVotes(now)
+	}
+}
+
+// awaitVotes puts the next campaign off until requests that leave now can have been answered.
+func (r *Raft) awaitVotes(now time.Time) {
+	e, delay := &r.election, r.syncDelay(now)
+	if until := now.Add(r.turnLength() + 2*delay); until.After(e.turnsFrom) {
+		e.turnsFrom, e.syncs = until, syncWait{2, delay}
 	}
 }
 
@@ -239,9 +246,29 @@ func (r *Raft) onLeaderChange(now time.Time, newTerm bool) {
 	r.reads.onLeaderChange()
 }
 
-// syncDelay is how long a majority's disks are taking, as far as is known.
+// syncDelay is how long the disk is taking of the last voter whose vote is needed: the one that completes a majority
+// of those that take part, or the slowest of all if those are too few. A voter in reach of this one may yet be of no
+// use to the candidate, so as terms keep failing it doubles, up to the slowest.
 func (r *Raft) syncDelay(now time.Time) time.Duration {
-	return min(r.Peers.MedianSyncDelay(now, r.Writer.Delay()), maxSyncWait)
+	var delays []time.Duration
+	slowest := r.Writer.Delay()
+	if r.Proved() {
+		delays = append(delays, slowest)
+	}
+	for _, p := range r.Peers.Voters(now) {
+		if slowest = max(slowest, p.SyncDelay()+p.RoundTrip/2); p.Pulse.TakesPart() {
+			delays = append(delays, p.SyncDelay())
+		}
+	}
+	needed := slowest
+	if majority := r.Peers.Roster().Majority(); len(delays) >= majority {
+		slices.Sort(delays)
+		needed = delays[majority-1]
+	}
+	if failed := r.election.terms - maxBackoff; failed > 0 {
+		return max(needed, min(slowest, r.Peers.Timeout()<<min(failed, maxSyncBackoff)))
+	}
+	return needed
 }
 
 func (r *Raft) jitter(wait time.Duration) time.Duration {

@@ -94,7 +94,8 @@ func (v *View) leaving(name string) bool { return v.Roster.Member(name).GetLeavi
 
 // stopReason is why no credit may be given, if there is a reason.
 func (v *View) stopReason() api.Reason {
-	inReach, withRoom := v.voters(anyone), v.voters(func(p *Peer) bool { return !p.ShortOfSpace })
+	hasRoom := func(p *Peer) bool { return p.TakesPart() && !p.ShortOfSpace }
+	inReach, withRoom := v.voters((*Peer).TakesPart), v.voters(hasRoom)
 	if v.Votes {
 		inReach++
 	}
@@ -102,7 +103,7 @@ func (v *View) stopReason() api.Reason {
 		withRoom++
 	}
 	// The room on a hung disk is of no more use than that on one out of reach.
-	hung := v.voters(func(p *Peer) bool { return !p.ShortOfSpace && p.syncDelay() > RoomUnusable })
+	hung := v.voters(func(p *Peer) bool { return hasRoom(p) && p.syncDelay() > RoomUnusable })
 	switch copies := state.Copies(v.Cluster, v.Roster, nil); {
 	case state.AwaitsRejoins(v.Cluster), state.CommitsOnTooFew(v.Cluster) && inReach < copies:
 		return api.CatchingUp

@@ -59,9 +59,12 @@ func (p *progress) lag(applied record.Mark) uint64 {
 	return max(p.fronts[currentSamples-1].Position, applied.Position) - applied.Position
 }
 
+// standstill is how long the leader's entries have waited for a commit.
+func (p *progress) standstill() time.Duration { return p.sampledAt.Sub(p.movedAt) }
+
 // stalled is how long nothing has committed, if writes are timing out for that. Otherwise it is zero.
 func (p *progress) stalled() time.Duration {
-	if stalled := p.sampledAt.Sub(p.movedAt); stalled > ingress.WriteTimeout {
+	if stalled := p.standstill(); stalled > ingress.WriteTimeout {
 		return stalled
 	}
 	return 0

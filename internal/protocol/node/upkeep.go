@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/leader"
+	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/disk/reserve"
@@ -57,12 +58,12 @@ func (n *Node) keepUp(now time.Time) {
 	n.Reader.SetQuickFor(n.upkeep.QuickFor(now))
 }
 
-// commitsWithoutThisDisk reports whether the voters whose disks work and have room are a majority. While the members
+// commitsWithoutThisDisk reports whether the voters that acknowledge entries and have room are a majority. While the members
 // change, Raft needs a majority of the old voters too, whom the roster no longer lists.
 func (n *Node) commitsWithoutThisDisk(now time.Time) bool {
 	withRoom := map[uint64]bool{}
 	for _, p := range n.peers.Members(now) {
-		withRoom[p.Pulse.RaftId] = !p.Pulse.ShortOfSpace && p.SyncDelay() <= leader.RoomUnusable
+		withRoom[p.Pulse.RaftId] = !p.Pulse.ShortOfSpace && n.acknowledges(p)
 	}
 	suffice := func(voters []uint64) bool {
 		lacking := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return withRoom[id] })
@@ -77,6 +78,13 @@ func (n *Node) commitsWithoutThisDisk(now time.Time) bool {
 		}
 	}
 	return n.votersWithRoom(now) >= n.peers.Roster().Majority() && suffice(conf.GetVoters()) && suffice(conf.GetVotersOutgoing())
+}
+
+// acknowledges reports whether commits can count on a peer. One that has no leader gets a timeout to find it,
+// or each election would cost a full disk some of its spare.
+func (n *Node) acknowledges(p *peers.Peer) bool {
+	astray := n.takesWrites() && !p.Pulse.TakesWrites && n.progress.standstill() > n.peers.Timeout()
+	return p.Pulse.TakesPart() && !astray && p.SyncDelay() <= leader.RoomUnusable
 }
 
 // shortOfSpace is true if the disk could not take the whole backlog and still
