@@ -188,6 +188,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds other acknowledged writes than another validator."
 
+      - alert: WeirTrustsOwnDisk
+        expr: weir_trusts_own_disk == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs with trust_own_disk, so one snapshot can erase writes."
+
       - alert: WeirDiskDamage
         expr: weir_damaged_entries > 0 or increase(weir_repairs_total[1h]) > 0
         labels: {severity: warning}

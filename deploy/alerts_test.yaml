@@ -430,6 +430,18 @@ tests:
           - exp_labels: {job: weir, instance: v1, severity: critical}
             exp_annotations: {summary: "v1 holds other acknowledged writes than another validator."}
 
+  - name: a validator starts with trust_own_disk
+    interval: 1m
+    input_series:
+      - {series: 'weir_trusts_own_disk{job="weir", instance="v1"}', values: 0x5 1x5}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WeirTrustsOwnDisk, exp_alerts: []}
+      - eval_time: 8m
+        alertname: WeirTrustsOwnDisk
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 runs with trust_own_disk, so one snapshot can erase writes."}
+
   - name: the scrub's last pass becomes three days old
     interval: 1m
     input_series:

@@ -42,6 +42,9 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 			}
 			if check {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s and its certificates are in order\n", file.Path)
+				if cfg.TrustOwnDisk {
+					log.Warn(server.TrustWarning)
+				}
 				return nil
 			}
 			slog.SetDefault(log)

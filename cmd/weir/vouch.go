@@ -16,6 +16,7 @@ func newVouchCommand() *cobra.Command {
 	var (
 		file    cli.ConfigFile
 		without []string
+		newest  bool
 		next    newRights
 		confirm cli.Confirmation
 	)
@@ -30,7 +31,10 @@ Every token is dropped, and a new one is printed. The gateways' keys are suspend
 A removal may be lost too, so --members must name every present member, including those that are missing.
 
 On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
-its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.`,
+its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.
+
+With --newest, it tells a running validator that its disk is no snapshot, which proves it for this start
+alone. That is only for an upgrade from release 0.4.0 with too few other voters to prove it.`,
 		Example: `  weir vouch --config v1/weir.yaml --without v3 --members v1,v2,v3
   weir vouch --config v1/weir.yaml`,
 		Args: cobra.NoArgs,
@@ -38,6 +42,12 @@ its vote. That is needed only if a majority of the folders have moved. Its disk 
 			cfg, err := file.Load()
 			if err != nil {
 				return err
+			}
+			if newest {
+				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), "If this disk is an old snapshot, acknowledged writes may be lost, and no epoch will say so."); err != nil {
+					return err
+				}
+				return cli.VouchForNewest(cmd.Context(), cmd.OutOrStdout(), cfg)
 			}
 			if len(without) == 0 {
 				switch dir, err := cli.OpenFolder(cfg.Data); {
@@ -60,6 +70,8 @@ its vote. That is needed only if a majority of the folders have moved. Its disk 
 	}
 	file.Flags(cmd.Flags())
 	cmd.Flags().StringSliceVar(&without, "without", nil, "the `names` of the missing validators, which must be a minority")
+	cmd.Flags().BoolVar(&newest, "newest", false, "during an upgrade from 0.4.0, say that this running validator's disk is no snapshot")
+	cli.Exclusive(cmd, "newest", "without")
 	next.rightsFlags(cmd)
 	confirm.Flags(cmd.Flags())
 	return cmd

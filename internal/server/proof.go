@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
@@ -12,10 +13,15 @@ import (
 	"github.com/weirlog/weir/internal/storage/marker"
 )
 
+// TrustWarning is for a configuration with trust_own_disk.
+const TrustWarning = "trust_own_disk is on, so a start on a snapshot of this disk can erase acknowledged writes"
+
+const checkMarkerEvery = 250 * time.Millisecond
+
 var errUnproved = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has yet to prove that its disk is not an old snapshot; ask another")
 
 // openMarker does without one on a host that has no place for it, which costs only time.
-func openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Marker, release func() error, err error) {
+func (l *loop) openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Marker, release func() error, err error) {
 	file, err := marker.Open(cfg)
 	if errors.Is(err, marker.ErrNoFolder) {
 		log.Warn("every restart will count as a reboot; set runtime_dir to a folder on tmpfs", "error", err)
@@ -23,7 +29,30 @@ func openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Marker, rele
 	} else if err != nil {
 		return nil, nil, err
 	}
+	go l.keepMarker(file, log)
 	return file.Marker, file.Close, nil
+}
+
+// keepMarker guards against cleaners of temporary files. It works on the loop, which alone changes the marker.
+func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
+	failing := false
+	for {
+		select {
+		case <-l.stopped:
+			return
+		case <-time.After(checkMarkerEvery):
+		}
+		ask(context.Background(), l, func(done func(struct{})) {
+			deleted, err := file.Keep()
+			if err != nil && !failing {
+				log.Warn("the marker's file is gone, so the next restart will count as a reboot", "error", err)
+			} else if err == nil && deleted {
+				log.Warn("something deleted the marker's file, so it was made again; set runtime_dir to a folder that nothing cleans")
+			}
+			failing = err != nil
+			done(struct{}{})
+		})
+	}
 }
 
 func (l *loop) vouch(ctx context.Context, vouch *wire.Vouch) *wire.VouchAnswer {

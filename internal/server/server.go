@@ -22,6 +22,7 @@ import (
 	"github.com/weirlog/weir/internal/server/cpu"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/labdisk"
+	"github.com/weirlog/weir/internal/storage/marker"
 )
 
 // Release is the one that this source belongs to.
@@ -57,11 +58,16 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		return err
 	}
 	defer watched.Close()
-	marker, release, err := openMarker(cfg, log)
+	l := newLoop()
+	defer l.stop()
+	mark, release, err := l.openMarker(cfg, log)
 	if err != nil {
 		return err
 	}
 	defer release() //nolint:errcheck // the marker is already complete
+	if cfg.TrustOwnDisk {
+		log.Warn(TrustWarning)
+	}
 	room, err := fitDescriptors(cfg, log)
 	if err != nil {
 		return err
@@ -78,13 +84,11 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	}
 	defer intake.Close()
 
-	l := newLoop()
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
 		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log, MaxHandshakes: room.Visitors,
 		New: func() *wire.Message { return new(wire.Message) }, Vouch: l.vouch, Deliver: l.deliver, Standing: l.standing,
 	})
 	if err != nil {
-		l.stop()
 		return err
 	}
 	defer l.links.Close()
@@ -98,8 +102,8 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: intake.Wait,
 		Timings: v.stages.Note,
-		Marker:  marker, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
-		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka},
+		Marker:  mark, Mount: marker.MountOf(cfg.Data), TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
+		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka, ArchiveKey: len(identities) > 0},
 	}
 	if cfg.Lab != nil {
 		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {

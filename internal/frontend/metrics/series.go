@@ -40,9 +40,18 @@ func (s sink) validator(v *api.Status) {
 	}
 	s.flag("is_leader", "1 while this validator leads.", v.Phase == api.PhaseLeader)
 	s.flag("has_leader", "1 while this validator knows of a leader.", v.Leader != "")
+	const awaitedHelp = "1 for each validator that the cluster waits for, since too few have proved their disks."
 	for _, peer := range v.Validators {
-		s.flag("awaited", "1 for each validator that the cluster waits for, since too few have proved their disks.", slices.Contains(v.Awaited, peer.Name), "peer", peer.Name)
+		s.flag("awaited", awaitedHelp, slices.Contains(v.Awaited, peer.Name), "peer", peer.Name)
 	}
+	for _, name := range v.Awaited { // one that only a configuration lists
+		if !slices.ContainsFunc(v.Validators, func(peer api.PeerStatus) bool { return peer.Name == name }) {
+			s.flag("awaited", awaitedHelp, true, "peer", name)
+		}
+	}
+	s.flag("trusts_own_disk", "1 if this validator runs with trust_own_disk.", slices.ContainsFunc(v.Validators, func(peer api.PeerStatus) bool {
+		return peer.Name == v.Validator && peer.TrustsOwnDisk
+	}))
 	s.gauge("forked_members", "Members that have applied other entries than this validator.", float64(len(v.ForkedFrom)))
 	s.gauge("term", "The Raft term.", float64(v.Term))
 	s.gauge("first_position", "The oldest record that can be read here.", float64(v.FirstPosition))

@@ -35,6 +35,8 @@ type machine struct {
 
 	drive  drive
 	marker *marker.Marker
+	// mount tells the mounts of its volume apart, if a script sets it.
+	mount  uint64
 	proved bool // as its process last said, in this boot
 	// formerStart is the start that a marker on a former host has brought back, if one has.
 	formerStart uint64
@@ -118,7 +120,11 @@ func (m *machine) start() {
 	m.tell("%s starts", m)
 	p := &process{machine: m, startedAt: m.now, turnAt: never, unforwarded: map[*content]int{}, sessions: map[uint64]*session{}}
 	seeds, regions := map[string]string{}, map[string]string{}
-	for _, other := range m.machines[:max(m.plan.validators, m.number+1)] {
+	listed := m.machines
+	if !m.plan.listsEveryPeer {
+		listed = listed[:max(m.plan.validators, m.number+1)]
+	}
+	for _, other := range listed {
 		seeds[other.name] = other.address()
 		if region := m.plan.regions[other.number].name; region != "" {
 			regions[other.name] = region
@@ -131,7 +137,7 @@ func (m *machine) start() {
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, Regions: regions, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
-		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, TrustOwnDisk: m.plan.trustOwnDisk,
+		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, Mount: m.mount, TrustOwnDisk: m.plan.trustOwnDisk,
 		PackBytes: m.plan.packBytes, WorkerBytes: m.plan.workerBytes,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
 		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes,

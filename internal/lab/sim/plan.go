@@ -21,6 +21,8 @@ type plan struct {
 	packBytes, workerBytes int
 	// trustOwnDisk is never drawn, since it is not safe beside rollbacks.
 	trustOwnDisk bool
+	// listsEveryPeer puts each new machine into the configurations of the older ones too.
+	listsEveryPeer bool
 
 	latency time.Duration // one way
 	// distant puts machines at a second site.

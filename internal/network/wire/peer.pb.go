@@ -605,11 +605,15 @@ type Pulse struct {
 	Admits        *Start       `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
 	LaterStart    *Start       `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
 	Vouch         *Vouch       `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	Epochs        []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                     // the base epoch, and each that its log has begun since; none until it has read that
-	Forked        bool         `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                              // the receiver has applied an entry that differs from the sender's
-	TrimDue       uint64       `protobuf:"varint,71,opt,name=trim_due,json=trimDue,proto3" json:"trim_due,omitempty"`             // the position through which a trim waits for the archive to be read again
-	TakesWrites   bool         `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"` // it has a leader, in an epoch that awaits no rejoins
-	ClientPorts   *ClientPorts `protobuf:"bytes,135,opt,name=client_ports,json=clientPorts,proto3" json:"client_ports,omitempty"` // until the receiver says that it trusts the sender
+	LostCommit    *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`             // an entry that its marker knows to have committed, and that its folder lacks
+	Strangers     []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                 // peers in its configuration that its folder has never listed, and that have not answered
+	TrustsOwnDisk bool         `protobuf:"varint,152,opt,name=trusts_own_disk,json=trustsOwnDisk,proto3" json:"trusts_own_disk,omitempty"` // as its configuration says
+	Epochs        []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                              // the base epoch, and each that its log has begun since; none until it has read that
+	Forked        bool         `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                                       // the receiver has applied an entry that differs from the sender's
+	TrimDue       uint64       `protobuf:"varint,71,opt,name=trim_due,json=trimDue,proto3" json:"trim_due,omitempty"`                      // the position through which a trim waits for the archive to be read again
+	NoLinkTo      []string     `protobuf:"bytes,170,rep,name=no_link_to,json=noLinkTo,proto3" json:"no_link_to,omitempty"`                 // see api.PeerStatus
+	TakesWrites   bool         `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"`          // it has a leader, in an epoch that awaits no rejoins
+	ClientPorts   *ClientPorts `protobuf:"bytes,135,opt,name=client_ports,json=clientPorts,proto3" json:"client_ports,omitempty"`          // until the receiver says that it trusts the sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +949,27 @@ func (x *Pulse) GetVouch() *Vouch {
 	return nil
 }
 
+func (x *Pulse) GetLostCommit() *Mark {
+	if x != nil {
+		return x.LostCommit
+	}
+	return nil
+}
+
+func (x *Pulse) GetStrangers() []string {
+	if x != nil {
+		return x.Strangers
+	}
+	return nil
+}
+
+func (x *Pulse) GetTrustsOwnDisk() bool {
+	if x != nil {
+		return x.TrustsOwnDisk
+	}
+	return false
+}
+
 func (x *Pulse) GetEpochs() []uint64 {
 	if x != nil {
 		return x.Epochs
@@ -964,6 +989,13 @@ func (x *Pulse) GetTrimDue() uint64 {
 		return x.TrimDue
 	}
 	return 0
+}
+
+func (x *Pulse) GetNoLinkTo() []string {
+	if x != nil {
+		return x.NoLinkTo
+	}
+	return nil
 }
 
 func (x *Pulse) GetTakesWrites() bool {
@@ -1037,7 +1069,8 @@ func (x *OutdatedRequest) GetGateway() string {
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Without       []string               `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
-	Rights        *Rights                `protobuf:"bytes,2,opt,name=rights,proto3" json:"rights,omitempty"` // with none, it only asks what the answer would be
+	Rights        *Rights                `protobuf:"bytes,2,opt,name=rights,proto3" json:"rights,omitempty"`    // with none, it only asks what the answer would be
+	Newest        bool                   `protobuf:"varint,150,opt,name=newest,proto3" json:"newest,omitempty"` // instead of all that, this validator's disk is no snapshot; the answer is done once it is proved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1117,13 @@ func (x *Vouch) GetRights() *Rights {
 		return x.Rights
 	}
 	return nil
+}
+
+func (x *Vouch) GetNewest() bool {
+	if x != nil {
+		return x.Newest
+	}
+	return false
 }
 
 // VouchAnswer says how far that has come.
@@ -2722,6 +2762,7 @@ type ClientPorts struct {
 	Http          string                 `protobuf:"bytes,1,opt,name=http,proto3" json:"http,omitempty"`
 	Grpc          string                 `protobuf:"bytes,2,opt,name=grpc,proto3" json:"grpc,omitempty"`
 	Kafka         string                 `protobuf:"bytes,3,opt,name=kafka,proto3" json:"kafka,omitempty"`
+	ArchiveKey    bool                   `protobuf:"varint,4,opt,name=archive_key,json=archiveKey,proto3" json:"archive_key,omitempty"` // they serve an encrypted archive too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2775,6 +2816,13 @@ func (x *ClientPorts) GetKafka() string {
 		return x.Kafka
 	}
 	return ""
+}
+
+func (x *ClientPorts) GetArchiveKey() bool {
+	if x != nil {
+		return x.ArchiveKey
+	}
+	return false
 }
 
 // Page is a part of a validator's whole table. The answer repeats from and rows.
@@ -2904,7 +2952,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
 	"\apadding\x18o \x01(\fR\apadding\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xce\f\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xe8\r\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -2955,18 +3003,25 @@ const file_peer_proto_rawDesc = "" +
 	"\x06admits\x180 \x01(\v2\x10.weir.wire.StartR\x06admits\x121\n" +
 	"\vlater_start\x181 \x01(\v2\x10.weir.wire.StartR\n" +
 	"laterStart\x12&\n" +
-	"\x05vouch\x182 \x01(\v2\x10.weir.wire.VouchR\x05vouch\x12\x16\n" +
+	"\x05vouch\x182 \x01(\v2\x10.weir.wire.VouchR\x05vouch\x121\n" +
+	"\vlost_commit\x18\x96\x01 \x01(\v2\x0f.weir.wire.MarkR\n" +
+	"lostCommit\x12\x1d\n" +
+	"\tstrangers\x18\x97\x01 \x03(\tR\tstrangers\x12'\n" +
+	"\x0ftrusts_own_disk\x18\x98\x01 \x01(\bR\rtrustsOwnDisk\x12\x16\n" +
 	"\x06epochs\x18n \x03(\x06R\x06epochs\x12\x16\n" +
 	"\x06forked\x18F \x01(\bR\x06forked\x12\x19\n" +
-	"\btrim_due\x18G \x01(\x04R\atrimDue\x12!\n" +
+	"\btrim_due\x18G \x01(\x04R\atrimDue\x12\x1d\n" +
+	"\n" +
+	"no_link_to\x18\xaa\x01 \x03(\tR\bnoLinkTo\x12!\n" +
 	"\ftakes_writes\x18P \x01(\bR\vtakesWrites\x12:\n" +
 	"\fclient_ports\x18\x87\x01 \x01(\v2\x16.weir.wire.ClientPortsR\vclientPortsJ\x04\b\x06\x10\a\"?\n" +
 	"\x0fOutdatedRequest\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
-	"\agateway\x18\x02 \x01(\tR\agateway\"L\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\"e\n" +
 	"\x05Vouch\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12)\n" +
-	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\"\xc3\x01\n" +
+	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12\x17\n" +
+	"\x06newest\x18\x96\x01 \x01(\bR\x06newest\"\xc3\x01\n" +
 	"\vVouchAnswer\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
@@ -3137,11 +3192,13 @@ const file_peer_proto_rawDesc = "" +
 	"keyVersion\x12\x18\n" +
 	"\adeletes\x18( \x01(\x04R\adeletes\x12\x18\n" +
 	"\aforgets\x18) \x01(\x04R\aforgets\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"K\n" +
+	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"l\n" +
 	"\vClientPorts\x12\x12\n" +
 	"\x04http\x18\x01 \x01(\tR\x04http\x12\x12\n" +
 	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x14\n" +
-	"\x05kafka\x18\x03 \x01(\tR\x05kafkaB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
+	"\x05kafka\x18\x03 \x01(\tR\x05kafka\x12\x1f\n" +
+	"\varchive_key\x18\x04 \x01(\bR\n" +
+	"archiveKeyB/Z-github.com/weirlog/weir/internal/network/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -3228,33 +3285,34 @@ var file_peer_proto_depIdxs = []int32{
 	32, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
 	32, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
 	7,  // 29: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	27, // 30: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
-	33, // 31: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	15, // 32: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	14, // 33: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 34: weir.wire.Forward.breaks:type_name -> weir.wire.Break
-	17, // 35: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	15, // 36: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	15, // 37: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	15, // 38: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 39: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	19, // 40: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	34, // 41: weir.wire.Run.entries:type_name -> raftpb.Entry
-	19, // 42: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	29, // 43: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	34, // 44: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 45: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	35, // 46: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	31, // 47: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	31, // 48: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	36, // 49: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	34, // 50: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	37, // 51: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	31, // 30: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
+	27, // 31: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
+	33, // 32: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	15, // 33: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	14, // 34: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 35: weir.wire.Forward.breaks:type_name -> weir.wire.Break
+	17, // 36: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	15, // 37: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	15, // 38: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	15, // 39: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 40: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	19, // 41: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	34, // 42: weir.wire.Run.entries:type_name -> raftpb.Entry
+	19, // 43: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	29, // 44: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	34, // 45: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 46: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	35, // 47: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	31, // 48: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	31, // 49: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	36, // 50: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	34, // 51: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	37, // 52: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -125,6 +125,9 @@ func (o *Overview) Print(w io.Writer) error {
 	if o.KeysSuspended {
 		row("Keys", "SUSPENDED since the epoch began; no gateway can write until `weir gateway confirm`")
 	}
+	if names := o.trusting(); names != "" {
+		row("At risk", "trust_own_disk is on at "+names+", so a start on a snapshot there can erase acknowledged writes")
+	}
 	if o.Archive != nil {
 		row("Archive", DescribeArchive(o.Archive))
 	}
@@ -175,6 +178,16 @@ func (o *Overview) state() string {
 		return "taking writes, but holding back so that a validator can catch up"
 	}
 	return "taking writes, under capacity"
+}
+
+func (o *Overview) trusting() string {
+	var names []string
+	for _, v := range o.Validators {
+		if v.TrustsOwnDisk {
+			names = append(names, v.Name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 func (o *Overview) retention() string {

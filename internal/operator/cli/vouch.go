@@ -27,13 +27,11 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouc
 	var before uint64
 	request := &wire.Vouch{Without: vouch.Without}
 	for deadline := time.Now().Add(vouchWait); ; {
-		answer, err := transport.SendVouch(ctx, cfg, request)
+		answer, err := sendVouch(ctx, cfg, request)
 		if err != nil {
-			return fmt.Errorf("%s must be running on this host, and does not answer at %s: %w", cfg.Name, cfg.Listen.Peer, err)
+			return err
 		}
 		switch before = cmp.Or(before, answer.Epoch); {
-		case answer.Refusal != "":
-			return errors.New(answer.Refusal)
 		case answer.Done && answer.Epoch == before:
 			_, err := fmt.Fprintln(out, "The cluster has a leader and needs no vouch, so this began no epoch, and changed no token or key.")
 			return err
@@ -55,6 +53,33 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouc
 			return fmt.Errorf("%s has no leader yet, and it is safe to repeat this: %s", cfg.Name, answer.Waiting)
 		}
 	}
+}
+
+// VouchForNewest proves the present start of this host's running validator.
+func VouchForNewest(ctx context.Context, out io.Writer, cfg *config.Validator) error {
+	for deadline := time.Now().Add(vouchWait); ; {
+		switch answer, err := sendVouch(ctx, cfg, &wire.Vouch{Newest: true}); {
+		case err != nil:
+			return err
+		case answer.Done:
+			_, err := fmt.Fprintf(out, "The disk of %s is proved, until its host next reboots.\n", cfg.Name)
+			return err
+		case time.Now().After(deadline) || !pause.For(ctx, vouchEvery):
+			return fmt.Errorf("%s is not proved yet, and it is safe to repeat this: %s", cfg.Name, answer.Waiting)
+		}
+	}
+}
+
+// sendVouch turns a refusal into an error.
+func sendVouch(ctx context.Context, cfg *config.Validator, vouch *wire.Vouch) (*wire.VouchAnswer, error) {
+	answer, err := transport.SendVouch(ctx, cfg, vouch)
+	if err != nil {
+		return nil, fmt.Errorf("%s must be running on this host, and does not answer at %s: %w", cfg.Name, cfg.Listen.Peer, err)
+	}
+	if answer.Refusal != "" {
+		return nil, errors.New(answer.Refusal)
+	}
+	return answer, nil
 }
 
 // keptMembers returns no names if all stay. One that is to leave must not run, or the others might go on only with its vote.

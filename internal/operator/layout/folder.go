@@ -117,7 +117,7 @@ func Open(dir string) (*Folder, error) {
 	return f, nil
 }
 
-// Add lays out validators that join after the founding, and lists them in the profile.
+// Add lays out validators that join after the founding, and lists them in every configuration and the profile.
 func (f *Folder) Add(members ...Member) error {
 	var added []Member
 	for _, m := range members {
@@ -134,6 +134,11 @@ func (f *Folder) Add(members ...Member) error {
 	}
 	if err := f.complete(); err != nil {
 		return err
+	}
+	for _, m := range f.Members() {
+		if err := listPeers(f.ConfigPath(m.Name), members); err != nil {
+			return err
+		}
 	}
 	if err := f.writeBrowserCA(); err != nil {
 		return err
@@ -184,8 +189,7 @@ func (f *Folder) URL(m Member) string {
 	return "https://" + m.HTTPAddress()
 }
 
-// Config is m's configuration. A founder lists the founders, as they must all
-// agree at the founding; a later validator lists everyone.
+// Config is m's configuration.
 func (f *Folder) Config(m Member) config.Validator {
 	plan := f.state.Plan
 	tokenHash := sha256.Sum256([]byte(f.state.Token))
@@ -203,11 +207,7 @@ func (f *Folder) Config(m Member) config.Validator {
 	if plan.NoClientTLS {
 		v.ClientTLS = config.ClientTLS{Off: true}
 	}
-	peers := plan.Members
-	if !slices.Contains(peers, m) {
-		peers = f.Members()
-	}
-	for _, peer := range peers {
+	for _, peer := range f.Members() {
 		v.Peers[peer.Name] = peer.PeerAddress()
 		if peer.Region != "" {
 			if v.Regions == nil {

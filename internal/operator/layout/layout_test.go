@@ -111,7 +111,7 @@ func TestRunningAgainOnlyFillsGaps(t *testing.T) {
 	expectError(t, err, "bring that back")
 }
 
-func TestAddLeavesTheFoundersAlone(t *testing.T) {
+func TestAddChangesOnlyTheFoundersPeers(t *testing.T) {
 	dir := t.TempDir()
 	must(Create(dir, threeHosts()))
 	before := contents(t, dir)
@@ -121,7 +121,7 @@ func TestAddLeavesTheFoundersAlone(t *testing.T) {
 	}
 	after := contents(t, dir)
 	for path, text := range before {
-		if strings.HasPrefix(path, "v") && after[path] != text {
+		if strings.HasPrefix(path, "v") && strings.Replace(after[path], "  v4: a.example:7423\n", "", 1) != text {
 			t.Errorf("%s changed", path)
 		}
 	}

@@ -52,6 +52,14 @@ func (f *Folder) PrintJoiningSteps(w io.Writer, members []Member) {
 		}
 		fmt.Fprintln(w)
 	}
+	if isLocal(members) {
+		return
+	}
+	fmt.Fprintf(w, "\n3. Add this to `peers` in every other validator's %s, as has been done in this folder. It needs no restart,\n", ConfigFile)
+	fmt.Fprint(w, "   and keeps their older snapshots from passing for the whole cluster.\n\n")
+	for _, m := range members {
+		fmt.Fprintf(w, "  %s: %q\n", m.Name, m.PeerAddress())
+	}
 }
 
 // PrintBundleSteps tells the operator to install every validator's CA bundle.

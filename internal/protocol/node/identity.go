@@ -34,7 +34,7 @@ type identity struct {
 	wentBack bool
 }
 
-func (n *Node) loadIdentity(found logstore.Recovery) error {
+func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error {
 	local, err := wire.DecodeLocal(found.State.Local)
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func (n *Node) loadIdentity(found logstore.Recovery) error {
 	n.peers.JoinOnly(cmp.Or(local.Epoch, n.options.JoinEpoch))
 	n.retention.Clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
 	n.peers.Self.RaftID = local.RaftId
-	n.judgeFolder(local, found)
+	n.judgeFolder(local, found, saved)
 	if found.OnlyMoved {
 		n.identity.movedID = cmp.Or(local.MovedId, local.RaftId)
 	} else if found.Suspect == "" {

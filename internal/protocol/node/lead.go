@@ -25,7 +25,7 @@ func (n *Node) lead(now time.Time) (next time.Time) {
 	if n.leading == nil {
 		n.leading = leader.New(now, leader.Options{
 			Name: n.options.Name, Raft: n.raft, State: n.State, Log: n.options.Log, Send: n.send, Fail: n.Fail, Rest: n.meter.Rest,
-			View: n.leaderView, NewSequencer: n.newSequencer, SavedTrim: n.upkeep.SavedTrim,
+			View: n.leaderView, NewSequencer: n.newSequencer, SavedTrim: n.upkeep.SavedTrim, Random: n.options.Random,
 			TrimDue:          func(now time.Time) (record.Mark, bool) { return n.retention.Due(now, n.applied) },
 			PreviewRetention: func(r *api.RetentionChange) api.CommandResult { return n.retention.Preview(r, n.applied) },
 		})

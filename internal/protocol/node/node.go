@@ -66,6 +66,8 @@ type Options struct {
 	Host host.Host
 	// Marker outlives the process, and not the boot. Nil means a blank one.
 	Marker *marker.Marker
+	// Mount changes whenever the folder's file system is mounted anew. It is zero where nothing shows that.
+	Mount uint64
 	// TrustOwnDisk is that of the configuration.
 	TrustOwnDisk bool
 	// Now measures durations, and never jumps. TimeOfDay is the machine's clock, which
@@ -227,11 +229,7 @@ func Open(o Options) (*Node, error) {
 	n.exchange.view.Store(&ingress.View{})
 	n.exchange.heard = ingress.Situation{Reason: api.CatchingUp, Scope: api.ScopeValidator}
 
-	err = n.loadIdentity(found)
-	if err == nil {
-		err = n.loadState()
-	}
-	if err != nil {
+	if err := n.load(found); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.Reader.SetLacksStart(n.transfers.MayLackStart()) // a read may come before the first tick

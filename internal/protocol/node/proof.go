@@ -11,13 +11,16 @@ import (
 )
 
 // judgeFolder decides whether this process goes on with the folder's last start, or begins an unproved one.
-func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery) {
+func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery, saved *wire.Cluster) {
 	marker, self := n.options.Marker, &n.peers.Self
-	rebooted := marker.Blank()
+	superseded, remounted := n.supersedesMarker(local, saved), marker.Remounted(n.options.Mount)
+	rebooted := marker.Blank() || superseded || remounted
 	// The folder may have been proved since it saved this, unless only under an ID that a vouch would take back.
 	n.identity.wentBack = local.WentBack && (local.MovedId != 0 || !local.Start.ProvedBy(n.log.Last()))
-	n.identity.wentBack = n.identity.wentBack || marker.Ahead(found.State.Counter)
-	n.previousRun = marker.Match(local.Run, local.PreviousRun, found.State.Counter)
+	n.identity.wentBack = n.identity.wentBack || marker.Ahead(found.State.Counter) && !superseded
+	if !remounted {
+		n.previousRun = marker.Match(local.Run, local.PreviousRun, found.State.Counter)
+	}
 	matched := n.previousRun != 0
 	if self.Start = local.Start; !matched {
 		marker.Clear()
@@ -56,6 +59,7 @@ func (n *Node) showProof() {
 		n.identity.wentBack = false
 		n.options.Marker.Settle()
 	}
+	n.markPlace()
 	switch {
 	case n.unproved.Load() == unproved:
 	case unproved:

@@ -88,11 +88,14 @@ func (n *Node) pulse() *wire.Pulse {
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
 		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.retention.Vote, TrimDue: n.retention.Waiting,
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
-		TakesWrites:    n.takesWrites(), Fetched: n.fetched(),
+		TakesWrites:    n.takesWrites(), Fetched: n.fetched(), TrustsOwnDisk: n.options.TrustOwnDisk, NoLinkTo: n.unlinkedVoters(),
 	}
 	if n.running() {
 		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
 		pulse.Epochs = n.raft.Epochs()
+	}
+	if !pulse.TakesWrites {
+		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.strangers()
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
 	n.meter.Speed().Tell(pulse)

@@ -12,13 +12,23 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-func (n *Node) loadState() error {
+func (n *Node) load(found logstore.Recovery) error {
 	snapshot, err := state.Load(n.options.Disk)
-	if errors.Is(err, state.ErrNoCheckpoint) {
-		return n.lookForRemains() // a peer will have one
+	missing := errors.Is(err, state.ErrNoCheckpoint)
+	if err == nil || missing {
+		err = n.loadIdentity(found, snapshot.Checkpoint.GetCluster())
 	}
 	if err != nil {
 		return err
+	}
+	if missing {
+		return n.lookForRemains() // a peer will have one
+	}
+	// Every epoch and branch of a log shares the index's key, so only the entries show which history the derived IDs are of.
+	if n.log.Last().Index == 0 {
+		if err := ids.RemoveDerived(n.options.Disk); err != nil {
+			return err
+		}
 	}
 	index, err := n.openIndex(snapshot)
 	if err == nil {
@@ -70,9 +80,14 @@ func (n *Node) replaceState(snapshot state.Snapshot, done func(error)) {
 	n.on(newState)
 	n.upkeep.AbandonCheckpoint()
 	index := n.index
+	// Sealed IDs come after a checkpoint or a log. Any that have outlasted both may be of another history.
+	orphaned := len(n.lineage.logID) == 0 && n.log.Last().Index == 0
 	var err error
 	n.options.Host.Go(host.Upkeep, func() {
-		if index == nil {
+		if orphaned {
+			err = ids.RemoveAll(n.options.Disk)
+		}
+		if index == nil && err == nil {
 			index, err = n.openIndex(snapshot)
 		}
 		if err == nil {

@@ -23,10 +23,12 @@ type attendance struct {
 	// proved is the IDs of those that are. lost is the IDs that are known to have lost data: their
 	// validators run under new ones, or say so.
 	proved, lost []uint64
-	// missing names the validators that are out of reach, or have yet to read their logs.
+	// missing names the validators that are out of reach, or have yet to read their logs, and any voter's strangers.
 	missing []string
 	// ahead names a validator whose state holds an entry which this one's log lacks.
 	ahead string
+	// bereft names a validator whose marker knows of a commit which this one's log lacks.
+	bereft string
 	// sole is set if no other validator could contradict this one's disk.
 	sole bool
 }
@@ -37,8 +39,12 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	counted := state.Counted(cluster, cluster.Roster, nil)
 	a := attendance{conf: [2][]uint64{cluster.Conf.GetVoters(), cluster.Conf.GetVotersOutgoing()}, sole: counted == 1}
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
+	own := &wire.Pulse{
+		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),
+		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.strangers(),
+	}
 	for _, m := range cluster.Roster.Members {
-		pulse := &wire.Pulse{Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(), LostData: n.lostData(), Fetched: n.fetched()}
+		pulse := own
 		if p := n.peers.Named(m.Name); n.peers.Reachable(now, p) && n.raft.Voided(p) == nil {
 			pulse = p.Pulse
 		} else if m.Name != n.options.Name {
@@ -47,12 +53,39 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		if wire.CompareEnds(pulse.GetApplied().Value(), n.raft.Last()) > 0 || wire.CompareEnds(pulse.GetFetched().Value(), n.raft.Last()) > 0 {
 			a.ahead = m.Name
 		}
+		if wire.CompareEnds(pulse.GetLostCommit().Value(), n.raft.Last()) > 0 {
+			a.bereft = m.Name
+		}
+		for _, name := range pulse.GetStrangers() {
+			if !n.everListed(name) && !slices.Contains(a.missing, name) {
+				a.missing = append(a.missing, name)
+			}
+		}
 		// One that has yet to rejoin after a recovery may have done so, in a time that this disk has forgotten.
 		if state.Counted(cluster, cluster.Roster, m) < counted {
 			a.add(m, pulse)
 		}
 	}
 	return a
+}
+
+// strangers names the configured peers that the folder has never listed, and that have not shown what they hold. They may
+// have joined in a time that this disk has forgotten. One that has brings its newer roster, which stops the election.
+func (n *Node) strangers() (names []string) {
+	for name := range n.options.Seeds {
+		p := n.peers.Named(name)
+		answered := p != nil && (len(p.Pulse.GetLogId()) > 0 || p.In(api.PhaseEmpty))
+		if name != n.options.Name && !n.everListed(name) && !answered {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (n *Node) everListed(name string) bool {
+	cluster := n.State.Cluster()
+	return cluster.GetRoster().Member(name) != nil || slices.Contains(cluster.GetRemoved(), name)
 }
 
 func (a *attendance) add(m *wire.Member, pulse *wire.Pulse) {
@@ -121,7 +154,7 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 	if !onRoll || !a.needsAll() || !a.enoughPresent() || a.mostHaveLost() || a.ahead != "" || m.peers.Roster().GetIndex() > m.raft.Last().Index {
 		return nil
 	}
-	if len(a.missing) == 0 && (!a.sole || m.trustsDisk()) {
+	if len(a.missing) == 0 && a.bereft == "" && (!a.sole || m.trustsDisk()) {
 		return &consensus.Roll{Starts: a.present}
 	}
 	if v := m.vouchedWithout(now, a.missing); v != nil && m.State.Level() >= record.Level4 {
@@ -138,25 +171,32 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 	}
 	a := n.takeAttendance(now)
 	goOn := "`weir vouch`"
-	if !a.sole {
+	if len(a.missing) > 0 {
 		goOn = "`weir vouch --without " + strings.Join(a.missing, ",") + "`"
 	}
 	if goOn = "run " + goOn + " on this host, which begins an epoch, since writes may be lost"; n.State.Level() < record.Level4 {
-		goOn = "start once with `trust_own_disk: true`, if this disk is surely no snapshot, and otherwise see `weir recover`"
+		goOn = "run `weir vouch --newest` on each host whose disk is surely no snapshot, and otherwise see `weir recover`"
 	}
+	strangers := slices.DeleteFunc(slices.Clone(a.missing), n.everListed)
+	longest := !slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return wire.CompareEnds(p.Pulse.Last(), n.raft.Last()) > 0 })
 	switch {
 	case !a.needsAll() || !a.enoughPresent():
 		return "", nil
 	case a.mostHaveLost():
 		return "a majority of the voters have lost data or gone back to old folders, so a write may be lost, and they wait for `weir recover`", nil
-	case a.ahead != "" && !slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return wire.CompareEnds(p.Pulse.Last(), n.raft.Last()) > 0 }):
+	case a.ahead != "" && longest:
 		return a.ahead + " knows of committed entries that no voter in reach holds; start the rest, or see `weir recover`", a.missing
 	case slices.ContainsFunc(n.ForkedFrom(), func(name string) bool { return slices.Contains(a.missing, name) }):
 		return fmt.Sprintf("too few voters have proved their disks, and the log has forked from that of %s, whose writes may be the newer. To keep this branch and give up that one, %s",
 			strings.Join(n.ForkedFrom(), ", "), goOn), a.missing
+	case len(strangers) > 0:
+		return fmt.Sprintf("too few voters have proved their disks, and their folders may be from before %s joined, since a configuration lists that under `peers`; missing: %s. "+
+			"If it never joined, start it, or take it out of each `peers` and restart. To go on without that, %s", strings.Join(strangers, ", "), strings.Join(a.missing, ", "), goOn), a.missing
 	case len(a.missing) > 0:
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing
+	case a.bereft != "" && longest:
+		return "the host of " + a.bereft + " has seen entries commit that no voter holds, so a majority have lost data; bring back their newest folders. To go on without those, " + goOn, nil
 	case slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return p.Pulse.Start == nil }):
 		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade the rest", nil
 	case a.sole && !n.trustsDisk():

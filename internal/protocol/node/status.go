@@ -101,7 +101,7 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 	}
 	applied := p.Pulse.Applied.Value()
 	status.Reachable, status.Phase, status.Voter = true, api.Phase(p.Pulse.Phase), n.peers.Votes(m.Name, p.Pulse.RaftId)
-	status.Lag = n.progress.lag(applied)
+	status.Lag, status.NoLinkTo, status.TrustsOwnDisk = n.progress.lag(applied), p.Pulse.NoLinkTo, p.Pulse.TrustsOwnDisk
 	n.progress.describeCatchUp(now, &status)
 	status.SyncDelayMS, status.RoundTripMS = millis(p.SyncDelay()), millis(p.RoundTrip)
 

@@ -33,8 +33,7 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 	now := n.options.Now()
 	answer := &wire.VouchAnswer{Epoch: n.State.Cluster().GetEpoch(), Waiting: n.obstacle(now)}
 	for _, name := range request.Without {
-		listed := n.peers.Roster().Member(name) != nil || n.State.Cluster().GetRoster().Member(name) != nil
-		if name == n.options.Name || !listed && !n.wasRemoved(name) { // the vouch itself may have removed it
+		if name == n.options.Name || !n.knowsOf(now, name) && !covers(n.vouch.Vouch, []string{name}) {
 			answer.Refusal = fmt.Sprintf("%q is not another validator of this cluster", name)
 			return answer
 		}
@@ -43,8 +42,11 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 	case n.State.Cluster() == nil:
 		answer.Refusal = answer.Waiting
 	case !n.running():
+	case request.Newest:
+		answer.Refusal = n.takeAsNewest()
+		answer.Done = n.proved()
 	case n.raft.Leader() != 0:
-		n.vouch, answer.Done = vouch{}, n.proved() && n.applied.Term == n.raft.Term()
+		n.vouch.until, answer.Done = time.Time{}, n.proved() && n.applied.Term == n.raft.Term()
 		answer.KnowsToken = slices.ContainsFunc(n.State.Cluster().Tokens, func(t *wire.Token) bool {
 			return bytes.Equal(t.Sha256, request.Rights.GetTokenSha256())
 		})
@@ -55,6 +57,28 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 		}
 	}
 	return answer
+}
+
+// knowsOf includes the removed, since the vouch itself may have removed a name.
+func (n *Node) knowsOf(now time.Time, name string) bool {
+	return n.peers.Roster().Member(name) != nil || n.everListed(name) || n.options.Seeds[name] != "" ||
+		n.running() && slices.Contains(n.takeAttendance(now).missing, name)
+}
+
+// takeAsNewest proves this start on an operator's word. The word ends with the start, so it speaks for no later disk.
+func (n *Node) takeAsNewest() (refusal string) {
+	switch {
+	case n.proved():
+	case n.State.Level() >= record.Level4:
+		return "--newest is only for an upgrade from release 0.4.0, and that is complete; see `weir vouch --help`"
+	case n.lostData():
+		return "this folder is known to have lost data, so it is not the newest"
+	case n.writer.Idle():
+		n.options.Log.Warn("an operator has vouched that this disk is no snapshot")
+		machine{n}.SetStart(n.peers.Self.Start.At(wire.MarkOf(n.log.Last())))
+		n.writer.Flush()
+	}
+	return ""
 }
 
 func (n *Node) membersToVouchFor(now time.Time) (listed, inReach []string) {
@@ -91,8 +115,8 @@ func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {
 		return n.obstacle(now)
 	case !covers(request, a.missing):
 		return "the cluster waits for " + strings.Join(a.missing, ", ") + "; start each, or name it with --without"
-	case n.State.Level() < record.Level4 && (a.sole || len(a.missing) > 0):
-		return "no epoch can begin until the upgrade is complete; if these disks are surely no snapshots, start each once with `trust_own_disk: true`"
+	case n.State.Level() < record.Level4 && (a.sole || len(a.missing) > 0 || a.bereft != ""):
+		return "no epoch can begin until the upgrade is complete; if these disks are surely no snapshots, run `weir vouch --newest` on each host"
 	}
 	return ""
 }

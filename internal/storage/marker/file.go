@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,39 +24,55 @@ var ErrNoFolder = errors.New("there is no folder in memory for the marker")
 // File is a Marker that outlives the process. Only one process at a time has it open.
 type File struct {
 	*Marker
-	file   *os.File
-	mapped []byte
+	cfg  *config.Validator
+	file *os.File
 }
+
+const size = unsafe.Sizeof(Marker{})
 
 // Open maps a validator's marker, and makes a blank one if there is none.
 func Open(cfg *config.Validator) (*File, error) {
-	path, err := pathOf(cfg)
-	if err != nil {
+	f := &File{cfg: cfg}
+	if err := f.attach(); err != nil {
 		return nil, err
+	}
+	f.dropStale()
+	return f, nil
+}
+
+// attach maps the file at the marker's path. A marker that is already in use keeps its address and its values.
+func (f *File) attach() error {
+	path, err := pathOf(f.cfg)
+	if err != nil {
+		return err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("opening the marker: %w", err)
+		return fmt.Errorf("opening the marker: %w", err)
 	}
-	mapped, err := lockAndMap(file)
+	mapped, err := lockAndMap(file, f.Marker)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("the marker %s: %w", path, err), file.Close())
+		return errors.Join(fmt.Errorf("the marker %s: %w", path, err), file.Close())
 	}
-	return &File{(*Marker)(unsafe.Pointer(&mapped[0])), file, mapped}, nil
+	if f.file = file; f.Marker == nil {
+		f.Marker = mapped
+	}
+	return nil
 }
 
-func lockAndMap(file *os.File) ([]byte, error) {
-	const size = int(unsafe.Sizeof(Marker{}))
+func lockAndMap(file *os.File, inUse *Marker) (*Marker, error) {
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, fmt.Errorf("another validator of this name and data path uses it, so give each its own runtime_dir: %w", err)
 	}
-	// On a full tmpfs, a write fails with an error, and a first store with a signal.
-	if info, err := file.Stat(); err != nil {
+	contents, flags := make([]byte, size), unix.MAP_SHARED
+	if inUse != nil {
+		contents, flags = unsafe.Slice((*byte)(unsafe.Pointer(inUse)), size), flags|unix.MAP_FIXED
+	} else if _, err := file.ReadAt(contents, 0); err != nil && !errors.Is(err, io.EOF) { // that of release 0.5.0 is shorter
 		return nil, err
-	} else if info.Size() < int64(size) {
-		if _, err := file.WriteAt(make([]byte, size), 0); err != nil {
-			return nil, err
-		}
+	}
+	// On a full tmpfs, a write fails with an error, and a first store with a signal.
+	if _, err := file.WriteAt(contents, 0); err != nil {
+		return nil, err
 	}
 	// A mapping would hold its descriptor's lock, and a killed process's memory can outlast it.
 	unlocked, err := os.OpenFile(file.Name(), os.O_RDWR|unix.O_NOFOLLOW, 0)
@@ -63,11 +80,31 @@ func lockAndMap(file *os.File) ([]byte, error) {
 		return nil, err
 	}
 	defer unlocked.Close()
-	return unix.Mmap(int(unlocked.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapped, err := unix.MmapPtr(int(unlocked.Fd()), 0, unsafe.Pointer(inUse), size, unix.PROT_READ|unix.PROT_WRITE, flags)
+	return (*Marker)(mapped), err
+}
+
+// Keep makes the file again if it has been deleted, and reports whether it had. Nothing may change the marker meanwhile.
+func (f *File) Keep() (deleted bool, err error) {
+	old := f.file
+	own, err := old.Stat()
+	if err != nil {
+		return false, err
+	}
+	if named, err := os.Lstat(old.Name()); err == nil && os.SameFile(own, named) {
+		return false, nil
+	}
+	if err := f.attach(); err != nil {
+		return true, err
+	}
+	return true, old.Close()
 }
 
 // Close leaves the marker for the next process. Nothing may use it afterwards.
-func (f *File) Close() error { return errors.Join(unix.Munmap(f.mapped), f.file.Close()) }
+func (f *File) Close() error {
+	_, err := f.Keep()
+	return errors.Join(err, unix.MunmapPtr(unsafe.Pointer(f.Marker), size), f.file.Close())
+}
 
 // Set makes a stopped validator's marker match the folder that a restore or a recovery has just made.
 func Set(cfg *config.Validator, run, counter uint64) error {

@@ -8,7 +8,7 @@ import (
 )
 
 // Marker is mapped onto a file in tmpfs, so a change costs one store and no system call.
-// Its layout is that file's format. The zero value is what a reboot leaves.
+// Its layout is that file's format, which may grow only at the end. The zero value is what a reboot leaves.
 type Marker struct {
 	// run is the random ID of the last process that used the folder, or zero.
 	run atomic.Uint64
@@ -16,6 +16,12 @@ type Marker struct {
 	counter atomic.Uint64
 	// owed is the counter of the last proved folder, from when another is found in its place until that one is proved.
 	owed atomic.Uint64
+
+	// Release 0.5.0 keeps only the words above. The rest count only while runAgain equals run.
+	runAgain atomic.Uint64
+	// mount, unless zero, is the only mount of the folder's file system on which the marker proves it.
+	mount atomic.Uint64
+	place place
 }
 
 // Blank reports whether it speaks for no folder.
@@ -42,19 +48,39 @@ func (m *Marker) Settle() { m.owed.Store(0) }
 // Clear must come before any other change on behalf of a folder that did not match.
 func (m *Marker) Clear() {
 	m.owed.CompareAndSwap(0, m.counter.Load())
-	m.run.Store(0)
+	m.SetRun(0)
 	m.counter.Store(0)
+	m.mount.Store(0)
+}
+
+// SetMount ties the marker to one mount, or with zero to none.
+func (m *Marker) SetMount(mount uint64) { update(&m.mount, mount) }
+
+// Remounted reports whether it is tied to another mount, so that the volume may have run elsewhere since.
+func (m *Marker) Remounted(mount uint64) bool { return cmp.Or(m.mount.Load(), mount) != mount }
+
+// dropStale forgets what a process of release 0.5.0 has not kept up to date.
+func (m *Marker) dropStale() {
+	if run := m.run.Load(); m.runAgain.Load() != run {
+		m.mount.Store(0)
+		m.place.log.Store(0)
+		m.runAgain.Store(run)
+	}
 }
 
 // SetRun follows the sync that saved a run in the folder, and the Advance for it.
-func (m *Marker) SetRun(run uint64) { m.run.Store(run) }
+func (m *Marker) SetRun(run uint64) {
+	m.run.Store(run)
+	m.runAgain.Store(run)
+}
 
 // Advance goes between each sync and any word of it.
 func (m *Marker) Advance(counter uint64) { m.counter.Store(counter) }
 
-// Set takes all four steps, for a folder that no process is using.
+// Set takes all the steps, for a folder that no process is using.
 func (m *Marker) Set(run, counter uint64) {
 	m.Clear()
+	m.place.log.Store(0)
 	m.Advance(counter)
 	m.SetRun(run)
 	m.Settle()

@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// These cases go beyond a minority of old disks, where only something outside the folders can show the loss.
+
+func listEveryPeer(p *plan) {
+	p.listsEveryPeer, p.bound = true, api.Bound{MaxBacklog: 3 * p.bound.MaxBacklog, MaxBacklogBytes: 3 * p.bound.MaxBacklogBytes}
+}
+
+func (w *world) grow(count int) (added []*machine) {
+	for range count {
+		m := w.addMachine()
+		m.start()
+		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address()}})
+		w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(m.name).GetVoter() == 0 })
+		w.pass(2 * time.Second)
+		added = append(added, m)
+	}
+	return added
+}
+
+func TestFoldersFromBeforeAGrowthWaitForTheirConfiguredPeers(t *testing.T) {
+	for name, c := range map[string]struct {
+		added int
+		harm  [3]func(*machine)
+	}{
+		"a snapshot and an empty disk": {2, [3]func(*machine){(*machine).rollBack, (*machine).wipe, (*machine).kill}},
+		"three snapshots":              {4, [3]func(*machine){(*machine).rollBack, (*machine).rollBack, (*machine).rollBack}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+				founders := append([]*machine{leader}, followers...)
+				for _, m := range founders {
+					m.backUp()
+				}
+				w.stopForWork(founders[2:])
+				added := w.grow(c.added)
+				w.write(leader, 2)
+				w.stopForWork(w.machines)
+				for i, m := range founders {
+					c.harm[i](m)
+					m.reboot()
+				}
+				w.isolate(founders...)
+				w.expectNoCommit(leader)
+				w.expectAwaited(leader, added...)
+			}, listEveryPeer)
+		})
+	}
+}
+
+func TestAPeerThatWasNeverAddedHoldsAnElectionOnlyWhileItIsAway(t *testing.T) {
+	for name, cure := range map[string]func(w *world, peer *machine){
+		"it starts":          func(w *world, peer *machine) { peer.start() },
+		"it is done without": func(w *world, peer *machine) { w.vouch(w.machines[0], peer) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+				w.blackOut(w.now)
+				peer := w.addMachine()
+				w.pass(time.Second)
+				w.expectAwaited(leader, peer)
+				cure(w, peer)
+				w.write(leader, 1)
+			}, listEveryPeer)
+		})
+	}
+}
+
+func TestAMarkerThatNamesALostCommitStopsAnElection(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		holders, missed := shuffled(w.random, []*machine{leader, followers[0]}), followers[1]
+		w.separate([]*machine{missed}, never)
+		for _, m := range holders {
+			m.backUp()
+		}
+		w.write(leader, 2)
+		w.stopForWork(holders)
+		for _, m := range holders {
+			m.rollBackVolume(0)
+		}
+		holders[0].reboot()
+		w.mend(w.machines)
+		w.expectNoCommit(missed)
+		w.recoverFrom(missed)
+	})
+}
+
+func TestTheMarkerOfAReplacedDiskCondemnsNoLaterFolder(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, moved []*machine) {
+		w.write(leader, 100)
+		var returns []func()
+		for _, m := range moved {
+			first := m.marker
+			returns = append(returns, func() { m.marker = first })
+			m.reboot()
+			m.wipe()
+			w.healAll()
+		}
+		w.stopForWork(moved)
+		for _, comeBack := range returns {
+			comeBack()
+		}
+	})
+}
+
+func foundBelowLevel4(w *world) {
+	w.beginOnOldRelease()
+	w.found()
+}
+
+func (w *world) finishUpgrade() {
+	for _, m := range w.machines {
+		m.kill()
+		m.installed = record.NewestLevel
+	}
+}
+
+func TestBelowLevel4AVolumeThatWasMountedAnewIsUnproved(t *testing.T) {
+	scheduleFrom(t, foundBelowLevel4, 3, func(w *world, holder *machine, followers []*machine) {
+		moved, missed := followers[0], followers[1]
+		moved.kill()
+		moved.mount++
+		moved.start()
+		w.write(moved, 1)
+		comeBack := moved.leaveHost()
+		w.passWhile("it is not proved", func() bool { return !moved.proved })
+		w.separate([]*machine{missed}, never)
+		w.write(holder, 2)
+		comeBack()
+		moved.mount++
+		w.isolate(moved, missed)
+		w.expectNoCommit(missed)
+		w.finishUpgrade()
+	})
+}
+
+func TestAWordThatADiskIsTheNewestEndsWithItsStart(t *testing.T) {
+	newest := &wire.Vouch{Newest: true}
+	scheduleFrom(t, foundBelowLevel4, 3, func(w *world, holder *machine, followers []*machine) {
+		m, missed := followers[0], followers[1]
+		w.stopForWork([]*machine{missed})
+		m.backUp()
+		m.losePower(w.now)
+		w.pass(time.Second)
+		w.passWhile("it is not proved", func() bool { return !m.process.node.Vouch(newest).Done })
+		w.write(m, 1)
+		m.backUp()
+		w.write(holder, 2)
+
+		m.rollBackVolume(1)
+		w.isolate(m, missed)
+		if w.pass(time.Second); m.process.node.Vouch(newest).Refusal == "" {
+			w.failf("a folder behind its marker passes for the newest")
+		}
+		m.rollBack()
+		m.losePower(w.now)
+		w.expectNoCommit(missed)
+
+		w.finishUpgrade()
+		w.healAll()
+		w.pass(2 * time.Second)
+		w.blackOut(never)
+		w.isolate(m)
+		if w.pass(time.Second); m.process.node.Vouch(newest).Refusal == "" {
+			w.failf("the word is taken after the upgrade")
+		}
+	})
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"encoding/binary"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/marker"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// historyOf is zero for no cluster.
+func historyOf(c *wire.Cluster) (h marker.History) {
+	if c == nil {
+		return h
+	}
+	h.Log, h.Epoch = binary.LittleEndian.Uint64(c.LogId)|1, c.BaseEpoch()
+	for _, r := range c.Recoveries {
+		if !r.InLog {
+			h.Restores++
+		}
+	}
+	return h
+}
+
+// markPlace tells the marker what the folder holds.
+func (n *Node) markPlace() {
+	if !n.running() {
+		return
+	}
+	m, cluster := n.options.Marker, n.State.Cluster()
+	place := marker.Place{History: historyOf(cluster), RaftID: n.peers.Self.RaftID, Last: n.raft.Last(), Commit: n.applied}
+	if known := m.Place().Commit; known.Index > n.applied.Index && n.raft.Holds(known) {
+		place.Commit = known // a restart forgets the latest commits
+	}
+	m.SetPlace(place)
+	// If the volume moves away, the log usually records that, and so voids this marker. Where it cannot, the mount must show it.
+	if n.State.Level() < record.Level4 || n.soleVoter() {
+		m.SetMount(n.options.Mount)
+	} else {
+		m.SetMount(0)
+	}
+}
+
+// supersedesMarker reports whether the folder is no earlier state of the one that the marker speaks for.
+// Their counters then say nothing of each other, since each new folder counts from zero.
+func (n *Node) supersedesMarker(local *wire.Local, saved *wire.Cluster) bool {
+	switch was, is := n.options.Marker.Place(), historyOf(saved); {
+	case was.Log == 0 || is.Log == 0:
+		return false
+	case was.Log != is.Log:
+		return true
+	case was.Epoch != is.Epoch:
+		return is.Restores >= was.Restores
+	default:
+		return local.RaftId != was.RaftID && wire.CompareEnds(n.log.Last(), was.Last) > 0
+	}
+}
+
+// lostCommit is an entry that this host has seen commit, if the folder lacks it.
+func (n *Node) lostCommit() *wire.Mark {
+	was := n.options.Marker.Place()
+	if wire.CompareEnds(was.Commit, n.log.Last()) <= 0 || was.History != historyOf(n.State.Cluster()) {
+		return nil
+	}
+	return wire.MarkOf(was.Commit)
+}
