@@ -587,7 +587,7 @@ type Pulse struct {
 	LastIndex       uint64 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm        uint64 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied         *Mark  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
-	Fetched         *Mark  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"` // the last entry in its state, while a peer's checkpoint keeps that ahead of its log
+	Fetched         *Mark  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"` // the last entry in its state, while a peer's checkpoint keeps that ahead of its log, or for a removed receiver
 	Base            *Mark  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`        // its log holds the entries after this
 	Trim            *Mark  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`        // the newest committed trim that it knows
 	Horizon         uint64 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise, the position through which IDs may be forgotten
@@ -1014,9 +1014,12 @@ func (x *Pulse) GetClientPorts() *ClientPorts {
 
 // OutdatedRequest is an api.OutdatedRequest.
 type OutdatedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
-	Gateway       string                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	What    string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
+	Gateway string                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// Release 0.5.0 gives neither of these.
+	Validator     string `protobuf:"bytes,3,opt,name=validator,proto3" json:"validator,omitempty"` // that took it
+	SecondsLeft   uint32 `protobuf:"varint,4,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1066,20 @@ func (x *OutdatedRequest) GetGateway() string {
 		return x.Gateway
 	}
 	return ""
+}
+
+func (x *OutdatedRequest) GetValidator() string {
+	if x != nil {
+		return x.Validator
+	}
+	return ""
+}
+
+func (x *OutdatedRequest) GetSecondsLeft() uint32 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
 }
 
 // Vouch is an operator's word that the cluster is to go on with unproved disks.
@@ -3014,10 +3031,12 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"no_link_to\x18\xaa\x01 \x03(\tR\bnoLinkTo\x12!\n" +
 	"\ftakes_writes\x18P \x01(\bR\vtakesWrites\x12:\n" +
-	"\fclient_ports\x18\x87\x01 \x01(\v2\x16.weir.wire.ClientPortsR\vclientPortsJ\x04\b\x06\x10\a\"?\n" +
+	"\fclient_ports\x18\x87\x01 \x01(\v2\x16.weir.wire.ClientPortsR\vclientPortsJ\x04\b\x06\x10\a\"\x80\x01\n" +
 	"\x0fOutdatedRequest\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
-	"\agateway\x18\x02 \x01(\tR\agateway\"e\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
+	"\tvalidator\x18\x03 \x01(\tR\tvalidator\x12!\n" +
+	"\fseconds_left\x18\x04 \x01(\rR\vsecondsLeft\"e\n" +
 	"\x05Vouch\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12)\n" +
 	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12\x17\n" +

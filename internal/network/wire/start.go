@@ -31,6 +31,14 @@ func (s *Start) At(entry *Mark) *Start { return &Start{RaftId: s.RaftId, Id: s.I
 // TakesPart reports whether the sender can acknowledge entries, and vote in an ordinary election.
 func (p *Pulse) TakesPart() bool { return !p.Unproved && p.Phase != string(api.PhaseRecovering) }
 
+// LatestEpoch is the sender's, as users see it. It is only the base epoch until the sender has read its log.
+func (p *Pulse) LatestEpoch() uint64 {
+	if len(p.Epochs) == 0 {
+		return p.Epoch
+	}
+	return p.Epochs[len(p.Epochs)-1]
+}
+
 // Last is the end of the sender's log.
 func (p *Pulse) Last() record.Mark {
 	return record.Mark{Index: p.GetLastIndex(), Term: p.GetLastTerm()}

@@ -116,7 +116,7 @@ func Start(o Options) (*Raft, error) {
 	r.storage.add(o.Tail)
 	r.proofs = proofs{named: map[uint64]*wire.Start{}, admitting: map[uint64]*wire.Start{}}
 	r.noteStarts(o.Starts)
-	r.noteEpochs(o.Recoveries)
+	r.epochs = epochsOf(o.Peers.Self.Epoch, o.Recoveries)
 	r.noteEntries(o.Tail)
 	r.Tail = nil
 	r.spread = spread.New(o.Peers, spreadLog{r})

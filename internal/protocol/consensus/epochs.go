@@ -35,47 +35,66 @@ func (e *epochs) lastEntry() record.Mark {
 	return e.began[len(e.began)-1].Entry.Value()
 }
 
-// noteEpochs includes those that only a peer's checkpoint has brought, since the log must come to them too.
-func (r *Raft) noteEpochs(recoveries []*wire.Recovery) {
-	base := epochs{ids: []uint64{r.Peers.Self.Epoch}}
-	r.epochs = base
+// epochsOf includes those that only a peer's checkpoint has brought, since the log must come to them too.
+func epochsOf(base uint64, recoveries []*wire.Recovery) epochs {
+	e := epochs{ids: []uint64{base}}
 	for _, began := range recoveries {
 		if began.InLog {
-			r.epochs.add(began)
+			e.add(began)
 		} else {
-			r.epochs = base
+			e = epochs{ids: e.ids[:1]}
 		}
 	}
+	return e
 }
 
 // Epochs returns the base epoch, and each that an entry of the log has begun since, committed or not.
 func (r *Raft) Epochs() []uint64 { return slices.Clip(r.epochs.ids) }
 
-func (r *Raft) lacksEpoch(p *peers.Peer) bool {
-	own := r.epochs.ids
-	return len(own) > 1 && !slices.Contains(p.Pulse.Epochs, own[len(own)-1])
+func (e *epochs) lackedBy(p *wire.Pulse) bool {
+	return len(e.ids) > 1 && !slices.Contains(p.Epochs, e.ids[len(e.ids)-1])
 }
 
-// PartedFrom reports whether a peer's log has gone on without this one's last epoch, so that neither can ever lead the other.
-func (r *Raft) PartedFrom(p *peers.Peer) bool {
-	theirs := p.Pulse.Epochs
-	return len(theirs) > 0 && r.lacksEpoch(p) &&
-		(p.Pulse.LastTerm >= r.epochs.lastEntry().Term || !slices.Contains(r.epochs.ids, theirs[len(theirs)-1]))
-}
-
-// RulesOut reports whether this log will never hold an entry. What its epochs say of that outlasts a trim.
-func (r *Raft) RulesOut(m record.Mark) bool {
-	return m.Index <= max(r.Applied.Index, r.epochs.lastEntry().Index) && r.Contradicts(m) ||
-		slices.ContainsFunc(r.epochs.began, func(b *wire.Recovery) bool {
+// undidStateOf reports whether a peer has applied an entry that one of the epochs undid. That outlasts a trim.
+func (e *epochs) undidStateOf(p *wire.Pulse) bool {
+	undid := func(m record.Mark) bool {
+		return slices.ContainsFunc(e.began, func(b *wire.Recovery) bool {
 			return m.Term < b.Entry.GetTerm() && (m.Term > b.LastTerm || m.Index >= b.Entry.Index)
 		})
+	}
+	return undid(p.Applied.Value()) || undid(p.Fetched.Value())
+}
+
+// partedFrom reports whether a peer's log has gone on without the last epoch, so that neither can ever lead the other.
+func (e *epochs) partedFrom(p *wire.Pulse) bool {
+	return len(p.Epochs) > 0 && e.lackedBy(p) && (p.LastTerm >= e.lastEntry().Term || !slices.Contains(e.ids, p.LatestEpoch()))
+}
+
+// RulesOut reports whether a peer has applied an entry that this log will never hold.
+func (r *Raft) RulesOut(p *wire.Pulse) bool {
+	differs := func(m record.Mark) bool {
+		return m.Index <= max(r.Applied.Index, r.epochs.lastEntry().Index) && r.Contradicts(m)
+	}
+	return differs(p.Applied.Value()) || p.Fetched != nil && differs(p.Fetched.Value()) || r.epochs.undidStateOf(p)
+}
+
+// ForkedFrom reports whether a peer is on another branch of the log.
+func (r *Raft) ForkedFrom(p *wire.Pulse) bool { return r.RulesOut(p) || r.epochs.partedFrom(p) }
+
+// StateForkedFrom is as much of ForkedFrom as a state shows while no Raft runs.
+func StateForkedFrom(c *wire.Cluster, p *wire.Pulse) bool {
+	if c == nil {
+		return false
+	}
+	e := epochsOf(c.BaseEpoch(), c.Recoveries)
+	return e.undidStateOf(p) || e.partedFrom(p)
 }
 
 // endangersEpoch reports whether a message could lead to the loss of this log's last epoch.
 func (r *Raft) endangersEpoch(from *peers.Peer, m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgApp, raftpb.MsgHeartbeat:
-		return m.GetTerm() >= r.term && r.lacksEpoch(from)
+		return m.GetTerm() >= r.term && r.epochs.lackedBy(from.Pulse)
 	default:
 		return false
 	}

@@ -57,6 +57,7 @@ func (n *Node) tick(now time.Time) {
 	n.measureProgress(now)
 	n.watchLink(now)
 	n.scope = n.refusalScope(now)
+	n.tendHold(now)
 	n.tendIdentity(now)
 	n.learnMembers()
 	n.commands.Expire(now)

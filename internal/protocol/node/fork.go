@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
@@ -25,22 +27,31 @@ func (n *Node) soleVoter() bool {
 // checkFork distrusts a peer that has committed what this log has not, and never will, or has gone on without its epoch.
 // It stops a sole voter, whose log must hold all that anyone has committed.
 func (n *Node) checkFork(p *peers.Peer) (forked bool) {
-	if !n.running() || !p.Trusted() || len(p.Pulse.LogId) == 0 {
+	if !p.Trusted() || len(p.Pulse.LogId) == 0 {
 		return false
 	}
-	theirs := p.Pulse.GetApplied().Value()
-	differs := n.raft.RulesOut(theirs) || p.Pulse.Fetched != nil && n.raft.RulesOut(p.Pulse.Fetched.Value())
+	differs := n.forkedFrom(p.Pulse)
+	if !n.running() && !differs {
+		return false
+	}
+	alone := n.running() && n.soleVoter()
 	// While a committed entry waits to be applied, it may have given others a vote.
-	lacks := theirs.Index > n.raft.Last().Index && n.soleVoter() && n.proved() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
-	parted := n.raft.PartedFrom(p)
-	n.forks.note(p, differs || parted)
-	if !differs && !parted && !lacks && !p.Pulse.Forked {
+	lacks := alone && p.Pulse.Applied.GetIndex() > n.raft.Last().Index && n.proved() && n.applied.Index >= max(n.raft.Commit(), n.State.Index())
+	n.forks.note(p, differs)
+	if !differs && !lacks && !p.Pulse.Forked {
 		return false
 	}
-	if p.Distrust = "its log has forked from this one"; n.soleVoter() && (differs || lacks) {
+	if p.Distrust = "its log has forked from this one"; alone && (lacks || n.raft.RulesOut(p.Pulse)) {
 		n.onForgot()
 	}
 	return true
+}
+
+func (n *Node) forkedFrom(pulse *wire.Pulse) bool {
+	if n.running() {
+		return n.raft.ForkedFrom(pulse)
+	}
+	return consensus.StateForkedFrom(n.State.Cluster(), pulse)
 }
 
 // dropForeignRoster forgets members that a peer has brought from another branch of the log.
@@ -61,13 +72,20 @@ type forks struct {
 	proven map[string]bool
 	// stranded is set while there are any, and this validator is not in a working majority.
 	stranded atomic.Bool
+	// saved is the names in the folder, so that a restart does not serve a lost branch again.
+	saved []string
+}
+
+func (f *forks) load(saved []string) {
+	f.saved, f.proven = saved, map[string]bool{}
+	for _, name := range saved {
+		f.proven[name] = false
+	}
+	f.stranded.Store(len(saved) > 0)
 }
 
 func (f *forks) note(p *peers.Peer, differs bool) {
 	if _, known := f.proven[p.Name]; known || differs || p.Pulse.Forked {
-		if f.proven == nil {
-			f.proven = map[string]bool{}
-		}
 		if f.proven[p.Name] = differs; !known {
 			f.stranded.Store(true) // until the next tick shows that it is in a working majority
 		}
@@ -82,6 +100,10 @@ func (n *Node) tendForks(now time.Time) {
 		return member == nil || n.Current() && n.peerStatus(now, member).Current
 	})
 	n.forks.stranded.Store(len(n.forks.proven) > 0 && !n.Current())
+	if names := n.ForkedFrom(); n.running() && !slices.Equal(names, n.forks.saved) {
+		n.forks.saved = names
+		n.saveLocal()
+	}
 }
 
 // outvoted reports whether another branch of the log takes writes, and this one does not.

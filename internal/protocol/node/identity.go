@@ -46,6 +46,8 @@ func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error 
 		return ErrForked
 	}
 	n.lineage = lineage{local.LogId, local.Epoch}
+	n.forks.load(local.ForkedFrom)
+	n.loadHold(local)
 	n.peers.JoinOnly(cmp.Or(local.Epoch, n.options.JoinEpoch))
 	n.retention.Clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
 	n.peers.Self.RaftID = local.RaftId
@@ -69,15 +71,23 @@ func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error 
 }
 
 func (n *Node) local(id uint64) []byte {
+	hold := &n.levelHold
 	local, err := (&wire.Local{
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, WentBack: n.identity.wentBack,
 		Run: n.peers.Self.Run, PreviousRun: n.previousRun, Start: n.peers.Self.Start,
-		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()),
+		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()), ForkedFrom: n.forks.saved,
+		HoldUntilUnix: hold.savedUnix, HoldWhat: hold.cause.GetWhat(), HoldGateway: hold.cause.GetGateway(), HoldValidator: hold.cause.GetValidator(),
 	}).Encode()
 	if err != nil {
 		n.Fail(err)
 	}
 	return local
+}
+
+// saveLocal has the identity saved by the next sync, and begins one if none is on its way.
+func (n *Node) saveLocal() {
+	n.writer.SetLocal(n.local(n.peers.Self.RaftID))
+	n.writer.Flush()
 }
 
 // onForgot acts on a peer's proof that the folder has gone back in time. Raft can
@@ -164,8 +174,7 @@ func (n *Node) tendIdentity(now time.Time) {
 		if me.minted = false; me.movedID != 0 {
 			// The folder must forget it at once, or a vouch would bring it back in this one's place.
 			me.movedID = 0
-			n.writer.SetLocal(n.local(id))
-			n.writer.Flush()
+			n.saveLocal()
 		}
 	} else if member != nil && !me.minted && n.rosterIsCurrent(now) {
 		n.retire("the cluster no longer lists it")

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,17 +25,22 @@ func (n *Node) checkLineage(theirs *wire.Cluster) error {
 	switch {
 	case len(n.lineage.logID) > 0 && !bytes.Equal(n.lineage.logID, theirs.LogId):
 		return errors.New("it holds another log")
-	case theirs.BaseEpoch() != n.peers.Epoch():
+	case theirs.BaseEpoch() != n.peers.Epoch(), n.lineage.epoch == 0 && !hasBeenIn(theirs, n.options.JoinEpoch):
 		return errors.New("it is in another epoch")
 	}
 	return nil
+}
+
+// hasBeenIn is true for the epoch zero.
+func hasBeenIn(c *wire.Cluster, epoch uint64) bool {
+	return epoch == 0 || epoch == c.BaseEpoch() || slices.ContainsFunc(c.Recoveries, func(r *wire.Recovery) bool { return r.Epoch == epoch })
 }
 
 // InOtherEpochs names the peers of other epochs, each with its own. No validator yields to another epoch,
 // since none can tell which the operator means.
 func (n *Node) InOtherEpochs() (names []string) {
 	for _, p := range n.peers.InOtherEpochs() {
-		names = append(names, fmt.Sprintf("%s is in epoch %d", p.Name, p.Pulse.Epoch))
+		names = append(names, fmt.Sprintf("%s is in epoch %d", p.Name, p.Pulse.LatestEpoch()))
 	}
 	return names
 }
@@ -47,7 +53,7 @@ func (n *Node) epochObstacle() string {
 		return ""
 	case n.lineage.epoch != 0:
 		return fmt.Sprintf("its folder is of epoch %d, but %s; move aside the folders of the epoch that you do not mean, and start those validators with empty ones",
-			n.lineage.epoch, strings.Join(others, ", "))
+			cmp.Or(n.State.Cluster().GetEpoch(), n.lineage.epoch), strings.Join(others, ", "))
 	case n.options.JoinEpoch != 0 && n.peers.Roster() == nil:
 		return fmt.Sprintf("its configuration has join_epoch %d, but %s", n.options.JoinEpoch, strings.Join(others, ", "))
 	case n.peers.Epoch() != 0:

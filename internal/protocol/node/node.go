@@ -211,9 +211,12 @@ func Open(o Options) (*Node, error) {
 	n.writer = consensus.NewWriter(log, found.State, o.Marker, o.Host, o.Now, o.AheadBytes)
 	self := peers.Self{Name: o.Name, Run: o.Random.Uint64() | 1}
 	n.peers = peers.New(now, self, o.Host, o.Seeds)
+	n.peers.Forked = n.forkedFrom
 	n.progress.trip.Table = n.peers
 	n.meter.Peers = n.peers
 	n.retention.Log, n.retention.Peers = log, n.peers
+	// Until it has read its log, it cannot tell every fork.
+	n.retention.Wary = func() bool { return !n.running() && !n.replayNeedsPeers() && !n.shortOfSpace() }
 	n.clock = &timeOfDay{options: &n.options, state: n.State, peers: n.peers}
 	n.Reader.IndexTimes(o.Disk, timeBlock(o.IndexSpan))
 	n.transfers, n.server = n.newPlanner(), transfer.Server{Go: o.Host.Go}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,7 +53,7 @@ func (n *Node) sendPulses(now time.Time) {
 func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	switch {
 	case n.wasRemoved(p.Name):
-		n.peers.Dismiss(now, p)
+		n.peers.Dismiss(now, p, cmp.Or(n.fetched(), wire.MarkOf(n.applied)))
 	default:
 		pulse := n.pulse()
 		pulse.Forked = n.forks.proven[p.Name]
@@ -100,7 +101,7 @@ func (n *Node) pulse() *wire.Pulse {
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
 	n.meter.Speed().Tell(pulse)
 	if n.holdsLevel() {
-		pulse.HoldsLevel, pulse.Outdated = true, n.levelHold.cause
+		pulse.HoldsLevel, pulse.Outdated = true, n.levelHold.told(n.tickedAt)
 	}
 	return pulse
 }

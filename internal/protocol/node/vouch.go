@@ -46,7 +46,11 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 		answer.Refusal = n.takeAsNewest()
 		answer.Done = n.proved()
 	case n.raft.Leader() != 0:
-		n.vouch.until, answer.Done = time.Time{}, n.proved() && n.applied.Term == n.raft.Term()
+		inReach := slices.DeleteFunc(slices.Clone(request.Without), func(name string) bool { return !n.peers.Reachable(now, n.peers.Named(name)) })
+		if n.progress.stalled() > 0 && len(inReach) > 0 {
+			answer.Refusal = "nothing commits, but only a validator that is out of reach can be done without; stop " + strings.Join(inReach, ", ") + ", and repeat this"
+		}
+		n.vouch.until, answer.Done = time.Time{}, n.proved() && n.applied.Term == n.raft.Term() && n.progress.standstill() == 0
 		answer.KnowsToken = slices.ContainsFunc(n.State.Cluster().Tokens, func(t *wire.Token) bool {
 			return bytes.Equal(t.Sha256, request.Rights.GetTokenSha256())
 		})

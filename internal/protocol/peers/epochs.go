@@ -8,12 +8,13 @@ import (
 )
 
 // JoinOnly keeps a validator that has no log from taking up any epoch but one. Zero lets it choose.
-func (t *Table) JoinOnly(epoch uint64) { t.joining = joining{epoch, epoch != 0} }
+func (t *Table) JoinOnly(epoch uint64) { t.joining = joining{epoch, epoch} }
 
 // joining is the base epoch that a validator with no log may take up, or zero while it cannot tell.
 type joining struct {
 	epoch uint64
-	named bool
+	// named is the operator's choice, which may be an epoch that began inside the log.
+	named uint64
 }
 
 // Epoch is the base epoch whose validators this one works with, or zero for none.
@@ -30,15 +31,27 @@ func (t *Table) inOtherEpoch(p *Peer) bool {
 
 // chooseEpoch decides anew which epoch a validator with no log may take up.
 func (t *Table) chooseEpoch() {
-	if len(t.Self.LogID) > 0 || t.joining.named {
+	if len(t.Self.LogID) > 0 {
 		return
 	}
 	epoch := t.undisputedEpoch()
+	if t.joining.named != 0 {
+		epoch = t.baseOfNamed()
+	}
 	if epoch == t.joining.epoch || epoch == 0 && len(t.InOtherEpochs()) == 0 {
 		return
 	}
 	t.joining.epoch, t.roster = epoch, nil
 	t.judgeAll()
+}
+
+func (t *Table) baseOfNamed() uint64 {
+	for _, p := range t.linked {
+		if slices.Contains(p.Pulse.GetEpochs(), t.joining.named) {
+			return p.Pulse.Epoch
+		}
+	}
+	return t.joining.epoch
 }
 
 // undisputedEpoch is the only epoch in sight that takes writes. Where none does, it is the only one in sight.

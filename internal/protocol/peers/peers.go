@@ -71,6 +71,8 @@ type Self struct {
 // Table is driven by the validator's loop.
 type Table struct {
 	Self Self
+	// Forked reports whether a pulse comes from another branch of the log, whose members are not this one's.
+	Forked func(*wire.Pulse) bool
 
 	host      host.Host
 	addresses addresses
@@ -88,7 +90,7 @@ type Table struct {
 // New starts linking to the seeds.
 func New(now time.Time, self Self, h host.Host, seeds map[string]string) *Table {
 	h.SetPeers(seeds)
-	return &Table{Self: self, host: h, origin: now, timeout: leastTimeout, addresses: addresses{configured: seeds}}
+	return &Table{Self: self, Forked: func(*wire.Pulse) bool { return false }, host: h, origin: now, timeout: leastTimeout, addresses: addresses{configured: seeds}}
 }
 
 // Roster is the newest known, which may be a peer's. It is nil before founding.
@@ -273,7 +275,7 @@ func (t *Table) onPulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 		p.leastTrip = min(cmp.Or(p.leastTrip, sample), sample)
 		p.RoundTrip += (min(sample, 2*p.RoundTrip+time.Millisecond) - p.RoundTrip) / 16
 	}
-	if t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 && (t.foreign == 0 || pulse.RosterIndex != t.foreign) {
+	if t.judge(p); p.Distrust == "" && len(pulse.LogId) > 0 && (t.foreign == 0 || pulse.RosterIndex != t.foreign) && !t.Forked(pulse) {
 		if pulse.Roster.GetIndex() > t.roster.GetIndex() {
 			t.rosterFrom = pulse
 		}
@@ -322,10 +324,10 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 }
 
 // Dismiss is the pulse for a validator that has been removed. It keeps its link only to
-// learn that it is no member, so that it stops serving clients.
-func (t *Table) Dismiss(now time.Time, p *Peer) {
+// learn that it is no member, so that it stops serving clients. The last entry in the state shows which branch says so.
+func (t *Table) Dismiss(now time.Time, p *Peer, state *wire.Mark) {
 	p.Pulse = nil
-	t.Pulse(now, p, &wire.Pulse{})
+	t.Pulse(now, p, &wire.Pulse{Fetched: state})
 }
 
 // Tend drops dead links, seeks those that are missing, and fits the timeout to the round trips.

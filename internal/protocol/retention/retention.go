@@ -29,6 +29,8 @@ type Keeper struct {
 	Now, TimeOfDay func() time.Time
 	Logger         *slog.Logger
 	Go             func(worker host.Worker, work, done func())
+	// Wary reports whether no peer's word of a trim may be taken now.
+	Wary func() bool
 
 	Clock upkeep.AgeClock
 	// Vote is for the pulses. It is nil unless there is an age limit.
@@ -187,7 +189,7 @@ func (k *Keeper) Preview(r *api.RetentionChange, applied record.Mark) api.Comman
 func (k *Keeper) TrimPoint() (trim record.Mark, horizon uint64) {
 	trim, horizon = k.State.Cluster().GetTrim().Value(), k.State.Cluster().GetHorizon().GetPosition()
 	for _, p := range k.Peers.Linked() {
-		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index {
+		if p.Trusted() && len(p.Pulse.LogId) > 0 && p.Pulse.Trim.GetIndex() > trim.Index && !k.Wary() {
 			trim, horizon = p.Pulse.Trim.Value(), max(horizon, p.Pulse.Horizon)
 		}
 	}
