@@ -10,13 +10,19 @@ import (
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/marker"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // TrustWarning is for a configuration with trust_own_disk.
 const TrustWarning = "trust_own_disk is on, so a start on a snapshot of this disk can erase acknowledged writes"
 
-const checkMarkerEvery = 250 * time.Millisecond
+const (
+	checkMarkerEvery = 250 * time.Millisecond
+	askArchiveWait   = 10 * time.Second
+)
 
 var errUnproved = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has yet to prove that its disk is not an old snapshot; ask another")
 
@@ -53,6 +59,25 @@ func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
 			done(struct{}{})
 		})
 	}
+}
+
+// askArchive is node.Options.AskArchive.
+func (l *loop) askArchive(ctx context.Context, cluster *wire.Cluster, log *slog.Logger) {
+	ctx, cancel := context.WithTimeout(ctx, askArchiveWait)
+	defer cancel()
+	var end record.Mark
+	b, err := bucket.Open(cluster.Archive.Location)
+	if err == nil {
+		end, err = archive.LastCommitted(ctx, b, cluster)
+	}
+	if err != nil {
+		log.Warn("the archive cannot say whether the voters' disks are old", "error", err)
+		return
+	}
+	ask(ctx, l, func(done func(struct{})) {
+		l.node.OnArchiveEnd(end)
+		done(struct{}{})
+	})
 }
 
 func (l *loop) vouch(ctx context.Context, vouch *wire.Vouch) *wire.VouchAnswer {

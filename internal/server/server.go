@@ -101,8 +101,8 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 		Name: cfg.Name, Seeds: cfg.Peers, Regions: cfg.Regions, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: intake.Wait,
-		Timings: v.stages.Note,
-		Marker:  mark, Mount: marker.MountOf(cfg.Data), TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
+		Timings: v.stages.Note, AskArchive: func(cluster *wire.Cluster) { go l.askArchive(ctx, cluster, log) },
+		Marker: mark, Mount: marker.MountOf(cfg.Data), TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
 		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka, ArchiveKey: len(identities) > 0},
 	}
 	if cfg.Lab != nil {

@@ -605,7 +605,7 @@ type Pulse struct {
 	Admits        *Start       `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
 	LaterStart    *Start       `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
 	Vouch         *Vouch       `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	LostCommit    *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`             // an entry that its marker knows to have committed, and that its folder lacks
+	LostCommit    *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`             // an entry that its marker or the archive shows to have committed, and that its folder lacks
 	Strangers     []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                 // peers in its configuration that its folder has never listed, and that have not answered
 	TrustsOwnDisk bool         `protobuf:"varint,152,opt,name=trusts_own_disk,json=trustsOwnDisk,proto3" json:"trusts_own_disk,omitempty"` // as its configuration says
 	Epochs        []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                              // the base epoch, and each that its log has begun since; none until it has read that

@@ -73,6 +73,9 @@ func (n *Node) tick(now time.Time) {
 		n.leader = known
 		n.options.Log.Info("new leader", "leader", known.Name, "term", known.Term)
 	}
+	if n.knownLeader().Name != "" {
+		n.archiveEnd = archiveEnd{}
+	}
 	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
 	n.tendForks(now)
 	n.watchEpochs()

@@ -68,6 +68,8 @@ type Options struct {
 	Marker *marker.Marker
 	// Mount changes whenever the folder's file system is mounted anew. It is zero where nothing shows that.
 	Mount uint64
+	// AskArchive has OnArchiveEnd called later with the last entry in a cluster's archive, unless that cannot be read. It may be nil.
+	AskArchive func(*wire.Cluster)
 	// TrustOwnDisk is that of the configuration.
 	TrustOwnDisk bool
 	// Now measures durations, and never jumps. TimeOfDay is the machine's clock, which
@@ -138,6 +140,7 @@ type Node struct {
 	replay     replay
 	recall     recall
 	vouch      vouch
+	archiveEnd archiveEnd
 	leading    *leader.Leader // nil unless it leads
 	commands   leader.Forwarder
 	transfers  *transfer.Planner

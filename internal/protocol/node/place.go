@@ -55,12 +55,3 @@ func (n *Node) supersedesMarker(local *wire.Local, saved *wire.Cluster) bool {
 		return local.RaftId != was.RaftID && wire.CompareEnds(n.log.Last(), was.Last) > 0
 	}
 }
-
-// lostCommit is an entry that this host has seen commit, if the folder lacks it.
-func (n *Node) lostCommit() *wire.Mark {
-	was := n.options.Marker.Place()
-	if wire.CompareEnds(was.Commit, n.log.Last()) <= 0 || was.History != historyOf(n.State.Cluster()) {
-		return nil
-	}
-	return wire.MarkOf(was.Commit)
-}

@@ -27,7 +27,7 @@ type attendance struct {
 	missing []string
 	// ahead names a validator whose state holds an entry which this one's log lacks.
 	ahead string
-	// bereft names a validator whose marker knows of a commit which this one's log lacks.
+	// bereft names a validator that knows, from its marker or the archive, of a commit which this one's log lacks.
 	bereft string
 	// sole is set if no other validator could contradict this one's disk.
 	sole bool
@@ -155,6 +155,9 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 		return nil
 	}
 	if len(a.missing) == 0 && a.bereft == "" && (!a.sole || m.trustsDisk()) {
+		if m.awaitsArchive(now) {
+			return nil
+		}
 		return &consensus.Roll{Starts: a.present}
 	}
 	if v := m.vouchedWithout(now, a.missing); v != nil && m.State.Level() >= record.Level4 {
@@ -196,7 +199,7 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing
 	case a.bereft != "" && longest:
-		return "the host of " + a.bereft + " has seen entries commit that no voter holds, so a majority have lost data; bring back their newest folders. To go on without those, " + goOn, nil
+		return a.bereft + " knows from its marker or the archive that entries have committed which no voter holds; bring back the newest folders, or see `weir restore`. To go on without those, " + goOn, nil
 	case slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return p.Pulse.Start == nil }):
 		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade the rest", nil
 	case a.sole && !n.trustsDisk():
