@@ -1040,17 +1040,25 @@ components:
             name: {$ref: "#/components/schemas/Name"}
             shards: {type: integer, maximum: 1024, default: 8}
             hold_retention: {type: boolean}
-            from: {type: integer, format: int64, description: The first position that it reads. The default is the oldest held.}
-        set_consumer: {type: object, required: [name, hold_retention], properties: {name: {$ref: "#/components/schemas/Name"}, hold_retention: {type: boolean}}}
+            from: {type: integer, format: int64, description: The first position that it reads. The default is the oldest that is served.}
+            tokens: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "The names of the tokens that may work it, besides those of admins. The default is the consumer's own name."}
+        set_consumer:
+          type: object
+          required: [name]
+          properties:
+            name: {$ref: "#/components/schemas/Name"}
+            hold_retention: {type: boolean}
+            tokens: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "If there are any, they replace those that may work it, and the hold stays as it is."}
         resume_consumer:
           type: object
           required: [name]
           properties:
             name: {$ref: "#/components/schemas/Name"}
             shard: {$ref: "#/components/schemas/Uint32"}
-            skip_trimmed: {type: boolean, description: Moves the shards that a trim has passed to the oldest record.}
-            from: {type: integer, format: int64, description: "Moves the shards to this position, but a stopped one only back, or past trimmed records."}
-            cursor: {type: string, description: "That of the last record whose work the shard's worker holds. It ends a stop, if the log has kept that record."}
+            skip_trimmed: {type: boolean, description: Moves the shards that a trim has passed to the oldest record that is served.}
+            from: {type: integer, format: int64, description: Moves the shards back to this position. One that has not read so far stays.}
+            skip_unread: {type: boolean, description: "Lets from move shards forward, but a stopped one only past trimmed records."}
+            cursor: {type: string, description: "That of the highest record whose work the shard's worker holds. It ends a stop, if the log has kept that record."}
             position: {type: integer, format: int64, description: "With epoch, stands for cursor."}
             epoch: {type: integer, format: int64}
         remove_consumer: {$ref: "#/components/schemas/Named"}
