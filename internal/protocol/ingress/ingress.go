@@ -66,6 +66,8 @@ type Ingress struct {
 	sequences     sequences
 	// behind is set while the local log is too old to charge gateways from.
 	behind bool
+	// charged has the positions whose gateways have been.
+	charged chargedPositions
 	// refusing is set while new writes are refused even though there is a session.
 	refusing bool
 	// unresolved was held when the last session died. It counts until a leader
@@ -128,23 +130,4 @@ func (in *Ingress) tellParts() {
 		r.known = r.known[:0]
 	}
 	in.advanced = nil
-}
-
-// Committed takes each committed batch, from one goroutine, and charges its gateways,
-// whichever validator their writes entered by. It answers nothing: OnGrant does that.
-func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
-	gateways := in.State.Gateways.View()
-	in.charges = in.charges[:0]
-	for i := range batch.Heads {
-		head := &batch.Heads[i]
-		if weight := gateways.Brief(head.Gateway).Weight; weight > 0 {
-			in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: float32(head.Size()) / weight, Weight: weight})
-		}
-	}
-	in.steps.Do(func() {
-		if !in.behind {
-			in.gate.Advance(now)
-			in.gate.ChargeAll(in.charges)
-		}
-	})
 }

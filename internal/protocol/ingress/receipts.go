@@ -39,8 +39,8 @@ func (in *Ingress) settleWrite(w *slot, verdict wire.Receipt_Verdict, position u
 	s := in.session
 	w.settled, s.held = true, s.held.Minus(record.OneWrite(int(w.size)))
 	in.gate.Release(w.gateway, w.charge)
-	// The log will not show it, or not in time. But one that is out of order is so only because another was refused.
-	if (verdict != wire.Receipt_COMMITTED || in.behind) && verdict != wire.Receipt_OUT_OF_ORDER {
+	// One that is out of order is so only because another was refused.
+	if (verdict != wire.Receipt_COMMITTED || in.behind || in.charged.addEarly(position)) && verdict != wire.Receipt_OUT_OF_ORDER {
 		in.gate.Charge(w.gateway, w.charge)
 	}
 	if in.isNoDemand(verdict) {

@@ -1,0 +1,75 @@
+package ingress
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+// maxEarlySpans is far more than gather in the second after which the log counts as behind.
+const maxEarlySpans = 1 << 14
+
+// span is the positions from first until just before end.
+type span struct{ first, end uint64 }
+
+// chargedPositions lets a write be charged once, by its receipt or by the local log, whichever comes first.
+// If only the log counted, every pause in applying it would let a flood in for free.
+type chargedPositions struct {
+	// through is the last that the log has shown.
+	through uint64
+	// early has later ones, in order.
+	early []span
+}
+
+// addEarly reports whether a receipt is to charge for the position.
+func (c *chargedPositions) addEarly(position uint64) bool {
+	last := len(c.early) - 1
+	switch {
+	case position <= c.through || len(c.early) == maxEarlySpans || last >= 0 && position < c.early[last].end:
+		return false
+	case last >= 0 && position == c.early[last].end:
+		c.early[last].end++
+	default:
+		c.early = append(c.early, span{position, position + 1})
+	}
+	return true
+}
+
+// addLogged calls charge for each part of a span that no receipt has charged for.
+func (c *chargedPositions) addLogged(logged span, charge func(span)) {
+	from := logged.first
+	for _, early := range c.early {
+		if end := min(early.first, logged.end); from < end {
+			charge(span{from, end})
+		}
+		from = max(from, early.end)
+	}
+	if from < logged.end {
+		charge(span{from, logged.end})
+	}
+	c.through = logged.end - 1
+	c.early = slices.DeleteFunc(c.early, func(early span) bool { return early.end <= logged.end })
+}
+
+// Committed takes each committed batch, from one goroutine, and charges its gateways,
+// whichever validator their writes entered by. It answers nothing: OnGrant does that.
+func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
+	gateways := in.State.Gateways.View()
+	in.charges = in.charges[:0]
+	for i := range batch.Heads {
+		head := &batch.Heads[i]
+		weight := cmp.Or(gateways.Brief(head.Gateway).Weight, 1) // its registration may be yet to be applied
+		in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: float32(head.Size()) / weight, Weight: weight})
+	}
+	in.steps.Do(func() {
+		in.charged.addLogged(span{batch.First, batch.First + uint64(len(batch.Heads))}, func(due span) {
+			if !in.behind {
+				in.gate.Advance(now)
+				in.gate.ChargeAll(in.charges[due.first-batch.First : due.end-batch.First])
+			}
+		})
+	})
+}
