@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 func (s *Server) commitOffsets(r *kmsg.OffsetCommitRequest) kmsg.Response {
@@ -66,7 +67,7 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest) (failure code) {
 // fetchOffsets never says that a partition has none, since most clients would then start at the log's end.
 func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 	response, topics := r.ResponseKind().(*kmsg.OffsetFetchResponse), r.Topics
-	consumer, failure := s.readableConsumer(r)
+	consumer, failure := s.awaitConsumer(r)
 	if topics == nil && consumer.Shards > 0 { // which asks for all
 		topics = []kmsg.OffsetFetchRequestTopic{{Topic: topicWith(consumer.Shards)}}
 		for i := range int32(consumer.Shards) {
@@ -89,6 +90,19 @@ func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 		response.Topics = append(response.Topics, topic)
 	}
 	return response
+}
+
+// awaitConsumer says notCoordinator only if that is true, since librdkafka then asks again only after a rebalance.
+func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest) (api.ConsumerStatus, code) {
+	for began := time.Now(); ; {
+		consumer, failure := s.readableConsumer(r)
+		if g := s.group(r.Group); failure != notCoordinator || g == nil {
+			return consumer, failure
+		} else if time.Since(began) > api.LeaseTime || !pause.For(g.alive, failurePause) {
+			g.end()
+			return consumer, failure
+		}
+	}
 }
 
 // readableConsumer fails for the whole group if a trim or an epoch has stopped any of its shards.

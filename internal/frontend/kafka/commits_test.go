@@ -2,8 +2,11 @@ package kafka
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
 )
 
 // committed is about the busy partition.
@@ -57,6 +60,18 @@ func TestAGroupThatMayHaveBeenUndoneGetsNoOffset(t *testing.T) {
 	withPort(t, 3, func(p *port) {
 		p.restored = true
 		if offset, failure := p.logIn().committed(); failure != groupStopped {
+			t.Errorf("got offset %d and error %d", offset, failure)
+		}
+	})
+}
+
+func TestARequestForOffsetsOutlastsAShortCut(t *testing.T) {
+	withPort(t, 3, func(p *port) {
+		c := p.logIn()
+		c.commit(2)
+		p.Failure.Store(api.Errorf(api.NoLeader, "cut off"))
+		time.AfterFunc(3200*time.Millisecond, func() { p.Failure.Store(nil) })
+		if offset, failure := c.committed(); offset != 2 {
 			t.Errorf("got offset %d and error %d", offset, failure)
 		}
 	})

@@ -324,3 +324,12 @@ func TestMetadataOfVersionZeroListsEveryTopic(t *testing.T) {
 		}
 	})
 }
+
+func TestAValidatorThatIsNotCurrentAsksForNoToken(t *testing.T) {
+	withPort(t, 0, func(p *port) {
+		p.Failure.Store(api.Errorf(api.CatchingUp, "no log yet"))
+		if r := p.dial().ask(login[0]); r != nil {
+			t.Errorf("the handshake got %+v", r)
+		}
+	})
+}

@@ -24,6 +24,10 @@ const (
 var errLoginOrder = errors.New("the client's SASL requests are out of order")
 
 func (c *conn) handshake(r *kmsg.SASLHandshakeRequest) (kmsg.Response, error) {
+	// Only a current validator can judge every token. Once that is sent, kafkajs takes a closed connection for a refusal.
+	if err := c.svc.Await(c.running, 0); err != nil {
+		return nil, err
+	}
 	response := &kmsg.SASLHandshakeResponse{Version: r.Version, SupportedMechanisms: []string{mechanism}}
 	switch {
 	case c.login != awaitsHandshake:
@@ -48,7 +52,7 @@ func (c *conn) authenticate(r *kmsg.SASLAuthenticateRequest) (kmsg.Response, err
 	if api.ReasonOf(err) == api.Unauthorized || api.ReasonOf(err) == api.Forbidden {
 		response.ErrorCode, response.ErrorMessage = saslAuthenticationFailed, new("the password must be a Weir token that may read")
 	} else if err != nil {
-		return nil, err // clients give up on a failed login, but try another validator after a closed connection
+		return nil, err // clients give up on a failed login, but most try another validator after a closed connection
 	}
 	return response, err
 }
