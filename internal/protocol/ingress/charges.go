@@ -9,26 +9,38 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// maxEarlySpans is far more than gather in the second after which the log counts as behind.
-const maxEarlySpans = 1 << 14
+const (
+	// logPatience is how long after a receipt the log may take to show its write.
+	logPatience = 50 * time.Millisecond
+	// maxEarlySpans is far more than gather in the second after which the log counts as behind.
+	maxEarlySpans = 1 << 14
+)
 
 // span is the positions from first until just before end.
 type span struct{ first, end uint64 }
 
-// chargedPositions lets a write be charged once, by its receipt or by the local log, whichever comes first.
+// chargedPositions lets a write be charged once, by the local log or, while that is late, by its receipt.
 // If only the log counted, every pause in applying it would let a flood in for free.
 type chargedPositions struct {
 	// through is the last that the log has shown.
 	through uint64
+	// awaited is a position whose receipt came at awaitedSince.
+	awaited      uint64
+	awaitedSince time.Time
 	// early has later ones, in order.
 	early []span
 }
 
 // addEarly reports whether a receipt is to charge for the position.
-func (c *chargedPositions) addEarly(position uint64) bool {
+func (c *chargedPositions) addEarly(now time.Time, position uint64) bool {
+	if c.awaited <= c.through {
+		c.awaited, c.awaitedSince = position, now
+	}
 	last := len(c.early) - 1
 	switch {
-	case position <= c.through || len(c.early) == maxEarlySpans || last >= 0 && position < c.early[last].end:
+	case position <= c.through || now.Sub(c.awaitedSince) < logPatience:
+		return false
+	case len(c.early) == maxEarlySpans || last >= 0 && position < c.early[last].end:
 		return false
 	case last >= 0 && position == c.early[last].end:
 		c.early[last].end++

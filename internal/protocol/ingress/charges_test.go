@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -17,10 +18,10 @@ func TestAFloodIsHeldToItsShareWhileNothingIsApplied(t *testing.T) {
 		if r.write(nil).Reason == api.OverShare {
 			return
 		}
-		r.advance(0)
+		r.advance(2 * time.Millisecond)
 		r.give(&wire.Receipt{First: sent, Count: 1, Position: sent + 1})
 	}
-	t.Error("200 writes committed in no time, at a fair rate of about ten a second")
+	t.Error("200 writes committed in 0.4 s, at a fair rate of about ten a second")
 }
 
 func TestEachPositionIsChargedOnceByItsReceiptOrTheLog(t *testing.T) {
@@ -28,7 +29,7 @@ func TestEachPositionIsChargedOnceByItsReceiptOrTheLog(t *testing.T) {
 	var charged chargedPositions
 	random, times := rand.New(rand.NewPCG(1, 2)), make([]int, last+1)
 	for receipted, logged := uint64(0), uint64(0); logged < last; {
-		if receipted += 1 + random.Uint64N(3); receipted <= last && charged.addEarly(receipted) {
+		if receipted += 1 + random.Uint64N(3); receipted <= last && charged.addEarly(time.UnixMilli(int64(10*receipted)), receipted) {
 			times[receipted]++
 		}
 		if random.IntN(10) == 0 {

@@ -29,18 +29,18 @@ func (in *Ingress) settle(now time.Time, receipt *wire.Receipt) {
 		for i := range slots {
 			if w := &slots[i]; !w.settled {
 				f.unsettled--
-				in.settleWrite(w, receipt.Verdict, receipt.Position+first-receipt.First+uint64(i))
+				in.settleWrite(now, w, receipt.Verdict, receipt.Position+first-receipt.First+uint64(i))
 			}
 		}
 	}
 }
 
-func (in *Ingress) settleWrite(w *slot, verdict wire.Receipt_Verdict, position uint64) {
+func (in *Ingress) settleWrite(now time.Time, w *slot, verdict wire.Receipt_Verdict, position uint64) {
 	s := in.session
 	w.settled, s.held = true, s.held.Minus(record.OneWrite(int(w.size)))
 	in.gate.Release(w.gateway, w.charge)
 	// One that is out of order is so only because another was refused.
-	if (verdict != wire.Receipt_COMMITTED || in.behind || in.charged.addEarly(position)) && verdict != wire.Receipt_OUT_OF_ORDER {
+	if (verdict != wire.Receipt_COMMITTED || in.behind || in.charged.addEarly(now, position)) && verdict != wire.Receipt_OUT_OF_ORDER {
 		in.gate.Charge(w.gateway, w.charge)
 	}
 	if in.isNoDemand(verdict) {
