@@ -4,12 +4,15 @@ import { FIRST_EPOCH, type Page } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import { ApiError, EpochError, permanent } from "./errors.js";
 import { asEpochError, startAfter } from "./pages.js";
+import { Portions } from "./portions.js";
 import { tail } from "./tail.js";
 import { onAbort, sleep } from "./wait.js";
 
 const LEASE_MS = 5000;
 const SAVE_EVERY_MS = 1000;
 const CLAIM_EVERY_MS = 500;
+/** How often a worker that waits for a save looks whether it has got through. */
+const LOOK_EVERY_MS = 5;
 /** How long a worker that leaves tries to spare the next one the rest of its lease. */
 const RELEASE_MS = 2000;
 
@@ -38,7 +41,8 @@ export interface Worker {
   apply(page: Page, lease: Lease, signal: AbortSignal): void | Promise<void>;
   /**
    * Is for a worker that stores page.cursor in one transaction with its work, and so applies each record exactly once.
-   * It returns that cursor, or undefined for the start of the log. Without it, the last second's records may come again.
+   * It returns that cursor, or undefined for the shard's start: where it was added, or last moved by an operator.
+   * Without it, the last second's records may come again.
    *
    * No lease can stop a transaction that is under way. So apply and undo must throw a FencedError, and
    * change nothing, unless the stored cursor is still the one that this worker last read or wrote.
@@ -50,11 +54,17 @@ export interface Worker {
 
 const hasReason = (error: unknown, reason: string) => error instanceof ApiError && error.reason === reason;
 const isFenced = (error: unknown) => error instanceof FencedError || hasReason(error, "fenced");
+const lacksRecords = (error: unknown) => hasReason(error, "trimmed") || hasReason(error, "consumer_stopped");
+const positionOf = (cursor = "0") => Number.parseInt(cursor);
 /** The next claim says what a new epoch means for the worker. */
 const fencedByEpoch = (error: unknown) => (error instanceof EpochError ? new FencedError() : error);
 
 /** See Client.consume. */
 export class Consumption {
+  /** The position after which the present round began. */
+  #from = 0;
+  readonly #portions = new Portions();
+
   constructor(
     private readonly cluster: Cluster,
     private readonly token: string | undefined,
@@ -63,11 +73,16 @@ export class Consumption {
 
   async run(signal: AbortSignal | undefined): Promise<never> {
     const name = this.worker.name ?? `worker-${crypto.randomUUID().slice(0, 13)}`;
+    let lacked: number | undefined; // the position from which the last round found records missing
     for (;;) {
+      const before = lacked;
+      lacked = undefined;
       try {
         await this.#claimAndWork(name, signal);
       } catch (error) {
-        if (!isFenced(error)) throw error;
+        // Another worker may have had those records while this one was held up, so that takes a second round from the same place.
+        if (lacksRecords(error) && before !== this.#from) lacked = this.#from;
+        else if (!isFenced(error)) throw error;
       }
       await sleep(CLAIM_EVERY_MS, signal);
     }
@@ -76,6 +91,7 @@ export class Consumption {
   async #claimAndWork(name: string, signal: AbortSignal | undefined): Promise<void> {
     const { worker } = this;
     const cursor = worker.cursor && ((await worker.cursor()) || `0.0.${FIRST_EPOCH}.${this.cluster.logId.replaceAll("-", "")}`);
+    this.#from = positionOf(cursor);
     const asked = performance.now();
     const answer = this.#ask("claim", { consumer: worker.consumer, shard: worker.shard, worker: name }, cursor, signal);
     let lease: Lease;
@@ -86,7 +102,8 @@ export class Consumption {
       if (permanent(error) && !hasReason(error, "shard_held")) throw error;
       return;
     }
-    return this.#work({ lease, renewed: asked }, signal);
+    this.#from = positionOf(lease.cursor);
+    return this.#work({ lease, renewed: asked, busyMs: 0 }, signal);
   }
 
   async #work(held: Held, caller: AbortSignal | undefined): Promise<void> {
@@ -97,11 +114,13 @@ export class Consumption {
     try {
       caller?.throwIfAborted();
       for await (const page of this.#read(held.lease, signal)) {
-        // A worker that was paused or cut off must hear that the shard is still its own.
-        while (performance.now() - held.renewed >= LEASE_MS) await sleep(SAVE_EVERY_MS / 10, signal);
-        signal.throwIfAborted();
-        await this.worker.apply(page, held.lease, signal);
-        held.lease = { ...held.lease, cursor: page.cursor };
+        for (const portion of this.#portions.of(page)) {
+          while (needsSave(held)) await sleep(LOOK_EVERY_MS, signal);
+          signal.throwIfAborted();
+          const busyMs = await this.#portions.time(portion, () => this.worker.apply(portion, held.lease, signal));
+          held.busyMs += busyMs;
+          held.lease = { ...held.lease, cursor: portion.cursor };
+        }
       }
     } catch (error) {
       ended.abort(error);
@@ -127,9 +146,11 @@ export class Consumption {
     for (let began = performance.now(); ; ) {
       await sleep(Math.max(0, began + SAVE_EVERY_MS - performance.now()), signal);
       began = performance.now();
+      const { busyMs } = held;
       try {
         await this.#save(held.lease, false, signal);
         held.renewed = began;
+        held.busyMs -= busyMs;
       } catch (error) {
         if (permanent(error)) throw error;
       }
@@ -161,4 +182,12 @@ interface Held {
   lease: Lease;
   /** When the last claim or save that succeeded was begun. */
   renewed: number;
+  /** For how long apply has held the event loop since then. */
+  busyMs: number;
 }
+
+/**
+ * A worker that was paused or cut off must hear that the shard is still its own.
+ * One whose apply holds the event loop must give way, since a save takes several of its turns.
+ */
+const needsSave = (held: Held) => performance.now() - held.renewed >= LEASE_MS || held.busyMs >= SAVE_EVERY_MS;
