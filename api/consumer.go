@@ -16,10 +16,11 @@ const (
 
 // Limits on consumers.
 const (
-	DefaultShards  = 8
-	MaxShards      = 1024 // of one consumer
-	MaxTotalShards = 4096
-	MaxConsumers   = 256
+	DefaultShards   = 8
+	MaxShards       = 1024 // of one consumer
+	MaxTotalShards  = 4096
+	MaxConsumers    = 256
+	MaxWorkerTokens = 32 // that one consumer names
 )
 
 // EncodingZstd, as the whole Accept-Encoding of a read or a tail, has the answer compressed.
@@ -64,14 +65,18 @@ type AddConsumer struct {
 	Shards uint32 `json:"shards,omitempty"` // default DefaultShards
 	// HoldRetention keeps every record until the consumer has saved a cursor past it.
 	HoldRetention bool `json:"hold_retention,omitempty"`
-	// From is the first position that it reads. Zero means the oldest now held.
+	// From is the first position that it reads. Zero means the oldest that is served, which may be in the archive.
 	From uint64 `json:"from,omitempty"`
+	// Tokens names those that may work it, besides those of admins. The default is the consumer's own name.
+	Tokens []string `json:"tokens,omitempty"`
 }
 
 // SetConsumer changes a consumer.
 type SetConsumer struct {
 	Name          string `json:"name"`
 	HoldRetention bool   `json:"hold_retention"`
+	// Tokens, if there are any, replaces AddConsumer.Tokens. The hold then stays as it is.
+	Tokens []string `json:"tokens,omitempty"`
 }
 
 // ResumeConsumer lets shards go on after a trim or a new epoch, or moves them.
@@ -85,10 +90,12 @@ type ResumeConsumer struct {
 	// Position and Epoch, as in a Kafka record's headers, can stand for Cursor.
 	Position uint64 `json:"position,omitempty"`
 	Epoch    uint64 `json:"epoch,omitempty"`
-	// SkipTrimmed moves the shards that a trim has passed to the oldest record, and no others.
+	// SkipTrimmed moves the shards that a trim has passed to the oldest record that is served, and no others.
 	SkipTrimmed bool `json:"skip_trimmed,omitempty"`
-	// From, unless zero, moves the shards to that position. It moves a stopped one only back, or past trimmed records.
+	// From, unless zero, moves the shards back to that position. One that has not read so far stays where it is.
 	From uint64 `json:"from,omitempty"`
+	// SkipUnread has From move such shards forward too, but a stopped one only past trimmed records.
+	SkipUnread bool `json:"skip_unread,omitempty"`
 }
 
 // Claim asks for a shard.
@@ -98,9 +105,12 @@ type Claim struct {
 	// Worker names the process. A claim under the holder's own name fences it at once.
 	Worker string `json:"worker"`
 	// Cursor is the worker's own, if it stores one with its work. It replaces the saved one, and ends a stop.
+	// One at position zero stands for the shard's start: where it was added, or last moved by a ResumeConsumer.
 	Cursor Cursor `json:"cursor,omitzero"`
 	// CreateShards, inside a validator, makes the consumer with so many if it is new.
 	CreateShards uint32 `json:"-"`
+	// Token, inside a validator, is the sender's bearer token. It is empty if the validator acts for itself.
+	Token string `json:"-"`
 }
 
 // Lease is a worker's hold on a shard.
@@ -133,6 +143,8 @@ type Save struct {
 	Release  bool   `json:"release,omitempty"`
 	// Passed, inside a validator, is ShardStatus.Passed.
 	Passed uint64 `json:"-"`
+	// Token is as in a Claim.
+	Token string `json:"-"`
 }
 
 // ShardState is what a shard is doing.

@@ -31,8 +31,8 @@ type Worker struct {
 	Apply func(ctx context.Context, lease api.Lease, page api.Page) error
 
 	// Cursor is for a worker that stores page.Cursor in one transaction with its work, and so applies each record exactly
-	// once. It returns the stored cursor, of which zero is the start of the log. Without it, the worker goes on
-	// from the cursor that the cluster has saved, and may get the last second's records again.
+	// once. It returns the stored cursor, of which zero is the shard's start: where it was added, or last moved by an operator.
+	// Without it, the worker goes on from the cursor that the cluster has saved, and may get the last second's records again.
 	//
 	// No lease can stop a transaction that is under way. So Apply and Undo must return ErrFenced,
 	// and change nothing, unless the stored cursor is still the one that this worker last read or wrote.
@@ -53,6 +53,7 @@ func (c *Client) Consume(ctx context.Context, w Worker) error {
 		return errors.New("the worker has no Apply")
 	}
 	claim := api.Claim{Consumer: w.Consumer, Shard: w.Shard, Worker: cmp.Or(w.Name, randomWorkerName())}
+	var lacked *uint64 // the position from which the last round found records missing
 	for {
 		if w.Cursor != nil {
 			stored, err := w.Cursor(ctx)
@@ -76,7 +77,11 @@ func (c *Client) Consume(ctx context.Context, w Worker) error {
 		case !permanent(err):
 			err = nil
 		}
-		if err != nil && !HasReason(err, api.Fenced) {
+		// Another worker may have had those records while this one was held up, so that takes a second round from the same place.
+		from := cmp.Or(lease.Cursor, claim.Cursor).Position
+		if (HasReason(err, api.Trimmed) || HasReason(err, api.ConsumerStopped)) && (lacked == nil || *lacked != from) {
+			lacked = &from
+		} else if lacked = nil; err != nil && !HasReason(err, api.Fenced) {
 			return err
 		}
 		if !pause.For(ctx, claimEvery) {

@@ -84,6 +84,13 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 		}
 	}
 	guard := &wire.Guard{By: token.Name, TokenSha256: token.Sha256, MarksNewcomer: state.MarksNewcomer(s.Cluster(), command)}
+	if command.AddConsumer != nil || command.ResumeConsumer != nil {
+		var err error
+		guard.ReadsArchive = v.archiveServed()
+		if command, err = s.PreparePlacing(command, guard.ReadsArchive); err != nil {
+			return nil, err
+		}
+	}
 	return state.Guarded(command, trim, caller.Ticket, guard)
 }
 

@@ -77,9 +77,9 @@ func (t *lagTimes) seconds(name shardName, position uint64) float64 {
 }
 
 func (v *validator) describeConsumers(all state.Consumers, end api.Cursor, each bool) []api.ConsumerStatus {
-	times, trim := cmp.Or(v.lagTimes.Load(), new(lagTimes)), v.node.State.Cluster().GetTrim().GetPosition()
-	if v.readsArchive() {
-		trim = state.OldestKept(v.node.State.Cluster()) - 1
+	times, trim := cmp.Or(v.lagTimes.Load(), new(lagTimes)), uint64(0)
+	if oldest, unknown := state.OldestServed(v.node.State.Cluster(), v.archiveServed()); unknown == nil {
+		trim = oldest - 1
 	}
 	described := make([]api.ConsumerStatus, 0, len(all))
 	for _, c := range all {

@@ -1,9 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
@@ -32,6 +32,7 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 	if err := v.mayLease(ctx); err != nil {
 		return nil, err
 	}
+	readsArchive := v.archiveServed()
 	epoch, updates := v.Info().Epoch, make([]*wire.ShardUpdate, len(claims))
 	for i, c := range claims {
 		switch {
@@ -40,19 +41,20 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 		case !api.ValidName(c.Worker):
 			return nil, api.FieldErrorf(api.Malformed, "worker", "must be %s", api.NameRule)
 		}
-		updates[i] = &wire.ShardUpdate{Consumer: c.Consumer, Shard: c.Shard, Position: c.Cursor.Position, Claim: &wire.ShardClaim{
-			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), ReadsArchive: v.readsArchive(), CreateShards: c.CreateShards,
+		u := &wire.ShardUpdate{Consumer: c.Consumer, Shard: c.Shard, Position: c.Cursor.Position, Claim: &wire.ShardClaim{
+			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), ReadsArchive: readsArchive, CreateShards: c.CreateShards,
 		}}
-		// Standbys ask all the time, and an answer that is out of date only makes one ask again.
-		if err := v.node.State.CheckShardUpdate(epoch, updates[i]); api.ReasonOf(err) == api.ShardHeld {
+		if err := v.attribute(u, c.Token); err != nil {
 			return nil, err
 		}
-		if err := v.checkCursor(ctx, c.Cursor); err != nil {
-			return nil, err
+		// A standby's cursor may be out of date, so it is not judged. Any other's says more than its position does.
+		refusal := v.node.State.CheckShardUpdate(epoch, u)
+		if api.ReasonOf(refusal) != api.ShardHeld {
+			refusal = cmp.Or(v.node.State.CheckUndo(u, v.checkCursor(ctx, c.Cursor)), v.node.State.CheckFirstClaim(u), refusal)
 		}
-	}
-	if err := v.checkUpdates(ctx, epoch, updates); err != nil {
-		return nil, err
+		if updates[i] = u; refusal != nil {
+			return nil, refusal
+		}
 	}
 	return v.updateShards(ctx, epoch, updates)
 }
@@ -61,6 +63,7 @@ func (v *validator) Save(ctx context.Context, saves ...api.Save) ([]api.Lease, e
 	if err := v.mayLease(ctx); err != nil || len(saves) == 0 {
 		return nil, err
 	}
+	readsArchive := v.archiveServed()
 	epoch, updates := saves[0].Epoch, make([]*wire.ShardUpdate, len(saves))
 	for i, s := range saves {
 		switch {
@@ -69,10 +72,12 @@ func (v *validator) Save(ctx context.Context, saves ...api.Save) ([]api.Lease, e
 		case s.Epoch == 0 || s.Fence == 0 || s.Epoch != epoch:
 			return nil, api.FieldErrorf(api.Malformed, "fence", "must be the lease's, and come with its epoch")
 		}
-		updates[i] = &wire.ShardUpdate{Consumer: s.Consumer, Shard: s.Shard, Fence: s.Fence, Position: s.Cursor.Position, Passed: s.Passed, Release: s.Release}
-	}
-	if err := v.checkUpdates(ctx, epoch, updates); err != nil {
-		return nil, err
+		updates[i] = &wire.ShardUpdate{
+			Consumer: s.Consumer, Shard: s.Shard, Fence: s.Fence, Position: s.Cursor.Position, Passed: s.Passed, Release: s.Release, ReadsArchive: readsArchive,
+		}
+		if err := cmp.Or(v.attribute(updates[i], s.Token), v.node.State.CheckShardUpdate(epoch, updates[i])); err != nil {
+			return nil, err
+		}
 	}
 	for _, s := range saves {
 		if err := v.checkCursor(ctx, s.Cursor); err != nil {
@@ -82,13 +87,26 @@ func (v *validator) Save(ctx context.Context, saves ...api.Save) ([]api.Lease, e
 	return v.updateShards(ctx, epoch, updates)
 }
 
+// mayLease passes a barrier, since a validator that is behind may know neither who holds a shard nor that a token is gone.
 func (v *validator) mayLease(ctx context.Context) error {
 	v.awaitRecall(ctx)
-	err := v.mayRead()
-	if err == nil && v.Info().EpochUnconfirmed {
+	if v.mayRead() == nil && v.Info().EpochUnconfirmed {
 		return errNoLeases
 	}
-	return err
+	return v.Await(ctx, 0)
+}
+
+// attribute checks the token of an update's sender, and marks the update so that the log can check it again.
+func (v *validator) attribute(u *wire.ShardUpdate, bearer string) error {
+	if bearer == "" {
+		return nil
+	}
+	token := v.node.State.TokenOf(bearer)
+	if err := state.MayWork(token, v.node.State.Consumers().Named(u.Consumer)); err != nil {
+		return err
+	}
+	u.Token = token.Mark()
+	return nil
 }
 
 // checkCursor fails unless the log holds all that was read through a cursor.
@@ -101,19 +119,6 @@ func (v *validator) checkCursor(ctx context.Context, cursor api.Cursor) error {
 		return api.FieldErrorf(api.Malformed, api.ParamCursor, "is past the log's end, at position %d", last)
 	}
 	return err
-}
-
-// checkUpdates spares the leader those that cannot succeed. Only a current validator may say so.
-func (v *validator) checkUpdates(ctx context.Context, epoch uint64, updates []*wire.ShardUpdate) error {
-	check := v.node.State.CheckShardUpdate
-	at := slices.IndexFunc(updates, func(u *wire.ShardUpdate) bool { return check(epoch, u) != nil })
-	if at < 0 {
-		return nil
-	}
-	if err := v.Await(ctx, 0); err != nil {
-		return err
-	}
-	return check(epoch, updates[at])
 }
 
 func (v *validator) updateShards(ctx context.Context, epoch uint64, updates []*wire.ShardUpdate) ([]api.Lease, error) {

@@ -56,6 +56,9 @@ func (v *validator) readsArchive() bool {
 	return a != nil && begun && (len(a.Recipients) == 0 || len(v.history.Identities) > 0)
 }
 
+// archiveServed reports whether any validator readsArchive.
+func (v *validator) archiveServed() bool { return v.readsArchive() }
+
 // FetchArchived is feed.Archived's.
 func (v *validator) FetchArchived(ctx context.Context, from uint64, filter api.Filter, trimmed error) (feed.Scanner, error) {
 	if !v.readsArchive() {

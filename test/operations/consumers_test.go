@@ -168,7 +168,7 @@ func TestAWorkerGoesOnFromTheArchive(t *testing.T) {
 	_, err := s.Admin(s.context(), api.Command{SetArchive: &api.SetArchive{Location: vault, NoEncryption: true}})
 	s.must(err)
 	s.write(6 * batchWrites)
-	s.weir("consumer", "resume", "books", "--from", "4")
+	s.weir("consumer", "resume", "books", "--from", "4", "--skip-unread")
 	s.await(0, "the archive", func(status api.Status) bool { return status.Archive.Position == s.last() })
 	s.trim(4*batchWrites, 0)
 	s.write(batchWrites)

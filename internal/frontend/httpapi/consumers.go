@@ -6,6 +6,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/bearer"
 )
 
 func (s *Server) consumers(ctx *fasthttp.RequestCtx) error {
@@ -23,13 +24,18 @@ func (s *Server) consumers(ctx *fasthttp.RequestCtx) error {
 	return s.answerJSON(ctx, api.ConsumerList{Consumers: consumers})
 }
 
-func (s *Server) claim(ctx *fasthttp.RequestCtx) error { return answerLease(s, ctx, s.svc.Claim) }
-func (s *Server) save(ctx *fasthttp.RequestCtx) error  { return answerLease(s, ctx, s.svc.Save) }
+func (s *Server) claim(ctx *fasthttp.RequestCtx) error {
+	return answerLease(s, ctx, api.Claim{Token: bearer.Token(authorization(ctx))}, s.svc.Claim)
+}
 
-func answerLease[R any](s *Server, ctx *fasthttp.RequestCtx, run func(context.Context, ...R) ([]api.Lease, error)) error {
+func (s *Server) save(ctx *fasthttp.RequestCtx) error {
+	return answerLease(s, ctx, api.Save{Token: bearer.Token(authorization(ctx))}, s.svc.Save)
+}
+
+// answerLease takes the rest of the request from the body.
+func answerLease[R any](s *Server, ctx *fasthttp.RequestCtx, request R, run func(context.Context, ...R) ([]api.Lease, error)) error {
 	memory := s.Budget.Bytes.Lease()
 	defer memory.Release()
-	var request R
 	if err := decodeBody(ctx, &memory, &request); err != nil {
 		return err
 	}

@@ -1684,6 +1684,7 @@ type Consumer struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	HoldRetention bool                   `protobuf:"varint,2,opt,name=hold_retention,json=holdRetention,proto3" json:"hold_retention,omitempty"`
 	Shards        []*Shard               `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Tokens        []string               `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"` // the names of those that may work it, besides admins'; with none, as below level 5, any may
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,6 +1740,13 @@ func (x *Consumer) GetShards() []*Shard {
 	return nil
 }
 
+func (x *Consumer) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 // Shard is a consumer's place in one part of the gateways.
 type Shard struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1746,9 +1754,12 @@ type Shard struct {
 	Passed   uint64                 `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`     // see api.ShardStatus
 	Stopped  bool                   `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`   // by the beginning of this epoch
 	// The lease, if a worker holds one. Its fence is the index of the claim's entry.
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
-	Worker        string `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
-	Nonce         uint32 `protobuf:"fixed32,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Fence  uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Worker string `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	Nonce  uint32 `protobuf:"fixed32,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Where it was made, or last put by an operator. A worker that has yet to store
+	// a cursor begins here. It is zero if that was below level 5.
+	First         uint64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1825,6 +1836,13 @@ func (x *Shard) GetNonce() uint32 {
 	return 0
 }
 
+func (x *Shard) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 // ShardUpdates change nothing in another epoch.
 type ShardUpdates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1880,14 +1898,17 @@ func (x *ShardUpdates) GetUpdates() []*ShardUpdate {
 
 // ShardUpdate is a claim, or else a save under a fence.
 type ShardUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consumer      string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Fence         uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	Passed        uint64                 `protobuf:"varint,5,opt,name=passed,proto3" json:"passed,omitempty"`
-	Release       bool                   `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
-	Claim         *ShardClaim            `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Fence    uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Passed   uint64                 `protobuf:"varint,5,opt,name=passed,proto3" json:"passed,omitempty"`
+	Release  bool                   `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
+	Claim    *ShardClaim            `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
+	// These count from level 5 on. Below it they are ignored, as release 0.5.0 ignores them.
+	Token         uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`                                  // the Token.Mark of its sender, unless that is a validator
+	ReadsArchive  bool   `protobuf:"varint,9,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"` // so a save may go back there
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +1990,20 @@ func (x *ShardUpdate) GetClaim() *ShardClaim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *ShardUpdate) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ShardUpdate) GetReadsArchive() bool {
+	if x != nil {
+		return x.ReadsArchive
+	}
+	return false
 }
 
 // ShardClaim is the rest of an api.Claim.
@@ -2437,6 +2472,7 @@ type Guard struct {
 	Unticketed    bool                   `protobuf:"varint,3,opt,name=unticketed,proto3" json:"unticketed,omitempty"`                            // the caller used no ticket, so a validator of release 0.2.0 got one for it
 	TokenSha256   []byte                 `protobuf:"bytes,4,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`        // of the token that sent it; stored from level 3 on
 	MarksNewcomer bool                   `protobuf:"varint,5,opt,name=marks_newcomer,json=marksNewcomer,proto3" json:"marks_newcomer,omitempty"` // see Member.new_in_epoch
+	ReadsArchive  bool                   `protobuf:"varint,6,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`    // some validator does; commands about consumers heed it from level 5 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2538,13 @@ func (x *Guard) GetTokenSha256() []byte {
 func (x *Guard) GetMarksNewcomer() bool {
 	if x != nil {
 		return x.MarksNewcomer
+	}
+	return false
+}
+
+func (x *Guard) GetReadsArchive() bool {
+	if x != nil {
+		return x.ReadsArchive
 	}
 	return false
 }
@@ -2956,21 +2999,23 @@ const file_stored_proto_rawDesc = "" +
 	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x12<\n" +
 	"\rdate_disorder\x18A \x01(\v2\x17.weir.wire.DateDisorderR\fdateDisorder\x12<\n" +
 	"\rtrimmed_times\x18B \x01(\v2\x17.weir.wire.TrimmedTimesR\ftrimmedTimes\x122\n" +
-	"\tconsumers\x18\x8c\x01 \x03(\v2\x13.weir.wire.ConsumerR\tconsumersJ\x04\b\x10\x10\x11J\x04\b(\x10)\"o\n" +
+	"\tconsumers\x18\x8c\x01 \x03(\v2\x13.weir.wire.ConsumerR\tconsumersJ\x04\b\x10\x10\x11J\x04\b(\x10)\"\x87\x01\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
-	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\"\x99\x01\n" +
+	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xaf\x01\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05nonce\x18\x06 \x01(\aR\x05nonce\"V\n" +
+	"\x05nonce\x18\x06 \x01(\aR\x05nonce\x12\x14\n" +
+	"\x05first\x18\a \x01(\x04R\x05first\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
-	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xd0\x01\n" +
+	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\x8b\x02\n" +
 	"\vShardUpdate\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2978,7 +3023,9 @@ const file_stored_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x05 \x01(\x04R\x06passed\x12\x18\n" +
 	"\arelease\x18\x06 \x01(\bR\arelease\x12+\n" +
-	"\x05claim\x18\a \x01(\v2\x15.weir.wire.ShardClaimR\x05claim\"\xa7\x01\n" +
+	"\x05claim\x18\a \x01(\v2\x15.weir.wire.ShardClaimR\x05claim\x12\x14\n" +
+	"\x05token\x18\b \x01(\x06R\x05token\x12#\n" +
+	"\rreads_archive\x18\t \x01(\bR\freadsArchive\"\xa7\x01\n" +
 	"\n" +
 	"ShardClaim\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
@@ -3022,7 +3069,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06Rights\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
 	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\x12\x19\n" +
-	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\xac\x01\n" +
+	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\xd1\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -3030,7 +3077,8 @@ const file_stored_proto_rawDesc = "" +
 	"unticketed\x18\x03 \x01(\bR\n" +
 	"unticketed\x12!\n" +
 	"\ftoken_sha256\x18\x04 \x01(\fR\vtokenSha256\x12%\n" +
-	"\x0emarks_newcomer\x18\x05 \x01(\bR\rmarksNewcomer\"J\n" +
+	"\x0emarks_newcomer\x18\x05 \x01(\bR\rmarksNewcomer\x12#\n" +
+	"\rreads_archive\x18\x06 \x01(\bR\freadsArchive\"J\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

@@ -96,6 +96,9 @@ func (s *State) applyCommand(term uint64, stored *wire.Command) (applied Applied
 		if stored.Guard.GetMarksNewcomer() && applied.Ran.AddValidator != nil {
 			return s.addNewcomer(applied.Ran)
 		}
+		if isAboutConsumer(applied.Ran) {
+			return s.changeConsumer(applied.Ran, stored.Guard.GetReadsArchive() && s.Level() >= record.Level5)
+		}
 		return s.run(applied.Ran)
 	}
 	if stored.Guard != nil {
@@ -145,8 +148,6 @@ func (s *State) run(c *api.Command) (api.CommandResult, error) {
 	switch {
 	case c.MoveLeader != nil: // the leader has acted on it, and the log only remembers it
 		return done("the leader was asked to hand over")
-	case isAboutConsumer(c):
-		return s.changeConsumer(c)
 	case len(c.AddGateways) > 0:
 		return s.addGateways(c.AddGateways)
 	case c.RotateGateway != nil:

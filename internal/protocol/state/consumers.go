@@ -84,6 +84,9 @@ func (all Consumers) stopped(keptThrough uint64) (next Consumers) {
 		c = copyOfConsumer(c)
 		for i, shard := range c.Shards {
 			c.Shards[i] = &wire.Shard{Position: min(shard.Position, keptThrough), Stopped: true}
+			if shard.First != 0 {
+				c.Shards[i].First = min(shard.First-1, keptThrough) + 1
+			}
 		}
 		next = append(next, c)
 	}
@@ -92,11 +95,15 @@ func (all Consumers) stopped(keptThrough uint64) (next Consumers) {
 
 // copyOfConsumer shares the shards, but not their list.
 func copyOfConsumer(c *wire.Consumer) *wire.Consumer {
-	return &wire.Consumer{Name: c.Name, HoldRetention: c.HoldRetention, Shards: slices.Clone(c.Shards)}
+	return &wire.Consumer{Name: c.Name, HoldRetention: c.HoldRetention, Shards: slices.Clone(c.Shards), Tokens: c.Tokens}
 }
 
-func newConsumer(name string, shards uint32, position uint64) *wire.Consumer {
-	return &wire.Consumer{Name: name, Shards: slices.Repeat([]*wire.Shard{{Position: position}}, int(shards))}
+func newConsumer(level record.Level, name string, shards uint32, first uint64) *wire.Consumer {
+	shard := shardAt(first)
+	if level < record.Level5 {
+		shard.First = 0
+	}
+	return &wire.Consumer{Name: name, Shards: slices.Repeat([]*wire.Shard{shard}, int(shards))}
 }
 
 // consumerIn returns the consumer that a command is about, and the position from which it is to read.
@@ -121,7 +128,7 @@ func validateConsumer(c *api.Command) error {
 	case c.ResumeConsumer != nil:
 		return cmp.Or(validateName("resume_consumer.name", name), validateResume(c.ResumeConsumer))
 	default:
-		return validateName(Kind(c)+".name", name)
+		return cmp.Or(validateName(Kind(c)+".name", name), validateWorkerTokens(c))
 	}
 }
 
@@ -130,10 +137,24 @@ func CheckConsumer(c *api.Command, level record.Level, last uint64) error {
 	switch _, from, ok := consumerIn(c); {
 	case ok && level < record.Level4:
 		return api.Errorf(api.Rejected, "consumers need the log at level 4, so finish the upgrade to release 0.5.0 first")
+	case len(workerTokensIn(c)) > 0 && level < record.Level5:
+		return api.Errorf(api.Rejected, "a consumer can name its tokens only from level 5 on, so finish the upgrade first")
 	case from > last+1:
 		return api.Errorf(api.Rejected, "the log ends at position %d", last)
 	}
 	return nil
+}
+
+// PreparePlacing returns what to propose for a command that adds or resumes a consumer. The state must be current.
+func (s *State) PreparePlacing(c *api.Command, readsArchive bool) (*api.Command, error) {
+	_, from, _ := consumerIn(c)
+	if sure, unknown := OldestServed(s.Cluster(), readsArchive); unknown != nil && from < sure && (from != 0 || c.AddConsumer != nil) {
+		return nil, unknown
+	}
+	if c.ResumeConsumer != nil && s.Level() < record.Level5 {
+		return s.resumeForLevel4(*c.ResumeConsumer, readsArchive)
+	}
+	return c, nil
 }
 
 func isAboutConsumer(c *api.Command) bool {
@@ -141,43 +162,65 @@ func isAboutConsumer(c *api.Command) bool {
 	return ok
 }
 
-func (s *State) changeConsumer(c *api.Command) (api.CommandResult, error) {
+func (s *State) changeConsumer(c *api.Command, readsArchive bool) (api.CommandResult, error) {
 	name, from, _ := consumerIn(c)
-	all, first := s.Consumers(), s.Cluster().Trim.GetPosition()+1
+	all := s.Consumers()
 	old := all.Named(name)
 	switch {
 	case from != 0 && from < OldestKept(s.Cluster()):
 		return reject("the log starts at position %d", OldestKept(s.Cluster()))
 	case c.AddConsumer != nil:
-		return s.addConsumer(c.AddConsumer, cmp.Or(from, first))
+		return s.addConsumer(c.AddConsumer, readsArchive)
 	case old == nil:
 		return reject("no consumer is named %q", name)
 	case c.RemoveConsumer != nil:
 		s.setConsumers(slices.DeleteFunc(slices.Clone(all), func(c *wire.Consumer) bool { return c == old }))
 		return done("consumer %s is removed", name)
 	case c.ResumeConsumer != nil:
-		return s.resumeConsumer(copyOfConsumer(old), c.ResumeConsumer, first)
+		return s.resumeConsumer(old, c.ResumeConsumer, readsArchive)
 	}
 	next := copyOfConsumer(old)
-	next.HoldRetention = c.SetConsumer.HoldRetention
+	if set := c.SetConsumer; len(set.Tokens) > 0 {
+		next.Tokens = set.Tokens
+	} else {
+		next.HoldRetention = set.HoldRetention
+	}
 	s.setConsumers(all.with(next))
 	return describeConsumer(next)
 }
 
-func (s *State) addConsumer(r *api.AddConsumer, from uint64) (api.CommandResult, error) {
+func (s *State) addConsumer(r *api.AddConsumer, readsArchive bool) (api.CommandResult, error) {
 	all, shards := s.Consumers(), cmp.Or(r.Shards, api.DefaultShards)
 	c := all.Named(r.Name)
-	switch {
-	case c != nil && (len(c.Shards) != int(shards) || c.HoldRetention != r.HoldRetention || r.From != 0):
+	switch oldest, unknown := OldestServed(s.Cluster(), readsArchive); {
+	case c != nil && (len(c.Shards) != int(shards) || c.HoldRetention != r.HoldRetention || r.From != 0 || len(r.Tokens) > 0 && !slices.Equal(r.Tokens, c.Tokens)):
 		return reject("a consumer with %d shards is already named %q; see `weir consumer set` and `weir consumer resume`", len(c.Shards), r.Name)
 	case c == nil && !all.fit(shards, 1):
 		return reject("a log can have %d consumers, with %d shards in all", api.MaxConsumers, api.MaxTotalShards)
+	case c == nil && r.From == 0 && unknown != nil:
+		return reject("%s", errOldestUnknown.Message)
 	case c == nil:
-		c = newConsumer(r.Name, shards, from-1)
-		c.HoldRetention = r.HoldRetention
+		c = newConsumer(s.Level(), r.Name, shards, cmp.Or(r.From, oldest))
+		if c.HoldRetention, c.Tokens = r.HoldRetention, r.Tokens; len(c.Tokens) == 0 && s.Level() >= record.Level5 {
+			c.Tokens = []string{c.Name}
+		}
 		s.setConsumers(all.with(c))
 	}
 	return describeConsumer(c)
+}
+
+func (s *State) resumeConsumer(old *wire.Consumer, r *api.ResumeConsumer, readsArchive bool) (result api.CommandResult, err error) {
+	var next *wire.Consumer
+	if s.Level() < record.Level5 {
+		next, result.Message, err = resumedAtLevel4(s.Cluster(), old, r)
+	} else {
+		next, result.Message, err = resumed(s.Cluster(), old, r, readsArchive)
+	}
+	if err != nil {
+		return api.CommandResult{}, err
+	}
+	s.setConsumers(s.Consumers().with(next))
+	return result, nil
 }
 
 func describeConsumer(c *wire.Consumer) (api.CommandResult, error) {
@@ -185,5 +228,9 @@ func describeConsumer(c *wire.Consumer) (api.CommandResult, error) {
 	if c.HoldRetention {
 		waits = "waits"
 	}
-	return done("consumer %s has shards 0 to %d, and retention %s for it", c.Name, len(c.Shards)-1, waits)
+	workers := ""
+	if len(c.Tokens) > 0 {
+		workers = "; its workers need a token named " + strings.Join(c.Tokens, " or ")
+	}
+	return done("consumer %s has shards 0 to %d, and retention %s for it%s", c.Name, len(c.Shards)-1, waits, workers)
 }

@@ -1,16 +1,22 @@
 package state
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 	const beforeArchive, trim, kept, present = 20, 100, 200, leastDrawnEpoch
 	holds := func(position uint64) api.ResumeConsumer {
 		return api.ResumeConsumer{Position: position, Epoch: api.FirstEpoch}
+	}
+	skipping := func(position uint64) api.ResumeConsumer {
+		return api.ResumeConsumer{Position: position, Epoch: api.FirstEpoch, SkipTrimmed: true}
 	}
 	foreign := api.Cursor{Log: api.LogID{0xee}, Epoch: api.FirstEpoch, Position: 120}
 	for name, c := range map[string]struct {
@@ -23,10 +29,14 @@ func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 		"in the log, by no word":         {position: 150, want: 150, rejected: true},
 		"in the log, skipping":           {position: 150, resume: api.ResumeConsumer{SkipTrimmed: true}, want: 150, rejected: true},
 		"in the archive":                 {position: 50, resume: holds(50), want: 50},
-		"in the archive, skipping":       {position: 50, resume: api.ResumeConsumer{SkipTrimmed: true}, want: trim},
+		"in the archive, skipping":       {position: 50, resume: skipping(50), want: 50},
 		"before the archive":             {position: 10, resume: holds(10), want: 10, rejected: true},
-		"before the archive, skipping":   {position: 10, resume: api.ResumeConsumer{SkipTrimmed: true}, want: trim},
-		"moved into the archive":         {position: 10, resume: api.ResumeConsumer{From: 31}, want: 30},
+		"before the archive, skipping":   {position: 10, resume: skipping(10), want: beforeArchive},
+		"skipping, by no word":           {position: 10, resume: api.ResumeConsumer{SkipTrimmed: true}, want: 10, rejected: true},
+		"skipping, with undone work":     {position: 10, resume: skipping(kept + 1), want: 10, rejected: true},
+		"moved past the trim unasked":    {position: 10, resume: api.ResumeConsumer{From: 21}, want: 10, rejected: true},
+		"moved to the archive's start":   {position: 10, resume: api.ResumeConsumer{From: 21, SkipUnread: true}, want: 20},
+		"moved into the archive":         {position: 10, resume: api.ResumeConsumer{From: 31, SkipUnread: true}, want: 10, rejected: true},
 		"moved back":                     {position: 150, resume: api.ResumeConsumer{From: 121}, want: 120},
 		"moved forward":                  {position: 150, resume: api.ResumeConsumer{From: 152}, want: 150, rejected: true},
 		"holding less":                   {position: 150, resume: holds(120), want: 120},
@@ -42,10 +52,9 @@ func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 		draft.Trim, draft.Archive = &wire.Mark{Position: trim}, &wire.Archive{Progress: &wire.ArchiveProgress{After: beforeArchive}}
 		descend(draft, &wire.Recovery{Epoch: present, KeptThrough: kept})
 		s.cluster.Store(draft)
-		s.setConsumers(Consumers{newConsumer("books", 1, c.position)}.stopped(c.position))
+		s.setConsumers(Consumers{newConsumer(s.Level(), "books", 1, c.position+1)}.stopped(c.position))
 
-		c.resume.Name = "books"
-		err := run(t, s, api.Command{ResumeConsumer: &c.resume})
+		_, _, err := resumeBooks(t, s, c.resume)
 		if shard := s.Consumers().Shard("books", 0); shard.Position != c.want || shard.Stopped != c.rejected || (err != nil) != c.rejected {
 			t.Errorf("%s: the shard is now %v, and the answer was %v; want position %d", name, shard, err, c.want)
 		}
@@ -54,7 +63,7 @@ func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 
 func TestOneWorkersRecordResumesOnlyItsOwnShard(t *testing.T) {
 	s := founded(t)
-	s.setConsumers(Consumers{newConsumer("books", 2, 50)})
+	s.setConsumers(Consumers{newConsumer(s.Level(), "books", 2, 51)})
 	s.beginEpoch(&wire.Recovery{Epoch: leastDrawnEpoch, KeptThrough: 50}, nil)
 	resume := api.ResumeConsumer{Name: "books", Position: 40, Epoch: api.FirstEpoch}
 	if err := run(t, s, api.Command{ResumeConsumer: &resume}); api.ReasonOf(err) != api.Rejected {
@@ -64,5 +73,136 @@ func TestOneWorkersRecordResumesOnlyItsOwnShard(t *testing.T) {
 	err := run(t, s, api.Command{ResumeConsumer: &resume})
 	if shards := s.Consumers().Named("books").Shards; err != nil || !shards[0].Stopped || shards[1].Stopped || shards[1].Position != 40 {
 		t.Errorf("the shards are now %v, and the answer was %v", shards, err)
+	}
+}
+
+// withBooks has one consumer, whose shards began at the log's start and have read through some positions.
+func withBooks(t *testing.T, level record.Level, positions ...uint64) *State {
+	s := founded(t)
+	s.Cluster().RaisedLevel = uint32(level)
+	books := newConsumer(level, "books", uint32(len(positions)), 1)
+	for i, position := range positions {
+		books.Shards[i] = &wire.Shard{Position: position, First: books.Shards[i].First}
+	}
+	s.setConsumers(Consumers{books})
+	return s
+}
+
+// resumeBooks prepares a resume as a validator does, and applies it.
+func resumeBooks(t *testing.T, s *State, r api.ResumeConsumer) (positions []uint64, answer string, err error) {
+	t.Helper()
+	r.Name = "books"
+	c, err := s.PreparePlacing(&api.Command{ResumeConsumer: &r}, true)
+	if err == nil {
+		var result api.CommandResult
+		result, err = s.changeConsumer(c, s.Level() >= record.Level5)
+		answer = result.Message
+	}
+	for _, shard := range s.Consumers().Named("books").Shards {
+		positions = append(positions, shard.Position)
+	}
+	return positions, answer, err
+}
+
+func updateBooks(t *testing.T, s *State, u *wire.ShardUpdate) *wire.Shard {
+	t.Helper()
+	u.Consumer, u.Fence = "books", s.Consumers().Shard("books", 0).Fence
+	mustApply(t, s, &wire.Command{ShardUpdates: &wire.ShardUpdates{Epoch: s.Cluster().Epoch, Updates: []*wire.ShardUpdate{u}}})
+	return s.Consumers().Shard("books", 0)
+}
+
+func TestAMoveTakesNoShardForwardUnlessToldTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		level  record.Level
+		resume api.ResumeConsumer
+		want   []uint64
+		says   string // nothing, if it is rejected
+	}{
+		"back":                     {record.Level5, api.ResumeConsumer{From: 17}, []uint64{16, 3, 3}, "shards 1 to 2: left to go on at position 4"},
+		"forward":                  {record.Level5, api.ResumeConsumer{From: 30}, []uint64{20, 3, 3}, ""},
+		"both ways":                {record.Level5, api.ResumeConsumer{From: 17, SkipUnread: true}, []uint64{16, 16, 16}, "shards 1 to 2: positions 4 to 16 are given up"},
+		"back, in an upgrade":      {record.Level4, api.ResumeConsumer{From: 17}, []uint64{20, 3, 3}, ""},
+		"all back, in an upgrade":  {record.Level4, api.ResumeConsumer{From: 2}, []uint64{1, 1, 1}, "resumed: 3"},
+		"both ways, in an upgrade": {record.Level4, api.ResumeConsumer{From: 17, SkipUnread: true}, []uint64{16, 16, 16}, "resumed: 3"},
+	} {
+		positions, answer, err := resumeBooks(t, withBooks(t, c.level, 20, 3, 3), c.resume)
+		if !slices.Equal(positions, c.want) || !strings.Contains(answer, c.says) || (err != nil) != (c.says == "") {
+			t.Errorf("%s: the shards are at %v, and the answer was %q, %v", name, positions, answer, err)
+		}
+	}
+}
+
+func TestAMoveIsRefusedWhileAKafkaGroupHoldsTheShard(t *testing.T) {
+	for _, level := range []record.Level{record.Level4, record.Level5} {
+		s := withBooks(t, level, 20)
+		updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: KafkaWorker("a"), CreateShards: 1}})
+		if positions, _, err := resumeBooks(t, s, api.ResumeConsumer{From: 5}); err == nil || positions[0] != 20 {
+			t.Errorf("at level %d, a running group's shard is now at %v: %v", level, positions, err)
+		}
+		updateBooks(t, s, &wire.ShardUpdate{Position: 20, Release: true})
+		if positions, _, err := resumeBooks(t, s, api.ResumeConsumer{From: 5}); err != nil || positions[0] != 4 {
+			t.Errorf("at level %d, an idle group's shard is now at %v: %v", level, positions, err)
+		}
+	}
+}
+
+func TestAStopEndsOnlyWithARecordAndSaysWhatToUndo(t *testing.T) {
+	for _, level := range []record.Level{record.Level4, record.Level5} {
+		s := withBooks(t, level, 2)
+		mustApply(t, s, trimThrough(5))
+		s.beginEpoch(&wire.Recovery{Epoch: leastDrawnEpoch, KeptThrough: 10}, nil)
+		if _, _, err := resumeBooks(t, s, api.ResumeConsumer{SkipTrimmed: true}); err == nil || !strings.Contains(err.Error(), "the highest record") {
+			t.Errorf("at level %d, a skip that names no record got %v", level, err)
+		}
+		_, answer, err := resumeBooks(t, s, api.ResumeConsumer{SkipTrimmed: true, Position: 2, Epoch: api.FirstEpoch})
+		if err != nil || level == record.Level5 && !strings.HasSuffix(answer, "shard 0: undo any work after position 5, and positions 3 to 5 are given up") {
+			t.Errorf("at level %d, the answer was %q, %v", level, answer, err)
+		}
+	}
+}
+
+func TestAnUpdateThatFollowsItsTokensRemovalChangesNothing(t *testing.T) {
+	s := withBooks(t, record.Level5, 2)
+	mustRun(t, s, api.Command{AddToken: &api.AddToken{Name: "books", Role: api.RoleRead, SHA256: key(8)}})
+	token := (&wire.Token{Sha256: key(8)}).Mark()
+	claim := func(position uint64) *wire.ShardUpdate {
+		return &wire.ShardUpdate{Token: token, Position: position, Claim: &wire.ShardClaim{Worker: "w", OwnPosition: true}}
+	}
+	updateBooks(t, s, claim(3))
+	mustRun(t, s, api.Command{RemoveToken: &api.Named{Name: "books"}})
+	for _, late := range []*wire.ShardUpdate{{Token: token, Position: 20}, claim(20)} {
+		if shard := updateBooks(t, s, late); shard.Position != 3 {
+			t.Errorf("after %v, the shard is %v", late, shard)
+		}
+	}
+}
+
+func TestRecordsThatAnArchiveMayHoldAreNotCalledTrimmed(t *testing.T) {
+	s := withBooks(t, record.Level5, 2)
+	mustApply(t, s, trimThrough(20))
+	mustRun(t, s, api.Command{SetArchive: &api.SetArchive{Location: "file:///copy", NoEncryption: true}})
+	claim := &wire.ShardUpdate{Consumer: "books", Claim: &wire.ShardClaim{Worker: "w", ReadsArchive: true}}
+	if err := s.CheckShardUpdate(api.FirstEpoch, claim); api.ReasonOf(err) != api.Repairing {
+		t.Errorf("before the archive has reported, a claim got %v", err)
+	}
+	if positions, _, err := resumeBooks(t, s, api.ResumeConsumer{SkipTrimmed: true}); err == nil {
+		t.Errorf("before the archive has reported, a skip went to %v", positions)
+	}
+	s.Cluster().Archive.Progress = &wire.ArchiveProgress{After: 1}
+	updateBooks(t, s, claim)
+	for _, back := range []uint64{1, 0} {
+		if shard := updateBooks(t, s, &wire.ShardUpdate{Position: back, ReadsArchive: true}); shard.Position != 1 {
+			t.Errorf("the archive starts at 2, and a save of %d left %v", back, shard)
+		}
+	}
+}
+
+func TestAnOldShardsStartIsNotGuessed(t *testing.T) {
+	s := withBooks(t, record.Level4, 0, 10)
+	for shard, want := range []api.Reason{"", api.ConsumerStopped} {
+		empty := &wire.ShardUpdate{Consumer: "books", Shard: uint32(shard), Claim: &wire.ShardClaim{OwnPosition: true}}
+		if err := s.CheckFirstClaim(empty); api.ReasonOf(err) != want {
+			t.Errorf("shard %d: got %v", shard, err)
+		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -19,66 +21,166 @@ func validateResume(r *api.ResumeConsumer) error {
 		return malformed("resume_consumer.cursor", "does not go with position and epoch")
 	case r.From != 0 && (r.SkipTrimmed || namesRecord(r)):
 		return malformed("resume_consumer.from", "does not go with skip_trimmed, cursor or position")
+	case r.From == 0 && r.SkipUnread:
+		return malformed("resume_consumer.skip_unread", "goes with from")
 	}
 	return nil
 }
 
-// resumeConsumer fences the worker of each shard that it changes.
-func (s *State) resumeConsumer(c *wire.Consumer, r *api.ResumeConsumer, first uint64) (api.CommandResult, error) {
-	if valueOr(r.Shard, 0) >= uint32(len(c.Shards)) || namesRecord(r) && r.Shard == nil && len(c.Shards) > 1 {
-		return reject("consumer %s has shards 0 to %d, so name one with --shard", c.Name, len(c.Shards)-1)
-	}
-	resumed := 0
-	for i, shard := range c.Shards {
-		if r.Shard != nil && *r.Shard != uint32(i) {
-			continue
-		}
-		next, err := s.resumeShard(shard, r, first)
-		if err != nil {
-			return reject("shard %d %v", i, err)
-		}
-		if c.Shards[i] = next; next != shard {
-			resumed++
-		}
-	}
-	s.setConsumers(s.Consumers().with(c))
-	return done("shards of consumer %s that were resumed: %d", c.Name, resumed)
+// resumption is a resume, and the log that it meets.
+type resumption struct {
+	*api.ResumeConsumer
+	cluster *wire.Cluster
+	// oldest and unknown are the results of OldestServed.
+	oldest  uint64
+	unknown error
 }
 
-// resumeShard returns the same shard if it needs no change.
-func (s *State) resumeShard(shard *wire.Shard, r *api.ResumeConsumer, first uint64) (*wire.Shard, error) {
-	position := shard.Position
-	switch {
-	case shard.Stopped && r.From > max(position+1, first):
-		return nil, fmt.Errorf("was stopped at position %d, so it could miss the records before %d; resume it before you move it forward", position, r.From)
-	case r.From != 0:
-		return &wire.Shard{Position: r.From - 1}, nil
-	case namesRecord(r) && !shard.Stopped:
-		return nil, errors.New("is not stopped; --from moves it")
-	case namesRecord(r):
-		applied, err := appliedThrough(r, s.Info())
+// resumed returns a consumer as a resume leaves it, and the answer. The worker of each shard that changes is fenced.
+func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsumer, readsArchive bool) (*wire.Consumer, string, error) {
+	r := resumption{ResumeConsumer: request, cluster: cluster}
+	r.oldest, r.unknown = OldestServed(cluster, readsArchive)
+	var notes shardNotes
+	reached := false
+	c, count, err := resumeEach(old, request, func(index int, shard *wire.Shard) (*wire.Shard, error) {
+		next, note, err := r.shard(shard)
 		if err != nil {
 			return nil, err
 		}
-		position = min(position, applied)
+		notes.add(index, note)
+		reached = reached || next.Position+1 == r.From
+		return next, nil
+	})
+	if err == nil && r.From != 0 && !reached {
+		err = api.Errorf(api.Rejected, "that would only move forward, over records before position %d that have not been read; give --skip-unread to give them up", r.From)
 	}
+	return c, count + notes.String(), err
+}
+
+// resumeEach replaces the shards that a resume picks, and says how many have changed.
+func resumeEach(old *wire.Consumer, r *api.ResumeConsumer, change func(int, *wire.Shard) (*wire.Shard, error)) (*wire.Consumer, string, error) {
+	c, changed := copyOfConsumer(old), 0
+	if valueOr(r.Shard, 0) >= uint32(len(c.Shards)) || namesRecord(r) && r.Shard == nil && len(c.Shards) > 1 {
+		return nil, "", api.Errorf(api.Rejected, "consumer %s has shards 0 to %d, so name one with --shard", c.Name, len(c.Shards)-1)
+	}
+	for i, shard := range old.Shards {
+		if r.Shard != nil && *r.Shard != uint32(i) {
+			continue
+		}
+		next, err := change(i, shard)
+		if err != nil {
+			return nil, "", api.Errorf(api.Rejected, "shard %d %v", i, err)
+		}
+		if c.Shards[i] = next; next != shard {
+			changed++
+		}
+	}
+	return c, fmt.Sprintf("shards of consumer %s that were resumed: %d", c.Name, changed), nil
+}
+
+// shard returns the same shard if it needs no change. The note is what its operator must know.
+func (r resumption) shard(old *wire.Shard) (next *wire.Shard, note string, err error) {
+	read := old.Position
 	switch {
-	case r.SkipTrimmed && position+1 < first:
-		return &wire.Shard{Position: first - 1}, nil
-	case position+1 < OldestKept(s.Cluster()):
-		return nil, fmt.Errorf("has read through position %d, and the log starts at %d; give --skip-trimmed to go on without the records between", position, first)
-	case !shard.Stopped:
-		return shard, nil
-	case !namesRecord(r):
-		// The worker may have undone work before the saved cursor, for an epoch of which this log has never heard.
-		return nil, errors.New("was stopped by a new epoch, and only its worker knows how far its work stands; " +
-			"name the last record that it holds with --cursor, or with --position and --epoch, or have it read again with --from")
+	case r.From != 0:
+		next, err = r.move(old)
+	case namesRecord(r.ResumeConsumer) && !old.Stopped:
+		err = errNotStopped
+	case namesRecord(r.ResumeConsumer):
+		var held uint64
+		if held, err = appliedThrough(r.ResumeConsumer, InfoOf(r.cluster), "highest"); err == nil {
+			read = min(read, held)
+			next, err = r.goOn(old, read)
+		}
+	case old.Stopped:
+		err = errNameRecord("highest")
+	default:
+		next, err = r.goOn(old, read)
 	}
-	return &wire.Shard{Position: position}, nil
+	if err != nil {
+		return nil, "", err
+	}
+	var notes []string
+	if old.Stopped { // whatever record was named, since that may have been the last and not the highest
+		notes = append(notes, fmt.Sprintf("undo any work after position %d", min(next.Position, max(read, r.kept()))))
+	}
+	if next.Position > read {
+		notes = append(notes, fmt.Sprintf("positions %d to %d are given up", read+1, next.Position))
+	} else if next.Position+1 < r.From {
+		notes = append(notes, fmt.Sprintf("left to go on at position %d, which is further back", next.Position+1))
+	}
+	return next, strings.Join(notes, ", and "), nil
+}
+
+// kept is the last position that is sure to be unchanged since the named record's epoch, or else since any.
+func (r resumption) kept() uint64 {
+	kept, _ := InfoOf(r.cluster).KeptSince(cmp.Or(r.Cursor.Epoch, r.Epoch, api.FirstEpoch))
+	return kept
+}
+
+func (r resumption) move(old *wire.Shard) (*wire.Shard, error) {
+	switch forward := r.From > old.Position+1; {
+	case heldByKafka(r.cluster, old): // a member would keep its own place, and commit that again
+		return nil, errors.New("is being read by a Kafka group; stop all of its clients, and repeat this once `weir consumer list` shows the shard idle")
+	case forward && old.Stopped && r.From > r.oldest:
+		return nil, errStoppedBefore(old, r.From)
+	case forward && !r.SkipUnread && old.Position+1 < r.oldest:
+		return nil, fmt.Errorf("has read only through position %d, and the log starts at %d; give --skip-unread to go on without the records between", old.Position, r.oldest)
+	case forward && !r.SkipUnread: // its worker may be further on than it has saved, so it too must claim again
+		return &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First}, nil
+	}
+	return shardAt(r.From), nil
+}
+
+// goOn lets a shard go on after a position.
+func (r resumption) goOn(old *wire.Shard, read uint64) (*wire.Shard, error) {
+	switch {
+	case read+1 >= r.oldest && !old.Stopped:
+		return old, nil
+	case read+1 >= r.oldest:
+		return &wire.Shard{Position: read, First: old.First}, nil
+	case r.unknown != nil:
+		return nil, errors.New("is behind the trim point, and the archive has yet to report whether it holds those records; repeat this after `weir archive status --wait`")
+	case r.SkipTrimmed:
+		return shardAt(r.oldest), nil
+	}
+	return nil, errBehindTrim(read, r.oldest)
+}
+
+// shardAt is a shard that an operator has put before a position.
+func shardAt(first uint64) *wire.Shard { return &wire.Shard{Position: first - 1, First: first} }
+
+// KafkaWorker is the name under which a validator holds the shards of the Kafka groups that it coordinates.
+func KafkaWorker(validator string) string {
+	if name := "kafka-" + validator; api.ValidName(name) {
+		return name
+	}
+	return validator
+}
+
+func heldByKafka(cluster *wire.Cluster, shard *wire.Shard) bool {
+	return slices.ContainsFunc(cluster.Roster.Members, func(m *wire.Member) bool { return shard.Worker == KafkaWorker(m.Name) })
+}
+
+// The state holds the text of these rejections, so none may change within a level.
+var errNotStopped = errors.New("is not stopped; --from moves it")
+
+func errStoppedBefore(shard *wire.Shard, from uint64) error {
+	return fmt.Errorf("was stopped at position %d, so it could miss the records before %d; resume it before you move it forward", shard.Position, from)
+}
+
+func errBehindTrim(read, oldest uint64) error {
+	return fmt.Errorf("has read through position %d, and the log starts at %d; give --skip-trimmed to go on without the records between", read, oldest)
+}
+
+// errNameRecord does not trust the saved cursor: the worker may have undone work before it, for an epoch of which this log has never heard.
+func errNameRecord(which string) error {
+	return fmt.Errorf("was stopped by a new epoch, and only its worker knows how far its work stands; "+
+		"name the %s record that it holds with --cursor, or with --position and --epoch, or have it read again with --from", which)
 }
 
 // appliedThrough returns the position of the record that a resume names, unless the log may differ up to there.
-func appliedThrough(r *api.ResumeConsumer, info api.Info) (uint64, error) {
+func appliedThrough(r *api.ResumeConsumer, info api.Info, which string) (uint64, error) {
 	applied := cmp.Or(r.Cursor, api.Cursor{Log: info.LogID, Epoch: r.Epoch, Position: r.Position})
 	switch _, descends := info.KeptSince(applied.Epoch); {
 	case applied.Log != info.LogID:
@@ -86,9 +188,9 @@ func appliedThrough(r *api.ResumeConsumer, info api.Info) (uint64, error) {
 	case applied.Epoch == info.Epoch:
 		return 0, errors.New("has had no worker in this epoch; name a record that its worker holds from an earlier one, and not the listed cursor")
 	case !descends:
-		return 0, fmt.Errorf("holds work of epoch %d, from which this log does not descend; undo all of that, and name the last record that remains", applied.Epoch)
+		return 0, fmt.Errorf("holds work of epoch %d, from which this log does not descend; undo all of that, and name the %s record that remains", applied.Epoch, which)
 	case !info.Keeps(applied):
-		return 0, fmt.Errorf("holds work that a new epoch may have undone; undo what follows position %d, and name the last record that remains", info.Rewind(applied).Position)
+		return 0, fmt.Errorf("holds work that a new epoch may have undone; undo what follows position %d, and name the %s record that remains", info.Rewind(applied).Position, which)
 	}
 	return applied.Position, nil
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -28,7 +30,9 @@ func (s *State) CheckShardUpdate(epoch uint64, u *wire.ShardUpdate) error {
 
 func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpdate) error {
 	c, shard := all.Named(u.Consumer), all.Shard(u.Consumer, u.Shard)
-	switch {
+	switch refusal := checkToken(cluster, c, u); {
+	case refusal != nil:
+		return refusal
 	case u.Claim == nil && (epoch != cluster.GetEpoch() || u.Fence == 0 || u.Fence != shard.GetFence()):
 		return ErrFenced
 	case u.Claim == nil:
@@ -36,34 +40,47 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 	case epoch != cluster.GetEpoch():
 		return hint.Errorf(api.CatchingUp, hint.Moment, "a new epoch has just begun")
 	case c == nil && all.mayCreate(cluster, u):
-		return nil
-	case c == nil:
-		return api.Errorf(api.NotFound, "no consumer is named %q; an administrator makes one with `weir consumer add`", u.Consumer)
+		_, unknown := startOfSelfMade(cluster, u)
+		return unknown
 	case shard == nil:
-		return api.Errorf(api.NotFound, "consumer %s has shards 0 to %d", c.Name, len(c.Shards)-1)
+		return errNoShard(c, u)
 	case shard.Fence != 0 && shard.Worker != u.Claim.Worker:
 		return errHeld(shard)
 	case shard.Stopped && !u.Claim.OwnPosition:
 		return api.Errorf(api.ConsumerStopped, "a new epoch may have undone records that shard %d has applied; claim it with the worker's own cursor, "+
 			"or see `weir consumer resume --help`", u.Shard)
 	}
-	position, trim := shard.Position, cluster.Trim.GetPosition()
-	if u.Claim.OwnPosition {
-		position = u.Position
+	return checkStart(cluster, shard, u)
+}
+
+// claimedPosition is the one after which a claim has its shard go on.
+func claimedPosition(shard *wire.Shard, u *wire.ShardUpdate) uint64 {
+	switch {
+	case !u.Claim.OwnPosition:
+		return shard.Position
+	case u.Position == 0: // the worker has done nothing yet
+		return max(shard.First, 1) - 1
 	}
-	if u.Claim.ReadsArchive {
-		trim = OldestKept(cluster) - 1
-	}
-	if position >= trim {
+	return u.Position
+}
+
+// checkStart refuses a claim whose next record is not served.
+func checkStart(cluster *wire.Cluster, shard *wire.Shard, u *wire.ShardUpdate) error {
+	position := claimedPosition(shard, u)
+	oldest, unknown := OldestServed(cluster, u.Claim.ReadsArchive)
+	if position+1 >= oldest {
 		return nil
+	} else if unknown != nil {
+		return unknown
 	}
-	skip := "with `weir consumer resume " + c.Name + " --skip-trimmed`"
+	cursor := api.Cursor{Log: api.LogID(cluster.LogId), Epoch: cluster.Epoch, Position: oldest - 1}
+	skip := fmt.Sprintf("with `weir consumer resume %s --skip-trimmed`", u.Consumer)
 	if u.Claim.OwnPosition {
-		skip = "by storing this error's cursor as the worker's own"
+		skip = fmt.Sprintf("by storing %s as the worker's own cursor", cursor)
 	}
 	failure := api.Errorf(api.Trimmed, "shard %d has read through position %d, and the log now starts at %d; read the records between from a validator that has the archive's key, "+
-		"or give them up %s", u.Shard, position, trim+1, skip)
-	failure.FirstPosition, failure.Cursor = trim+1, api.Cursor{Log: api.LogID(cluster.LogId), Epoch: epoch, Position: trim}
+		"or give them up %s", u.Shard, position, oldest, skip)
+	failure.FirstPosition, failure.Cursor = oldest, cursor
 	return failure
 }
 
@@ -71,6 +88,17 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 func (all Consumers) mayCreate(cluster *wire.Cluster, u *wire.ShardUpdate) bool {
 	shards := u.Claim.CreateShards
 	return u.Shard < shards && shards <= api.MaxShards && cluster.GetEpoch() == api.FirstEpoch && cluster.Level() >= record.Level4 && all.fit(shards, selfMadePart)
+}
+
+func startOfSelfMade(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error) {
+	return OldestServed(cluster, u.Claim.ReadsArchive && cluster.Level() >= record.Level5)
+}
+
+func errNoShard(c *wire.Consumer, u *wire.ShardUpdate) error {
+	if c == nil {
+		return api.Errorf(api.NotFound, "no consumer is named %q; an administrator makes one with `weir consumer add`", u.Consumer)
+	}
+	return api.Errorf(api.NotFound, "consumer %s has shards 0 to %d", c.Name, len(c.Shards)-1)
 }
 
 func errHeld(shard *wire.Shard) error {
@@ -104,26 +132,34 @@ func ChangesHolder(u *wire.ShardUpdate) bool { return u.Claim != nil || u.Releas
 
 func (s *State) updateShards(batch *wire.ShardUpdates) {
 	cluster, before := s.Cluster(), s.Consumers()
-	all, trim := before, cluster.Trim.GetPosition()
+	all := before
 	for _, u := range batch.Updates {
 		if all.check(cluster, batch.Epoch, u) != nil {
 			continue
 		}
 		if c := all.Named(u.Consumer); c == nil {
-			all = all.with(newConsumer(u.Consumer, u.Claim.CreateShards, trim))
+			first, _ := startOfSelfMade(cluster, u) // which check has found to be known
+			c = newConsumer(cluster.Level(), u.Consumer, u.Claim.CreateShards, first)
+			if token, counts := senderOf(cluster, u); counts {
+				c.Tokens = []string{token.Name}
+			}
+			all = all.with(c)
 		} else if c == before.Named(u.Consumer) {
 			all = all.with(copyOfConsumer(c))
 		}
 		shards := all.Named(u.Consumer).Shards
-		shards[u.Shard] = updated(shards[u.Shard], u, s.index, trim)
+		shards[u.Shard] = updated(cluster, shards[u.Shard], u, s.index)
 	}
 	s.setConsumers(all)
 }
 
-func updated(old *wire.Shard, u *wire.ShardUpdate, index, trim uint64) *wire.Shard {
-	next := &wire.Shard{Position: old.Position, Passed: old.Passed}
-	// A save that comes late may take the cursor back, which only repeats records, but never behind a trim.
-	if u.Claim.GetOwnPosition() || u.Claim == nil && u.Position >= min(old.Position, trim) {
+func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index uint64) *wire.Shard {
+	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First}
+	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
+	if u.Claim.GetOwnPosition() {
+		next.Position, next.Passed = claimedPosition(old, u), u.Passed
+	} else if u.Claim == nil && u.Position >= min(old.Position, served-1) {
+		// A save that comes late may take the cursor back, which only repeats records, but never to one that is not served.
 		next.Position, next.Passed = u.Position, u.Passed
 	}
 	if u.Claim != nil {
