@@ -263,7 +263,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	if err != nil || founder.Rights == nil {
 		return inPlainWords(err)
 	}
-	state.Grant(r.Cluster, founder.Rights)
+	r.snapshot.Grant(founder.Rights)
 	return nil
 }
 

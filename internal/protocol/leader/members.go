@@ -68,7 +68,7 @@ func (l *Leader) changeMembers(v *View) {
 
 func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner uint64, due bool) {
 	p := v.peer(m.Name)
-	if p != nil && p.Reads() < v.Cluster.Level() {
+	if p != nil && p.Reads() < state.LevelNeeded(v.Cluster) {
 		p = nil
 	}
 	// By naming the roster that it has seen, a join names the IDs that it replaces.

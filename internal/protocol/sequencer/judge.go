@@ -38,6 +38,9 @@ func (s *Sequencer) judge(r *run) wire.Receipt_Verdict {
 	if !r.session.open() {
 		return wire.Receipt_NOT_PROPOSED
 	}
+	if s.State.Cluster().GetKeysSuspended() { // which an ingress of release 0.4.0 cannot know
+		return wire.Receipt_NOT_CHECKED
+	}
 	// Nothing of an outbox of release 0.4.0 may follow the entry of level 4, and only at that level does an ingress refuse it.
 	mayBeOld := record.Level(r.message.Level) < record.Level4 && s.level >= record.Level4
 	if gateways := s.State.Gateways.View(); r.count() == 1 || gateways != r.gateways || len(s.keyChanges) > 0 || mayBeOld {

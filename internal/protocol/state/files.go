@@ -57,10 +57,10 @@ func Load(folder disk.FS) (Snapshot, error) {
 	return snapshot, nil
 }
 
-// checkpointOf gives a checkpoint the log's level as its format, so that a release
+// checkpointOf gives a checkpoint the LevelNeeded as its format, so that a release
 // which cannot read the log refuses the checkpoint too.
 func checkpointOf(index uint64, cluster *wire.Cluster) *wire.Checkpoint {
-	return &wire.Checkpoint{Format: uint32(cluster.Level()), Index: index, Cluster: cluster}
+	return &wire.Checkpoint{Format: uint32(LevelNeeded(cluster)), Index: index, Cluster: cluster}
 }
 
 // CheckFormat fails for a checkpoint that this release cannot use.

@@ -4,6 +4,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // ErrKeysSuspended is the only answer that any gateway's key gets meanwhile, known or not. Clients of every release retry it.
@@ -14,4 +15,19 @@ var ErrKeysSuspended = hint.Errorf(api.CatchingUp, hint.Vacancy,
 func Grant(c *wire.Cluster, r *wire.Rights) {
 	c.Tokens = []*wire.Token{{Name: "recovery", Role: string(api.RoleAdmin), Sha256: r.GetTokenSha256()}}
 	c.KeysSuspended = !r.GetKeysConfirmed()
+}
+
+// Grant is for a snapshot that Force has just made.
+func (s Snapshot) Grant(r *wire.Rights) {
+	Grant(s.Checkpoint.Cluster, r)
+	s.Checkpoint.Format = uint32(LevelNeeded(s.Checkpoint.Cluster))
+}
+
+// LevelNeeded is what a release must read to use a state. It is the log's level, but
+// that a restore suspends the keys at any level, and release 0.4.0 would let them write.
+func LevelNeeded(c *wire.Cluster) record.Level {
+	if c.GetKeysSuspended() {
+		return max(c.Level(), record.Level4)
+	}
+	return c.Level()
 }

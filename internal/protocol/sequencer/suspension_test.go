@@ -1,0 +1,17 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/weirlog/weir/internal/storage/record"
+)
+
+func TestTheLeaderOrdersNoWriteWhileTheKeysAreSuspended(t *testing.T) {
+	c := newScriptAt(t, record.Level3)
+	c.s.State.Cluster().KeysSuspended = true
+	c.send("b", writeOf(1, 1, "through an old validator"))
+	c.s.State.Cluster().KeysSuspended = false
+	c.send("b", writeOf(1, 2, "confirmed"))
+	c.commitAll()
+	c.expectLog("confirmed")
+}
