@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -19,6 +20,12 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 	}
 	if command.Found != nil {
 		return v.await(ctx, func(done commandDone) { v.node.Found(*command.Found, done) })
+	}
+	if command.ReportBackup != nil {
+		defer v.backupReports.Add(-1)
+		if v.backupReports.Add(1) > leader.MaxBackupReports {
+			return api.CommandResult{}, hint.Errorf(api.OverCapacity, hint.Election, "too many reports of backups are under way")
+		}
 	}
 	stored, err := v.prepare(ctx, command, caller)
 	if err != nil {

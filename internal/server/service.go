@@ -31,6 +31,8 @@ type validator struct {
 	findingArchived finding
 	archiveLag      archive.Lag
 	lagTimes        atomic.Pointer[lagTimes]
+	backupReports   atomic.Int32     // under way
+	archiveKeys     map[string]bool  // which members had one when last heard; only for the loop
 	setFaults       func(api.Faults) // nil outside a lab
 }
 

@@ -57,8 +57,10 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 		l.commands = append(l.commands, c)
 	case c.previews(), c.raisesLevel(), guard.GetTicket() == nil:
 		l.ask(now, c)
-	case l.issued(guard.Ticket) && (guard.Ticket.Serial == 0 || guard.Ticket.Compare(l.lastTicket()) > 0):
-		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket"))
+	case l.issued(guard.Ticket) && !l.tickets.gave(c.stored):
+		l.refuse(c, api.Errorf(api.Malformed, "the cluster has issued no such ticket for this token and command"))
+	case c.reportsBackup() && !l.takesBackupReport(now):
+		l.refuse(c, errTooMany)
 	case c.decoded != nil && c.decoded.MoveLeader != nil && l.issued(guard.Ticket):
 		l.ask(now, c)
 	case len(l.commands) >= maxCommands, len(l.commands)+len(l.withheld) >= maxCommands && !c.changesMembers():
@@ -74,20 +76,6 @@ func (l *Leader) onRequest(now time.Time, from string, m *wire.CommandRequest) {
 // NotLeading is the answer of a validator that cannot take a request.
 func NotLeading(m *wire.CommandRequest) *wire.Message {
 	return answerTo(m.Request, api.CommandResult{}, hint.Errorf(api.NoLeader, hint.Election, "the leader has changed"))
-}
-
-func (l *Leader) lastTicket() *wire.Ticket {
-	return &wire.Ticket{Epoch: l.options.State.Cluster().Epoch, Term: l.term, Serial: l.tickets}
-}
-
-func (l *Leader) issueTicket() *api.Error {
-	l.tickets++
-	return &api.Error{Reason: api.TicketNeeded, Message: "send the command again with this ticket", Ticket: l.lastTicket().Text()}
-}
-
-// issued reports whether a ticket is of this term.
-func (l *Leader) issued(ticket *wire.Ticket) bool {
-	return ticket.GetTerm() == l.term && ticket.GetEpoch() == l.options.State.Cluster().Epoch
 }
 
 func (l *Leader) proposeCommands(now time.Time) {
@@ -127,8 +115,8 @@ func (l *Leader) OnApplied(entry record.Mark, applied state.Applied) {
 	}
 	switch c := l.commands[0]; {
 	case errors.Is(applied.Err, state.ErrTicketExpired):
-		if l.refuse(c, l.issueTicket()); l.serialOf(c) != 0 && len(l.turns) < maxCommands {
-			l.turns = append(l.turns, turn{l.tickets, l.decidedAt.Add(turnLasts)})
+		if l.refuse(c, l.issueTicket(c)); l.serialOf(c) != 0 && len(l.turns) < maxCommands {
+			l.turns = append(l.turns, turn{l.tickets.last, l.decidedAt.Add(turnLasts)})
 		}
 	case c.changesMembers(), c.stored.Trim != nil && (applied.Err != nil || c.stored.Guard == nil):
 		l.answer(c, applied.Result, applied.Err)
@@ -155,12 +143,11 @@ func (l *Leader) End() {
 	for _, q := range l.questions {
 		l.refuse(q.command, errUnconfirmed)
 	}
-	lost := hint.Errorf(api.LeaderLost, hint.Election, "the leader changed, so the command may or may not take effect; it is safe to repeat")
 	for _, w := range l.withheld {
-		l.refuse(w.command, lost)
+		l.refuse(w.command, errLeaderLost)
 	}
 	for _, c := range l.commands {
-		l.refuse(c, lost)
+		l.refuse(c, errLeaderLost)
 	}
 }
 

@@ -28,7 +28,6 @@ func TestAnOversizedCommandIsNeitherForwardedNorProposed(t *testing.T) {
 		Name: "a", Raft: &stuckRaft{}, State: s,
 		Send: func(_ string, _ wire.Lane, m *wire.Message) { reason = m.CommandAnswer.Reason },
 	})
-	l.tickets = 1
 	l.OnMessage(time.Time{}, "b", &wire.Message{CommandRequest: &wire.CommandRequest{Command: stored}})
 	if len(l.commands) > 0 || reason != string(api.TooLarge) {
 		t.Errorf("the leader answered %q, and took %d commands", reason, len(l.commands))

@@ -12,7 +12,10 @@ import (
 
 const commandTimeout = 10 * time.Second
 
-var errTooMany = hint.Errorf(api.OverCapacity, hint.Election, "too many commands are under way")
+var (
+	errTooMany    = hint.Errorf(api.OverCapacity, hint.Election, "too many commands are under way")
+	errLeaderLost = hint.Errorf(api.LeaderLost, hint.Election, "the leader changed, so the command may or may not take effect; it is safe to repeat")
+)
 
 // Forwarder is the other end of a command: it takes it from any validator to the
 // leader, and waits for the answer.
@@ -25,6 +28,7 @@ type Forwarder struct {
 
 type forwarded struct {
 	request  uint64
+	leader   string
 	deadline time.Time
 	done     func(api.CommandResult, error)
 }
@@ -38,7 +42,7 @@ func (f *Forwarder) Forward(now time.Time, leader string, command *wire.Command,
 		done(api.CommandResult{}, errTooMany)
 	default:
 		request := f.Random.Uint64()
-		f.sent = append(f.sent, forwarded{request, now.Add(commandTimeout), done})
+		f.sent = append(f.sent, forwarded{request, leader, now.Add(commandTimeout), done})
 		f.Send(leader, wire.Bulk, &wire.Message{CommandRequest: &wire.CommandRequest{Request: request, Command: command}})
 	}
 }
@@ -55,6 +59,17 @@ func (f *Forwarder) OnAnswer(answer *wire.CommandAnswer) {
 			sent.done(api.CommandResult{}, &api.Error{Reason: api.Reason(answer.Reason), Message: answer.Message, Ticket: answer.Ticket})
 		}
 		return true
+	})
+}
+
+// OnLeader gives up on the commands that went to another leader. While none is known, the last one may yet answer.
+func (f *Forwarder) OnLeader(name string) {
+	f.sent = slices.DeleteFunc(f.sent, func(sent forwarded) bool {
+		replaced := name != "" && name != sent.leader
+		if replaced {
+			sent.done(api.CommandResult{}, errLeaderLost)
+		}
+		return replaced
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
@@ -89,23 +90,24 @@ type Leader struct {
 	stop      api.Reason
 	slack     float64
 
-	handover     handover
-	review       review
-	commands     []command
-	turns        []turn
-	withheld     []withheld
-	questions    []*question
-	tickets      uint64 // how many it has issued
-	latestTaken  uint64 // the highest of them that came back on a command for the log
-	chosen       bool   // by an operator, while it led already
-	lastMove     pastMove
-	returns      returns
-	leases       leases
-	memberChange uint64 // the index of the latest proposed
-	levelChange  uint64 // likewise
-	trial        uint64 // the index of the empty entry that tries the disks for a removal, or zero
-	trimAskedAt  time.Time
-	idsAgedAt    time.Time
+	handover      handover
+	review        review
+	commands      []command
+	turns         []turn
+	withheld      []withheld
+	questions     []*question
+	backupReports *rate.Limiter
+	tickets       tickets
+	latestTaken   uint64 // the highest serial that came back on a command for the log
+	chosen        bool   // by an operator, while it led already
+	lastMove      pastMove
+	returns       returns
+	leases        leases
+	memberChange  uint64 // the index of the latest proposed
+	levelChange   uint64 // likewise
+	trial         uint64 // the index of the empty entry that tries the disks for a removal, or zero
+	trimAskedAt   time.Time
+	idsAgedAt     time.Time
 }
 
 type opener struct {
@@ -115,7 +117,10 @@ type opener struct {
 
 // New begins the term that Raft has just won.
 func New(now time.Time, o Options) *Leader {
-	return &Leader{options: o, term: o.Raft.Term(), began: now, awaitedDisksAt: now, idsAgedAt: now, returns: returns{}}
+	return &Leader{
+		options: o, term: o.Raft.Term(), began: now, awaitedDisksAt: now, idsAgedAt: now, returns: returns{},
+		backupReports: rate.NewLimiter(backupReportsPerSecond, MaxBackupReports),
+	}
 }
 
 // Term is the term that it leads.

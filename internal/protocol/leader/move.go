@@ -25,7 +25,7 @@ func (l *Leader) onMove(now time.Time, c command) (api.CommandResult, error) {
 	case serial < l.lastMove.serial:
 		return api.CommandResult{}, state.Overtaken(c.decoded)
 	case serial <= l.latestTaken:
-		return api.CommandResult{}, l.issueTicket()
+		return api.CommandResult{}, l.issueTicket(c)
 	case !l.options.State.MayCommand(guard, c.decoded):
 		return api.CommandResult{}, state.ErrTokenRemoved
 	}

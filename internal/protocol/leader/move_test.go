@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"crypto/sha256"
 	"log/slog"
 	"strings"
 	"testing"
@@ -38,7 +39,7 @@ func TestAMoveNeedsNoCommitAndKeepsTheOrderOfTickets(t *testing.T) {
 		View: func(time.Time) View { return *healthy() },
 		Send: func(_ string, _ wire.Lane, m *wire.Message) { answer = m.CommandAnswer.Message },
 	})
-	l.tickets = 9
+	l.tickets = tickets{key: make([]byte, sha256.Size), last: 9 << sealBits}
 	move := func(to string) *api.Command { return &api.Command{MoveLeader: &api.Named{Name: to}} }
 	const c, d = 3, 4
 	for _, step := range []struct {
@@ -60,6 +61,9 @@ func TestAMoveNeedsNoCommitAndKeepsTheOrderOfTickets(t *testing.T) {
 		stored, err := state.Guarded(step.command, nil, step.ticket, &wire.Guard{By: step.by})
 		if err != nil {
 			t.Fatal(err)
+		}
+		if ticket := stored.Guard.Ticket; ticket.Serial != 0 {
+			ticket.Serial = l.tickets.serial(ticket.Serial, stored)
 		}
 		first := time.Unix(1, 0)
 		for _, now := range []time.Time{first, first.Add(time.Second)} { // the repeat changes nothing

@@ -44,7 +44,7 @@ func (l *Leader) answerQuestions(now time.Time) {
 		case q.raisesLevel():
 			return l.raiseOnRequest(l.view(now), q)
 		case q.stored.GetGuard().GetTicket() == nil:
-			l.refuse(q.command, l.ticketFor(now, q.decoded))
+			l.refuse(q.command, l.ticketFor(now, q.command))
 		case now.Sub(q.askedAt) < confirmWait && l.awaitsSuccessor(now, q.decoded.MoveLeader.Name):
 			return false
 		default:
@@ -56,13 +56,13 @@ func (l *Leader) answerQuestions(now time.Time) {
 }
 
 // ticketFor issues a ticket, or rejects the command. With no ticket, no copy of it can take effect later.
-func (l *Leader) ticketFor(now time.Time, c *api.Command) error {
-	if c != nil && c.AddValidator != nil {
-		if err := l.view(now).checkReturn(c.AddValidator.Name); err != nil {
+func (l *Leader) ticketFor(now time.Time, c command) error {
+	if c.decoded != nil && c.decoded.AddValidator != nil {
+		if err := l.view(now).checkReturn(c.decoded.AddValidator.Name); err != nil {
 			return err
 		}
 	}
-	return l.issueTicket()
+	return l.issueTicket(c)
 }
 
 func (c *command) previews() bool { return c.decoded != nil && c.decoded.PreviewRetention != nil }
