@@ -25,6 +25,8 @@ const (
 
 var errStillFetching = hint.Errorf(api.OverCapacity, hint.Election, "those records are still on their way from the archive, which gets only what writes leave; ask again")
 
+var errKeyElsewhere = hint.Errorf(api.Repairing, hint.Moment, "those records are in the archive, and this validator has no archive_identity; ask one that has")
+
 // readHistory must come before the validator serves. Downloads have a ration of their own, by the disk's rules.
 func (v *validator) readHistory(ctx context.Context, identities []age.Identity) {
 	var downloaded atomic.Int64
@@ -49,28 +51,51 @@ func (v *validator) readHistory(ctx context.Context, identities []age.Identity) 
 	})
 }
 
-// readsArchive reports whether the log has an archive that holds something, or soon will, and that this validator can decrypt.
-func (v *validator) readsArchive() bool {
+// archiveBegun reports whether the log has an archive that holds something, or soon will.
+func (v *validator) archiveBegun() bool {
 	a := v.node.State.Cluster().GetArchive()
-	begun := a.GetProgress() != nil || a.GetProblem() == nil || a.Problem.Reason == string(api.ArchiveUnavailable)
-	return a != nil && begun && (len(a.Recipients) == 0 || len(v.history.Identities) > 0)
+	return a != nil && (a.Progress != nil || a.Problem == nil || a.Problem.Reason == string(api.ArchiveUnavailable))
 }
 
-// archiveServed reports whether any validator readsArchive.
-func (v *validator) archiveServed() bool { return v.readsArchive() }
+// readsArchive reports whether this validator can decrypt such an archive.
+func (v *validator) readsArchive() bool {
+	return v.archiveBegun() && (len(v.node.State.Cluster().GetArchive().GetRecipients()) == 0 || len(v.history.Identities) > 0)
+}
+
+// archiveServed reports whether any validator readsArchive, as far as this one has heard.
+func (v *validator) archiveServed() bool { return v.readsArchive() || v.onlyOthersReadArchive() }
+
+func (v *validator) onlyOthersReadArchive() bool {
+	if !v.archiveBegun() || v.readsArchive() {
+		return false
+	}
+	holders, told := ask(context.Background(), v.loop, func(answer func(int)) {
+		v.archiveKeys = v.node.ArchiveKeys(v.archiveKeys)
+		answer(len(v.archiveKeys))
+	})
+	return holders > 0 || !told
+}
 
 // FetchArchived is feed.Archived's.
 func (v *validator) FetchArchived(ctx context.Context, from uint64, filter api.Filter, trimmed error) (feed.Scanner, error) {
 	if !v.readsArchive() {
-		if failure, ok := errors.AsType[*api.Error](trimmed); ok && v.node.State.Cluster().GetArchive().GetProgress() != nil {
-			failure.Message += "; this validator has no archive_identity, with which it would read on in the archive"
-		}
-		return nil, trimmed
+		return nil, v.explainKeyless(trimmed)
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
 	place, err := v.history.Seek(ctx, from, filter)
 	return place, explainFetch(ctx, err)
+}
+
+// explainKeyless answers a read of trimmed records at a validator that reads no archive. It calls none gone that another serves.
+func (v *validator) explainKeyless(trimmed error) error {
+	if v.onlyOthersReadArchive() {
+		return errKeyElsewhere
+	}
+	if failure, ok := errors.AsType[*api.Error](trimmed); ok && v.node.State.Cluster().GetArchive().GetProgress() != nil {
+		failure.Message += "; this validator has no archive_identity, with which it would read on in the archive"
+	}
+	return trimmed
 }
 
 // Lookup goes on in the archive. LookupOwn does not, so that no payment waits for a bucket.
