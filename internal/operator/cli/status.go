@@ -63,7 +63,11 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 		return nil, failure
 	}
 	refused := map[string]float64{}
-	for name, view := range views {
+	for _, name := range slices.Sorted(maps.Keys(views)) {
+		view := views[name]
+		if o.Leader == "" && len(o.Awaited) == 0 && slices.Contains(view.Awaited, o.Validator) { // release 0.4.0 cannot know that
+			o.Waiting, o.Awaited = view.Waiting, view.Awaited
+		}
 		o.Versions[name] = view.Version
 		o.ForkedFrom = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.ForkedFrom, view.ForkedFrom))))
 		o.Unresolved += view.Ingress.Unresolved

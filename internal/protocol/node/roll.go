@@ -182,6 +182,12 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 	}
 	strangers := slices.DeleteFunc(slices.Clone(a.missing), n.everListed)
 	longest := !slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return wire.CompareEnds(p.Pulse.Last(), n.raft.Last()) > 0 })
+	var old []string
+	for _, p := range n.peers.Voters(now) {
+		if p.Pulse.Start == nil {
+			old = append(old, p.Name)
+		}
+	}
 	switch {
 	case !a.needsAll() || !a.enoughPresent():
 		return "", nil
@@ -200,8 +206,8 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing
 	case a.bereft != "" && longest:
 		return a.bereft + " knows from its marker or the archive that entries have committed which no voter holds; bring back the newest folders, or see `weir restore`. To go on without those, " + goOn, nil
-	case slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return p.Pulse.Start == nil }):
-		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade the rest", nil
+	case len(old) > 0:
+		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade " + strings.Join(old, ", ") + " now", old
 	case a.sole && !n.trustsDisk():
 		return "it is the only voter, and nothing shows that its disk is not an old snapshot. To go on, " + goOn, []string{n.options.Name}
 	}
