@@ -15,11 +15,14 @@ var ErrNotFound = errors.New("no such object")
 type Bucket interface {
 	// Put stores an object whole or not at all.
 	Put(ctx context.Context, name string, data []byte) error
-	// Get copies an object to w.
+	// Get copies an object to w. In a folder it does so as disk.Copy does.
 	Get(ctx context.Context, name string, w io.Writer) error
 	// First returns the first names below a folder, at any depth, in order.
 	First(ctx context.Context, folder string, limit int) ([]string, error)
 }
+
+// Syncer is a Bucket that may lose what another program has lately copied into it, until Sync returns.
+type Syncer interface{ Sync() error }
 
 // ReceiptGiver is a Bucket whose store may answer an upload with the hash of what it has stored.
 type ReceiptGiver interface {

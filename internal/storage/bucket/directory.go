@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/weirlog/weir/internal/base/atomicfile"
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // directory is a bucket in a folder. That must exist, so that a volume which is not mounted is an error.
@@ -54,16 +55,14 @@ func (d directory) Get(ctx context.Context, name string, w io.Writer) error {
 		return err
 	}
 	defer root.Close()
-	file, err := root.Open(name)
+	err = disk.Copy(ctx, disk.Tree{Root: root}, name, w)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s: %w", name, ErrNotFound)
-	} else if err != nil {
-		return err
 	}
-	defer file.Close()
-	_, err = io.Copy(w, file)
-	return errors.Join(err, ctx.Err())
+	return err
 }
+
+func (d directory) Sync() error { return disk.SyncTree(d.path) }
 
 func (d directory) First(_ context.Context, folder string, limit int) (names []string, err error) {
 	root, err := os.OpenRoot(d.path)

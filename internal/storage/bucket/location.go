@@ -1,8 +1,10 @@
 package bucket
 
 import (
+	"cmp"
 	"errors"
 	"net/url"
+	"os"
 	"path"
 	"strings"
 
@@ -61,6 +63,25 @@ func parseEndpoint(text string) (*url.URL, error) {
 		return nil, errors.New("an endpoint is https://HOST or http://HOST, optionally with a port")
 	}
 	return u, nil
+}
+
+// Resolve spells a location for other processes. It prefers the spelling that they know, if that means the same here.
+func Resolve(text, known string) string {
+	l, err := Parse(text)
+	if err != nil {
+		return text
+	}
+	if k, err := Parse(known); err == nil && k.bucket == l.bucket && k.path == l.path && k.server() == l.server() {
+		return known
+	}
+	if l.bucket != "" && l.server() != amazon { // their environment may not name it
+		l.endpoint = l.server()
+	}
+	return l.String()
+}
+
+func (l Location) server() string {
+	return strings.TrimSuffix(cmp.Or(l.endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), amazon), "/")
 }
 
 // String gives equal locations one spelling.

@@ -56,7 +56,7 @@ func (s *s3) hide(err error) error {
 }
 
 func openS3(l Location) (Bucket, error) {
-	endpoint, err := parseEndpoint(cmp.Or(l.endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), amazon))
+	endpoint, err := parseEndpoint(l.server())
 	if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ type File interface {
 }
 
 // WithFile calls use with an open file and its size, and then closes the file.
-func WithFile(fs FS, name string, use func(f File, size int64) error) error {
+func WithFile(fs Drive, name string, use func(f File, size int64) error) error {
 	f, err := fs.Open(name)
 	if err != nil {
 		return err

@@ -17,6 +17,14 @@ import (
 // ErrOutage reports a failed read on a disk that cannot be shown to work.
 var ErrOutage = errors.New("the disk fails reads, and may be out of reach")
 
+// Drive is the part of an FS that reads need. List need only name some of its files.
+type Drive interface {
+	Open(name string) (File, error)
+	OpenUncached(name string) (File, error)
+	List() ([]string, error)
+	Pause(time.Duration)
+}
+
 var errBadSector = errors.New("bad sector")
 
 const (
@@ -41,7 +49,7 @@ func IsUnreadable(err error) bool { return errors.Is(err, errBadSector) }
 
 // ReadAt is f.ReadAt for callers that take an unreadable file for damaged. It fails so
 // only if it does again and again while the drive gives other data, and else with ErrOutage.
-func ReadAt(fs FS, f io.ReaderAt, p []byte, offset int64) (int, error) {
+func ReadAt(fs Drive, f io.ReaderAt, p []byte, offset int64) (int, error) {
 	n, err := f.ReadAt(p, offset)
 	if !errors.Is(err, syscall.EIO) {
 		return n, err
@@ -61,11 +69,11 @@ func ReadAt(fs FS, f io.ReaderAt, p []byte, offset int64) (int, error) {
 
 // Lasts reports whether something that has met a bad sector goes on failing for ten
 // seconds, in all of which the drive gives other data. Part of a disk can be away for a while.
-func Lasts(fs FS, try func() (fails bool, err error)) (bool, error) {
+func Lasts(fs Drive, try func() (fails bool, err error)) (bool, error) {
 	return keepsFailing(fs, lastingTries, pausesPerTry, try)
 }
 
-func keepsFailing(fs FS, tries, pauses int, try func() (fails bool, err error)) (bool, error) {
+func keepsFailing(fs Drive, tries, pauses int, try func() (fails bool, err error)) (bool, error) {
 	w, err := findWitness(fs)
 	if err != nil {
 		return false, err
@@ -92,7 +100,7 @@ type witness struct {
 }
 
 // findWitness tries both ends of each file.
-func findWitness(fs FS) (*witness, error) {
+func findWitness(fs Drive) (*witness, error) {
 	names, cause := fs.List()
 	w, failures := &witness{block: alignedBlock()}, 0
 	for _, name := range names {
@@ -112,7 +120,7 @@ func findWitness(fs FS) (*witness, error) {
 	return nil, outage(cause)
 }
 
-func (w *witness) openIn(fs FS, name string) (found bool, err error) {
+func (w *witness) openIn(fs Drive, name string) (found bool, err error) {
 	if w.File, err = fs.OpenUncached(name); err != nil {
 		return false, err
 	}
@@ -137,7 +145,7 @@ func (w *witness) read() (stored bool, err error) {
 }
 
 // watch probes the drive, and again after each of so many pauses.
-func (w *witness) watch(fs FS, pauses int) error {
+func (w *witness) watch(fs Drive, pauses int) error {
 	for ; ; pauses-- {
 		for range probesInARow {
 			if stored, err := w.read(); !stored {
@@ -159,7 +167,9 @@ func outage(cause error) error {
 	return fmt.Errorf("%w (%s)", ErrOutage, cause.Error())
 }
 
-func alignedBlock() []byte {
-	p := make([]byte, 2*probeBytes)
-	return p[-uintptr(unsafe.Pointer(&p[0]))%probeBytes:][:probeBytes]
+func alignedBlock() []byte { return aligned(probeBytes) }
+
+func aligned(size int) []byte {
+	p := make([]byte, size+probeBytes)
+	return p[-uintptr(unsafe.Pointer(&p[0]))%probeBytes:][:size]
 }

@@ -1,0 +1,79 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"syscall"
+)
+
+const copyBytes = 1 << 20
+
+// Copy writes a file to w as the drive holds it, since the page cache would hide damage. Zeros
+// stand for its bad sectors, and it then ends with an error for which IsUnreadable is true.
+func Copy(ctx context.Context, drive Drive, name string, w io.Writer) (unreadable error) {
+	f, err := drive.OpenUncached(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	stored := storedFile{f, drive, name, size}
+	buffer := aligned(int(min(size/probeBytes*probeBytes+probeBytes, copyBytes)))
+	for offset := int64(0); offset < size; offset += int64(len(buffer)) {
+		length := min(int64(len(buffer)), size-offset)
+		_, err := stored.ReadAt(buffer, offset)
+		if errors.Is(err, syscall.EIO) {
+			err = stored.readAround(ctx, buffer, offset, length)
+		}
+		if IsUnreadable(err) {
+			unreadable, err = err, nil
+		}
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			_, err = w.Write(buffer[:length])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return unreadable
+}
+
+// storedFile reads whole blocks. To reach its end is no error.
+type storedFile struct {
+	uncached File
+	drive    Drive
+	name     string
+	size     int64
+}
+
+func (s storedFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	wanted := int(min(int64(len(p)), s.size-offset))
+	if n, err = s.uncached.ReadAt(p, offset); n < wanted && !errors.Is(err, syscall.EIO) { // not every file system has such reads
+		err = WithFile(s.drive, s.name, func(f File, _ int64) (err error) {
+			n, err = f.ReadAt(p, offset)
+			return err
+		})
+	}
+	if n >= wanted {
+		return n, nil
+	}
+	return n, err
+}
+
+func (s storedFile) readAround(ctx context.Context, p []byte, offset, length int64) (unreadable error) {
+	for at := int64(0); at < length && ctx.Err() == nil; at += probeBytes {
+		block := p[at:][:probeBytes]
+		if _, err := ReadAt(s.drive, s, block, offset+at); IsUnreadable(err) {
+			unreadable = err
+			clear(block)
+		} else if err != nil {
+			return err
+		}
+	}
+	return unreadable
+}
