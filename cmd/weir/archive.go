@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/cli"
@@ -60,7 +61,7 @@ The validators take their S3 credentials from their own environment.`,
 				return err
 			}
 			cmd.PrintErrln(cli.Printable(result.Message))
-			return showArchive(cmd, &a, firstUploadWait, patience, func(s *api.ArchiveStatus) bool { return s.Location == target.Location && s.Manifest != "" })
+			return showArchive(cmd, &a, firstUploadWait, patience, func(s *api.ArchiveStatus, _ uint64) bool { return s.Location == target.Location })
 		},
 	})
 	target.flags(cmd)
@@ -83,23 +84,39 @@ func newArchiveStatusCommand() *cobra.Command {
   weir archive status --wait 1m`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			overview, err := a.settings(cmd)
-			if err != nil {
-				return err
-			}
-			return showArchive(cmd, &a, wait, wait, func(s *api.ArchiveStatus) bool {
-				return wait == 0 || s.Manifest != "" && s.Position >= overview.LastPosition
-			})
+			return showArchive(cmd, &a, wait, wait, func(s *api.ArchiveStatus, last uint64) bool { return s.Position >= last })
 		},
 	})
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait up to this long until it holds every record that has committed so far")
 	return cmd
 }
 
-// showArchive waits until the archive is as wanted. A problem ends the wait once patience has passed.
-func showArchive(cmd *cobra.Command, a *admin, wait, patience time.Duration, wanted func(*api.ArchiveStatus) bool) error {
-	const askEvery = 200 * time.Millisecond
-	for began := time.Now(); ; {
+const askOfArchiveEvery = 200 * time.Millisecond
+
+// confirmLog asks until a leader has confirmed the log's end. A status is only one validator's view, and that may be cut off.
+func confirmLog(cmd *cobra.Command, a *admin, wait time.Duration) (log client.View, err error) {
+	err = a.connection.Use(func(c *client.Client) (err error) {
+		for began := time.Now(); ; {
+			if log, err = c.Confirm(cmd.Context()); err == nil {
+				return nil
+			} else if !cli.WorthWaitingFor(err) || time.Since(began) >= wait || !pause.For(cmd.Context(), askOfArchiveEvery) {
+				return fmt.Errorf("cannot tell how far the archive must reach: %w", err)
+			}
+		}
+	})
+	return log, err
+}
+
+// showArchive waits until the archive has an upload that is as wanted, given the log's last position. A problem ends the wait once patience has passed.
+func showArchive(cmd *cobra.Command, a *admin, wait, patience time.Duration, wanted func(s *api.ArchiveStatus, last uint64) bool) (err error) {
+	var log client.View
+	began := time.Now()
+	if wait != 0 {
+		if log, err = confirmLog(cmd, a, wait); err != nil {
+			return err
+		}
+	}
+	for {
 		overview, err := a.settings(cmd)
 		if err != nil {
 			return err
@@ -109,10 +126,10 @@ func showArchive(cmd *cobra.Command, a *admin, wait, patience time.Duration, wan
 			return fmt.Errorf("the log is not archived; see `weir archive set`")
 		case s.Problem != "" && time.Since(began) >= patience:
 			err = fmt.Errorf("retention is held, and the validators keep trying: %s: %s", s.Problem, s.Message)
-		case s.Problem == "" && wanted(s):
+		case s.Problem == "" && (wait == 0 || overview.LogID == log.LogID && overview.Epoch == log.Epoch && s.Manifest != "" && wanted(s, log.Last)):
 		case time.Since(began) >= wait:
 			err = fmt.Errorf("the archive has not caught up in %s; the validators keep trying, and retention waits", wait)
-		case pause.For(cmd.Context(), askEvery):
+		case pause.For(cmd.Context(), askOfArchiveEvery):
 			continue
 		default:
 			return cmd.Context().Err()
