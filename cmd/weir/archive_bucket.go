@@ -161,15 +161,16 @@ func (s *archiveSource) open(ctx context.Context, location string) (*archive.Arc
 }
 
 func (s *archiveSource) restorer(ctx context.Context, location string) (restorer, error) {
-	advise := func(err error) error {
+	advise := func(err error, salvage string) error {
 		if archive.ReasonOf(err) == api.ArchiveDamaged {
-			return fmt.Errorf("%w; put it back, give --salvage to restore all that is intact, or give --manifest with an earlier one from `weir archive list`, which loses what came after", err)
+			return fmt.Errorf("%w; put it back, %sor give --manifest with an earlier one from `weir archive list` that does not need it, which loses what came after", err, salvage)
 		}
 		return err
 	}
 	a, err := s.open(ctx, location)
 	return func(ctx context.Context, dir disk.FS, o folder.RestoreOptions, progress *folder.Progress) (*folder.Recovery, error) {
+		o.Location = location
 		recovery, err := folder.RestoreArchive(ctx, a, dir, o, progress)
-		return recovery, advise(err)
-	}, advise(err)
+		return recovery, advise(err, "give --salvage to restore all that is intact, ")
+	}, advise(err, "") // a salvage needs the state too
 }

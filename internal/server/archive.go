@@ -14,7 +14,11 @@ import (
 	"github.com/weirlog/weir/internal/storage/bucket"
 )
 
-const lookAtArchiveEvery = 250 * time.Millisecond
+const (
+	lookAtArchiveEvery = 250 * time.Millisecond
+	// dateWait is how long a round waits for the leader's word that it has all the log.
+	dateWait = time.Second
+)
 
 // keepArchive does this validator's share of the uploads, until ctx ends.
 func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logger) {
@@ -39,18 +43,14 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 			v.reportArchive(ctx, archive.Witness(ctx, bucket.Open, cluster, name))
 			continue
 		}
-		source := archive.Source{
-			Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded,
-			Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, CheckExpired: view.CheckExpired,
-			Busy: view.Limiting, Taken: v.usage().Bytes, TimesThrough: v.TimesOfExactly,
-			Pace: func(position uint64, bytes int) {
-				_ = v.AwaitDisk(ctx, position)
-				v.Sent(position, bytes)
-			},
-		}
-		if more = duty.Due(time.Now(), &source, view.Current, view.Leader, more); !more {
+		if more = duty.Due(time.Now(), new(v.archiveSource(ctx, view)), view.Current, view.Leader, more); !more {
 			continue
 		}
+		source, ok := v.datedSource(ctx)
+		if !ok {
+			continue
+		}
+		cluster = source.State.Checkpoint.Cluster
 		b, err := bucket.Open(cluster.Archive.Location) // each time, so that changed credentials take effect
 		report := archive.Failure(cluster, err)
 		if more = false; err == nil {
@@ -63,6 +63,32 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		}
 		logged = report.Problem.GetReason()
 		more = v.reportArchive(ctx, report) && more
+	}
+}
+
+// datedSource has a date only if the leader confirms it. A validator that is cut off still uploads what it has.
+func (v *validator) datedSource(ctx context.Context) (source archive.Source, ok bool) {
+	began := time.Now()
+	confirmed := v.barrier(ctx, dateWait)
+	view := v.archiveView(ctx)
+	if view == nil {
+		return source, false
+	}
+	if source = v.archiveSource(ctx, view); confirmed {
+		source.AsOf = began
+	}
+	return source, true
+}
+
+func (v *validator) archiveSource(ctx context.Context, view *node.ArchiveView) archive.Source {
+	return archive.Source{
+		Log: view.Log, Index: view.Index, State: view.Snapshot, Applied: view.Applied, Commanded: view.Commanded,
+		Start: view.Trim, Trim: view.Trim, TrimDue: view.TrimDue, CheckExpired: view.CheckExpired,
+		Busy: view.Limiting, Taken: v.usage().Bytes, TimesThrough: v.TimesOfExactly,
+		Pace: func(position uint64, bytes int) {
+			_ = v.AwaitDisk(ctx, position)
+			v.Sent(position, bytes)
+		},
 	}
 }
 

@@ -134,11 +134,12 @@ func TestTheScrubMendsOrReportsTheLossOfAnyObjectThatARestoreNeeds(t *testing.T)
 		newest, names := w.openArchive(""), w.bucket.uploaded
 		if i == len(names) {
 			break
-		} else if names[i] == newest.Name || names[i] == newest.OwnerFile {
+		} else if names[i] == newest.Name || names[i] == newest.OwnerFile || strings.HasPrefix(names[i], archive.SparePrefix) {
 			continue
 		}
 		name, data := names[i], w.bucket.objects[names[i]]
 		w.bucket.objects[name] = append([]byte{1}, data...)
+		delete(w.bucket.objects, archive.SparePrefix+name)
 		_, err := archive.Open(t.Context(), w.bucket, nil, "")
 		if err != nil || w.verify().ProblemCount > 0 {
 			for range 12 {

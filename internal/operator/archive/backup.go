@@ -43,6 +43,7 @@ func (b *Backup) Run(ctx context.Context, source Source) error {
 	return r.catchUp(ctx, func() (err error) {
 		if r.Sizes = b.Sizes; !checked {
 			checked, err = true, b.check(ctx, r)
+			b.InDoubt = b.InDoubt || err != nil && ctx.Err() == nil
 		}
 		if err == nil && b.Prune {
 			pruned, err = r.prune(ctx)
@@ -59,7 +60,7 @@ func (b *Backup) Run(ctx context.Context, source Source) error {
 		if pruned { // no manifest lists the objects of an unfinished copy
 			r.ids = nil
 		}
-		b.Last, b.Mending = m.Name, b.Mending && !m.Restorable()
+		b.Last, b.InDoubt = m.Name, b.InDoubt && !m.Restorable()
 		b.Unmended = slices.DeleteFunc(b.Unmended, func(ref Ref) bool { return ref.Through.Index <= m.Start.Index })
 		copyingIDs := r.ids != nil && r.ids.next <= r.ids.last || m.IDs != savedBefore
 		if r.Round == 0 && m.End.Index < r.Applied.Index && !pruned && !copyingIDs {

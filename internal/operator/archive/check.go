@@ -2,11 +2,10 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"slices"
-
-	"github.com/weirlog/weir/api"
 )
 
 const mostUnmended = 100
@@ -31,8 +30,8 @@ type Check struct {
 	Bytes int64
 
 	Repaired int
-	// Mending is set while the last manifest that can be restored lists damage which is being mended.
-	Mending bool
+	// InDoubt is set while the last manifest that can be restored lists an object that could not be read.
+	InDoubt bool
 	// Unmended are the first damaged parts whose entries the source no longer holds.
 	Unmended []Ref
 }
@@ -43,8 +42,14 @@ func (c *Check) check(ctx context.Context, r *round) error {
 	if c.Unmended = nil; err != nil {
 		return err
 	}
+	known := c.Damaged
+	for ref, err := range r.objects(ctx, m.Records, func(ref *Ref) bool { return ref.After.Index < known && known <= ref.Through.Index }) {
+		if err := c.checkPart(ctx, r, ref, err); err != nil {
+			return err
+		}
+	}
 	for ref, err := range r.objects(ctx, m.Records, afterIndex(0)) {
-		if _, there := slices.BinarySearch(present, ref.Name); !there || ref.After.Index < c.Damaged && c.Damaged <= ref.Through.Index {
+		if _, there := slices.BinarySearch(present, ref.Name); !there {
 			if err := c.checkPart(ctx, r, ref, err); err != nil {
 				return err
 			}
@@ -81,13 +86,21 @@ func (c *Check) checkPart(ctx context.Context, r *round, ref Ref, err error) err
 	if err == nil {
 		err = r.read(ctx, ref.Object, io.Discard)
 	}
-	if ReasonOf(err) != api.ArchiveDamaged {
+	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	if ref.After.Index >= r.Log.Base().Index {
-		c.Mending = true
-		return r.readOrMend(ctx, ref, err)
+	if len(c.Unmended) == 0 {
+		c.Damaged = ref.After.Index + 1
 	}
+	if !isDamage(err) {
+		return fmt.Errorf("%w; retention no longer relies on this backup. If only that file fails, move it away, and the next run replaces it", err)
+	}
+	before := r.manifest.Mend
+	lost, err := r.mend(ctx, ref, err)
+	if c.InDoubt = c.InDoubt || err != nil || r.manifest.Mend != before; err != nil || lost == nil {
+		return err
+	}
+	ref = *lost
 	if len(c.Unmended) < mostUnmended && !slices.ContainsFunc(c.Unmended, func(known Ref) bool { return known.Name == ref.Name }) {
 		c.Unmended = append(c.Unmended, ref)
 	}
@@ -98,11 +111,11 @@ func (c *Check) checkPart(ctx context.Context, r *round, ref Ref, err error) err
 // checkOthers reads all of the state, and the next objects of IDs.
 func (c *Check) checkOthers(ctx context.Context, r *round) error {
 	from, before := c.IDObject, r.manifest.Mend
-	err := r.dropDamaged(ctx, func(objects []Object, ofIDs bool) []Object {
+	err := r.dropDamaged(ctx, func(objects []*Object, ofIDs bool) []*Object {
 		if !ofIDs {
 			return objects
 		}
-		var picked []Object
+		var picked []*Object
 		for left := c.Bytes; left > 0 && len(picked) < len(objects); {
 			o := objects[(from+len(picked))%len(objects)]
 			picked, left = append(picked, o), left-int64(o.Bytes)
@@ -112,6 +125,6 @@ func (c *Check) checkOthers(ctx context.Context, r *round) error {
 		}
 		return picked
 	})
-	c.Mending = c.Mending || r.manifest.Mend != before
+	c.InDoubt = c.InDoubt || r.manifest.Mend != before
 	return err
 }

@@ -202,22 +202,30 @@ func (h *History) load(from func(context.Context, store) (content, error)) func(
 }
 
 func (h *History) loadEntries(m *Manifest, ref Ref) func() (content, error) {
-	return h.load(func(ctx context.Context, s store) (content, error) {
-		if err := h.downloads.Acquire(ctx, int64(weight(ref.Object))); err != nil {
-			return content{}, err
-		}
-		defer h.downloads.Release(int64(weight(ref.Object)))
-		if h.Pace != nil {
-			if err := h.Pace(ctx, ref.Bytes); err != nil {
-				return content{}, err
+	return h.load(func(ctx context.Context, s store) (c content, err error) {
+		err = h.download(ctx, ref.Object, func() error {
+			part := (&Archive{Manifest: m, store: s, identities: h.Identities}).fill(ctx, Part{Ref: ref})
+			if part.Err == nil {
+				c.excerpt = reader.NewExcerpt(&h.State.Gateways, part.Entries, part.ends)
 			}
-		}
-		part := (&Archive{Manifest: m, store: s, identities: h.Identities}).fill(ctx, Part{Ref: ref})
-		if part.Err != nil {
-			return content{}, part.Err
-		}
-		return content{excerpt: reader.NewExcerpt(&h.State.Gateways, part.Entries, part.ends)}, nil
+			return part.Err
+		})
+		return c, err
 	})
+}
+
+// download calls fetch when it is an object's turn.
+func (h *History) download(ctx context.Context, o Object, fetch func() error) error {
+	if err := h.downloads.Acquire(ctx, int64(weight(o))); err != nil {
+		return err
+	}
+	defer h.downloads.Release(int64(weight(o)))
+	if h.Pace != nil {
+		if err := h.Pace(ctx, o.Bytes); err != nil {
+			return err
+		}
+	}
+	return fetch()
 }
 
 // Scan is reader.Reader's, from where the Place was sought and with that filter.

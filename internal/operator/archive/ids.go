@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"iter"
+	"math"
+	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +50,8 @@ type idCopy struct {
 	next, last uint64
 	done, rest []idObject
 	at         ids.Export
+	// inherited counts those in done that the basis lists.
+	inherited int
 }
 
 type idBasis struct {
@@ -70,10 +75,10 @@ func (s store) idObjects(ctx context.Context, saved *SavedIDs) (list []idObject,
 	return list, err
 }
 
-func (s store) objectsOfIDs(ctx context.Context, saved *SavedIDs) (objects []Object, err error) {
+func (s store) objectsOfIDs(ctx context.Context, saved *SavedIDs) (objects []*Object, err error) {
 	list, err := s.idObjects(ctx, saved)
 	for _, o := range list {
-		objects = append(objects, o.Object)
+		objects = append(objects, &o.Object)
 	}
 	return objects, err
 }
@@ -102,6 +107,7 @@ func (r *round) planIDs(ctx context.Context) (*idCopy, error) {
 		c.result.Compacted = c.last
 	} else {
 		c.done, c.next, c.last, c.result.Through = list, saved+1, r.Trim.Position, Mark(r.Trim)
+		c.inherited = len(list)
 	}
 	return c, err
 }
@@ -135,12 +141,19 @@ func (r *round) saveIDs(ctx context.Context) (changed bool, err error) {
 	if r.Index.Sealed() < c.last { // sealing follows a trim
 		return false, nil
 	}
+	earlier := c.done[c.inherited:]
 	if err := r.copyIDs(ctx, c); err != nil {
 		return false, err
 	}
 	if c.next <= c.last {
 		r.more = true
 		return false, nil
+	}
+	if err := r.findAll(ctx, earlier); isDamage(err) {
+		r.ids = nil
+		return r.saveIDs(ctx)
+	} else if err != nil {
+		return false, err
 	}
 	saved := c.result
 	saved.Reach = max(saved.Through.Position, r.Index.Forgotten())
@@ -151,6 +164,20 @@ func (r *round) saveIDs(ctx context.Context) (changed bool, err error) {
 		r.manifest.FirstIDs = &saved
 	}
 	return true, nil
+}
+
+// findAll looks for what earlier rounds of one copy have uploaded. The archive may have been moved or rolled back since.
+func (s store) findAll(ctx context.Context, objects []idObject) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	present, err := s.First(ctx, path.Dir(objects[0].Name), math.MaxInt)
+	for _, o := range objects {
+		if _, there := slices.BinarySearch(present, o.Name); !there && err == nil { // a listing may be stale
+			err = s.read(ctx, o.Object, io.Discard)
+		}
+	}
+	return err
 }
 
 // copyIDs uploads a round's share of objects. After an error the copy can go on from where it was.
@@ -215,21 +242,28 @@ func (a *Archive) IDPieces(ctx context.Context, saved *SavedIDs, lost ...ids.Gap
 			if slices.ContainsFunc(lost, func(gap ids.Gap) bool { return gap.First == o.First }) {
 				continue
 			}
-			data, err := a.getSecret(ctx, o.Object)
-			for err == nil && len(data) > 0 {
-				if len(data) < 4 || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-4) {
-					err = errMalformed(o.Object)
-					break
-				}
-				end := 4 + binary.LittleEndian.Uint32(data)
-				if !yield(data[4:end], nil) {
+			var pieces [][]byte
+			err := a.eachPiece(ctx, o.Object, func(piece []byte) error { pieces = append(pieces, piece); return nil })
+			for _, piece := range pieces {
+				if !yield(piece, nil) {
 					return
 				}
-				data = data[end:]
 			}
 			if err != nil && !yield(nil, err) {
 				return
 			}
 		}
 	}
+}
+
+func (a *Archive) eachPiece(ctx context.Context, o Object, visit func(piece []byte) error) error {
+	data, err := a.getSecret(ctx, o)
+	for err == nil && len(data) > 0 {
+		if len(data) < 4 || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-4) {
+			return errMalformed(o)
+		}
+		end := 4 + binary.LittleEndian.Uint32(data)
+		err, data = visit(data[4:end]), data[end:]
+	}
+	return err
 }

@@ -18,15 +18,9 @@ var hashedName = regexp.MustCompile(`/[0-9a-f]{4}-[0-9a-f]{8}-[0-9a-f]{64}$`)
 // IsObject tells the name of such an object from that of a stranger's file.
 func IsObject(name string) bool { return hashedName.MatchString(name) }
 
-// IsIntact reports whether an object is what its name says.
-func IsIntact(name string, data []byte) bool {
+// isIntact reports whether an object is what its name says.
+func isIntact(name string, data []byte) bool {
 	return strings.HasSuffix(name, fmt.Sprintf("%x", sha256.Sum256(data)))
-}
-
-// IsVital reports whether an object is one of the small ones without which others cannot be found or restored.
-func IsVital(name string) bool {
-	folder, _, _ := strings.Cut(name, "/")
-	return folder == manifestsFolder || folder == draftsFolder || folder == listsFolder || folder == stateFolder
 }
 
 // IsUsed reports whether any log has begun an archive in a bucket.
@@ -38,12 +32,12 @@ func IsUsed(ctx context.Context, b bucket.Bucket) (bool, error) {
 // Listed returns the size of each object that a manifest needs, by its name.
 func Listed(ctx context.Context, b bucket.Bucket, m *Manifest) (map[string]int, error) {
 	s, listed := store{b}, map[string]int{m.Name: 0}
-	add := func(objects ...Object) {
+	add := func(objects ...*Object) {
 		for _, o := range objects {
 			listed[o.Name] = o.Bytes
 		}
 	}
-	for _, err := range s.objects(ctx, m.Records, func(ref *Ref) bool { add(ref.Object); return true }) {
+	for _, err := range s.objects(ctx, m.Records, func(ref *Ref) bool { add(&ref.Object); return true }) {
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +50,7 @@ func Listed(ctx context.Context, b bucket.Bucket, m *Manifest) (map[string]int, 
 		if err != nil {
 			return nil, err
 		} else if saved != nil {
-			add(append(objects, saved.List)...)
+			add(append(objects, &saved.List)...)
 		}
 	}
 	return listed, nil

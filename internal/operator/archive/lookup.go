@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/reader"
+	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // At returns the record at a position.
@@ -33,14 +36,12 @@ func (h *History) Search(ctx context.Context, gateway string, id api.ID, end uin
 	if created, dated := api.IDTime(id); dated {
 		filter.CreatedSince, filter.CreatedUntil = created, created.Add(time.Millisecond)
 	}
-	var unreached error
+	var start uint64 // of the records, unless that is the log's
 	var last *cached
 	for from := uint64(1); from < end && found.Position == 0; {
 		p, err := h.seek(ctx, from, filter, true)
 		if gone, ok := errors.AsType[*api.Error](err); ok && gone.Reason == api.Trimmed {
-			from = gone.FirstPosition
-			unreached = &api.Error{Reason: api.TooOld, FirstPosition: from, Message: fmt.Sprintf(
-				"the archive or backup holds no write with this gateway and ID; if it committed, it was before position %d, and may be in an older one", from)}
+			from, start = gone.FirstPosition, gone.FirstPosition
 			continue
 		} else if err != nil {
 			return found, err
@@ -61,8 +62,47 @@ func (h *History) Search(ctx context.Context, gateway string, id api.ID, end uin
 			return found, err
 		}
 	}
-	if found.Position != 0 {
+	if found.Position != 0 || start == 0 {
 		return found, nil
 	}
-	return found, unreached
+	return h.searchFirstIDs(ctx, gateway, id, start, objects)
+}
+
+// searchFirstIDs looks among the IDs of the records before the position start.
+func (h *History) searchFirstIDs(ctx context.Context, gateway string, id api.ID, start uint64, objects int) (found api.Record, err error) {
+	cluster := h.State.Cluster()
+	number, err := reader.NumberOf(&h.State.Gateways, gateway)
+	if err != nil {
+		return found, err
+	}
+	m, _, err := (&Place{history: h, epoch: cluster.Epoch}).manifest(ctx)
+	if err != nil {
+		return found, err
+	}
+	b, err := h.Bucket()
+	if err != nil {
+		return found, err
+	}
+	a := &Archive{Manifest: m, store: store{b}, identities: h.Identities}
+	list, err := a.idObjects(ctx, m.FirstIDs)
+	if err != nil {
+		return found, err
+	}
+	unknown := &api.Error{Reason: api.TooOld, FirstPosition: start, Message: fmt.Sprintf(
+		"the archive or backup cannot tell whether this write has committed; if it has, it was before position %d, and may be in an older one", start)}
+	if m.FirstIDs == nil || len(list) > objects {
+		return found, unknown
+	}
+	search := ids.NewPieceSearch([32]byte(cluster.IndexKey), record.Key{Gateway: number, ID: id})
+	for _, o := range list {
+		if err := h.download(ctx, o.Object, func() error { return a.eachPiece(ctx, o.Object, search.Read) }); err != nil {
+			return found, err
+		} else if search.Position != 0 {
+			return api.Record{Position: search.Position, Gateway: gateway, ID: id, Void: search.Void, Trimmed: true}, nil
+		}
+	}
+	if search.Forgotten != 0 {
+		return found, unknown
+	}
+	return found, nil
 }

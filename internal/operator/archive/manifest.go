@@ -42,6 +42,8 @@ type Manifest struct {
 	OwnerFile string    `json:"claim"`
 	Encrypted bool      `json:"encrypted"`
 	Time      time.Time `json:"time"` // by the uploader's clock, and only for people
+	// AsOf is as CompleteAsOf returns it. Release 0.5.0 gave none.
+	AsOf *time.Time `json:"as_of,omitempty"`
 
 	// Records hold the entries after Start, through End.
 	Start   Mark  `json:"start"`
@@ -98,6 +100,17 @@ func (m *Manifest) authenticate(indexKey []byte) error {
 // Restorable is false for a draft, which only saves an uploader's progress.
 func (m *Manifest) Restorable() bool {
 	return m.State != nil && (m.Start.Position == 0 || m.FirstIDs != nil)
+}
+
+// CompleteAsOf is a time before which nothing had committed that the manifest lacks, or zero if none is known.
+func (m *Manifest) CompleteAsOf() time.Time {
+	switch {
+	case m.AsOf != nil:
+		return *m.AsOf
+	case m.State != nil && m.State.Index >= m.End.Index && !m.isBackup(): // the uploader had caught up, while a backup's label tells that
+		return m.Time
+	}
+	return time.Time{}
 }
 
 // folder sorts before those of all earlier epochs.

@@ -6,36 +6,99 @@ import (
 	"io"
 	"math"
 	"slices"
-
-	"github.com/weirlog/weir/api"
 )
 
-// readOrMend reads a part, unless that has already failed. It uploads a damaged one anew, if the log still holds its entries.
+// readOrMend reads a part, unless that has already failed, and mends what it can. It fails while any damage is left.
 func (r *round) readOrMend(ctx context.Context, ref Ref, failure error) error {
 	if failure == nil {
 		failure = r.read(ctx, ref.Object, io.Discard)
 	}
-	if ReasonOf(failure) != api.ArchiveDamaged || ref.After.Index < r.Log.Base().Index {
+	if !isDamage(failure) {
 		return failure
 	}
-	fresh, err := r.putEntries(ctx, ref.After, ref.Through.Index, math.MaxInt)
-	if err != nil {
+	if lost, err := r.mend(ctx, ref, failure); err != nil || lost == nil {
 		return err
 	}
-	if !tiles(fresh, ref.After, ref.Through) {
-		return errOtherEntry(ref.Through)
+	return failure
+}
+
+// mend uploads a damaged part anew, as far as the log still holds its entries. The rest
+// is lost, and stays listed under the old name, so that the object can be put back.
+func (r *round) mend(ctx context.Context, ref Ref, damage error) (lost *Ref, err error) {
+	after := ref.After
+	var front []Ref
+	if base := Mark(r.Log.Base()); base.Index >= ref.Through.Index {
+		return &ref, nil
+	} else if base.Index > after.Index {
+		after, front = base, clip([]Ref{ref}, base)
+		if saved, err := r.saveFront(ctx, ref, base); err != nil {
+			return nil, err
+		} else if saved != nil {
+			front[0] = *saved
+		} else {
+			lost = &front[0]
+		}
+	}
+	fresh, err := r.putEntries(ctx, after, ref.Through.Index, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	if !tiles(fresh, after, ref.Through) {
+		return nil, errOtherEntry(ref.Through)
 	}
 	for range ref.Height {
 		list, err := r.putList(ctx, fresh)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		fresh = []Ref{list}
 	}
-	mended, err := r.replace(ctx, r.manifest.Records, ref, fresh)
+	mended, err := r.replace(ctx, r.manifest.Records, ref, append(front, fresh...))
 	if err == nil {
 		r.manifest.Records = mended
-		r.noteMend(failure)
+		r.noteMend(damage)
+	}
+	return lost, err
+}
+
+// saveFront uploads a damaged object's entries through the log's start, or returns nil unless they are all
+// intact. Anybody could forge their checksums, so with the log's entries they must give the object's hash.
+func (r *round) saveFront(ctx context.Context, ref Ref, base Mark) (*Ref, error) {
+	if ref.Height > 0 || r.manifest.Encrypted {
+		return nil, nil
+	}
+	data, err := r.get(ctx, ref.Object)
+	if err != nil && !isDamage(err) {
+		return nil, err
+	}
+	front, err := decodeEntries(clip([]Ref{ref}, base)[0], data)
+	if err != nil {
+		return nil, nil //nolint:nilerr // the damage is among them
+	}
+	whole := *front
+	for whole.through.Index < ref.Through.Index {
+		if err := r.readOn(&whole, ref.Through.Index, readBytes); err != nil {
+			return nil, err
+		}
+	}
+	if !isIntact(ref.Name, slices.Concat(whole.encode()...)) {
+		return nil, nil
+	}
+	saved, err := r.putStretch(ctx, front)
+	return &saved, err
+}
+
+// readOrMendList is readOrMend for a list, which also keeps both of its copies.
+func (r *round) readOrMendList(ctx context.Context, list Ref) error {
+	kept := list
+	if err := r.keepTwice(ctx, &kept.Object); err != nil {
+		return r.readOrMend(ctx, list, err)
+	} else if kept.Object == list.Object {
+		return nil
+	}
+	records, err := r.replace(ctx, r.manifest.Records, list, []Ref{kept})
+	if err == nil {
+		r.manifest.Records = records
 	}
 	return err
 }
@@ -44,7 +107,7 @@ func (r *round) readOrMend(ctx context.Context, ref Ref, failure error) error {
 func (r *round) mendLists(ctx context.Context) error {
 	for _, ref := range r.manifest.Records {
 		if ref.Height > 0 {
-			if err := r.readOrMend(ctx, ref, nil); err != nil {
+			if err := r.readOrMendList(ctx, ref); err != nil {
 				return err
 			}
 		}

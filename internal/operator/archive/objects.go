@@ -19,6 +19,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/bucket"
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // maxObjectBytes bounds what a wrong answer can make a reader hold.
@@ -28,12 +29,14 @@ const maxObjectBytes = 1 << 30
 type Problem struct {
 	Reason  api.ArchiveProblem
 	Message string
+	cause   error
 }
 
 func (p *Problem) Error() string { return p.Message }
+func (p *Problem) Unwrap() error { return p.cause }
 
 func problemf(reason api.ArchiveProblem, format string, args ...any) error {
-	return &Problem{reason, fmt.Sprintf(format, args...)}
+	return &Problem{Reason: reason, Message: fmt.Sprintf(format, args...)}
 }
 
 // ReasonOf is empty for nil.
@@ -69,10 +72,15 @@ func (s store) put(ctx context.Context, folder string, index uint64, data []byte
 
 func (s store) putRanked(ctx context.Context, folder string, index uint64, rank uint32, data []byte) (Object, error) {
 	o := newObject(folder, index, rank, data)
-	if err := s.Put(ctx, o.Name, data); err != nil {
-		return o, fmt.Errorf("uploading to %s: %w", folder, err)
+	for _, name := range copiesOf(o.Name) {
+		if err := s.Put(ctx, name, data); err != nil {
+			return o, fmt.Errorf("uploading to %s: %w", folder, err)
+		}
+		if err := s.readBack(ctx, name); err != nil {
+			return o, err
+		}
 	}
-	return o, s.readBack(ctx, o)
+	return o, nil
 }
 
 // putOnReceipt is put, but takes a receipt in place of reading back. It is only for objects that will be read before a trim relies on them.
@@ -87,15 +95,15 @@ func (s store) putOnReceipt(ctx context.Context, folder string, index uint64, da
 	} else if matches {
 		return o, nil
 	}
-	return o, s.readBack(ctx, o)
+	return o, s.readBack(ctx, o.Name)
 }
 
 func newObject(folder string, index uint64, rank uint32, data []byte) Object {
 	return Object{fmt.Sprintf("%s/%s-%08x-%x", folder, spread(index), rank, sha256.Sum256(data)), len(data)}
 }
 
-func (s store) readBack(ctx context.Context, o Object) error {
-	if err := s.read(ctx, o, io.Discard); err != nil {
+func (s store) readBack(ctx context.Context, name string) error {
+	if err := s.readCopy(ctx, name, io.Discard); err != nil {
 		// Nothing lists the object yet, so this is no damage to the archive.
 		return problemf(api.ArchiveUnavailable, "reading back an upload: %v", err)
 	}
@@ -110,15 +118,18 @@ func (s store) putJSON(ctx context.Context, folder string, index uint64, value a
 	return s.put(ctx, folder, index, data)
 }
 
-func (s store) read(ctx context.Context, o Object, w io.Writer) error {
+// readCopy gives w whatever can be read, even of a damaged copy.
+func (s store) readCopy(ctx context.Context, name string, w io.Writer) error {
 	hash := sha256.New()
-	switch err := s.Get(ctx, o.Name, io.MultiWriter(&bounded{maxObjectBytes}, hash, w)); {
+	switch err := s.Get(ctx, name, io.MultiWriter(&bounded{maxObjectBytes}, hash, w)); {
 	case errors.Is(err, bucket.ErrNotFound):
-		return problemf(api.ArchiveDamaged, "the object %s is missing", o.Name)
+		return &Problem{api.ArchiveDamaged, fmt.Sprintf("the object %s is missing", name), err}
+	case disk.IsUnreadable(err):
+		return problemf(api.ArchiveDamaged, "the object %s has a bad sector", name)
 	case err != nil:
-		return fmt.Errorf("reading %s: %w", o.Name, err)
-	case !strings.HasSuffix(o.Name, hex.EncodeToString(hash.Sum(nil))):
-		return problemf(api.ArchiveDamaged, "the object %s fails its hash", o.Name)
+		return fmt.Errorf("reading %s: %w", name, err)
+	case !strings.HasSuffix(name, hex.EncodeToString(hash.Sum(nil))):
+		return problemf(api.ArchiveDamaged, "the object %s fails its hash", name)
 	}
 	return nil
 }

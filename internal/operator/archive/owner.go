@@ -18,12 +18,18 @@ import (
 // maxOwnerFiles is far more than one for each validator.
 const maxOwnerFiles = 1000
 
+// backupKeys stands for the keys in a backup's owner file.
+const backupKeys = "backup"
+
+func (m *Manifest) hasKeys(keys string) bool { return strings.Contains(m.OwnerFile, "_"+keys+"_") }
+func (m *Manifest) isBackup() bool           { return m.hasKeys(backupKeys) }
+
 var errEmptied = problemf(api.ArchiveEmptied, "the location no longer holds the archive; put its objects back, or set another location")
 
 func (r *round) ownerFilePrefix() (ofLog, ofKeys string) {
 	ofLog = fmt.Sprintf("%s/%s_", ownersFolder, api.LogID(r.cluster.LogId))
 	if r.isBackup { // which would delete a cluster's uploads
-		return ofLog, ofLog + "backup_"
+		return ofLog, ofLog + backupKeys + "_"
 	}
 	return ofLog, ofLog + fingerprint(r.setting.Recipients) + "_"
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -25,13 +26,23 @@ type Archive struct {
 	identities []age.Identity
 }
 
-// Manifests names the newest, newest first.
-func Manifests(ctx context.Context, b bucket.Bucket, limit int) ([]string, error) {
-	names, err := b.First(ctx, manifestsFolder, limit)
-	if err == nil && len(names) == 0 {
-		err = errors.New("there is no archive at that location, or its first upload was never finished")
+// Manifests names the newest, newest first. It misses none that has lost only one copy.
+func Manifests(ctx context.Context, b bucket.Bucket, limit int) (names []string, err error) {
+	for _, folder := range copiesOf(manifestsFolder) {
+		copies, err := b.First(ctx, folder, limit)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range copies {
+			names = append(names, strings.TrimPrefix(name, SparePrefix))
+		}
 	}
-	return names, err
+	if len(names) == 0 {
+		return nil, errors.New("there is no archive at that location, or its first upload was never finished")
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), limit)], nil
 }
 
 // Describe reads a manifest with no key, and so cannot tell who wrote it.

@@ -22,10 +22,10 @@ type SavedPage struct {
 	Version uint64 `json:"version"`
 }
 
-func (s *SavedState) objects() []Object {
-	objects := []Object{s.Checkpoint}
-	for _, page := range s.Pages {
-		objects = append(objects, page.Object)
+func (s *SavedState) objects() []*Object {
+	objects := []*Object{&s.Checkpoint}
+	for i := range s.Pages {
+		objects = append(objects, &s.Pages[i].Object)
 	}
 	return objects
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -60,6 +59,8 @@ type Source struct {
 	State     state.Snapshot
 	Applied   record.Mark
 	Commanded uint64
+	// AsOf, unless zero, is a time before which nothing had committed after Applied.
+	AsOf time.Time
 	// Every entry after Start must be archived. Trim is where a restore may begin.
 	Start, Trim record.Mark
 	// TimesThrough, unless nil, returns a timeindex.Summary of exactly the records through a position.
@@ -86,6 +87,8 @@ type Uploader struct {
 	ids *idCopy
 	// behind says that the last round left work.
 	behind bool
+	// surveyed says that it has read all of the state, and the lists that the manifest names.
+	surveyed bool
 }
 
 // round takes the archive from one manifest to the next.
@@ -98,7 +101,7 @@ type round struct {
 	recipients []age.Recipient
 	manifest   *Manifest
 	// With changed, the manifest must be stored even if it gains no entry.
-	more, changed, isBackup bool
+	more, changed, isBackup, surveys bool
 	// readBeforeTrim says that a later round reads the records again, while the source still holds them.
 	readBeforeTrim bool
 	// listedFirst is the manifest that a restore would have taken as the round began.
@@ -133,13 +136,29 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 		return Failure(cluster, err), false
 	}
 
-	damage = cmp.Or(r.clearForTrim(ctx, due), damage)
+	if err := r.clearForTrim(ctx, due); damage == nil && err != nil {
+		damage = err
+		r.scrubAtDamage(due)
+	}
 	if err := r.publish(ctx, added); err != nil {
 		return Failure(cluster, err), false
 	}
+	if err := r.syncInherited(damage); err != nil {
+		return Failure(cluster, err), false
+	}
 	report = Failure(cluster, damage)
-	report.Progress, u.behind = r.progress(), r.more
+	report.Progress, u.behind, u.surveyed = r.progress(), r.more, u.surveyed || r.surveys && damage == nil
 	return report, r.more
+}
+
+// syncInherited comes before the log relies on objects that an operator has moved here, or has put back.
+func (r *round) syncInherited(damage error) error {
+	was := api.ArchiveProblem(r.setting.Problem.GetReason())
+	cured := damage == nil && (was == api.ArchiveDamaged || was == api.ArchiveEmptied)
+	if folder, caches := r.Bucket.(bucket.Syncer); caches && (cured || state.Archived(r.cluster) == nil) {
+		return folder.Sync()
+	}
+	return nil
 }
 
 // Failure reports an error, unless that is nil, and no progress.
@@ -198,9 +217,13 @@ func (r *round) publish(ctx context.Context, added additions) error {
 	if m.TimesBefore == nil && m.Start.Position > 0 && r.TimesThrough != nil {
 		m.TimesBefore = r.TimesThrough(m.Start.Position)
 	}
+	r.changed = r.changed || m.AsOf != nil && m.AsOf.IsZero() && !r.AsOf.IsZero()
 	// Each report is an entry too, and is no reason for another manifest.
-	if !added.ids && !r.changed && r.inPlace() && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) {
+	if !added.ids && !r.changed && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) && r.inPlace(ctx) {
 		return r.confirm(ctx)
+	}
+	if m.AsOf == nil {
+		m.AsOf = new(m.CompleteAsOf())
 	}
 	if err := r.saveEntries(ctx, added.records); err != nil {
 		return err
@@ -209,6 +232,8 @@ func (r *round) publish(ctx context.Context, added additions) error {
 		r.more = true
 	} else if err := r.saveState(ctx, r.State); err != nil {
 		return err
+	} else if !r.AsOf.IsZero() {
+		m.AsOf = new(r.AsOf.UTC().Truncate(time.Second))
 	}
 	m.Trimmed, m.Time = r.Trim.Position, time.Now().UTC().Truncate(time.Second)
 	if err := r.putManifest(ctx, m, r.cluster.IndexKey, r.listedFirst); err != nil {
@@ -217,10 +242,14 @@ func (r *round) publish(ctx context.Context, added additions) error {
 	return r.confirm(ctx)
 }
 
-// inPlace reports whether the manifest is stored where it will be looked for.
-func (r *round) inPlace() bool {
+// inPlace reports whether the manifest is stored twice, and where it will be looked for.
+func (r *round) inPlace(ctx context.Context) bool {
 	m := r.manifest
-	return m.State != nil && (m.Name == r.listedFirst || !m.Restorable())
+	if m.State == nil || m.Name != r.listedFirst && m.Restorable() {
+		return false
+	}
+	_, err := r.readCopies(ctx, Object{Name: m.Name})
+	return !isDamage(err)
 }
 
 // Exceeds reports whether the source has a record or a command after some place in the log.
@@ -257,14 +286,9 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limi
 			_ = uploads.Wait() // the round has failed either way
 			return nil, err
 		}
-		ref := &Ref{After: s.after, Through: s.through}
+		ref := new(Ref)
 		added, after = append(added, ref), s.through
-		uploads.Go(func() (err error) {
-			if ref.Times, err = timesOf(s.entries); err == nil {
-				ref.Object, err = r.putStretch(uploading, s)
-			}
-			return err
-		})
+		uploads.Go(func() (err error) { *ref, err = r.putStretch(uploading, s); return err })
 	}
 	err = uploads.Wait()
 	for _, ref := range added {
@@ -275,36 +299,50 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limi
 
 // putStretch spares a fast log's link one of two reads. A later round's readDue comes before any trim
 // of new records. That is not so for a mend, or for commands that follow a record which has been read again.
-func (r *round) putStretch(ctx context.Context, s *stretch) (Object, error) {
+func (r *round) putStretch(ctx context.Context, s *stretch) (ref Ref, err error) {
+	ref = Ref{After: s.after, Through: s.through}
+	if ref.Times, err = timesOf(s.entries); err != nil {
+		return ref, err
+	}
 	data, err := encrypt(r.recipients, s.encode())
 	if err != nil {
-		return Object{}, err
+		return ref, err
 	}
+	put := r.put
 	isNew, beginsWithRecord := s.after.Index >= r.manifest.End.Index, s.ends[0] > s.after.Position
 	if r.readBeforeTrim && isNew && beginsWithRecord && s.bytes >= r.ObjectBytes {
-		return r.putOnReceipt(ctx, recordsFolder, s.after.Index+1, data)
+		put = r.putOnReceipt
 	}
-	return r.put(ctx, recordsFolder, s.after.Index+1, data)
+	ref.Object, err = put(ctx, recordsFolder, s.after.Index+1, data)
+	return ref, err
 }
 
 // readAfter reads the entries for one object.
 func (r *round) readAfter(after Mark, through uint64) (*stretch, error) {
 	s := &stretch{after: after, through: after}
 	for began := time.Now(); s.through.Index < through && s.bytes < r.ObjectBytes && (r.ObjectTime == 0 || s.bytes == 0 || time.Since(began) < r.ObjectTime); {
-		if r.Pace != nil {
-			r.Pace(s.through.Position+1, readBytes)
-		}
-		entries, err := r.Log.Entries(s.through.Index+1, through+1, min(readBytes, r.ObjectBytes-s.bytes))
-		if err != nil {
-			return nil, r.unreadable(err)
-		}
-		for _, e := range entries {
-			if err := s.add(e); err != nil {
-				return nil, err
-			}
+		if err := r.readOn(s, through, min(readBytes, r.ObjectBytes-s.bytes)); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil
+}
+
+// readOn adds at least one of the log's next entries to a stretch.
+func (r *round) readOn(s *stretch, through uint64, maxBytes int) error {
+	if r.Pace != nil {
+		r.Pace(s.through.Position+1, readBytes)
+	}
+	entries, err := r.Log.Entries(s.through.Index+1, through+1, maxBytes)
+	if err != nil {
+		return r.unreadable(err)
+	}
+	for _, e := range entries {
+		if err := s.add(e); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *round) putSecret(ctx context.Context, folder string, index uint64, parts [][]byte) (Object, error) {

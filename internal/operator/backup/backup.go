@@ -70,7 +70,6 @@ type Result struct {
 type run struct {
 	Options
 	Place
-	objects  twice
 	cluster  *cluster
 	progress *folder.Progress
 
@@ -79,8 +78,10 @@ type run struct {
 	held   *archive.Manifest
 	listed map[string]int
 	// old is set while the folder is a finished backup of an earlier release.
-	old      *folder.Folder
+	old *folder.Folder
+	// snapshot has all that had committed by asOf.
 	snapshot state.Snapshot
+	asOf     time.Time
 	result   Result
 }
 
@@ -97,7 +98,7 @@ func Run(ctx context.Context, place Place, cfg client.Config, o Options, progres
 // RunOn is Run for a cluster that is reached in any way.
 func RunOn(ctx context.Context, place Place, validators Validators, o Options, progress *folder.Progress) (Result, error) {
 	o.Sizes = cmp.Or(o.Sizes, DefaultSizes)
-	r := &run{Options: o, Place: place, objects: twice{place.Objects}, progress: progress}
+	r := &run{Options: o, Place: place, progress: progress}
 	unusable := r.examine(ctx)
 	defer r.closeOld()
 	r.cluster = &cluster{Validators: validators, logID: r.label.LogID, epoch: r.label.Epoch}
@@ -131,7 +132,7 @@ func (r *run) catchUp(ctx context.Context) error {
 		return err
 	}
 	b := &archive.Backup{
-		Bucket: r.objects, Sizes: r.Sizes, Last: cmp.Or(r.label.Draft, r.label.Manifest), Prune: r.Prune, Room: r.room,
+		Bucket: r.Objects, Sizes: r.Sizes, Last: cmp.Or(r.label.Draft, r.label.Manifest), Prune: r.Prune, Room: r.room,
 		Check: archive.Check{Laps: r.label.Checks, Bytes: max(checkFactor*r.label.Added, cmp.Or(r.LeastCheckBytes, leastCheckBytes))},
 	}
 	if r.Repair {
@@ -147,7 +148,11 @@ func (r *run) catchUp(ctx context.Context) error {
 		r.label.Checks = b.Laps
 		err = cmp.Or(r.finish(ctx, before, err == nil), errUnmended(r.result.Last, b.Unmended), err)
 	}
-	if err != nil && (b.Mending || len(b.Unmended) > 0 || errors.Is(err, folder.ErrDamaged)) {
+	if err != nil && (b.InDoubt || len(b.Unmended) > 0 || errors.Is(err, folder.ErrDamaged)) {
+		if b.Damaged != r.label.Checks.Damaged { // or the next run might not look there, and report the backup as whole
+			r.label.Checks.Damaged = b.Damaged
+			err = errors.Join(err, r.label.Write(r.Files))
+		}
 		return r.failAfterLoss(ctx, err)
 	}
 	return err
@@ -211,7 +216,7 @@ func (r *run) finish(ctx context.Context, before map[string]int, current bool) e
 		return err
 	}
 	if r.label.Added = 0; current {
-		r.label.Finished = r.cluster.Now().UTC().Truncate(time.Second)
+		r.label.Finished = r.asOf
 	}
 	for name, bytes := range r.listed {
 		r.label.Added += int64(bytes - before[name])
@@ -235,22 +240,19 @@ func (r *run) tidy(ctx context.Context) (err error) {
 	if r.held == nil {
 		return nil
 	}
-	if r.listed, err = archive.Listed(ctx, r.objects, r.held); err != nil {
+	if r.listed, err = archive.Listed(ctx, r.Objects, r.held); err != nil {
 		return fmt.Errorf("%w: %w. %s", folder.ErrDamaged, err, startAnew)
 	}
-	err = r.objects.eachBadCopy(ctx, r.listed, func(name string, data []byte) error {
-		r.result.Repaired++
-		return r.Objects.Put(ctx, name, data)
-	})
-	if err != nil || r.label.Draft != "" || r.HasReaders() {
+	mended, err := archive.MendCopies(ctx, r.Objects, r.listed)
+	if r.result.Repaired += mended; err != nil || r.label.Draft != "" || r.HasReaders() {
 		return err
 	}
 	unlisted := func(name string) bool {
-		_, listed := r.listed[strings.TrimPrefix(name, spareFolder)]
+		_, listed := r.listed[strings.TrimPrefix(name, archive.SparePrefix)]
 		return !listed && archive.IsObject(name)
 	}
 	for _, below := range archive.HashedFolders { // manifests come first, so that none is left to list what is gone
-		if err := errors.Join(r.Delete(below, unlisted), r.Delete(spareFolder+below, unlisted)); err != nil {
+		if err := errors.Join(r.Delete(below, unlisted), r.Delete(archive.SparePrefix+below, unlisted)); err != nil {
 			return err
 		}
 	}

@@ -29,10 +29,10 @@ func (r *run) examine(ctx context.Context) error {
 	}
 	switch r.label = label; {
 	case label.Manifest != "":
-		if r.held, err = archive.Describe(ctx, r.objects, label.Manifest); err != nil {
+		if r.held, err = archive.Describe(ctx, r.Objects, label.Manifest); err != nil {
 			return fmt.Errorf("%w. Back up into a new folder with --rely", err)
 		}
-		if a, err := archive.Open(ctx, r.objects, nil, label.Manifest); err == nil { // or else the check replaces the state
+		if a, err := archive.Open(ctx, r.Objects, nil, label.Manifest); err == nil { // or else the check replaces the state
 			r.snapshot = a.Snapshot
 		}
 	case !label.Finished.IsZero():

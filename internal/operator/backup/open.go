@@ -21,7 +21,11 @@ func (f Folder) Open(ctx context.Context) (*archive.Archive, error) {
 	case label.Manifest == "":
 		return nil, errors.New("this backup has never been finished; run `weir backup` again")
 	}
-	return archive.Open(ctx, twice{f.Objects}, nil, label.Manifest)
+	a, err := archive.Open(ctx, f.Objects, nil, label.Manifest)
+	if err == nil && label.Finished.After(a.CompleteAsOf()) { // a run that finds nothing new stores no manifest
+		a.AsOf = &label.Finished
+	}
+	return a, err
 }
 
 // Restore is folder.Restore.
@@ -44,9 +48,7 @@ func (f Folder) Verify(ctx context.Context, progress *folder.Progress) (folder.V
 	} else if a == nil {
 		return folder.Verify(ctx, f.Files, progress)
 	}
-	objects := twice{f.Objects}
-	listed, _ := archive.Listed(ctx, objects, a.Manifest) // the rest of the check meets any error
-	return folder.VerifyArchive(ctx, a, progress, folder.CheckLabels(f.Files), objects.eachBadCopy(ctx, listed, errBadCopy))
+	return folder.VerifyArchive(ctx, a, progress, folder.CheckLabels(f.Files))
 }
 
 // Import is folder.Import.

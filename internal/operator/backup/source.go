@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,6 +41,7 @@ func (e *gapError) Error() string {
 
 // source is the cluster as it is now.
 func (r *run) source(ctx context.Context) (archive.Source, error) {
+	r.asOf = r.cluster.Now().UTC().Truncate(time.Second)
 	applied, err := r.fetchSnapshot(ctx)
 	if err != nil {
 		return archive.Source{}, err
@@ -58,7 +60,7 @@ func (r *run) source(ctx context.Context) (archive.Source, error) {
 	}}
 	now := r.snapshot.Checkpoint.Cluster
 	source := archive.Source{
-		Log: log, State: r.snapshot, Applied: applied, Commanded: applied.Index, Start: base, Trim: base,
+		Log: log, State: r.snapshot, Applied: applied, Commanded: applied.Index, Start: base, Trim: base, AsOf: r.asOf,
 		Index:        &clusterIDs{ctx: ctx, run: r, sealed: max(base.Position, now.Trim.GetPosition())},
 		TimesThrough: func(position uint64) []byte { return timesThrough(position, log, r.snapshot) },
 	}

@@ -51,6 +51,9 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 	if c := current.Checkpoint.Cluster; c.Trim.GetIndex() < source.start.Index { // the entry of that trim came later
 		c.Trim = wire.MarkOf(source.start)
 	}
+	if o.Location != "" {
+		current.Checkpoint.Cluster.Archive = a.SettingAt(o.Location, current.Checkpoint.Cluster.Archive)
+	}
 	if err := r.planEpoch(ctx, current, what, o); err != nil {
 		return nil, err
 	}
@@ -76,7 +79,7 @@ func chooseIDs(ctx context.Context, a *archive.Archive, o RestoreOptions) (saved
 func SummaryOf(a *archive.Archive) Summary {
 	cluster := a.Snapshot.Checkpoint.Cluster
 	return Summary{
-		LogID: a.LogID, Epoch: a.Epoch, Ancestors: ancestorsOf(cluster), Finished: a.Time, First: a.Start.Position + 1, Last: a.End.Position,
+		LogID: a.LogID, Epoch: a.Epoch, Ancestors: ancestorsOf(cluster), Finished: a.CompleteAsOf(), First: a.Start.Position + 1, Last: a.End.Position,
 		Committed: a.End.Position, Trimmed: max(a.Trimmed, cluster.Trim.GetPosition()), LastTerm: a.End.Term, LastEntry: a.End.Index,
 	}
 }

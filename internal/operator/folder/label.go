@@ -37,7 +37,7 @@ type Label struct {
 	Kind   Kind      `json:"kind"`
 	LogID  api.LogID `json:"log_id"`
 	Epoch  uint64    `json:"epoch"`
-	// Finished is when a backup last caught up. It is zero until one has.
+	// Finished is when the last run that caught up took the log's end. It is zero until one has.
 	Finished time.Time `json:"finished,omitzero"`
 	// First is a position from which a backup holds every record, whatever it has pruned.
 	// Releases before 0.3.0 gave none.

@@ -20,6 +20,8 @@ type RestoreOptions struct {
 	// AllHistory also brings back the records that the cluster had trimmed, and
 	// turns retention off so that they stay.
 	AllHistory bool
+	// Location is that of the archive which is restored, and in which the new cluster goes on.
+	Location string
 	// Unarchived makes a cluster that has no archive, so that a drill cannot touch the live one's.
 	Unarchived bool
 	// Salvage restores all that is intact in a damaged backup, instead of failing.

@@ -18,7 +18,7 @@ type Summary struct {
 	Epoch uint64    `json:"epoch"`
 	// Ancestors are the epochs that it descends from, its parent first.
 	Ancestors []uint64 `json:"ancestors,omitempty"`
-	// Validator last ran on the folder. A backup has Finished instead.
+	// Validator last ran on the folder. A backup has Finished instead, and holds all that had committed by then.
 	Validator string    `json:"validator,omitempty"`
 	Finished  time.Time `json:"finished,omitzero"`
 
@@ -104,9 +104,12 @@ func (s Summary) Print(w io.Writer) error {
 	if len(s.Ancestors) > 0 {
 		line("Ancestors", "%d, the latest of which is epoch %d", len(s.Ancestors), s.Ancestors[0])
 	}
-	if s.Finished.IsZero() {
+	switch {
+	case s.Finished.IsZero() && s.Validator != "":
 		line("Folder of", "%q", s.Validator)
-	} else {
+	case s.Finished.IsZero():
+		line("Undated", "it is not known to have been complete at any time")
+	default:
 		line("Backup of", "%s", s.Finished.UTC().Format(time.RFC3339))
 	}
 	switch {

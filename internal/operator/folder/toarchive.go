@@ -32,7 +32,7 @@ func Import(ctx context.Context, dir disk.FS, b bucket.Bucket, recipients []stri
 	if err := cmp.Or(f.LostStart(), f.Broken(), f.checkSealed()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	source := archive.Source{Log: f.Log, Index: f.index, State: s.Snapshot(), Applied: f.Log.Last(), Commanded: s.Commanded(), Start: f.Log.Base()}
+	source := archive.Source{Log: f.Log, Index: f.index, State: s.Snapshot(), Applied: f.Log.Last(), Commanded: s.Commanded(), Start: f.Log.Base(), AsOf: f.Label.Finished}
 	source.TimesThrough = f.readerOf(s).TimesOfExactly
 	if source.Trim, err = f.dispensable(); err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func ImportArchive(ctx context.Context, a *archive.Archive, b bucket.Bucket, rec
 	log := &archive.FetchedLog{Start: from.start, Last: a.End.Index, Fetch: func(index uint64) ([]*raftpb.Entry, error) { return from.Entries(ctx, index) }}
 	return upload(ctx, archive.Source{
 		Log: log, Index: firstIDs{from}, State: s.Snapshot(), Applied: record.Mark(a.End), Commanded: a.End.Index, Start: from.start,
-		TimesThrough: func(uint64) []byte { return a.TimesBefore },
+		AsOf: a.CompleteAsOf(), TimesThrough: func(uint64) []byte { return a.TimesBefore },
 	}, b, recipients, progress)
 }
 

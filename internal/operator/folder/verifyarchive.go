@@ -20,7 +20,7 @@ import (
 // The verdict begins with any problems that are known already.
 func VerifyArchive(ctx context.Context, a *archive.Archive, progress *Progress, known ...error) (Verdict, error) {
 	v := &verifier{verdict: Verdict{Summary: SummaryOf(a), Problems: []string{}}}
-	v.note(errors.Join(known...))
+	v.note(errors.Join(append(known, a.CheckCopies(ctx))...))
 	progress.Set("checking IDs", 0, 0)
 	for _, saved := range []*archive.SavedIDs{a.FirstIDs, a.IDs} {
 		for _, err := range a.IDPieces(ctx, saved) {

@@ -46,11 +46,8 @@ func (d flat) Put(_ context.Context, name string, data []byte) error {
 	return errors.Join(d.Rename(draft, fileOf(name)), d.SyncDir())
 }
 
-func (d flat) Get(_ context.Context, name string, w io.Writer) error {
-	err := disk.WithFile(d, fileOf(name), func(f disk.File, size int64) error {
-		_, err := io.Copy(w, io.NewSectionReader(f, 0, size))
-		return err
-	})
+func (d flat) Get(ctx context.Context, name string, w io.Writer) error {
+	err := disk.Copy(ctx, d, fileOf(name), w)
 	if errors.Is(err, fs.ErrNotExist) {
 		return bucket.ErrNotFound
 	}
