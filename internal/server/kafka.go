@@ -7,10 +7,14 @@ import (
 )
 
 func (v *validator) OldestServed() (uint64, error) {
-	if v.readsArchive() {
-		return state.OldestKept(v.node.State.Cluster()), nil
+	return state.OldestServed(v.node.State.Cluster(), v.archiveServed())
+}
+
+func (v *validator) MayWork(ctx context.Context, token, consumer string) error {
+	if err := v.Await(ctx, 0); err != nil {
+		return err
 	}
-	return v.First(), nil
+	return state.MayWork(v.node.State.TokenOf(token), v.node.State.Consumers().Named(consumer))
 }
 
 func (v *validator) KafkaPorts(ctx context.Context) (map[string]string, error) {

@@ -11,8 +11,8 @@ import (
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
-func (s *Server) commitOffsets(r *kmsg.OffsetCommitRequest) kmsg.Response {
-	response, failure := r.ResponseKind().(*kmsg.OffsetCommitResponse), s.commit(r)
+func (s *Server) commitOffsets(r *kmsg.OffsetCommitRequest, token string) kmsg.Response {
+	response, failure := r.ResponseKind().(*kmsg.OffsetCommitResponse), s.commit(r, token)
 	for _, asked := range r.Topics {
 		topic := kmsg.OffsetCommitResponseTopic{Topic: asked.Topic}
 		for _, p := range asked.Partitions {
@@ -24,19 +24,19 @@ func (s *Server) commitOffsets(r *kmsg.OffsetCommitRequest) kmsg.Response {
 }
 
 // commit saves all of the offsets, or refuses all.
-func (s *Server) commit(r *kmsg.OffsetCommitRequest) (failure code) {
+func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string) (failure code) {
 	if len(r.Topics) != 1 || shardsOf(r.Topics[0].Topic) == 0 {
 		return unknownTopicOrPartition
 	}
 	g, topic := s.group(r.Group), r.Topics[0]
 	if r.Generation < 0 { // from a client that picks its own partitions
-		if g, failure = s.openGroup(r.Group, shardsOf(topic.Topic)); g == nil {
+		if g, failure = s.openGroup(r.Group, shardsOf(topic.Topic), token); g == nil {
 			return failure
 		}
 	}
-	// The client may have read at a validator that is further on.
-	if s.svc.Await(s.running, 0) != nil {
-		return notCoordinator
+	// This also waits for what the client may have read at a validator that is further on.
+	if err := s.svc.MayWork(s.running, token, r.Group); err != nil {
+		return s.codeOfGroup(r.Group, err)
 	}
 	if failure = g.with(func(m *members, now time.Time) code { return m.mayCommit(now, r) }); failure != noError {
 		return failure
@@ -65,9 +65,9 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest) (failure code) {
 }
 
 // fetchOffsets never says that a partition has none, since most clients would then start at the log's end.
-func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
+func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest, token string) kmsg.Response {
 	response, topics := r.ResponseKind().(*kmsg.OffsetFetchResponse), r.Topics
-	consumer, failure := s.awaitConsumer(r)
+	consumer, failure := s.awaitConsumer(r, token)
 	if topics == nil && consumer.Shards > 0 { // which asks for all
 		topics = []kmsg.OffsetFetchRequestTopic{{Topic: topicWith(consumer.Shards)}}
 		for i := range int32(consumer.Shards) {
@@ -93,9 +93,9 @@ func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 }
 
 // awaitConsumer says notCoordinator only if that is true, since librdkafka then asks again only after a rebalance.
-func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest) (api.ConsumerStatus, code) {
+func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest, token string) (api.ConsumerStatus, code) {
 	for began := time.Now(); ; {
-		consumer, failure := s.readableConsumer(r)
+		consumer, failure := s.readableConsumer(r, token)
 		if g := s.group(r.Group); failure != notCoordinator || g == nil {
 			return consumer, failure
 		} else if time.Since(began) > api.LeaseTime || !pause.For(g.alive, failurePause) {
@@ -107,16 +107,18 @@ func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest) (api.ConsumerStatus, 
 
 // readableConsumer fails for the whole group if a trim or an epoch has stopped any of its shards.
 // It makes a new group's consumer, so that no client reads from a place that the cluster does not keep.
-func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest) (api.ConsumerStatus, code) {
+func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api.ConsumerStatus, code) {
 	if !api.ValidName(r.Group) {
 		return api.ConsumerStatus{}, invalidGroupID
+	} else if err := s.svc.MayWork(s.running, token, r.Group); err != nil { // or its client would read, and only log that its commits fail
+		return api.ConsumerStatus{}, s.codeOfGroup(r.Group, err)
 	}
 	consumer, err := s.consumer(r.Group)
 	if err == nil && consumer.Shards == 0 && len(r.Topics) > 0 {
 		shards := shardsOf(r.Topics[0].Topic)
 		if shards == 0 {
 			return consumer, unknownTopicOrPartition
-		} else if g, failure := s.openGroup(r.Group, shards); g == nil {
+		} else if g, failure := s.openGroup(r.Group, shards, token); g == nil {
 			return consumer, failure
 		}
 		consumer, err = s.consumer(r.Group)

@@ -76,3 +76,22 @@ func TestARequestForOffsetsOutlastsAShortCut(t *testing.T) {
 		}
 	})
 }
+
+func TestATokenThatMayNotWorkAGroupMovesNoCursor(t *testing.T) {
+	withPort(t, 9, func(p *port) {
+		c := p.logIn()
+		c.commit(2)
+		p.barred = api.Errorf(api.Forbidden, "the consumer does not name this token")
+		join := &kmsg.JoinGroupRequest{Group: "fraud", SessionTimeoutMillis: 6000, ProtocolType: "consumer"}
+		join.Protocols = []kmsg.JoinGroupRequestProtocol{{Metadata: (&kmsg.ConsumerMemberMetadata{Topics: []string{"weir-2"}}).AppendTo(nil)}}
+		_, asked := c.committed()
+		if got := [...]code{asked, c.commit(9), c.ask(join).(*kmsg.JoinGroupResponse).ErrorCode}; got != [...]code{groupStopped, groupStopped, groupStopped} {
+			t.Errorf("asking, committing and joining got the errors %v", got)
+		}
+		time.Sleep(2 * renewEvery)
+		p.barred = nil
+		if offset, _ := c.committed(); offset != 2 {
+			t.Errorf("the group is at offset %d", offset)
+		}
+	})
+}

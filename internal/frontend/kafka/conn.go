@@ -163,7 +163,7 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 	case *kmsg.FetchRequest:
 		return c.fetch(r)
 	case *kmsg.JoinGroupRequest:
-		return c.joinGroup(r), nil
+		return c.joinGroup(r, c.token), nil
 	case *kmsg.SyncGroupRequest:
 		return c.syncGroup(r), nil
 	case *kmsg.HeartbeatRequest:
@@ -171,9 +171,9 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 	case *kmsg.LeaveGroupRequest:
 		return c.leaveGroup(r), nil
 	case *kmsg.OffsetCommitRequest:
-		return c.commitOffsets(r), nil
+		return c.commitOffsets(r, c.token), nil
 	default:
-		return c.fetchOffsets(r.(*kmsg.OffsetFetchRequest)), nil
+		return c.fetchOffsets(r.(*kmsg.OffsetFetchRequest), c.token), nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -20,6 +21,8 @@ type fake struct {
 	archive *servicetest.Fake
 	// restored begins an epoch at the log's end, in which no consumer can make itself.
 	restored bool
+	// barred is why no token may work the consumer.
+	barred error
 
 	mu     sync.Mutex
 	shards []api.ShardStatus
@@ -65,6 +68,10 @@ func (f *fake) ListConsumers(_ context.Context, name string) ([]api.ConsumerStat
 		return nil, errNoConsumer
 	}
 	return []api.ConsumerStatus{{Shards: uint32(len(f.shards)), Each: slices.Clone(f.shards)}}, nil
+}
+
+func (f *fake) MayWork(ctx context.Context, _, _ string) error {
+	return cmp.Or(f.Await(ctx, 0), f.barred)
 }
 
 func (f *fake) Claim(_ context.Context, wanted ...api.Claim) (given []api.Lease, _ error) {

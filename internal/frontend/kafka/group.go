@@ -60,9 +60,11 @@ func (g *group) with(use func(*members, time.Time) code) code {
 }
 
 // openGroup makes this validator the coordinator, and the consumer too if that is new.
-func (s *Server) openGroup(name string, shards uint32) (*group, code) {
+func (s *Server) openGroup(name string, shards uint32, token string) (*group, code) {
 	if !api.ValidName(name) {
 		return nil, invalidGroupID
+	} else if err := s.svc.MayWork(s.running, token, name); err != nil {
+		return nil, s.codeOfGroup(name, err)
 	}
 	s.mu.Lock()
 	g := s.groups[name]
@@ -70,7 +72,7 @@ func (s *Server) openGroup(name string, shards uint32) (*group, code) {
 		g = &group{name: name, shards: shards, opened: make(chan struct{}), commits: make(chan commit), members: members{charge: s.charge}}
 		g.alive, g.end = context.WithCancel(s.running)
 		s.groups[name] = g
-		s.working.Go(func() { s.coordinate(g) })
+		s.working.Go(func() { s.coordinate(g, token) })
 	}
 	s.mu.Unlock()
 	switch <-g.opened; {
@@ -96,17 +98,17 @@ func (s *Server) charge(bytes int) bool {
 	return s.mayHold(bytes) && s.options.Budget.Bytes.Take(int64(bytes))
 }
 
-// coordinate is a group's whole life.
-func (s *Server) coordinate(g *group) {
+// coordinate is a group's whole life. A consumer that it makes is the token's.
+func (s *Server) coordinate(g *group, token string) {
 	forget := func() {
 		g.end()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.groups, g.name)
 	}
-	held, err := s.takeLeases(g)
+	held, err := s.takeLeases(g, token)
 	for began := time.Now(); api.ReasonOf(err) == api.ShardHeld && time.Since(began) < takeoverTime && pause.For(g.alive, expireEvery); {
-		held, err = s.takeLeases(g)
+		held, err = s.takeLeases(g, token)
 	}
 	if g.failure = s.codeOfGroup(g.name, err); err != nil {
 		forget()
@@ -139,7 +141,7 @@ func (s *Server) codeOfGroup(name string, err error) code {
 		return noError
 	}
 	switch api.ReasonOf(err) {
-	case api.ConsumerStopped, api.Trimmed, api.NotFound, api.Rejected:
+	case api.ConsumerStopped, api.Trimmed, api.NotFound, api.Rejected, api.Unauthorized, api.Forbidden:
 		s.warn("a Kafka group may not read", "group", name, "cause", err)
 		return groupStopped
 	case api.ShardHeld:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (
@@ -36,7 +37,7 @@ type commit struct {
 	done     chan<- error // with room
 }
 
-func (s *Server) takeLeases(g *group) (*leases, error) {
+func (s *Server) takeLeases(g *group, token string) (*leases, error) {
 	self := s.svc.Info().Validator
 	switch coordinator, consumer, err := s.coordinatorOf(g.name); {
 	case err != nil:
@@ -48,7 +49,7 @@ func (s *Server) takeLeases(g *group) (*leases, error) {
 	}
 	wanted := make([]api.Claim, g.shards)
 	for i := range g.shards {
-		wanted[i] = api.Claim{Consumer: g.name, Shard: i, Worker: workerName(self), CreateShards: g.shards}
+		wanted[i] = api.Claim{Consumer: g.name, Shard: i, Worker: state.KafkaWorker(self), CreateShards: g.shards, Token: token}
 	}
 	given, err := s.svc.Claim(g.alive, wanted...)
 	if err != nil {
@@ -89,9 +90,8 @@ func (l *leases) keep() {
 			if passing == nil {
 				passing = l.startPass()
 			}
-			began := time.Now()
 			if _, err = l.svc.Save(l.group.alive, l.saves...); err == nil {
-				renewed = began
+				renewed = time.Now()
 			}
 		}
 		if reason := api.ReasonOf(err); reason == api.Fenced || reason == api.WrongEpoch {
@@ -134,17 +134,21 @@ func (l *leases) saveCommits(first commit) error {
 
 // take moves the cursors of a commit, and adds their saves to changed.
 func (l *leases) take(c commit, changed map[uint32]api.Save) error {
-	beforeOldest, err := l.beforeOldest()
-	if err != nil {
-		return err
-	}
+	beforeOldest, unknown := l.beforeOldest() // which only a commit that goes back needs
 	for _, shard := range c.atOldest {
+		if unknown != nil {
+			return unknown
+		}
 		c.positions[shard] = min(beforeOldest, l.saves[shard].Cursor.Position) // only an operator gives records up
 	}
 	for shard, position := range c.positions {
-		if save := l.saves[shard]; c.epoch != save.Epoch {
+		switch save := l.saves[shard]; {
+		case c.epoch != save.Epoch:
 			return errEpochUnsure
-		} else if position < min(save.Cursor.Position-save.Passed, beforeOldest) {
+		case position >= save.Cursor.Position-save.Passed:
+		case unknown != nil:
+			return unknown
+		case position < beforeOldest:
 			return errBackPastTrim
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // partitionCost is about what one holds in a response.
@@ -47,19 +48,11 @@ func (s *Server) brokers() (all brokers, err error) {
 // coordinator is the broker that holds the consumer's leases, so a group stays put while that one lives.
 func (all brokers) coordinator(group string, consumer api.ConsumerStatus) broker {
 	for _, b := range all {
-		if len(consumer.Each) > 0 && consumer.Each[0].Worker == workerName(b.name) {
+		if len(consumer.Each) > 0 && consumer.Each[0].Worker == state.KafkaWorker(b.name) {
 			return b
 		}
 	}
 	return all[xxh3.HashString(group)%uint64(len(all))]
-}
-
-// workerName is the one under which a validator holds its groups' shards.
-func workerName(validator string) string {
-	if name := "kafka-" + validator; api.ValidName(name) {
-		return name
-	}
-	return validator
 }
 
 // metadata fails, which closes the connection, if the client would do better to ask another validator.

@@ -32,9 +32,9 @@ func subscribedShards(r *kmsg.JoinGroupRequest) uint32 {
 	return shardsOf(subscription.Topics[0])
 }
 
-func (s *Server) joinGroup(r *kmsg.JoinGroupRequest) kmsg.Response {
+func (s *Server) joinGroup(r *kmsg.JoinGroupRequest, token string) kmsg.Response {
 	answer := make(chan kmsg.JoinGroupResponse, 1)
-	response := kmsg.JoinGroupResponse{ErrorCode: s.join(r, answer)}
+	response := kmsg.JoinGroupResponse{ErrorCode: s.join(r, token, answer)}
 	if response.ErrorCode == noError {
 		response = <-answer
 	}
@@ -44,7 +44,7 @@ func (s *Server) joinGroup(r *kmsg.JoinGroupRequest) kmsg.Response {
 	return &response
 }
 
-func (s *Server) join(r *kmsg.JoinGroupRequest, answer chan<- kmsg.JoinGroupResponse) code {
+func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg.JoinGroupResponse) code {
 	shards := subscribedShards(r)
 	if session, _ := timeoutsOf(r); session < shortestSession || session > longestSession {
 		return invalidSessionTimeout
@@ -56,7 +56,7 @@ func (s *Server) join(r *kmsg.JoinGroupRequest, answer chan<- kmsg.JoinGroupResp
 	if r.MemberID != "" && s.group(r.Group) == nil {
 		return unknownMemberID
 	}
-	g, failure := s.openGroup(r.Group, shards)
+	g, failure := s.openGroup(r.Group, shards, token)
 	if g == nil {
 		return failure
 	}

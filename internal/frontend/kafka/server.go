@@ -27,6 +27,8 @@ type Service interface {
 	KafkaPorts(ctx context.Context) (map[string]string, error)
 	// OldestServed is the first position that can be read, in the log or its archive.
 	OldestServed() (uint64, error)
+	// MayWork fails unless a token may move a consumer's cursors. It is linearizable.
+	MayWork(ctx context.Context, token, consumer string) error
 	// First and PassOthers are reader.Reader's.
 	First() uint64
 	PassOthers(positions []uint64, stopped []bool) (more bool)
