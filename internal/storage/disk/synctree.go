@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -33,7 +34,10 @@ func syncTree(path string, sync func(*os.File) error) error {
 	}
 	var syncs errgroup.Group
 	syncs.SetLimit(syncsAtOnce)
-	err = filepath.WalkDir(root, func(name string, _ fs.DirEntry, err error) error {
+	err = filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && name != root && strings.HasPrefix(entry.Name(), ".") {
+			return fs.SkipDir // a file system may show its read-only snapshots there
+		}
 		if err == nil {
 			syncs.Go(func() error { return syncPath(name, sync) })
 		}
