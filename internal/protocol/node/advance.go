@@ -69,16 +69,25 @@ func (n *Node) tick(now time.Time) {
 	if n.running() {
 		n.candidacy = consensus.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero()}
 	}
-	if known := n.knownLeader(); known != n.leader && known.Name != "" {
-		n.leader = known
-		n.options.Log.Info("new leader", "leader", known.Name, "term", known.Term)
-	}
-	if n.knownLeader().Name != "" {
-		n.archiveEnd = archiveEnd{}
-	}
+	n.noteLeader(now)
 	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
 	n.tendForks(now)
 	n.watchEpochs()
+}
+
+func (n *Node) noteLeader(now time.Time) {
+	known := n.knownLeader()
+	if known.Name == "" {
+		return
+	}
+	if n.archiveEnd = (archiveEnd{}); known != n.leader {
+		n.leader, n.formerLeader = known, n.leader.Name
+		n.options.Log.Info("new leader", "leader", known.Name, "term", known.Term)
+	}
+	// One that is in reach answers its commands itself, such as the one that made it hand over.
+	if n.formerLeader != n.options.Name && !n.peers.Reachable(now, n.peers.Named(n.formerLeader)) {
+		n.commands.OnLeader(known.Name)
+	}
 }
 
 // earliest ignores a zero time.

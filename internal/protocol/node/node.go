@@ -163,13 +163,14 @@ type Node struct {
 	scope       api.Scope // of refusals
 
 	// loopback holds messages between the leader's own ingress and its sequencer.
-	loopback   []*wire.Message
-	tickedAt   time.Time
-	stuckSince time.Time // zero unless it cannot read its folder back without its peers
-	said       pulseSummary
-	leader     ingress.Leader // as last logged
-	stopping   time.Time      // when a shutdown began
-	current    atomic.Bool
+	loopback     []*wire.Message
+	tickedAt     time.Time
+	stuckSince   time.Time // zero unless it cannot read its folder back without its peers
+	said         pulseSummary
+	leader       ingress.Leader // as last logged
+	formerLeader string
+	stopping     time.Time // when a shutdown began
+	current      atomic.Bool
 	// confirmed is the opposite of api.Info.EpochUnconfirmed.
 	confirmed   atomic.Bool
 	isLeader    atomic.Bool

@@ -108,7 +108,7 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 	switch behind := n.progress.behind(applied.Index); {
 	case p.Pulse.Phase == "": // see Table.Dismiss
 		status.Why = "it takes this validator for one that was removed"
-	case p.Pulse.Reads() < n.State.Level():
+	case p.Pulse.Reads() < state.LevelNeeded(n.State.Cluster()):
 		status.Why = "it runs an older release, which cannot read this log"
 	case !p.In(api.PhaseLeader) && !p.In(api.PhaseFollower) && !p.In(api.PhaseReplica):
 		status.Why = "it is " + p.Pulse.Phase
