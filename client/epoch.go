@@ -63,7 +63,7 @@ func (c *Client) hasEnded(epoch uint64) bool {
 // it. It is zero if the log cannot tell, and math.MaxUint64 for the present epoch.
 func (c *Client) KeptThrough(ctx context.Context, epoch uint64) (position uint64, err error) {
 	err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
-		info, err := c.meet(ctx, t)
+		info, err := c.meetForWriter(ctx, t)
 		if err == nil && info.Epoch != c.newestEpoch() {
 			err = otherEpoch(info.Epoch)
 		}
@@ -86,7 +86,7 @@ func (c *Client) answeredIn(ctx context.Context, t Transport, before, stated uin
 	if stated != 0 && stated == before {
 		return stated, nil
 	}
-	info, err := c.meet(ctx, t)
+	info, err := c.meetForWriter(ctx, t)
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("cannot tell the epoch of an answer: %w", err)

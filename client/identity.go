@@ -26,7 +26,8 @@ func asStranger(err error) error {
 	return err
 }
 
-// Info asks a validator who it is. Its LogID is zero until the log is founded.
+// Info asks a validator who it is. That is only its own view, which may be old,
+// and has a zero LogID while it holds no log. See Confirm.
 func (c *Client) Info(ctx context.Context) (info api.Info, err error) {
 	err = c.data.ask(ctx, func(ctx context.Context, t Transport) (err error) {
 		if info, err = t.Info(ctx); err != nil || info.LogID == (api.LogID{}) || !c.namesLog() {
@@ -48,7 +49,7 @@ func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
 		return info, c.checkEpoch(epoch, 0)
 	}
 	err := c.data.ask(ctx, func(ctx context.Context, t Transport) error {
-		info, err := c.meet(ctx, t)
+		info, err := c.meetForWriter(ctx, t)
 		if err != nil {
 			return err
 		}

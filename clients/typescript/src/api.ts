@@ -21,6 +21,8 @@ export interface Info {
   epochUnconfirmed: boolean;
   /** The validator has a leader but is not current, so a client does better at another. */
   behind?: boolean;
+  /** The validator was asked to make sure that it is current, and did. */
+  confirmed?: boolean;
   signatures: Scheme;
   validator: string;
   version: string;

@@ -97,7 +97,7 @@ export class Cluster {
    */
   async answeredIn(endpoint: Endpoint, call: number | undefined, before: number, stated: number, signal: AbortSignal | undefined): Promise<number> {
     if (stated === before) return stated;
-    const { epoch } = await this.meet(endpoint, signal);
+    const { epoch } = await this.#meetForWriter(endpoint, signal);
     if (stated !== 0 || epoch === before) return stated || before;
     if (call) this.checkEpoch(call, epoch);
     throw new Error("the answer states no epoch, and the log's has changed");
@@ -106,7 +106,7 @@ export class Cluster {
   /** See Client.keptThrough. */
   keptThrough(epoch: number, signal: AbortSignal | undefined): Promise<number> {
     return this.endpoints.ask(signal, async (endpoint, signal) => {
-      const info = await this.meet(endpoint, signal);
+      const info = await this.#meetForWriter(endpoint, signal);
       if (info.epoch !== this.#newest) throw otherEpoch(info.epoch);
       return keptSince(info, epoch) ?? 0;
     });
@@ -120,7 +120,7 @@ export class Cluster {
       return this.#info;
     }
     return this.endpoints.ask(signal, async (endpoint, signal) => {
-      const info = await this.meet(endpoint, signal);
+      const info = await this.#meetForWriter(endpoint, signal);
       this.checkEpoch(call, info.epoch);
       return info;
     });
@@ -132,6 +132,31 @@ export class Cluster {
     if (info.logId !== NO_LOG) return info;
     const message = `validator ${info.validator} has no log yet; a new cluster needs \`weir found\``;
     throw new ApiError(503, { reason: "catching_up", message });
+  }
+
+  /**
+   * As meet, but it also follows the log back to an epoch that had ended, as when a restore is given up. A validator
+   * that was left behind shows such an epoch too, so a leader must confirm it, and none the writers' own.
+   */
+  async #meetForWriter(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
+    const info = await this.meet(endpoint, signal);
+    const from = this.#newest;
+    if (info.epochUnconfirmed || !this.#hasEnded(info.epoch) || !(await this.#anyConfirms([endpoint], info.epoch, signal))) return info;
+    const all = Array.from(this.endpoints.round(), (turn) => turn.endpoint);
+    // If the client has moved meanwhile, the answer may be older than what it knows.
+    if (!(await this.#anyConfirms(all, from, signal)) && !signal?.aborted && this.#newest === from) {
+      this.#info = info;
+      this.#newest = info.epoch;
+    }
+    return info;
+  }
+
+  #anyConfirms(endpoints: Endpoint[], epoch: number, signal: AbortSignal | undefined): Promise<boolean> {
+    const confirm = async (endpoint: Endpoint) => {
+      const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", query: { confirm: "true" }, timeoutMs: this.endpoints.timeoutMs / 2, signal }));
+      return (info.confirmed && info.logId === this.logId && info.epoch === epoch) || Promise.reject();
+    };
+    return Promise.any(endpoints.map(confirm)).catch(() => false);
   }
 
   /** As meet, but a validator with no log passes. */
