@@ -250,13 +250,29 @@ func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe s
 		}
 		page, err := answer.Answering(query.Filter)
 		if err == nil {
-			page.Records, err = packedtail.Unpack(page.Records, answer.GetPacked())
+			err = deliverInParts(page, answer.GetPacked(), answer.GetEpoch(), deliver)
 		}
 		if err != nil {
 			return err
 		}
-		if err := deliver(page, answer.GetEpoch()); err != nil {
+	}
+}
+
+// deliverInParts unpacks a page's batches only a few megabytes at a time.
+func deliverInParts(page api.Page, packed []*weirpb.PackedBatch, epoch uint64, deliver stripes.Deliver) (err error) {
+	for {
+		first, rest := packedtail.Cut(packed)
+		if page.Records, err = packedtail.Unpack(page.Records, first); err != nil {
 			return err
 		}
+		if len(rest) == 0 {
+			return deliver(page, epoch)
+		}
+		part, through := page, page.Records[len(page.Records)-1].Position
+		part.Next, part.Cursor = through+1, page.Cursor.At(through)
+		if err := deliver(part, epoch); err != nil {
+			return err
+		}
+		page.Records, packed = nil, rest
 	}
 }

@@ -42,9 +42,10 @@ func (r *Reader) scanPacked(source Scanner, piece *[]byte) (n int) {
 		*piece, *other = *other, *piece
 		limits.PutBuffer(other)
 	}
+	unpacked := 0
 	next := scanner.ScanPacked(r.Next, r.request.Packed, func(p *Packed) bool {
 		size := len(*piece) + len(p.Entry) + len(p.Gateways) + len(p.IDs) + packedSlack
-		if size > 2*packedPieceBytes || n > 0 && size > cap(*piece) {
+		if unpacked += p.RecordBytes; size > 2*packedPieceBytes || n > 0 && (size > cap(*piece) || unpacked > packedtail.MaxRecordBytes) {
 			return false
 		}
 		*piece, n = r.request.EncodePacked(*piece, p), n+p.Count

@@ -14,6 +14,8 @@ type Packed struct {
 	Entry, Gateways, IDs []byte
 	From                 uint64
 	Count                int
+	// RecordBytes is what the Entry unpacks to.
+	RecordBytes int
 }
 
 // ScanPacked offers a stripe's next stored batches in a row, from the one that holds a position or from the oldest, until
@@ -62,7 +64,7 @@ func (r packer) pack(p *Packed, batch *record.Batch, idsOnly bool) {
 	heads, gateways := batch.Heads[p.From-batch.First:], r.gateways.View()
 	gateways.PrefetchNames(heads)
 	if p.Count, p.Gateways, p.IDs = len(heads), p.Gateways[:0], p.IDs[:0]; !idsOnly {
-		p.Entry = batch.Stored()
+		p.Entry, p.RecordBytes = batch.Stored(), batch.RecordBytes
 	}
 	for i := range heads {
 		if i == 0 || heads[i].Gateway != heads[i-1].Gateway {
