@@ -98,10 +98,12 @@ type Filter struct {
 	Since, Until time.Time
 	// CreatedSince and CreatedUntil are a Range for the IDTime of its ID, which its gateway signed.
 	CreatedSince, CreatedUntil time.Time
-	// IncludeUndated picks a record that lacks a time which is tested. Otherwise it counts in Page.Undated.
-	IncludeUndated bool
-	Gateway        string
-	Shard          Shard
+	// A record that lacks a time which is tested fails the read with ErrUndated. But IncludeUndated
+	// picks it, or else CountUndated leaves it out and counts it in Page.Undated.
+	IncludeUndated, CountUndated bool
+
+	Gateway string
+	Shard   Shard
 
 	// undecided is set by ParseFilter for a range that does not say what to do with undated records.
 	undecided bool
@@ -170,7 +172,9 @@ func ParseFilter(param func(name string) string) (f Filter, failure *Error) {
 		f.IncludeUndated = true
 	case undated == "":
 		f.undecided = f.HasRange()
-	case undated != UndatedCount:
+	case undated == UndatedCount:
+		f.CountUndated = true
+	default:
 		fail("undated", "must be count or include")
 	}
 	return f, failure
@@ -182,7 +186,8 @@ func (f Filter) Params() map[string]string {
 		"since": FormatTime(f.Since), "until": FormatTime(f.Until), "gateway": f.Gateway, "shard": f.Shard.String(),
 		"created_since": FormatTime(f.CreatedSince), "created_until": FormatTime(f.CreatedUntil),
 	}
-	// Release 0.4.0 gives a range another meaning, so it must fail at this parameter.
+	// Release 0.4.0 gives a range another meaning, so it must fail at this parameter. Hence a
+	// client always asks for a count at least, and then uses CheckCount.
 	if f.HasRange() && f.IncludeUndated {
 		params["undated"] = UndatedInclude
 	} else if f.HasRange() {
@@ -205,6 +210,18 @@ func (f Filter) MayCount() error {
 	if f.undecided {
 		return &Error{Reason: Malformed, Field: "undated", Message: "is needed, since the log has records that lack the time which this range tests; " +
 			"give include to get them too, or count to have each page count them"}
+	}
+	return nil
+}
+
+// ErrUndated ends a client's read of a range that would leave records out unasked.
+var ErrUndated = &Error{Reason: Malformed, Field: "undated", Message: "the log has records that lack the time which this range tests; " +
+	"set IncludeUndated to get them too, or CountUndated to have each page count them"}
+
+// CheckCount fails if a page has left out undated records, and the filter does not allow that.
+func (f Filter) CheckCount(page *Page) error {
+	if (page.Undated > 0 || page.UndatedUnknown) && !f.CountUndated && !f.IncludeUndated {
+		return ErrUndated
 	}
 	return nil
 }

@@ -725,6 +725,7 @@ components:
         trimmed: {type: boolean, description: "The write committed, but the log no longer holds its bytes."}
         backed_up: {type: integer, format: int64, description: "In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup."}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        last: {type: integer, format: int64, description: "In an unfiltered tail, the newest position that the validator has applied, if that is above the record's and no earlier line gave it."}
     Page:
       type: object
       required: [records, next, last, cursor]

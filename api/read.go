@@ -24,6 +24,8 @@ type Record struct {
 	BackedUp *uint64 `json:"backed_up,omitempty"`
 	// Cursor is where a reader goes on after this record. A lookup gives none.
 	Cursor Cursor `json:"cursor,omitzero"`
+	// Last is Page.Last, on some lines of an unfiltered tail over HTTP. The clients move it to their pages.
+	Last uint64 `json:"last,omitempty"`
 	// Epoch is the one in which the Go client read the record.
 	Epoch uint64 `json:"-"`
 }

@@ -33,12 +33,11 @@ func (q Query) epoch() uint64 {
 	return cmp.Or(q.Cursor.Epoch, q.Epoch, api.FirstEpoch)
 }
 
-// plain says the same in the fewest words, which a validator of release 0.4.0 may know too.
+// plain says the same without a cursor where it can, since a validator of release 0.4.0 knows none. It
+// names even the first epoch: until an upgrade is complete, a position with none is not checked.
 func (q Query) plain(log api.LogID) Query {
 	if q.Cursor.Term == 0 && q.Cursor.Log == log || q.Cursor.IsZero() {
-		if q.Cursor, q.From, q.Epoch = (api.Cursor{}), q.next(), q.epoch(); q.Epoch == api.FirstEpoch {
-			q.Epoch = 0
-		}
+		q.Cursor, q.From, q.Epoch = api.Cursor{}, q.next(), q.epoch()
 	}
 	return q
 }

@@ -43,12 +43,12 @@ func TestAFilteredTailResumesWhereItHadLooked(t *testing.T) {
 		}
 	})
 	var got []string
-	for page, err := range c.Follow(t.Context(), client.Query{Filter: api.Filter{Gateway: "shop"}}) {
-		if got = append(got, fmt.Sprint(len(page.Records), page.Next, page.Undated, err)); len(got) == 4 {
+	for page, err := range c.Follow(t.Context(), client.Query{Filter: api.Filter{Gateway: "shop", CountUndated: true}}) {
+		if got = append(got, fmt.Sprint(len(page.Records), page.Next, page.Last, page.Undated, err)); len(got) == 2 {
 			break
 		}
 	}
-	if want := []string{"1 8 0 <nil>", "0 500 0 <nil>", "1 801 0 <nil>", "0 801 2 <nil>"}; !slices.Equal(got, want) {
+	if want := []string{"1 500 900 0 <nil>", "1 801 900 2 <nil>"}; !slices.Equal(got, want) {
 		t.Errorf("it gave %q", got)
 	}
 	if asked := []string{<-starts, <-starts, <-starts}; !slices.Equal(asked, []string{"", "500", "500"}) {

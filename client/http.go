@@ -61,9 +61,12 @@ func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (r
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {
-	epoch, err = t.Fetch(ctx, query.target(api.PathRecords), nil, func(text []byte) (err error) {
-		page, err = new(recordjson.Decoder).Page(text)
-		return err
+	err = orWithoutEpoch(ctx, query, func(ctx context.Context, query Query, check func(*api.Page) error) (err error) {
+		epoch, err = t.Fetch(ctx, query.target(api.PathRecords), nil, func(text []byte) (err error) {
+			page, err = new(recordjson.Decoder).Page(text)
+			return err
+		})
+		return cmp.Or(err, check(&page))
 	})
 	return page, epoch, t.unlessBlank(unlessOldRanges(err), page.Next)
 }

@@ -16,6 +16,17 @@ import (
 const maxRecordBytes = 2 * api.MaxPayloadBytes
 
 func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
+	return orWithoutEpoch(ctx, query, func(ctx context.Context, query Query, check func(*api.Page) error) error {
+		return t.tail(ctx, query, func(page api.Page, epoch uint64) error {
+			if err := check(&page); err != nil {
+				return err
+			}
+			return deliver(page, epoch)
+		})
+	})
+}
+
+func (t *httpTransport) tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, epoch, err := t.Open(ctx, query.target(api.PathTail), nil)
@@ -55,6 +66,7 @@ type linePages struct {
 	deliver  func(api.Page) error
 	decoder  recordjson.Decoder
 	gathered []api.Record
+	last     uint64 // the newest position that a record's line has told of
 }
 
 // add reports whether the stream may go on. Its error is deliver's.
@@ -67,8 +79,9 @@ func (p *linePages) add(lines []byte) (more bool, err error) {
 			if !p.continuesWith(&record) {
 				err = p.flush()
 			}
+			p.last, record.Last = max(p.last, record.Last, record.Position), 0
 			if p.gathered = append(p.gathered, record); len(p.gathered) == api.MaxPageRecords {
-				err = p.send(api.Page{Cursor: record.Cursor})
+				err = p.send(api.Page{Cursor: record.Cursor, Last: p.last})
 			}
 		} else if progress, bad := p.decoder.Page(line); bad != nil || progress.Next == 0 {
 			// The stream was cut, or ends in an error that a new request will repeat.
@@ -89,16 +102,15 @@ func (p *linePages) continuesWith(next *api.Record) bool {
 		return true
 	}
 	last := &p.gathered[len(p.gathered)-1]
-	return next.Cursor.At(last.Cursor.Position) == last.Cursor &&
-		(next.Position == last.Position+1 || next.Position > last.Position && !p.filter.IsZero())
+	return next.Cursor.At(last.Cursor.Position) == last.Cursor && next.Position == last.Position+1
 }
 
-// flush sends what is gathered. But a worker wants whole pages, and a line of progress ends each.
+// flush sends what is gathered. But a filtered page waits for its line of progress, which has its counts.
 func (p *linePages) flush() error {
-	if len(p.gathered) == 0 || p.filter.Shard.Of != 0 {
+	if len(p.gathered) == 0 || !p.filter.IsZero() {
 		return nil
 	}
-	return p.send(api.Page{Cursor: p.gathered[len(p.gathered)-1].Cursor})
+	return p.send(api.Page{Cursor: p.gathered[len(p.gathered)-1].Cursor, Last: p.last})
 }
 
 func (p *linePages) send(page api.Page) error {

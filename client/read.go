@@ -43,7 +43,7 @@ func (c *Client) Read(ctx context.Context, query Query) (api.Page, error) {
 		return page, epoch, asEpochError(err, query, epoch)
 	})
 	if err == nil {
-		err = c.stamp(&page, query, epoch)
+		err = cmp.Or(c.stamp(&page, query, epoch), query.Filter.CheckCount(&page))
 	}
 	if err != nil {
 		return api.Page{}, err

@@ -171,7 +171,7 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 		if page.Next, err = positionAfter(&page, query.next(), query.Filter); err != nil || page.Next == query.next() && page.Undated == 0 {
 			return err // a keep-alive does not show that the validator is current
 		}
-		if err := c.stamp(&page, *query, cmp.Or(stated, info.Epoch)); err != nil {
+		if err := cmp.Or(c.stamp(&page, *query, cmp.Or(stated, info.Epoch)), query.Filter.CheckCount(&page)); err != nil {
 			return err
 		}
 		for _, source := range sources {

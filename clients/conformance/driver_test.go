@@ -21,7 +21,8 @@ const (
 	opTryWrite    op = "try_write"
 	opRead        op = "read"
 	opLookup      op = "lookup"
-	opTail        op = "tail" // until it has Limit records
+	opTail        op = "tail"   // until it has Limit records
+	opFollow      op = "follow" // a tail by pages, until one says that the log ends
 	opAcceptEpoch op = "accept_epoch"
 	opKeptThrough op = "kept_through" // answered in Last
 
@@ -58,8 +59,10 @@ type request struct {
 	Limit       int        `json:"limit,omitempty"`
 	MinPosition uint64     `json:"min_position,omitempty"`
 	ID          api.ID     `json:"id,omitzero"`
-	// Gateway is the filter of an opRead.
-	Gateway string `json:"gateway,omitempty"`
+	// These are the filter of an opRead or an opFollow.
+	Gateway      string    `json:"gateway,omitempty"`
+	CreatedSince time.Time `json:"created_since,omitzero"`
+	Undated      string    `json:"undated,omitempty"`
 }
 
 type entry struct {
@@ -92,6 +95,7 @@ type response struct {
 	Records []api.Record `json:"records"`
 	Next    uint64       `json:"next"`
 	Last    uint64       `json:"last"`
+	Undated uint64       `json:"undated"`
 	// Views has the IDs that each reader of an opCrowd holds, from position 1.
 	Views [][]api.ID `json:"views"`
 }

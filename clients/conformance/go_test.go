@@ -78,7 +78,8 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		answer.Records = []api.Record{record}
 		return err
 	case opRead:
-		page, err := d.client.Read(ctx, client.Query{Cursor: r.Cursor, From: r.From, Epoch: r.Epoch, Limit: r.Limit, MinPosition: r.MinPosition, Filter: api.Filter{Gateway: r.Gateway}})
+		page, err := d.client.Read(ctx, client.Query{Cursor: r.Cursor, From: r.From, Epoch: r.Epoch, Limit: r.Limit, MinPosition: r.MinPosition, Filter: r.filter()})
+		answer.Undated = page.Undated
 		answer.Records, answer.Next, answer.Last, answer.Epoch, answer.Cursor = page.Records, page.Next, page.Last, page.Epoch, page.Cursor
 		return err
 	case opLookup:
@@ -87,6 +88,13 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		return err
 	case opTail:
 		return d.tail(ctx, r, answer)
+	case opFollow:
+		for page, err := range d.client.Follow(ctx, client.Query{Filter: r.filter()}) {
+			answer.Records, answer.Undated = append(answer.Records, page.Records...), answer.Undated+page.Undated
+			if err != nil || page.Next > page.Last {
+				return err
+			}
+		}
 	case opKeptThrough:
 		var err error
 		answer.Last, err = d.client.KeptThrough(ctx, r.Epoch)
@@ -99,6 +107,10 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		d.client.AcceptEpoch(r.Epoch)
 	}
 	return nil
+}
+
+func (r request) filter() api.Filter {
+	return api.Filter{Gateway: r.Gateway, CreatedSince: r.CreatedSince, IncludeUndated: r.Undated == api.UndatedInclude, CountUndated: r.Undated == api.UndatedCount}
 }
 
 func (d *goDriver) tail(ctx context.Context, r request, answer *response) error {

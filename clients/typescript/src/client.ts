@@ -4,7 +4,7 @@ import { Cluster } from "./cluster.js";
 import { Consumption, type Worker } from "./consume.js";
 import { Endpoint } from "./endpoint.js";
 import { absent } from "./errors.js";
-import { type Filter, toParameters } from "./filter.js";
+import { checkCount, checkCounts, type Filter, toParameters } from "./filter.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
 import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
@@ -134,7 +134,7 @@ export class Client {
       query: { ...startParameters(start), limit, min_position: minPosition, ...filter },
       token: this.#token,
       signal,
-      convert: (json: PageJson) => toPage(json, this.#cluster.logId, start, filter),
+      convert: (json: PageJson) => checkCount(toPage(json, this.#cluster.logId, start, filter), query),
       convertError: (error, epoch) => asEpochError(error, start, epoch),
     });
   }
@@ -170,7 +170,7 @@ export class Client {
    * It never ends by itself, since a record of any time may yet commit.
    */
   tailFiltered(query: Omit<Query, "limit" | "minPosition">, { signal }: CallOptions = {}): AsyncIterableIterator<Page> {
-    return tail(this.#cluster, startOf(query), toParameters(query), this.#token, signal);
+    return checkCounts(tail(this.#cluster, startOf(query), toParameters(query), this.#token, signal), query);
   }
 
   /**
@@ -184,9 +184,10 @@ export class Client {
   }
 }
 
-function startOf({ cursor, from = 0, epoch = 0 }: Query): Start {
+function startOf({ cursor, from = 0, epoch = 0, minPosition }: Query): Start {
   checkWhole({ from, epoch });
-  if (cursor === undefined) return { cursor, from, epoch };
+  // Until an upgrade is complete, a validator does not check a position with no epoch.
+  if (cursor === undefined) return { cursor, from, epoch: epoch || (from > 1 || minPosition ? FIRST_EPOCH : 0) };
   if (from || epoch) throw new TypeError("a cursor says where to read and in which epoch, so leave out from and epoch");
   return startAfter(cursor);
 }

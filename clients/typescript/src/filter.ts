@@ -1,3 +1,6 @@
+import type { Page } from "./api.js";
+import { ApiError } from "./errors.js";
+
 /** A test of one record. A range includes its first bound, and stops just before its second. */
 export interface Filter {
   /** A range for the record's time, which validators' clocks gave it. */
@@ -6,8 +9,10 @@ export interface Filter {
   /** A range for the time in its ID, which its gateway signed. */
   createdSince?: Date;
   createdUntil?: Date;
-  /** Picks a record that lacks a time which is tested. Otherwise it counts in its page's undated. */
+  /** Picks a record that lacks a time which is tested. By default such a record fails the read with "malformed". */
   includeUndated?: boolean;
+  /** Leaves such a record out instead, and counts it in its page's undated. */
+  countUndated?: boolean;
   gateway?: string;
 }
 
@@ -33,4 +38,15 @@ export function toParameters({ since, until, createdSince, createdUntil, include
     undated: includeUndated ? "include" : "count",
     gateway,
   };
+}
+
+/** Returns a page, unless it has left out undated records and the filter does not allow that. */
+export function checkCount(page: Page, { includeUndated, countUndated }: Filter): Page {
+  if (includeUndated || countUndated || !(page.undated || page.undatedUnknown)) return page;
+  const message = "the log has records that lack the time which this range tests; set includeUndated to get them too, or countUndated to have each page count them";
+  throw new ApiError(400, { reason: "malformed", field: "undated", message });
+}
+
+export async function* checkCounts(pages: AsyncIterable<Page>, filter: Filter): AsyncGenerator<Page, void> {
+  for await (const page of pages) yield checkCount(page, filter);
 }

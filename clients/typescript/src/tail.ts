@@ -20,18 +20,20 @@ export async function* recordsOf(pages: AsyncIterable<Page>, signal: AbortSignal
 
 /** Reads a record, or a line that says how far a filtered tail has looked. */
 function parseLine(line: string): PageJson {
-  const json = JSON.parse(line) as RecordJson | PageJson;
-  return "next" in json ? json : { records: [json], next: json.position + 1, last: json.position, cursor: json.cursor };
+  const json = JSON.parse(line) as (RecordJson & { last?: number }) | PageJson;
+  return "next" in json ? json : { records: [json], next: json.position + 1, last: json.last ?? json.position, cursor: json.cursor };
 }
 
 /** Joins the records that arrived together, since a page costs more to deliver than a record to decode. */
 async function* pagesOf(arrivals: AsyncIterable<string[]>): AsyncGenerator<PageJson, void> {
+  let newest = 0; // only some lines tell where the log ends
   for await (const lines of arrivals) {
     const pages: PageJson[] = [];
     try {
       for (const line of lines) {
         const [last, page] = [pages.at(-1), parseLine(line)];
-        if (last?.records && page.records && page.last === last.next && history(page) === history(last)) {
+        page.last = newest = Math.max(newest, page.last);
+        if (last?.records && page.records && page.next === last.next + 1 && history(page) === history(last)) {
           last.records.push(...page.records);
           page.records = last.records;
           pages.pop();
@@ -113,7 +115,7 @@ async function* follow(
     const gathered: RecordJson[] = [];
     for await (const json of pagesOf(endpoint.lines(request, () => (quiet.refresh(), onProgress())))) {
       caller?.throwIfAborted();
-      if (filter?.["shard"]) { // a worker wants whole pages, and a line of progress ends each
+      if (filter) { // a page waits for its line of progress, which has its counts
         if (json.records && gathered.push(...json.records) < MAX_GATHERED) continue;
         json.records = gathered.splice(0);
       }

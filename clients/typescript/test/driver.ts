@@ -33,6 +33,8 @@ interface Request {
   min_position?: number;
   id: string;
   gateway?: string;
+  created_since?: string;
+  undated?: string;
 }
 
 interface Response {
@@ -44,6 +46,7 @@ interface Response {
   cursor?: string;
   next?: number;
   last?: number;
+  undated?: number;
   views?: string[][];
 }
 
@@ -64,6 +67,13 @@ function toEntry({ id, payload, in_doubt, never_sent, reference, created, void: 
   known.set(entry.id, entry);
   return entry;
 }
+
+const filterOf = ({ gateway, created_since, undated }: Request): weir.Filter => ({
+  gateway,
+  createdSince: created_since ? new Date(created_since) : undefined,
+  includeUndated: undated === "include",
+  countUndated: undated === "count",
+});
 
 async function call(request: Request, response: Response): Promise<void> {
   const { op, cursor, from, epoch, limit } = request;
@@ -87,7 +97,7 @@ async function call(request: Request, response: Response): Promise<void> {
       });
     }
     case "read": {
-      const page = await client.read({ cursor, from, epoch, limit, minPosition: request.min_position, gateway: request.gateway }, options);
+      const page = await client.read({ cursor, from, epoch, limit, minPosition: request.min_position, ...filterOf(request) }, options);
       Object.assign(response, page, { records: page.records.map(recordJson) });
       return;
     }
@@ -102,6 +112,13 @@ async function call(request: Request, response: Response): Promise<void> {
       for await (const record of client.tail(cursor ?? from, { ...options, epoch })) {
         Object.assign(response, { epoch: record.epoch, cursor: record.cursor });
         if (response.records.push(recordJson(record)) === limit) break;
+      }
+      return;
+    case "follow":
+      for await (const page of client.tailFiltered(filterOf(request), options)) {
+        response.records.push(...page.records.map(recordJson));
+        response.undated = (response.undated ?? 0) + page.undated;
+        if (page.next > page.last) break;
       }
       return;
     case "kept_through":

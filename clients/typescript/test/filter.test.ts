@@ -7,7 +7,7 @@ const lines = (...values: unknown[]) => values.map((value) => `${JSON.stringify(
 test("a filtered page may skip positions, and its records have a time or null", async (t) => {
   const records = [{ ...recordAt(3), time: null }, { ...recordAt(9), time: "2030-01-31T17:00:00.250Z" }];
   const { client, seen } = await connect(t, () => ({ records, ...endAt(20, 30), undated: 2 }));
-  const page = await client.read({ since: new Date("2030-01-01"), createdUntil: new Date("2030-02-01"), gateway: "shop" });
+  const page = await client.read({ since: new Date("2030-01-01"), createdUntil: new Date("2030-02-01"), gateway: "shop", countUndated: true });
   assert.deepEqual(page.records.map((record) => record.time), [null, new Date("2030-01-31T17:00:00.250Z")]);
   assert.deepEqual([page.next, page.undated], [20, 2]);
   assert.deepEqual(Object.fromEntries(seen[0]!.url.searchParams), {
@@ -32,9 +32,9 @@ test("a filtered tail resumes where it had looked", async (t) => {
     else response.write(lines(endAt(500, 900), recordAt(800), { ...endAt(801, 900), undated: 2 }));
   });
   const pages = [];
-  for await (const { records, next, undated } of client.tailFiltered({ gateway: "shop" })) {
-    if (pages.push(`${records.length} ${next} ${undated}`) === 4) break;
+  for await (const { records, next, last, undated } of client.tailFiltered({ gateway: "shop", countUndated: true })) {
+    if (pages.push(`${records.length} ${next} ${last} ${undated}`) === 2) break;
   }
-  assert.deepEqual(pages, ["1 8 0", "0 500 0", "1 801 0", "0 801 2"]);
+  assert.deepEqual(pages, ["1 500 900 0", "1 801 900 2"]);
   assert.deepEqual(seen.map(({ url }) => url.searchParams.get("cursor")), [null, cursorAt(499), cursorAt(499)]);
 });

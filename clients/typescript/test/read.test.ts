@@ -56,7 +56,7 @@ test("a read asks again after a passing failure", async (t) => {
   });
   const page = await client.read({ from: 5, limit: 1, minPosition: 7 });
   assert.equal(page.records[0]?.payload.toString(), "hi");
-  assert.equal(seen[1]?.url.search, "?from=5&limit=1&min_position=7");
+  assert.equal(seen[1]?.url.search, "?from=5&epoch=1&limit=1&min_position=7");
   assert.equal(seen[1]?.headers.authorization, "Bearer secret");
 });
 

@@ -87,6 +87,9 @@ func (d *Decoder) record(r *api.Record) {
 	if d.skip(`,"cursor":"`) {
 		r.Cursor = d.restOfCursor()
 	}
+	if d.skip(`,"last":`) {
+		r.Last = d.number(math.MaxInt64)
+	}
 	d.expect("}")
 }
 

@@ -47,6 +47,9 @@ func (e *Encoder) Append(dst []byte, r *api.Record) []byte {
 	if !r.Cursor.IsZero() {
 		dst = append(e.appendCursor(append(dst, `,"cursor":"`...), r.Cursor), '"')
 	}
+	if r.Last != 0 {
+		dst = strconv.AppendUint(append(dst, `,"last":`...), r.Last, 10)
+	}
 	return append(dst, '}')
 }
 

@@ -64,7 +64,8 @@ func (r *Reader) Follow(ctx context.Context, send func(piece *[]byte) error) err
 			return err
 		}
 		keepAlive := ticked && len(*piece) == 0
-		if len(*piece) == 0 && !keepAlive && time.Since(sentAt) < progressEvery {
+		// A count must not wait, or the cursors of the next records would get ahead of it.
+		if len(*piece) == 0 && r.undated == 0 && !keepAlive && time.Since(sentAt) < progressEvery {
 			limits.PutBuffer(piece)
 			continue
 		}

@@ -82,8 +82,9 @@ func (s *Server) records(ctx *fasthttp.RequestCtx) error {
 	reader.StartPage(int(limit))
 	piece := feed.NewBuffer()
 	*piece = append(*piece, `{"records":[`...)
+	opening := len(*piece)
 	more, err := reader.AppendPage(s.running, piece)
-	if err != nil && empty {
+	if err != nil && len(*piece) == opening { // the reader may have taken back what it had encoded
 		limits.PutBuffer(piece)
 		reader.Close()
 		return err
@@ -134,6 +135,7 @@ func appendProgress(dst []byte, reader *feed.Reader) []byte {
 
 func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 	var reader *feed.Reader
+	var told uint64 // of the log's end
 	var encoder recordjson.Encoder
 	q := newQuery(ctx, append([]string{api.ParamCursor, "from", api.ParamEpoch, "min_position"}, api.FilterParams...)...)
 	request := feed.Request{
@@ -141,6 +143,9 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 		Encode: func(piece []byte, r *api.Record) []byte {
 			line := *r
 			line.Cursor = reader.CursorAfter(r)
+			if !reader.Filtered() && reader.Last > max(told, r.Position) {
+				line.Last, told = reader.Last, reader.Last
+			}
 			return append(encoder.Append(piece, &line), '\n')
 		},
 	}

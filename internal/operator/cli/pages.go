@@ -29,6 +29,9 @@ type fetched struct {
 func ReadRange(ctx context.Context, read Pages, query client.Query, limit uint64, visit func(*api.Record) error) error {
 	query.Limit = int(min(limit, api.MaxPageRecords))
 	first, err := read(ctx, query)
+	if err == nil && len(first.Records) == 0 && first.Next <= first.Last {
+		err = api.Errorf(api.CatchingUp, "the validator gave no record, though the log goes on to position %d", first.Last)
+	}
 	if err != nil || len(first.Records) == 0 {
 		return err
 	}

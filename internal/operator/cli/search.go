@@ -55,6 +55,7 @@ func ParseFilter(flags *pflag.FlagSet) (api.Filter, error) {
 	if failure != nil {
 		return api.Filter{}, Usagef("--%s %s", flagOf(failure.Field), failure.Message)
 	}
+	filter.CountUndated = filter.HasRange() // the commands report the count, after printing the rest
 	return filter, nil
 }
 

@@ -1,0 +1,143 @@
+//go:build extras
+
+package conformance
+
+import (
+	"bytes"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/client/grpctransport"
+	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/storage/packedtail"
+)
+
+var longAgo = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// overGRPC runs a case for the Go client's other transport.
+func overGRPC(t *testing.T, run func(*fixture, request)) {
+	t.Parallel()
+	f := newFixture(t, newGoDriver, cluster.Options{Validators: 1, GRPC: true}, client.GenerateKey())
+	run(f, request{GRPC: f.cluster.GRPCAddrs()})
+}
+
+func overHTTP(run func(*fixture, request)) func(*fixture) {
+	return func(f *fixture) { run(f, request{}) }
+}
+
+func TestATailsPagesTellTheEndOverGRPC(t *testing.T) { overGRPC(t, pagesTellTheEnd) }
+
+func pagesTellTheEnd(f *fixture, way request) {
+	s := f.open(way)
+	written := s.write(transfers(3000)...)
+	for _, r := range []request{{}, {CreatedSince: longAgo}, {Gateway: gatewayName}} {
+		r.Op = opFollow
+		f.wantRecords(s.want(none, r).Records, written)
+	}
+}
+
+func TestAnUndatedRecordIsNotLeftOutUnaskedOverGRPC(t *testing.T) { overGRPC(t, undatedRecords) }
+
+func undatedRecords(f *fixture, way request) {
+	s := f.open(way)
+	for _, id := range []api.ID{client.NewID(), uuid.New(), client.NewID()} {
+		s.write(entry{ID: id, Payload: []byte("pay")})
+	}
+	for _, op := range []op{opRead, opFollow} {
+		if got := s.want(failure(api.Malformed), request{Op: op, CreatedSince: longAgo}); len(got.Records) > 1 {
+			f.Errorf("%s gave a cursor past the undated record", op)
+		}
+		for choice, left := range map[string]uint64{api.UndatedCount: 1, api.UndatedInclude: 0} {
+			if got := s.want(none, request{Op: op, CreatedSince: longAgo, Undated: choice}); got.Undated != left || uint64(len(got.Records)) != 3-left {
+				f.Errorf("%s with %s gave %d records, and counted %d", op, choice, len(got.Records), got.Undated)
+			}
+		}
+	}
+}
+
+// Until an upgrade is complete, a validator checks no position whose epoch is left out.
+func positionsNameTheirEpoch(f *fixture) {
+	f.open(request{}).write(transfers(3)...)
+	var unnamed atomic.Int32
+	s := f.open(f.tap(0, edits{request: func(r *http.Request) {
+		if q := r.URL.Query(); r.URL.Path != api.PathInfo && !q.Has(api.ParamEpoch) && !q.Has(api.ParamCursor) {
+			unnamed.Add(1)
+		}
+	}}).only())
+	termless := api.Cursor{Log: f.cluster.LogID(), Epoch: api.FirstEpoch, Position: 1}
+	for _, r := range []request{
+		{Op: opRead, From: 2}, {Op: opTail, From: 2}, {Op: opRead, MinPosition: 1}, {Op: opRead, Cursor: termless}, {Op: opTail, Cursor: termless},
+	} {
+		r.Limit = 1
+		if s.want(none, r); unnamed.Swap(0) > 0 {
+			f.Errorf("%+v named no epoch", r)
+		}
+	}
+}
+
+// onePage is a validator of release 0.5.0, which bounds a page only by its stored bytes.
+type onePage struct {
+	weirpb.UnimplementedWeirServer
+	page *weirpb.Page
+}
+
+func (v onePage) TailFiltered(_ *weirpb.FilteredTailRequest, pages weirpb.Weir_TailFilteredServer) error {
+	return pages.Send(v.page)
+}
+
+func TestRecordsThatCompressWellComeInSmallPagesOverGRPC(t *testing.T) { overGRPC(t, smallPages) }
+
+func smallPages(f *fixture, way request) {
+	const count, mostInAPage = 100, api.MaxPageBytes / api.MaxPayloadBytes
+	entries := transfers(count)
+	for i := range entries {
+		entries[i].Payload = bytes.Repeat([]byte(" "), api.MaxPayloadBytes)
+	}
+	entries = f.open(way).write(entries...)
+
+	conn, err := grpc.NewClient(way.GRPC[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(f.T, err)
+	defer conn.Close()
+	pages, err := weirpb.NewWeirClient(conn).TailFiltered(metadata.AppendToOutgoingContext(f.Context(), "authorization", "Bearer "+f.cluster.Token()),
+		&weirpb.FilteredTailRequest{PackedLevel: packedtail.Level})
+	must(f.T, err)
+	whole := new(weirpb.Page)
+	for whole.GetNext() <= count {
+		page, err := pages.Recv()
+		must(f.T, err)
+		if records, err := packedtail.Unpack(nil, page.GetPacked()); err != nil || len(records) > mostInAPage {
+			f.Errorf("the validator sent a page that unpacks to %d records, with %v", len(records), err)
+		}
+		page.Packed, whole = append(whole.Packed, page.Packed...), page
+	}
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(f.T, err)
+	old := grpc.NewServer()
+	weirpb.RegisterWeirServer(old, onePage{page: whole})
+	go func() { _ = old.Serve(listener) }()
+	defer old.Stop()
+	transports, err := grpctransport.DialPlain([]string{listener.Addr().String()}, "")
+	must(f.T, err)
+	defer transports[0].Close()
+	var records []api.Record
+	_ = transports[0].Tail(f.Context(), client.Query{}, func(page api.Page, _ uint64) error { // which ends with the stream
+		records = append(records, page.Records...)
+		if read := uint64(len(records)); len(page.Records) > mostInAPage || page.Cursor.Position != read || page.Next != read+1 || page.Last != count {
+			f.Errorf("the client made a page of %d records through position %d, with the cursor %s", len(page.Records), read, page.Cursor)
+		}
+		return nil
+	})
+	f.wantRecords(records, entries)
+}

@@ -1,0 +1,85 @@
+//go:build extras
+
+package conformance
+
+import (
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/weirlog/weir/api"
+)
+
+func TestAWriterFollowsARestoreThatIsGivenUpOverGRPC(t *testing.T) {
+	overGRPC(t, writerAfterAnAbandonedRestore)
+}
+
+// keepAside stops the validator and moves its folder away. It returns what starts it on that folder again, after a reboot.
+func (f *fixture) keepAside() (putBack func()) {
+	data := f.cluster.DataDir(0)
+	must(f.T, f.cluster.Stop(f.Context(), 0))
+	must(f.T, os.Rename(data, data+".aside"))
+	must(f.T, os.Mkdir(data, 0o700))
+	return func() {
+		must(f.T, f.cluster.Wipe(0))
+		must(f.T, f.cluster.Reboot(0))
+		must(f.T, os.Remove(data))
+		must(f.T, os.Rename(data+".aside", data))
+		must(f.T, f.cluster.Restart(0))
+		must(f.T, f.cluster.WaitReady(f.Context()))
+	}
+}
+
+func writerAfterAnAbandonedRestore(f *fixture, way request) {
+	var written []entry
+	for range 2 { // back to the first epoch, and then to a later one
+		written = append(written, f.newcomer().write(transfers(2)...)...)
+		old, restore, putBack := f.epoch(), f.backUp(), f.keepAside()
+		restore()
+		way.Epoch = f.epoch()
+		running := f.open(way)
+		lost := running.write(transfers(1)...)
+		putBack()
+
+		for _, s := range []session{running, f.open(way)} {
+			told := s.want(epochChanged, request{Op: opWrite, Entries: transfers(1), DeadlineMS: 20_000})
+			if kept := s.want(none, request{Op: opKeptThrough, Epoch: told.Known}).Last; told.Known != way.Epoch || told.Epoch != old || kept != 0 {
+				f.Fatalf("the writer was told %+v, and that %d records were kept", told, kept)
+			}
+			s.want(none, request{Op: opAcceptEpoch, Epoch: told.Epoch})
+			written, lost = append(written, s.write(append(lost, told.Entries...)...)...), nil
+		}
+		f.wantLog(written)
+		f.backUp()()
+	}
+}
+
+// The cluster that a restore has replaced may have been left running.
+func writerStaysWhileItsEpochWorks(f *fixture) {
+	f.saveLog()()
+	replaced := editInfo(func(info *api.Info) { info.Epoch, info.Recoveries = api.FirstEpoch, nil })
+	describe := replaced.response
+	replaced.request = func(r *http.Request) {
+		if r.URL.Path == api.PathWrites {
+			r.URL.RawQuery = ""
+			r.Header.Set(api.HeaderEpoch, "1") // so that the answer is wrong_epoch
+		}
+	}
+	replaced.response = func(response *http.Response) error {
+		response.Header.Set(api.HeaderEpoch, "1")
+		return describe(response)
+	}
+	old := f.tap(0, replaced)
+	present := f.tap(0, edits{results: func(n int, _ []api.Result) error {
+		if n%2 == 1 { // so the client tries the other
+			return http.ErrAbortHandler
+		}
+		return nil
+	}})
+	s := f.open(request{Endpoints: []string{present.url, old.url}, CAFile: present.caFile, Epoch: f.epoch()})
+	var written []entry
+	for range 3 {
+		written = append(written, s.write(transfers(1)...)...)
+	}
+	f.wantLog(written)
+}
