@@ -27,6 +27,7 @@ type edgeFlags struct {
 	listenMetrics      string
 	balancers          []string
 	limits             config.Limits
+	maxGRPC            int
 }
 
 func newEdgeCommand() *cobra.Command {
@@ -57,6 +58,7 @@ On SIGTERM or Ctrl-C it answers the writes that it has taken, and stops.`,
 	flags.BoolVar(&e.plain, "no-tls", false, "serve plain text beyond loopback")
 	flags.StringSliceVar(&e.balancers, "proxy-protocol", nil, "the `networks` of the balancers that may give a client's address, such as 10.0.0.0/24")
 	flags.IntVar(&e.limits.Connections, "max-connections", 250_000, "refuse connections beyond so many, or beyond what the limit on open files allows")
+	flags.IntVar(&e.maxGRPC, "max-grpc", config.DefaultConnections, "refuse gRPC connections, and gRPC calls, beyond so many of each")
 	flags.IntVar(&e.limits.Readers, "max-readers", config.DefaultReaders, "refuse reads, tails and commands beyond so many at once")
 	cli.Exclusive(cmd, "no-tls", "cert")
 	return cmd
@@ -66,7 +68,7 @@ func (e *edgeFlags) run(cmd *cobra.Command) error {
 	if cmd.Flags().Changed("timeout") {
 		return cli.Usagef("an edge takes no --timeout: it leaves a silent validator within a second")
 	}
-	cfg := edge.Config{Limits: e.limits, OnlyListed: e.onlyListed}
+	cfg := edge.Config{Limits: e.limits, MaxGRPC: e.maxGRPC, OnlyListed: e.onlyListed}
 	if err := cmp.Or(e.towardValidators(&cfg), e.towardClients(&cfg)); err != nil {
 		return cli.Usage(err)
 	}
@@ -117,8 +119,8 @@ func (e *edgeFlags) towardValidators(cfg *edge.Config) error {
 }
 
 func (e *edgeFlags) towardClients(cfg *edge.Config) (err error) {
-	if e.limits.Connections < 1 || e.limits.Readers < 1 {
-		return errors.New("--max-connections and --max-readers must be above zero")
+	if e.limits.Connections < 1 || e.maxGRPC < 1 || e.limits.Readers < 1 {
+		return errors.New("--max-connections, --max-grpc and --max-readers must be above zero")
 	}
 	for _, text := range e.balancers {
 		network, err := netip.ParsePrefix(text)

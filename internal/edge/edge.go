@@ -3,6 +3,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -39,7 +40,9 @@ type Config struct {
 	// Balancers may give a client's address by the PROXY protocol.
 	Balancers []netip.Prefix
 	Limits    config.Limits
-	Log       *slog.Logger
+	// MaxGRPC bounds gRPC's connections, and its calls. Zero means config.DefaultConnections.
+	MaxGRPC int
+	Log     *slog.Logger
 }
 
 // Ports are where an edge listens. Only HTTP is required.
@@ -75,6 +78,7 @@ func Run(ctx context.Context, cfg Config, ports Ports) error {
 	cfg.Limits.Readers = min(cfg.Limits.Readers, room.Outbound()/3) // readers, questions and idle connections share it
 	budget, counts := limits.New(cfg.Limits), new(metrics.Edge)
 	budget.CapConnections(room.Clients-3*cfg.Limits.Readers, room.Visitors)
+	budget.CapGRPC(cmp.Or(cfg.MaxGRPC, config.DefaultConnections))
 
 	forwarding, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopForwarding()

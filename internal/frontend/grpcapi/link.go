@@ -23,16 +23,21 @@ const readBufferBytes = 32 << 10
 // linkListener makes every connection a link.
 type linkListener struct {
 	net.Listener
-	transit *limits.Quota
+	budget  *limits.Budget
 	running context.Context
 }
 
 func (l linkListener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
+	for err == nil && !l.budget.Links.Take(1) {
+		c.Close()
+		c, err = l.Listener.Accept()
+	}
 	if err != nil {
 		return nil, err
 	}
-	link := newLink(c, l.transit)
+	link := newLink(c, &l.budget.Transit)
+	link.onClose = func() { l.budget.Links.Give(1) }
 	return handshaking{link, context.AfterFunc(l.running, func() { link.Close() })}, nil
 }
 
@@ -64,6 +69,8 @@ type link struct {
 	net.Conn
 	// in buffers for the transport, so that the meter is never ahead of it by a frame.
 	in *bufio.Reader
+	// onClose, if set, is called once.
+	onClose func()
 
 	mu     sync.Mutex
 	lease  limits.Lease
@@ -213,6 +220,9 @@ func (l *link) closeIfStalled() {
 
 func (l *link) Close() error {
 	l.mu.Lock()
+	if !l.closed && l.onClose != nil {
+		l.onClose()
+	}
 	l.closed = true
 	for id := range l.meter.open {
 		l.meter.forget(id)

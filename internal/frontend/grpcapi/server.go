@@ -131,9 +131,9 @@ func (s *Server) Serve(l net.Listener) error {
 	if s.TLS != nil {
 		config := s.TLS.Clone()
 		config.NextProtos = []string{"h2"}
-		l = tls.NewListener(l, config)
+		l = limits.ListenTLS(l, config)
 	}
-	err := s.grpc.Serve(linkListener{s.Budget.Listen(l, 0), &s.Budget.Transit, s.running})
+	err := s.grpc.Serve(linkListener{s.Budget.Listen(l, 0), s.Budget, s.running})
 	if errors.Is(err, grpc.ErrServerStopped) {
 		return nil
 	}

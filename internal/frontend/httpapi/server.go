@@ -192,7 +192,7 @@ func (s *Server) Serve(l net.Listener) error {
 		}
 	}
 	if s.TLS != nil {
-		l = tls.NewListener(l, s.TLS)
+		l = limits.ListenTLS(l, s.TLS)
 	}
 	limited := clientListener{s.Budget.Listen(l, surplusConnections), s}
 	// fasthttp forgets a Shutdown that comes before Serve.

@@ -16,10 +16,10 @@ import (
 // Budget is all that a validator's clients may use.
 type Budget struct {
 	Connections Quota
-	// Calls counts gRPC calls in progress. One connection carries many, and each
-	// costs about as much as an HTTP connection, so they have the same limit.
-	Calls Quota
-	Bytes Quota
+	// Links counts the Connections that speak gRPC, and Calls the calls in progress on them.
+	// Each costs about as much as a busy HTTP connection, so they have the same limit until CapGRPC.
+	Links, Calls Quota
+	Bytes        Quota
 	// Transit counts the bytes inside gRPC's transport: messages that have partly
 	// arrived, and answers that wait to leave. Nothing can be refused there, only
 	// disconnected, so it is kept apart from Bytes, with the same limit.
@@ -58,6 +58,7 @@ func NewFor(cores int, l config.Limits) *Budget {
 	search.brisk = briskSearch
 	return &Budget{
 		Connections: Quota{limit: int64(l.Connections)},
+		Links:       Quota{limit: int64(l.Connections)},
 		Calls:       Quota{limit: int64(l.Connections)},
 		Bytes:       Quota{limit: l.BufferedBytes},
 		Transit:     Quota{limit: l.BufferedBytes},
@@ -78,10 +79,15 @@ func (b *Budget) CapConnections(admitted, surplus int) {
 	b.Connections.limit, b.maxSurplus = min(b.Connections.limit, int64(admitted)), surplus
 }
 
+// CapGRPC lowers the limits on Links and Calls, for a server whose limit on connections counts on HTTP ones that rest.
+func (b *Budget) CapGRPC(most int) {
+	b.Links.limit, b.Calls.limit = min(b.Links.limit, int64(most)), min(b.Calls.limit, int64(most))
+}
+
 // What a client is told when a quota is spent.
 var (
 	ErrConnections = hint.Errorf(api.OverCapacity, hint.Vacancy, "this server has all the connections that its limit on open files allows, or limits.connections, or an edge's --max-connections")
-	ErrCalls       = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the calls in progress that limits.connections allows")
+	ErrCalls       = hint.Errorf(api.OverCapacity, hint.Vacancy, "this server has all the calls in progress that limits.connections allows, or an edge's --max-grpc")
 	ErrBytes       = hint.Errorf(api.OverCapacity, hint.Moment, "this validator holds all the request bytes that limits.buffered_bytes allows")
 	ErrListings    = hint.Errorf(api.OverCapacity, hint.Moment, "this validator is making all the lists of gateways that it can at once")
 	ErrProfiles    = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator is making all the profiles that it can at once")

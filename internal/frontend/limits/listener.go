@@ -143,6 +143,9 @@ func limitUnsent(c net.Conn) {
 
 // socketOf returns c without its TLS.
 func socketOf(c net.Conn) net.Conn {
+	if g := guardOf(c); g != nil {
+		return g.Conn
+	}
 	if secured, ok := c.(*tls.Conn); ok {
 		return secured.NetConn()
 	}
@@ -181,6 +184,11 @@ type visit struct {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if g := guardOf(c.Conn); g != nil && n > 0 {
+		if g.unexplained = 0; !c.heard && !g.endHandshake() {
+			return 0, net.ErrClosed
+		}
+	}
 	c.heard = c.heard || n > 0
 	return n, err
 }
