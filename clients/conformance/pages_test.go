@@ -25,10 +25,13 @@ import (
 
 var longAgo = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// trusting is one validator that keeps its epoch across a reboot.
+var trusting = cluster.Options{Validators: 1, GRPC: true, TrustOwnDisk: true}
+
 // overGRPC runs a case for the Go client's other transport.
 func overGRPC(t *testing.T, run func(*fixture, request)) {
 	t.Parallel()
-	f := newFixture(t, newGoDriver, cluster.Options{Validators: 1, GRPC: true}, client.GenerateKey())
+	f := newFixture(t, newGoDriver, trusting, client.GenerateKey())
 	run(f, request{GRPC: f.cluster.GRPCAddrs()})
 }
 
