@@ -36,6 +36,15 @@ type leaseKey struct {
 	fence    uint64
 }
 
+// renew is also for saves that have waited for the disks, since their workers could send no other meanwhile.
+func (ls *leases) renew(now time.Time, updates ...*wire.ShardUpdate) {
+	for _, u := range updates {
+		if ls.renewed != nil {
+			ls.renewed[leaseKey{u.Consumer, u.Shard, u.Fence}] = now
+		}
+	}
+}
+
 // onShardUpdates answers once the updates have had whatever effect they can. The sender reads that from its own state.
 func (l *Leader) onShardUpdates(now time.Time, c command) {
 	ls, s, batch := &l.leases, l.options.State, c.stored.ShardUpdates
@@ -48,9 +57,7 @@ func (l *Leader) onShardUpdates(now time.Time, c command) {
 		if s.CheckShardUpdate(batch.Epoch, u) != nil {
 			continue
 		}
-		if ls.renewed != nil {
-			ls.renewed[leaseKey{u.Consumer, u.Shard, u.Fence}] = now
-		}
+		ls.renew(now, u)
 		if !s.Consumers().OnlyRenews(u) {
 			ls.queued, ls.urgent = append(ls.queued, u), ls.urgent || state.ChangesHolder(u)
 		}
@@ -69,6 +76,7 @@ func (l *Leader) proposeShardUpdates(now time.Time) {
 	}
 	updates := ls.queued
 	if now.Sub(ls.expiredAt) >= expireEvery {
+		ls.renew(now, updates...)
 		updates = slices.Concat(updates, l.expireLeases(now))
 	}
 	if len(updates) == 0 {
@@ -108,6 +116,7 @@ func (l *Leader) expireLeases(now time.Time) (releases []*wire.ShardUpdate) {
 func (l *Leader) answerShardUpdates(applied record.Mark) {
 	if ls := &l.leases; ls.index == applied.Index && l.term == applied.Term {
 		for _, c := range ls.proposed {
+			ls.renew(l.decidedAt, c.stored.ShardUpdates.Updates...)
 			l.answer(c, api.CommandResult{}, nil)
 		}
 		ls.index, ls.proposed = 0, nil
