@@ -57,11 +57,24 @@ func (v *validator) timeLags(ctx context.Context) {
 			name := moved[i]
 			position := all.Named(name.consumer).Shards[name.index].Position + 1
 			// After a failure the older time stands, and the next round tries again.
-			_, _ = v.Scan(max(position, v.First()), 1, api.Filter{}, func(r *api.Record) { next.behind[name] = timedPosition{position, r.Time.Time} })
+			if at, err := v.timeNear(ctx, position); err == nil {
+				next.behind[name] = timedPosition{position, cmp.Or(at, old.behind[name].at)}
+			}
 		}
 		v.lagTimes.Store(next)
 		old = next
 	}
+}
+
+// timeNear is the time of a position, or for one that is gone that of the oldest record. It is zero if the record has none.
+func (v *validator) timeNear(ctx context.Context, position uint64) (at time.Time, err error) {
+	if position = max(position, state.OldestKept(v.node.State.Cluster())); position < v.First() && v.archiveBegun() {
+		ctx, cancel := context.WithTimeout(ctx, lagEvery/lagReads) // a download goes on, for the next round
+		defer cancel()
+		return v.history.TimeNear(ctx, position)
+	}
+	_, err = v.Scan(max(position, v.First()), 1, api.Filter{}, func(r *api.Record) { at = r.Time.Time })
+	return at, err
 }
 
 func (t *lagTimes) seconds(name shardName, position uint64) float64 {
