@@ -4,19 +4,20 @@ package formats
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 )
 
-// The sample "consumers" is a data folder at level 4. Shard 0 of "books" was saved before its trim, and shard 1 after it.
+// The sample "consumers" is a data folder at level 4, or from v6 on at level 5. Shard 0 of "books" was saved before its trim, and shard 1 after it.
 const consumersSample = "consumers"
 
 var savedPositions = [...]uint64{trimmed + 7, records}
 
 func writeConsumers(t *testing.T, set string) {
 	c, admin := startWithShop(t)
-	admin(api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 2, HoldRetention: true}})
+	admin(api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 2, HoldRetention: true, Tokens: []string{"samples"}}})
 	worker := connect(t, c, 0)
 	g := gatewayOf(t, worker, keyAt(1))
 	for position := 1; position <= records; position++ {
@@ -48,6 +49,17 @@ func TestSampleConsumersKeepTheirCursors(t *testing.T) {
 		if books := found[0]; !books.HoldRetention || [...]uint64{books.Each[0].Cursor.Position, books.Each[1].Cursor.Position} != savedPositions {
 			t.Errorf("%s: got %+v", set, books)
 		}
+		// Only level 5 has kept the consumer's tokens and its shards' start.
+		tokens, refusal := "a token named samples", api.Trimmed
+		if filepath.Base(set) == "v5" {
+			tokens, refusal = "waits for it", api.ConsumerStopped
+		}
+		result, err := c.Admin(t.Context(), api.Command{SetConsumer: &api.SetConsumer{Name: "books", HoldRetention: true}})
+		must(t, err)
+		_, err = connect(t, c, 0).Claim(t.Context(), api.Claim{Consumer: "books", Worker: "clerk", Cursor: found[0].Each[0].Cursor.At(0)})
+		if !strings.HasSuffix(result.Message, tokens) || api.ReasonOf(err) != refusal {
+			t.Errorf("%s: the consumer is described as %q, and a worker with no work yet got %v", set, result.Message, err)
+		}
 	}
 }
 
@@ -56,7 +68,7 @@ const stoppedShardSample = "stopped-shard"
 
 func writeStoppedShard(t *testing.T, set string) {
 	c, admin := startWithShop(t)
-	admin(api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 1}})
+	admin(api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 1, Tokens: []string{"samples"}}})
 	worker, backup := connect(t, c, 0), t.TempDir()
 	commitBatches(t, worker, 1, rotatedAt)
 	lease, err := worker.Claim(t.Context(), api.Claim{Consumer: "books", Worker: "clerk"})

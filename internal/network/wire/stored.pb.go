@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{30, 0}
+	return file_stored_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Mark is a record.Mark.
@@ -652,9 +652,10 @@ type Cluster struct {
 	Archive       *Archive `protobuf:"bytes,74,opt,name=archive,proto3" json:"archive,omitempty"` // from level 4 on
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
-	Removed       []string    `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
-	Starts        []*Start    `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                        // the last that was admitted under each Raft ID; from level 4 on
-	DateSteps     []*DateStep `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"` // the latest, oldest first; noted only at level 3
+	Removed       []string        `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	Starts        []*Start        `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                     // the last that was admitted under each Raft ID; from level 4 on
+	DateSteps     []*DateStep     `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"`              // the latest, oldest first; noted only at level 3
+	PastConsumers []*PastConsumer `protobuf:"bytes,141,rep,name=past_consumers,json=pastConsumers,proto3" json:"past_consumers,omitempty"` // the latest that were removed, oldest first; from level 5 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +914,66 @@ func (x *Cluster) GetDateSteps() []*DateStep {
 	return nil
 }
 
+func (x *Cluster) GetPastConsumers() []*PastConsumer {
+	if x != nil {
+		return x.PastConsumers
+	}
+	return nil
+}
+
+// PastConsumer is one that was removed. Its workers may still hold their cursors.
+type PastConsumer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastConsumer) Reset() {
+	*x = PastConsumer{}
+	mi := &file_stored_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastConsumer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastConsumer) ProtoMessage() {}
+
+func (x *PastConsumer) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastConsumer.ProtoReflect.Descriptor instead.
+func (*PastConsumer) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PastConsumer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PastConsumer) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 // DateStep is a place where the batches' dates go back, or leap forward.
 type DateStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -925,7 +986,7 @@ type DateStep struct {
 
 func (x *DateStep) Reset() {
 	*x = DateStep{}
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +998,7 @@ func (x *DateStep) String() string {
 func (*DateStep) ProtoMessage() {}
 
 func (x *DateStep) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1011,7 @@ func (x *DateStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateStep.ProtoReflect.Descriptor instead.
 func (*DateStep) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{7}
+	return file_stored_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DateStep) GetPosition() uint64 {
@@ -986,7 +1047,7 @@ type PastTrim struct {
 
 func (x *PastTrim) Reset() {
 	*x = PastTrim{}
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1059,7 @@ func (x *PastTrim) String() string {
 func (*PastTrim) ProtoMessage() {}
 
 func (x *PastTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1072,7 @@ func (x *PastTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastTrim.ProtoReflect.Descriptor instead.
 func (*PastTrim) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{8}
+	return file_stored_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PastTrim) GetPosition() uint64 {
@@ -1046,7 +1107,7 @@ type IDLimit struct {
 
 func (x *IDLimit) Reset() {
 	*x = IDLimit{}
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1119,7 @@ func (x *IDLimit) String() string {
 func (*IDLimit) ProtoMessage() {}
 
 func (x *IDLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1132,7 @@ func (x *IDLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDLimit.ProtoReflect.Descriptor instead.
 func (*IDLimit) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{9}
+	return file_stored_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IDLimit) GetGateway() uint32 {
@@ -1103,7 +1164,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1176,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1189,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{10}
+	return file_stored_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Archive) GetLocation() string {
@@ -1193,7 +1254,7 @@ type ArchiveProgress struct {
 
 func (x *ArchiveProgress) Reset() {
 	*x = ArchiveProgress{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1266,7 @@ func (x *ArchiveProgress) String() string {
 func (*ArchiveProgress) ProtoMessage() {}
 
 func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1279,7 @@ func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
 func (*ArchiveProgress) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveProgress) GetEpoch() uint64 {
@@ -1295,7 +1356,7 @@ type ArchiveProblem struct {
 
 func (x *ArchiveProblem) Reset() {
 	*x = ArchiveProblem{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1368,7 @@ func (x *ArchiveProblem) String() string {
 func (*ArchiveProblem) ProtoMessage() {}
 
 func (x *ArchiveProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1381,7 @@ func (x *ArchiveProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProblem.ProtoReflect.Descriptor instead.
 func (*ArchiveProblem) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{12}
+	return file_stored_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchiveProblem) GetReason() string {
@@ -1351,7 +1412,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1424,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1437,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveReport) GetVersion() uint64 {
@@ -1426,7 +1487,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1499,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1512,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Backup) GetId() []byte {
@@ -1485,7 +1546,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1558,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1571,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15}
+	return file_stored_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1587,7 +1648,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1660,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1673,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{16}
+	return file_stored_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -1691,7 +1752,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1764,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1777,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{17}
+	return file_stored_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Consumer) GetName() string {
@@ -1759,14 +1820,16 @@ type Shard struct {
 	Nonce  uint32 `protobuf:"fixed32,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Where it was made, or last put by an operator. A worker that has yet to store
 	// a cursor begins here. It is zero if that was below level 5.
-	First         uint64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	First uint64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	// Its consumer once had another number of shards, and no worker has had this one yet.
+	Resharded     bool `protobuf:"varint,8,opt,name=resharded,proto3" json:"resharded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1841,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1854,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{18}
+	return file_stored_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Shard) GetPosition() uint64 {
@@ -1843,6 +1906,13 @@ func (x *Shard) GetFirst() uint64 {
 	return 0
 }
 
+func (x *Shard) GetResharded() bool {
+	if x != nil {
+		return x.Resharded
+	}
+	return false
+}
+
 // ShardUpdates change nothing in another epoch.
 type ShardUpdates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1854,7 +1924,7 @@ type ShardUpdates struct {
 
 func (x *ShardUpdates) Reset() {
 	*x = ShardUpdates{}
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1936,7 @@ func (x *ShardUpdates) String() string {
 func (*ShardUpdates) ProtoMessage() {}
 
 func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1949,7 @@ func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdates.ProtoReflect.Descriptor instead.
 func (*ShardUpdates) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{19}
+	return file_stored_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardUpdates) GetEpoch() uint64 {
@@ -1915,7 +1985,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1997,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2010,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{20}
+	return file_stored_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardUpdate) GetConsumer() string {
@@ -2020,7 +2090,7 @@ type ShardClaim struct {
 
 func (x *ShardClaim) Reset() {
 	*x = ShardClaim{}
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2102,7 @@ func (x *ShardClaim) String() string {
 func (*ShardClaim) ProtoMessage() {}
 
 func (x *ShardClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2115,7 @@ func (x *ShardClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClaim.ProtoReflect.Descriptor instead.
 func (*ShardClaim) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{21}
+	return file_stored_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardClaim) GetWorker() string {
@@ -2094,7 +2164,7 @@ type DateDisorder struct {
 
 func (x *DateDisorder) Reset() {
 	*x = DateDisorder{}
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2176,7 @@ func (x *DateDisorder) String() string {
 func (*DateDisorder) ProtoMessage() {}
 
 func (x *DateDisorder) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2189,7 @@ func (x *DateDisorder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
 func (*DateDisorder) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{22}
+	return file_stored_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DateDisorder) GetThrough() uint64 {
@@ -2148,7 +2218,7 @@ type TrimmedTimes struct {
 
 func (x *TrimmedTimes) Reset() {
 	*x = TrimmedTimes{}
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2230,7 @@ func (x *TrimmedTimes) String() string {
 func (*TrimmedTimes) ProtoMessage() {}
 
 func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2243,7 @@ func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
 func (*TrimmedTimes) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{23}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrimmedTimes) GetThrough() uint64 {
@@ -2205,7 +2275,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2287,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2300,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24}
+	return file_stored_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -2290,7 +2360,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2372,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2385,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25}
+	return file_stored_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Command) GetJson() []byte {
@@ -2415,7 +2485,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2497,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2510,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{26}
+	return file_stored_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rights) GetTokenSha256() []byte {
@@ -2479,7 +2549,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2561,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2574,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{27}
+	return file_stored_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -2561,7 +2631,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2643,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2656,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{28}
+	return file_stored_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -2625,7 +2695,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2707,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2720,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{29}
+	return file_stored_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -2708,7 +2778,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2790,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2803,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{30}
+	return file_stored_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -2777,7 +2847,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2859,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2872,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24, 0}
+	return file_stored_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -2891,7 +2961,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe4\t\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xa5\n" +
+	"\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -2934,7 +3005,11 @@ const file_stored_proto_rawDesc = "" +
 	"\aremoved\x18  \x03(\tR\aremoved\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x122\n" +
 	"\n" +
-	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\"J\n" +
+	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\x12?\n" +
+	"\x0epast_consumers\x18\x8d\x01 \x03(\v2\x17.weir.wire.PastConsumerR\rpastConsumers\":\n" +
+	"\fPastConsumer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\"J\n" +
 	"\bDateStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
@@ -3004,7 +3079,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
 	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xaf\x01\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xcd\x01\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
@@ -3012,7 +3087,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\aR\x05nonce\x12\x14\n" +
-	"\x05first\x18\a \x01(\x04R\x05first\"V\n" +
+	"\x05first\x18\a \x01(\x04R\x05first\x12\x1c\n" +
+	"\tresharded\x18\b \x01(\bR\tresharded\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\x8b\x02\n" +
@@ -3116,7 +3192,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -3126,79 +3202,81 @@ var file_stored_proto_goTypes = []any{
 	(*Roster)(nil),              // 5: weir.wire.Roster
 	(*Token)(nil),               // 6: weir.wire.Token
 	(*Cluster)(nil),             // 7: weir.wire.Cluster
-	(*DateStep)(nil),            // 8: weir.wire.DateStep
-	(*PastTrim)(nil),            // 9: weir.wire.PastTrim
-	(*IDLimit)(nil),             // 10: weir.wire.IDLimit
-	(*Archive)(nil),             // 11: weir.wire.Archive
-	(*ArchiveProgress)(nil),     // 12: weir.wire.ArchiveProgress
-	(*ArchiveProblem)(nil),      // 13: weir.wire.ArchiveProblem
-	(*ArchiveReport)(nil),       // 14: weir.wire.ArchiveReport
-	(*Backup)(nil),              // 15: weir.wire.Backup
-	(*Recovery)(nil),            // 16: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 17: weir.wire.Checkpoint
-	(*Consumer)(nil),            // 18: weir.wire.Consumer
-	(*Shard)(nil),               // 19: weir.wire.Shard
-	(*ShardUpdates)(nil),        // 20: weir.wire.ShardUpdates
-	(*ShardUpdate)(nil),         // 21: weir.wire.ShardUpdate
-	(*ShardClaim)(nil),          // 22: weir.wire.ShardClaim
-	(*DateDisorder)(nil),        // 23: weir.wire.DateDisorder
-	(*TrimmedTimes)(nil),        // 24: weir.wire.TrimmedTimes
-	(*GatewayPage)(nil),         // 25: weir.wire.GatewayPage
-	(*Command)(nil),             // 26: weir.wire.Command
-	(*Rights)(nil),              // 27: weir.wire.Rights
-	(*Guard)(nil),               // 28: weir.wire.Guard
-	(*Ticket)(nil),              // 29: weir.wire.Ticket
-	(*PastCommand)(nil),         // 30: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 31: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 32: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 33: raftpb.ConfState
+	(*PastConsumer)(nil),        // 8: weir.wire.PastConsumer
+	(*DateStep)(nil),            // 9: weir.wire.DateStep
+	(*PastTrim)(nil),            // 10: weir.wire.PastTrim
+	(*IDLimit)(nil),             // 11: weir.wire.IDLimit
+	(*Archive)(nil),             // 12: weir.wire.Archive
+	(*ArchiveProgress)(nil),     // 13: weir.wire.ArchiveProgress
+	(*ArchiveProblem)(nil),      // 14: weir.wire.ArchiveProblem
+	(*ArchiveReport)(nil),       // 15: weir.wire.ArchiveReport
+	(*Backup)(nil),              // 16: weir.wire.Backup
+	(*Recovery)(nil),            // 17: weir.wire.Recovery
+	(*Checkpoint)(nil),          // 18: weir.wire.Checkpoint
+	(*Consumer)(nil),            // 19: weir.wire.Consumer
+	(*Shard)(nil),               // 20: weir.wire.Shard
+	(*ShardUpdates)(nil),        // 21: weir.wire.ShardUpdates
+	(*ShardUpdate)(nil),         // 22: weir.wire.ShardUpdate
+	(*ShardClaim)(nil),          // 23: weir.wire.ShardClaim
+	(*DateDisorder)(nil),        // 24: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 25: weir.wire.TrimmedTimes
+	(*GatewayPage)(nil),         // 26: weir.wire.GatewayPage
+	(*Command)(nil),             // 27: weir.wire.Command
+	(*Rights)(nil),              // 28: weir.wire.Rights
+	(*Guard)(nil),               // 29: weir.wire.Guard
+	(*Ticket)(nil),              // 30: weir.wire.Ticket
+	(*PastCommand)(nil),         // 31: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 32: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 33: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 34: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
 	1,  // 1: weir.wire.Start.entry:type_name -> weir.wire.Mark
 	4,  // 2: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 3: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	33, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	34, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 5: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 6: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
-	9,  // 7: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
-	9,  // 8: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	30, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	16, // 10: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	15, // 11: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
-	11, // 12: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
+	10, // 7: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
+	10, // 8: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
+	31, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	17, // 10: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	16, // 11: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	12, // 12: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
 	3,  // 13: weir.wire.Cluster.starts:type_name -> weir.wire.Start
-	8,  // 14: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
-	12, // 15: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
-	13, // 16: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 17: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
-	12, // 18: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
-	13, // 19: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 20: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
-	7,  // 21: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	23, // 22: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	24, // 23: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	18, // 24: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
-	19, // 25: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
-	21, // 26: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
-	22, // 27: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
-	32, // 28: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 29: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	28, // 30: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	10, // 31: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	16, // 32: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	14, // 33: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 34: weir.wire.Command.starts:type_name -> weir.wire.Start
-	27, // 35: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	20, // 36: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
-	29, // 37: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	29, // 38: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 39: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	9,  // 14: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	8,  // 15: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
+	13, // 16: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	14, // 17: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 18: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	13, // 19: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	14, // 20: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 21: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
+	7,  // 22: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	24, // 23: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	25, // 24: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	19, // 25: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
+	20, // 26: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	22, // 27: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	23, // 28: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	33, // 29: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 30: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	29, // 31: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	11, // 32: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	17, // 33: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	15, // 34: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 35: weir.wire.Command.starts:type_name -> weir.wire.Start
+	28, // 36: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	21, // 37: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	30, // 38: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	30, // 39: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 40: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -3212,7 +3290,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

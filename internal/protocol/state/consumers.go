@@ -83,7 +83,7 @@ func (all Consumers) stopped(keptThrough uint64) (next Consumers) {
 	for _, c := range all {
 		c = copyOfConsumer(c)
 		for i, shard := range c.Shards {
-			c.Shards[i] = &wire.Shard{Position: min(shard.Position, keptThrough), Stopped: true}
+			c.Shards[i] = &wire.Shard{Position: min(shard.Position, keptThrough), Stopped: true, Resharded: shard.Resharded}
 			if shard.First != 0 {
 				c.Shards[i].First = min(shard.First-1, keptThrough) + 1
 			}
@@ -98,9 +98,10 @@ func copyOfConsumer(c *wire.Consumer) *wire.Consumer {
 	return &wire.Consumer{Name: c.Name, HoldRetention: c.HoldRetention, Shards: slices.Clone(c.Shards), Tokens: c.Tokens}
 }
 
-func newConsumer(level record.Level, name string, shards uint32, first uint64) *wire.Consumer {
+func newConsumer(cluster *wire.Cluster, name string, shards uint32, first uint64) *wire.Consumer {
 	shard := shardAt(first)
-	if level < record.Level5 {
+	shard.Resharded = hadOtherShards(cluster, name, shards)
+	if cluster.Level() < record.Level5 {
 		shard.First = 0
 	}
 	return &wire.Consumer{Name: name, Shards: slices.Repeat([]*wire.Shard{shard}, int(shards))}
@@ -175,6 +176,7 @@ func (s *State) changeConsumer(c *api.Command, readsArchive bool) (api.CommandRe
 		return reject("no consumer is named %q", name)
 	case c.RemoveConsumer != nil:
 		s.setConsumers(slices.DeleteFunc(slices.Clone(all), func(c *wire.Consumer) bool { return c == old }))
+		s.noteRemovedConsumer(old)
 		return done("consumer %s is removed", name)
 	case c.ResumeConsumer != nil:
 		return s.resumeConsumer(old, c.ResumeConsumer, readsArchive)
@@ -200,7 +202,7 @@ func (s *State) addConsumer(r *api.AddConsumer, readsArchive bool) (api.CommandR
 	case c == nil && r.From == 0 && unknown != nil:
 		return reject("%s", errOldestUnknown.Message)
 	case c == nil:
-		c = newConsumer(s.Level(), r.Name, shards, cmp.Or(r.From, oldest))
+		c = newConsumer(s.Cluster(), r.Name, shards, cmp.Or(r.From, oldest))
 		if c.HoldRetention, c.Tokens = r.HoldRetention, r.Tokens; len(c.Tokens) == 0 && s.Level() >= record.Level5 {
 			c.Tokens = []string{c.Name}
 		}

@@ -52,7 +52,7 @@ func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 		draft.Trim, draft.Archive = &wire.Mark{Position: trim}, &wire.Archive{Progress: &wire.ArchiveProgress{After: beforeArchive}}
 		descend(draft, &wire.Recovery{Epoch: present, KeptThrough: kept})
 		s.cluster.Store(draft)
-		s.setConsumers(Consumers{newConsumer(s.Level(), "books", 1, c.position+1)}.stopped(c.position))
+		s.setConsumers(Consumers{newConsumer(s.Cluster(), "books", 1, c.position+1)}.stopped(c.position))
 
 		_, _, err := resumeBooks(t, s, c.resume)
 		if shard := s.Consumers().Shard("books", 0); shard.Position != c.want || shard.Stopped != c.rejected || (err != nil) != c.rejected {
@@ -63,7 +63,7 @@ func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 
 func TestOneWorkersRecordResumesOnlyItsOwnShard(t *testing.T) {
 	s := founded(t)
-	s.setConsumers(Consumers{newConsumer(s.Level(), "books", 2, 51)})
+	s.setConsumers(Consumers{newConsumer(s.Cluster(), "books", 2, 51)})
 	s.beginEpoch(&wire.Recovery{Epoch: leastDrawnEpoch, KeptThrough: 50}, nil)
 	resume := api.ResumeConsumer{Name: "books", Position: 40, Epoch: api.FirstEpoch}
 	if err := run(t, s, api.Command{ResumeConsumer: &resume}); api.ReasonOf(err) != api.Rejected {
@@ -80,7 +80,7 @@ func TestOneWorkersRecordResumesOnlyItsOwnShard(t *testing.T) {
 func withBooks(t *testing.T, level record.Level, positions ...uint64) *State {
 	s := founded(t)
 	s.Cluster().RaisedLevel = uint32(level)
-	books := newConsumer(level, "books", uint32(len(positions)), 1)
+	books := newConsumer(s.Cluster(), "books", uint32(len(positions)), 1)
 	for i, position := range positions {
 		books.Shards[i] = &wire.Shard{Position: position, First: books.Shards[i].First}
 	}

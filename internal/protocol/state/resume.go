@@ -72,6 +72,7 @@ func resumeEach(old *wire.Consumer, r *api.ResumeConsumer, change func(int, *wir
 			return nil, "", api.Errorf(api.Rejected, "shard %d %v", i, err)
 		}
 		if c.Shards[i] = next; next != shard {
+			next.Resharded = shard.Resharded
 			changed++
 		}
 	}
@@ -143,6 +144,9 @@ func (r resumption) goOn(old *wire.Shard, read uint64) (*wire.Shard, error) {
 		return nil, errors.New("is behind the trim point, and the archive has yet to report whether it holds those records; repeat this after `weir archive status --wait`")
 	case r.SkipTrimmed:
 		return shardAt(r.oldest), nil
+	case old.Position+1 >= r.oldest:
+		return nil, fmt.Errorf("has saved position %d, but the named record is at %d, and the log starts at %d; "+
+			"unless its worker has undone work between, it had no records there, and --skip-trimmed loses nothing", old.Position, read, r.oldest)
 	}
 	return nil, errBehindTrim(read, r.oldest)
 }

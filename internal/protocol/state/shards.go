@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/weirlog/weir/api"
@@ -50,7 +51,7 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 		return api.Errorf(api.ConsumerStopped, "a new epoch may have undone records that shard %d has applied; claim it with the worker's own cursor, "+
 			"or see `weir consumer resume --help`", u.Shard)
 	}
-	return checkStart(cluster, shard, u)
+	return cmp.Or(checkResharded(shard, u), checkStart(cluster, shard, u))
 }
 
 // claimedPosition is the one after which a claim has its shard go on.
@@ -139,7 +140,7 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 		}
 		if c := all.Named(u.Consumer); c == nil {
 			first, _ := startOfSelfMade(cluster, u) // which check has found to be known
-			c = newConsumer(cluster.Level(), u.Consumer, u.Claim.CreateShards, first)
+			c = newConsumer(cluster, u.Consumer, u.Claim.CreateShards, first)
 			if token, counts := senderOf(cluster, u); counts {
 				c.Tokens = []string{token.Name}
 			}
