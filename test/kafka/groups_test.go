@@ -220,7 +220,12 @@ func TestGroupsMissNothingThroughKillsTrimsAndRestores(t *testing.T) {
 		s.write()
 		s.write()
 		each(func(g *group) { g.awaitRefusal(kept) }, func(g *group) {
+			listed, err := s.weir.Consumers(t.Context(), g.name)
+			must(t, err)
 			for shard := range uint32(api.DefaultShards) {
+				if saved := listed[0].Each[shard].Cursor.Position; saved > uint64(kept) { // which the named record would hide
+					t.Errorf("shard %d of %s is at position %d, in a log that has kept %d", shard, g.name, saved, kept)
+				}
 				s.command(api.Command{ResumeConsumer: &api.ResumeConsumer{Name: g.name, Shard: &shard, Position: uint64(kept), Epoch: api.FirstEpoch}})
 			}
 		}, (*group).awaitRecords)

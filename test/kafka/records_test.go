@@ -111,7 +111,7 @@ func TestAReaderWithItsOwnOffsetsGoesOnOnlyIfItMissesNothing(t *testing.T) {
 func TestAGroupUsesItsConsumersShardsAndFencesWhoeverIsNoMember(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, cluster.Options{Validators: 1})
-	s.command(api.Command{AddConsumer: &api.AddConsumer{Name: "wide", Shards: api.MaxShards}})
+	s.command(api.Command{AddConsumer: &api.AddConsumer{Name: "wide", Shards: api.MaxShards, Tokens: []string{"readers"}}})
 	s.write()
 	if _, err := poll(t, s.connect(kgo.ConsumerGroup("wide"), kgo.ConsumeTopics("weir-2")), 1); !errors.Is(err, kerr.GroupAuthorizationFailed) {
 		t.Errorf("a member with another topic got %v", err)
@@ -136,7 +136,7 @@ func TestAGroupUsesItsConsumersShardsAndFencesWhoeverIsNoMember(t *testing.T) {
 func TestAGroupGoesOnFromTheArchiveAndItsQuietShardsCatchUp(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, cluster.Options{Validators: 1})
-	s.command(api.Command{AddConsumer: &api.AddConsumer{Name: "franz-go"}})
+	s.command(api.Command{AddConsumer: &api.AddConsumer{Name: "franz-go", Tokens: []string{"readers"}}})
 	s.command(api.Command{SetArchive: &api.SetArchive{Location: "file://" + t.TempDir(), NoEncryption: true}})
 	s.write()
 	waitFor(t, func() string {

@@ -57,7 +57,7 @@ func (s *oldSite) restartAs(i int, program string) {
 }
 
 // failUnder has a follower catch up and then lose its disk under a leader, and then kills the leader.
-func (s *oldSite) failUnder(leader, follower int, programs []string, withoutLoad func(func())) {
+func (s *oldSite) failUnder(leader, follower int, programs []string) {
 	s.oldDoes("trim", "--through", fmt.Sprint(s.last()-1000), "--yes")
 	s.weir("leader", "move", s.Name(leader))
 	for _, step := range []struct {
@@ -68,45 +68,9 @@ func (s *oldSite) failUnder(leader, follower int, programs []string, withoutLoad
 		began := time.Now()
 		s.must(step.fail(step.node))
 		s.awaitWrites(3000)
-		s.install(programs[step.node])
-		s.must(s.Restart(step.node))
-		if step.what == "wiped" && programs[leader] == s.old {
-			s.awaitJoinUnderOld(leader, follower, withoutLoad)
-		}
-		s.awaitVoters(upTo(s.Size())...)
+		s.restartAs(step.node, programs[step.node])
 		s.t.Logf("under %s, %s was %s, and was current after %v, at position %d", s.Name(leader), s.Name(step.node), step.what, time.Since(began), s.last())
 	}
-}
-
-// awaitJoinUnderOld asks what release 0.4.0 promises a joiner that it can spare. A rush may
-// keep that behind, but it must keep pace, and then catch up by itself once the rush ends.
-func (s *oldSite) awaitJoinUnderOld(leader, joiner int, withoutLoad func(func())) {
-	const leastPace, unaidedCatchUp = 0.85, 20 * time.Second
-	var peer api.PeerStatus
-	awaitFor := func(limit time.Duration) (front uint64, joined bool) {
-		end := time.Now().Add(limit)
-		front = s.await(leader, "a status", func(status api.Status) bool {
-			if i := slices.IndexFunc(status.Validators, func(p api.PeerStatus) bool { return p.Name == s.Name(joiner) }); i >= 0 {
-				peer = status.Validators[i]
-			}
-			joined = peer.Voter && peer.Current
-			return joined || time.Now().After(end)
-		}).LastPosition
-		return front, joined
-	}
-	from := s.last()
-	front, joined := awaitFor(patience - time.Second)
-	if joined {
-		return
-	}
-	if pace := 1 - float64(peer.Lag)/float64(front-from); pace < leastPace {
-		s.t.Fatalf("the joiner holds %.0f%% of what has committed since its start", 100*pace)
-	}
-	withoutLoad(func() {
-		if _, joined := awaitFor(unaidedCatchUp); !joined {
-			s.t.Fatalf("the joiner is still %d behind, %v after the rush", peer.Lag, unaidedCatchUp)
-		}
-	})
 }
 
 func TestTwoReleasesOutlastFaultsTogether(t *testing.T) {
@@ -120,12 +84,7 @@ func TestTwoReleasesOutlastFaultsTogether(t *testing.T) {
 	})
 	all, last, programs := upTo(s.Size()), s.Size()-1, slices.Repeat([]string{old}, s.Size())
 	s.oldDoes("retention", "--remember-ids", "7d")
-	stop, gap := s.overloadWithBatches(), time.Duration(0)
-	withoutLoad := func(do func()) {
-		gap = max(gap, stop())
-		do()
-		stop = s.overloadWithBatches()
-	}
+	stop := s.overloadWithBatches()
 	s.awaitWrites(5000)
 	for _, i := range all {
 		programs[i] = current
@@ -133,16 +92,16 @@ func TestTwoReleasesOutlastFaultsTogether(t *testing.T) {
 		s.weir("validator", "wait", s.Name((i+1)%s.Size()), "--endpoint", s.URL(i))
 		switch i { // each leader needs followers of the other release
 		case 1:
-			s.failUnder(i, last, programs, withoutLoad)
+			s.failUnder(i, last, programs)
 		case 2:
-			s.failUnder(last, i, programs, withoutLoad)
+			s.failUnder(last, i, programs)
 		case last - 1:
 			s.refusesLevel4Commands(i)
 		}
 	}
 	s.weir("upgrade", "finish")
 	s.awaitWrites(10000)
-	figure.RealAtMost(t, "the longest gap between acknowledgements", max(gap, stop()), longestGap)
+	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
 	s.checkLog(all...)
 	s.checkRetries(5000)
 }

@@ -70,6 +70,8 @@ func (k *shardWorker) claim(p *process) {
 		switch api.ReasonOf(err) {
 		case api.Trimmed:
 			k.failf("a trim has passed a consumer that holds retention: %v", err)
+		case api.ConsumerStopped:
+			k.failf("a shard is stopped, though these faults undo nothing: %v", err)
 		}
 		if err != nil {
 			return
