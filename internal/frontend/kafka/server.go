@@ -67,7 +67,7 @@ func New(svc Service, options Options) *Server {
 // Serve returns nil after a Shutdown.
 func (s *Server) Serve(l net.Listener) error {
 	if s.options.TLS != nil {
-		l = tls.NewListener(l, s.options.TLS)
+		l = limits.ListenTLS(l, s.options.TLS)
 	}
 	l = s.options.Budget.Listen(l, 0) // the protocol has no way to say why a connection is turned away
 	defer l.Close()
