@@ -115,6 +115,10 @@ func (n *Node) replaceLog(base record.Mark) {
 }
 
 func (n *Node) resetLog(base record.Mark) {
+	if base.Index < n.applied.Index { // readers must not be offered what is about to go
+		n.applied = base
+		n.publish()
+	}
 	n.writer.Alone(func() error { return n.log.Reset(base) }, func() {
 		n.replay, n.applied, n.applier = replay{reading: n.replay.reading}, base, applier{}
 		n.Reader.Rewind(base.Index)
