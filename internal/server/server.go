@@ -26,7 +26,7 @@ import (
 )
 
 // Release is the one that this source belongs to.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 // Version is Release, unless the build or the program knows better.
 var Version = Release

@@ -175,3 +175,23 @@ func TestAWordThatADiskIsTheNewestEndsWithItsStart(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerThatWasRemovedHoldsNobodyUp(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		removed, emptied := followers[0], followers[1]
+		members := append(w.grow(1), leader, emptied)
+		w.remove(removed)
+		w.pass(2 * time.Second)
+		w.recoverFrom(leader)
+		w.ledger.joinEpoch = 0
+		w.stopForWork([]*machine{removed})
+		w.mend(members)
+		w.write(leader, 1)
+		w.await("every member is current", func() string { return firstObstacle(members, (*process).outOfPlace) })
+
+		w.blackOut(never)
+		emptied.wipe()
+		w.mend(members)
+		w.write(leader, 1)
+	}, listEveryPeer)
+}

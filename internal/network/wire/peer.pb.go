@@ -607,6 +607,7 @@ type Pulse struct {
 	Vouch         *Vouch       `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	LostCommit    *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`             // an entry that its marker or the archive shows to have committed, and that its folder lacks
 	Strangers     []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                 // peers in its configuration that its folder has never listed, and that have not answered
+	Excused       []string     `protobuf:"bytes,153,rep,name=excused,proto3" json:"excused,omitempty"`                                     // for a receiver with no log: those that have no say in which epoch it joins
 	TrustsOwnDisk bool         `protobuf:"varint,152,opt,name=trusts_own_disk,json=trustsOwnDisk,proto3" json:"trusts_own_disk,omitempty"` // as its configuration says
 	Epochs        []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                              // the base epoch, and each that its log has begun since; none until it has read that
 	Forked        bool         `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                                       // the receiver has applied an entry that differs from the sender's
@@ -959,6 +960,13 @@ func (x *Pulse) GetLostCommit() *Mark {
 func (x *Pulse) GetStrangers() []string {
 	if x != nil {
 		return x.Strangers
+	}
+	return nil
+}
+
+func (x *Pulse) GetExcused() []string {
+	if x != nil {
+		return x.Excused
 	}
 	return nil
 }
@@ -2969,7 +2977,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
 	"\apadding\x18o \x01(\fR\apadding\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xe8\r\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x83\x0e\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3023,7 +3031,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05vouch\x182 \x01(\v2\x10.weir.wire.VouchR\x05vouch\x121\n" +
 	"\vlost_commit\x18\x96\x01 \x01(\v2\x0f.weir.wire.MarkR\n" +
 	"lostCommit\x12\x1d\n" +
-	"\tstrangers\x18\x97\x01 \x03(\tR\tstrangers\x12'\n" +
+	"\tstrangers\x18\x97\x01 \x03(\tR\tstrangers\x12\x19\n" +
+	"\aexcused\x18\x99\x01 \x03(\tR\aexcused\x12'\n" +
 	"\x0ftrusts_own_disk\x18\x98\x01 \x01(\bR\rtrustsOwnDisk\x12\x16\n" +
 	"\x06epochs\x18n \x03(\x06R\x06epochs\x12\x16\n" +
 	"\x06forked\x18F \x01(\bR\x06forked\x12\x19\n" +

@@ -273,7 +273,9 @@ func (o *Overview) PrintValidators(w io.Writer) error {
 			sync, trip = fmt.Sprintf("%.1f ms", v.SyncDelayMS), fmt.Sprintf("%.1f ms", v.RoundTripMS)
 		}
 		health := "current"
-		if !v.Current {
+		if v.Phase == api.PhaseEmpty { // only it knows what it waits for
+			health = cmp.Or(o.Waits[v.Name], v.Why)
+		} else if !v.Current {
 			health = cmp.Or(v.Why, o.Waits[v.Name], "not current") + describeCatchUp(&v.PeerStatus)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",

@@ -10,6 +10,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // lineage is the log and the base epoch that a folder's entries belong to. The checkpoint
@@ -34,6 +35,19 @@ func (n *Node) checkLineage(theirs *wire.Cluster) error {
 // hasBeenIn is true for the epoch zero.
 func hasBeenIn(c *wire.Cluster, epoch uint64) bool {
 	return epoch == 0 || epoch == c.BaseEpoch() || slices.ContainsFunc(c.Recoveries, func(r *wire.Recovery) bool { return r.Epoch == epoch })
+}
+
+// excused names the removed validators, which configurations may list for ever. Once a
+// majority has joined the epoch it adds the replicas, which no election waits for either.
+func (n *Node) excused() []string {
+	cluster := n.State.Cluster()
+	names := slices.DeleteFunc(slices.Clone(cluster.GetRemoved()), func(name string) bool { return n.peers.Roster().Member(name) != nil })
+	for _, m := range n.peers.Roster().GetMembers() {
+		if m.Replica && !state.AwaitsRejoins(cluster) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // InOtherEpochs names the peers of other epochs, each with its own. No validator yields to another epoch,

@@ -60,6 +60,9 @@ func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 		if !p.Pulse.GetTrusts() {
 			pulse.ClientPorts = n.options.ClientPorts
 		}
+		if p.Pulse != nil && len(p.Pulse.LogId) == 0 && !pulse.TakesWrites {
+			pulse.Excused = n.excused()
+		}
 		if n.running() && p.Pulse != nil {
 			if pulse.LaterStart = n.raft.Voided(p); p.Pulse.Unproved || !n.raft.Established() {
 				pulse.Admits = n.raft.Admission(p.Pulse.RaftId)

@@ -182,6 +182,9 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 	}
 	strangers := slices.DeleteFunc(slices.Clone(a.missing), n.everListed)
 	longest := !slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return wire.CompareEnds(p.Pulse.Last(), n.raft.Last()) > 0 })
+	if a.sole {
+		awaited = []string{n.options.Name}
+	}
 	var old []string
 	for _, p := range n.peers.Voters(now) {
 		if p.Pulse.Start == nil {
@@ -205,11 +208,11 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing
 	case a.bereft != "" && longest:
-		return a.bereft + " knows from its marker or the archive that entries have committed which no voter holds; bring back the newest folders, or see `weir restore`. To go on without those, " + goOn, nil
+		return a.bereft + " knows from its marker or the archive that entries have committed which no voter holds; bring back the newest folders, or see `weir restore`. To go on without those, " + goOn, awaited
 	case len(old) > 0:
 		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade " + strings.Join(old, ", ") + " now", old
 	case a.sole && !n.trustsDisk():
-		return "it is the only voter, and nothing shows that its disk is not an old snapshot. To go on, " + goOn, []string{n.options.Name}
+		return "it is the only voter, and nothing shows that its disk is not an old snapshot. To go on, " + goOn, awaited
 	}
 	return "", nil
 }

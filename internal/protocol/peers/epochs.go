@@ -75,10 +75,11 @@ func (t *Table) undisputedEpoch() uint64 {
 	return 0
 }
 
-// Unheard names the configured peers that have sent no pulse.
+// Unheard names the configured peers that have sent no pulse, and that no holder of a log excuses.
 func (t *Table) Unheard() (names []string) {
 	for name := range t.addresses.configured {
-		if p := t.Named(name); name != t.Self.Name && (p == nil || p.Pulse == nil) {
+		excuses := func(p *Peer) bool { return len(p.Pulse.GetLogId()) > 0 && slices.Contains(p.Pulse.Excused, name) }
+		if p := t.Named(name); name != t.Self.Name && (p == nil || p.Pulse == nil) && !slices.ContainsFunc(t.linked, excuses) {
 			names = append(names, name)
 		}
 	}
