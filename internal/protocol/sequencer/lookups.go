@@ -40,6 +40,8 @@ type lookups struct {
 	sweptAt    time.Time
 	// Every lookup from failingSince to failedAt has failed. Both are zero after a success.
 	failingSince, failedAt time.Time
+	// excusedAt is when a job last ended, or a pause or slow syncs could explain why none did.
+	excusedAt time.Time
 }
 
 type lookupJob struct {
@@ -55,8 +57,13 @@ type lookupResult struct {
 	err   error
 }
 
-// LookupsFailing is how long lookups have kept failing, with no success among them.
+// LookupsFailing is how long lookups have kept failing, with no success among them, or have all hung.
 func (s *Sequencer) LookupsFailing(now time.Time) time.Duration {
+	if l := &s.lookups; len(l.running) > 0 && !l.running[0].done {
+		if hung := min(l.sweptAt.Sub(l.running[0].began), l.sweptAt.Sub(l.excusedAt)); hung > longestJob {
+			return hung
+		}
+	}
 	if now.Sub(s.lookups.failedAt) > failureGap {
 		return 0
 	}
@@ -96,6 +103,9 @@ func (s *Sequencer) advanceLookups(now time.Time) {
 		return job.done
 	})
 	if now.Sub(l.sweptAt) >= sweepEvery {
+		if paused := now.Sub(l.sweptAt) > longestWait; paused || s.SyncsAreSlow != nil && s.SyncsAreSlow() {
+			l.excusedAt = now
+		}
 		l.sweptAt = now
 		s.dropOverdue(now)
 	}
@@ -146,6 +156,7 @@ func (s *Sequencer) startJob(now time.Time) {
 
 func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 	l := &s.lookups
+	l.excusedAt = now
 	took := now.Sub(job.began) / time.Duration(len(job.results))
 	l.lookupTime = max(l.lookupTime+(took-l.lookupTime)/(2*host.LookupWorkers), time.Microsecond)
 	for _, result := range job.results {

@@ -59,6 +59,8 @@ type Options struct {
 	// Quota is the flow.Situation's, and SyncDelay that of a validator's flow.Usage. Either may be nil.
 	Quota     func() float64
 	SyncDelay func(name string) time.Duration
+	// SyncsAreSlow reports whether reads may be waiting for the disk's syncs. It may be nil.
+	SyncsAreSlow func() bool
 	// ApplierWait is how long the applier has been at its present job, which took all that was waiting. It may be nil.
 	ApplierWait func(now time.Time) time.Duration
 	// Inherited is the last grant of an earlier leader, if there was one lately.
