@@ -35,16 +35,15 @@ type endpoints struct {
 type turn = nearest.Turn[Transport]
 
 func (c *Client) newEndpoints(transports []Transport) *endpoints {
-	set, keys := nearest.New(nearest.Options[Transport]{Probe: c.probe, Silence: silence, Timeout: c.timeout, OnLeave: c.onFailure}), map[string]bool{}
+	set := nearest.New(nearest.Options[Transport]{Probe: c.probe, Silence: silence, Timeout: c.timeout, OnLeave: c.onFailure})
 	for i, t := range transports {
 		target := nearest.Target[Transport]{Key: fmt.Sprint("transport ", i+1), Endpoint: t}
 		if named, ok := t.(NamedTransport); ok {
 			target.Key, target.Host, target.At = named.String(), named.Host(), named.At
 		}
 		set.Add(target)
-		keys[target.Key] = true
 	}
-	return &endpoints{set, c, len(keys)}
+	return &endpoints{set, c, len(transports)}
 }
 
 // probe also spares the client's first call its own question.
@@ -73,7 +72,7 @@ func (e *endpoints) ask(ctx context.Context, request func(context.Context, Trans
 	began, onlyStrangers := time.Now(), 0 // rounds in a row
 	for round := 1; ; round++ {
 		var answer, failure error
-		strangers := map[string]bool{}
+		turns, strangers := 0, 0
 		for turn := range e.Round(ctx, false) {
 			failure = e.attempt(ctx, turn, request)
 			if failure == nil || permanent(failure) {
@@ -85,20 +84,20 @@ func (e *endpoints) ask(ctx context.Context, request func(context.Context, Trans
 				return fmt.Errorf("%w (%w)", failure, ended)
 			}
 			turn.Leave(failure)
-			if isStranger(failure) {
-				strangers[turn.Key] = true
+			if turns++; isStranger(failure) {
+				strangers++
 			} else if !errors.Is(failure, ErrUnreachable) {
 				answer = failure
 			}
 		}
-		if onlyStrangers++; len(strangers) < e.count || answer != nil {
+		if onlyStrangers++; strangers < max(turns, 1) {
 			onlyStrangers = 0
 		}
 		switch {
 		case onlyStrangers == strangerRounds:
 			return fmt.Errorf("%w: %w", ErrWrongLog, failure)
 		case errors.Is(failure, nearest.ErrSilent) && time.Since(began) < e.client.timeout: // another has come back
-		case answer == nil && onlyStrangers == 0 && (len(strangers) == 0 || round >= strangerRounds):
+		case answer == nil && onlyStrangers == 0 && (strangers == 0 || round >= strangerRounds):
 			return failure
 		case answer != nil && time.Since(began) >= e.client.timeout:
 			return answer

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,30 +63,25 @@ func (c *Client) Follow(ctx context.Context, query Query) iter.Seq2[api.Page, er
 }
 
 func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) bool) error {
-	// These have the endpoints that have skipped a position, and count rounds with only strangers, since the last record.
-	gaps, onlyStrangers := map[string]bool{}, 0
-	for {
+	var stalls stalls
+	for onlyStrangers := 0; ; { // rounds in a row
 		var err error
-		served, ours, strangers := false, false, map[string]bool{}
+		// One name may stand for several turns, so each of them must agree.
+		served, allStrangers, allGaps := false, true, true
 		for turn := range c.data.Round(ctx, false) {
-			before, load := query.next(), tailLoad{since: time.Now()}
+			before, load := query.next(), tailLoad{since: time.Now(), stalls: &stalls}
 			err = asStranger(c.follow(ctx, turn, &query, &load, yield))
-			if query.next() != before {
-				served = true
-				clear(gaps)
-			}
-			if errors.Is(err, ErrGap) {
-				gaps[turn.Key] = true
-			} else if isStranger(err) {
-				strangers[turn.Key] = true
-			}
-			switch ours = ours || !errors.Is(err, ErrUnreachable); {
-			case errors.Is(err, errStopped), permanent(err) && !load.moved, len(gaps) == c.data.count:
+			served = served || query.next() != before
+			allStrangers, allGaps = allStrangers && isStranger(err) && !load.moved, allGaps && errors.Is(err, ErrGap) && !served
+			switch {
+			case errors.Is(err, errStopped), permanent(err) && !load.moved:
 				return err
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
 			case errors.Is(err, errQuiet), errors.Is(err, nearest.ErrSilent):
 				served = true
+			case !load.moved:
+				turn.Leave(err)
 			case c.onFailure != nil:
 				c.onFailure(err)
 			}
@@ -96,7 +92,10 @@ func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) boo
 				break
 			}
 		}
-		if onlyStrangers++; ours || len(strangers) < c.data.count {
+		if allGaps && err != nil {
+			return err
+		}
+		if onlyStrangers++; !allStrangers || err == nil {
 			onlyStrangers = 0
 		} else if onlyStrangers == strangerRounds {
 			return fmt.Errorf("%w: %w", ErrWrongLog, err)
@@ -167,7 +166,8 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 			source.Heard()
 		})
 	}
-	err = tailFrom(ctx, sources, query.plain(c.log), watch, func(page api.Page, stated uint64) (err error) {
+	heardAt := slices.Repeat([]time.Time{time.Now()}, len(sources))
+	err = tailFrom(ctx, sources, heardAt, query.plain(c.log), watch, func(page api.Page, stated uint64) (err error) {
 		if page.Next, err = positionAfter(&page, query.next(), query.Filter); err != nil || page.Next == query.next() && page.Undated == 0 {
 			return err // a keep-alive does not show that the validator is current
 		}
@@ -189,6 +189,10 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 		quiet.Reset(c.timeout)
 		return ctx.Err()
 	})
+	if errors.Is(context.Cause(ctx), errQuiet) {
+		reviews.Wait()
+		load.stalls.note(sources, heardAt, c.timeout*3/4)
+	}
 	if !errors.Is(err, errStopped) && ctx.Err() != nil && caller.Err() == nil {
 		return context.Cause(ctx)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -116,6 +117,47 @@ func TestATailPassesOverANearValidatorThatIsBehind(t *testing.T) {
 		defer cancel()
 		if _, err := collect(ctx, c, 5, 1); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// address is one of several that a name stands for.
+type address struct {
+	client.Transport
+}
+
+func (address) String() string                               { return "weir.test" }
+func (address) Host() string                                 { return "" }
+func (address) At(netip.Addr, int) (client.Transport, error) { return nil, errors.ErrUnsupported }
+
+func TestOneStrangeAddressCondemnsNoName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, stranger := &tailed{began: time.Now()}, tailing(nil)
+		stranger.log = api.LogID{2}
+		ours.down.Store(true)
+		time.AfterFunc(time.Minute, func() { ours.down.Store(false) })
+		c, _ := connect(t, client.Config{Transports: []client.Transport{address{ours}, address{stranger}}})
+		if _, err := c.Identity(t.Context()); errors.Is(err, client.ErrWrongLog) {
+			t.Errorf("a question ended with %v", err)
+		}
+		if _, err := collect(t.Context(), c, 1, 1); err != nil {
+			t.Errorf("a tail ended with %v", err)
+		}
+	})
+}
+
+// Leaving an endpoint is also what has its name looked up again.
+func TestATailLeavesAnEndpointThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failures := 0
+		c, _ := connect(t, client.Config{
+			Transports: []client.Transport{tailing(io.EOF), slowInfo{tailing(nil, 0), 30 * time.Millisecond}},
+			OnFailure:  func(error) { failures++ },
+		})
+		for range 2 {
+			if _, err := collect(t.Context(), c, 1, 1); err != nil || failures != 1 {
+				t.Fatalf("after %d failures it ended with %v", failures, err)
+			}
 		}
 	})
 }

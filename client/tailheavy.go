@@ -45,7 +45,8 @@ type tailLoad struct {
 	heavyPace atomic.Uint64
 	next      atomic.Uint64
 	// moved says that the tail has left the endpoint whose turn it is.
-	moved bool
+	moved  bool
+	stalls *stalls
 }
 
 func (l *tailLoad) add(page *api.Page, from uint64) {
@@ -108,6 +109,9 @@ func (r review) candidates(ctx context.Context) (all []candidate) {
 		if !turn.Best {
 			break
 		}
+		if r.load.stalls.has(turn) {
+			continue
+		}
 		asking.Go(func() {
 			if c, fit := r.examine(ctx, turn); fit {
 				mu.Lock()
@@ -157,13 +161,20 @@ func (r review) choose(all []candidate) (best []turn) {
 }
 
 // tailFrom is Transport.Tail from one source or several. Each stream runs under what watch makes of its context.
-func tailFrom(ctx context.Context, sources []turn, query Query, watch func(context.Context, turn) context.Context, deliver stripes.Deliver) error {
+// It keeps in heardAt when each source's last page or keep-alive was taken.
+func tailFrom(ctx context.Context, sources []turn, heardAt []time.Time, query Query, watch func(context.Context, turn) context.Context, deliver stripes.Deliver) error {
+	noting := func(source uint32, deliver stripes.Deliver) stripes.Deliver {
+		return func(page api.Page, epoch uint64) error {
+			defer func() { heardAt[source] = time.Now() }()
+			return deliver(page, epoch)
+		}
+	}
 	if len(sources) == 1 {
-		return sources[0].Endpoint.Tail(watch(ctx, sources[0]), query, deliver)
+		return sources[0].Endpoint.Tail(watch(ctx, sources[0]), query, noting(0, deliver))
 	}
 	query.MinPosition = 1 // or each move would wait for the leader
 	return stripes.Merge(ctx, query.next(), len(sources), func(ctx context.Context, stripe stripes.Stripe, deliver stripes.Deliver) error {
 		source := sources[stripe.Index]
-		return source.Endpoint.(stripedTransport).TailStripe(watch(ctx, source), query, stripe, deliver)
+		return source.Endpoint.(stripedTransport).TailStripe(watch(ctx, source), query, stripe, noting(stripe.Index, deliver))
 	}, deliver)
 }

@@ -20,6 +20,7 @@ type tailed struct {
 	trip        time.Duration
 	payload     []byte
 	leads, down atomic.Bool
+	hung        bool // its disk
 	open        atomic.Int32
 	lag         atomic.Int64 // in records
 }
@@ -44,6 +45,10 @@ func (v *tailed) Tail(ctx context.Context, query client.Query, deliver stripes.D
 func (v *tailed) TailStripe(ctx context.Context, query client.Query, stripe stripes.Stripe, deliver stripes.Deliver) error {
 	v.open.Add(1)
 	defer v.open.Add(-1)
+	if v.hung {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	for at := stripe.From(query.From); !v.down.Load(); at = stripe.From(at + 1) {
 		if !pause.For(ctx, time.Duration(int64(at)+v.lag.Load())*time.Millisecond-time.Since(v.began)) {
 			return ctx.Err()
@@ -103,6 +108,28 @@ func TestALightTailKeepsToOneValidator(t *testing.T) {
 	tailFour(t, 200, func(_ []*tailed, open [4]int32) {
 		if open[0]+open[1]+open[2] != 1 {
 			t.Errorf("the validators have %v streams", open)
+		}
+	})
+}
+
+func TestAHeavyTailKeepsAwayFromAFollowerThatStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cfg client.Config
+		for i := range 3 {
+			v := &tailed{began: time.Now(), trip: time.Millisecond, payload: make([]byte, 64<<10), hung: i == 2}
+			v.leads.Store(i == 0)
+			cfg.Transports = append(cfg.Transports, v)
+		}
+		c, _ := connect(t, cfg)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for record, err := range c.Tail(ctx, 1) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if time.Sleep(time.Millisecond / 2); record.Position == 20_000 {
+				return
+			}
 		}
 	})
 }

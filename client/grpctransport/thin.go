@@ -69,7 +69,7 @@ func (t *transport) fetch(ctx context.Context, method string, request, answer an
 		return err
 	}
 	_, _ = stream.Header() // RecvMsg reports why there is none
-	return t.arrivals.during(ctx, func() error { return stream.RecvMsg(answer) })
+	return t.conn.arrivals.during(ctx, func() error { return stream.RecvMsg(answer) })
 }
 
 // uploading has Info use the spare connection until done is called.

@@ -67,46 +67,55 @@ func dial(addresses []string, security credentials.TransportCredentials, token s
 }
 
 type transport struct {
-	conn     *grpc.ClientConn
+	conn     *connection
 	weir     weirpb.WeirClient
 	token    string
 	security credentials.TransportCredentials
 	writes   streamHolder
 
 	// These are for thin lines. The last two connect only if they are used.
-	arrivals arrivals
-	uploads  atomic.Int32
-	spare    *grpc.ClientConn
-	tails    *grpc.ClientConn // so that no answer waits behind the records that a tail has yet to receive
+	uploads atomic.Int32
+	spare   *connection
+	tails   *connection // so that no answer waits behind the records that a tail has yet to receive
 
-	stripes [stripes.Count]*grpc.ClientConn
+	stripes [stripes.Count]*connection
+}
+
+// connection counts its own arrivals, or answers on another would keep a stalled tail waiting.
+type connection struct {
+	*grpc.ClientConn
+	arrivals arrivals
 }
 
 func newTransport(address string, security credentials.TransportCredentials, token string, more ...grpc.DialOption) (t *transport, err error) {
 	t = &transport{token: token, security: security}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(watchful{security, &t.arrivals}),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithKeepaliveParams(pings),
 		grpc.WithDisableServiceConfig(), // which could turn on retries
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)),
 	}
+	open := func() (c *connection, err error) {
+		c = new(connection)
+		c.ClientConn, err = grpc.NewClient(address, append(options, grpc.WithTransportCredentials(watchful{security, &c.arrivals}))...)
+		return c, err
+	}
 	options = append(options, more...)
-	if t.conn, err = grpc.NewClient(address, options...); err != nil {
+	if t.conn, err = open(); err != nil {
 		return nil, err
 	}
 	options = append(options, grpc.WithConnectParams(throughAQueue), grpc.WithIdleTimeout(time.Minute))
-	if t.spare, err = grpc.NewClient(address, options...); err != nil {
+	if t.spare, err = open(); err != nil {
 		return nil, errors.Join(err, t.conn.Close())
 	}
-	if t.tails, err = grpc.NewClient(address, options...); err != nil {
+	if t.tails, err = open(); err != nil {
 		return nil, errors.Join(err, t.conn.Close(), t.spare.Close())
 	}
 	// A window that had to grow first would hold up a tail each time that it moves here.
 	const stripeWindow = 8 << 20
 	options = append(options, grpc.WithStaticStreamWindowSize(stripeWindow), grpc.WithStaticConnWindowSize(stripeWindow))
 	for i := range t.stripes {
-		if t.stripes[i], err = grpc.NewClient(address, options...); err != nil {
+		if t.stripes[i], err = open(); err != nil {
 			return nil, errors.Join(err, t.Close())
 		}
 	}
@@ -245,7 +254,7 @@ func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe s
 	}
 	for {
 		answer := new(weirpb.Page)
-		if err := t.arrivals.during(ctx, func() error { return pages.RecvMsg(answer) }); err != nil {
+		if err := conn.arrivals.during(ctx, func() error { return pages.RecvMsg(answer) }); err != nil {
 			return weirpb.APIError(err)
 		}
 		page, err := answer.Answering(query.Filter)

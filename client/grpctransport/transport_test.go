@@ -5,7 +5,10 @@ import (
 	"errors"
 	"net"
 	"regexp"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
@@ -13,6 +16,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 func TestOnlyDialPlainSpeaksPlainText(t *testing.T) {
@@ -59,23 +63,55 @@ func (caller) TailFiltered(_ *weirpb.FilteredTailRequest, pages weirpb.Weir_Tail
 
 // On a thin line, the answers would wait behind a tail that is catching up.
 func TestWritesShareNoConnectionWithATail(t *testing.T) {
+	transport := serve(t, caller{})
+	_, _, write := transport.WriteOrdered(t.Context(), api.Order{}, nil)
+	tail := transport.Tail(t.Context(), client.Query{}, nil)
+	address := regexp.MustCompile(`127\.0\.0\.1:\d+$`)
+	if a, b := address.FindString(write.Error()), address.FindString(tail.Error()); a == "" || b == "" || a == b {
+		t.Errorf("the write got %q, and the tail %q", write, tail)
+	}
+}
+
+// stalling answers questions at length, and never sends a page.
+type stalling struct{ weirpb.UnimplementedWeirServer }
+
+func (stalling) Info(context.Context, *weirpb.InfoRequest) (*weirpb.InfoResponse, error) {
+	return weirpb.FromInfo(api.Info{Version: strings.Repeat("x", endpoint.ProgressBytes)}), nil
+}
+
+func (stalling) TailFiltered(_ *weirpb.FilteredTailRequest, pages weirpb.Weir_TailFilteredServer) error {
+	<-pages.Context().Done()
+	return nil
+}
+
+func TestOtherAnswersAreNoProgressForATail(t *testing.T) {
+	transport := serve(t, stalling{})
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			_, _ = transport.Info(ctx)
+		}
+	}()
+	var renewed atomic.Bool
+	if err := transport.Tail(endpoint.WithProgress(ctx, func() { renewed.Store(true) }), client.Query{}, nil); renewed.Load() {
+		t.Errorf("a tail that got nothing was given more time, and ended with %v", err)
+	}
+}
+
+func serve(t *testing.T, validator weirpb.WeirServer) client.Transport {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := grpc.NewServer()
-	weirpb.RegisterWeirServer(server, caller{})
+	weirpb.RegisterWeirServer(server, validator)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	transports, err := DialPlain([]string{listener.Addr().String()}, "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer transports[0].Close()
-	_, _, write := transports[0].WriteOrdered(t.Context(), api.Order{}, nil)
-	tail := transports[0].Tail(t.Context(), client.Query{}, nil)
-	address := regexp.MustCompile(`127\.0\.0\.1:\d+$`)
-	if a, b := address.FindString(write.Error()), address.FindString(tail.Error()); a == "" || b == "" || a == b {
-		t.Errorf("the write got %q, and the tail %q", write, tail)
-	}
+	t.Cleanup(func() { transports[0].Close() })
+	return transports[0]
 }

@@ -11,13 +11,10 @@ export const STRANGER_ROUNDS = 5;
 
 /** Gives requests to the nearest endpoint that works. */
 export class Endpoints extends Nearest<Endpoint> {
-  /** How many were configured. A name may stand for several. */
-  readonly count: number;
   readonly timeoutMs: number;
 
   constructor(endpoints: Endpoint[], rules: Rules<Endpoint>) {
     super(endpoints, rules);
-    this.count = new Set(endpoints.map(({ url }) => url)).size;
     this.timeoutMs = rules.timeoutMs;
   }
 
@@ -31,7 +28,7 @@ export class Endpoints extends Nearest<Endpoint> {
     let onlyStrangers = 0; // rounds in a row
     await this.ready(caller);
     for (let round = 1; ; round++) {
-      const strangers = new Set<string>();
+      let [turns, strangers] = [0, 0];
       let answer: unknown, last: unknown;
       for (const turn of this.round()) {
         const { signal, end } = turn.begin(caller);
@@ -41,14 +38,15 @@ export class Endpoints extends Nearest<Endpoint> {
           if (permanent(error)) throw error;
           caller?.throwIfAborted();
           turn.leave(error);
-          if (error instanceof StrangerError) strangers.add(turn.endpoint.url);
-          if (error instanceof StrangerError || strangers.size === 0) last = error;
+          turns++;
+          if (error instanceof StrangerError) strangers++;
+          if (error instanceof StrangerError || strangers === 0) last = error;
           if (signal.aborted || !(error instanceof UnreachableError)) answer = error;
         }
       }
-      onlyStrangers = !answer && strangers.size === this.count ? onlyStrangers + 1 : 0;
+      onlyStrangers = !answer && strangers === Math.max(turns, 1) ? onlyStrangers + 1 : 0;
       if (last instanceof StrangerError && onlyStrangers === STRANGER_ROUNDS) throw new WrongLogError(last);
-      if (!answer && onlyStrangers === 0 && (strangers.size === 0 || round >= STRANGER_ROUNDS)) throw last;
+      if (!answer && onlyStrangers === 0 && (strangers === 0 || round >= STRANGER_ROUNDS)) throw last;
       if (answer && performance.now() >= deadline) throw answer;
       await pauseAfterRound(caller);
     }

@@ -1,7 +1,7 @@
 import type { Page, PageJson, ReadRecord, RecordJson } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
-import { GapError, permanent, StrangerError, UnreachableError, WrongLogError } from "./errors.js";
+import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
 import type { FilterParameters } from "./filter.js";
 import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
 import { STRANGER_ROUNDS } from "./endpoints.js";
@@ -58,19 +58,16 @@ export async function* tail(
   signal: AbortSignal | undefined,
 ): AsyncGenerator<Page, void> {
   const { endpoints } = cluster;
-  const gaps = new Set<string>(); // the endpoints that have skipped a position since the last record
   await endpoints.ready(signal);
   for (let onlyStrangers = 0; ; ) {
-    const strangers = new Map<string, StrangerError>();
+    const failures: unknown[] = [];
     let served = false;
-    let ours = false;
-    for (const { endpoint, best, begin, heard } of endpoints.round()) {
+    for (const { endpoint, best, begin, heard, leave } of endpoints.round()) {
       const request = begin(signal);
       try {
         for await (const page of follow(cluster, endpoint, start, filter, token, request.signal, heard)) {
           start = startAfter(page.cursor);
           served = true;
-          gaps.clear();
           heard();
           yield page;
         }
@@ -78,16 +75,18 @@ export async function* tail(
         if (!best && Math.random() < 0.5) break; // most likely the log is idle, which must not drive a tail far away
       } catch (error) {
         signal?.throwIfAborted();
-        if (permanent(error) || (error instanceof GapError && gaps.add(endpoint.url).size === endpoints.count)) throw error;
-        if (error instanceof StrangerError) strangers.set(endpoint.url, error);
-        ours ||= !(error instanceof UnreachableError);
-        if (!request.signal.aborted) endpoints.rules.onFailure(error);
+        if (permanent(error)) throw error;
+        failures.push(error);
+        if (!request.signal.aborted) leave(error);
       } finally {
         request.end(!request.signal.aborted);
       }
     }
-    onlyStrangers = served || ours || strangers.size < endpoints.count ? 0 : onlyStrangers + 1;
-    if (onlyStrangers === STRANGER_ROUNDS) throw new WrongLogError([...strangers.values()][0]!);
+    // One name may stand for several turns, so each of them must agree.
+    const all = (kind: typeof GapError | typeof StrangerError) => !served && failures.length > 0 && failures.every((error) => error instanceof kind);
+    if (all(GapError)) throw failures[0];
+    onlyStrangers = all(StrangerError) ? onlyStrangers + 1 : 0;
+    if (onlyStrangers === STRANGER_ROUNDS) throw new WrongLogError(failures[0] as StrangerError);
     if (!served) await pauseAfterRound(signal);
   }
 }

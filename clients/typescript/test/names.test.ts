@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import dns from "node:dns/promises";
 import { test } from "node:test";
+import { Client } from "../src/index.js";
 import { Name } from "../src/names.js";
+import { fake, LOG_ID, recordAt } from "./fake.js";
 
 test("a family of addresses is kept while only its lookups fail", async (t) => {
   let zone: Record<number, string> = {};
@@ -23,4 +25,28 @@ test("a family of addresses is kept while only its lookups fail", async (t) => {
     const addresses = await new Promise<string[]>((done) => name.refresh(done, 0));
     assert.equal([...addresses].sort().join(" "), want);
   }
+});
+
+test("one address with another log condemns no name", async (t) => {
+  const stranger = await fake(t, () => ({}));
+  t.mock.method(dns, "lookup", async () => [{ address: "127.0.0.1" }, { address: "127.0.0.2" }]);
+  const client = new Client({ endpoints: [stranger.url.replace("127.0.0.1", "weir.test")], logId: LOG_ID.replace("0f", "ff") });
+  t.after(() => client.close());
+  await assert.rejects(client.read(), (error: Error) => error.name !== "WrongLogError");
+  await assert.rejects(client.tail(1, { signal: AbortSignal.timeout(3000) }).next(), { name: "TimeoutError" });
+});
+
+test("a tail looks its name up after a failure", async (t) => {
+  const validator = await fake(t, (_, response) => void response.write(`${JSON.stringify(recordAt(1))}\n`));
+  const lookups = t.mock.method(dns, "lookup", async () => [{ address: "127.0.0.1" }]).mock;
+  const client = new Client({ endpoints: [validator.url.replace("127.0.0.1", "weir.test")], logId: LOG_ID });
+  t.after(() => client.close());
+  const reading = new AbortController();
+  const records = client.tail(1, reading);
+  await records.next();
+  validator.stop();
+  lookups.resetCalls();
+  setTimeout(() => reading.abort(), 3000);
+  await assert.rejects(records.next(), { name: "AbortError" });
+  assert.ok(lookups.callCount() > 0);
 });
