@@ -74,7 +74,7 @@ func (s *site) run(ctx context.Context, f flood) (peakMiB int, endings map[strin
 		})
 	}
 	for peakMiB <= allowedMiB && pause.For(ctx, 20*time.Millisecond) {
-		peakMiB = max(peakMiB, s.peakMiB())
+		peakMiB = max(peakMiB, peakMiBOf(s.PID(0)))
 	}
 	_ = s.Kill(0) // before it takes the machine's memory; restart reports a failure
 	stop()
@@ -82,9 +82,9 @@ func (s *site) run(ctx context.Context, f flood) (peakMiB int, endings map[strin
 	return peakMiB, endings
 }
 
-// peakMiB is the most memory that the running process has had.
-func (s *site) peakMiB() int {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.PID(0))) // a crash shows in Err
+// peakMiBOf is the most memory that a running process has had.
+func peakMiBOf(pid int) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // a crash shows in Err
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
 	figure, _, _ := strings.Cut(rest, "kB")
 	kib, _ := strconv.Atoi(strings.TrimSpace(figure))

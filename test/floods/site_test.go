@@ -75,7 +75,7 @@ func random(size int) []byte {
 	return bytes
 }
 
-func must(b *testing.B, err error) {
+func must(b testing.TB, err error) {
 	b.Helper()
 	if err != nil {
 		b.Fatal(err)
