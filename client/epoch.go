@@ -76,7 +76,7 @@ func (c *Client) KeptThrough(ctx context.Context, epoch uint64) (position uint64
 }
 
 func otherEpoch(epoch uint64) error {
-	return fmt.Errorf("the validator is in epoch %d, which has ended or takes no writes yet", epoch)
+	return fmt.Errorf("the validator is in epoch %d, which %w", epoch, ErrEpochNotWorking)
 }
 
 // answeredIn returns the epoch of an answer from t, given the one that was expected before

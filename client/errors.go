@@ -29,6 +29,8 @@ var (
 	ErrNoLogID = errors.New("no log ID is given, and an address may lead to any cluster; `weir status` shows a log's ID")
 	// ErrWrongLog means that every endpoint serves another log than the client's.
 	ErrWrongLog = errors.New("every endpoint serves another log")
+	// ErrEpochNotWorking means that a validator showed an epoch to which no writer may move, as it does while there is no leader.
+	ErrEpochNotWorking = errors.New("has ended or takes no writes yet")
 	// ErrGap means that a validator skipped a position.
 	ErrGap = errors.New("gap in the log")
 )

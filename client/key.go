@@ -156,8 +156,7 @@ func ParseKey(text []byte) (Key, error) {
 	default:
 		return Key{}, fmt.Errorf("holds a PEM block of type %q, not an unencrypted Ed25519 %s", block.Type, pemEd25519)
 	}
-	preamble, _, _ := strings.Cut(string(text), "-----BEGIN")
-	for _, line := range keyLabel.FindAllStringSubmatch(preamble, -1) {
+	for _, line := range keyLabel.FindAllStringSubmatch(string(text), -1) {
 		value := strings.TrimSpace(line[2])
 		if line[1] != "" {
 			key.Gateway = value

@@ -43,6 +43,7 @@ var cases = []struct {
 	{name: "a void waits for an upgrade, and holds up no other write", cluster: single, run: voidWaitsForAnUpgrade},
 	{name: "invalid writes fail alone", run: invalidWrites},
 	{name: "a rotated key", run: rotatedKey},
+	{name: "a version below the key in its file counts", cluster: single, run: labelBelowTheKey},
 	{name: "a refusal pauses the gateway", cluster: narrow, run: refusals},
 	{name: "a large outbox is not sent at once", run: ramp},
 	{name: "a pace is kept", run: pacing},

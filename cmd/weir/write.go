@@ -16,10 +16,10 @@ import (
 
 func newWriteCommand() *cobra.Command {
 	var (
-		writer        writerFlags
-		name, created string
-		asJSON, isNew bool
-		job           = bulk.Job{Format: bulk.Lines}
+		writer               writerFlags
+		name, created        string
+		asJSON, isNew, exact bool
+		job                  = bulk.Job{Format: bulk.Lines}
 	)
 	cmd := &cobra.Command{
 		Use:   "write [TEXT]",
@@ -44,6 +44,9 @@ and prints them before it sends anything. A script that may run twice must give 
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if job.IDs, err = writer.lineIDs(name, created); err != nil {
 				return err
+			}
+			if err := bulk.CheckSpelling(name); err != nil && !exact {
+				return cli.Usage(err)
 			}
 			if job.Format == bulk.JSONLines && job.IDs != nil {
 				return cli.Usagef("JSON lines carry their own IDs, so --job and --id do not apply")
@@ -73,6 +76,7 @@ and prints them before it sends anything. A script that may run twice must give 
 	writer.declare(cmd, "`UUID` of the first write, in place of --job; later ones count up from it")
 	writer.connection.GRPCFlag(flags)
 	flags.StringVar(&name, "job", "", "the job's `name`")
+	flags.BoolVar(&exact, "exact-name", false, "accept a name that is not in NFC, to finish a job that was begun under it")
 	flags.BoolVar(&isNew, "new-job", false, "make a name and a time unless --job is given, so that every run writes all of its input")
 	flags.StringVar(&created, "created", "", "the `time` at which the job was made, the same in every repeat; with no zone it is UTC")
 	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")

@@ -70,9 +70,8 @@ export class Key {
     const [, type, base64 = ""] = block;
     const bytes = Buffer.from(base64, "base64");
 
-    const preamble = text.slice(0, block.index);
     // People type these lines. If one is repeated, the last counts.
-    const line = (label: string) => [...preamble.matchAll(new RegExp(`^\\s*${label}[ \\t]*[:=](.*)$`, "gim"))].at(-1)?.[1]?.trim();
+    const line = (label: string) => [...text.matchAll(new RegExp(`^\\s*${label}[ \\t]*[:=](.*)$`, "gim"))].at(-1)?.[1]?.trim();
     const gateway = name.gateway ?? line("Gateway");
     if (gateway === undefined) throw new TypeError("names no gateway; pass one as { gateway }");
     const named = { gateway, version: name.version ?? Number(line("(?:Key[-_ ]?)?Version") ?? 1) };

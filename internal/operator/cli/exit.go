@@ -88,7 +88,7 @@ func exitCode(err error) int {
 		return map[api.Outcome]int{api.Refused: ExitTryLater, api.Unknown: ExitUnknown, api.Invalid: ExitRejected}[write.Outcome]
 	case errors.As(err, &answer):
 		return reasonCode(answer.Reason)
-	case errors.Is(err, client.ErrUnreachable), errors.Is(err, endpoint.ErrNoValidator), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, client.ErrUnreachable), errors.Is(err, client.ErrEpochNotWorking), errors.Is(err, endpoint.ErrNoValidator), errors.Is(err, context.DeadlineExceeded):
 		return ExitTryLater
 	}
 	return ExitFailure
@@ -168,3 +168,6 @@ func adviceFor(err error) string {
 	}
 	return advice[answer.Reason]
 }
+
+// MayPass reports whether a failure has the exit code ExitTryLater.
+func MayPass(err error) bool { return err != nil && exitCode(err) == ExitTryLater }

@@ -129,6 +129,16 @@ func TestFlagsThatCouldDoubleOrEmptyAJobAreRefused(t *testing.T) {
 	u.wantLogToHold("")
 }
 
+func TestANameThatOnlyLooksTheSameIsNoSecondJob(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	job := []string{"write", "pay", "--created", "2026-01-31T18:00:00Z", "--job"}
+	u.ok(append(job, "l\u00f6hne")...)
+	u.fails(cli.ExitUsage, "--exact-name", append(job, "lo\u0308hne")...)
+	u.fails(cli.ExitUsage, "--exact-name", append(job, "l\u00f6hne\ufe0f")...)
+	u.wantLogToHold("pay\n")
+	u.prints("committed at position 2", append(job, "lo\u0308hne", "--exact-name")...)
+}
+
 func TestAFileOrAPipeWithNoJobIsRefused(t *testing.T) {
 	u := newOperator(t, cluster.Options{Validators: 1})
 	file := u.save("payroll.txt", "pay\n")

@@ -22,8 +22,8 @@ func TestAProxyWithNoValidatorBehindItMeansTryLater(t *testing.T) {
 	u.ok("gateway", "keygen", "shop")
 	way := []string{"--endpoint", proxy.URL, "--timeout", "500ms", "--log-id", someID}
 	u.expect(cli.ExitTryLater, "", append(way, "read")...)
-	u.expect(cli.ExitTryLater, "", append(way, "write", "pay")...)
-	u.expect(cli.ExitUnknown, "", append(way, "write", "pay", "--id", someID)...)
+	u.expect(cli.ExitTryLater, "", append(way, "write", "--wait", "1s", "pay")...)
+	u.expect(cli.ExitUnknown, "", append(way, "write", "--wait", "1s", "pay", "--id", someID)...)
 }
 
 // A follower that is behind takes writes at once, and is slow to answer anything else.

@@ -58,6 +58,11 @@ var (
 		"save the file with LF or CRLF line ends, or keep it in a payload with --format jsonl or whole")
 	errZeroByte = errors.New("a zero byte, which UTF-32 has, and UTF-16 with no byte-order mark; " +
 		"save the text as UTF-8, or keep the byte in a payload with --format jsonl or whole")
+	errLaterMark = errors.New("a byte-order mark after the start, as where files were joined; " +
+		"remove it, or keep it in a payload with --format jsonl or whole")
+	errCtrlZ      = errors.New("it ends in a Ctrl-Z, which `copy` adds on Windows; join the files with `copy /b`, or end the line with a line break to keep the byte")
+	errMixedUTF16 = errors.New("this looks like plain text that was appended to UTF-16; " +
+		"save the whole file as UTF-8, or if the line is right, end it with a line break")
 	errCutShort = errors.New("the pipe ended in the middle of this line, as it does when its writer dies, so the line was not written; " +
 		"if it is whole, end it with a line break, name its file with --file, or give --format whole for a single record")
 )
@@ -110,6 +115,10 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 				err = errBrokenUTF16
 			} else if pipe && unended && f == Lines { // half of a JSON object does not parse
 				err = errCutShort
+			} else if unended && mark == littleEndian && looksAppended(lines.Bytes()) {
+				err = errMixedUTF16
+			} else if unended && bytes.HasSuffix(lines.Bytes(), []byte("\x1a")) {
+				err = errCtrlZ
 			}
 			if err != nil {
 				yield(item{}, fmt.Errorf("line %d: %w", number, err))
@@ -127,10 +136,19 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 	}
 }
 
+// littleEndian is the mark of UTF-16 as Windows saves it.
+const littleEndian = "\xff\xfe"
+
+// looksAppended reports whether a line of such text has what plain text's CRLF decodes to, or its last LF.
+func looksAppended(line []byte) bool {
+	last, _ := utf8.DecodeLastRune(line)
+	return last>>8 == '\n' || bytes.ContainsRune(line, '\n'<<8|'\r')
+}
+
 // peekBOM returns the byte-order mark with which the input begins, or "". It waits for no byte
 // that it does not need, as the decoder would: a pipe's writer may be waiting for its first result.
 func peekBOM(r *bufio.Reader) (string, error) {
-	marks := []string{"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"}
+	marks := []string{"\xef\xbb\xbf", littleEndian, "\xfe\xff"}
 	for n := 1; ; n++ {
 		head, err := r.Peek(n)
 		if err != nil || !slices.ContainsFunc(marks, func(mark string) bool { return strings.HasPrefix(mark, string(head)) }) {
@@ -175,6 +193,8 @@ func (f Format) parse(line []byte) (next item, err error) {
 		}
 	} else if next.payload = bytes.Clone(line); bytes.IndexByte(line, '\r') >= 0 {
 		err = errCarriageReturn
+	} else if bytes.ContainsRune(line, '\ufeff') {
+		err = errLaterMark
 	}
 	if len(next.payload) > api.MaxPayloadBytes {
 		return item{}, errTooLarge

@@ -11,6 +11,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/weirlog/weir/api"
 )
 
@@ -42,6 +44,15 @@ func NameOf(name string, created time.Time) (Name, error) {
 	}
 	id, err := api.DeriveID(fmt.Sprintf("%s\x00%d", name, created.UnixMilli()), created) // which is no transfer's reference
 	return Name{name, created, [8]byte(id[8:])}, err
+}
+
+// CheckSpelling refuses a name that looks like one with other bytes. To change it would change the IDs of a job that is under way.
+func CheckSpelling(name string) error {
+	if norm.NFC.IsNormalString(name) && !strings.ContainsFunc(name, func(r rune) bool { return unicode.Is(unicode.Variation_Selector, r) }) {
+		return nil
+	}
+	return fmt.Errorf("the job's name, %+.80q, has a mark as a character of its own, so a name that looks the same would be another job.\n"+
+		"If this job was begun under this very name, add --exact-name. Otherwise spell it in Unicode's NFC, or in ASCII", name)
 }
 
 // newName returns one that no other job has.
