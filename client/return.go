@@ -15,7 +15,7 @@ func (c *Client) meetForWriter(ctx context.Context, t Transport) (api.Info, erro
 	c.mu.Lock()
 	from, ended := c.newest, c.hasEnded(info.Epoch)
 	c.mu.Unlock()
-	if err != nil || !ended || info.EpochUnconfirmed {
+	if err != nil || !ended || info.EpochUnconfirmed || info.Level == 0 { // release 0.4.0 does not say whether it has a leader
 		return info, err
 	}
 	if !c.confirms(ctx, t, info.Epoch) || c.anyConfirms(ctx, from) || ctx.Err() != nil {
@@ -29,9 +29,10 @@ func (c *Client) meetForWriter(ctx context.Context, t Transport) (api.Info, erro
 	return info, nil
 }
 
+// confirms takes an older validator's word that it has a leader. A newer one gives a Confirmed answer or none.
 func (c *Client) confirms(ctx context.Context, t Transport, epoch uint64) bool {
 	info, err := confirmInfo(ctx, t)
-	return err == nil && info.Confirmed && info.LogID == c.log && info.Epoch == epoch
+	return err == nil && !info.EpochUnconfirmed && info.LogID == c.log && info.Epoch == epoch
 }
 
 // anyConfirms asks every endpoint at once.

@@ -20,8 +20,8 @@ The conformance case "a writer follows a restore that is given up", and `TestAWr
 
 ## What else was weighed or tried
 
-Believing any answer that is not `epoch_unconfirmed` would let a delayed one move a writer back. Without the question to the other endpoints, an old cluster that was left running would draw writers away from the restored one.
+Believing any answer that is not `epoch_unconfirmed` would let a delayed one move a writer back. Without the question to the other endpoints, an old cluster that was left running would draw writers away from the restored one. The second conformance case caught a new TypeScript client doing that, since it did not count epoch 1 as ended.
 
 ## Cost
 
-A new parameter and field. Going back can take half the client's timeout, and needs validators of 0.6.0.
+A new parameter and field. Going back can take half the client's timeout. A validator of 0.5.0 has no barrier for this, so its word that it has a leader counts. One of 0.4.0 moves no writer back.

@@ -21,8 +21,8 @@ export interface Info {
   epochUnconfirmed: boolean;
   /** The validator has a leader but is not current, so a client does better at another. */
   behind?: boolean;
-  /** The validator was asked to make sure that it is current, and did. */
-  confirmed?: boolean;
+  /** Which formats the log may hold. A validator of release 0.4.0 gives none. */
+  level?: number;
   signatures: Scheme;
   validator: string;
   version: string;

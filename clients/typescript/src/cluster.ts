@@ -1,6 +1,6 @@
 // What reads and writes share: the endpoints, the log that they must serve, and the epoch of the writes.
 
-import { type Info, type InfoJson, keptSince, NO_LOG, toInfo } from "./api.js";
+import { FIRST_EPOCH, type Info, type InfoJson, keptSince, NO_LOG, toInfo } from "./api.js";
 import type { Endpoint, Request } from "./endpoint.js";
 import { Endpoints } from "./endpoints.js";
 import { ApiError, EpochError, permanent, StrangerError } from "./errors.js";
@@ -59,7 +59,8 @@ export class Cluster {
 
   /** Whether the newest epoch is known to descend from this one. */
   #hasEnded(epoch: number): boolean {
-    return this.#info?.epoch === this.#newest && epoch !== this.#newest && keptSince(this.#info, epoch) !== undefined;
+    const descends = this.#info?.epoch === this.#newest && keptSince(this.#info, epoch) !== undefined;
+    return epoch !== this.#newest && (epoch === FIRST_EPOCH || descends);
   }
 
   /** Takes the epoch of an answer, which is zero if it stated none, to a writer's call. */
@@ -141,7 +142,8 @@ export class Cluster {
   async #meetForWriter(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
     const info = await this.meet(endpoint, signal);
     const from = this.#newest;
-    if (info.epochUnconfirmed || !this.#hasEnded(info.epoch) || !(await this.#anyConfirms([endpoint], info.epoch, signal))) return info;
+    if (info.epochUnconfirmed || !info.level) return info; // release 0.4.0 does not say whether it has a leader
+    if (!this.#hasEnded(info.epoch) || !(await this.#anyConfirms([endpoint], info.epoch, signal))) return info;
     const all = Array.from(this.endpoints.round(), (turn) => turn.endpoint);
     // If the client has moved meanwhile, the answer may be older than what it knows.
     if (!(await this.#anyConfirms(all, from, signal)) && !signal?.aborted && this.#newest === from) {
@@ -151,10 +153,12 @@ export class Cluster {
     return info;
   }
 
+  /** Takes an older validator's word that it has a leader. A newer one gives a confirmed answer or none. */
   #anyConfirms(endpoints: Endpoint[], epoch: number, signal: AbortSignal | undefined): Promise<boolean> {
     const confirm = async (endpoint: Endpoint) => {
-      const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", query: { confirm: "true" }, timeoutMs: this.endpoints.timeoutMs / 2, signal }));
-      return (info.confirmed && info.logId === this.logId && info.epoch === epoch) || Promise.reject();
+      const ask = (confirm?: string) => endpoint.call<InfoJson>({ path: "/v1/info", query: { confirm }, timeoutMs: this.endpoints.timeoutMs / 2, signal });
+      const info = toInfo(await ask("true").catch((error) => (error instanceof ApiError && error.reason === "malformed" ? ask() : Promise.reject(error))));
+      return (!info.epochUnconfirmed && info.logId === this.logId && info.epoch === epoch) || Promise.reject();
     };
     return Promise.any(endpoints.map(confirm)).catch(() => false);
   }
