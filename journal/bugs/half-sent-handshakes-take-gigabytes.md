@@ -16,7 +16,7 @@ On every client port, `limits.ListenTLS` ends a connection that sends over 24 Ki
 
 ## Test
 
-`TestHalfSentHandshakesTakeLittleMemory` floods each port of a validator and an edge. Its 2,000 connections took 623 to 907 MiB before, and 63 to 137 MiB after at the HTTP and gRPC ports. `TestANewHandshakeEndsTheOldestAndNoConnectionThatHasSpoken` covers the count. The script is `test/known/fixed/half-sent-handshakes-take-gigabytes.py`.
+`TestHalfSentHandshakesTakeLittleMemory` floods each port of a validator and an edge. Its 2,000 connections took 623 to 907 MiB before, and 28 to 137 MiB after. `TestANewHandshakeEndsTheOldestAndNoConnectionThatHasSpoken` covers the count. The script is `test/known/fixed/half-sent-handshakes-take-gigabytes.py`.
 
 ## Cost
 
