@@ -22,7 +22,9 @@ type Bucket interface {
 }
 
 // Syncer is a Bucket that may lose what another program has lately copied into it, until Sync returns.
-type Syncer interface{ Sync() error }
+type Syncer interface {
+	Sync(ctx context.Context) error
+}
 
 // ReceiptGiver is a Bucket whose store may answer an upload with the hash of what it has stored.
 type ReceiptGiver interface {
@@ -37,7 +39,7 @@ func Open(location string) (Bucket, error) {
 	case err != nil:
 		return nil, err
 	case l.bucket == "":
-		return directory{l.path, 0o750}, nil
+		return volume{directory{l.path, 0o750}}, nil
 	}
 	return openS3(l)
 }

@@ -62,8 +62,6 @@ func (d directory) Get(ctx context.Context, name string, w io.Writer) error {
 	return err
 }
 
-func (d directory) Sync() error { return disk.SyncTree(d.path) }
-
 func (d directory) First(_ context.Context, folder string, limit int) (names []string, err error) {
 	root, err := os.OpenRoot(d.path)
 	if err != nil {

@@ -23,9 +23,9 @@ import (
 
 const (
 	amazon = "https://s3.amazonaws.com"
-	// requestTimeout covers all the attempts at one request.
-	requestTimeout = 2 * time.Minute
-	attempts       = 4
+	// requestStall is how long the attempts at one request may move no byte. An upload's last bytes wait in buffers for a part of that.
+	requestStall = 2 * time.Minute
+	attempts     = 4
 	// A listing reads at least orderedNames, to see that the store sorts them. S3 gives at most pageNames at a time.
 	orderedNames, pageNames = 16, 1000
 )
@@ -83,17 +83,17 @@ func (s *s3) Put(ctx context.Context, name string, data []byte) error {
 
 // PutWithReceipt compares the ETag. That is no MD5 in some stores, or where S3 encrypts with a key in KMS.
 func (s *s3) PutWithReceipt(ctx context.Context, name string, data []byte) (matches bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, moving := newWatch(ctx, requestStall)
+	defer moving.end(&err)
 	sum := md5.Sum(data)
 	stored, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
-		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true, Progress: moving})
 	return err == nil && strings.EqualFold(stored.ETag, hex.EncodeToString(sum[:])), s.hide(err)
 }
 
-func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+func (s *s3) Get(ctx context.Context, name string, w io.Writer) (err error) {
+	ctx, moving := newWatch(ctx, requestStall)
+	defer moving.end(&err)
 	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
 	if answer := minio.ToErrorResponse(err); answer.Code == minio.NoSuchKey {
 		// The library gives that code to a proxy's 404 too, for which a salvage must not give records up.
@@ -105,13 +105,13 @@ func (s *s3) Get(ctx context.Context, name string, w io.Writer) error {
 		return s.hide(err)
 	}
 	defer body.Close()
-	_, err = io.Copy(w, body)
+	_, err = io.Copy(io.MultiWriter(moving, w), body)
 	return err
 }
 
 func (s *s3) First(ctx context.Context, folder string, limit int) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, moving := newWatch(ctx, requestStall)
+	defer moving.end(&err)
 	wanted := max(limit, orderedNames)
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder + "/", Recursive: true, MaxKeys: min(wanted, pageNames)}) {
 		if object.Err != nil {

@@ -1,0 +1,91 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk"
+)
+
+const (
+	// volumeStall is how long a folder may take over a listing, or over each part of a read.
+	volumeStall = 30 * time.Second
+	// mostHung bounds the threads that wait for one folder with no caller.
+	mostHung = 64
+)
+
+var errHung = errors.New("the folder has yet to answer earlier requests, so its volume seems to hang")
+
+// hung counts the calls that were given up and have not returned, by folder.
+var hung = struct {
+	sync.Mutex
+	in map[string]int
+}{in: map[string]int{}}
+
+func countHung(path string, change int) int {
+	hung.Lock()
+	defer hung.Unlock()
+	if hung.in[path] += change; hung.in[path] == 0 {
+		delete(hung.in, path)
+	}
+	return hung.in[path]
+}
+
+// volume is a directory that may hang, as a network volume does without its server. Nothing interrupts such a call, so it is left behind.
+type volume struct{ directory }
+
+func leaveIfHung[T any](ctx context.Context, path string, call func() (T, error)) (none T, err error) {
+	if countHung(path, 0) >= mostHung {
+		return none, errHung
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		countHung(path, 1)
+		go func() { <-done; countHung(path, -1) }()
+		return none, ctx.Err()
+	}
+}
+
+func (v volume) do(ctx context.Context, call func() error) error {
+	_, err := leaveIfHung(ctx, v.path, func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
+func (v volume) Put(ctx context.Context, name string, data []byte) (err error) {
+	ctx, moving := newWatch(ctx, requestStall) // a sync shows no progress
+	defer moving.end(&err)
+	return v.do(ctx, func() error { return v.directory.Put(ctx, name, data) })
+}
+
+func (v volume) Get(ctx context.Context, name string, w io.Writer) (err error) {
+	ctx, moving := newWatch(ctx, volumeStall)
+	defer moving.end(&err)
+	from, to := io.Pipe() // so that a call which was left behind cannot reach w
+	defer from.Close()
+	go func() { to.CloseWithError(v.do(ctx, func() error { return v.directory.Get(ctx, name, to) })) }()
+	_, err = io.Copy(io.MultiWriter(moving, w), from)
+	return err
+}
+
+func (v volume) First(ctx context.Context, folder string, limit int) (names []string, err error) {
+	ctx, moving := newWatch(ctx, volumeStall)
+	defer moving.end(&err)
+	return leaveIfHung(ctx, v.path, func() ([]string, error) { return v.directory.First(ctx, folder, limit) })
+}
+
+// Sync takes as long as the folder is large, so only ctx ends it.
+func (v volume) Sync(ctx context.Context) error {
+	return v.do(ctx, func() error { return disk.SyncTree(v.path) })
+}
