@@ -20,13 +20,17 @@ func Archived(c *wire.Cluster) *wire.ArchiveProgress {
 
 // Witnessed is Archived, or nil until a majority of the validators have found it. It might otherwise lie on one host's disk.
 func Witnessed(c *wire.Cluster) *wire.ArchiveProgress {
-	count := 0
-	for _, name := range c.GetArchive().GetWitnesses() {
-		if m := c.Roster.Member(name); m != nil && !m.Replica {
-			count++
+	found, others := 0, 0
+	for _, m := range c.GetRoster().GetMembers() {
+		switch {
+		case m.Replica:
+		case slices.Contains(c.GetArchive().GetWitnesses(), m.Name):
+			found++
+		case c.Level() < record.Level5 || counts(c, m): // a newcomer cannot look until it has caught up
+			others++
 		}
 	}
-	if count <= c.GetRoster().Validators()/2 {
+	if found <= others {
 		return nil
 	}
 	return Archived(c)
