@@ -1,12 +1,18 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/cli/gatewaylist"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newGatewayConfirmCommand() *cobra.Command {
@@ -50,14 +56,60 @@ good, its new ones are registered, and writes resume. With no list, the keys sta
 					return err
 				}
 			}
-			for _, command := range fix.Commands {
-				if _, err := a.send(cmd, command); err != nil {
-					return err
-				}
+			unarchived, err := correctKeys(cmd, &a, fix.Commands)
+			if err == nil {
+				err = a.do(cmd, api.Command{ConfirmKeys: true})
 			}
-			return a.do(cmd, api.Command{ConfirmKeys: true})
+			if err != nil || unarchived == nil {
+				return err
+			}
+			if _, err := a.send(cmd, *unarchived); err != nil { // which changes nothing, and waits for them all
+				return fmt.Errorf("the list is confirmed and gateways can write, but: %w", err)
+			}
+			return nil
 		},
 	})
 	confirm.Flags(cmd.Flags())
 	return cmd
+}
+
+// correctionsAtOnce share each wait for an archive that is away.
+const correctionsAtOnce = 8
+
+// correctKeys carries out the commands, and returns one of any that the archive lacks. No write should wait for a bucket.
+func correctKeys(cmd *cobra.Command, a *admin, commands []api.Command) (*api.Command, error) {
+	cfg, err := a.connection.Config()
+	if err != nil {
+		return nil, err
+	}
+	var unarchived atomic.Pointer[api.Command]
+	sends, sending := errgroup.WithContext(cmd.Context())
+	sends.SetLimit(correctionsAtOnce)
+	for _, command := range commands {
+		send := func() error {
+			ctx, stop := context.WithCancel(sending)
+			defer stop()
+			var tookEffect atomic.Bool
+			cfg := cfg
+			cfg.OnFailure = func(err error) {
+				if state.TookEffect(err) {
+					tookEffect.Store(true)
+					stop()
+				}
+			}
+			_, err := cli.Command(ctx, cfg, command, cmd.ErrOrStderr())
+			if err != nil && tookEffect.Load() {
+				unarchived.Store(&command)
+				return nil
+			}
+			return err
+		}
+		if unarchived.Load() != nil {
+			sends.Go(send)
+		} else if err := send(); err != nil {
+			return nil, err
+		}
+	}
+	err = sends.Wait()
+	return unarchived.Load(), err
 }

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/cli/gatewaylist"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newGatewayKeygenCommand() *cobra.Command {
@@ -106,18 +109,23 @@ A write names its key's version; if --key names the secret key's file, that is n
 				return err
 			}
 			result, err := a.send(cmd, api.Command{RotateGateway: &api.RotateGateway{Name: args[0], PublicKey: public, KeepOld: keepOld}})
+			var unarchived error
+			if state.TookEffect(err) { // the old key is retired, so the new one must work
+				unarchived = err
+				result, err = rotated(cmd, &a, args[0], public)
+			}
 			if err != nil {
 				return err
 			}
 			line := fmt.Sprintf("the line \"Key-Version: %d\" at the top", result.KeyVersion)
 			if key == nil {
-				return a.print(cmd, result, result.Message+"; its key file needs "+line)
+				return cmp.Or(a.print(cmd, result, result.Message+"; its key file needs "+line), unarchived)
 			}
 			key.Gateway, key.Version = args[0], result.KeyVersion
 			if err := cli.ReplaceKey(keyFile, *key); err != nil {
 				return fmt.Errorf("the key is rotated, but %s still needs %s: %w", keyFile, line, err)
 			}
-			return a.print(cmd, result, result.Message+", as "+keyFile+" now says")
+			return cmp.Or(a.print(cmd, result, result.Message+", as "+keyFile+" now says"), unarchived)
 		},
 	})
 	cmd.Flags().StringVar(&keyFile, "key", "", "take the public key from this `file`: a PUBLIC KEY in PEM, or the gateway's own key file")
@@ -141,4 +149,20 @@ func newGatewayRevokeCommand() *cobra.Command {
 		Long:    `Retire every key of a gateway. Its records stay, and a rotation to a new key lets it back in.`,
 		Example: `  weir gateway revoke shop-17`,
 	}, func(name *api.Named) api.Command { return api.Command{RevokeGateway: name} })
+}
+
+// rotated finds the result of a rotation that has taken effect.
+func rotated(cmd *cobra.Command, a *admin, name string, public []byte) (result api.CommandResult, err error) {
+	err = a.connection.Use(func(c *client.Client) error {
+		gateways, err := c.MatchGateways(cmd.Context(), api.GatewayMatch{Names: []string{name}})
+		for _, g := range gateways {
+			result.KeyVersion = uint32(slices.IndexFunc(g.Keys, func(key []byte) bool { return bytes.Equal(key, public) }) + 1)
+		}
+		if err == nil && result.KeyVersion == 0 {
+			return api.Errorf(api.CatchingUp, "the key is rotated, but the validator that answered does not know its version yet; repeat the command")
+		}
+		return err
+	})
+	result.Message = fmt.Sprintf("the new key of %s has version %d", name, result.KeyVersion)
+	return result, err
 }

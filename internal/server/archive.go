@@ -40,7 +40,9 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		}
 		cluster := view.Snapshot.Checkpoint.Cluster
 		if duty.WitnessDue(time.Now(), cluster) {
-			v.reportArchive(ctx, archive.Witness(ctx, bucket.Open, cluster, name))
+			looking, end := v.whileArchivedIn(ctx, cluster.Archive.Location)
+			v.reportArchive(ctx, archive.Witness(looking, bucket.Open, cluster, name))
+			end()
 			continue
 		}
 		if more = duty.Due(time.Now(), new(v.archiveSource(ctx, view)), view.Current, view.Leader, more); !more {
@@ -54,7 +56,9 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		b, err := bucket.Open(cluster.Archive.Location) // each time, so that changed credentials take effect
 		report := archive.Failure(cluster, err)
 		if more = false; err == nil {
-			report, more = uploader.Step(ctx, b, source)
+			round, end := v.whileArchivedIn(ctx, cluster.Archive.Location)
+			report, more = uploader.Step(round, b, source)
+			end()
 		}
 		if reason := report.Problem.GetReason(); ctx.Err() != nil {
 			return
@@ -64,6 +68,19 @@ func (v *validator) keepArchive(ctx context.Context, name string, log *slog.Logg
 		logged = report.Problem.GetReason()
 		more = v.reportArchive(ctx, report) && more
 	}
+}
+
+// whileArchivedIn ends when another location is set, so that one which hangs does not hold up its successor.
+func (v *validator) whileArchivedIn(ctx context.Context, location string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for pause.For(ctx, lookAtArchiveEvery) {
+			if v.node.State.Cluster().GetArchive().GetLocation() != location {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // datedSource has a date only if the leader confirms it. A validator that is cut off still uploads what it has.

@@ -13,13 +13,12 @@ import (
 // archiveWait is how long one attempt at a command waits for the bucket. It is well within the timeouts of clients and proxies.
 const archiveWait = 3 * time.Second
 
-var errNotArchived = hint.Errorf(api.TimedOut, hint.Election,
-	"the command has taken effect, but the archive does not hold it yet, so a restore would not know of it; see `weir archive status`")
+var errNotArchived = state.ErrUnarchived("the archive does not hold it yet, so a restore would not know of it; see `weir archive status`")
 
 // awaitArchived returns once the archive, if there is one, holds every command that has committed.
 func (v *validator) awaitArchived(ctx context.Context) error {
 	if !v.barrier(ctx, readWait) {
-		return hint.Errorf(api.TimedOut, hint.Election, "the command has taken effect, but this validator cannot tell whether an archive has yet to get it")
+		return state.ErrUnarchived("this validator cannot tell whether an archive has yet to get it")
 	}
 	commanded, ok := ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.State.Commanded()) })
 	ctx, cancel := context.WithTimeout(ctx, archiveWait)

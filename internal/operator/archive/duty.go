@@ -23,10 +23,13 @@ const (
 type Duty struct {
 	Name string
 
-	version, taken                uint64
+	version, versionBefore, taken uint64
 	reportedAt, workSince, doneAt time.Time
 	witnessed                     string
 	witnessedAt                   time.Time
+	// The cursors were first seen as they are now with the entry movedBy.
+	cursors string
+	movedBy uint64
 }
 
 // WitnessDue reports whether the validator is to look for the last manifest now.
@@ -44,10 +47,15 @@ func (d *Duty) WitnessDue(now time.Time, cluster *wire.Cluster) bool {
 func (d *Duty) Due(now time.Time, source *Source, candidates []string, leader string, more bool) bool {
 	cluster := source.State.Checkpoint.Cluster
 	if cluster.Archive.Version != d.version {
-		d.version, d.reportedAt, d.workSince = cluster.Archive.Version, now, now
+		d.versionBefore, d.version, d.reportedAt, d.workSince = d.version, cluster.Archive.Version, now, now
+	}
+	if cursors := cursorsOf(source.State); cursors != d.cursors {
+		d.cursors, d.movedBy = cursors, source.Applied.Index
 	}
 	progress, trimWaits := state.Archived(cluster), source.TrimDue > state.Checked(cluster) || source.CheckExpired
-	if !more && !trimWaits && cluster.Archive.Problem == nil && progress.GetIndex() > 0 && !source.Exceeds(progress.Index, progress.Position) && now.Sub(d.reportedAt) < idleRoundEvery {
+	// A round that began before they moved gives one more report. The one after that has seen them.
+	cursorsWait := d.movedBy > max(progress.GetIndex(), d.versionBefore)
+	if !more && !trimWaits && !cursorsWait && cluster.Archive.Problem == nil && progress.GetIndex() > 0 && !source.Exceeds(progress.Index, progress.Position) && now.Sub(d.reportedAt) < idleRoundEvery {
 		d.workSince = now
 		return false
 	}

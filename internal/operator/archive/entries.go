@@ -13,6 +13,8 @@ import (
 // An object of entries begins with a row for each, so that a salvage can find and check one entry without the rest:
 //
 //	for each entry: term (8), last position (8), offset (4), bytes (4), type (1), checksum (4) | each entry's data
+//
+// With Ref.RowsTwice the rows follow again, last first.
 const rowBytes, summedBytes = 29, 25
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -43,7 +45,7 @@ func (s *stretch) add(e *raftpb.Entry) error {
 	return nil
 }
 
-func (s *stretch) encode() [][]byte {
+func (s *stretch) encode(rowsTwice bool) [][]byte {
 	offset := rowBytes * len(s.entries)
 	parts := [][]byte{make([]byte, offset)}
 	for i, e := range s.entries {
@@ -56,24 +58,36 @@ func (s *stretch) encode() [][]byte {
 		binary.LittleEndian.PutUint32(row[summedBytes:], checksum(e.GetIndex(), row, e.Data))
 		parts, offset = append(parts, e.Data), offset+len(e.Data)
 	}
+	for i := len(s.entries) - 1; rowsTwice && i >= 0; i-- {
+		parts = append(parts, parts[0][i*rowBytes:][:rowBytes])
+	}
 	return parts
 }
 
 // intactEntries yields those of ref's entries that pass their checksums, each with its last position. They share data.
 func intactEntries(ref Ref, data []byte) iter.Seq2[*raftpb.Entry, uint64] {
 	return func(yield func(*raftpb.Entry, uint64) bool) {
-		for index, row := ref.After.Index+1, data; index <= ref.Through.Index && len(row) >= rowBytes; index, row = index+1, row[rowBytes:] {
-			start := uint64(binary.LittleEndian.Uint32(row[16:]))
-			end := start + uint64(binary.LittleEndian.Uint32(row[20:]))
-			if start == 0 || end > uint64(len(data)) || checksum(index, row, data[start:end]) != binary.LittleEndian.Uint32(row[summedBytes:]) {
-				continue
+		for index, at := ref.After.Index+1, 0; index <= ref.Through.Index && at+rowBytes <= len(data); index, at = index+1, at+rowBytes {
+			e, position := entryAt(index, data[at:], data)
+			if e == nil && ref.RowsTwice && len(data) == ref.Bytes { // any other end may be a payload, which can pose as a row
+				e, position = entryAt(index, data[len(data)-at-rowBytes:], data)
 			}
-			e := &raftpb.Entry{Index: new(index), Term: new(binary.LittleEndian.Uint64(row)), Type: raftpb.EntryType(row[24]).Enum(), Data: data[start:end:end]}
-			if !yield(e, binary.LittleEndian.Uint64(row[8:])) {
+			if e != nil && !yield(e, position) {
 				return
 			}
 		}
 	}
+}
+
+// entryAt returns nil unless a row and its entry are intact.
+func entryAt(index uint64, row, data []byte) (e *raftpb.Entry, position uint64) {
+	start := uint64(binary.LittleEndian.Uint32(row[16:]))
+	end := start + uint64(binary.LittleEndian.Uint32(row[20:]))
+	if start == 0 || end > uint64(len(data)) || checksum(index, row, data[start:end]) != binary.LittleEndian.Uint32(row[summedBytes:]) {
+		return nil, 0
+	}
+	e = &raftpb.Entry{Index: new(index), Term: new(binary.LittleEndian.Uint64(row)), Type: raftpb.EntryType(row[24]).Enum(), Data: data[start:end:end]}
+	return e, binary.LittleEndian.Uint64(row[8:])
 }
 
 // decodeEntries returns exactly the entries that ref stands for.

@@ -113,3 +113,20 @@ func decrypt(identities []age.Identity, sealed []byte) ([]byte, error) {
 	_, err = plain.ReadFrom(r)
 	return plain.Bytes(), err
 }
+
+// chunkBytes is how much age seals at a time.
+const chunkBytes = 64 << 10
+
+// decryptAround gives zeros for the chunks that are damaged. If the last is, it gives only all before any damage, and no size.
+func decryptAround(identities []age.Identity, sealed []byte) (plain []byte, size int) {
+	r, length, err := age.DecryptReaderAt(bytes.NewReader(sealed), int64(len(sealed)), identities...)
+	if err != nil {
+		plain, _ = decrypt(identities, sealed)
+		return plain, 0
+	}
+	plain = make([]byte, length)
+	for at := int64(0); at < length; at += chunkBytes {
+		_, _ = r.ReadAt(plain[at:min(at+chunkBytes, length)], at)
+	}
+	return plain, len(plain)
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
-	"math"
 	"slices"
 )
 
@@ -39,7 +38,7 @@ func (r *round) mend(ctx context.Context, ref Ref, damage error) (lost *Ref, err
 			lost = &front[0]
 		}
 	}
-	fresh, err := r.putEntries(ctx, after, ref.Through.Index, math.MaxInt)
+	fresh, err := r.putEntries(ctx, after, ref.Through.Index, func(int) bool { return false })
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +80,7 @@ func (r *round) saveFront(ctx context.Context, ref Ref, base Mark) (*Ref, error)
 			return nil, err
 		}
 	}
-	if !isIntact(ref.Name, slices.Concat(whole.encode()...)) {
+	if !isIntact(ref.Name, slices.Concat(whole.encode(ref.RowsTwice)...)) {
 		return nil, nil
 	}
 	saved, err := r.putStretch(ctx, front)

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -38,7 +39,7 @@ type cached struct {
 	synced bool
 }
 
-func (c *cached) Sync() error { c.synced = true; return nil }
+func (c *cached) Sync(context.Context) error { c.synced = true; return nil }
 
 func TestAFolderIsSyncedBeforeTheLogReliesOnWhatWasCopiedThere(t *testing.T) {
 	w := withAllKinds(t)

@@ -2,9 +2,18 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
+	"iter"
+	"sync"
+	"time"
 
-	"github.com/weirlog/weir/api"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -14,17 +23,11 @@ import (
 // without a gap in its object. It returns none at the end.
 func (a *Archive) Scavenge(ctx context.Context, index uint64) (found []logstore.Found, err error) {
 	for ref, err := range a.Find(ctx, afterIndex(index-1)) {
-		var data []byte
-		if err == nil {
-			data, err = a.get(ctx, ref.Object)
-		}
-		if err != nil && ReasonOf(err) != api.ArchiveDamaged {
+		remains, err := a.remainsOf(ctx, ref, err)
+		if err != nil {
 			return nil, err
 		}
-		if a.Encrypted {
-			data, _ = decrypt(a.identities, data) // which gives all before any damage
-		}
-		for e, position := range intactEntries(ref, data) {
+		for e, position := range remains {
 			if n := len(found); n > 0 && e.GetIndex() != found[n-1].Mark.Index+1 {
 				break
 			} else if e.GetIndex() >= index {
@@ -38,20 +41,126 @@ func (a *Archive) Scavenge(ctx context.Context, index uint64) (found []logstore.
 	return found, nil
 }
 
+// remainsOf is intactEntries for a part that Find has yielded.
+func (a *Archive) remainsOf(ctx context.Context, ref Ref, failure error) (iter.Seq2[*raftpb.Entry, uint64], error) {
+	var data []byte
+	if failure == nil {
+		data, failure = a.get(ctx, ref.Object)
+	}
+	if failure != nil && !isDamage(failure) {
+		return nil, failure
+	}
+	if a.Encrypted {
+		data, ref.Bytes = decryptAround(a.identities, data)
+	}
+	return intactEntries(ref, data), nil
+}
+
+// KeepsCommands reports whether the entries after one index, through another, are known to have lost no command.
+func (a *Archive) KeepsCommands(ctx context.Context, after, through uint64) (bool, error) {
+	for ref, err := range a.Find(ctx, func(r *Ref) bool { return r.Through.Index > after && r.After.Index < through }) {
+		remains, err := a.remainsOf(ctx, ref, err)
+		if err != nil || ref.Commands == nil {
+			return false, err
+		}
+		var intact []*raftpb.Entry
+		for e := range remains {
+			intact = append(intact, e)
+		}
+		if countCommands(intact) != *ref.Commands {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// countCommands counts the entries on which the meaning of later ones may depend. Reports of progress are not among them.
+func countCommands(entries []*raftpb.Entry) (count int) {
+	for _, e := range entries {
+		if d, err := record.Describe(e); err == nil && (d.Kind == record.KindBatch || d.Kind == record.KindEmpty) {
+			continue
+		}
+		var c wire.Command
+		if data, ok := record.CommandOf(e); !ok || proto.Unmarshal(data, &c) != nil || c.ArchiveReport == nil && c.ShardUpdates == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// Insisting returns the archive for a salvage, which must not give records up for one wrong answer of a store.
+func (a *Archive) Insisting() *Archive {
+	if a.isBackup() {
+		return a
+	}
+	careful := *a
+	careful.store = store{&insisting{Bucket: a.Bucket}}
+	return &careful
+}
+
+// An object is missing only if it still is after each of these pauses.
+var pausesForMissing = []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond}
+
+type insisting struct {
+	bucket.Bucket
+	missing sync.Map
+}
+
+func (b *insisting) Get(ctx context.Context, name string, w io.Writer) error {
+	err := b.Bucket.Get(ctx, name, w)
+	if _, known := b.missing.Load(name); known {
+		return err
+	}
+	for _, length := range pausesForMissing {
+		if !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		} else if !pause.For(ctx, length) {
+			return ctx.Err()
+		}
+		err = b.Bucket.Get(ctx, name, w)
+	}
+	if errors.Is(err, bucket.ErrNotFound) {
+		b.missing.Store(name, true)
+	}
+	return err
+}
+
 // LostIDs lists the runs of some saved IDs that have a damaged object.
 func (a *Archive) LostIDs(ctx context.Context, saved *SavedIDs) (gaps []ids.Gap, err error) {
 	list, err := a.idObjects(ctx, saved)
-	if ReasonOf(err) == api.ArchiveDamaged {
+	if isDamage(err) {
 		return []ids.Gap{{First: 1, Last: saved.Through.Position}}, nil
 	}
 	for _, o := range list {
 		switch err := a.read(ctx, o.Object, io.Discard); {
 		case err == nil || len(gaps) > 0 && gaps[len(gaps)-1].First == o.First:
-		case ReasonOf(err) == api.ArchiveDamaged:
+		case isDamage(err):
 			gaps = append(gaps, ids.Gap{First: o.First, Last: o.Last})
 		default:
 			return nil, err
 		}
 	}
 	return gaps, err
+}
+
+// HoldsRecordsOf reports whether every record of some lost IDs is intact.
+func (a *Archive) HoldsRecordsOf(ctx context.Context, gaps []ids.Gap) (bool, error) {
+	for _, gap := range gaps {
+		if gap.First <= a.Start.Position {
+			return false, nil
+		}
+		for part := range a.PartsOf(ctx, gap) {
+			if isDamage(part.Err) {
+				return false, nil
+			} else if part.Err != nil {
+				return false, part.Failure()
+			}
+		}
+	}
+	return true, nil
+}
+
+// PartsOf is Read for the records of some lost IDs.
+func (a *Archive) PartsOf(ctx context.Context, gap ids.Gap) iter.Seq[Part] {
+	return a.Read(ctx, func(r *Ref) bool { return r.Through.Position >= gap.First && r.After.Position < gap.Last })
 }

@@ -32,13 +32,13 @@ func (r *round) readDue(ctx context.Context) reread {
 	}
 	var parts []*Part
 	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(r.AtOnce)
+	reads.SetLimit(r.pace.of(r.AtOnce))
 	reached, size := due, 0
 	for ref, err := range r.objects(ctx, r.manifest.Records, func(ref *Ref) bool {
 		// A trim may take the commands after its last record too.
 		return ref.Through.Index > r.Trim.Index && ref.Through.Position >= from && ref.After.Position <= due
 	}) {
-		if ref.After.Position > from+1 && (len(parts) >= checkObjects || size >= r.Round*r.ObjectBytes) {
+		if ref.After.Position > from+1 && (len(parts) >= checkObjects || size >= r.Round*r.ObjectBytes || r.late()) {
 			reached = ref.After.Position - 1
 			break
 		}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,8 @@ type SavedState struct {
 	Index      uint64      `json:"index"`
 	Checkpoint Object      `json:"checkpoint"`
 	Pages      []SavedPage `json:"pages"`
+	// Cursors is as cursorsOf gives it. An uploader cannot decrypt the checkpoint to compare them.
+	Cursors string `json:"cursors,omitempty"`
 }
 
 // SavedPage is a page of gateways.
@@ -30,6 +33,21 @@ func (s *SavedState) objects() []*Object {
 	return objects
 }
 
+// cursorsOf is a keyed hash of where the consumers are, or empty if there are none.
+func cursorsOf(snapshot state.Snapshot) string {
+	var places []byte
+	for _, consumer := range snapshot.Checkpoint.Consumers {
+		places = fmt.Appendf(places, "\n%q", consumer.Name)
+		for _, shard := range consumer.Shards {
+			places = fmt.Appendf(places, " %d", shard.Position)
+		}
+	}
+	if places == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.8x", mac(snapshot.Checkpoint.Cluster.IndexKey, places))
+}
+
 // saveState uploads only the pages that have changed.
 func (r *round) saveState(ctx context.Context, snapshot state.Snapshot) (err error) {
 	put := func(m proto.Message) (Object, error) {
@@ -39,7 +57,7 @@ func (r *round) saveState(ctx context.Context, snapshot state.Snapshot) (err err
 		}
 		return r.putSecret(ctx, stateFolder, snapshot.Checkpoint.Index, [][]byte{data})
 	}
-	saved, old := &SavedState{Index: snapshot.Checkpoint.Index, Pages: make([]SavedPage, len(snapshot.Pages))}, r.manifest.State
+	saved, old := &SavedState{Index: snapshot.Checkpoint.Index, Cursors: cursorsOf(snapshot), Pages: make([]SavedPage, len(snapshot.Pages))}, r.manifest.State
 	if old != nil {
 		copy(saved.Pages, old.Pages)
 	}

@@ -18,6 +18,9 @@ type Ref struct {
 	Times []byte `json:"times,omitempty"`
 	// Cut says that Times covers undone records too.
 	Cut bool `json:"cut,omitempty"`
+	// These help a salvage, and release 0.5.0 gave neither. Commands is as countCommands gives it for an object of entries.
+	RowsTwice bool `json:"rows_twice,omitempty"`
+	Commands  *int `json:"commands,omitempty"`
 }
 
 // Positions names them for a person.

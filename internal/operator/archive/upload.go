@@ -89,6 +89,7 @@ type Uploader struct {
 	behind bool
 	// surveyed says that it has read all of the state, and the lists that the manifest names.
 	surveyed bool
+	pace     pace
 }
 
 // round takes the archive from one manifest to the next.
@@ -104,6 +105,8 @@ type round struct {
 	more, changed, isBackup, surveys bool
 	// readBeforeTrim says that a later round reads the records again, while the source still holds them.
 	readBeforeTrim bool
+	// stopAt is zero if nobody would take over.
+	stopAt time.Time
 	// listedFirst is the manifest that a restore would have taken as the round began.
 	listedFirst string
 	// These are as in wire.ArchiveProgress.
@@ -127,12 +130,15 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 	// Together these fill both directions of the link.
 	var due reread
 	var added additions
+	began := time.Now()
+	r.stopAt = began.Add(roundTime)
 	transfers, moving := errgroup.WithContext(ctx)
 	transfers.SetLimit(r.AtOnce)
 	transfers.Go(func() error { due = r.readDue(moving); return nil })
 	transfers.Go(func() (err error) { added.ids, err = r.saveIDs(moving); return err })
 	transfers.Go(func() (err error) { added.records, err = r.putNews(moving); return err })
-	if err := transfers.Wait(); err != nil {
+	err := transfers.Wait()
+	if u.pace.note(time.Since(began)); err != nil {
 		return Failure(cluster, err), false
 	}
 
@@ -143,7 +149,7 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 	if err := r.publish(ctx, added); err != nil {
 		return Failure(cluster, err), false
 	}
-	if err := r.syncInherited(damage); err != nil {
+	if err := r.syncInherited(ctx, damage); err != nil {
 		return Failure(cluster, err), false
 	}
 	report = Failure(cluster, damage)
@@ -152,11 +158,11 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 }
 
 // syncInherited comes before the log relies on objects that an operator has moved here, or has put back.
-func (r *round) syncInherited(damage error) error {
+func (r *round) syncInherited(ctx context.Context, damage error) error {
 	was := api.ArchiveProblem(r.setting.Problem.GetReason())
 	cured := damage == nil && (was == api.ArchiveDamaged || was == api.ArchiveEmptied)
 	if folder, caches := r.Bucket.(bucket.Syncer); caches && (cured || state.Archived(r.cluster) == nil) {
-		return folder.Sync()
+		return folder.Sync(ctx)
 	}
 	return nil
 }
@@ -208,7 +214,7 @@ func (r *round) putNews(ctx context.Context) ([]Ref, error) {
 	if !r.Exceeds(end.Index, end.Position) {
 		return nil, nil
 	}
-	return r.putEntries(ctx, end, r.Applied.Index, r.Round)
+	return r.putEntries(ctx, end, r.Applied.Index, r.hasShare)
 }
 
 // publish stores the next manifest, if there is a reason for one.
@@ -217,7 +223,8 @@ func (r *round) publish(ctx context.Context, added additions) error {
 	if m.TimesBefore == nil && m.Start.Position > 0 && r.TimesThrough != nil {
 		m.TimesBefore = r.TimesThrough(m.Start.Position)
 	}
-	r.changed = r.changed || m.AsOf != nil && m.AsOf.IsZero() && !r.AsOf.IsZero()
+	undated := m.AsOf != nil && m.AsOf.IsZero() && !r.AsOf.IsZero()
+	r.changed = r.changed || undated || m.State != nil && m.State.Cursors != cursorsOf(r.State)
 	// Each report is an entry too, and is no reason for another manifest.
 	if !added.ids && !r.changed && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) && r.inPlace(ctx) {
 		return r.confirm(ctx)
@@ -261,7 +268,7 @@ func (s *Source) Exceeds(index, position uint64) bool {
 func (r *round) saveEntries(ctx context.Context, added []Ref) (err error) {
 	m := r.manifest
 	if len(added) == 0 {
-		added, err = r.putEntries(ctx, m.End, r.Applied.Index, r.Round)
+		added, err = r.putEntries(ctx, m.End, r.Applied.Index, r.hasShare)
 	}
 	if err != nil || len(added) == 0 {
 		return err
@@ -275,12 +282,15 @@ func (r *round) saveEntries(ctx context.Context, added []Ref) (err error) {
 	return err
 }
 
-// putEntries stops at an entry's index, or at a limit of objects.
-func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limit int) (refs []Ref, err error) {
+// hasShare reports whether so many new objects are enough for one round.
+func (r *round) hasShare(objects int) bool { return objects >= r.Round || objects > 0 && r.late() }
+
+// putEntries stops at an entry's index, or once it has enough objects.
+func (r *round) putEntries(ctx context.Context, after Mark, through uint64, enough func(objects int) bool) (refs []Ref, err error) {
 	uploads, uploading := errgroup.WithContext(ctx)
 	uploads.SetLimit(r.AtOnce)
 	var added []*Ref
-	for after.Index < through && len(added) < limit && uploading.Err() == nil {
+	for after.Index < through && !enough(len(added)) && uploading.Err() == nil {
 		s, err := r.readAfter(after, through)
 		if err != nil {
 			_ = uploads.Wait() // the round has failed either way
@@ -300,11 +310,11 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, limi
 // putStretch spares a fast log's link one of two reads. A later round's readDue comes before any trim
 // of new records. That is not so for a mend, or for commands that follow a record which has been read again.
 func (r *round) putStretch(ctx context.Context, s *stretch) (ref Ref, err error) {
-	ref = Ref{After: s.after, Through: s.through}
+	ref = Ref{After: s.after, Through: s.through, RowsTwice: true, Commands: new(countCommands(s.entries))}
 	if ref.Times, err = timesOf(s.entries); err != nil {
 		return ref, err
 	}
-	data, err := encrypt(r.recipients, s.encode())
+	data, err := encrypt(r.recipients, s.encode(ref.RowsTwice))
 	if err != nil {
 		return ref, err
 	}
@@ -319,9 +329,9 @@ func (r *round) putStretch(ctx context.Context, s *stretch) (ref Ref, err error)
 
 // readAfter reads the entries for one object.
 func (r *round) readAfter(after Mark, through uint64) (*stretch, error) {
-	s := &stretch{after: after, through: after}
-	for began := time.Now(); s.through.Index < through && s.bytes < r.ObjectBytes && (r.ObjectTime == 0 || s.bytes == 0 || time.Since(began) < r.ObjectTime); {
-		if err := r.readOn(s, through, min(readBytes, r.ObjectBytes-s.bytes)); err != nil {
+	s, size := &stretch{after: after, through: after}, r.pace.of(r.ObjectBytes)
+	for began := time.Now(); s.through.Index < through && s.bytes < size && (r.ObjectTime == 0 || s.bytes == 0 || time.Since(began) < r.ObjectTime); {
+		if err := r.readOn(s, through, min(readBytes, size-s.bytes)); err != nil {
 			return nil, err
 		}
 	}

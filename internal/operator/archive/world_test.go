@@ -235,13 +235,19 @@ func (w *world) checkHolds(a *archive.Archive, from, last uint64) {
 	}
 }
 
+func (w *world) founder() folder.Founder {
+	return folder.Founder{Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Simulated: folder.Simulated{Random: w.random.Uint64}}
+}
+
 // restore makes a new cluster from a manifest, or the newest. It must know the ID of every record that it kept, and of none that it undid.
 func (w *world) restore(manifest string, allHistory bool) *world {
 	w.t.Helper()
+	return w.restoreBy(manifest, folder.RestoreOptions{AllHistory: allHistory, Founder: w.founder()})
+}
+
+func (w *world) restoreBy(manifest string, o folder.RestoreOptions) *world {
+	w.t.Helper()
 	dir := memdisk.New()
-	o := folder.RestoreOptions{AllHistory: allHistory, Founder: folder.Founder{
-		Name: "v1", Peers: map[string]string{"v1": "v1:1"}, Simulated: folder.Simulated{Random: w.random.Uint64},
-	}}
 	recovery, err := folder.RestoreArchive(w.t.Context(), w.openArchive(manifest), dir, o, &folder.Progress{})
 	w.must(err)
 	snapshot, err := state.Load(dir)

@@ -16,7 +16,12 @@ import (
 // is ExitUnknown, whatever the last validator answered.
 func Command(ctx context.Context, cfg client.Config, command api.Command, progress io.Writer) (api.CommandResult, error) {
 	var attempts attempts
-	cfg.OnFailure = attempts.failed
+	also := cfg.OnFailure
+	cfg.OnFailure = func(err error) {
+		if attempts.failed(err); also != nil {
+			also(err)
+		}
+	}
 	c, err := client.New(cfg)
 	if err != nil {
 		return api.CommandResult{}, Usage(err)

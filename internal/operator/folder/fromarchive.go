@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -24,11 +25,21 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 	if o.Lab && !a.Snapshot.Checkpoint.Cluster.Lab {
 		return nil, errNotLab
 	}
-	saved, lost, err := chooseIDs(ctx, a, o)
+	if len(o.Gone) > 0 { // the archive may be all that the old site and this one can both reach
+		if grows, err := a.Grows(ctx); err != nil {
+			return nil, err
+		} else if grows {
+			return nil, fmt.Errorf("%w: its archive is still getting new uploads", ErrLive)
+		}
+	}
+	if o.Salvage {
+		a = a.Insisting()
+	}
+	saved, lost, remade, err := chooseIDs(ctx, a, o)
 	if err != nil {
 		return nil, err
 	}
-	source, stop := readArchive(ctx, a, saved, lost)
+	source, stop := readArchive(ctx, a, saved, slices.Concat(lost, remade))
 	defer stop()
 	end := record.Mark(a.End)
 	r = &Recovery{
@@ -38,6 +49,7 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 	what := restoring{Source: source, start: source.start}
 	if o.Salvage {
 		what, current, err = source.salvage(ctx, lost).plan(ctx, r, o, progress)
+		what.remade, what.history = remade, a
 	} else {
 		current, err = stateAt(ctx, a.Snapshot, source, end)
 	}
@@ -60,19 +72,22 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 	return r, r.restoreInto(ctx, dir, what, progress)
 }
 
-// chooseIDs returns those after which a restore copies the records, and for a salvage those among them that are lost.
-func chooseIDs(ctx context.Context, a *archive.Archive, o RestoreOptions) (saved *archive.SavedIDs, lost []ids.Gap, err error) {
+// chooseIDs returns those after which a restore copies the records. Of those that a salvage finds damaged, some are lost, or else all can be remade.
+func chooseIDs(ctx context.Context, a *archive.Archive, o RestoreOptions) (saved *archive.SavedIDs, lost, remade []ids.Gap, err error) {
 	if saved = a.IDs; o.AllHistory {
 		saved = a.FirstIDs
 	}
 	if o.Salvage {
 		lost, err = a.LostIDs(ctx, saved)
 	}
-	if len(lost) > 0 && saved.Through != a.Start { // the records stand in for them
-		saved = a.FirstIDs
-		lost, err = a.LostIDs(ctx, saved)
+	if len(lost) == 0 || saved.Through == a.Start {
+		return saved, lost, nil, err
 	}
-	return saved, lost, err
+	if intact, err := a.HoldsRecordsOf(ctx, lost); err != nil || intact {
+		return saved, nil, lost, err
+	}
+	lost, err = a.LostIDs(ctx, a.FirstIDs) // whatever is left of the records stands in for the later ones
+	return a.FirstIDs, lost, nil, err
 }
 
 // SummaryOf describes an archive, but for its size.
@@ -97,7 +112,8 @@ func readArchive(ctx context.Context, a *archive.Archive, saved *archive.SavedID
 func (s *fromArchive) salvage(ctx context.Context, lost []ids.Gap) *salvage {
 	return &salvage{
 		Source: s, saved: s.Snapshot, sealed: s.start.Position, start: s.start, last: record.Mark(s.End),
-		scavenge: func(index uint64) ([]logstore.Found, error) { return s.Scavenge(ctx, index) },
+		keepsCommands: func(l Loss) (bool, error) { return s.KeepsCommands(ctx, l.After.Index, l.Through.Index) },
+		scavenge:      func(index uint64) ([]logstore.Found, error) { return s.Scavenge(ctx, index) },
 		lostIDs: func(first, last uint64, _ int64) ([]ids.Gap, error) {
 			switch {
 			case first > last:

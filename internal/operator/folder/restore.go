@@ -8,6 +8,7 @@ import (
 	"reflect"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -40,6 +41,9 @@ type restoring struct {
 	// skipped are a salvage's losses of trimmed records. The restored log begins after the last.
 	skipped []Loss
 	lostIDs lostIDs
+	// remade are damaged IDs through start, whose records the history holds.
+	remade  []ids.Gap
+	history *archive.Archive
 }
 
 // base is the place before the restored log's first entry.

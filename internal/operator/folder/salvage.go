@@ -46,6 +46,8 @@ type salvage struct {
 	scavenge func(index uint64) ([]logstore.Found, error)
 	found    []logstore.Found // not yet given out
 	standIns standIns
+	// keepsCommands reports whether a loss is known to hide no command.
+	keepsCommands func(Loss) (bool, error)
 	// last is where the backup's log should end.
 	last record.Mark
 
@@ -70,12 +72,9 @@ func (s *salvage) plan(ctx context.Context, r *Recovery, o RestoreOptions, progr
 	if err := s.findLosses(ctx, o.AllHistory, progress); err != nil {
 		return what, current, err
 	}
-	savedAt := s.saved.Checkpoint.Index
-	reached := max(savedAt, s.end.Index, s.last.Index)
-	// Past the saved state, a loss may hide a command that numbered a gateway, and the
-	// records after it would go to the wrong ones. No finished run reaches so far.
-	if i := slices.IndexFunc(s.losses, func(l Loss) bool { return l.Through.Index > savedAt }); i >= 0 {
-		s.end, s.losses = s.losses[i].After, s.losses[:i]
+	reached := max(s.saved.Checkpoint.Index, s.end.Index, s.last.Index)
+	if err := s.endAtLostCommand(); err != nil {
+		return what, current, err
 	}
 	if current, err = stateAt(ctx, s.saved, s, s.end); err != nil {
 		return what, current, err
@@ -98,6 +97,22 @@ func (s *salvage) plan(ctx context.Context, r *Recovery, o RestoreOptions, progr
 		current, s.standIns.number, err = current.WithRevokedGateway(s.standIns.gateway, key[:])
 	}
 	return what, current, err
+}
+
+// endAtLostCommand ends the log at the first loss past the saved state that may hide a command.
+// That may have numbered a gateway, and the records after it would go to the wrong ones.
+func (s *salvage) endAtLostCommand() error {
+	for i, loss := range s.losses {
+		oneBatch := loss.Through.Index == loss.After.Index+1 && loss.Through.Position > loss.After.Position
+		if loss.Through.Index <= s.saved.Checkpoint.Index || oneBatch {
+			continue
+		}
+		if kept, err := s.keepsCommands(loss); err != nil || !kept {
+			s.end, s.losses = loss.After, s.losses[:i]
+			return err
+		}
+	}
+	return nil
 }
 
 // newSalvage chooses where to start looking.
@@ -124,6 +139,7 @@ func (f *Folder) newSalvage(allHistory bool) (*salvage, error) {
 	}
 	return &salvage{
 		Source: asSource{Folder: f}, saved: f.Snapshot, sealed: f.index.Sealed(), lostIDs: f.index.Gaps, start: start, last: f.Log.Last(),
+		keepsCommands: func(Loss) (bool, error) { return false, nil },
 		scavenge: func(index uint64) ([]logstore.Found, error) {
 			entries, err := f.Log.Entries(index, math.MaxUint64, readBytes)
 			if err != nil || len(entries) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // ErrLostIDs refuses a salvage after which a trimmed write could commit a second time.
@@ -71,6 +72,14 @@ func (f *Folder) restoreIDs(ctx context.Context, what restoring, r *Recovery, pr
 	if err := f.planIDs(r.old); err != nil {
 		return err
 	}
+	for _, gap := range what.remade {
+		if gap.Last <= f.index.Sealed() {
+			continue
+		}
+		if err := f.remakeIDs(ctx, what, gap, progress); err != nil {
+			return err
+		}
+	}
 	for _, gap := range what.lostIDs.gaps {
 		if gap.Last <= f.index.Sealed() || gap.Last > f.Log.Base().Position {
 			continue
@@ -83,6 +92,31 @@ func (f *Folder) restoreIDs(ctx context.Context, what restoring, r *Recovery, pr
 		}
 	}
 	return f.FillIDs(ctx, what, r.old, r.End.Position, progress)
+}
+
+// remakeIDs keeps none of the records that it reads, since they may be more than the disk holds.
+func (f *Folder) remakeIDs(ctx context.Context, what restoring, gap ids.Gap, progress *Progress) error {
+	if err := f.fetchIDs(ctx, what, gap.First-1, progress); err != nil {
+		return err
+	}
+	remake := f.index.Remake(gap)
+	add := func(position uint64, r *record.Record) error {
+		if stored, err := remake.Add(position, r); !stored {
+			return err
+		}
+		return f.mergeIDs(ctx, progress)
+	}
+	for part := range what.history.PartsOf(ctx, gap) {
+		if progress.Set("making IDs again", part.After.Position, gap.Last); part.Err != nil {
+			return part.Failure()
+		}
+		for _, e := range part.Entries {
+			if err := eachRecord(e, add); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // skip starts the log anew after a loss of trimmed records, once it has saved the IDs of those before.

@@ -77,6 +77,14 @@ func (v *verifier) checkArchived(ctx context.Context, a *archive.Archive, from u
 }
 
 func (v *verifier) checkSignatures(e *raftpb.Entry) error {
+	var signed []byte
+	return eachRecord(e, func(position uint64, r *record.Record) error {
+		signed = v.checkSignature(signed[:0], position, r)
+		return nil
+	})
+}
+
+func eachRecord(e *raftpb.Entry, visit func(position uint64, r *record.Record) error) error {
 	batch, err := record.Open(e)
 	if err != nil {
 		return err
@@ -85,9 +93,10 @@ func (v *verifier) checkSignatures(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	var signed []byte
 	for position, r := range records.From(0) {
-		signed = v.checkSignature(signed[:0], position, r)
+		if err := visit(position, r); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"filippo.io/age"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/bucket"
 )
 
@@ -38,4 +39,21 @@ func recipientsOf(identities []age.Identity) (recipients []string) {
 	}
 	slices.Sort(recipients)
 	return slices.Compact(recipients)
+}
+
+// Hides returns an earlier epoch whose records this one undid, if this one has no record of its own. It may then be a restore that was given up.
+func (a *Archive) Hides() (earlier EarlierEpoch, hides bool) {
+	cluster := a.Snapshot.Checkpoint.Cluster
+	end := a.End.Position
+	if n := len(a.Earlier); n > 0 && (cluster.KeysSuspended || state.AwaitsRejoins(cluster)) { // so it has taken no write
+		end = min(end, a.Earlier[n-1].KeptThrough)
+	}
+	for _, e := range slices.Backward(a.Earlier) {
+		if end > e.KeptThrough {
+			break
+		} else if e.Last > max(e.KeptThrough, earlier.Last) {
+			earlier, hides = e, true
+		}
+	}
+	return earlier, hides
 }
