@@ -64,6 +64,7 @@ func (c *Client) Follow(ctx context.Context, query Query) iter.Seq2[api.Page, er
 
 func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) bool) error {
 	var stalls stalls
+	fromOldest := query.next() == 0
 	for onlyStrangers := 0; ; { // rounds in a row
 		var err error
 		// One name may stand for several turns, so each of them must agree.
@@ -74,6 +75,8 @@ func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) boo
 			served = served || query.next() != before
 			allStrangers, allGaps = allStrangers && isStranger(err) && !load.moved, allGaps && errors.Is(err, ErrGap) && !served
 			switch {
+			case fromOldest && query.Cursor.IsZero() && errors.As(err, new(*EpochError)): // it has read nothing that could be undone
+				query.From, query.Epoch = 0, 0
 			case errors.Is(err, errStopped), permanent(err) && !load.moved:
 				return err
 			case ctx.Err() != nil:
@@ -142,6 +145,9 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 			return err
 		}
 	}
+	if err := c.fixStart(ctx, sources[0], query, info.Epoch, func() { quiet.Reset(c.timeout) }); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
 	var reviewing atomic.Bool
 	reviewIfHeavy := func() {
 		if load.heavyPace.Load() != 0 && !reviewing.Swap(true) {
@@ -197,4 +203,19 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 		return context.Cause(ctx)
 	}
 	return asEpochError(err, *query, info.Epoch)
+}
+
+// fixStart gives a tail from the oldest record its position. If it asked for the oldest at each connection, it could pass a trim unawares.
+func (c *Client) fixStart(ctx context.Context, source turn, query *Query, epoch uint64, onProgress func()) error {
+	if query.next() != 0 || !query.Filter.IsZero() { // a filter starts at position 1
+		return nil
+	}
+	page, stated, err := source.Endpoint.Read(endpoint.WithProgress(c.naming(ctx), func() { onProgress(); source.Heard() }), Query{Limit: 1})
+	if err == nil {
+		err = c.stamp(&page, Query{}, cmp.Or(stated, epoch))
+	}
+	if err == nil {
+		query.From, query.Epoch = page.Next-uint64(len(page.Records)), page.Epoch
+	}
+	return err
 }

@@ -53,6 +53,7 @@ var cases = []struct {
 	{name: "writes outlast the leader", cluster: narrow, run: leaderKilled},
 	{name: "any endpoint will do", run: failover},
 	{name: "full requests spread over the validators", run: spread},
+	{name: "a tail from the oldest record skips no later trim", cluster: single, run: tailKeepsItsStart},
 	{name: "a tail resumes", run: tailResumes},
 	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
 	{name: "a new epoch stops a gateway", cluster: single, run: newEpoch},

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"os/exec"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
@@ -143,4 +145,27 @@ func smallPages(f *fixture, way request) {
 		return nil
 	})
 	f.wantRecords(records, entries)
+}
+
+func tailKeepsItsStart(f *fixture) {
+	var cut atomic.Bool
+	line := f.tap(0, edits{response: func(response *http.Response) error {
+		if response.Request.URL.Path == api.PathTail && cut.Load() {
+			response.Body.Close()
+			response.Body = http.NoBody
+		}
+		return nil
+	}})
+	cut.Store(true)
+	end := f.open(line.only()).start(request{Op: opTail, Limit: 1})
+	f.await("the tail has begun", line.tailing)
+	writer := f.open(request{})
+	writer.write(transfers(1)...)
+	writer.write(transfers(1)...)
+	if out, err := exec.Command(clustertest.Binary(f.T), "trim", "--through", "1", "--yes", "--profile", f.cluster.ProfilePath()).CombinedOutput(); err != nil {
+		f.Fatalf("%v: %s", err, out)
+	}
+	writer.want(failure(api.Trimmed), request{Op: opRead, From: 1})
+	cut.Store(false)
+	end(failure(api.Trimmed))
 }

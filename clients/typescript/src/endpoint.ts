@@ -30,7 +30,7 @@ const FINAL_REASONS: Record<number, string[]> = {
   401: ["unauthorized", "unknown_gateway", "unknown_key", "retired_key", "bad_signature"],
   403: ["forbidden"],
   404: ["not_found"],
-  409: ["wrong_epoch"],
+  409: ["wrong_epoch", "shard_held", "fenced", "consumer_stopped"],
   410: ["trimmed", "too_old"],
 };
 
@@ -127,9 +127,13 @@ export class Endpoint {
   async *lines(request: Request, onProgress: () => void): AsyncGenerator<string[], never> {
     const response = await this.#open(request);
     let partial = "";
+    let arrived = 0; // since the last progress
     for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
       const lines = chunk.split("\n");
-      if (Math.floor((partial.length + lines[0]!.length) / PROGRESS_BYTES) > Math.floor(partial.length / PROGRESS_BYTES)) onProgress();
+      if ((arrived += chunk.length) >= PROGRESS_BYTES) {
+        arrived = 0;
+        onProgress();
+      }
       lines[0] = partial + lines[0];
       partial = lines.pop() ?? "";
       if (partial.length > MAX_LINE_BYTES) throw new Error(`${this.#base}: a line is longer than any record`);

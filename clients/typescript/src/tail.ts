@@ -1,13 +1,14 @@
 import type { Page, PageJson, ReadRecord, RecordJson } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
-import { GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
+import { EpochError, GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
 import type { FilterParameters } from "./filter.js";
 import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
 import { STRANGER_ROUNDS } from "./endpoints.js";
 import { onAbort, pauseAfterRound } from "./wait.js";
 
 const MAX_GATHERED = 10_000;
+const OLDEST: Start = { cursor: undefined, from: 0, epoch: 0 };
 
 export async function* recordsOf(pages: AsyncIterable<Page>, signal: AbortSignal | undefined): AsyncGenerator<ReadRecord, void> {
   for await (const page of pages) {
@@ -58,6 +59,7 @@ export async function* tail(
   signal: AbortSignal | undefined,
 ): AsyncGenerator<Page, void> {
   const { endpoints } = cluster;
+  let fromOldest = start.from === 0 && !filter; // until it has had a record
   await endpoints.ready(signal);
   for (let onlyStrangers = 0; ; ) {
     const failures: unknown[] = [];
@@ -65,9 +67,11 @@ export async function* tail(
     for (const { endpoint, best, begin, heard, leave } of endpoints.round()) {
       const request = begin(signal);
       try {
+        if (fromOldest && start.from === 0) start = await oldestAt(cluster, endpoint, token, request.signal);
         for await (const page of follow(cluster, endpoint, start, filter, token, request.signal, heard)) {
           start = startAfter(page.cursor);
           served = true;
+          fromOldest = false;
           heard();
           yield page;
         }
@@ -75,6 +79,10 @@ export async function* tail(
         if (!best && Math.random() < 0.5) break; // most likely the log is idle, which must not drive a tail far away
       } catch (error) {
         signal?.throwIfAborted();
+        if (fromOldest && error instanceof EpochError) { // it has read nothing that could be undone
+          start = OLDEST;
+          continue;
+        }
         if (permanent(error)) throw error;
         failures.push(error);
         if (!request.signal.aborted) leave(error);
@@ -89,6 +97,14 @@ export async function* tail(
     if (onlyStrangers === STRANGER_ROUNDS) throw new WrongLogError(failures[0] as StrangerError);
     if (!served) await pauseAfterRound(signal);
   }
+}
+
+/** Fixes where a tail starts. If it asked for the oldest record at each connection, it could pass a trim unawares. */
+async function oldestAt(cluster: Cluster, endpoint: Endpoint, token: string | undefined, signal: AbortSignal): Promise<Start> {
+  const { logId } = await cluster.meet(endpoint, signal);
+  const json = await endpoint.call<PageJson>({ path: "/v1/records", query: { limit: 1 }, token, logId, signal, timeoutMs: cluster.endpoints.timeoutMs });
+  const { next, records, epoch } = toPage(json, logId, OLDEST, undefined);
+  return { cursor: undefined, from: next - records.length, epoch };
 }
 
 /** Yields one validator's records, and returns once it has sent none for the timeout. */

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { connect, cursorAt, endAt, recordAt } from "./fake.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { connect, cursorAt, endAt, recordAt, type Script } from "./fake.js";
 
 const lines = (...values: unknown[]) => values.map((value) => `${JSON.stringify(value)}\n`).join("");
 
@@ -37,4 +38,19 @@ test("a filtered tail resumes where it had looked", async (t) => {
   }
   assert.deepEqual(pages, ["1 500 900 0", "1 801 900 2"]);
   assert.deepEqual(seen.map(({ url }) => url.searchParams.get("cursor")), [null, cursorAt(499), cursorAt(499)]);
+});
+
+test("a filtered tail waits for a page that keeps arriving", async (t) => {
+  const trickle: Script = async (_, response) => {
+    for (let at = 1; at < 1500; at += 100) {
+      response.write(lines(...Array.from({ length: 100 }, (_, i) => recordAt(at + i))));
+      await sleep(200);
+    }
+    response.write(lines(endAt(1501, 1500)));
+  };
+  const { client } = await connect(t, trickle, { timeoutMs: 2000 });
+  for await (const page of client.tailFiltered({ gateway: "shop" }, { signal: AbortSignal.timeout(15_000) })) {
+    assert.equal(page.records.length, 1500);
+    break;
+  }
 });

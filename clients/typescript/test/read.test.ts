@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Endpoint } from "../src/endpoint.js";
 import { GapError, type LogRecord, newId, WrongLogError } from "../src/index.js";
-import { connect, cursorAt, endAt, recordAt, type Seen } from "./fake.js";
+import { connect, cursorAt, endAt, fake, recordAt, type Seen } from "./fake.js";
 
 const lines = (...positions: number[]) => positions.map((p) => `${JSON.stringify(recordAt(p))}\n`).join("");
 const cursorOf = ({ url }: Seen) => url.searchParams.get("cursor");
@@ -70,7 +71,7 @@ test("a tail resumes after a line that was cut", async (t) => {
     const next = parseInt(cursorOf(request) ?? "0") + 1;
     response.end(`\n${lines(next)}\n${lines(next + 1, next + 2).slice(0, -10)}`);
   });
-  assert.deepEqual(await positionsUpTo(5, client.tail()), [1, 2, 3, 4, 5]);
+  assert.deepEqual(await positionsUpTo(5, client.tail(1)), [1, 2, 3, 4, 5]);
   assert.deepEqual(seen.map(cursorOf), [null, cursorAt(2), cursorAt(4)]);
 });
 
@@ -120,4 +121,17 @@ test("an abort ends a waiting tail", async (t) => {
   const stop = new AbortController();
   const { client } = await connect(t, (_, response) => void response.write("\n", () => stop.abort(new Error("shutting down"))));
   await assert.rejects(client.tail(1, { signal: stop.signal }).next(), /shutting down/);
+});
+
+test("a worker's refusals count behind a proxy that drops the epoch", async (t) => {
+  for (const reason of ["fenced", "shard_held", "consumer_stopped"]) {
+    const { url } = await fake(t, (_, response) => {
+      response.removeHeader("Weir-Epoch");
+      response.statusCode = 409;
+      return { reason, message: "no" };
+    });
+    const endpoint = new Endpoint(url, undefined);
+    t.after(() => endpoint.close());
+    await assert.rejects(endpoint.call({ path: "/v1/consumers/save" }), { name: "ApiError", reason });
+  }
 });
