@@ -21,6 +21,8 @@ type Status struct {
 	Awaited []string `json:"awaited,omitempty"`
 	// ForkedFrom names the members that have applied other entries than this one, as after a rollback.
 	ForkedFrom []string `json:"forked_from,omitempty"`
+	// Strangers names those under this validator's peers that have never been members. A unanimous election waits for them.
+	Strangers []string `json:"strangers,omitempty"`
 
 	FirstPosition uint64 `json:"first_position"` // the oldest record that can be read
 	LastPosition  uint64 `json:"last_position"`  // the newest that it has applied
