@@ -194,6 +194,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs with trust_own_disk, so one snapshot can erase writes."
 
+      - alert: WeirPeerNeverJoined
+        expr: weir_strangers > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lists a peer that never joined, and would wait for it after a power cut."
+
       - alert: WeirDiskDamage
         expr: weir_damaged_entries > 0 or increase(weir_repairs_total[1h]) > 0
         labels: {severity: warning}

@@ -442,6 +442,18 @@ tests:
           - exp_labels: {job: weir, instance: v1, severity: warning}
             exp_annotations: {summary: "v1 runs with trust_own_disk, so one snapshot can erase writes."}
 
+  - name: a configuration lists a peer that never joined
+    interval: 1m
+    input_series:
+      - {series: 'weir_strangers{job="weir", instance="v1"}', values: 1x70}
+    alert_rule_test:
+      - {eval_time: 50m, alertname: WeirPeerNeverJoined, exp_alerts: []}
+      - eval_time: 65m
+        alertname: WeirPeerNeverJoined
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 lists a peer that never joined, and would wait for it after a power cut."}
+
   - name: the scrub's last pass becomes three days old
     interval: 1m
     input_series:

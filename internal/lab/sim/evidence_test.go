@@ -70,6 +70,9 @@ func TestAPeerThatWasNeverAddedHoldsAnElectionOnlyWhileItIsAway(t *testing.T) {
 				w.expectAwaited(leader, peer)
 				cure(w, peer)
 				w.write(leader, 1)
+				if named := leader.process.node.Status().Strangers; len(named) != 1 || named[0] != peer.name {
+					w.failf("the status warns of %v", named)
+				}
 			}, listEveryPeer)
 		})
 	}

@@ -34,6 +34,9 @@ type Overview struct {
 	Versions map[string]string `json:"versions"`
 	// Silent says, by endpoint, why some gave no status.
 	Silent map[string]string `json:"silent"`
+
+	// listStrangers names the validators whose configurations do.
+	listStrangers []string
 }
 
 // GatherOverview asks every endpoint for its status. It fails if none answers.
@@ -69,7 +72,10 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 			o.Waiting, o.Awaited = view.Waiting, view.Awaited
 		}
 		o.Versions[name] = view.Version
-		o.ForkedFrom = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.ForkedFrom, view.ForkedFrom))))
+		o.ForkedFrom = union(o.ForkedFrom, view.ForkedFrom)
+		if len(view.Strangers) > 0 {
+			o.Strangers, o.listStrangers = union(o.Strangers, view.Strangers), append(o.listStrangers, name)
+		}
 		o.Unresolved += view.Ingress.Unresolved
 		if view.Waiting != "" {
 			o.Waits[name] = view.Waiting
@@ -86,6 +92,10 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 	})
 	o.MostRefused = o.MostRefused[:min(len(o.MostRefused), mostRefusedShown)]
 	return o, nil
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 func byKnowledge(a, b api.Status) int {
@@ -131,6 +141,10 @@ func (o *Overview) Print(w io.Writer) error {
 	}
 	if names := o.trusting(); names != "" {
 		row("At risk", "trust_own_disk is on at "+names+", so a start on a snapshot there can erase acknowledged writes")
+	}
+	if len(o.Strangers) > 0 {
+		row("Not joined", fmt.Sprintf("after a power cut the cluster would wait for %s; add that, or take it out of `peers` at %s",
+			strings.Join(o.Strangers, ", "), strings.Join(o.listStrangers, ", ")))
 	}
 	if o.Archive != nil {
 		row("Archive", DescribeArchive(o.Archive))

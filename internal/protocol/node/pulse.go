@@ -99,7 +99,7 @@ func (n *Node) pulse() *wire.Pulse {
 		pulse.Epochs = n.raft.Epochs()
 	}
 	if !pulse.TakesWrites {
-		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.strangers()
+		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.silentStrangers()
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
 	n.meter.Speed().Tell(pulse)

@@ -41,7 +41,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
 	own := &wire.Pulse{
 		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),
-		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.strangers(),
+		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(),
 	}
 	for _, m := range cluster.Roster.Members {
 		pulse := own
@@ -69,13 +69,19 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	return a
 }
 
-// strangers names the configured peers that the folder has never listed, and that have not shown what they hold. They may
+// silentStrangers names the strangers that have not shown what they hold. They may
 // have joined in a time that this disk has forgotten. One that has brings its newer roster, which stops the election.
+func (n *Node) silentStrangers() []string {
+	return slices.DeleteFunc(n.strangers(), func(name string) bool {
+		p := n.peers.Named(name)
+		return p != nil && (len(p.Pulse.GetLogId()) > 0 || p.In(api.PhaseEmpty))
+	})
+}
+
+// strangers names the configured peers that the folder has never listed.
 func (n *Node) strangers() (names []string) {
 	for name := range n.options.Seeds {
-		p := n.peers.Named(name)
-		answered := p != nil && (len(p.Pulse.GetLogId()) > 0 || p.In(api.PhaseEmpty))
-		if name != n.options.Name && !n.everListed(name) && !answered {
+		if name != n.options.Name && !n.everListed(name) {
 			names = append(names, name)
 		}
 	}

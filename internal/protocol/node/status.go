@@ -38,6 +38,9 @@ func (n *Node) Status() api.Status {
 		Tokens:    map[string]api.Role{}, Storage: n.storageStatus(), Validators: []api.PeerStatus{},
 	}
 	_, status.Awaited = n.awaitedForProof(now)
+	if n.Current() {
+		status.Strangers = n.strangers()
+	}
 	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
 	status.Flow = n.ingressView().Flow

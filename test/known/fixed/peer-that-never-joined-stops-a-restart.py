@@ -1,0 +1,36 @@
+"""Under 0.5.0, files are made for v4, which never runs. v5 is made and added instead, so its configuration lists v4. The cluster is upgraded, and later loses power.
+Every voter comes back with its disk intact, so writes must resume, or else the operator must have been told of the name beforehand.
+--control: no files are made for v4. --old: no upgrade."""
+import cluster as library
+from lab import *
+
+library.WEIR = WEIR_0_5_0
+c = Cluster(3).found()
+need(c.whole(), "the cluster did not become whole")
+v4, v5 = (Validator(c, name, next(ports)) for name in ("v4", "v5"))
+for v in [v5] if "--control" in sys.argv else [v4, v5]:
+    c.must("init", "--dir", c.folder, "--add", f"{v.name}=127.0.0.1:{v.port}")
+v5.start()
+c.must("validator", "add", "v5", f"127.0.0.1:{v5.port + 2}")
+c.append(v5)
+need(c.whole(), "v5 got no vote")
+
+if "--old" not in sys.argv:
+    library.WEIR = WEIR
+    for v in c:
+        v.stop(signal.SIGTERM)
+        v.start()
+        need(wait(v.ready, 30) and c.whole(), f"{v.name} did not come back")
+c.fill(5)
+checked = c.weir("serve", "--check", "--config", v5.config)
+if "v4" in c.must("status") + checked.stdout.replace(str(ROOT), "") + checked.stderr.replace(str(ROOT), ""):
+    finish("the operator is told of v4")
+
+for v in c:
+    v.stop()
+for path in pathlib.Path("/dev/shm").iterdir():
+    shutil.rmtree(path) if path.is_dir() else path.unlink()
+for v in c:
+    v.start()
+want(c.write(seconds=30)["outcome"] == "committed", f"nothing had named v4, and no write committed for 30 s with every voter running: {c[0].status().get('waiting')}")
+finish("the cluster resumed")
