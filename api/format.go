@@ -30,7 +30,7 @@ type Outdated string
 const (
 	// OutdatedID is a write whose ID is no UUID.
 	OutdatedID Outdated = "id_is_no_uuid"
-	// OutdatedOutbox is a write from an outbox of release 0.4.0.
+	// OutdatedOutbox is a write or a check-in from an outbox of release 0.4.0.
 	OutdatedOutbox Outdated = "old_outbox"
 	// OutdatedEpoch is a write or a position that names no epoch, on a log that has been restored.
 	OutdatedEpoch Outdated = "no_epoch"

@@ -17,6 +17,3 @@ func outboxOf(ctx context.Context) api.OutboxReport {
 	report, _ := ctx.Value(outboxKey{}).(api.OutboxReport)
 	return report
 }
-
-// PackedLaterFrom marks a lookup as a check-in, for a validator of release 0.4.0.
-const PackedLaterFrom uint64 = 1<<63 - 1

@@ -12,15 +12,18 @@ import (
 // findsAtOnce bounds the lookups that read the log, since each holds a batch meanwhile.
 const findsAtOnce = 32
 
+// barsAtOnce leaves most of a validator's commands to operators.
+const barsAtOnce = 4
+
 // finding is their places. The zero value is ready.
 type finding struct {
-	once   sync.Once
-	places *semaphore.Weighted
+	once         sync.Once
+	places, bars *semaphore.Weighted
 }
 
 // inTurn runs read, unless it finds no place for as long as a read may wait.
 func (f *finding) inTurn(ctx context.Context, read func()) error {
-	f.once.Do(func() { f.places = semaphore.NewWeighted(findsAtOnce) })
+	f.once.Do(func() { f.places, f.bars = semaphore.NewWeighted(findsAtOnce), semaphore.NewWeighted(barsAtOnce) })
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
 	if f.places.Acquire(ctx, 1) != nil {

@@ -19,14 +19,15 @@ const longestCheckWait = 50 * time.Millisecond
 
 var errLookupsBusy = hint.Errorf(api.LookupsBusy, hint.Election, "this validator is spending all the time that it can spare on lookups")
 
-var errNoSearch = api.FieldErrorf(api.UpgradeNeeded, "later_from", "validators of release 0.5.0 do not search for later IDs; upgrade this outbox or client")
+var errNoSearch = api.FieldErrorf(api.UpgradeNeeded, "later_from", "validators since release 0.5.0 do not search for later IDs; upgrade this outbox or client")
 
 // LookupOwn judges the key only on current knowledge, so a key opens nothing from
 // the moment that its retirement is acknowledged. A live key opens all of its
 // gateway's writes, whichever key signed them.
 func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
+	report := oldids.ReportIn(request)
 	switch {
-	case request.LaterFrom != 0 && !oldids.IsQuestion(request.ID): // NotFound would tell an outbox of release 0.4.0 that it may send
+	case request.LaterFrom != 0 && !oldids.IsQuestion(request.ID) && !report.Given: // NotFound would tell an outbox of release 0.4.0 that it may send
 		return api.Record{}, errNoSearch
 	case !api.ValidName(request.Gateway):
 		return api.Record{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
@@ -41,6 +42,10 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 	g := v.node.State.Gateways.ByName(request.Gateway)
 	if err := v.checkProof(g, request.KeyVersion, request.Signed, request.Signature); err != nil {
 		return api.Record{}, err
+	}
+	if report.Given {
+		v.hearOldCheckIn(ctx, g, report)
+		return api.Record{}, errNoSearch
 	}
 	turn := lookupTurn{g.Number, request.ID}
 	if !v.ownLookups.begin(time.Now(), turn) {

@@ -7,9 +7,11 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/packedtail"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const (
@@ -98,6 +100,11 @@ func (v *validator) lookupInLog(ctx context.Context, gateway string, id api.ID, 
 // lookupCurrent is for a caller that has passed a read barrier.
 func (v *validator) lookupCurrent(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
 	found, ok, err := v.find(ctx, gateway, id)
+	if api.ReasonOf(err) == api.TooOld {
+		if err = v.bar(ctx, record.Key{Gateway: v.node.State.Gateways.ByName(gateway).Number, ID: id}); err == nil {
+			found, ok, err = v.find(ctx, gateway, id)
+		}
+	}
 	switch {
 	case ok || err != nil:
 		return found, err
@@ -106,6 +113,20 @@ func (v *validator) lookupCurrent(ctx context.Context, gateway string, id api.ID
 	}
 	return found, api.Errorf(api.NotFound, "no write with this gateway and ID has committed so far; an attempt whose "+
 		"outcome was unknown still may, so send it again under this ID for a final answer")
+}
+
+// bar makes too_old final. The leader's index may still know the ID to be new, or it may have just committed.
+func (v *validator) bar(ctx context.Context, key record.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	if v.finding.bars.Acquire(ctx, 1) != nil {
+		return errLookupsBusy
+	}
+	defer v.finding.bars.Release(1)
+	if err, ok := ask(ctx, v.loop, func(answer func(error)) { v.node.Bar(key, answer) }); !ok || err != nil {
+		return leader.ErrNotBarred
+	}
+	return v.Await(ctx, 0)
 }
 
 // End reads the position first, so that the term and the epoch are no older than its record.

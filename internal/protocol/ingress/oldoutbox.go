@@ -31,6 +31,6 @@ func (in *Ingress) screenOldOutbox(s *scratch) {
 		return
 	}
 	refusal := flow.Refusal(api.UpgradeNeeded)
-	refusal.Message = "the log takes no more transfers from outboxes of release 0.4.0; upgrade this one, and it will send what waits"
+	refusal.Message = "the log takes no more transfers from outboxes of release 0.4.0; upgrade this one, and put again the transfers that it then calls lost"
 	s.ruleOutAll(refusal)
 }

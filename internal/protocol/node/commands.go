@@ -9,7 +9,9 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // loggedKeys keeps the line for a large import within what log collectors take.
@@ -48,4 +50,13 @@ func keysIn(c *api.Command) []any {
 // Command has the leader carry out a valid command, other than Found.
 func (n *Node) Command(command *wire.Command, done func(api.CommandResult, error)) {
 	n.commands.Forward(n.options.Now(), n.knownLeader().Name, command, done)
+}
+
+// Bar has the leader make sure that no further attempt at an ID commits. One of an earlier release cannot.
+func (n *Node) Bar(key record.Key, done func(error)) {
+	if p := n.peers.Named(n.knownLeader().Name); p != nil && p.Pulse != nil && p.Pulse.Reads() < record.Level5 {
+		done(nil)
+		return
+	}
+	n.Command(leader.BarRequest(key), func(_ api.CommandResult, err error) { done(err) })
 }

@@ -37,6 +37,18 @@ func (p *pendingSet) prefetch(r *run) {
 	runtime.KeepAlive(sum)
 }
 
+func (p *pendingSet) has(key record.Key) bool {
+	if p.count == 0 {
+		return false
+	}
+	for i := p.wrap(hashOf(key)); p.slots[i].run != nil; i = p.wrap(i + 1) {
+		if slot := p.slots[i]; slot.run.batch.Heads[slot.at].Key == key {
+			return true
+		}
+	}
+	return false
+}
+
 // add enters all of a run's writes and returns nil. If a key is held already, it enters
 // none, and returns the holder: its run, and its place among its forward's writes.
 func (p *pendingSet) add(r *run) (holder *run, at int) {

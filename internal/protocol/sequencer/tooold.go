@@ -18,9 +18,10 @@ import (
 // write is new which this one may have forgotten. To be final, too_old is therefore given only under
 // a limit that the log holds for the gateway, and that every later leader will heed.
 
-// tooOld is the writes that wait for the log to raise their gateways' limits.
+// tooOld is the writes and lookups that wait for the log to raise their gateways' limits.
 type tooOld struct {
 	waiting []maybeForgotten
+	bars    []bar
 	// raisedAt is the index of the last command that was proposed for them.
 	raisedAt uint64
 }
@@ -46,9 +47,10 @@ func (s *Sequencer) holdIfForgotten(w *run, match ids.Match) {
 
 func (s *Sequencer) advanceTooOld(applied uint64) {
 	t := &s.tooOld
-	if len(t.waiting) == 0 {
+	if len(t.waiting)+len(t.bars) == 0 {
 		return
 	}
+	s.answerBars()
 	t.waiting = slices.DeleteFunc(t.waiting, func(d maybeForgotten) bool {
 		switch {
 		case underLimit(d.key(), s.State.Gateways.View()):
@@ -61,13 +63,21 @@ func (s *Sequencer) advanceTooOld(applied uint64) {
 		}
 		return true
 	})
-	if len(t.waiting) == 0 || t.raisedAt > applied {
+	if t.raisedAt > applied {
 		return
 	}
 	const mostInOneCommand = 8 << 10
 	command := &wire.Command{}
 	for _, d := range t.waiting[:min(len(t.waiting), mostInOneCommand)] {
 		command.IdLimits = append(command.IdLimits, &wire.IDLimit{Gateway: d.key().Gateway, Limit: d.limit[:]})
+	}
+	for _, b := range t.bars {
+		if !underLimit(b.key, s.State.Gateways.View()) {
+			command.IdLimits = append(command.IdLimits, &wire.IDLimit{Gateway: b.key.Gateway, Limit: b.key.ID[:]})
+		}
+	}
+	if command.IdLimits == nil {
+		return
 	}
 	data, err := proto.Marshal(command)
 	if err == nil {
