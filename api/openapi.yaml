@@ -799,6 +799,7 @@ components:
             backed_up: {$ref: "#/components/schemas/Count"}
             awaited: {type: array, items: {type: string}, description: "The validators that the cluster waits for, while too few have proved their disks."}
             forked_from: {type: array, items: {type: string}, description: Members that have applied other entries than this one.}
+            strangers: {type: array, items: {type: string}, description: "Names under this validator's `peers` that have never been members. After a power cut, the cluster would wait for them."}
             clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}
             voters: {type: integer, description: "Votes in the cluster, counting those of validators that are down or rejoining."}
