@@ -95,6 +95,9 @@ func (w *writerFlags) lineIDs(name, created string) (func(before uint64) api.ID,
 	switch {
 	case err != nil:
 		return nil, err
+	case name != "" && !at.Equal(at.Truncate(time.Millisecond)):
+		return nil, cli.Usagef("--created is finer than a millisecond, so a database that rounds it could make a repeat another job; "+
+			"store and give %s, which names the same job", api.FormatTime(at.Truncate(time.Millisecond)))
 	case name != "":
 		named, err := bulk.NameOf(name, at)
 		return named.ID, cli.BadFlag(err)

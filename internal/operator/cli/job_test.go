@@ -122,6 +122,7 @@ func TestFlagsThatCouldDoubleOrEmptyAJobAreRefused(t *testing.T) {
 		{"--job", "payroll", "pay"}, {"--created", "2026-01-31", "pay"}, {"--job", "payroll", "--created", "now", "pay"},
 		{"--job", someID, "--created", "2026-01-31", "pay"}, {"--job", someID, "--id", someID, "pay"}, {"--job", someID, "--format", "jsonl"},
 		{"--new-job", "--format", "whole"}, {""}, {"--void"}, {"--void", "--id", someID, "pay"},
+		{"--job", "payroll", "--created", "2026-01-31T18:00:00.0009996Z", "pay"},
 		{"--job", "", "pay"}, {"--job", "", "--created", "", "pay"}, {"--id", "", "pay"}, {"--job", someID, "--file", ""},
 	} {
 		u.expect(cli.ExitUsage, "", append([]string{"write"}, args...)...)
