@@ -6,14 +6,16 @@ import (
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
+// OldestServed goes by this validator's own key, since Kafka's clients are sent to those that have one, if any does.
 func (v *validator) OldestServed() (uint64, error) {
-	return state.OldestServed(v.node.State.Cluster(), v.archiveServed())
+	return state.OldestServed(v.node.State.Cluster(), v.readsArchive())
 }
 
-func (v *validator) MayWork(ctx context.Context, token, consumer string) error {
-	if err := v.Await(ctx, 0); err != nil {
-		return err
-	}
+func (v *validator) WouldStart(consumer string, shards uint32) (uint64, error) {
+	return v.node.State.WouldStart(consumer, shards, v.readsArchive())
+}
+
+func (v *validator) MayWork(token, consumer string) error {
 	return state.MayWork(v.node.State.TokenOf(token), v.node.State.Consumers().Named(consumer))
 }
 

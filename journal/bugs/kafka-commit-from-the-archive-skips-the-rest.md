@@ -12,7 +12,7 @@ The client was started at the archive's first record, but its first commit made 
 
 ## Fix
 
-The first OffsetFetch makes the consumer, and the client is given that consumer's cursor, so the two cannot differ. From level 5 the consumer starts at the oldest record that is kept, and a commit may go back as far as that.
+OffsetFetch gives a new group the real offset at which its consumer would start, by the function that makes it. From level 5 the consumer starts at the oldest record that is kept, and a commit may go back as far as that.
 
 ## Test
 

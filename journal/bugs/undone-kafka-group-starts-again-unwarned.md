@@ -12,7 +12,7 @@ OffsetFetch answered 0 for a missing consumer in every epoch. Only a claim asks 
 
 ## Fix
 
-The first OffsetFetch makes the consumer by that same claim, and passes on its refusal.
+OffsetFetch asks the same of a missing consumer, and passes on the refusal. A first fix made the consumer there, which [filled the limits](kafka-readers-that-never-commit-use-up-the-groups.md).
 
 ## Test
 
@@ -20,4 +20,4 @@ The first OffsetFetch makes the consumer by that same claim, and passes on its r
 
 ## Cost
 
-A client that asks for a new group's offsets and never commits now makes a consumer too, which counts against the limits.
+None.

@@ -35,7 +35,7 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string) (failure code
 		}
 	}
 	// This also waits for what the client may have read at a validator that is further on.
-	if err := s.svc.MayWork(s.running, token, r.Group); err != nil {
+	if err := s.mayWork(token, r.Group); err != nil {
 		return s.codeOfGroup(r.Group, err)
 	}
 	if failure = g.with(func(m *members, now time.Time) code { return m.mayCommit(now, r) }); failure != noError {
@@ -106,11 +106,10 @@ func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest, token string) (api.Co
 }
 
 // readableConsumer fails for the whole group if a trim or an epoch has stopped any of its shards.
-// It makes a new group's consumer, so that no client reads from a place that the cluster does not keep.
 func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api.ConsumerStatus, code) {
 	if !api.ValidName(r.Group) {
 		return api.ConsumerStatus{}, invalidGroupID
-	} else if err := s.svc.MayWork(s.running, token, r.Group); err != nil { // or its client would read, and only log that its commits fail
+	} else if err := s.mayWork(token, r.Group); err != nil { // or its client would read, and only log that its commits fail
 		return api.ConsumerStatus{}, s.codeOfGroup(r.Group, err)
 	}
 	consumer, err := s.consumer(r.Group)
@@ -118,10 +117,8 @@ func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api
 		shards := shardsOf(r.Topics[0].Topic)
 		if shards == 0 {
 			return consumer, unknownTopicOrPartition
-		} else if g, failure := s.openGroup(r.Group, shards, token); g == nil {
-			return consumer, failure
 		}
-		consumer, err = s.consumer(r.Group)
+		consumer, err = s.unmadeConsumer(r.Group, shards)
 	}
 	isOther := func(t kmsg.OffsetFetchRequestTopic) bool { return shardsOf(t.Topic) != consumer.Shards }
 	if consumer.States[api.ShardStopped]+consumer.States[api.ShardTrimmed] > 0 {
@@ -130,4 +127,13 @@ func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api
 		err = errOtherTopic(consumer.Shards)
 	}
 	return consumer, s.codeOfGroup(r.Group, err)
+}
+
+// unmadeConsumer is the one that a new group's first join or commit would make. Many clients name a group and do neither.
+func (s *Server) unmadeConsumer(name string, shards uint32) (api.ConsumerStatus, error) {
+	first, err := s.svc.WouldStart(name, shards)
+	if err != nil {
+		return api.ConsumerStatus{}, err
+	}
+	return api.ConsumerStatus{Shards: shards, Each: slices.Repeat([]api.ShardStatus{{Cursor: api.Cursor{Position: first - 1}}}, int(shards))}, nil
 }

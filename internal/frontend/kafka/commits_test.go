@@ -23,6 +23,12 @@ func (c client) commit(offset int64) code {
 	return c.ask(r).(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
 }
 
+func (c client) join() *kmsg.JoinGroupResponse {
+	r := &kmsg.JoinGroupRequest{Group: "fraud", SessionTimeoutMillis: 6000, ProtocolType: "consumer"}
+	r.Protocols = []kmsg.JoinGroupRequestProtocol{{Metadata: (&kmsg.ConsumerMemberMetadata{Topics: []string{"weir-2"}}).AppendTo(nil)}}
+	return c.ask(r).(*kmsg.JoinGroupResponse)
+}
+
 func (p *port) commitLeadsTo(c client, offset, want int64) {
 	p.t.Helper()
 	refusal := c.commit(offset)
@@ -82,16 +88,38 @@ func TestATokenThatMayNotWorkAGroupMovesNoCursor(t *testing.T) {
 		c := p.logIn()
 		c.commit(2)
 		p.barred = api.Errorf(api.Forbidden, "the consumer does not name this token")
-		join := &kmsg.JoinGroupRequest{Group: "fraud", SessionTimeoutMillis: 6000, ProtocolType: "consumer"}
-		join.Protocols = []kmsg.JoinGroupRequestProtocol{{Metadata: (&kmsg.ConsumerMemberMetadata{Topics: []string{"weir-2"}}).AppendTo(nil)}}
 		_, asked := c.committed()
-		if got := [...]code{asked, c.commit(9), c.ask(join).(*kmsg.JoinGroupResponse).ErrorCode}; got != [...]code{groupStopped, groupStopped, groupStopped} {
+		if got := [...]code{asked, c.commit(9), c.join().ErrorCode}; got != [...]code{groupStopped, groupStopped, groupStopped} {
 			t.Errorf("asking, committing and joining got the errors %v", got)
 		}
 		time.Sleep(2 * renewEvery)
 		p.barred = nil
 		if offset, _ := c.committed(); offset != 2 {
 			t.Errorf("the group is at offset %d", offset)
+		}
+	})
+}
+
+func TestAMemberWhoseTokenIsNoLongerAllowedIsDropped(t *testing.T) {
+	withPort(t, 0, func(p *port) {
+		c := p.logIn()
+		member := c.join()
+		beat := func() code {
+			return c.ask(&kmsg.HeartbeatRequest{Group: "fraud", MemberID: member.MemberID, Generation: member.Generation}).(*kmsg.HeartbeatResponse).ErrorCode
+		}
+		p.barred = api.Errorf(api.Forbidden, "the consumer does not name this token")
+		refusal := beat()
+		if p.barred = nil; refusal != groupStopped || beat() != unknownMemberID {
+			t.Errorf("its heartbeats got error %d, and then %d", refusal, beat())
+		}
+	})
+}
+
+func TestAskingForANewGroupsOffsetsMakesNoConsumer(t *testing.T) {
+	withPort(t, 30, func(p *port) {
+		p.trim(20)
+		if offset, failure := p.logIn().committed(); offset != 21 || p.shards != nil {
+			t.Errorf("got offset %d and error %d, and left %d shards", offset, failure, len(p.shards))
 		}
 	})
 }

@@ -167,7 +167,7 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 	case *kmsg.SyncGroupRequest:
 		return c.syncGroup(r), nil
 	case *kmsg.HeartbeatRequest:
-		return c.heartbeat(r), nil
+		return c.heartbeat(r, c.token), nil
 	case *kmsg.LeaveGroupRequest:
 		return c.leaveGroup(r), nil
 	case *kmsg.OffsetCommitRequest:

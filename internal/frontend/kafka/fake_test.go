@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -70,8 +69,13 @@ func (f *fake) ListConsumers(_ context.Context, name string) ([]api.ConsumerStat
 	return []api.ConsumerStatus{{Shards: uint32(len(f.shards)), Each: slices.Clone(f.shards)}}, nil
 }
 
-func (f *fake) MayWork(ctx context.Context, _, _ string) error {
-	return cmp.Or(f.Await(ctx, 0), f.barred)
+func (f *fake) MayWork(_, _ string) error { return f.barred }
+
+func (f *fake) WouldStart(string, uint32) (uint64, error) {
+	if f.restored {
+		return 0, errNoConsumer
+	}
+	return f.OldestServed()
 }
 
 func (f *fake) Claim(_ context.Context, wanted ...api.Claim) (given []api.Lease, _ error) {

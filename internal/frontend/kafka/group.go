@@ -63,7 +63,7 @@ func (g *group) with(use func(*members, time.Time) code) code {
 func (s *Server) openGroup(name string, shards uint32, token string) (*group, code) {
 	if !api.ValidName(name) {
 		return nil, invalidGroupID
-	} else if err := s.svc.MayWork(s.running, token, name); err != nil {
+	} else if err := s.mayWork(token, name); err != nil {
 		return nil, s.codeOfGroup(name, err)
 	}
 	s.mu.Lock()
@@ -84,6 +84,14 @@ func (s *Server) openGroup(name string, shards uint32, token string) (*group, co
 		return nil, coordinatorLoading
 	}
 	return g, noError
+}
+
+// mayWork is linearizable.
+func (s *Server) mayWork(token, group string) error {
+	if err := s.svc.Await(s.running, 0); err != nil {
+		return err
+	}
+	return s.svc.MayWork(token, group)
 }
 
 func errOtherTopic(shards uint32) error {

@@ -149,7 +149,7 @@ func (c *conn) codeOfRead(err error) code {
 	if reason := api.ReasonOf(err); reason == api.Trimmed || reason == api.WrongEpoch {
 		c.warn("stopped a Kafka client that would miss records", "client", c.socket.RemoteAddr(), "cause", err)
 		return offsetLost
-	} else if reason == api.OverCapacity {
+	} else if reason == api.OverCapacity || reason == api.Repairing {
 		c.warn("turned a Kafka client's read away", "client", c.socket.RemoteAddr(), "cause", err)
 	} else if err == nil {
 		return noError

@@ -73,8 +73,15 @@ func (s *Server) syncGroup(r *kmsg.SyncGroupRequest) kmsg.Response {
 	return &response
 }
 
-func (s *Server) heartbeat(r *kmsg.HeartbeatRequest) kmsg.Response {
-	return &kmsg.HeartbeatResponse{Version: r.Version, ErrorCode: s.group(r.Group).with(func(m *members, now time.Time) code { return m.heartbeat(now, r) })}
+func (s *Server) heartbeat(r *kmsg.HeartbeatRequest, token string) kmsg.Response {
+	refusal := s.codeOfGroup(r.Group, s.svc.MayWork(token, r.Group))
+	return &kmsg.HeartbeatResponse{Version: r.Version, ErrorCode: s.group(r.Group).with(func(m *members, now time.Time) code {
+		if refusal != noError { // it can commit nothing, so its partitions must go to others
+			m.leave(now, r.MemberID, nil)
+			return refusal
+		}
+		return m.heartbeat(now, r)
+	})}
 }
 
 func (s *Server) leaveGroup(r *kmsg.LeaveGroupRequest) kmsg.Response {

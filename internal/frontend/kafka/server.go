@@ -27,8 +27,10 @@ type Service interface {
 	KafkaPorts(ctx context.Context) (map[string]string, error)
 	// OldestServed is the first position that can be read, in the log or its archive.
 	OldestServed() (uint64, error)
-	// MayWork fails unless a token may move a consumer's cursors. It is linearizable.
-	MayWork(ctx context.Context, token, consumer string) error
+	// WouldStart is the first position of a consumer that made itself now, or why it may not.
+	WouldStart(consumer string, shards uint32) (uint64, error)
+	// MayWork fails unless a token may move a consumer's cursors, as far as the validator has applied the log.
+	MayWork(token, consumer string) error
 	// First and PassOthers are reader.Reader's.
 	First() uint64
 	PassOthers(positions []uint64, stopped []bool) (more bool)
