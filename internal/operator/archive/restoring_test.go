@@ -1,8 +1,8 @@
 package archive_test
 
 import (
+	"context"
 	"errors"
-	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,21 +11,22 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 func TestNoClusterIsTakenForGoneWhileItsArchiveGrows(t *testing.T) {
-	w := untrimmed(t)
-	seen := &memory{objects: maps.Clone(w.bucket.objects)}
-	w.grow(1)
 	synctest.Test(t, func(t *testing.T) {
-		time.AfterFunc(12*time.Second, func() {
-			seen.mu.Lock()
-			defer seen.mu.Unlock()
-			maps.Copy(seen.objects, w.bucket.objects)
-		})
+		w, location := newWorld(t, 0), "file://"+t.TempDir()
+		seen, err := bucket.Open(location)
+		w.must(err)
+		w.setPlainArchive(location)
+		w.uploadTo(seen)
 		o := folder.RestoreOptions{Founder: w.founder()}
-		o.Gone = []string{"v1"}
+		o.Gone, o.Inquire = []string{"v1"}, func(context.Context, string) (wire.Standing, error) { return wire.Standing{}, errFault }
+		w.write(1)
+		source := w.source()
+		time.AfterFunc(12*time.Second, func() { (&archive.Uploader{Name: "v1", Sizes: tiny}).Step(t.Context(), seen, source) })
 		for _, want := range []error{folder.ErrLive, nil} {
 			a, err := archive.Open(t.Context(), seen, nil, "")
 			if err == nil {

@@ -14,21 +14,27 @@ import (
 // watchFor outlasts a change of uploader. An archive that has had no upload for quietAfter is not watched, whatever the clocks' errors.
 const watchFor, quietAfter = takeOverAfter + RoundEvery, time.Hour
 
-// Grows reports whether a cluster still uploads to the archive. It cannot tell that of an idle one.
-func (a *Archive) Grows(ctx context.Context) (bool, error) {
-	before, err := Manifests(ctx, a.Bucket, 1)
+// Grows reports whether a cluster is seen to upload to a location. An idle one is not, nor is any if the location is out of reach.
+func Grows(ctx context.Context, location string) bool {
+	ctx, cancel := context.WithTimeout(ctx, watchFor)
+	defer cancel()
+	b, err := bucket.Open(location)
 	if err != nil {
-		return false, err
+		return false
 	}
-	if newest, err := a.getManifest(ctx, before[0]); err == nil && time.Since(newest.Time) > quietAfter {
-		return false, nil
+	before, err := Manifests(ctx, b, 1)
+	if err != nil {
+		return false
 	}
-	for began := time.Now(); time.Since(began) < watchFor && pause.For(ctx, time.Second); {
-		if now, err := Manifests(ctx, a.Bucket, 1); err != nil || now[0] != before[0] {
-			return err == nil, err
+	if newest, err := Describe(ctx, b, before[0]); err == nil && time.Since(newest.Time) > quietAfter {
+		return false
+	}
+	for pause.For(ctx, time.Second) {
+		if now, err := Manifests(ctx, b, 1); err == nil && now[0] != before[0] {
+			return true
 		}
 	}
-	return false, ctx.Err()
+	return false
 }
 
 // Witness reports whether a validator finds the manifest that another has uploaded.

@@ -25,13 +25,6 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 	if o.Lab && !a.Snapshot.Checkpoint.Cluster.Lab {
 		return nil, errNotLab
 	}
-	if len(o.Gone) > 0 { // the archive may be all that the old site and this one can both reach
-		if grows, err := a.Grows(ctx); err != nil {
-			return nil, err
-		} else if grows {
-			return nil, fmt.Errorf("%w: its archive is still getting new uploads", ErrLive)
-		}
-	}
 	if o.Salvage {
 		a = a.Insisting()
 	}

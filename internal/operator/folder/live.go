@@ -14,6 +14,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
 )
 
 // Inquirer asks the validator at a peer address for its standing.
@@ -55,9 +56,13 @@ func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
 		}
 		running = fmt.Errorf("%w, or may be about to: the validator at %s runs in epoch %d, with no leader at present", ErrLive, addresses[i], standing.Epoch)
 	}
-	return cmp.Or(ctx.Err(), running, o.checkAccountedFor(old.Roster, func(address string) bool {
+	err := cmp.Or(ctx.Err(), running, o.checkAccountedFor(old.Roster, func(address string) bool {
 		return outOfReach(failures[slices.Index(addresses, address)])
 	}))
+	if err == nil && len(o.Gone) > 0 && old.Archive != nil && archive.Grows(ctx, old.Archive.Location) { // which may be all that both sites reach
+		return fmt.Errorf("%w: its archive is still getting new uploads", ErrLive)
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // outOfReach is false for a host that has said that nothing listens there.

@@ -42,15 +42,15 @@ func leaveIfHung[T any](ctx context.Context, path string, call func() (T, error)
 		return none, errHung
 	}
 	var result T
-	done := make(chan error, 1)
+	var failure error
+	done := make(chan struct{})
 	go func() {
-		var err error
-		result, err = call()
-		done <- err
+		defer close(done)
+		result, failure = call()
 	}()
 	select {
-	case err := <-done:
-		return result, err
+	case <-done:
+		return result, failure
 	case <-ctx.Done():
 		countHung(path, 1)
 		go func() { <-done; countHung(path, -1) }()
