@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -76,60 +77,44 @@ type transport struct {
 	// These are for thin lines. The last two connect only if they are used.
 	uploads atomic.Int32
 	spare   *connection
-	tails   *connection // so that no answer waits behind the records that a tail has yet to receive
+	tails   pool // so that no answer waits behind the records that a tail has yet to receive
 
-	stripes [stripes.Count]*connection
-}
-
-// connection counts its own arrivals, or answers on another would keep a stalled tail waiting.
-type connection struct {
-	*grpc.ClientConn
-	arrivals arrivals
+	stripes pool
 }
 
 func newTransport(address string, security credentials.TransportCredentials, token string, more ...grpc.DialOption) (t *transport, err error) {
 	t = &transport{token: token, security: security}
-	options := []grpc.DialOption{
-		grpc.WithConnectParams(reconnect),
+	common := append([]grpc.DialOption{
 		grpc.WithKeepaliveParams(pings),
 		grpc.WithDisableServiceConfig(), // which could turn on retries
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirpb.MaxResponseBytes)),
-	}
-	open := func() (c *connection, err error) {
+	}, more...)
+	open := func(own ...grpc.DialOption) (c *connection, err error) {
 		c = new(connection)
-		c.ClientConn, err = grpc.NewClient(address, append(options, grpc.WithTransportCredentials(watchful{security, &c.arrivals}))...)
+		c.ClientConn, err = grpc.NewClient(address, append(slices.Concat(common, own), grpc.WithTransportCredentials(watchful{security, &c.arrivals}))...)
 		return c, err
 	}
-	options = append(options, more...)
-	if t.conn, err = open(); err != nil {
+	openBeside := func(own ...grpc.DialOption) (*connection, error) {
+		return open(append(own, grpc.WithConnectParams(throughAQueue), grpc.WithIdleTimeout(time.Minute))...)
+	}
+	if t.conn, err = open(grpc.WithConnectParams(reconnect)); err != nil {
 		return nil, err
 	}
-	options = append(options, grpc.WithConnectParams(throughAQueue), grpc.WithIdleTimeout(time.Minute))
-	if t.spare, err = open(); err != nil {
+	if t.spare, err = openBeside(); err != nil {
 		return nil, errors.Join(err, t.conn.Close())
 	}
-	if t.tails, err = open(); err != nil {
-		return nil, errors.Join(err, t.conn.Close(), t.spare.Close())
-	}
-	// A window that had to grow first would hold up a tail each time that it moves here.
-	const stripeWindow = 8 << 20
-	options = append(options, grpc.WithStaticStreamWindowSize(stripeWindow), grpc.WithStaticConnWindowSize(stripeWindow))
-	for i := range t.stripes {
-		if t.stripes[i], err = open(); err != nil {
-			return nil, errors.Join(err, t.Close())
-		}
+	t.tails.open = func() (*connection, error) { return openBeside() }
+	t.stripes.open = func() (*connection, error) {
+		// A window that had to grow first would hold up a tail each time that it moves here.
+		const window = 8 << 20
+		return openBeside(grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window))
 	}
 	t.weir = weirpb.NewWeirClient(t.conn)
 	return t, nil
 }
 
-func (t *transport) Close() (err error) {
-	for _, conn := range t.stripes {
-		if conn != nil {
-			err = errors.Join(err, conn.Close())
-		}
-	}
-	return errors.Join(err, t.conn.Close(), t.spare.Close(), t.tails.Close())
+func (t *transport) Close() error {
+	return errors.Join(t.conn.Close(), t.spare.Close(), t.tails.Close(), t.stripes.Close())
 }
 
 // connect waits for a connection, so that its absence is told apart from a
@@ -241,10 +226,15 @@ func (t *transport) Tail(ctx context.Context, query client.Query, deliver func(a
 func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe stripes.Stripe, deliver stripes.Deliver) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn := t.tails
+	from := &t.tails
 	if stripe.Of > 1 {
-		conn = t.stripes[stripe.Index]
+		from = &t.stripes
 	}
+	conn, err := from.take()
+	if err != nil {
+		return err
+	}
+	defer from.give(conn)
 	pages, err := weirpb.NewWeirClient(conn).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{
 		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter),
 		MinPosition: query.MinPosition, PackedLevel: packedtail.Level, Stripe: stripe.Index, Stripes: stripe.Of,

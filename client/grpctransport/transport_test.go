@@ -72,14 +72,19 @@ func TestWritesShareNoConnectionWithATail(t *testing.T) {
 	}
 }
 
-// stalling answers questions at length, and never sends a page.
+// stalling answers questions at length, and sends pages only to a tail that names its start.
 type stalling struct{ weirpb.UnimplementedWeirServer }
 
 func (stalling) Info(context.Context, *weirpb.InfoRequest) (*weirpb.InfoResponse, error) {
 	return weirpb.FromInfo(api.Info{Version: strings.Repeat("x", endpoint.ProgressBytes)}), nil
 }
 
-func (stalling) TailFiltered(_ *weirpb.FilteredTailRequest, pages weirpb.Weir_TailFilteredServer) error {
+func (stalling) TailFiltered(request *weirpb.FilteredTailRequest, pages weirpb.Weir_TailFilteredServer) error {
+	for request.GetFrom() != 0 {
+		if err := pages.Send(&weirpb.Page{Next: request.GetFrom()}); err != nil {
+			return err
+		}
+	}
 	<-pages.Context().Done()
 	return nil
 }
@@ -93,6 +98,7 @@ func TestOtherAnswersAreNoProgressForATail(t *testing.T) {
 			_, _ = transport.Info(ctx)
 		}
 	}()
+	go func() { _ = transport.Tail(ctx, client.Query{From: 9}, func(api.Page, uint64) error { return nil }) }()
 	var renewed atomic.Bool
 	if err := transport.Tail(endpoint.WithProgress(ctx, func() { renewed.Store(true) }), client.Query{}, nil); renewed.Load() {
 		t.Errorf("a tail that got nothing was given more time, and ended with %v", err)
