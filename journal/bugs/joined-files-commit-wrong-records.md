@@ -12,7 +12,7 @@ The input was checked for a mark only at its start, and almost any even number o
 
 ## Fix
 
-Each is an error that names its cause. Appended text shows by its line breaks, in a last line of UTF-16 that has none of its own.
+Each is an error that names its cause. Appended text shows by its line breaks.
 
 ## Test
 

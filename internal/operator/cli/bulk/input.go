@@ -60,7 +60,7 @@ var (
 		"save the text as UTF-8, or keep the byte in a payload with --format jsonl or whole")
 	errLaterMark = errors.New("a byte-order mark after the start, as where files were joined; " +
 		"remove it, or keep it in a payload with --format jsonl or whole")
-	errCtrlZ      = errors.New("it ends in a Ctrl-Z, which `copy` adds on Windows; join the files with `copy /b`, or end the line with a line break to keep the byte")
+	errCtrlZ      = errors.New("a Ctrl-Z, which `copy` adds on Windows; join the files with `copy /b`, or keep the byte in a payload with --format jsonl or whole")
 	errMixedUTF16 = errors.New("this looks like plain text that was appended to UTF-16; " +
 		"save the whole file as UTF-8, or if the line is right, end it with a line break")
 	errCutShort = errors.New("the pipe ended in the middle of this line, as it does when its writer dies, so the line was not written; " +
@@ -115,10 +115,8 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 				err = errBrokenUTF16
 			} else if pipe && unended && f == Lines { // half of a JSON object does not parse
 				err = errCutShort
-			} else if unended && mark == littleEndian && looksAppended(lines.Bytes()) {
+			} else if mark == littleEndian && looksAppended(lines.Bytes(), unended) {
 				err = errMixedUTF16
-			} else if unended && bytes.HasSuffix(lines.Bytes(), []byte("\x1a")) {
-				err = errCtrlZ
 			}
 			if err != nil {
 				yield(item{}, fmt.Errorf("line %d: %w", number, err))
@@ -140,9 +138,9 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 const littleEndian = "\xff\xfe"
 
 // looksAppended reports whether a line of such text has what plain text's CRLF decodes to, or its last LF.
-func looksAppended(line []byte) bool {
+func looksAppended(line []byte, unended bool) bool {
 	last, _ := utf8.DecodeLastRune(line)
-	return last>>8 == '\n' || bytes.ContainsRune(line, '\n'<<8|'\r')
+	return unended && last>>8 == '\n' || bytes.ContainsRune(line, '\n'<<8|'\r')
 }
 
 // peekBOM returns the byte-order mark with which the input begins, or "". It waits for no byte
@@ -195,6 +193,8 @@ func (f Format) parse(line []byte) (next item, err error) {
 		err = errCarriageReturn
 	} else if bytes.ContainsRune(line, '\ufeff') {
 		err = errLaterMark
+	} else if bytes.IndexByte(line, '\x1a') >= 0 {
+		err = errCtrlZ
 	}
 	if len(next.payload) > api.MaxPayloadBytes {
 		return item{}, errTooLarge

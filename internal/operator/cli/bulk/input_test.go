@@ -42,6 +42,8 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		{Lines, "\ufeffa\r\n\ufeffb\r\n", "1:a | line 2: " + errLaterMark.Error()},
 		{Lines, "\ufeffa\ufeffb", "line 1: " + errLaterMark.Error()},
 		{Lines, "a\r\n\x1a", "1:a | line 2: " + errCtrlZ.Error()},
+		{Lines, "a\n\x1ab\n", "1:a | line 2: " + errCtrlZ.Error()},
+		{Lines, "\xff\xfepay 20\r\nb\x00\n\x00", "line 1: " + errMixedUTF16.Error()},
 		{Lines, "a\x1a", "line 1: " + errCtrlZ.Error()},
 		{Lines, "\xff\xfea\x00\n\x00pay 20\r\npay 30", "1:a | line 2: " + errMixedUTF16.Error()},
 		{Lines, "\xff\xfea\x00\n\x00pay 2\n", "1:a | line 2: " + errMixedUTF16.Error()},
