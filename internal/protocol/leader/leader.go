@@ -131,6 +131,8 @@ func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
 	switch {
 	case m.CommandRequest.GetCommand().GetShardUpdates() != nil && l.options.State.Cluster().Roster.Member(from) != nil:
 		l.onShardUpdates(now, command{from: from, request: m.CommandRequest.Request, stored: m.CommandRequest.Command})
+	case len(m.CommandRequest.GetCommand().GetIdLimits()) > 0:
+		l.onBarRequest(now, from, m.CommandRequest)
 	case m.CommandRequest != nil:
 		l.onRequest(now, from, m.CommandRequest)
 	case m.Open != nil && m.Open.Term == l.term:
