@@ -59,7 +59,13 @@ func TestFoldersFromBeforeAGrowthWaitForTheirConfiguredPeers(t *testing.T) {
 
 func TestAPeerThatWasNeverAddedHoldsAnElectionOnlyWhileItIsAway(t *testing.T) {
 	for name, cure := range map[string]func(w *world, peer *machine){
-		"it starts":          func(w *world, peer *machine) { peer.start() },
+		"it starts": func(w *world, peer *machine) { peer.start() },
+		"it starts with a damaged checkpoint": func(w *world, peer *machine) {
+			if _, err := peer.drive.disk.Create("state-checkpoint"); err != nil {
+				w.failf("%v", err)
+			}
+			peer.start()
+		},
 		"it is done without": func(w *world, peer *machine) { w.vouch(w.machines[0], peer) },
 	} {
 		t.Run(name, func(t *testing.T) {

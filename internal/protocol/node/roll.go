@@ -74,7 +74,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 func (n *Node) silentStrangers() []string {
 	return slices.DeleteFunc(n.strangers(), func(name string) bool {
 		p := n.peers.Named(name)
-		return p != nil && (len(p.Pulse.GetLogId()) > 0 || p.In(api.PhaseEmpty))
+		return p != nil && p.Pulse != nil
 	})
 }
 
