@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -26,11 +27,12 @@ func TestKafkasClientsAreSentOnlyToValidatorsWithTheArchivesKey(t *testing.T) {
 	must(t, s.Kill(0))
 	must(t, s.Restart(0))
 	must(t, s.WaitReady(t.Context()))
+	hasKey := func(b kmsg.MetadataResponseBroker) bool { return fmt.Sprint(b.Host, ":", b.Port) == s.brokers[0] }
 	awaitBrokers := func(count int) {
 		c := s.connect()
 		waitFor(t, func() string {
 			r, err := kmsg.NewPtrMetadataRequest().RequestWith(t.Context(), c)
-			if err != nil || len(r.Brokers) != count || fmt.Sprint(r.Brokers[0].Host, ":", r.Brokers[0].Port) != s.brokers[0] {
+			if err != nil || len(r.Brokers) != count || !slices.ContainsFunc(r.Brokers, hasKey) {
 				return fmt.Sprintf("want %d brokers, and got %+v, %v", count, r, err)
 			}
 			return ""
