@@ -302,6 +302,26 @@ func TestAlertsForAnAwaitedValidator(t *testing.T) {
 	s.fires("WeirNotTakingWrites", "WeirWaitsForValidator")
 }
 
+func TestAlertsForATrustedDisk(t *testing.T) {
+	t.Parallel()
+	r := newRecording(t, clustertest.Start(t, cluster.Options{Validators: 1, TrustOwnDisk: true}))
+	r.hold(5*time.Minute, func(now, _ sample) bool { return now.sum("weir_ready") == 1 })
+	r.fires("WeirTrustsOwnDisk")
+}
+
+func TestAlertsForAPeerThatNeverJoined(t *testing.T) {
+	s := healthy(t, cluster.Options{})
+	givenUp, cancel := context.WithCancel(s.ctx)
+	cancel()
+	if _, err := s.AddValidator(givenUp, false); err == nil {
+		t.Fatal("it was listed, and not only laid out")
+	}
+	check(t, s.Kill(0))
+	check(t, s.Restart(0))
+	s.hold(70*time.Minute, func(now, _ sample) bool { return now.sum("weir_strangers") == 1 })
+	s.fires("WeirPeerNeverJoined")
+}
+
 func TestAlertsForARegionThatCannotBeSpared(t *testing.T) {
 	s := healthy(t, cluster.Options{Regions: cluster.RegionsInTurn("fra", "ams", "lon")})
 	check(t, s.Kill(2))
