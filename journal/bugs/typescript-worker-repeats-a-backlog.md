@@ -12,7 +12,7 @@ A save needs several turns of the event loop, and got none between pages until t
 
 ## Fix
 
-After `apply` has held the loop for a second, the worker waits for a save. Pages are also cut to about a second of such work, by the last call's speed, since one whole page could outlast the lease.
+After the process's workers have held the loop for a second, each waits for a save. Pages are also cut to about a second of such work, by the last call's speed, since one whole page could outlast the lease.
 
 ## Test
 

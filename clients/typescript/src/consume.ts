@@ -1,6 +1,7 @@
 // The worker of one shard of a named consumer.
 
 import { FIRST_EPOCH, type Page } from "./api.js";
+import { blockedMs } from "./blocking.js";
 import type { Cluster } from "./cluster.js";
 import { ApiError, EpochError, permanent } from "./errors.js";
 import { asEpochError, startAfter } from "./pages.js";
@@ -92,7 +93,7 @@ export class Consumption {
     const { worker } = this;
     const cursor = worker.cursor && ((await worker.cursor()) || `0.0.${FIRST_EPOCH}.${this.cluster.logId.replaceAll("-", "")}`);
     this.#from = positionOf(cursor);
-    const asked = performance.now();
+    const [asked, blocked] = [performance.now(), blockedMs()];
     const answer = this.#ask("claim", { consumer: worker.consumer, shard: worker.shard, worker: name }, cursor, signal);
     let lease: Lease;
     try {
@@ -103,7 +104,7 @@ export class Consumption {
       return;
     }
     this.#from = positionOf(lease.cursor);
-    return this.#work({ lease, renewed: asked, busyMs: 0 }, signal);
+    return this.#work({ lease, renewed: asked, blocked }, signal);
   }
 
   async #work(held: Held, caller: AbortSignal | undefined): Promise<void> {
@@ -117,8 +118,7 @@ export class Consumption {
         for (const portion of this.#portions.of(page)) {
           while (needsSave(held)) await sleep(LOOK_EVERY_MS, signal);
           signal.throwIfAborted();
-          const busyMs = await this.#portions.time(portion, () => this.worker.apply(portion, held.lease, signal));
-          held.busyMs += busyMs;
+          await this.#portions.run(portion, () => this.worker.apply(portion, held.lease, signal));
           held.lease = { ...held.lease, cursor: portion.cursor };
         }
       }
@@ -146,11 +146,11 @@ export class Consumption {
     for (let began = performance.now(); ; ) {
       await sleep(Math.max(0, began + SAVE_EVERY_MS - performance.now()), signal);
       began = performance.now();
-      const { busyMs } = held;
+      const blocked = blockedMs();
       try {
         await this.#save(held.lease, false, signal);
         held.renewed = began;
-        held.busyMs -= busyMs;
+        held.blocked = blocked;
       } catch (error) {
         if (permanent(error)) throw error;
       }
@@ -182,12 +182,12 @@ interface Held {
   lease: Lease;
   /** When the last claim or save that succeeded was begun. */
   renewed: number;
-  /** For how long apply has held the event loop since then. */
-  busyMs: number;
+  /** What blockedMs gave then. */
+  blocked: number;
 }
 
 /**
  * A worker that was paused or cut off must hear that the shard is still its own.
- * One whose apply holds the event loop must give way, since a save takes several of its turns.
+ * Workers that hold the event loop must give way, since a save takes several of its turns.
  */
-const needsSave = (held: Held) => performance.now() - held.renewed >= LEASE_MS || held.busyMs >= SAVE_EVERY_MS;
+const needsSave = (held: Held) => performance.now() - held.renewed >= LEASE_MS || blockedMs() - held.blocked >= SAVE_EVERY_MS;
