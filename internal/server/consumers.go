@@ -42,7 +42,8 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 			return nil, api.FieldErrorf(api.Malformed, "worker", "must be %s", api.NameRule)
 		}
 		u := &wire.ShardUpdate{Consumer: c.Consumer, Shard: c.Shard, Position: c.Cursor.Position, Claim: &wire.ShardClaim{
-			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), ReadsArchive: readsArchive, CreateShards: c.CreateShards,
+			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), CreateShards: c.CreateShards,
+			ReadsArchive: readsArchive && (c.CreateShards == 0 || v.readsArchive()), // a Kafka client cannot ask a validator that has no such port
 		}}
 		if err := v.attribute(u, c.Token); err != nil {
 			return nil, err
@@ -50,7 +51,7 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 		// A standby's cursor may be out of date, so it is not judged. Any other's says more than its position does.
 		refusal := v.node.State.CheckShardUpdate(epoch, u)
 		if api.ReasonOf(refusal) != api.ShardHeld {
-			refusal = cmp.Or(v.node.State.CheckUndo(u, v.checkCursor(ctx, c.Cursor)), v.node.State.CheckFirstClaim(u), refusal)
+			refusal = cmp.Or(v.node.State.CheckUndo(u, v.checkCursor(ctx, c.Cursor)), v.node.State.CheckFirstClaim(u), refusal, v.node.State.PlaceSelfMade(u))
 		}
 		if updates[i] = u; refusal != nil {
 			return nil, refusal

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +27,7 @@ const (
 
 var errStillFetching = hint.Errorf(api.OverCapacity, hint.Election, "those records are still on their way from the archive, which gets only what writes leave; ask again")
 
-var errKeyElsewhere = hint.Errorf(api.Repairing, hint.Moment, "those records are in the archive, and this validator has no archive_identity; ask one that has")
+var errKeyElsewhere = hint.Errorf(api.Repairing, hint.Moment, "those records are in the archive, and this validator has no archive_identity; ask one that has, which may be a member that is out of reach")
 
 // readHistory must come before the validator serves. Downloads have a ration of their own, by the disk's rules.
 func (v *validator) readHistory(ctx context.Context, identities []age.Identity) {
@@ -62,18 +64,18 @@ func (v *validator) readsArchive() bool {
 	return v.archiveBegun() && (len(v.node.State.Cluster().GetArchive().GetRecipients()) == 0 || len(v.history.Identities) > 0)
 }
 
-// archiveServed reports whether any validator readsArchive, as far as this one has heard.
-func (v *validator) archiveServed() bool { return v.readsArchive() || v.onlyOthersReadArchive() }
+// archiveServed is false only if no validator readsArchive.
+func (v *validator) archiveServed() bool {
+	return v.readsArchive() || v.archiveBegun() && v.anotherMayHaveKey()
+}
 
-func (v *validator) onlyOthersReadArchive() bool {
-	if !v.archiveBegun() || v.readsArchive() {
-		return false
-	}
-	holders, told := ask(context.Background(), v.loop, func(answer func(int)) {
-		v.archiveKeys = v.node.ArchiveKeys(v.archiveKeys)
-		answer(len(v.archiveKeys))
+// anotherMayHaveKey also notes what the members in reach have said, for when they are not.
+func (v *validator) anotherMayHaveKey() bool {
+	may, told := ask(context.Background(), v.loop, func(answer func(bool)) {
+		v.keyless = v.node.Keyless(v.keyless)
+		answer(slices.Contains(slices.Collect(maps.Values(v.keyless)), false))
 	})
-	return holders > 0 || !told
+	return may || !told
 }
 
 // FetchArchived is feed.Archived's.
@@ -89,7 +91,7 @@ func (v *validator) FetchArchived(ctx context.Context, from uint64, filter api.F
 
 // explainKeyless answers a read of trimmed records at a validator that reads no archive. It calls none gone that another serves.
 func (v *validator) explainKeyless(trimmed error) error {
-	if v.onlyOthersReadArchive() {
+	if v.archiveServed() {
 		return errKeyElsewhere
 	}
 	if failure, ok := errors.AsType[*api.Error](trimmed); ok && v.node.State.Cluster().GetArchive().GetProgress() != nil {

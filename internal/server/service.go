@@ -32,7 +32,7 @@ type validator struct {
 	archiveLag      archive.Lag
 	lagTimes        atomic.Pointer[lagTimes]
 	backupReports   atomic.Int32     // under way
-	archiveKeys     map[string]bool  // which members had one when last heard; only for the loop
+	keyless         map[string]bool  // see node.Keyless; only for the loop
 	setFaults       func(api.Faults) // nil outside a lab
 }
 

@@ -40,7 +40,13 @@ func TestAValidatorWithoutTheArchivesKeySendsReadersOn(t *testing.T) {
 	s.trim(batchWrites, 0, 1, 2)
 	_, err := s.Endpoint(0).Call(s.context(), api.PathRecords+"?from=1", nil, new(api.Page))
 	s.failsWith(api.Repairing, err)
+	s.must(s.Stop(s.context(), 0, 2))
+	s.SetArchiveIdentity("")
+	s.must(s.Restart(0)) // which has now never heard from the holder
+	s.must(s.WaitReady(s.context(), 0))
 	s.says("resumed: 0", "consumer", "resume", "books", "--skip-trimmed", "--endpoint", s.URL(0))
+	s.SetArchiveIdentity(identity)
+	s.must(s.Restart(2))
 	s.consumesExactly(client.Worker{Consumer: "books"}, 1, s.last())
 }
 

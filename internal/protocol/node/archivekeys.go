@@ -1,15 +1,16 @@
 package node
 
-// ArchiveKeys says which of the other members can read an encrypted archive. For those out of reach, it keeps what was known.
-func (n *Node) ArchiveKeys(known map[string]bool) map[string]bool {
+import "github.com/weirlog/weir/internal/storage/record"
+
+// Keyless says of each other member whether it is known to have no key for an encrypted archive.
+// For one that is out of reach, it keeps what was known. An older release does not say.
+func (n *Node) Keyless(known map[string]bool) map[string]bool {
 	found := map[string]bool{}
 	for _, m := range n.peers.Roster().GetMembers() {
-		hasKey := known[m.Name]
 		if p := n.peers.Named(m.Name); n.peers.Reachable(n.options.Now(), p) {
-			hasKey = p.ClientPorts.GetArchiveKey()
-		}
-		if hasKey {
-			found[m.Name] = true
+			found[m.Name] = p.Pulse.Reads() >= record.Level5 && !p.ClientPorts.GetArchiveKey()
+		} else if m.Name != n.options.Name {
+			found[m.Name] = known[m.Name]
 		}
 	}
 	return found

@@ -148,12 +148,16 @@ func CheckConsumer(c *api.Command, level record.Level, last uint64) error {
 
 // PreparePlacing returns what to propose for a command that adds or resumes a consumer. The state must be current.
 func (s *State) PreparePlacing(c *api.Command, readsArchive bool) (*api.Command, error) {
-	_, from, _ := consumerIn(c)
-	if sure, unknown := OldestServed(s.Cluster(), readsArchive); unknown != nil && from < sure && (from != 0 || c.AddConsumer != nil) {
+	name, from, _ := consumerIn(c)
+	switch oldest, unknown := OldestServed(s.Cluster(), readsArchive); {
+	case unknown != nil && from < oldest && (from != 0 || c.AddConsumer != nil):
 		return nil, unknown
-	}
-	if c.ResumeConsumer != nil && s.Level() < record.Level5 {
+	case s.Level() >= record.Level5:
+	case c.ResumeConsumer != nil:
 		return s.resumeForLevel4(*c.ResumeConsumer, readsArchive)
+	case from == 0 && oldest <= s.Cluster().Trim.GetPosition() && s.Consumers().Named(name) == nil:
+		return nil, api.Errorf(api.Rejected, "until the upgrade to level 5 is finished, say where it starts: give --from %d for the archive's first record, or --from %d for the log's",
+			oldest, s.Cluster().Trim.GetPosition()+1)
 	}
 	return c, nil
 }

@@ -106,7 +106,7 @@ func resumeBooks(t *testing.T, s *State, r api.ResumeConsumer) (positions []uint
 
 func updateBooks(t *testing.T, s *State, u *wire.ShardUpdate) *wire.Shard {
 	t.Helper()
-	u.Consumer, u.Fence = "books", s.Consumers().Shard("books", 0).Fence
+	u.Consumer, u.Fence = "books", s.Consumers().Shard("books", 0).GetFence()
 	mustApply(t, s, &wire.Command{ShardUpdates: &wire.ShardUpdates{Epoch: s.Cluster().Epoch, Updates: []*wire.ShardUpdate{u}}})
 	return s.Consumers().Shard("books", 0)
 }
@@ -204,5 +204,18 @@ func TestAnOldShardsStartIsNotGuessed(t *testing.T) {
 		if err := s.CheckFirstClaim(empty); api.ReasonOf(err) != want {
 			t.Errorf("shard %d: got %v", shard, err)
 		}
+	}
+}
+
+func TestANewConsumerLeavesNoArchiveOutAtLevel4(t *testing.T) {
+	s := withBooks(t, record.Level4, 0)
+	s.setConsumers(nil)
+	s.Cluster().Trim, s.Cluster().Archive = &wire.Mark{Position: 50}, &wire.Archive{Progress: &wire.ArchiveProgress{After: 5}}
+	if _, err := s.PreparePlacing(&api.Command{AddConsumer: &api.AddConsumer{Name: "books"}}, true); api.ReasonOf(err) != api.Rejected {
+		t.Errorf("an add that names no start got %v", err)
+	}
+	claim := &wire.ShardUpdate{Consumer: "books", Claim: &wire.ShardClaim{Worker: "w", ReadsArchive: true, CreateShards: 1}}
+	if err := s.PlaceSelfMade(claim); err != nil || updateBooks(t, s, claim).Position != 5 {
+		t.Errorf("a group made %v: %v", s.Consumers(), err)
 	}
 }

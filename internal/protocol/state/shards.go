@@ -41,7 +41,7 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 	case epoch != cluster.GetEpoch():
 		return hint.Errorf(api.CatchingUp, hint.Moment, "a new epoch has just begun")
 	case c == nil && all.mayCreate(cluster, u):
-		_, unknown := startOfSelfMade(cluster, u)
+		_, unknown := storedStart(cluster, u)
 		return unknown
 	case shard == nil:
 		return errNoShard(c, u)
@@ -92,7 +92,24 @@ func (all Consumers) mayCreate(cluster *wire.Cluster, u *wire.ShardUpdate) bool 
 }
 
 func startOfSelfMade(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error) {
+	return OldestServed(cluster, u.Claim.ReadsArchive)
+}
+
+// storedStart is startOfSelfMade by the rule of the log's level. See PlaceSelfMade.
+func storedStart(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error) {
 	return OldestServed(cluster, u.Claim.ReadsArchive && cluster.Level() >= record.Level5)
+}
+
+// PlaceSelfMade has a claim that makes a consumer name its position, if the log's level would otherwise leave the archive out.
+func (s *State) PlaceSelfMade(u *wire.ShardUpdate) error {
+	if s.Level() >= record.Level5 || s.Consumers().Named(u.Consumer) != nil {
+		return nil
+	}
+	oldest, unknown := startOfSelfMade(s.Cluster(), u)
+	if oldest <= s.Cluster().Trim.GetPosition() {
+		u.Position, u.Claim.OwnPosition = oldest-1, true
+	}
+	return unknown
 }
 
 func errNoShard(c *wire.Consumer, u *wire.ShardUpdate) error {
@@ -139,7 +156,7 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 			continue
 		}
 		if c := all.Named(u.Consumer); c == nil {
-			first, _ := startOfSelfMade(cluster, u) // which check has found to be known
+			first, _ := storedStart(cluster, u) // which check has found to be known
 			c = newConsumer(cluster, u.Consumer, u.Claim.CreateShards, first)
 			if token, counts := senderOf(cluster, u); counts {
 				c.Tokens = []string{token.Name}
