@@ -38,7 +38,7 @@ func main() {
 		}()
 	}
 	fmt.Println(must(weir.Info(ctx)).Validator)
-	fmt.Scanln() // that validator's reads now hang
+	_, _ = fmt.Scanln() // that validator's reads now hang
 
 	minute, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
