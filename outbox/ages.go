@@ -16,6 +16,8 @@ type ages struct {
 	// Ran is how long the outbox had run, over all its starts, when this was stored.
 	Ran        time.Duration `json:"ran,omitempty"`
 	Milestones []milestone   `json:"marks,omitempty"`
+	// No restore will call for the voids through the position Expired.
+	Expired uint64 `json:"expired,omitempty"`
 }
 
 // A milestone says that everything through a position had committed by some moment.

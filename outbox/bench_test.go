@@ -57,7 +57,7 @@ func (m *merchant) dial(b *testing.B) *connection {
 func (c *connection) put(payload []byte) error {
 	const head = "%s HTTP/1.1\r\nHost: outbox\r\nAuthorization: Bearer %s\r\nWeir-Created: %s\r\nContent-Length: %d\r\n\r\n%s"
 	rand.Read(payload)
-	line, created, body := "PUT /v1/outbox/"+rand.Text(), time.Now().Format(time.RFC3339Nano), payload
+	line, created, body := "PUT /v1/outbox/"+rand.Text(), time.Now().Truncate(time.Millisecond).Format(time.RFC3339Nano), payload
 	if *together > 1 {
 		line, body = "POST /v1/outbox", []byte(`{"transfers":[`)
 		for range *together {

@@ -56,6 +56,9 @@ func (r *recovery) run(ctx context.Context) error {
 		kept = min(kept, held.RecoverFrom-1)
 	}
 	err = r.store.do(func(t *tx) {
+		if t.RecoverFrom == 0 {
+			t.yieldToVoids()
+		}
 		t.RecoverFrom, t.Lineage.From, t.Upgrade.CheckedAt = kept+1, min(t.Lineage.From, kept+1), min(t.Upgrade.CheckedAt, kept+1)
 	})
 	if err != nil {
@@ -71,7 +74,7 @@ func (r *recovery) run(ctx context.Context) error {
 	if err := r.revise(ctx, unsettled(func(r record) bool { return r.has(firstLeftBit) }), r.chooseID); err != nil {
 		return err
 	}
-	if err := r.store.do(func(t *tx) { t.Epoch, t.RecoverFrom = r.epoch, 0 }); err != nil {
+	if err := r.store.do(func(t *tx) { t.Epoch, t.RecoverFrom, t.Ages.Expired = r.epoch, 0, min(t.Ages.Expired, kept) }); err != nil {
 		return err
 	}
 	held = r.store.summary()
@@ -97,6 +100,7 @@ func (r *recovery) judge(ctx context.Context, old row) (row, error) {
 	case err != nil || old.Position <= kept:
 		return old, err
 	case old.State == Cancelled:
+		old.wasCancelled = !old.key.inherited()
 		return old.in(Cancelling), nil
 	case old.State == Conflict: // its caller has been refused, and the winner is another outbox's to send
 		return row{}, nil
@@ -113,13 +117,13 @@ func (s *sender) findAgain(ctx context.Context, old row) (row, error) {
 	switch {
 	case v.position != 0:
 	case old.State == TooOld || old.wasTooOld: // never to be sent again, since it may have been put under a new name
-		v.state = TooOld
+		return old.givenUp(), err
 	case old.State == Lost:
 		v.state = Lost
 	default:
 		v.state = cmp.Or(v.state, Lost)
 	}
-	return old.with(v, s.store.now()), err
+	return old.judged(v, s.store.now()), err
 }
 
 // horizonIn reports whether a lookup has ended in api.TooOld, and if so the last position

@@ -9,7 +9,7 @@ import (
 )
 
 // expiry drops the payloads that no restore will call for: those that are older than
-// Config.Keep, and that the log's backup holds if it has one.
+// Config.Keep, and that the log's backup holds if it has one. Voids expire by the same rule.
 type expiry struct {
 	*sender
 	// ranBefore is the running time of earlier starts. It is measured on a clock that nobody can set.
@@ -34,7 +34,7 @@ func (e *expiry) run(ctx context.Context, epoch uint64) {
 	)
 	err := e.inEpoch(epoch, func(t *tx) {
 		t.Ages.remove(func(m milestone) bool { return m.Epoch != epoch })
-		if !slices.ContainsFunc(t.chunks.list, func(b *chunk) bool { return b.KeptFrom != noneKept }) {
+		if !slices.ContainsFunc(t.chunks.list, func(b *chunk) bool { return b.KeptFrom != noneKept || b.Cancelled > 0 && t.reaches(b, t.Ages.Expired) }) {
 			t.Ages.Milestones = nil
 			return
 		}
@@ -99,7 +99,10 @@ func (e *expiry) inEpoch(epoch uint64, run func(*tx)) error {
 func (e *expiry) drop(ctx context.Context, m milestone, through uint64) error {
 	err := e.store.repeat(func(t *tx) (more bool) {
 		i := slices.IndexFunc(t.chunks.list, func(b *chunk) bool { return b.KeptFrom <= through })
-		if i < 0 || t.Epoch != m.Epoch {
+		if t.Epoch != m.Epoch {
+			return false
+		} else if i < 0 {
+			t.Ages.Expired = max(t.Ages.Expired, through)
 			return false
 		}
 		b := t.chunks.list[i]

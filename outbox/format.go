@@ -60,6 +60,8 @@ type facts struct {
 	Upgrade upgrade `json:"upgrade"`
 	// RecoverFrom, unless it is zero, is the first position that an unfinished recovery has put in doubt.
 	RecoverFrom uint64 `json:"recover_from,omitempty"`
+	// The transfers from Yielding on, unless that is zero, wait for other outboxes' voids; see yieldToVoids.
+	Yielding rowKey `json:"yielding,omitzero"`
 	oldFacts
 }
 
@@ -124,8 +126,10 @@ type row struct {
 	renewed bool
 	// firstLeft means that its first ID had been sent by then, so another backup may hold that.
 	firstLeft bool
-	// wasTooOld means that it has turned out to have committed, after it had been TooOld.
+	// wasTooOld means that it has been given up, so that only its void may be sent.
 	wasTooOld bool
+	// wasCancelled means that a recovery has undone its void.
+	wasCancelled bool
 	// promised means that an earlier release has called it cancelled, which it did only if it had never left.
 	promised bool
 	// unnamed means that it must not be sent under its old ID, and waits for its caller to give its time; see holdUnnamed.
@@ -172,8 +176,8 @@ const (
 	referenceAt = headBytes + 17
 	// These are the flags. Only version 2 set withdrawnBit. It had another use for the two lowest bits.
 	renewedBit, withdrawnBit, firstLeftBit, wasTooOldBit, promisedBit, unnamedBit = 0x80, 0x40, 0x20, 0x10, 0x08, 0x04
-	// uncomparedBit counts only in a row that is not inherited.
-	uncomparedBit = 0x01
+	// These count only in a row that is not inherited.
+	wasCancelledBit, uncomparedBit = 0x02, 0x01
 )
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld, 6: Cancelling, 7: Conflict}
@@ -208,6 +212,9 @@ func (r *row) appendHead(b []byte) []byte {
 	if r.unnamed {
 		flags |= unnamedBit
 	}
+	if r.wasCancelled {
+		flags |= wasCancelledBit
+	}
 	if r.uncompared {
 		flags |= uncomparedBit
 	}
@@ -237,6 +244,7 @@ func (r record) row() row {
 		wasTooOld:    r.has(wasTooOldBit),
 		promised:     r.has(promisedBit),
 		unnamed:      r.has(unnamedBit),
+		wasCancelled: r.has(wasCancelledBit) && !r.key().inherited(),
 		uncompared:   r.has(uncomparedBit) && !r.key().inherited(),
 	}
 	if r.position() != 0 {

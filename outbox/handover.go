@@ -23,10 +23,8 @@ func (s *sender) takeOver(ctx context.Context) error {
 	if s.cfg.OldOutboxesStopped {
 		return s.releaseWithheld(ctx)
 	}
-	info, err := s.client.Identity(ctx)
-	if err == nil && info.Level < voidLevel { // it may have risen since the client learned it
-		info, err = s.client.Info(ctx)
-	}
+	view, err := s.confirm(ctx)
+	info := view.Info
 	if err != nil {
 		return err
 	}
@@ -82,7 +80,7 @@ func (s *sender) dropOldPayments(ctx context.Context, info api.Info) error {
 func (s *sender) oldPayments(ctx context.Context, level uint32) (paid map[digest]bool, complete bool, err error) {
 	u, paid := s.store.summary().Upgrade, map[digest]bool{}
 	byTime, seen := search{after: u.Since.Add(-clocksDiffer), level: level}, map[api.ID]bool{}
-	if err := s.store.do(func(t *tx) { byTime.own = t.latestSpans(new(upgrade)) }); err != nil {
+	if err := s.store.do(func(t *tx) { byTime.own = t.latestSpans() }); err != nil {
 		return nil, false, err
 	}
 	byTime.excuse = func(id api.ID) (bool, error) {

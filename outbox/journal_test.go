@@ -155,3 +155,26 @@ func TestCancellingWhatTheSenderHoldsTakesLittleDisk(t *testing.T) {
 		t.Errorf("each cancellation took %d bytes", each)
 	}
 }
+
+func TestFramesOfADeletedJournalAreNotReplayed(t *testing.T) {
+	disk := memdisk.New()
+	s := newShop(t, outbox.Config{}.On(disk))
+	s.commit("a", "b")
+	var stale []byte
+	for _, stale = range s.journals(disk) {
+		break
+	}
+	s.restart()
+	s.commit("c")
+	killed := disk.Clone()
+	for name, data := range s.journals(killed) {
+		if strings.HasSuffix(name, ".a") {
+			must(t, mirror.Replace(killed, name, append(data, stale...)))
+		}
+	}
+	if s.restartOn(killed); s.Status().Forgot || s.Status().Committed != 3 || s.Status().Waiting != 0 {
+		t.Fatalf("the status is %+v", s.Status())
+	}
+	s.commit("d")
+	s.wantLog("a", "b", "c", "d")
+}

@@ -56,6 +56,9 @@ func withVersion(id api.ID, version byte) api.ID {
 // transfer is the row as callers see it.
 func (r *row) transfer() Transfer {
 	shown := r.Transfer
+	if r.State == Cancelled && r.wasTooOld && !r.key.inherited() {
+		shown = r.in(TooOld).Transfer
+	}
 	shown.ID = r.logID()
 	return shown
 }

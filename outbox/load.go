@@ -31,7 +31,8 @@ func numbersOf(kind string, names []string) (numbers []uint32) {
 // If there is no catalog and mayBeNew, it makes an empty store.
 func openStore(f *folder, cfg *Config, mayBeNew bool, onSettled func([]string)) (*store, error) {
 	s := &store{
-		sizes: cfg.sizes, clock: cfg.clock, folder: f, log: cfg.Log, notice: &notice{folder: f, log: cfg.Log}, onSettled: onSettled,
+		sizes: cfg.sizes, clock: cfg.clock, folder: f, log: cfg.Log, onSettled: onSettled,
+		notice: forgottenNotice(f, cfg.Log), overtaken: overtakenNotice(f, cfg.Log),
 		chunks: chunkSet{payloads: map[uint32]int64{}}, references: references{recent: map[[2]uint64]recentRow{}},
 		steps: make(chan step, groupSteps), done: make(chan struct{}), ended: make(chan struct{}), stalled: make(chan struct{}),
 	}
@@ -52,7 +53,7 @@ func (s *store) load(mayBeNew bool) error {
 	if err != nil {
 		return err
 	}
-	if err := s.notice.read(); err != nil {
+	if err := errors.Join(s.notice.read(), s.overtaken.read()); err != nil {
 		return err
 	}
 	for _, number := range slices.Backward(numbersOf("catalog", names)) {
@@ -132,7 +133,7 @@ func (t *tx) replay(first uint32, names []string) {
 			continue
 		}
 		s.journalNumber = number
-		frames, mended, err := mirror.Recover(s.folder, journalName(number), s.salt())
+		frames, mended, err := mirror.Recover(s.folder, journalName(number), s.salt(), t.Frames)
 		t.fail(err)
 		for _, name := range mended {
 			s.noteMended(name)

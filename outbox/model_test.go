@@ -55,6 +55,8 @@ type model struct {
 	boxes  []*replica
 	// forgets lets trims forget IDs at once, which alone may make a transfer too old.
 	forgets bool
+	// forgotten is the highest ID that any trim has forgotten. An outbox may void one that is no higher.
+	forgotten string
 
 	names     []outbox.Name
 	cancelled map[string]bool
@@ -152,6 +154,7 @@ func (m *model) strike() {
 		}
 	case 6:
 		m.log.Trim(!m.forgets || m.random.IntN(2) == 0)
+		m.forgotten = max(m.forgotten, m.log.Limit().String())
 	case 7:
 		m.backups = append(m.backups, m.log.Copy())
 	case 8:
@@ -287,7 +290,7 @@ func (m *model) checkHistory(epochs map[uint64][]api.Record) {
 		seen := map[string]bool{}
 		for _, r := range records {
 			reference := references[r.ID]
-			if seen[reference] || r.Void && !m.cancelled[reference] || !r.Void && string(r.Payload) != reference {
+			if seen[reference] || r.Void && !m.cancelled[reference] && r.ID.String() > m.forgotten || !r.Void && string(r.Payload) != reference {
 				m.t.Fatalf("epoch %d should not hold %+v, which is for %q", epoch, r, reference)
 			}
 			seen[reference] = true

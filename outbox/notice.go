@@ -11,37 +11,51 @@ import (
 )
 
 const (
-	noticeName = "FORGOTTEN"
+	noticeName    = "FORGOTTEN"
+	overtakenName = "OVERTAKEN"
 	// shownNoticeBytes bounds what the status repeats of the notice.
 	shownNoticeBytes = 600
 )
 
-// notice is a file in the store's folder, which says that damage has taken transfers.
-// Only their callers can put them again, so it is a problem until a person deletes it.
+// notice is a file in the store's folder, which tells of harm that only callers can
+// put right. So it is a problem until a person deletes it.
 type notice struct {
+	name, harm, advice string
+
 	folder *folder
 	log    *slog.Logger
 	text   atomic.Pointer[[]byte] // nil bytes if there is no file
+}
+
+func forgottenNotice(f *folder, log *slog.Logger) *notice {
+	return &notice{name: noticeName, harm: "the outbox has forgotten transfers", advice: "Repeat every request whose end you have not seen", folder: f, log: log}
+}
+
+func overtakenNotice(f *folder, log *slog.Logger) *notice {
+	return &notice{name: overtakenName, harm: "a restore undid the voids of transfers that another outbox has then paid", advice: "Reverse those payments", folder: f, log: log}
 }
 
 func (n *notice) stands() bool { return *n.text.Load() != nil }
 
 // read looks at the file. It is for the store's loop.
 func (n *notice) read() error {
-	text, err := mirror.ReadOne(n.folder, noticeName)
+	text, err := mirror.ReadOne(n.folder, n.name)
 	if err == nil {
 		n.text.Store(&text)
 	}
 	return err
 }
 
-// postNotice adds a line to the notice, durably.
-func (t *tx) postNotice(format string, args ...any) {
-	n, line := t.store.notice, fmt.Sprintf(format, args...)+"\n"
+// postNotice says that damage has taken transfers.
+func (t *tx) postNotice(format string, args ...any) { t.post(t.store.notice, format, args...) }
+
+// post adds a line to a notice, durably.
+func (t *tx) post(n *notice, format string, args ...any) {
+	line := fmt.Sprintf(format, args...) + "\n"
 	if text := string(*n.text.Load()); t.err == nil && !strings.Contains(text, line) {
-		t.fail(mirror.Replace(n.folder, noticeName, []byte(text+line)))
+		t.fail(mirror.Replace(n.folder, n.name, []byte(text+line)))
 		t.fail(n.read())
-		n.log.Error("the outbox's store is damaged", "error", n.problem())
+		n.log.Error("the outbox needs attention", "error", n.problem())
 	}
 }
 
@@ -51,6 +65,6 @@ func (n *notice) problem() error {
 	if text == nil {
 		return nil
 	}
-	return fmt.Errorf("the outbox has forgotten transfers. %.*s Repeat every request whose end you have not seen, and then delete %s",
-		shownNoticeBytes, strings.Join(strings.Fields(string(text)), " "), filepath.Join(n.folder.path, noticeName))
+	return fmt.Errorf("%s. %.*s %s, and then delete %s",
+		n.harm, shownNoticeBytes, strings.Join(strings.Fields(string(text)), " "), n.advice, filepath.Join(n.folder.path, n.name))
 }

@@ -227,49 +227,55 @@ func TestWhatARestoreLostIsSentAgain(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newShop(t, outbox.Config{CheckEvery: c.checkEvery})
-			references := s.putMany(1200) // more than one step's worth
-			s.drain()
-			s.log.Restore(100)
-			references = append(references, c.notice(s)...)
-			waitFor(t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
-			s.drain()
-			s.wantLog(references...)
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				s.cfg.CheckEvery = c.checkEvery
+				s.restart()
+				references := s.putMany(1200) // more than one step's worth
+				s.drain()
+				s.log.Restore(100)
+				references = append(references, c.notice(s)...)
+				waitFor(s.t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
+				s.drain()
+				s.wantLog(references...)
+			})
 		})
 	}
 }
 
 func TestOrderSurvivesRefusalsCancellingAndARestore(t *testing.T) {
-	s := newShop(t, outbox.Config{CheckEvery: time.Hour})
-	attempts := 0
-	s.log.Judge(func(w api.Write) (result api.Result) {
-		if attempts++; string(w.Payload) == "taken" {
-			result = api.Result{Outcome: api.Invalid, Reason: api.Conflict}
-		} else if attempts%7 == 0 || string(w.Payload) == "mistake" {
-			result = api.Result{Outcome: api.Refused, Reason: api.OverCapacity, RetryAfterMS: 1}
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cfg.CheckEvery = time.Hour
+		s.restart()
+		attempts := 0
+		s.log.Judge(func(w api.Write) (result api.Result) {
+			if attempts++; string(w.Payload) == "taken" {
+				result = api.Result{Outcome: api.Invalid, Reason: api.Conflict}
+			} else if attempts%7 == 0 || string(w.Payload) == "mistake" {
+				result = api.Result{Outcome: api.Refused, Reason: api.OverCapacity, RetryAfterMS: 1}
+			}
+			return result
+		})
+		var want []string
+		putMore := func() {
+			for range 100 {
+				want = append(want, fmt.Sprintf("sale-%03d", len(want)))
+				s.put(want[len(want)-1])
+			}
 		}
-		return result
+		putMore()
+		s.drain()
+		s.log.SetDown(true)
+		s.put("mistake", "taken")
+		putMore()
+		s.cancel("mistake")
+		s.log.Restore(50) // which the outbox hears of only by writing
+		s.log.SetDown(false)
+		putMore()
+		s.drain()
+		if got := s.log.Payloads(); !slices.Equal(got, want) {
+			s.t.Errorf("the log holds %q", got)
+		}
 	})
-	var want []string
-	putMore := func() {
-		for range 100 {
-			want = append(want, fmt.Sprintf("sale-%03d", len(want)))
-			s.put(want[len(want)-1])
-		}
-	}
-	putMore()
-	s.drain()
-	s.log.SetDown(true)
-	s.put("mistake", "taken")
-	putMore()
-	s.cancel("mistake")
-	s.log.Restore(50) // which the outbox hears of only by writing
-	s.log.SetDown(false)
-	putMore()
-	s.drain()
-	if got := s.log.Payloads(); !slices.Equal(got, want) {
-		t.Errorf("the log holds %q", got)
-	}
 }
 
 // awaitExpiry waits until the outbox holds only references, each of one byte.

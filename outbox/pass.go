@@ -115,7 +115,7 @@ func (p *pass) takeRows(t *tx, after rowKey, b *batch) rowKey {
 		return t.LastKey
 	}
 	for _, r := range rows {
-		if !r.key.inherited() && p.awaitsUpgrade.Load() { // and none after it is
+		if !r.key.inherited() && p.awaitsUpgrade.Load() || t.yields(r.key) { // which holds for all after it too
 			return t.LastKey
 		}
 		if payload := t.payload(r); payload != nil {

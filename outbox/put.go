@@ -24,6 +24,8 @@ type checkedItem struct {
 	Item
 	digest digest
 	aged   bool
+	// tooFine refuses it if neither the outbox nor the log holds its name.
+	tooFine error
 }
 
 // Put returns once the transfer is on disk. Repeating it is harmless, here or at another outbox of the
@@ -92,8 +94,13 @@ func (o *Outbox) answerFromLog(item *checkedItem, held State) (Transfer, error) 
 		}
 	}
 	switch missing := client.HasReason(err, api.NotFound); {
-	case held == "" && (missing || transfer.State == TooOld):
-		transfer.State, err = TooOld, o.tooOld(item.Name, item.aged)
+	case held == "" && missing && item.tooFine != nil:
+		err = item.tooFine
+	case (held == "" || held == TooOld) && (missing || transfer.State == TooOld):
+		transfer, err = o.turnDown(item.Name, item.Payload)
+		if err == nil && transfer.State == TooOld {
+			err = o.tooOld(item.Name, item.aged)
+		}
 	case missing: // another outbox may yet commit this payload, so a refusal could get it paid twice
 		err = api.Errorf(Unconfirmed, "reference %q has another payload here, whose state is %s, and the log holds neither; "+
 			"repeat the request, or cancel the transfer", item.Reference, held)
@@ -110,7 +117,7 @@ func (o *Outbox) check(items []Item) ([]checkedItem, error) {
 		if err := cmp.Or(err, checkPayload(item.Payload)); err != nil {
 			return checked, err
 		}
-		checked = append(checked, checkedItem{Item{name, item.Payload}, digestOf(item.Payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge)})
+		checked = append(checked, checkedItem{Item{name, item.Payload}, digestOf(item.Payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge), item.checkPrecision()})
 		bytes += len(item.Payload)
 	}
 	return checked, nil
@@ -123,9 +130,10 @@ func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
 	}
 	next := old.in(Waiting)
 	switch {
-	case old.State == "" && (aged || t.Upgrade.bars(name)):
+	case old.State == "" && (aged || t.Upgrade.bars(name) || item.tooFine != nil),
+		old.State == Committed && old.digest == digest{}: // which release 0.5.0 could leave
 		return old, errAskLog
-	case old.State == "":
+	case old.State == "", old.State == Lost && old.digest == digest{} && !old.key.inherited():
 		next = t.newRow(name, Waiting)
 	case old.digest != given && old.digest != digest{} && old.State != Cancelled:
 		if won := old.State == Committed && !old.uncompared; !won && !old.key.inherited() { // another outbox may have sent this payload
@@ -134,6 +142,7 @@ func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
 		return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
 	case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
 		next = t.newRow(name, Cancelling)
+		next.wasTooOld, next.wasCancelled = old.wasTooOld, old.wasCancelled
 	case old.State == Cancelling && old.payloadBytes == 0 && !old.key.inherited():
 		next = old
 	case old.State != Lost && !old.uncompared:

@@ -23,10 +23,12 @@ var errAskLog = errors.New("only the log can tell")
 
 func (o *Outbox) tooOld(name Name, aged bool) error {
 	if aged {
-		return api.Errorf(api.TooOld, "reference %q was created over %s ago, so the log may have forgotten whether it was paid; nothing was stored", name.Reference, o.cfg.MaxAge)
+		return api.Errorf(api.TooOld, "reference %q was created over %s ago, so the log may have forgotten whether it was paid; it will not be sent", name.Reference, o.cfg.MaxAge)
+	} else if !o.store.summary().Upgrade.bars(name) {
+		return nil // and the transfer's own Refusal says why
 	}
 	return api.Errorf(api.TooOld, "reference %q was created before the upgrade to release 0.5.0, so an earlier outbox may have paid it under another ID; "+
-		"nothing was stored; look for its payload in the log", name.Reference)
+		"it will not be sent; look for its payload in the log", name.Reference)
 }
 
 // Refusal is the error with which Put answers for a transfer that the outbox will never send, or else nil.
@@ -48,6 +50,7 @@ func (t Transfer) Refusal() error {
 // reaches the log first wins. It returns once the transfer is Cancelling on disk, and Wait tells the end.
 // A transfer that has ended already is returned as it is.
 func (o *Outbox) Cancel(name Name) (Transfer, error) {
+	tooFine := name.checkPrecision()
 	name, err := name.complete()
 	if err != nil {
 		return Transfer{}, err
@@ -60,7 +63,7 @@ func (o *Outbox) Cancel(name Name) (Transfer, error) {
 			o.sender.cancellations.Add(1)
 		case old.State != "":
 			return old, nil
-		case t.Upgrade.bars(name):
+		case t.Upgrade.bars(name) || tooFine != nil:
 			return old, errAskLog
 		default:
 			if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), 0)); err != nil {
@@ -71,8 +74,14 @@ func (o *Outbox) Cancel(name Name) (Transfer, error) {
 		t.replace(old, next)
 		return next, nil
 	})
-	if pause.Wake(o.sender.newVoid); errors.Is(err, errAskLog) {
-		return o.askLog(name, nil)
+	if pause.Wake(o.sender.newVoid); !errors.Is(err, errAskLog) {
+		return transfer, err
+	}
+	switch transfer, err = o.askLog(name, nil); {
+	case client.HasReason(err, api.NotFound):
+		err = cmp.Or(tooFine, err)
+	case transfer.State == TooOld:
+		return o.turnDown(name, nil)
 	}
 	return transfer, err
 }
@@ -163,7 +172,7 @@ func (o *Outbox) askLog(name Name, payload []byte) (Transfer, error) {
 		case err != nil:
 			cause = cmp.Or(cause, err)
 		case v.state != "" || upgrade.bars(name):
-			v.state = cmp.Or(v.state, TooOld)
+			v.state, r.wasTooOld = cmp.Or(v.state, TooOld), upgrade.bars(name) // a void says nothing of an old ID
 			r = r.with(v, o.store.now())
 			return r.transfer(), nil
 		case upgrade.Checked || name.Created.After(upgrade.Since):

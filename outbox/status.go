@@ -77,6 +77,7 @@ func (o *Outbox) Status() Status {
 	forgot := o.store.notice.problem()
 	status.Forgot = forgot != nil
 	report(forgot)
+	report(o.store.overtaken.problem())
 	report(o.sender.health.problem(held, attempts))
 	if status.AwaitsUpgrade = o.sender.awaitsUpgrade.Load(); status.AwaitsUpgrade {
 		report(errAwaitsUpgrade)

@@ -44,8 +44,9 @@ type store struct {
 	sizes
 	folder disk.FS
 	log    *slog.Logger
-	notice *notice
-	clock  func() time.Time
+	// notice tells of damage, and overtaken of cancellations that have been reversed.
+	notice, overtaken *notice
+	clock             func() time.Time
 	// place is the source that follows from where the folder is.
 	place uint32
 

@@ -34,8 +34,10 @@ func (o *Outbox) tend(ctx context.Context) {
 		}
 		revived := false
 		err := o.store.do(func(t *tx) {
-			if t.store.notice.stands() {
-				t.fail(t.store.notice.read())
+			for _, n := range []*notice{t.store.notice, t.store.overtaken} {
+				if n.stands() {
+					t.fail(n.read())
+				}
 			}
 			if turn%scrubTurns == 0 {
 				scrubbed = t.scrubNext(scrubbed)

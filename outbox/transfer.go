@@ -58,7 +58,7 @@ const MaxReferenceBytes = 200
 type Name struct {
 	// Reference is the caller's own, such as an order number.
 	Reference string `json:"reference"`
-	// Created is when the caller created the transfer, and counts to the millisecond. It must be the same
+	// Created is when the caller created the transfer, in whole milliseconds. It must be the same
 	// in every call. It may be left zero if the reference is a UUIDv7 or a ULID, which has a time of its own.
 	Created time.Time `json:"created,omitzero"`
 }
@@ -70,6 +70,18 @@ func (n Name) complete() (_ Name, err error) {
 	}
 	n.Created, err = api.Created(n.Reference, n.Created)
 	return n, err
+}
+
+// checkPrecision refuses a time that a database might round into the next millisecond, and so into another transfer.
+func (n Name) checkPrecision() error {
+	whole := n.Created.Truncate(time.Millisecond)
+	if whole.Equal(n.Created) {
+		return nil
+	} else if _, dated := api.ReferenceTime(n.Reference); dated { // which takes no other time
+		return nil
+	}
+	return api.FieldErrorf(api.Malformed, "created", "is finer than a millisecond, and a database that rounds it could make a repeat into a second transfer; "+
+		"cut it to %s before you store it, and send that under the same reference", whole.UTC().Format(time.RFC3339Nano))
 }
 
 // Transfer is what is known of one name.

@@ -13,7 +13,7 @@ func (s *sender) holdUnnamed(ctx context.Context, late func(record) bool) error 
 	err := s.revise(ctx, unsettled(late), func(ctx context.Context, r row) (row, error) {
 		v, err := s.lookUp(ctx, &r) // a fast clock may have dated one that was sent in time
 		if r.unnamed = v.state == "" || v.position == 0 && !u.withheld(r.key); !r.unnamed {
-			return r.with(v, s.store.now()), err
+			return r.judged(v, s.store.now()), err
 		} else if r.State == Waiting {
 			r = r.in(Lost)
 		}

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -100,6 +99,15 @@ func (k rowKey) issued() time.Time {
 	return moment
 }
 
+// confirm is for whatever the store will keep, since a validator that is empty or behind gives too low a level.
+func (s *sender) confirm(ctx context.Context) (client.View, error) {
+	known, err := s.client.Identity(ctx)
+	if err != nil || known.Level >= voidLevel { // which never changes within an epoch
+		return client.View{Info: known}, err
+	}
+	return s.gateway.Confirm(ctx)
+}
+
 // checkUpgrade settles Barred, and holds back the transfers that were accepted before that was known.
 func (s *sender) checkUpgrade(ctx context.Context) error {
 	held := s.store.summary()
@@ -107,7 +115,7 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 		return nil
 	}
 	var lag time.Duration
-	info, err := s.client.Info(ctx)
+	info, err := s.confirm(ctx)
 	if err == nil && (info.Level < voidLevel || !info.UpgradedAt.IsZero()) {
 		lag, err = s.slowBy(ctx)
 	}
@@ -119,23 +127,10 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 			return err
 		}
 	}
-	var checkedAt uint64
-	if info.Level < voidLevel {
-		end, err := s.gateway.CheckIn(ctx)
-		if err != nil {
-			return err
-		}
-		checkedAt = end.Last + 1
-	}
 	held = s.store.summary()
-	barred := held.Upgrade.Since
-	switch {
-	case info.Level >= voidLevel:
-		barred = info.UpgradedAt.Time
-	case info.Level == 0 && held.Inherits: // any other may stand in for a folder whose transfers have yet to be sent
-		if barred, err = s.searchOldLog(ctx, held); err != nil {
-			return err
-		}
+	barred, checkedAt := info.UpgradedAt.Time, uint64(0)
+	if info.Level < voidLevel { // the log cannot show what other old folders have accepted or cancelled
+		barred, checkedAt = held.Upgrade.Since, info.Last+1
 	}
 	repeatsAfter, err := s.findRepeats(ctx, held, info.Level)
 	if err != nil {
@@ -169,11 +164,13 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 	return s.store.do(func(t *tx) { t.Upgrade.Checked, t.Upgrade.CheckedAt, t.oldFacts = true, checkedAt, oldFacts{} })
 }
 
-// findOrGiveUp makes a row TooOld, unless the log holds its ID.
+// findOrGiveUp gives a row up, unless the log holds its ID.
 func (s *sender) findOrGiveUp(ctx context.Context, r row) (row, error) {
 	v, err := s.lookUp(ctx, &r)
-	v.state = cmp.Or(v.state, TooOld)
-	return r.with(v, s.store.now()), err
+	if v.position == 0 || v.state == Cancelled && !r.key.inherited() { // a void says nothing of an old ID
+		return r.givenUp(), err
+	}
+	return r.judged(v, s.store.now()), err
 }
 
 // unsettled is a source for revise, of some of the rows that the log is not known to hold.
@@ -200,21 +197,6 @@ func (s *sender) chooseID(ctx context.Context, r row) (row, error) {
 // span is a run of positions that all hold this folder's transfers.
 type span struct{ first, last uint64 }
 
-// searchOldLog asks a validator of release 0.4.0 for the time after which all earlier outboxes' IDs have rows here.
-func (s *sender) searchOldLog(ctx context.Context, held *summary) (time.Time, error) {
-	var own []span
-	u := held.Upgrade
-	u.barThrough(u.Since.Add(-s.cfg.MaxAge))
-	if err := s.store.do(func(t *tx) { own = t.latestSpans(&u) }); err != nil {
-		return time.Time{}, err
-	}
-	known, stranger, err := s.findStranger(ctx, search{after: u.Barred, own: own})
-	if stranger {
-		known = u.Since
-	}
-	return known, err
-}
-
 // findRepeats returns the key after which inherited rows may be repeats. They may if the earlier
 // release took them in an old copy of its folder, before the log could show that it was one.
 func (s *sender) findRepeats(ctx context.Context, held *summary, level uint32) (after rowKey, err error) {
@@ -231,8 +213,8 @@ func (s *sender) findRepeats(ctx context.Context, held *summary, level uint32) (
 	return held.LastKey, err
 }
 
-// latestSpans returns those of the newest commits, and bars the time that they do not cover.
-func (t *tx) latestSpans(u *upgrade) (own []span) {
+// latestSpans returns those of the newest commits.
+func (t *tx) latestSpans() (own []span) {
 	chunks := 0
 	for _, c := range slices.Backward(t.chunks.list) {
 		if c.Committed == 0 {
@@ -243,7 +225,6 @@ func (t *tx) latestSpans(u *upgrade) (own []span) {
 			switch last := len(own) - 1; {
 			case r.position() == 0 || !r.key().inherited():
 			case len(own) > searchedSpans || chunks > searchedChunks:
-				u.barThrough(r.key().issued())
 				return own
 			case last >= 0 && own[last].first == r.position()+1:
 				own[last].first--

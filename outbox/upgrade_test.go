@@ -33,7 +33,7 @@ func onAnOldLog(t *testing.T, run func(s *shop, old *oldFolder)) {
 
 func namedNow(reference string) outbox.Name {
 	defer time.Sleep(time.Millisecond)
-	return outbox.Name{Reference: reference, Created: time.Now()}
+	return outbox.Name{Reference: reference, Created: time.Now().Truncate(time.Millisecond)}
 }
 
 func (f *oldFolder) take(reference string, state outbox.State) outbox.Name {
@@ -96,16 +96,19 @@ func TestAnUpgradedFolderDrainsUnderItsOldIDsAndVoidsItsCancellations(t *testing
 		names = append(names, old.take("waiting", outbox.Waiting), old.take("cancelled", outbox.Cancelled), old.take("withdrawn", outbox.Waiting))
 		old.last().Withdrawn = true
 		old.upgrade(fmt.Sprintf(`"lineage": {"tag": 1, "unchecked": %q},`, old.rows[0].ID))
+		time.Sleep(time.Millisecond)
 		for _, name := range append(names, slow, namedNow("new")) {
 			s.pay(name)
 		}
-		s.wantPaid("paid", "unanswered", "renewed", "waiting", "slow", "new")
-		if s.restart(); s.Status().Cancelling != 2 || s.log.Records()[3].ID != old.rows[3].ID {
+		s.wantPaid("paid", "unanswered", "renewed", "waiting", "new")
+		if s.restart(); s.Status().Cancelling != 3 || s.log.Records()[3].ID != old.rows[3].ID {
 			s.t.Fatalf("the status is %+v, and the log holds %+v", s.Status(), s.log.Records())
 		}
 		s.log.Upgrade()
 		s.wantVoid("cancelled")
 		s.wantVoid("withdrawn")
+		s.drain()
+		wantRefusal(s.t, api.TooOld)(s.Put(slow, []byte(slow.Reference)))
 	})
 }
 
@@ -153,20 +156,27 @@ func TestAReferenceFromBeforeTheUpgradeIsNeverPaidAgainOrCalledCancelled(t *test
 					put, cancelled := old.take("put", outbox.Committed), old.take("given up", outbox.Committed)
 					change(s.log)
 					lose(s, old)
+					wantTooOld := func(awaitsVoids bool) {
+						for _, name := range []outbox.Name{put, cancelled} {
+							if got, err := s.Get(name); err != nil || got.State != outbox.TooOld && (!awaitsVoids || got.State != outbox.Cancelling) {
+								s.t.Fatalf("it says %+v, %v", got, err)
+							}
+						}
+					}
 					for range 2 { // before the log has answered, and after
 						_, _ = s.Put(put, []byte(put.Reference))
 						_, _ = s.Cancel(cancelled)
 						s.wantPaid("first", "put", "given up")
-						for _, name := range []outbox.Name{put, cancelled} {
-							if got, err := s.Get(name); err != nil || got.State != outbox.TooOld {
-								s.t.Fatalf("it says %+v, %v", got, err)
-							}
-						}
+						wantTooOld(log != "an upgraded log")
 						_, err := s.Prune(s.t.Context(), outbox.Pruning{Before: time.Now(), Lost: true})
 						must(s.t, err)
 					}
 					s.pay(namedNow("new"))
+					if s.wantPaid("first", "put", "given up", "new"); log != "an upgraded log" {
+						s.log.Upgrade()
+					}
 					s.wantPaid("first", "put", "given up", "new")
+					wantTooOld(false)
 				})
 			})
 		}
@@ -268,6 +278,9 @@ func TestAPrunedReferenceOfACallerWhoseClockWasAheadIsNotPaidAgain(t *testing.T)
 		s.log.SetDown(false)
 		time.Sleep(2 * keep)
 		s.wantPruned(time.Now(), 1)
+		wantRefusal(s.t, outbox.Unconfirmed)(s.Put(paid, []byte(paid.Reference)))
+		s.log.Upgrade()
+		s.wantPaid("paid")
 		wantRefusal(s.t, api.TooOld)(s.Put(paid, []byte(paid.Reference)))
 	})
 }
@@ -290,21 +303,19 @@ func TestAFolderThatWasNeverCheckedIsCheckedByUpgradedValidatorsToo(t *testing.T
 	}
 }
 
-func TestTheSearchOfAnOldLogIsShortHoweverLongTheFoldersHistory(t *testing.T) {
+func TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne(t *testing.T) {
 	onAnOldLog(t, func(s *shop, old *oldFolder) {
-		hidden := (&oldFolder{shop: s, tag: 2}).take("another outbox's", outbox.Committed)
-		for i := range 2000 {
-			old.take(fmt.Sprint(i), outbox.Committed)
-			s.log.Append(api.Write{Gateway: "other", Void: true})
-		}
-		slow := namedNow("slow")
-		old.take("last", outbox.Committed)
-		want := append(s.log.Payloads(), "slow")
+		standby := &oldFolder{shop: s.another(), tag: 2}
+		old.take("first", outbox.Committed)
+		waiting := standby.take("waiting", outbox.Waiting)
 		old.upgrade("")
-		s.pay(hidden)
-		s.pay(slow)
-		if s.wantPaid(want...); s.log.Searches.Load() > 300 {
-			s.t.Errorf("it asked %d times", s.log.Searches.Load())
+		s.wantPaid("first")
+		standby.upgrade("")
+		s.wantPaid("first", "waiting")
+		s.log.Upgrade()
+		wantRefusal(s.t, api.TooOld)(s.Put(waiting, []byte(waiting.Reference)))
+		if s.wantPaid("first", "waiting"); s.log.Searches.Load() > 0 {
+			s.t.Errorf("it searched the log %d times", s.log.Searches.Load())
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -138,15 +139,24 @@ func (s *sender) settle(verdicts []verdict) error {
 }
 
 func (t *tx) settle(r row, v verdict) {
-	next := r.with(v, t.now)
+	if r.wasCancelled && (v.state == Committed || v.state == Conflict) {
+		t.post(t.store.overtaken, "Reference %q is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
+	}
+	t.replace(r, r.judged(v, t.now))
+	t.Binding.Fixed = true
+}
+
+// judged returns what any verdict of the log makes of a row, which may be no row.
+func (r row) judged(v verdict, now time.Time) row {
 	switch {
 	case v.state == Committed && r.digest == digest{}: // another outbox has paid it, and answers for it after a restore
-		next = row{}
+		return row{}
 	case v.state == TooOld && r.State == Cancelling && r.promised: // it had never left, and now it cannot commit
-		next = r.in(Cancelled)
+		return r.in(Cancelled)
+	case v.state == Cancelled && (r.wasTooOld || r.State == TooOld) && !r.key.inherited(): // it may have been paid before its void
+		return r.in(TooOld)
 	}
-	t.replace(r, next)
-	t.Binding.Fixed = true
+	return r.with(v, now)
 }
 
 // revise replaces rows with what judge makes of each, which may ask the log. Nothing is being sent meanwhile.

@@ -33,7 +33,7 @@ func (s *sender) watchLog(ctx context.Context) {
 		}
 		// Gateways that started together should not ask together.
 		select {
-		case <-time.After(time.Duration(float64(s.cfg.CheckEvery) * (0.5 + rand.Float64()))):
+		case <-time.After(time.Duration(float64(s.cfg.CheckEvery) * (0.6 + 0.35*rand.Float64()))):
 		case <-s.reportDue:
 			skipped = busyChecks
 		case <-ctx.Done():

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 
 	strictjson "github.com/go-json-experiment/json"
@@ -26,9 +29,14 @@ type transfer struct {
 func tillHandler(box *outbox.Outbox) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("PUT /transfers/{reference}", func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxTransferBytes))
+		if err != nil && !errors.As(err, new(*http.MaxBytesError)) { // an earlier request may have been stored, so this is no refusal
+			http.Error(w, "the body did not arrive whole, so send it again", http.StatusServiceUnavailable)
+			return
+		}
 		var t transfer
 		// encoding/json would replace text that is not UTF-8, and so give two accounts one name.
-		err := strictjson.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxTransferBytes), &t, strictjson.MatchCaseInsensitiveNames(true))
+		err = cmp.Or(err, strictjson.Unmarshal(body, &t, strictjson.MatchCaseInsensitiveNames(true)))
 		if err != nil || t.From == "" || t.To == "" || t.Cents <= 0 {
 			http.Error(w, `want {"from": NAME, "to": NAME, "cents": a whole number above zero, "created": TIME}`, http.StatusBadRequest)
 			return

@@ -15,8 +15,8 @@ import java.time.Duration;
  *
  * <pre>java Pay.java http://127.0.0.1:8400 outbox/token sale-1042 2027-01-31T09:30:00Z '{"from": "ann", "to": "shop-17", "cents": 1250}'</pre>
  *
- * The time is that at which the sale was created. Running it again with the same reference
- * and time, even at another outbox, never makes a second transfer.
+ * The time is that at which the sale was created, in whole milliseconds. Running it again with
+ * the same reference and time, even at another outbox, never makes a second transfer.
  * It goes by the status code alone, so it needs no JSON library.
  */
 public class Pay {
@@ -51,10 +51,12 @@ public class Pay {
                         return;
                     }
                     case 202 -> System.err.println("safe in the outbox, and still waiting");
-                    case 503 -> System.err.print("will try again: " + answer.body()); // full, or stopping
                     default -> {
-                        System.err.print(answer.body());
-                        System.exit(1);
+                        if (answer.statusCode() / 100 == 4) {
+                            System.err.print(answer.body());
+                            System.exit(1);
+                        }
+                        System.err.println("will try again after status " + answer.statusCode()); // which may be a load balancer's
                     }
                 }
             } catch (IOException error) {

@@ -2,8 +2,8 @@
 
     python3 pay.py http://127.0.0.1:8400 outbox/token sale-1042 2027-01-31T09:30:00Z '{"from": "ann", "to": "shop-17", "cents": 1250}'
 
-The time is that at which the sale was created. Running it again with the same reference
-and time, even at another outbox, never makes a second transfer.
+The time is that at which the sale was created, in whole milliseconds. Running it again with
+the same reference and time, even at another outbox, never makes a second transfer.
 """
 
 import http.client
@@ -21,12 +21,12 @@ def call(address, headers, method, path, body=None):
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
-            answer = json.load(response)
-            if response.status < 300:
-                return answer
-            if response.status != 503:  # 503 means that it is full, or stopping
-                sys.exit(f"{answer['reason']}: {answer['message']}")
-            print("will try again:", answer["message"], file=sys.stderr)
+            text = response.read()
+            if response.status in (200, 202):
+                return json.loads(text)
+            if 400 <= response.status < 500:
+                sys.exit(text.decode(errors="replace"))
+            print("will try again after status", response.status, file=sys.stderr)  # which may be a load balancer's
         except (OSError, http.client.HTTPException) as error:
             print("will try again:", error, file=sys.stderr)
         finally:
@@ -42,10 +42,8 @@ def main(address, token_file, reference, created, payload):
     transfer = call(address, headers, "PUT", path, payload.encode())
 
     # Asking by another PUT works even if that disk has been lost meanwhile.
-    while transfer["state"] == "waiting":
+    while transfer["state"] != "committed":
         transfer = call(address, headers, "PUT", path + "?wait=30s", payload.encode())
-    if transfer["state"] != "committed":
-        sys.exit(f"the transfer is {transfer['state']}")
     print("committed at position", transfer["position"])
 
 

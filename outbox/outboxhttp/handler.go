@@ -229,7 +229,8 @@ func readBody(r *http.Request, limit int, lease *limits.Lease) ([]byte, error) {
 		_, _ = io.CopyN(io.Discard, r.Body, maxDiscarded)
 	}
 	if err != nil && !errors.Is(err, errBytes) {
-		err = api.FieldErrorf(api.Malformed, "payload", "the body did not arrive whole: %v", err)
+		// A 4xx would end the caller's repeats, though an earlier one may have been stored.
+		err = api.Errorf(outbox.Unconfirmed, "the body did not arrive whole, so repeat the request: %v", err)
 	}
 	return body, err
 }

@@ -48,7 +48,7 @@ type site struct {
 
 func newSite(t *testing.T, maxBytes int64) *site {
 	s := &site{t: t, log: fakelog.New(), header: http.Header{"Authorization": {"Bearer " + token}}}
-	s.header.Set(HeaderCreated, time.Now().Format(time.RFC3339Nano))
+	s.header.Set(HeaderCreated, time.Now().Format(time.RFC3339))
 	var err error
 	s.spec, err = openapi3.NewLoader().LoadFromData(OpenAPI)
 	must(t, err)
@@ -150,6 +150,8 @@ func TestATransferNeedsItsOneTime(t *testing.T) {
 		s.want("PUT /v1/outbox/"+uuid+"?wait=60s", "pay", 200, `"position":1`)
 		s.want("PUT /v1/outbox/"+ulid+"?wait=60s", "pay", 200, `"created":"`+theirTime)
 	}
+	s.want("PUT /v1/outbox/a", "pay", 400, "cut it to "+theirTime)
+	s.header.Set(HeaderCreated, "2030-01-31T17:30:00.123000+05:30")
 	s.want("PUT /v1/outbox/a", "pay", 202, "")
 	s.header.Set(HeaderCreated, "2030-01-31T12:00:00.124Z")
 	for _, method := range []string{"PUT", "GET", "DELETE"} {

@@ -125,7 +125,7 @@ func (m *merchant) ask(method, path string, created time.Time, body []byte, repl
 
 // sell puts one transfer, whose payload begins with its reference, and now and then tries to cancel it.
 func (m *merchant) sell() {
-	t := transfer{Reference: fmt.Sprintf("%x", randomBytes(referenceBytes/2)), Created: time.Now()}
+	t := transfer{Reference: fmt.Sprintf("%x", randomBytes(referenceBytes/2)), Created: time.Now().Truncate(time.Millisecond)}
 	var accepted struct{ ID string }
 	t.Put = m.ask(http.MethodPut, "/v1/outbox/"+t.Reference, t.Created, append([]byte(t.Reference), randomBytes(160)...), &accepted)
 	t.ID = accepted.ID

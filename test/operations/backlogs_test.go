@@ -117,7 +117,7 @@ func (s *backlogs) fill(from time.Duration, count int) outbox.Config {
 	s.made++
 	noise := api.NewSigner(api.Synthetic, s.key.Secret)
 	s.inParallel(1000, count, func(i int) error {
-		name := outbox.Name{Reference: fmt.Sprint(s.made, "-", i), Created: s.end.Add(from + createdEvery*time.Duration(i))}
+		name := outbox.Name{Reference: fmt.Sprint(s.made, "-", i), Created: s.end.Add(from + createdEvery*time.Duration(i)).Truncate(time.Millisecond)}
 		first := noise.Sign([]byte(name.Reference))
 		second := noise.Sign(first[:])
 		_, err := box.Put(name, append(first[:], second[:]...))

@@ -50,7 +50,7 @@ type sales struct {
 func (o *oldOutbox) sell(ctx context.Context, till int) sales {
 	sold := sales{cancelled: map[string]int{}}
 	for n := 0; ctx.Err() == nil; n++ {
-		name := outbox.Name{Reference: fmt.Sprintf("till%d-%d", till, n), Created: time.Now()}
+		name := outbox.Name{Reference: fmt.Sprintf("till%d-%d", till, n), Created: time.Now().Truncate(time.Millisecond)}
 		time.Sleep(time.Duration(10+5*till) * time.Millisecond) // so that the tills' times cross
 		sold.names = append(sold.names, name)
 		for _, name := range []outbox.Name{name, sold.names[n/2]} {

@@ -20,7 +20,7 @@ import (
 
 // sale puts a new transfer.
 func (o *oldOutbox) sale(reference string) outbox.Name {
-	name := outbox.Name{Reference: reference, Created: time.Now()}
+	name := outbox.Name{Reference: reference, Created: time.Now().Truncate(time.Millisecond)}
 	if own, dated := api.ReferenceTime(reference); dated {
 		name.Created = own
 	}

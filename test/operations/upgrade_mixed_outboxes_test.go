@@ -78,7 +78,7 @@ func TestATransferThatIsPutAtAnOldAndANewOutboxIsPaidOnce(t *testing.T) {
 		o.start()
 		o.wantPaid()
 		g := sold{replica: o.addReplica()}
-		g.paid, g.onlyNew = g.put(o.sale("paid")), g.put(outbox.Name{Reference: "only-new", Created: time.Now()})
+		g.paid, g.onlyNew = g.put(o.sale("paid")), g.put(outbox.Name{Reference: "only-new", Created: time.Now().Truncate(time.Millisecond)})
 		o.wantPaid(g.paid)
 		o.kill()
 		o.start("--endpoint", o.nowhere())

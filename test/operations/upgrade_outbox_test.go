@@ -23,7 +23,7 @@ import (
 )
 
 // testsBegan is the time of every transfer that transferNamed names.
-var testsBegan = time.Now()
+var testsBegan = time.Now().Truncate(time.Millisecond)
 
 func transferNamed(reference string) outbox.Name {
 	return outbox.Name{Reference: reference, Created: testsBegan}
@@ -91,7 +91,7 @@ func (o *oldOutbox) call(method, path, body string, answer any) error {
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+o.token)
-	request.Header.Set(outboxhttp.HeaderCreated, time.Now().Format(time.RFC3339Nano)) // only old transfers are asked about twice
+	request.Header.Set(outboxhttp.HeaderCreated, time.Now().Truncate(time.Millisecond).Format(time.RFC3339Nano)) // only old transfers are asked about twice
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err

@@ -71,7 +71,7 @@ func (m *merchant) all() (transfers []*transfer) {
 
 func (m *merchant) newTransfer(size int) (t *transfer) {
 	m.note(func() {
-		t = &transfer{reference: fmt.Sprint("sale-", len(m.transfers)), created: time.Now().Add(-rand.N(time.Minute)), size: size}
+		t = &transfer{reference: fmt.Sprint("sale-", len(m.transfers)), created: time.Now().Add(-rand.N(time.Minute)).Truncate(time.Millisecond), size: size}
 		m.transfers = append(m.transfers, t)
 	})
 	return t

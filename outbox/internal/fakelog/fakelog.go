@@ -126,6 +126,13 @@ func (l *Log) Trim(remember bool) {
 	}
 }
 
+// Limit is the highest ID that the log has forgotten.
+func (l *Log) Limit() api.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.limit
+}
+
 func (h *horizon) bars(id api.ID) bool {
 	return id.Version() == 7 && bytes.Compare(id[:], h.limit[:]) <= 0
 }

@@ -116,7 +116,8 @@ const (
 	whole
 )
 
-func frameAt(data []byte, offset int, salt uint32) (Frame, soundness) {
+// frameAt takes no frame that is numbered at or below after. That is what a deleted journal has left in a sector.
+func frameAt(data []byte, offset int, salt uint32, after uint64) (Frame, soundness) {
 	if offset+HeadBytes > len(data) || string(data[offset:offset+len(magic)]) != magic {
 		return Frame{}, none
 	}
@@ -127,7 +128,7 @@ func frameAt(data []byte, offset int, salt uint32) (Frame, soundness) {
 	}
 	f := Frame{Number: binary.BigEndian.Uint64(head[4:]), Bulk: rest[:bulk], Changes: rest[bulk : bulk+changes]}
 	switch {
-	case frameChecksum(salt, head, f.Changes) != binary.BigEndian.Uint32(head[24:]):
+	case f.Number <= after, frameChecksum(salt, head, f.Changes) != binary.BigEndian.Uint32(head[24:]):
 		return Frame{}, none
 	case crc32.Checksum(f.Bulk, castagnoli) != binary.BigEndian.Uint32(head[20:]):
 		return f, changesOnly
@@ -143,10 +144,10 @@ type found struct {
 	differs      bool // from the other copy
 }
 
-func findFrames(copies [2][]byte, salt uint32) (frames []found) {
+func findFrames(copies [2][]byte, salt uint32, after uint64) (frames []found) {
 	for offset := 0; offset < max(len(copies[0]), len(copies[1])); {
-		a, inA := frameAt(copies[0], offset, salt)
-		b, inB := frameAt(copies[1], offset, salt)
+		a, inA := frameAt(copies[0], offset, salt, after)
+		b, inB := frameAt(copies[1], offset, salt, after)
 		order := cmp.Or(cmp.Compare(inA, inB), cmp.Compare(a.size(), b.size()))
 		best := found{a, inA, offset, 0, order != 0}
 		if order < 0 {
@@ -156,7 +157,9 @@ func findFrames(copies [2][]byte, salt uint32) (frames []found) {
 			offset++
 			continue
 		}
-		frames, offset = append(frames, best), offset+best.size()
+		if frames, offset = append(frames, best), offset+best.size(); len(best.Changes) > 0 {
+			after = best.Number
+		}
 	}
 	if last := len(frames) - 1; last >= 0 && frames[last].soundness != whole {
 		return frames[:last]
@@ -180,9 +183,9 @@ func accountsFor(frames []found, copies [2][]byte, unreadable [2]bool) bool {
 	return closed || !unreadable[0] && len(copies[0]) >= len(copies[1]) || !unreadable[1] && len(copies[1]) >= len(copies[0])
 }
 
-// Recover returns every frame that either copy holds, and leaves them durable in both. It names
+// Recover returns every frame past a number that either copy holds, and leaves them durable in both. It names
 // the copies that it found damaged. A frame that both lack shows as a gap in the numbers.
-func Recover(folder disk.FS, name string, salt uint32) (frames []Frame, damaged []string, err error) {
+func Recover(folder disk.FS, name string, salt uint32, after uint64) (frames []Frame, damaged []string, err error) {
 	names, copies := Names(name), [2][]byte{}
 	var unreadable [2]bool
 	for i := range copies {
@@ -190,7 +193,7 @@ func Recover(folder disk.FS, name string, salt uint32) (frames []Frame, damaged 
 			return nil, nil, err
 		}
 	}
-	all := findFrames(copies, salt)
+	all := findFrames(copies, salt, after)
 	if !accountsFor(all, copies, unreadable) {
 		return nil, nil, fmt.Errorf("%s: %w", name, ErrUnreadable)
 	}

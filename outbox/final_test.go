@@ -1,0 +1,182 @@
+package outbox_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/outbox"
+)
+
+// These tests hold an outbox to its final answers.
+
+// holdElsewhere leaves a transfer waiting in another outbox, which is closed.
+func (s *shop) holdElsewhere(name outbox.Name) *shop {
+	s.log.SetDown(true)
+	defer s.log.SetDown(false)
+	other := s.another()
+	other.pay(name)
+	must(s.t, other.Close())
+	return other
+}
+
+func TestNoOutboxPaysWhatAnotherHasCalledTooOld(t *testing.T) {
+	for how, restored := range map[string]bool{"in that epoch": false, "after a restore": true} {
+		t.Run(how, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				name := outbox.Name{Reference: "sale", Created: namedNow("").Created.Add(time.Minute - outbox.DefaultMaxAge)}
+				other := s.holdElsewhere(name)
+				time.Sleep(2 * time.Minute)
+				if wantRefusal(s.t, api.TooOld)(s.Put(name, []byte("sale"))); restored {
+					s.undoAll()
+					s.drain()
+				}
+				other.open()
+				other.wantPaid()
+				wantRefusal(s.t, api.TooOld)(s.Put(name, []byte("sale")))
+			})
+		})
+	}
+}
+
+func TestNoOutboxPaysWhatAnotherHasGivenUpInAnUpgrade(t *testing.T) {
+	onAnOldLog(t, func(s *shop, _ *oldFolder) {
+		earlier := s.another()
+		earlier.wantPaid()
+		s.log.SetDown(true)
+		name := namedNow("sale")
+		earlier.pay(name)
+		must(s.t, earlier.Close())
+		s.log.Upgrade()
+		later := s.another()
+		later.pay(name)
+		later.wantPaid()
+		wantRefusal(s.t, api.TooOld)(later.Put(name, []byte("sale")))
+		earlier.open()
+		earlier.wantPaid()
+	})
+}
+
+func TestAnotherPayloadForATooOldTransferIsTooOld(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.log.Judge(always(api.Result{Outcome: api.Invalid, Reason: api.TooOld}))
+		s.put("sale")
+		s.await("sale", outbox.TooOld)
+		wantRefusal(s.t, api.TooOld)(s.Put(named("sale"), []byte("another")))
+	})
+}
+
+// emptyAfterOne is a proxy that passes every question but the first to a validator with no log.
+type emptyAfterOne struct {
+	client.Transport
+	asked *atomic.Bool
+}
+
+func (e emptyAfterOne) Info(ctx context.Context) (api.Info, error) {
+	if e.asked.Load() {
+		return api.Info{}, nil
+	}
+	time.Sleep(time.Millisecond) // so that questions which were asked together count as one
+	e.asked.Store(true)
+	return e.Transport.Info(ctx)
+}
+
+func TestAnEmptyValidatorBarsNoTransfer(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		name := namedNow("sale")
+		cluster := s.log.Cluster()
+		cluster.Transports[0] = emptyAfterOne{cluster.Transports[0], new(atomic.Bool)}
+		s.cfg.Cluster = cluster
+		other := s.another()
+		other.wantPaid()
+		other.pay(name)
+		other.wantPaid("sale")
+	})
+}
+
+func TestOnlyANewNameIsRefusedForATimeFinerThanAMillisecond(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		fine := outbox.Name{Reference: "sale", Created: created.Add(999_600)}
+		wantRefusal(s.t, api.Malformed)(s.Put(fine, []byte("sale")))
+		wantRefusal(s.t, api.Malformed)(s.Cancel(fine))
+		s.commit("sale")
+		for _, at := range []*shop{s, s.another()} {
+			if got, err := at.Put(fine, []byte("sale")); err != nil || got.State != outbox.Committed {
+				s.t.Errorf("the repeat got %+v, %v", got, err)
+			}
+		}
+		s.wantLog("sale")
+	})
+}
+
+func TestARowWithNoDigestVouchesForNoPayloadAfterARestore(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("sale")
+		backup, other := s.log.Copy(), s.another()
+		s.log.Trim(false)
+		other.cancel("sale")
+		other.await("sale", outbox.TooOld)
+		other.restoreFrom(backup)
+		_, _ = other.Put(named("sale"), []byte("another"))
+		other.await("sale", outbox.Conflict)
+	})
+}
+
+func TestAVoidIsPrunedOnlyOnceNoRestoreCallsForIt(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cancel("sale")
+		s.wantVoid("sale")
+		s.log.SetDown(true)
+		s.log.Restore(0)
+		time.Sleep(2 * keep)
+		s.wantPruned(time.Now(), 0)
+		s.wantPaid()
+		s.wantVoid("sale")
+		s.wantPruned(time.Now(), 0)
+		time.Sleep(2 * keep)
+		s.wantPruned(time.Now(), 1)
+	})
+}
+
+func TestVoidsGoFirstAfterARestore(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		other := s.another()
+		other.commit("paid")
+		s.log.Judge(takesOnlyVoids)
+		other.put("sale")
+		must(s.t, other.Close())
+		s.log.Judge(nil)
+		s.restart() // so that its next look at the epoch is far off
+		s.cancel("sale")
+		s.wantVoid("sale")
+		time.Sleep(time.Second)
+		s.log.Restore(0)
+		other.open()
+		if time.Sleep(time.Second); len(s.log.Payloads()) != 1 {
+			s.t.Fatalf("the log holds %q", s.log.Payloads())
+		}
+		other.restart()
+		other.put("later")
+		other.wantPaid("paid", "later")
+		other.wantVoid("sale")
+	})
+}
+
+func TestACancellationThatIsOvertakenIsAProblem(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cancel("sale")
+		s.wantVoid("sale")
+		must(s.t, s.Close())
+		s.log.Restore(0)
+		s.another().commit("sale")
+		s.open()
+		s.wantPaid("sale")
+		if s.restart(); !strings.Contains(strings.Join(s.Status().Problems, " "), `"sale" is paid at position 1`) {
+			s.t.Fatalf("the status is %+v", s.Status())
+		}
+	})
+}
