@@ -143,6 +143,8 @@ type Save struct {
 	Release  bool   `json:"release,omitempty"`
 	// Passed, inside a validator, is ShardStatus.Passed.
 	Passed uint64 `json:"-"`
+	// CutShort, inside a validator, says that the readers under a released lease may still run.
+	CutShort bool `json:"-"`
 	// Token is as in a Claim.
 	Token string `json:"-"`
 }

@@ -74,7 +74,8 @@ func (v *validator) Save(ctx context.Context, saves ...api.Save) ([]api.Lease, e
 			return nil, api.FieldErrorf(api.Malformed, "fence", "must be the lease's, and come with its epoch")
 		}
 		updates[i] = &wire.ShardUpdate{
-			Consumer: s.Consumer, Shard: s.Shard, Fence: s.Fence, Position: s.Cursor.Position, Passed: s.Passed, Release: s.Release, ReadsArchive: readsArchive,
+			Consumer: s.Consumer, Shard: s.Shard, Fence: s.Fence, Position: s.Cursor.Position, Passed: s.Passed,
+			Release: s.Release, CutShort: s.CutShort, ReadsArchive: readsArchive,
 		}
 		if err := cmp.Or(v.attribute(updates[i], s.Token), v.node.State.CheckShardUpdate(epoch, updates[i])); err != nil {
 			return nil, err

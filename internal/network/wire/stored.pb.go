@@ -1821,8 +1821,9 @@ type Shard struct {
 	// Where it was made, or last put by an operator. A worker that has yet to store
 	// a cursor begins here. It is zero if that was below level 5.
 	First uint64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
-	// Its consumer once had another number of shards, and no worker has had this one yet.
+	// Its consumer once had another number of shards, and no worker with its own cursor has had this one yet.
 	Resharded     bool `protobuf:"varint,8,opt,name=resharded,proto3" json:"resharded,omitempty"`
+	GroupMayRun   bool `protobuf:"varint,9,opt,name=group_may_run,json=groupMayRun,proto3" json:"group_may_run,omitempty"` // its last lease was a Kafka group's, and was cut short
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1914,13 @@ func (x *Shard) GetResharded() bool {
 	return false
 }
 
+func (x *Shard) GetGroupMayRun() bool {
+	if x != nil {
+		return x.GroupMayRun
+	}
+	return false
+}
+
 // ShardUpdates change nothing in another epoch.
 type ShardUpdates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1979,6 +1987,7 @@ type ShardUpdate struct {
 	// These count from level 5 on. Below it they are ignored, as release 0.5.0 ignores them.
 	Token         uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`                                  // the Token.Mark of its sender, unless that is a validator
 	ReadsArchive  bool   `protobuf:"varint,9,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"` // so a save may go back there
+	CutShort      bool   `protobuf:"varint,10,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`            // with release: see api.Save
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,6 +2081,13 @@ func (x *ShardUpdate) GetToken() uint64 {
 func (x *ShardUpdate) GetReadsArchive() bool {
 	if x != nil {
 		return x.ReadsArchive
+	}
+	return false
+}
+
+func (x *ShardUpdate) GetCutShort() bool {
+	if x != nil {
+		return x.CutShort
 	}
 	return false
 }
@@ -3079,7 +3095,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
 	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xcd\x01\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xf1\x01\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
@@ -3088,10 +3104,11 @@ const file_stored_proto_rawDesc = "" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\aR\x05nonce\x12\x14\n" +
 	"\x05first\x18\a \x01(\x04R\x05first\x12\x1c\n" +
-	"\tresharded\x18\b \x01(\bR\tresharded\"V\n" +
+	"\tresharded\x18\b \x01(\bR\tresharded\x12\"\n" +
+	"\rgroup_may_run\x18\t \x01(\bR\vgroupMayRun\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
-	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\x8b\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xa8\x02\n" +
 	"\vShardUpdate\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -3101,7 +3118,9 @@ const file_stored_proto_rawDesc = "" +
 	"\arelease\x18\x06 \x01(\bR\arelease\x12+\n" +
 	"\x05claim\x18\a \x01(\v2\x15.weir.wire.ShardClaimR\x05claim\x12\x14\n" +
 	"\x05token\x18\b \x01(\x06R\x05token\x12#\n" +
-	"\rreads_archive\x18\t \x01(\bR\freadsArchive\"\xa7\x01\n" +
+	"\rreads_archive\x18\t \x01(\bR\freadsArchive\x12\x1b\n" +
+	"\tcut_short\x18\n" +
+	" \x01(\bR\bcutShort\"\xa7\x01\n" +
 	"\n" +
 	"ShardClaim\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +

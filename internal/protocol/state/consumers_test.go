@@ -219,3 +219,24 @@ func TestANewConsumerLeavesNoArchiveOutAtLevel4(t *testing.T) {
 		t.Errorf("a group made %v: %v", s.Consumers(), err)
 	}
 }
+
+func TestAMoveIsRefusedUntilAKafkaGroupHasEndedInGoodOrder(t *testing.T) {
+	s := withBooks(t, record.Level5, 20)
+	for _, cutShort := range []bool{true, false} {
+		updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: KafkaWorker("a"), CreateShards: 1}})
+		updateBooks(t, s, &wire.ShardUpdate{Position: 20, Release: true, CutShort: cutShort})
+		if positions, _, err := resumeBooks(t, s, api.ResumeConsumer{From: 5}); (err != nil) != cutShort {
+			t.Errorf("cut short: %v; the shard is now at %v: %v", cutShort, positions, err)
+		}
+	}
+}
+
+func TestAPlainWorkersClaimVouchesForNoCursorOfAnotherSharding(t *testing.T) {
+	s := withBooks(t, record.Level5, 20, 20)
+	mustRun(t, s, api.Command{RemoveConsumer: &api.Named{Name: "books"}})
+	mustRun(t, s, api.Command{AddConsumer: &api.AddConsumer{Name: "books", Shards: 1}})
+	updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: "w"}})
+	if shard := updateBooks(t, s, &wire.ShardUpdate{Position: 20, Claim: &wire.ShardClaim{Worker: "w", OwnPosition: true}}); shard.Position != 0 {
+		t.Errorf("the shard is now %v", shard)
+	}
+}

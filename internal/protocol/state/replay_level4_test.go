@@ -38,6 +38,6 @@ func markForLevel5(stored *wire.Command) {
 		stored.Guard.ReadsArchive = true
 	}
 	for _, u := range stored.GetShardUpdates().GetUpdates() {
-		u.Token, u.ReadsArchive = 7, true
+		u.Token, u.ReadsArchive, u.CutShort = 7, true, true
 	}
 }

@@ -123,6 +123,9 @@ func (r resumption) move(old *wire.Shard) (*wire.Shard, error) {
 	switch forward := r.From > old.Position+1; {
 	case heldByKafka(r.cluster, old): // a member would keep its own place, and commit that again
 		return nil, errors.New("is being read by a Kafka group; stop all of its clients, and repeat this once `weir consumer list` shows the shard idle")
+	case old.GroupMayRun:
+		return nil, errors.New("belongs to a Kafka group that lost its coordinator, and may still run; let a client join it, and then stop them all, " +
+			"or if all are stopped, remove the consumer and add it with --from")
 	case forward && old.Stopped && r.From > r.oldest:
 		return nil, errStoppedBefore(old, r.From)
 	case forward && !r.SkipUnread && old.Position+1 < r.oldest:

@@ -172,7 +172,7 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 }
 
 func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index uint64) *wire.Shard {
-	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First}
+	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First, Resharded: old.Resharded && !u.Claim.GetOwnPosition()}
 	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
 	if u.Claim.GetOwnPosition() {
 		next.Position, next.Passed = claimedPosition(old, u), u.Passed
@@ -184,6 +184,8 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 		next.Fence, next.Worker, next.Nonce = index, u.Claim.Worker, u.Claim.Nonce
 	} else if !u.Release {
 		next.Fence, next.Worker, next.Nonce = old.Fence, old.Worker, old.Nonce
+	} else {
+		next.GroupMayRun = u.CutShort && cluster.Level() >= record.Level5 && heldByKafka(cluster, old)
 	}
 	return next
 }
