@@ -170,8 +170,8 @@ func (s *archiveSource) restorer(ctx context.Context, location string) (restorer
 	a, err := s.open(ctx, location)
 	if err == nil && s.manifest == "" {
 		if e, hides := a.Hides(); hides {
-			return nil, fmt.Errorf("the archive's newest epoch, %d, has no record of its own, and undid positions %d to %d, so it may be a restore that was given up. "+
-				"Give --manifest %s to keep those records, or --manifest %s to do without them", a.Epoch, e.KeptThrough+1, e.Last, e.Manifest, a.Name)
+			return nil, fmt.Errorf("the archive's newest epoch, %d, has no record of its own, and undid records through position %d, so it may be a restore that was given up. "+
+				"Give --manifest %s to keep those records, or --manifest %s to do without them", a.Epoch, e.Last, e.Manifest, a.Name)
 		}
 	}
 	return func(ctx context.Context, dir disk.FS, o folder.RestoreOptions, progress *folder.Progress) (*folder.Recovery, error) {

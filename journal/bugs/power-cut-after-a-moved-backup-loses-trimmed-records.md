@@ -20,4 +20,4 @@ A backup's folder is synced as it is opened for writing. An uploader syncs a fol
 
 ## Cost
 
-Each of those syncs opens every file in the folder.
+Each of those syncs opens every file in the folder, or for a large archive syncs its file system.

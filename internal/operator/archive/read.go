@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 	"go.etcd.io/raft/v3/raftpb"
@@ -72,7 +73,23 @@ func Open(ctx context.Context, b bucket.Bucket, identities []age.Identity, name 
 	if !a.Encrypted && len(identities) > 0 { // anyone who can write to the bucket could have made it
 		return nil, problemf(api.ArchiveWrongKey, "a key was given, but the archive is not encrypted")
 	}
-	return a, a.loadState(ctx)
+	if err := a.loadState(ctx); err != nil {
+		return a, err
+	}
+	if a.AsOf == nil && !a.cameFromCluster(ctx) { // release 0.5.0 dated an import as if it were current
+		a.AsOf = new(time.Time)
+	}
+	return a, nil
+}
+
+// cameFromCluster reports whether the saved state is that of a log which was archived here.
+func (a *Archive) cameFromCluster(ctx context.Context) bool {
+	setting := a.Snapshot.Checkpoint.Cluster.Archive
+	if setting.GetProgress() == nil {
+		return setting != nil
+	}
+	_, err := a.getManifest(ctx, setting.Progress.Manifest)
+	return err == nil
 }
 
 // OpenEarlier opens the last manifest of an earlier epoch.

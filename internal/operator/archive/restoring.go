@@ -41,19 +41,19 @@ func recipientsOf(identities []age.Identity) (recipients []string) {
 	return slices.Compact(recipients)
 }
 
-// Hides returns an earlier epoch whose records this one undid, if this one has no record of its own. It may then be a restore that was given up.
+// Hides returns the last epoch that had records of its own, if this one undid some and has none. It may then be a restore that was given up.
 func (a *Archive) Hides() (earlier EarlierEpoch, hides bool) {
 	cluster := a.Snapshot.Checkpoint.Cluster
 	end := a.End.Position
 	if n := len(a.Earlier); n > 0 && (cluster.KeysSuspended || state.AwaitsRejoins(cluster)) { // so it has taken no write
 		end = min(end, a.Earlier[n-1].KeptThrough)
 	}
-	for _, e := range slices.Backward(a.Earlier) {
+	for i, e := range slices.Backward(a.Earlier) {
 		if end > e.KeptThrough {
 			break
-		} else if e.Last > max(e.KeptThrough, earlier.Last) {
-			earlier, hides = e, true
+		} else if hadRecords := i == 0 || e.Last > a.Earlier[i-1].KeptThrough; hadRecords {
+			return e, e.Last > end
 		}
 	}
-	return earlier, hides
+	return earlier, false
 }

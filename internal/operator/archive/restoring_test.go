@@ -61,3 +61,19 @@ func TestACursorThatMovesAfterTheLastRecordIsArchivedInSeconds(t *testing.T) {
 		t.Fatalf("after %d rounds the archive has the cursor at %d, and not %d", rounds, saved, w.last())
 	}
 }
+
+func TestARestoreThatWasGivenUpHidesTheLastEpochThatHadRecords(t *testing.T) {
+	first := untrimmed(t)
+	early := first.openArchive("").Name
+	first.grow(5)
+	second := first.restore(early, false)
+	second.write(1)
+	second.wantProblem("")
+	want := second.openArchive("").Name
+	for range 2 {
+		first.restore(early, false).wantProblem("")
+		if e, hides := first.openArchive("").Hides(); !hides || e.Manifest != want {
+			t.Fatalf("want %s, got %+v", want, e)
+		}
+	}
+}

@@ -229,7 +229,9 @@ func (r *round) publish(ctx context.Context, added additions) error {
 	if !added.ids && !r.changed && m.Trimmed == r.Trim.Position && !r.Exceeds(m.End.Index, m.End.Position) && r.inPlace(ctx) {
 		return r.confirm(ctx)
 	}
-	if m.AsOf == nil {
+	if m.AsOf == nil && r.setting.Progress == nil { // it may be an import
+		m.AsOf = new(time.Time)
+	} else if m.AsOf == nil {
 		m.AsOf = new(m.CompleteAsOf())
 	}
 	if err := r.saveEntries(ctx, added.records); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // Command carries out a command, and says what it is waiting for if that takes
@@ -30,10 +31,7 @@ func Command(ctx context.Context, cfg client.Config, command api.Command, progre
 	defer Progress(progress, attempts.describe)()
 
 	result, err := c.Admin(ctx, command)
-	if err != nil && attempts.inDoubt && WorthWaitingFor(err) {
-		err = WithCode(ExitUnknown, fmt.Errorf("%w\nThe command may still take effect. Repeating it is harmless", err))
-	}
-	return result, err
+	return result, attempts.conclude(err)
 }
 
 // attempts is what has become of a command so far.
@@ -41,6 +39,8 @@ type attempts struct {
 	mu      sync.Mutex
 	last    error
 	inDoubt bool
+	// tookEffect is any answer that said so.
+	tookEffect error
 }
 
 func (a *attempts) failed(err error) {
@@ -49,6 +49,20 @@ func (a *attempts) failed(err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.last, a.inDoubt = err, a.inDoubt || !refused
+	if state.TookEffect(err) {
+		a.tookEffect = err
+	}
+}
+
+// conclude takes the last attempt's error.
+func (a *attempts) conclude(err error) error {
+	switch {
+	case err == nil || !a.inDoubt || !WorthWaitingFor(err):
+		return err
+	case a.tookEffect != nil:
+		return WithCode(ExitUnknown, fmt.Errorf("%w\nRepeating it is harmless", a.tookEffect))
+	}
+	return WithCode(ExitUnknown, fmt.Errorf("%w\nThe command may still take effect. Repeating it is harmless", err))
 }
 
 func (a *attempts) describe() string {

@@ -15,6 +15,8 @@ const (
 	volumeStall = 30 * time.Second
 	// mostHung bounds the threads that wait for one folder with no caller.
 	mostHung = 64
+	// manyFiles take too long to sync one by one, since uploads wait meanwhile.
+	manyFiles = 2048
 )
 
 var errHung = errors.New("the folder has yet to answer earlier requests, so its volume seems to hang")
@@ -85,7 +87,12 @@ func (v volume) First(ctx context.Context, folder string, limit int) (names []st
 	return leaveIfHung(ctx, v.path, func() ([]string, error) { return v.directory.First(ctx, folder, limit) })
 }
 
-// Sync takes as long as the folder is large, so only ctx ends it.
+// Sync takes as long as there is unwritten data, so only ctx ends it.
 func (v volume) Sync(ctx context.Context) error {
-	return v.do(ctx, func() error { return disk.SyncTree(v.path) })
+	return v.do(ctx, func() error {
+		if names, err := v.directory.First(ctx, ".", manyFiles); err != nil || len(names) == manyFiles {
+			return disk.SyncVolume(v.path)
+		}
+		return disk.SyncTree(v.path)
+	})
 }

@@ -28,15 +28,14 @@ func Copy(ctx context.Context, drive Drive, name string, w io.Writer) (unreadabl
 		length := min(int64(len(buffer)), size-offset)
 		_, err := stored.ReadAt(buffer, offset)
 		if errors.Is(err, syscall.EIO) {
-			err = stored.readAround(ctx, buffer, offset, length)
+			err = stored.copyAround(ctx, w, offset, offset+length)
+		} else if err == nil {
+			_, err = w.Write(buffer[:length])
 		}
 		if IsUnreadable(err) {
 			unreadable, err = err, nil
 		}
-		if err = cmp.Or(err, ctx.Err()); err == nil {
-			_, err = w.Write(buffer[:length])
-		}
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -65,13 +64,16 @@ func (s storedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-func (s storedFile) readAround(ctx context.Context, p []byte, offset, length int64) (unreadable error) {
-	for at := int64(0); at < length && ctx.Err() == nil; at += probeBytes {
-		block := p[at:][:probeBytes]
-		if _, err := ReadAt(s.drive, s, block, offset+at); IsUnreadable(err) {
+// copyAround writes each block as it comes, since a drive may take seconds over every bad one.
+func (s storedFile) copyAround(ctx context.Context, w io.Writer, offset, end int64) (unreadable error) {
+	for block := alignedBlock(); offset < end && ctx.Err() == nil; offset += probeBytes {
+		if _, err := ReadAt(s.drive, s, block, offset); IsUnreadable(err) {
 			unreadable = err
 			clear(block)
 		} else if err != nil {
+			return err
+		}
+		if _, err := w.Write(block[:min(probeBytes, end-offset)]); err != nil {
 			return err
 		}
 	}

@@ -35,3 +35,23 @@ func TestACopyGoesAroundBadSectorsAndStopsAtAnOutage(t *testing.T) {
 		t.Fatalf("an outage gave %v", err)
 	}
 }
+
+// longestWrite notes how much a copy did with no sign of life.
+type longestWrite int
+
+func (w *longestWrite) Write(p []byte) (int, error) {
+	*w = max(*w, longestWrite(len(p)))
+	return len(p), nil
+}
+
+func TestACopyShowsProgressAtEachBadSector(t *testing.T) {
+	d := memdisk.New()
+	err := disk.WriteChecked(d, "file", bytes.Repeat([]byte{7}, 4*memdisk.SectorBytes))
+	if err := errors.Join(err, d.SpoilSector("file", memdisk.SectorBytes), d.SpoilSector("file", 2*memdisk.SectorBytes)); err != nil {
+		t.Fatal(err)
+	}
+	var longest longestWrite
+	if err := disk.Copy(t.Context(), d, "file", &longest); !disk.IsUnreadable(err) || longest != memdisk.SectorBytes {
+		t.Fatalf("the copy wrote %d bytes at once, and gave %v", longest, err)
+	}
+}
