@@ -68,7 +68,7 @@ var cases = []struct {
 	{name: "no other call lets a reader past reused positions", cluster: single, run: noOtherCallSpeaksForAReader},
 	{name: "a reader hears of a restore that was given up", cluster: single, run: abandonedRestore},
 	{name: "a writer follows a restore that is given up", cluster: trusting, run: overHTTP(writerAfterAnAbandonedRestore)},
-	{name: "a writer goes back to no epoch while its own works", cluster: single, run: writerStaysWhileItsEpochWorks},
+	{name: "a writer goes back to no epoch while its own may return", cluster: single, run: writerWaitsForItsEpoch},
 	{name: "a position is sent with its epoch", cluster: single, run: positionsNameTheirEpoch},
 	{name: "a tail's pages tell where the log ends", cluster: single, run: overHTTP(pagesTellTheEnd)},
 	{name: "an undated record is not left out unasked", cluster: single, run: overHTTP(undatedRecords)},

@@ -5,6 +5,7 @@ package conformance
 import (
 	"net/http"
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -55,7 +56,7 @@ func writerAfterAnAbandonedRestore(f *fixture, way request) {
 }
 
 // The cluster that a restore has replaced may have been left running.
-func writerStaysWhileItsEpochWorks(f *fixture) {
+func writerWaitsForItsEpoch(f *fixture) {
 	f.saveLog()()
 	replaced := editInfo(func(info *api.Info) { info.Epoch, info.Recoveries = api.FirstEpoch, nil })
 	describe := replaced.response
@@ -70,16 +71,26 @@ func writerStaysWhileItsEpochWorks(f *fixture) {
 		return describe(response)
 	}
 	old := f.tap(0, replaced)
-	present := f.tap(0, edits{results: func(n int, _ []api.Result) error {
-		if n%2 == 1 { // so the client tries the other
+	var away atomic.Pointer[edits]
+	present := f.tap(0, edits{response: func(response *http.Response) error {
+		if outage := away.Load(); outage != nil && response.Request.URL.Path == api.PathInfo {
+			return outage.response(response)
+		} else if outage != nil {
 			return http.ErrAbortHandler
 		}
 		return nil
 	}})
 	s := f.open(request{Endpoints: []string{present.url, old.url}, CAFile: present.caFile, Epoch: f.epoch()})
-	var written []entry
-	for range 3 {
-		written = append(written, s.write(transfers(1)...)...)
+	written := s.write(transfers(1)...)
+	for _, outage := range []edits{
+		editInfo(func(*api.Info) {}), // only writes fail
+		editInfo(func(info *api.Info) { info.Confirmed, info.EpochUnconfirmed = false, true }),
+		{response: func(*http.Response) error { return http.ErrAbortHandler }},
+	} {
+		away.Store(&outage)
+		waiting := s.want(uncommitted, request{Op: opWrite, Entries: transfers(1), DeadlineMS: 3000}).Entries
+		away.Store(nil)
+		written = append(written, s.write(waiting...)...)
 	}
 	f.wantLog(written)
 }

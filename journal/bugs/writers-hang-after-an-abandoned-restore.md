@@ -12,11 +12,11 @@ A client ignored every epoch from which its own descends, since a validator that
 
 ## Fix
 
-`/v1/info?confirm=true` answers only after a read barrier. A writer that meets an ended epoch goes back to it if it is confirmed, and no endpoint confirms the writer's own. Its calls then get an `EpochError` with 0 kept. Both clients do this.
+`/v1/info?confirm=true` answers only after a read barrier. A writer that meets an ended epoch goes back to it if it is confirmed, and [every address shows](short-outage-sends-an-outbox-back-to-the-old-cluster.md) that the writer's own is gone. Its calls then get an `EpochError` with 0 kept. Both clients do this.
 
 ## Test
 
-The conformance case "a writer follows a restore that is given up", and `TestAWriterFollowsARestoreThatIsGivenUpOverGRPC`. "a writer goes back to no epoch while its own works" guards the other side. The script is `test/known/fixed/writers-hang-after-an-abandoned-restore.py`.
+The conformance case "a writer follows a restore that is given up", and `TestAWriterFollowsARestoreThatIsGivenUpOverGRPC`. "a writer goes back to no epoch while its own may return" guards the other side. The script is `test/known/fixed/writers-hang-after-an-abandoned-restore.py`.
 
 ## What else was weighed or tried
 

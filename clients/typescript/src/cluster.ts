@@ -136,31 +136,41 @@ export class Cluster {
   }
 
   /**
-   * As meet, but it also follows the log back to an epoch that had ended, as when a restore is given up. A validator
-   * that was left behind shows such an epoch too, so a leader must confirm it, and none the writers' own.
+   * As meet, but it also follows the log back to an epoch that had ended, as when a restore is given up. A validator or a whole
+   * cluster that was left behind shows such an epoch too. So a leader must confirm it, and the writers' own must be gone from every address.
    */
   async #meetForWriter(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
     const info = await this.meet(endpoint, signal);
     const from = this.#newest;
-    if (info.epochUnconfirmed || !info.level) return info; // release 0.4.0 does not say whether it has a leader
-    if (!this.#hasEnded(info.epoch) || !(await this.#anyConfirms([endpoint], info.epoch, signal))) return info;
-    const all = Array.from(this.endpoints.round(), (turn) => turn.endpoint);
-    // If the client has moved meanwhile, the answer may be older than what it knows.
-    if (!(await this.#anyConfirms(all, from, signal)) && !signal?.aborted && this.#newest === from) {
+    if (!this.#hasEnded(info.epoch) || !(await this.#confirms(endpoint, info, signal))) return info;
+    await this.#checkGone(from, signal).catch((error) => {
+      throw new Error(`${otherEpoch(info.epoch).message}; writers go back to it only once every endpoint answers, and none in epoch ${from}: ${error}`);
+    });
+    if (this.#newest === from) { // or else the answer may be older than what the client knows
       this.#info = info;
       this.#newest = info.epoch;
     }
     return info;
   }
 
-  /** Takes an older validator's word that it has a leader. A newer one gives a confirmed answer or none. */
-  #anyConfirms(endpoints: Endpoint[], epoch: number, signal: AbortSignal | undefined): Promise<boolean> {
-    const confirm = async (endpoint: Endpoint) => {
-      const ask = (confirm?: string) => endpoint.call<InfoJson>({ path: "/v1/info", query: { confirm }, timeoutMs: this.endpoints.timeoutMs / 2, signal });
-      const info = toInfo(await ask("true").catch((error) => (error instanceof ApiError && error.reason === "malformed" ? ask() : Promise.reject(error))));
-      return (!info.epochUnconfirmed && info.logId === this.logId && info.epoch === epoch) || Promise.reject();
-    };
-    return Promise.any(endpoints.map(confirm)).catch(() => false);
+  /**
+   * Whether the epoch that a validator has shown takes writes. One of release 0.5.0 can only
+   * give its word that it has a leader. One of 0.4.0, which has no level, cannot even do that.
+   */
+  async #confirms(endpoint: Endpoint, shown: Info, signal: AbortSignal | undefined): Promise<boolean> {
+    if (shown.epochUnconfirmed || !shown.level) return false;
+    const ask = (confirm?: string) => endpoint.call<InfoJson>({ path: "/v1/info", query: { confirm }, timeoutMs: this.endpoints.timeoutMs, signal });
+    return ask("true")
+      .catch((error) => (error instanceof ApiError && error.reason === "malformed" ? ask() : Promise.reject(error)))
+      .then((info) => !info.epoch_unconfirmed && info.log_id === this.logId && info.epoch === shown.epoch, () => false);
+  }
+
+  /** Fails unless every address answers, and none in an epoch. One that is out of reach may yet come back in it. */
+  async #checkGone(epoch: number, signal: AbortSignal | undefined): Promise<void> {
+    await Promise.all(Array.from(this.endpoints.round(), async ({ endpoint }) => {
+      const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.endpoints.timeoutMs / 2, signal }));
+      if (info.logId === this.logId && info.epoch === epoch) throw new Error(`${endpoint.url} is still in it`);
+    }));
   }
 
   /** As meet, but a validator with no log passes. */
