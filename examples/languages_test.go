@@ -6,9 +6,12 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/weirlog/weir/client"
@@ -73,6 +76,32 @@ func TestOtherLanguagesWriteThroughTheOutbox(t *testing.T) {
 			page, err := s.client.Read(t.Context(), client.Query{})
 			if must(t, err); page.Last != 1 || string(page.Records[0].Payload) != payload {
 				t.Errorf("the log holds %+v", page)
+			}
+		})
+	}
+}
+
+func TestOtherLanguagesRepeatUntilAFinalAnswer(t *testing.T) {
+	for program, source := range map[string]string{"python3": "python/pay.py", "java": "java/Pay.java"} {
+		t.Run(program, func(t *testing.T) {
+			var asked atomic.Int64
+			balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				switch asked.Add(1) {
+				case 1:
+					http.Error(w, "<html>Bad Gateway</html>", http.StatusBadGateway)
+				case 2:
+					http.Error(w, `{"state": "cancelling"}`, http.StatusAccepted)
+				default:
+					fmt.Fprint(w, `{"state": "committed", "position": 1}`)
+				}
+			}))
+			defer balancer.Close()
+			tokenFile := filepath.Join(t.TempDir(), "token")
+			_, err := outboxhttp.LoadToken(tokenFile)
+			must(t, err)
+			output, err := exec.CommandContext(t.Context(), program, source, balancer.URL, tokenFile, "sale", created, "pay").CombinedOutput()
+			if err != nil || asked.Load() != 3 {
+				t.Errorf("after %d requests it ended with %v: %s", asked.Load(), err, output)
 			}
 		})
 	}

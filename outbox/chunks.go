@@ -66,6 +66,8 @@ func (t *tx) load(b *chunk, thorough bool) {
 		return
 	}
 	data, damaged, err := mirror.Read(t.store.folder, b.name(), thorough)
+	t.reads++
+	t.store.progress.Add(1)
 	switch {
 	case errors.Is(err, mirror.ErrDamaged) && b.page == nil:
 		t.giveUp(b)

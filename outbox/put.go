@@ -62,7 +62,7 @@ func (o *Outbox) putSome(answers []Transfer, items []Item) ([]Transfer, error) {
 			if err == nil {
 				r, err = o.put(t, r, &checked[i])
 			}
-			if rows, refusal = append(rows, r), err; !r.State.Pending() && r.Refusal() != nil {
+			if rows, refusal = append(rows, r), err; !r.State.Pending() && r.Refusal() != nil || t.reads >= groupReads {
 				return
 			}
 		}

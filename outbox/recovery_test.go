@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,4 +66,16 @@ func TestASalvageLosesOnlyWhatWasDamaged(t *testing.T) {
 func (s *shop) undoAll() {
 	s.log.Restore(0)
 	waitFor(s.t, "the new epoch", func() bool { return s.Status().Epoch > 1 })
+}
+
+func TestAnIdleOutboxNoticesARestoreWithinCheckEvery(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("a")
+		for range 100 {
+			s.log.Restore(1)
+			if time.Sleep(s.cfg.CheckEvery); s.Status().Epoch != s.log.Epoch() {
+				s.t.Fatalf("the status is %+v", s.Status())
+			}
+		}
+	})
 }

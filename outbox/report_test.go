@@ -71,3 +71,24 @@ func TestACopyOfAFolderIsAnotherSourceAndARestartIsNot(t *testing.T) {
 	}
 	must(t, s.Close())
 }
+
+func TestAVoidHidesNoLostTransferFromTheCluster(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("a")
+		s.wantKept(keep+time.Minute, 0)
+		s.undoAll()
+		s.await("a", outbox.Lost)
+		s.log.Judge(func(w api.Write) api.Result {
+			if w.Outbox.Waiting != 1 {
+				s.t.Errorf("a void came with the report %+v", w.Outbox)
+			}
+			return api.Result{}
+		})
+		s.cancel("b")
+		s.wantVoid("b")
+		wantRefusal(s.t, api.TooOld)(s.Put(outbox.Name{Reference: "c", Created: time.Unix(1, 0)}, []byte("c")))
+		if time.Sleep(time.Second); s.log.CheckedIn.Load().Waiting != 1 {
+			s.t.Errorf("it then reported %+v", s.log.CheckedIn.Load())
+		}
+	})
+}

@@ -30,6 +30,8 @@ type sender struct {
 	endStart context.CancelFunc
 	// unstored counts the verdicts on transfers that the store still holds as waiting.
 	unstored atomic.Int64
+	// voiding counts the voids in open calls. The gateway takes those in flight off its report, like transfers.
+	voiding atomic.Int64
 	// cancellations counts those that may concern a transfer which the sender holds.
 	cancellations atomic.Uint64
 	// revived means that a transfer waits again, which the pass may have gone by.

@@ -28,9 +28,10 @@ type sizes struct {
 var defaultSizes = sizes{chunkRows: 4096, journalBytes: 16 << 20}
 
 const (
-	// groupBytes and groupSteps end a transaction early.
+	// These end a transaction early.
 	groupBytes = 2 << 20
 	groupSteps = 1024
+	groupReads = 32
 	// stallSeconds without one finished step or file means that the disk has hung.
 	stallSeconds = 60
 )
@@ -91,7 +92,7 @@ type group struct {
 }
 
 func (g *group) full() bool {
-	return len(g.steps) >= groupSteps || len(g.payloads)+len(g.changes) >= groupBytes
+	return len(g.steps) >= groupSteps || g.reads >= groupReads || len(g.payloads)+len(g.changes) >= groupBytes
 }
 
 // summary returns the last one that is on disk.

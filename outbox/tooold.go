@@ -50,7 +50,7 @@ func (o *Outbox) sendVoid(r row) (verdict, error) {
 	}
 	defer o.lookups.Release(1)
 	void := takenRow{row: r, Entry: client.Entry{ID: r.logID(), Void: true}}
-	err := o.sender.gateway.Write(ctx, &void.Entry)
+	err := o.sender.writeVoids(ctx, &void)
 	return void.verdict(), err
 }
 

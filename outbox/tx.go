@@ -19,6 +19,8 @@ type tx struct {
 	payloads, changes []byte
 	// settled lists the references that have left the state Waiting or Cancelling.
 	settled []string
+	// reads counts the chunks that it has read from the disk.
+	reads int
 }
 
 func (t *tx) fail(err error) { t.err = cmp.Or(t.err, err) }

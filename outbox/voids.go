@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"sync"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -17,6 +18,17 @@ func (s *sender) noteLevel(info api.Info) {
 	if pause.Wake(s.voidsChanged); info.Level >= voidLevel && s.awaitsUpgrade.Load() {
 		pause.Wake(s.newEpoch) // which has the sender begin again
 	}
+}
+
+// writeVoids has each void count in the outbox's reports until it has committed or the call has ended.
+func (s *sender) writeVoids(ctx context.Context, voids ...*takenRow) error {
+	s.voiding.Add(int64(len(voids)))
+	for _, c := range voids {
+		ended := sync.OnceFunc(func() { s.voiding.Add(-1) })
+		c.OnCommit = func(*client.Entry) { ended() }
+		defer ended()
+	}
+	return s.gateway.Write(ctx, entriesOf(voids)...)
 }
 
 // sendVoids sends those of the first rows that are Cancelling, or waits for one.
@@ -37,7 +49,7 @@ func (s *sender) sendVoids(ctx context.Context) error {
 		await(ctx, s.newVoid)
 		return nil
 	}
-	switch err = s.gateway.Write(ctx, entriesOf(takenRows)...); {
+	switch err = s.writeVoids(ctx, takenRows...); {
 	case endsEpoch(err):
 		return err
 	case client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):

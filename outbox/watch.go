@@ -80,5 +80,5 @@ func (s *sender) report() (missing int64, oldest time.Duration) {
 	if oldest = held.oldestAge(); !held.stuckAt.IsZero() {
 		oldest = max(oldest, time.Since(held.stuckAt))
 	}
-	return held.Waiting - s.unstored.Load() + s.stuck(held), oldest
+	return held.Waiting - s.unstored.Load() + s.voiding.Load() + s.stuck(held), oldest
 }

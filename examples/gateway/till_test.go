@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/iotest"
 )
 
 func TestATransferThatADecoderWouldChangeNeverReachesTheOutbox(t *testing.T) {
@@ -15,5 +16,13 @@ func TestATransferThatADecoderWouldChangeNeverReachesTheOutbox(t *testing.T) {
 		if answer.Code != http.StatusBadRequest {
 			t.Errorf("%s got %d", body, answer.Code)
 		}
+	}
+}
+
+func TestABodyThatBreaksOffIsToBeSentAgain(t *testing.T) {
+	answer := httptest.NewRecorder()
+	tillHandler(nil).ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/transfers/sale-1", iotest.ErrReader(iotest.ErrTimeout)))
+	if answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("it got %d", answer.Code)
 	}
 }

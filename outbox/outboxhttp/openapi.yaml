@@ -22,7 +22,8 @@ paths:
       - name: Weir-Created
         in: header
         description: >-
-          When the caller created the transfer, which counts to the millisecond. With the reference it names the transfer, so it must be the same
+          When the caller created the transfer, in whole milliseconds. A finer time is malformed, unless the outbox or the log holds the name.
+          With the reference it names the transfer, so it must be the same
           in every request. It is required unless the reference is a UUIDv7 or a ULID, and must then be that reference's own time.
         schema: {type: string, format: date-time}
     put:
@@ -210,7 +211,7 @@ components:
       description: The token is missing or wrong (unauthorized).
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     TooOld:
-      description: The transfer was created so long ago that the log cannot tell whether it has committed (too_old).
+      description: The transfer was created so long ago that the log cannot tell whether it has committed (too_old). No outbox can send its ID from now on.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     NotFound:
       description: Neither this outbox nor the log has the transfer (not_found). Another outbox may yet send it.
@@ -218,7 +219,7 @@ components:
     Unavailable:
       description: |
         The outbox has not taken the transfer, because it is full (outbox_full) or busy (over_capacity).
-        Or it does not know the transfer, and the log has not answered (unconfirmed).
+        Or it does not know the transfer, and the log has not answered, or the body broke off (unconfirmed).
         Or it is stopping and the request may
         or may not have taken effect (stopped). Send the same request again later.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}

@@ -80,9 +80,12 @@ func serve(ctx context.Context, listener net.Listener, h *handler) error {
 func LoadToken(path string) (string, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		token := rand.Text()
-		return token, atomicfile.Write(path, []byte(token+"\n"), 0o600)
-	} else if err != nil {
+		// Another outbox may be making the same file, and the first one's token counts.
+		if err = atomicfile.Create(path, []byte(rand.Text()+"\n"), 0o600); err == nil || errors.Is(err, fs.ErrExist) {
+			text, err = os.ReadFile(path)
+		}
+	}
+	if err != nil {
 		return "", err
 	}
 	info, err := os.Stat(path)

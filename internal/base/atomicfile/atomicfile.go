@@ -3,6 +3,7 @@ package atomicfile
 
 import (
 	"cmp"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,20 @@ import (
 
 // Write makes or replaces a file.
 func Write(path string, contents []byte, mode fs.FileMode) error {
+	return write(path, contents, mode, os.Rename)
+}
+
+// Create makes a file, and fails with fs.ErrExist if there is one. On a file system without hard links, it is Write.
+func Create(path string, contents []byte, mode fs.FileMode) error {
+	return write(path, contents, mode, func(draft, path string) error {
+		if err := os.Link(draft, path); err == nil || errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return os.Rename(draft, path)
+	})
+}
+
+func write(path string, contents []byte, mode fs.FileMode, place func(draft, path string) error) error {
 	draft, err := os.CreateTemp(filepath.Dir(path), ".new-*") // which only its owner can read
 	if err != nil {
 		return err
@@ -19,5 +34,5 @@ func Write(path string, contents []byte, mode fs.FileMode) error {
 	if err := cmp.Or(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	return os.Rename(draft.Name(), path)
+	return place(draft.Name(), path)
 }

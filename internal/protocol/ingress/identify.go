@@ -20,7 +20,7 @@ var keysSuspended = api.Result{
 }
 
 // identify checks each write's form and finds its gateway and key. It calls
-// one unknown only once the state has been shown to be current.
+// one unknown, or the level too low, only once the state has been shown to be current.
 func (in *Ingress) identify(s *scratch) {
 	if in.find(s) {
 		return
@@ -31,13 +31,13 @@ func (in *Ingress) identify(s *scratch) {
 	unsure := flow.Refusal(api.CatchingUp)
 	in.steps.Do(func() { unsure.Scope = in.refusalScope })
 	for i := range s.Results {
-		if reason := s.Results[i].Reason; reason == api.UnknownGateway || reason == api.UnknownKey {
+		if reason := s.Results[i].Reason; reason == api.UnknownGateway || reason == api.UnknownKey || reason == api.UpgradeNeeded {
 			s.Results[i] = unsure
 		}
 	}
 }
 
-// find is identify by the state as it is. It reports whether that knows every gateway and key.
+// find is identify by the state as it is. It reports whether that knows every gateway, key and kind of write.
 func (in *Ingress) find(s *scratch) (allKnown bool) {
 	s.findNames(in.State.Gateways.View())
 	cluster := in.State.Cluster()
@@ -60,7 +60,7 @@ func (in *Ingress) find(s *scratch) (allKnown bool) {
 		case version <= uint32(g.Retired):
 			*result = retiredKey
 		case w.Void && !takesVoids:
-			*result = flow.Refusal(api.UpgradeNeeded)
+			*result, allKnown = flow.Refusal(api.UpgradeNeeded), false
 			result.Message = "the log takes no voids until its upgrade to release 0.5.0 is complete"
 		case version <= uint32(g.Versions):
 			head := record.Head{Key: record.Key{Gateway: number}, KeyVersion: version, PayloadBytes: uint32(len(w.Payload)), Void: w.Void}

@@ -302,6 +302,7 @@ func wantDemandOfThreeDuplicates(t *testing.T, r *rig, writes int64) {
 
 func TestBelowLevel4AVoidWaitsAndARawHashHoldsTheLevelBack(t *testing.T) {
 	r := newRig(t, 1000)
+	r.Refresh = func() bool { return true }
 	r.State.Cluster().RaisedLevel = uint32(record.Level3)
 	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, nil }), api.Refused, api.UpgradeNeeded)
 	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, []byte("pay") }), api.Invalid, api.Malformed)
@@ -351,4 +352,10 @@ func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
 	want(t, send("no", 9, 0), "", "")
 	want(t, send(old, 9, 0), "", "")
 	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
+}
+
+func TestOnlyACurrentValidatorAsksAVoidForAnUpgrade(t *testing.T) {
+	r := newRig(t, 1000)
+	r.State.Cluster().RaisedLevel = uint32(record.Level3)
+	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, nil }), api.Refused, api.CatchingUp)
 }
