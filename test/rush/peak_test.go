@@ -154,7 +154,7 @@ func TestThePeakOnCappedDisksAndBusyHosts(t *testing.T) {
 			s.phases = append(s.phases, s.phases[3])
 			all := run(t, s)
 			figure.AtMost(t, "p99 in the first second", all[1].wait(0.99), 300*time.Millisecond)
-			if c.jitter == quiet {
+			if c.jitter == quiet || c.ordered { // a flood on busy hosts gets only 96%
 				figure.AtLeast(t, "light first tries in it", all[1].lightFraction(), 0.99)
 			}
 			f := all[4]

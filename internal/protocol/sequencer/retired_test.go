@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -37,4 +38,26 @@ func TestARetiredKeyLearnsNothingOfAnyID(t *testing.T) {
 	c.commitAll()
 	c.expectLog("own", "applied", "proposed")
 	c.expectDrained()
+}
+
+func TestAnOrderTreatsAHiddenIDAsAnUnusedOne(t *testing.T) {
+	answers := func(id uint64) []string {
+		c := newScript(t)
+		c.send("b", writeOf(1, 1, "own"))
+		c.applyAll()
+		c.command(api.Command{RotateGateway: &api.RotateGateway{Name: "shop-1", PublicKey: publicKey(2)}})
+		c.send("b", underSecondKey(writeOf(1, 2, "later")))
+		c.applyAll()
+		for sequence, chain := range [][]record.Record{{writeOf(1, 1, "other"), writeOf(1, id, "guess")}, {writeOf(1, id, "guess"), writeOf(1, 9, "new")}} {
+			c.forwardChain("a", byte(sequence+1), 0, chain...)
+			c.wait(0)
+			c.endLookups()
+			c.commitAll()
+		}
+		c.expectLog("own", "later")
+		return slices.Sorted(slices.Values(c.news("a")))
+	}
+	if hidden, unused := answers(2), answers(3); len(hidden) != 4 || !slices.Equal(hidden, unused) {
+		t.Errorf("a later key's ID got %q, and an unused one %q", hidden, unused)
+	}
 }
