@@ -26,27 +26,42 @@ var (
 	notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-// allPages returns the text of every Markdown file of the project, by its path.
-func allPages(t *testing.T) map[string]string {
-	pages := map[string]string{}
+// allFiles returns the path of every file of the project.
+func allFiles(t *testing.T) (paths []string) {
 	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if entry.IsDir() && slices.Contains([]string{".git", "node_modules", "vendor", "bin", "dist"}, entry.Name()) {
+		case !entry.IsDir():
+			paths = append(paths, path)
+		case slices.Contains([]string{".git", "node_modules", "vendor", "bin", "dist"}, entry.Name()):
 			return fs.SkipDir
 		}
-		if filepath.Ext(path) == ".md" {
-			var text []byte
-			text, err = os.ReadFile(path)
-			pages[path] = string(text)
-		}
-		return err
+		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return paths
+}
+
+// allPages returns the text of every Markdown file of the project, by its path.
+func allPages(t *testing.T) map[string]string {
+	pages := map[string]string{}
+	for _, path := range allFiles(t) {
+		if filepath.Ext(path) == ".md" {
+			pages[path] = textOf(t, path)
+		}
+	}
 	return pages
+}
+
+func textOf(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
 }
 
 func prose(page string) string { return fencedBlock.ReplaceAllString(page, "") }

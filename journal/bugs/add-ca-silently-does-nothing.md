@@ -13,3 +13,7 @@
 **Cost.** A script that repeats `add-ca` now sees it fail.
 
 **Test.** The test of a replacement in `layout_test.go` now demands the error from the repeat. The first script passes.
+
+## Its test today
+
+That test is `TestCARotatesWithNoRestartAndNoOutage`.

@@ -25,3 +25,7 @@ Nothing else.
 ## Cost
 
 None.
+
+## Its test today
+
+A client now needs the log's ID. `TestACommandReachesOnlyItsOwnLogWhenTheEndpointsAreEvenlySplit` has the even split, and `TestAClientWithNoLogIDNeitherWritesNorReadsNorCommands` the missing ID.

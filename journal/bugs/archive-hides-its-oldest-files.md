@@ -25,3 +25,7 @@ The label cannot tell the two cases apart, since it names the latest start in bo
 ## Cost
 
 A backup whose very last run by an earlier release was killed amid its prune counts as having lost its start.
+
+## Its test today
+
+It is now called `TestTheCopiesOfAnOldPrunedBackupAddUpToAWholeOne`.

@@ -11,3 +11,7 @@
 **Test.** Three new cases in `deploy/alerts_test.yaml` each failed before their part of the fix.
 
 **Cost.** The rule looks back in steps of 15 minutes, so it can fire that much later. Steps of five minutes made the rules' test half again as slow.
+
+## Its test today
+
+The cases are "a backup that has stopped stays in alert a day after a gap in the metrics", "a backup that has stopped stays in alert a day after no validator had its log open" and "a restore gives up many positions, and only one backup follows it".

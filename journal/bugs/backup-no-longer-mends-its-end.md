@@ -33,3 +33,7 @@ A backup that loses two files in a row before this release has run on it is stil
 ## What else was weighed for two files
 
 The first could take the whole gap, and the second be left empty. An upload that is cut after the second then replaces good records in the bucket by none, so a refusal would become a loss. A marker under a new name would be safe, but needs a new format, and a log that reads files which overlap. The old border cannot be worked out again, since it depends on when each run ended.
+
+## Its test today
+
+A run now converts an old backup, so the old ranges no longer matter. `TestAnOldBackupThatHasLostAnyRunOfFilesIsMended` removes every run of files, the newest included.

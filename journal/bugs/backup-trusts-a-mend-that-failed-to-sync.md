@@ -25,3 +25,7 @@ Nothing else.
 ## Cost
 
 One more write of the label for each mended entry.
+
+## Its test today
+
+`TestAMendThatFailsToSyncOrLosesPowerIsMadeAgain` fails the sync, and then cuts the power during the next run.

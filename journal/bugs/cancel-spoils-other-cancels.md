@@ -11,3 +11,7 @@
 **Test:** `TestACancellationLeavesOtherRefusedTransfersCancellable` failed without it.
 
 **Cost:** A `DELETE` of a transfer that is next in line takes a round trip, or two seconds if a validator hangs. The requests are then cut off as before.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. `TestAVoidWinsOverATransferThatIsHeldUp` cancels several refused transfers in a row.

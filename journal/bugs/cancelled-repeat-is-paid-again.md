@@ -13,3 +13,7 @@
 **Cost:** The transfer counts among the outbox's problems until it is pruned, and a person must look for its payload. The lineage in the store has a new field, `unvouched_own`, which only that notice sets.
 
 **A second find:** A restart while the notice stood moved that field past the repeat, which was then paid again. It now stays while a notice stands. `TestARestartUnderTheNoticeLetsNoCancelledRepeatThrough` failed without that.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. So a repeat is harmless, and needs no cancelling. `TestAnOldCopyAndAnEmptyFolderNeitherPayAgainNorRevive` repeats and then cancels a paid transfer at an old copy. `TestARepeatThatWaitsInAnOldCopyIsNotSent` has a repeat that release 0.4.0 took.

@@ -15,3 +15,7 @@ A model that had not written the manual listed its promises, and found these.
 | The epoch rises only at a forced recovery | The API's description | It names restores too. |
 | When an outbox's folder is bound to a log | The manual | It gives one rule for the log and one for the gateway, as `outbox.Config` does. |
 | A cluster has "3 to 15" validators, or may have one or two | The README | It has up to 15, and needs three to survive a failure. |
+
+## Why it needs no test
+
+This is a list of corrections to the manual. It is the report of no single bug.

@@ -11,3 +11,7 @@
 **Test:** `TestACopyDoesNotRenewWhatARestoreUndid` failed without it.
 
 **Cost:** Nothing.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` starts outboxes on old copies amid trims, restores and other writers, and fails if any transfer is in the log twice.

@@ -11,3 +11,7 @@
 **Test:** `TestWithNoRestoreNoDisorderIsReported` failed without it.
 
 **Cost:** If 0.3.0 has followed a salvage and is upgraded before it has sent all again, the disorder goes unnamed.
+
+## Why it needs no test
+
+Since 0.5.0 an outbox reports no disorder at all, so it cannot report a false one. That has [its own cost](trim-hides-a-salvages-disorder.md).

@@ -11,3 +11,7 @@
 **Test:** `TestAnEmptyOrMissingFolderDoesNotOpen` and `TestNothingIsSentUntilAValidatorHasAnswered`.
 
 **Cost:** Nothing more.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestAnOldCopyAndAnEmptyFolderNeitherPayAgainNorRevive` repeats a paid transfer at an empty folder, and `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` does so amid trims, outages and timeouts.

@@ -11,3 +11,7 @@
 **Test:** `TestAnEmptyOrMissingFolderDoesNotOpen` failed when a start made the store.
 
 **Cost:** A new outbox takes one more command. A script that runs it at every start would bring the bug back.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestAnOldCopyAndAnEmptyFolderNeitherPayAgainNorRevive` repeats a paid transfer at an empty folder, and `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` does so amid trims, outages and timeouts.

@@ -25,3 +25,7 @@ Having the empty one prefer the highest epoch would make it join a stray restore
 ## Cost
 
 None.
+
+## Its test today
+
+**The bug is back, and that test would fail.** An empty validator that hears only a folder of epoch 1 copies it, even if that folder has met a later epoch. It must then be emptied again. `TestAnEmptyValidatorJoinsNeitherOfTwoEpochsUntilOneIsNamed` covers only two recovered epochs, and `join_epoch`.

@@ -11,3 +11,7 @@
 **Test:** `TestAWriteThatIsTriedOnceGetsThroughAProxyThatFailsLookups` failed without it.
 
 **Cost:** Behind a silent proxy that fails the question, a write that then fails too is in doubt, where it had stayed unsent. A possible rerun still waits out five tries.
+
+## Its test today
+
+The command no longer asks for the log's end, behind any proxy. `TestAWriteThroughAProxyWaitsForNoOtherAnswer` fails if it sends anything but `/v1/info` and its writes.

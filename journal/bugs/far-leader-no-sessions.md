@@ -44,3 +44,7 @@ A timeout that suits the farthest peer would slow every election and failover at
 ## Cost
 
 The followers of a far leader take one round trip longer to give it up. Above a round trip of about 850 ms a validator never counts as current, as before.
+
+## Its test today
+
+`TestEveryValidatorTakesWritesUnderAFarLeader`, in that file, has the case that first showed.

@@ -18,3 +18,7 @@ Models that had not written the code reproduced 135 bugs on `3f5b9a9`, in 145 sc
 Their 31 further forms were run on `24d97d0`, and 28 passed. One stopped at the empty folder as above. The other two, `sole-voter-snapshot-forks --far` and `removed-token-still-works --founder`, were known issues.
 
 A script that needs a race can miss its bug, so one pass shows less than the tests that each fix has.
+
+## Why it needs no test
+
+This is the record of one run. It describes no bug of its own.

@@ -15,3 +15,7 @@
 **Why the leap stays:** Without it, validators served different records at one position and reported no fork. A wrong answer is worse than a stop.
 
 **Test:** `forgotten-election-stops-the-cluster`, which is expected to fail.
+
+## Its test today
+
+[Proved disks](../proved-disks.md) have ended it. `TestAForgottenElectionForksNothing` plays these steps, and the snapshot commits nothing with the third voter.

@@ -13,3 +13,7 @@
 **Test:** `TestWeirWriteAsksForNothingThatAValidatorWhichIsBehindCannotTell` failed without it. `test/known/bugs/write-waits-for-a-follower-that-is-behind.py` shows what stays.
 
 **Cost:** One header on that route. If a command's first answer is direct and a later one relayed, as in the midst of an upgrade, a refusal there gives exit code 4.
+
+## Its test today
+
+The command no longer asks for the log's end, behind any proxy. `TestAWriteThroughAProxyWaitsForNoOtherAnswer` fails if it sends anything but `/v1/info` and its writes.

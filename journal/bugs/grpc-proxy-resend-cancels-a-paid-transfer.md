@@ -11,3 +11,7 @@
 **Test:** `TestAFailureThatCameThroughAProxyOfGRPCMayHideACommit` failed without it. The first case now gets `already_sent`, with or without the proxy's own retries, and the command exits with 4.
 
 **Cost:** One header for each call or stream that writes. Through any proxy of gRPC, or with validators of 0.3.0, a transfer that has left and was refused cannot be cancelled, as over HTTP.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. So no refusal settles anything, whatever the transport or proxy. `TestARefusedTransferThatHasCommittedIsNotCancelled` hides a commit behind a refusal, and `TestAProxysRefusalNeitherCancelsNorDoublesAWrite` also repeats `weir write`.

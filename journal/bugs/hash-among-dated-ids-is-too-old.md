@@ -18,3 +18,7 @@ The answer is safe: the write has not committed, and `RenewedID` gets it in.
 **The attempt that failed.** A fixed lower bound needs nothing stored. In a trial build, an ID dated before 2021 was never forgotten and never too old, which spares nine such hashes in ten. The script passed. Then release 0.3.0 took 700 writes from a gateway whose clock said 2000, trimmed them and forgot their IDs. After an upgrade to the trial build, a retry of the write at position 1 committed again, at 701.
 
 **Why only a new level could narrow it.** To spare any ID under a limit, a validator must know that nobody has forgotten that ID. At level 3, a member on 0.3.0 may forget any ID under the limit at any time, and hands its tombstones to the others. Only a level keeps that release out. Even then, a limit from before the level has no lower bound, and a hash dated between a gateway's forgotten IDs stays too old.
+
+## Its test today
+
+`TestARawHashIsRefusedAtLevel4UnlessTheLogHoldsIt` demands the refusal.

@@ -11,3 +11,7 @@
 **Test:** `TestAFirstCopyThatIsHeldUpCommitsNoCancelledTransfer` and `TestATransferThatIsPutInAnOutageIsCancelledAtOnceBehindAnyProxy` failed without it, and so did the exit code 3 in `TestAHiddenResendDoublesNoLineOfWeirWrite`.
 
 **Cost, and why it cannot be avoided:** Behind a silent proxy, or with validators of 0.3.0, a write that has left and is refused cannot be cancelled, and `weir write` exits with 4 for it. That is what a rush refuses, and what leaves in the first second of an outage. A sound proxy and one that holds a first copy give the client the same bytes, and the log is the same too until that copy arrives. No wait bounds a paused validator. So "cancelled means never in the log" and "what was only refused is cancelled" cannot both hold there, and the first is about money. Only a deadline that the leader enforces on each write would keep both, which is a new protocol. `test/known/bugs/relayed-refusal-cannot-be-cancelled.py` shows the cost.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. The proxy in `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` refuses a write and delivers its copy up to 20 s later, and the log must bear out each `cancelled`.

@@ -25,3 +25,7 @@ So the change trades a double, which needs a proxy that was not restarted as the
 ## Test
 
 `test/known/bugs/held-write-commits-after-restore.py` shows the bug.
+
+## Its test today
+
+A write that names no epoch now means the first, which has ended it. `TestAfterARestoreWhatNamesNoEpochMeansTheFirst` demands `wrong_epoch` for the held write.

@@ -17,3 +17,7 @@
 **Cost:** Behind a proxy that sends no `Weir-Proxy`, or with validators of 0.3.0, the cancellation of a refused transfer waits for a leader, and `weir write` exits with 4 where it gave 3. One more lookup and write come before the first of a row of renewals.
 
 **What this left open:** The first copy could still be on its way when the lookup found nothing. [A later fix](held-first-copy-commits-after-a-cancellation.md) has replaced the withdrawal.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. So no refusal settles anything, whatever the transport or proxy. `TestARefusedTransferThatHasCommittedIsNotCancelled` hides a commit behind a refusal, and `TestAProxysRefusalNeitherCancelsNorDoublesAWrite` also repeats `weir write`.

@@ -11,3 +11,7 @@
 **Test:** `TestByDefaultNoTransferIsOvertaken` and `TestAnIDThatTheLogHasNotBarredIsNotRenewed` failed without their parts.
 
 **Cost:** With 128 callers and 200,000 transfers on a busy machine, one outbox made 20,000, 28,000 and 38,100 commits a second in order, and 24,800, 35,800 and 35,400 without, in alternate runs. The noise is larger than the difference. Each old ID now takes two round trips. A transfer that a proxy turns down holds up the rest. [A month-end of ordered gateways](../cost-of-the-fixes.md#ordered-gateways) kept its goodput, at about 70% more CPU and a p99 of 133 to 170 ms in place of 85.
+
+## Its test today
+
+`TestNoTransferIsOvertaken` has the order. **The harm is possible again past the horizon,** since no ID is renewed. By default that is seven days after the trim, and `test/known/bugs/horizon-passes-a-reported-backlog.py` shows it with `--remember-ids 0`.

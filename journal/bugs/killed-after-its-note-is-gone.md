@@ -31,3 +31,7 @@ Keeping the finished note was built. A new input that shared a line with a finis
 ## Cost
 
 A command that is killed after it has printed its result makes its repeat ask.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and keeps no note. `TestAJobThatIsKilledAnywhereIsFinishedFromAnotherHost` kills runs at any moment, and finishes each with none of its files.

@@ -20,3 +20,7 @@ We let a write under the cut go beyond the credit by the size of the largest rec
 | Only after a rush's first 2 s | The script got 99%. Light first tries rose by 4.3 points over 60 other seeds, but only to 94% at 1 MiB/s. | One seed lost 10% of its goodput, and another's p99 rose by 69%. |
 
 The room comes from a longer queue, which on such disks is already near the timeout. Both were dropped.
+
+## Its test today
+
+It [has since been mended](../room-for-light-gateways.md). `TestLightGatewaysAreServedBesideWritesThatEachFillTheQueue` demands 98% of first tries on disks of 4 MiB/s.

@@ -13,3 +13,7 @@
 **Cost:** None that we know. The lookups of one chunk still go one at a time.
 
 **A second find:** A lookup that failed for 10 s ended the job, whatever `--wait` said. It is now repeated until the job gives up. `TestALateRerunWaitsOutLookupsThatFail` failed without that.
+
+## Its test today
+
+A rerun now makes no lookups. `TestAJobThatLaterWritesAndATrimOvertakeIsStillFinished` repeats a job after a trim, and `TestPatienceCountsFromTheLastCommit` checks when one gives up, and with what cause.

@@ -15,3 +15,7 @@ An outbox needs less: any later ID shows that it may be an old copy, and the ID'
 **Test:** `TestASearchAmongForgottenIDsSaysThatItCannotTell`, on real processes, and `TestASearchOfTrimmedPositionsGivesTheFirstLaterIDOrSaysThatItCannotTell` failed without it. The first case now gets 410. We did not reproduce the rejoin.
 
 **Cost:** A search among remembered IDs reads up to a million of them, and past that says that it cannot tell. An outbox of 0.3.0 that gets the 410 at its start takes transfers, and sends none until it is upgraded. We saw that with a new folder and with a shared name, and not with a gateway's only outbox. Before, it went on, though the other writer's ID might have hidden its own.
+
+## Why it needs no test
+
+`later_from` now serves only an outbox's upgrade. For trimmed records it answers `trimmed`, and never gives an ID or its position (`reader/oldids.go`).

@@ -13,3 +13,7 @@
 **Test:** `TestAnIDThatIsDatedPast2109IsFoundAndCostsOthersNoSearch` failed without it.
 
 **Cost:** One hash in 64 reads as such an ID, so a search by a gateway that sends hashes reads its part of the log. Outboxes have their own cells, and are spared that.
+
+## Its test today
+
+The search now serves only an outbox's upgrade. `TestALaterIDThatIsDatedPast2109IsFound` asks before and after a trim.

@@ -11,3 +11,7 @@
 **Test:** `TestAForgottenLaterIDLiesAtOrBeforeItsStatedPosition` failed without it.
 
 **Cost:** Nothing.
+
+## Why it needs no test
+
+`later_from` now serves only an outbox's upgrade. For trimmed records it answers `trimmed`, and never gives an ID or its position (`reader/oldids.go`).

@@ -27,3 +27,7 @@ A note inside the backup was weighed. A restore promises to leave the backup as 
 ## Cost
 
 Two small files.
+
+## Its test today
+
+Epochs are now random, and none outranks another. `TestAFolderOfAnotherRestoreStopsNoWorkingCluster` restores one backup twice, and starts a folder of the first beside the second.

@@ -11,3 +11,7 @@
 **Test:** `TestALostTransferThatHasSurelyNotCommittedGoesThroughWhenItIsPutAgain` failed in both forms without it.
 
 **Cost:** A row has one more value of exposure, which release 0.3.0 reads as sent.
+
+## Its test today
+
+`TestThreeOutboxesPayEachTransferOnceThroughEveryFault` resends undone transfers and puts lost ones again, amid trims and restarts. It allows no `too_old` while the log remembers IDs. **The harm is possible again past the horizon,** since no ID is renewed. By default that is seven days after the trim, and `test/known/bugs/horizon-passes-a-reported-backlog.py` shows it with `--remember-ids 0`.

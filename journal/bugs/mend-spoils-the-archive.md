@@ -25,3 +25,7 @@ Refusing every mend of a broken chain was weighed, and would have split the hist
 ## Cost
 
 A backup that has lost two files in a row can no longer be mended.
+
+## Why it needs no test
+
+An object's name now holds the hash of its bytes, so a mend cannot give an old name to other records. An old backup is converted, and its files are not written again.

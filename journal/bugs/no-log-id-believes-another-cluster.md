@@ -17,3 +17,7 @@ Such a client holds endpoints and a key, and nothing else. A user who means the 
 The first was built, for writers alone. The script then passed, with exit code 1. But no client without the ID could write any more, to the right cluster either: 20 tests of package `client` failed, and the manual's own examples for TypeScript and for gRPC give none. It was undone.
 
 A key of its own for each cluster also rules this out.
+
+## Its test today
+
+A client now needs the ID, which has ended it. `TestAClientWithNoLogIDNeitherWritesNorReadsNorCommands` fails if one without it sends anything.

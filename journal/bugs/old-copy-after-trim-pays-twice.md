@@ -11,3 +11,7 @@
 **Test:** `TestAnotherWriterHidesNoOldCopy` and `TestASnapshotDoubtsWhatItsOriginalHasSentSince` failed without their parts. `TestALaterIDIsFoundThroughRestartsAndTrims` checks the index, and `test/outbox` now trims before it starts an old copy.
 
 **Cost:** An outbox that shares its name, and stays down until the other's writes are trimmed, needs a person to delete the notice.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` starts outboxes on old copies amid trims, restores and other writers, and fails if any transfer is in the log twice.

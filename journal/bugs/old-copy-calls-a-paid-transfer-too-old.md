@@ -11,3 +11,7 @@
 **Test:** `TestASnapshotFindsTheRenewalOfATransferThatItHadClaimed` failed without it.
 
 **Cost:** One lookup for each such transfer, when the outbox first meets an old ID.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. For a folder of release 0.4.0, `TestARepeatThatWaitsInAnOldCopyIsNotSent` demands that a transfer which the original renewed reads `committed`, and is paid once.

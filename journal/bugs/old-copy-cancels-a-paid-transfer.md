@@ -11,3 +11,7 @@
 **Test:** `TestAConvertedFolderIsInDoubtLikeAnyCopy` failed without it.
 
 **Cost:** Transfers that wait at a conversion can no longer be cancelled.
+
+## Its test today
+
+`TestAReferenceFromBeforeTheUpgradeIsNeverPaidAgainOrCalledCancelled` puts and cancels paid references at an upgraded old copy, both before and after the log has answered.

@@ -9,3 +9,7 @@
 **What could fix it:** The search could go on to the first ID that the copy lacks, which may take a request for each shared transfer. Or `DELETE` could make such a transfer `too_old`, as it does under the other notice, though the log may well hold it. We tried no code for either.
 
 **Test:** `test/known/bugs/old-copy-cannot-cancel-a-repeat.py` shows it. With `--control` there is no restart, and the repeat is cancelled.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. So a repeat is harmless, and needs no cancelling. `TestAnOldCopyAndAnEmptyFolderNeitherPayAgainNorRevive` repeats and then cancels a paid transfer at an old copy. `TestARepeatThatWaitsInAnOldCopyIsNotSent` has a repeat that release 0.4.0 took.

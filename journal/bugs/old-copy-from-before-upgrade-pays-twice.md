@@ -11,3 +11,7 @@
 **Test:** `TestAConvertedFolderTakesAnyLaterIDForItsOwn` failed without it.
 
 **Cost:** A converted folder whose name is shared may get one needless notice.
+
+## Its test today
+
+`TestAReferenceFromBeforeTheUpgradeIsNeverPaidAgainOrCalledCancelled` puts and cancels paid references at an upgraded old copy, both before and after the log has answered.

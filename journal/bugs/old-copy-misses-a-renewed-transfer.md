@@ -11,3 +11,7 @@
 **Test:** `TestAnOutboxsSearchFindsARenewedIDWithNoOtherSign` and `TestAnOldCopyPaysNothingTwiceThatWasRenewedInALogThatNoLongerBarsIt` failed without it.
 
 **Cost:** One lookup in a recovery for each such transfer. About one random ID in four million passes for a renewed one of some folder, which can give a folder that has never taken a transfer a needless notice. Runs that release 0.3.0 wrote have no such mark.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. For a folder of release 0.4.0, `TestARepeatThatWaitsInAnOldCopyIsNotSent` demands that a transfer which the original renewed reads `committed`, and is paid once.

@@ -11,3 +11,7 @@
 **Test:** `TestAnotherWritersTrimmedIDCountsOnceAFoldersLaterOneHasBeenRenewed` failed without it.
 
 **Cost:** An unused folder again gets the notice if another outbox of its gateway has renewed later transfers. `TestWritersThatShareANameDrainPastTheHorizon` therefore drains its two in the order in which they were made.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. For a folder of release 0.4.0, `TestARepeatThatWaitsInAnOldCopyIsNotSent` demands that a transfer which the original renewed reads `committed`, and is paid once.

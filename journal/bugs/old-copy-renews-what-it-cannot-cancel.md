@@ -11,3 +11,7 @@
 **Test:** `TestAnOldCopyRenewsNothingThatItWouldNotCancel` failed in one form without each part.
 
 **Cost:** Such a transfer can end `too_old` though it never left.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. So a repeat is harmless, and needs no cancelling. `TestAnOldCopyAndAnEmptyFolderNeitherPayAgainNorRevive` repeats and then cancels a paid transfer at an old copy. `TestARepeatThatWaitsInAnOldCopyIsNotSent` has a repeat that release 0.4.0 took.

@@ -13,3 +13,7 @@
 **Cost:** An outbox sends nothing behind such a proxy, or to validators of release 0.2.0, and `problems` says why. An idle outbox writes to its journal once a minute.
 
 **A test that changed:** `TestAProxyThatPassesNoLookupHoldsOnlyACopy` had an outbox send after a plain restart, behind a proxy that passed no lookup. A snapshot is the same bytes, so that assertion was this bug. Its successor keeps the rest: a running outbox goes on sending, and a copy is held and says why. It adds that a snapshot is held too, and that both send once lookups pass.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` starts old and empty folders during outages. `TestAReferenceFromBeforeTheUpgradeIsNeverPaidAgainOrCalledCancelled` does so for references from before those IDs.

@@ -13,3 +13,7 @@
 **Test:** `TestOldIDsAreRenewedManyAtATime` failed without it.
 
 **Cost:** Nothing.
+
+## Why it needs no test
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. A backlog goes out in whole requests under its own IDs.

@@ -27,3 +27,7 @@ Refusing every command that leaves out a limit would break each program that fol
 ## Cost
 
 The `weir` of 0.3.0 is refused when it sets one of two limits to the value that it has.
+
+## Its test today
+
+Validators now refuse that release's command, which ends the open forms too. `TestACommandThatAnOldReleaseSpellsDifferentlyIsRefused` runs the real 0.2.0.

@@ -60,3 +60,7 @@ A slower sync on a faster disk gives the same commits as before, so only a dip c
 ## refusals-under-capacity-on-rationed-syncs
 
 It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried. On four idle cores it did not show in six runs. [A larger jump](../known-issues-tried-again.md) shows it every time.
+
+## Its test today
+
+Each open bug's script has the name of its heading, such as `test/known/bugs/flood-of-the-cores-gives-timeouts.py`.

@@ -31,3 +31,7 @@ Such an outbox goes on only after `not_found`, another writer's record, or an er
 - **`upgrade_needed` in place of `trimmed`.** That is no wrong answer, but the outbox then sends without any check. A snapshot paid twice with and without another writer.
 
 `not_found` is the answer of 0.3.0, and so the bug above. Where a validator has restarted since the forgotten IDs committed, as an upgrade makes it, it keeps only their highest. The newest folder and an old copy then ask the same question of the same data, so no answer can free one and hold the other. An outbox of 0.4.0 stops there too, with a notice that a person can delete. We kept the wait, which loses nothing. The changelog has the step.
+
+## Why it needs no test
+
+Both bugs need an outbox of 0.3.0 or 0.4.0, whose IDs are random. This release's outbox derives them from the transfer's name, and its validators refuse the old search with `upgrade_needed`.

@@ -11,3 +11,7 @@
 **Test:** `TestAnOrderedRequestThatNeverLeftIsNotDoubtedForOneAheadOfIt` failed without it.
 
 **Cost:** One flag for each ordered request.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. So it no longer matters whether one has left. `TestATransferThatIsTooLargeForAProxyCanBeCancelled` cancels an oversized one that waited behind another.

@@ -11,3 +11,7 @@
 **Test:** `TestItsOwnTrimmedIDHidesNoSendOfASnapshotsOriginal` paid twice in all three forms without it.
 
 **Cost:** A healthy outbox that starts after a trim past its newest commit no longer renews or cancels a transfer that a later one had passed. That transfer ends `too_old` if its ID is forgotten, and a person must look in the backup.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` starts outboxes on old copies amid trims, restores and other writers, and fails if any transfer is in the log twice.

@@ -25,3 +25,7 @@ A read barrier was there already, but a proxy can give it to another validator t
 ## Cost
 
 One more flag to type during an upgrade from 0.2.0.
+
+## Its test today
+
+`TestRetentionKeepsALimitThatADistantValidatorHasYetToHearOf` changes one limit through a validator that lags, and demands that the other stays as the leader has it.

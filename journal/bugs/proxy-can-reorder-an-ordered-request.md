@@ -16,3 +16,7 @@ Each fix that was worked through fails, or changes what a signature is.
 - **Naming each write's forerunner under its own signature.** This is sound. But the stored record must then hold that ID, or no reader could check its signature, so it needs a new level and a new rule for every verifier. It would protect only gateways that sign in the new way, and a request as the manual describes it today, like the script's, would stay open.
 
 A gateway can get the same effect now, by numbering its payloads for its readers to check.
+
+## Its test today
+
+`test/known/bugs/proxy-can-reorder-an-ordered-request.py`, which is expected to fail.

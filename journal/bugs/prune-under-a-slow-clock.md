@@ -11,3 +11,7 @@
 **Test:** `TestAClockThatIsALittleSlowPrunesNothingEarly` and `TestASlowClockPrunesNoUndatedCommitByATimeThatItHasNotReached` failed without it.
 
 **Cost:** A reference may stay until a later prune, if it committed after the given time or within a 32nd of `--keep` before it. The date takes the place of the payload's position, which earlier releases do not read in such a row.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. So an early prune pays nothing twice. `TestATransferUnderAWrongClockIsExpiredInItsTurn` prunes after a wrong clock, and puts every reference again.

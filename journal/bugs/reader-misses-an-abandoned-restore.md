@@ -29,3 +29,7 @@ A restore with another configuration and another backup finds no note. It then h
 ## Cost
 
 After such a pair of restores, `KeptThrough` gives zero for the error's epoch, as for any that the log does not descend from.
+
+## Its test today
+
+A reader now has a cursor, which names its epoch. The conformance case is "a reader hears of a restore that was given up".

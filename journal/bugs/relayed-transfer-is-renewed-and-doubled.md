@@ -11,3 +11,7 @@
 **Test:** `TestARelayedRefusalLeavesNoNewIDIfTheLogCannotTell` failed without it.
 
 **Cost:** Behind a silent proxy and under a shared name, a refused transfer can end `too_old`.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestWhatMayHaveCommittedLongAgoIsNeitherSentAgainNorFailed` demands that a `too_old` transfer is not sent again, and `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` hides commits behind refusals in logs that forget IDs.

@@ -11,3 +11,7 @@
 **Test:** `TestRelayedTransfersGetNoNewIDsUnderATrimmedIDOfTheirOwn` failed without it. `TestOnlyTheLogsEndClearsAnEntryThatWasRelayed` has each case of the rule, and `TestWhatWasTooOldBeforeItLeftGetsANewIDBehindASilentProxy` shows that a backlog still drains.
 
 **Cost:** Every answer to a batch has the header `Weir-From`. An outbox and `weir write` make one lookup before their first write, and behind a silent proxy one after each idle second. There, a transfer that was refused before its ID grew too old ends `too_old`. gRPC has no such header, so its clients must connect to the validators, as the manual says.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestWhatMayHaveCommittedLongAgoIsNeitherSentAgainNorFailed` demands that a `too_old` transfer is not sent again, and `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` hides commits behind refusals in logs that forget IDs.

@@ -13,3 +13,7 @@
 **Cost:** Such a line is `unknown` even if the earlier run never renewed it.
 
 **A second find:** If the lookups were interrupted, such a line read `invalid` and `too_old` with no position, which also says that it never committed. That is now `unknown` too. `TestARerunWhoseLookupsFailRulesOutNoRenewedLine` failed without it.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and never renews one. `TestAJobBeyondTheHorizonStopsInDoubt` demands exit code 4 and no new record once a committed line is `too_old`.

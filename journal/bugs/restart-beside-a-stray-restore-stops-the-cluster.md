@@ -25,3 +25,7 @@ Nothing else.
 ## Cost
 
 One field in the local state. If the restored validator first meets the others while they have no leader and are starting, they still yield to it, since that is just what old folders look like after a proper restore.
+
+## Its test today
+
+No validator now gives way to another epoch. In `TestAStrayRestoreStopsNoValidatorAndMisleadsNoClient`, a live validator meets the stray one while it has no leader. **The harm is back for validators of 0.4.0,** which still exit then, while a stray one of this release no longer yields. We saw that on real processes, after one restart.

@@ -13,3 +13,7 @@
 **Test:** `TestARestartAfterATrimLeavesALostTransferItsNewID` failed without it.
 
 **Cost:** One small synced change in the journal at each check. A stop with transfers waiting can take a second longer.
+
+## Its test today
+
+`TestThreeOutboxesPayEachTransferOnceThroughEveryFault` resends undone transfers and puts lost ones again, amid trims and restarts. It allows no `too_old` while the log remembers IDs. **The harm is possible again past the horizon,** since no ID is renewed. By default that is seven days after the trim, and `test/known/bugs/horizon-passes-a-reported-backlog.py` shows it with `--remember-ids 0`.

@@ -11,3 +11,7 @@
 **Test:** That test now also removes the saved IDs, and then failed at once without the fix.
 
 **Cost:** None.
+
+## Its test today
+
+It is now called `TestAnOldBackupThatLacksItsFirstFilesSaysSo`, and still removes the saved IDs.

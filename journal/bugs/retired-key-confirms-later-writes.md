@@ -29,3 +29,7 @@ A lookup takes time that an unused ID may be spared, so an answer's timing can s
 ## Cost
 
 A retry under a retired key reads its record, on the workers that look IDs up.
+
+## Its test today
+
+`TestARetiredKeyLearnsNothingOfAnyID` demands `retired_key` for a right guess, a wrong one and an unused ID alike.

@@ -11,3 +11,7 @@
 **Test:** `TestAStartDoesNotAskAboutEachWriteOfAnotherWriter` failed without it.
 
 **Cost:** Against validators of 0.3.0 the search is still slow.
+
+## Its test today
+
+A start no longer checks its folder against the log. Only the upgrade of a folder that 0.4.0 had left unchecked still searches. `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` starts two other folders of one gateway, and fails at any search.

@@ -9,3 +9,7 @@
 **Why it stays:** Its answer is the same, byte for byte, with no proxy and with one that has hidden a resend. Renewing the ID would bring back [a double payment](relayed-transfer-is-still-renewed.md). The transfers are named in `problems`, and the upgrade steps put the validators first.
 
 **Test:** `test/known/bugs/relayed-refusal-cannot-be-cancelled.py` shows the doubt behind it.
+
+## Its test today
+
+An outbox no longer needs to prove that a transfer never left. `TestWritersThatShareANameDrainBehindATrim` drains two backlogs after another writer's later ID has been trimmed. **The harm is possible again past the horizon,** since no ID is renewed. By default that is seven days after the trim, and `test/known/bugs/horizon-passes-a-reported-backlog.py` shows it with `--remember-ids 0`.

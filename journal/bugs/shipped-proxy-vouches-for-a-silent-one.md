@@ -11,3 +11,7 @@
 **Test:** `TestARefusedTransferIsCancelledAtOnceUnlessAProxySaysNothingOfResends` has a silent proxy in front of each.
 
 **Cost:** A gateway behind an address translator that changes ports, or behind two proxies, counts as behind a silent proxy.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. So no refusal settles anything, whatever the transport or proxy. `TestARefusedTransferThatHasCommittedIsNotCancelled` hides a commit behind a refusal, and `TestAProxysRefusalNeitherCancelsNorDoublesAWrite` also repeats `weir write`.

@@ -9,3 +9,7 @@
 **What was tried.** Nothing.
 
 **Test.** `test/known/bugs/short-first-line-waits-in-a-pipe.py` is expected to fail.
+
+## Its test today
+
+It has since been mended. `TestAPipesFirstLineIsSentAsItComes` demands that `1` commits while the pipe is open.

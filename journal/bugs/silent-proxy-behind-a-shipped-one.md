@@ -15,3 +15,7 @@ A proxy that passes that header on, as the first case's does, differs from none 
 **Test:** `TestAShippedProxyVouchesForNoOtherOnEitherSide` failed without either part. `test/known/bugs/silent-proxy-behind-a-shipped-one.py` shows what stays, and passes with `--conforming` or `--haproxy`.
 
 **Cost:** One more header from nginx, which a validator reads for each batch, and two rules for each of HAProxy's answers. If ports are translated between HAProxy and the validators, its refusals are in doubt, as a silent proxy's are.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. So no refusal settles anything, whatever the transport or proxy. `TestARefusedTransferThatHasCommittedIsNotCancelled` hides a commit behind a refusal, and `TestAProxysRefusalNeitherCancelsNorDoublesAWrite` also repeats `weir write`.

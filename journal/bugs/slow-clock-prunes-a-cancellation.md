@@ -17,3 +17,7 @@
 A prune by a time that is yet to come used to spare every undated commit. It now asks a validator for the time, and takes them if the clocks agree. `TestARightClockPrunesAnUndatedCommitByATimeThatIsYetToCome` failed without that.
 
 Two waits cannot go, if a prune is to spare all that was accepted from its time on. With no validator, a time in the future looks just like a slow clock. And a transfer that committed after the prune's time may have been accepted after it too, under a clock that was slow only during an outage.
+
+## Its test today
+
+The log now holds the cancellation, as a void. `TestAPutThatComesAfterItsCancellingIsRefusedEverywhere` puts the transfer at an outbox that has no row for it.

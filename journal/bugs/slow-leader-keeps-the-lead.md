@@ -9,3 +9,7 @@
 **The attempt that failed.** The leader handed over once a rush had committed under half of its term's best rate for 10 s, if neither the voters' disks nor their distance explained the delay. The script then passed, with 548 writes a second. But it [unseated healthy leaders too](handover-to-a-slow-follower.md), and was undone.
 
 **What a fix needs.** A queue on the leader's link and one on every follower's look the same from the leader. Only traffic between the followers could tell them apart, and their idle links show nothing of their width.
+
+## Its test today
+
+`TestASlowLeaderGivesWayOnce` narrows the leader's link in four steps.

@@ -11,3 +11,7 @@
 **Test:** `TestNoStartCallsAReferenceUnknownUntilTheLogHasVouchedForIt` failed without it.
 
 **Cost:** After a restart in an outage, an unknown reference gets 503 in place of 404.
+
+## Its test today
+
+`TestAnOutboxThatDoesNotKnowATransferAnswersAsTheLogDoes` demands `unconfirmed` for a paid reference that the folder lacks, while the log is down.

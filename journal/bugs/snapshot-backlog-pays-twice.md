@@ -11,3 +11,7 @@
 **Test:** `TestAnotherWritersTrimmedIDMayHideASnapshotsBacklog` failed without it.
 
 **Cost:** A healthy outbox with a shared name looks the same, and gets the notice too.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` starts outboxes on old copies amid trims, restores and other writers, and fails if any transfer is in the log twice.

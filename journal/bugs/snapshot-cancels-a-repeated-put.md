@@ -18,3 +18,7 @@
 **Test:** `test/known/bugs/snapshot-cancels-a-repeated-put.py` shows it.
 
 **Cost:** Nothing.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. That has ended the bug. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` cancels at old copies during outages, and demands a void in the log for each `cancelled`.

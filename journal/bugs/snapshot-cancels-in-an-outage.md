@@ -15,3 +15,7 @@
 **Cost:** After a healthy restart in an outage, such a cancellation is confirmed only when the outage ends. A row has one more bit, and release 0.3.0 would send a withdrawn transfer.
 
 **Why the answer cannot be 200:** The promise to cancel what was never sent cannot be kept at once after a start in an outage. A folder that has just been stopped, and a snapshot of it whose original went on to pay the transfer, hold the same bytes. Only the log tells them apart, and one validator with no leader may lack the record. The transfer is still cancelled in the end, with no further call, and is never sent meanwhile.
+
+## Its test today
+
+Only a void in the log now cancels a transfer. That has ended the bug. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` cancels at old copies during outages, and demands a void in the log for each `cancelled`.

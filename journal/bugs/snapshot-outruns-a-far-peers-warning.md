@@ -11,3 +11,7 @@
 **Cost.** Nothing if all voters are heard, or the missing ones refuse connections. A start takes about 1 s longer beside a host that does not answer, and 3 s beside a paused process. A cluster of one that listens beyond loopback restarts about 2 s later.
 
 **Tests.** `TestARolledBackVoterWaitsForAFarHolder` and `TestAStartingMajorityWaitsForALinkThatIsBeingMade` fail without the wait. The script passes with `--linked --far`.
+
+## Its test today
+
+A validator no longer relies on a peer's warning, since it must [prove its own disk](../proved-disks.md). `TestARolledBackVoterErasesNoWriteWhileItsOtherHolderIsDown` and `TestASnapshotOfAVoterThatWasAloneLeadsNobody` start a snapshot that hears no warning at all. With `trust_own_disk` the harm is possible, as the manual says.

@@ -25,3 +25,7 @@ Dropping duplicates from the rule would raise the alert on a healthy cluster tha
 ## Cost
 
 None.
+
+## Its test today
+
+The case is "only repeats are answered, first with working disks and then with none".

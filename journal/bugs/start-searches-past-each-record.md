@@ -11,3 +11,7 @@
 **Test:** `TestAStartDoesNotSearchPastEachRecordThatHasOvertakenAnUnsentTransfer` failed without it.
 
 **Cost:** Two lookups for each unsent transfer that a record has overtaken.
+
+## Its test today
+
+A start no longer checks its folder against the log. Only the upgrade of a folder that 0.4.0 had left unchecked still searches. `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` starts two other folders of one gateway, and fails at any search.

@@ -25,3 +25,7 @@ Going on without the lock would let two runs send the same line under two IDs.
 ## Cost
 
 The other runs still cannot write while the suspended one holds the lock.
+
+## Why it needs no test
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and keeps no note. Runs share no file and no lock.

@@ -27,3 +27,7 @@ The first form was silent for 3 s, and believed only a leader. Black-box tests b
 ## Cost
 
 One field in the beat. **A majority of 0.3.0 whose links are under 2 s old still yields,** since old folders look just so. `test/known/bugs/stray-restore-stops-a-young-majority.py` shows that.
+
+## Its test today
+
+No validator now gives way to another epoch. In `TestAStrayRestoreStopsNoValidatorAndMisleadsNoClient`, a live validator meets the stray one while it has no leader. **The harm is back for validators of 0.4.0,** which still exit then, while a stray one of this release no longer yields. We saw that on real processes, after one restart.

@@ -27,3 +27,7 @@ Having the sender count the pause would not do, since a suspended machine's cloc
 ## Cost
 
 A stray restored validator that reaches only a minority of the live cluster exits ten seconds later. It takes no writes meanwhile.
+
+## Its test today
+
+That test was deleted for 0.5.0, and is back. The old leader no longer exits, since no validator gives way to another epoch. The part about an empty validator is left out, as [that bug has returned](empty-validator-joins-the-old-epoch.md).

@@ -17,3 +17,7 @@
 The script asks for 10. In both the lead still changed about ten times, and most followers refused writes as `catching_up`. Flow control's smallest window is 6 KB, and eight copies of that hold such a link for 0.8 s. That is over the lag at which a leader is shunned.
 
 **What a fix needs.** The pulses, the heartbeats, the smallest window and the limits on lag would all have to follow the link's width. Those also set how soon a dead leader is replaced, so neither change was kept.
+
+## Its test today
+
+`test/known/bugs/thin-links-commit-almost-nothing.py`, which is expected to fail.

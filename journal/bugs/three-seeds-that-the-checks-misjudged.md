@@ -19,3 +19,7 @@ Each check that became looser was weighed again, with two more of the same kind.
 | Every peer's note is heeded | A removed name must be ignored, or its leaked key could take every voter's vote. The excuse now ends as soon as the name is listed again, as the validator's own rule does. |
 | A voter in doubt counts as whole | It may have lost an acknowledged write. Counted as whole, it lets a run damage a majority, which [must stop](rubbish-in-every-copy-of-a-write.md). A run still fails if a validator is in doubt with no byte made wrong. |
 | No committed ID gets `retired_key` | That answer [told a retired key of later records](retired-key-confirms-later-writes.md). A run still fails if a key is denied a record that it or an earlier key signed. |
+
+## Why it needs no test
+
+The mistakes were in the simulation's checks, and the system had no bug.

@@ -25,3 +25,7 @@ Trying the line until `--wait` ends would only delay the same answer.
 ## Cost
 
 None.
+
+## Its test today
+
+Every job is now ordered, so **the lines behind such a line are again not sent.** But the command no longer hangs. `TestALineThatIsTooLargeForAProxyStopsItsJobInDoubt` demands that it stops and names the limit, and that a repeat finishes the job.

@@ -11,3 +11,7 @@
 **Test:** `TestWhatMayHaveCommittedLongAgoIsNeitherRenewedNorFailed` failed without it.
 
 **Cost:** Such a transfer needs a person once more. Release 0.3.0 takes a row with the bit for one that has been sent.
+
+## Its test today
+
+It is now called `TestWhatMayHaveCommittedLongAgoIsNeitherSentAgainNorFailed`, and still has both restores.

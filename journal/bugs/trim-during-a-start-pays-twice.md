@@ -11,3 +11,7 @@
 **Test:** `TestATrimBetweenASearchAndItsLookupsHidesNoPayment` failed without it.
 
 **Cost:** Such a start asks again.
+
+## Its test today
+
+An ID now [follows from the transfer's name](../ids-from-names.md), and is never renewed. `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` starts outboxes on old copies amid trims, restores and other writers, and fails if any transfer is in the log twice.

@@ -11,3 +11,7 @@
 **Test:** `TestAnOrderThatTheLogHasForgottenSinceASalvageIsReported` failed without it.
 
 **Cost:** After a plain restore, a kill and a trim, it may name a stretch that is in order. The problem now says "may".
+
+## Its test today
+
+**The harm is back.** Since c06aff3c an outbox reports no disorder at all, and the manual says only that a salvaged transfer goes behind later ones. On real processes, one did, and `problems` stayed empty. `TestASalvageLosesOnlyWhatWasDamaged` shows only that the outbox finds which transfers were lost.

@@ -29,3 +29,7 @@ The log then holds what it would if the first job had failed before it wrote any
 ## Cost
 
 A rerun from a moved or temporary file needs `--resume`.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and does not go by the text. `TestNoSequenceOfRunsDoublesOrDropsALine` demands that two jobs with the same text both commit.

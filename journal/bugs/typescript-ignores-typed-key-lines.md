@@ -25,3 +25,7 @@ Nothing else.
 ## Cost
 
 None.
+
+## Its test today
+
+The case is "a key file reads the same with CRLF, a byte-order mark, blank lines and typed lines".

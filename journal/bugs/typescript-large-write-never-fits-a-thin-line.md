@@ -25,3 +25,7 @@ More time after any timeout would have slowed failover, as it did in Go.
 ## Cost
 
 One more request for a slow large write. An endpoint that answers it and then stalls holds that attempt for up to 40 s.
+
+## Its test today
+
+The case is "a large write outlasts the timeout at a validator that answers other requests".

@@ -11,3 +11,7 @@
 **Test:** `TestAGatewayThatAsksFirstIsHeldBackForGoodOnlyForLackOfALeader` failed without it.
 
 **Cost:** A proxy that fails every lookup delays the first write by five tries.
+
+## Its test today
+
+An outbox no longer needs to prove that a transfer never left. `TestWritersThatShareANameDrainBehindATrim` drains two backlogs after another writer's later ID has been trimmed. **The harm is possible again past the horizon,** since no ID is renewed. By default that is seven days after the trim, and `test/known/bugs/horizon-passes-a-reported-backlog.py` shows it with `--remember-ids 0`.

@@ -11,3 +11,7 @@
 **Test:** `TestAForgottenOrderIsReportedThoughNoAnswerHadCome` failed without it.
 
 **Cost:** After a kill, a plain restore and a trim, it may name a stretch that is in order.
+
+## Its test today
+
+**The harm is back.** Since c06aff3c an outbox reports no disorder at all, and the manual says only that a salvaged transfer goes behind later ones. On real processes, one did, and `problems` stayed empty. `TestASalvageLosesOnlyWhatWasDamaged` shows only that the outbox finds which transfers were lost.

@@ -11,3 +11,7 @@
 **Test:** `TestATransferThatARestoreHasSurelyUndoneGetsANewIDIfItsOwnIsTooOld` failed without it.
 
 **Cost:** One more field in the stored recovery, which release 0.3.0 carries along unread. After a salvage, or a recovery by 0.3.0, the log cannot tell, and the answer stays `too_old`.
+
+## Its test today
+
+`TestThreeOutboxesPayEachTransferOnceThroughEveryFault` resends undone transfers and puts lost ones again, amid trims and restarts. It allows no `too_old` while the log remembers IDs. **The harm is possible again past the horizon,** since no ID is renewed. By default that is seven days after the trim, and `test/known/bugs/horizon-passes-a-reported-backlog.py` shows it with `--remember-ids 0`.

@@ -19,3 +19,7 @@ So only a new epoch for every vouch can tell clients. Each folder is vouched for
 ## Test
 
 `test/known/bugs/vouching-for-an-old-copy.py` shows the bug.
+
+## Its test today
+
+[A vouch now begins an epoch](../vouched-epochs.md), which has ended it. `TestVouchingForOldCopiesProvesNothing` plays these steps, and `TestGoingOnWithoutAVoterBeginsAnEpoch` demands the new epoch.

@@ -9,3 +9,7 @@
 **Fix.** It keeps the names of the peers that warned it, and acts on those that the replay does not show to be removed (`node/recall.go`). That costs nothing.
 
 **Test.** `TestAWarningThatComesDuringAReplayIsHeededAfterIt` failed without the fix. The seed passes with the fix applied to that commit.
+
+## Its test today
+
+A validator no longer relies on a peer's warning, since it must [prove its own disk](../proved-disks.md). `TestARolledBackVoterErasesNoWriteWhileItsOtherHolderIsDown` and `TestASnapshotOfAVoterThatWasAloneLeadsNobody` start a snapshot that hears no warning at all. With `trust_own_disk` the harm is possible, as the manual says.

@@ -25,3 +25,7 @@ Checksums would need a new format. They would also mend the one case that is lef
 ## Cost
 
 None.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and keeps no note. `TestAJobThatIsKilledAnywhereIsFinishedFromAnotherHost` kills runs at any moment, and finishes each with none of its files.

@@ -11,3 +11,7 @@
 **Test:** `TestARelayedRejectionLeavesWeirWriteItsNote` failed without it.
 
 **Cost:** Behind a silent proxy, a rejected run leaves a note.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and keeps no note. `TestAProxysRefusalNeitherCancelsNorDoublesAWrite` repeats a job whose commit a proxy has hidden behind a rejection.

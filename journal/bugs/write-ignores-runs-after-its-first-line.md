@@ -25,3 +25,7 @@ Sorting each other note again for each chunk would be quadratic, so its later li
 ## Cost
 
 A lock and a listing of the folder for each chunk. Two live pipes with an equal line now stop and ask.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and keeps no note. `TestRunsOfOneJobAtOnceWriteEachLineOnce` overlaps four runs.

@@ -11,3 +11,7 @@
 **Test:** `TestALineThatIsTrimmedBetweenAProxysCopiesGetsNoNewID` failed without it.
 
 **Cost:** Behind a silent proxy, a line needs a person if a later ID commits and is forgotten within about a second before it leaves.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and never renews one. `TestAJobBeyondTheHorizonStopsInDoubt` demands exit code 4 and no new record once a committed line is `too_old`.

@@ -21,3 +21,7 @@ Such a line is left out, and the command exits with 4 and keeps its note. The an
 ## Cost
 
 Behind a proxy that says nothing of its resends, a line that was refused and then becomes too old needs a person.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and never renews one. `TestAJobBeyondTheHorizonStopsInDoubt` demands exit code 4 and no new record once a committed line is `too_old`.

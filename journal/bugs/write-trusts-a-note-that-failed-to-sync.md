@@ -25,3 +25,7 @@ A mark of the failure in the note would have to be stored on the disk that has j
 ## Cost
 
 A rerun writes up to 128 MiB once.
+
+## Its test today
+
+`weir write` now [derives its IDs from the job's name](../write-jobs.md), and keeps no note. `TestAJobThatIsKilledAnywhereIsFinishedFromAnotherHost` kills runs at any moment, and finishes each with none of its files.
