@@ -65,9 +65,9 @@ func restoreArchive(t *testing.T, vault string, flags ...string) *cluster.Cluste
 
 func TestSampleArchivesStillRestore(t *testing.T) {
 	for _, set := range setsWith(t, archiveSample) {
-		vault := copyOf(t, set, archiveSample)
-		check(t, restoreArchive(t, vault), trimmed+1, records)
-		check(t, restoreArchive(t, vault, "--all-history"), trimmed/2+1, records)
+		// Each restored cluster goes on in its own copy.
+		check(t, restoreArchive(t, copyOf(t, set, archiveSample)), trimmed+1, records)
+		check(t, restoreArchive(t, copyOf(t, set, archiveSample), "--all-history"), trimmed/2+1, records)
 	}
 }
 
