@@ -92,7 +92,10 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 	}
 	guard := &wire.Guard{By: token.Name, TokenSha256: token.Sha256, MarksNewcomer: state.MarksNewcomer(s.Cluster(), command)}
 	if command.AddConsumer != nil || command.ResumeConsumer != nil {
-		var err error
+		err := v.checkOldestKnown(command)
+		if err != nil {
+			return nil, err
+		}
 		guard.ReadsArchive = v.archiveServed()
 		if command, err = s.PreparePlacing(command, guard.ReadsArchive); err != nil {
 			return nil, err

@@ -39,7 +39,7 @@ type shardName struct {
 
 func (v *validator) timeLags(ctx context.Context) {
 	for old := new(lagTimes); pause.For(ctx, lagEvery); {
-		v.anotherMayHaveKey() // so that a member's outage does not hide that a shard is trimmed
+		v.othersKeys() // so that a member's outage does not hide that a shard is trimmed
 		last, _ := v.Applied()
 		next := &lagTimes{behind: map[shardName]timedPosition{}}
 		next.ends = append(slices.Clone(old.ends[max(0, len(old.ends)-lagSamples):]), timedPosition{last, time.Now()})

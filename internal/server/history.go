@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,10 @@ import (
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/frontend/feed"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/server/spare"
 	"github.com/weirlog/weir/internal/storage/bucket"
 )
@@ -64,18 +66,39 @@ func (v *validator) readsArchive() bool {
 	return v.archiveBegun() && (len(v.node.State.Cluster().GetArchive().GetRecipients()) == 0 || len(v.history.Identities) > 0)
 }
 
-// archiveServed is false only if no validator readsArchive.
+// archiveServed is false only if no validator readsArchive. One that has yet to join serves nothing.
 func (v *validator) archiveServed() bool {
-	return v.readsArchive() || v.archiveBegun() && v.anotherMayHaveKey()
+	if v.readsArchive() || !v.archiveBegun() {
+		return v.readsArchive()
+	}
+	keys := v.othersKeys()
+	return keys.Held || slices.ContainsFunc(keys.Silent, func(m *wire.Member) bool { return m.Voter != 0 || m.Learner != 0 || m.Recovered })
 }
 
-// anotherMayHaveKey also notes what the members in reach have said, for when they are not.
-func (v *validator) anotherMayHaveKey() bool {
-	may, told := ask(context.Background(), v.loop, func(answer func(bool)) {
-		v.keyless = v.node.Keyless(v.keyless)
-		answer(slices.Contains(slices.Collect(maps.Values(v.keyless)), false))
+// othersKeys also notes what the members in reach have said, for when they are not.
+func (v *validator) othersKeys() node.ArchiveKeys {
+	keys, told := ask(context.Background(), v.loop, func(answer func(node.ArchiveKeys)) {
+		v.archiveKeys = v.node.ArchiveKeys(v.archiveKeys)
+		answer(v.archiveKeys)
 	})
-	return may || !told
+	keys.Held = keys.Held || !told // so that one which is stopping calls nothing gone
+	return keys
+}
+
+// checkOldestKnown refuses a command that goes by the oldest record served, while that depends on a silent member.
+func (v *validator) checkOldestKnown(c *api.Command) error {
+	cluster := v.node.State.Cluster()
+	kept, live := state.OldestKept(cluster), cluster.Trim.GetPosition()+1
+	goesByOldest := c.AddConsumer != nil && c.AddConsumer.From == 0 && v.node.State.Consumers().Named(c.AddConsumer.Name) == nil ||
+		c.ResumeConsumer != nil && c.ResumeConsumer.SkipTrimmed
+	if !goesByOldest || kept == live || v.readsArchive() {
+		return nil
+	}
+	if keys := v.othersKeys(); !keys.Held && len(keys.Silent) > 0 {
+		return api.Errorf(api.Rejected, "%s has not said whether it has the archive's key, so the oldest record that is served may be at %d or at %d; "+
+			"start or upgrade it, or name the position with --from, and in a resume add --skip-unread", keys.Silent[0].Name, kept, live)
+	}
+	return nil
 }
 
 // FetchArchived is feed.Archived's.

@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/server/cpu"
 	"github.com/weirlog/weir/internal/server/spare"
@@ -32,7 +33,7 @@ type validator struct {
 	archiveLag      archive.Lag
 	lagTimes        atomic.Pointer[lagTimes]
 	backupReports   atomic.Int32     // under way
-	keyless         map[string]bool  // see node.Keyless; only for the loop
+	archiveKeys     node.ArchiveKeys // only for the loop
 	setFaults       func(api.Faults) // nil outside a lab
 }
 

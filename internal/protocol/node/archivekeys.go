@@ -1,17 +1,32 @@
 package node
 
-import "github.com/weirlog/weir/internal/storage/record"
+import (
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
+)
 
-// Keyless says of each other member whether it is known to have no key for an encrypted archive.
-// For one that is out of reach, it keeps what was known. An older release does not say.
-func (n *Node) Keyless(known map[string]bool) map[string]bool {
-	found := map[string]bool{}
+// ArchiveKeys is what a validator knows of the other members' keys for an encrypted archive.
+type ArchiveKeys struct {
+	// Held is whether one of them has a key.
+	Held bool
+	// Silent are those that have not said, which an older release never does.
+	Silent []*wire.Member
+	said   map[string]bool
+}
+
+// ArchiveKeys keeps what was known before of a member that is out of reach.
+func (n *Node) ArchiveKeys(before ArchiveKeys) ArchiveKeys {
+	keys := ArchiveKeys{said: map[string]bool{}}
 	for _, m := range n.peers.Roster().GetMembers() {
+		has, known := before.said[m.Name]
 		if p := n.peers.Named(m.Name); n.peers.Reachable(n.options.Now(), p) {
-			found[m.Name] = p.Pulse.Reads() >= record.Level5 && !p.ClientPorts.GetArchiveKey()
+			has, known = p.ClientPorts.GetArchiveKey(), p.Pulse.Reads() >= record.Level5
+		}
+		if known {
+			keys.said[m.Name], keys.Held = has, keys.Held || has
 		} else if m.Name != n.options.Name {
-			found[m.Name] = known[m.Name]
+			keys.Silent = append(keys.Silent, m)
 		}
 	}
-	return found
+	return keys
 }
