@@ -86,8 +86,8 @@ func (c *keptCopy) listed() map[string]int {
 
 func (c *keptCopy) checkHarm(name string, harm func(*memdisk.Disk, string) error) {
 	var held archive.Ref
-	for ref := range c.newest().Find(c.t.Context(), everything) {
-		if ref.Name == name {
+	for ref, err := range c.newest().Find(c.t.Context(), everything) {
+		if c.must(err); ref.Name == name {
 			held = ref
 		}
 	}
