@@ -22,6 +22,8 @@ The file's own entries before the log's start are kept if, with the log's, they 
 
 The entries' checksums alone would let anybody who can write to a bucket have forged entries signed.
 
+The first fix listed the kept entries as if they began the log, which spoiled the manifest for any later file. `TestNoFaultAtAnyRequestLosesARecord` found that. A mend now checks that all its parts join.
+
 ## Cost
 
 None.

@@ -50,10 +50,11 @@ func TestTheScrubBeginsAnotherPassWhileWritesGoOn(t *testing.T) {
 	w.checkHolds(w.openArchive(""), 0, w.last())
 }
 
-// trimmedMidObject has one object of records, and a log that begins in the middle of that.
+// trimmedMidObject has a log that begins in the middle of its second object.
 func trimmedMidObject(t *testing.T) (w *world, object string) {
 	w = newWorld(t, 0)
 	w.setPlainArchive("s3://vault")
+	w.wantProblem("")
 	w.write(5)
 	middle := w.log.Last()
 	w.write(5)
@@ -63,7 +64,7 @@ func trimmedMidObject(t *testing.T) (w *world, object string) {
 	w.must(w.send(&wire.Command{Trim: wire.MarkOf(middle)}))
 	w.must(w.log.TrimThrough(middle.Index))
 	w.keeps = true
-	return w, w.bucket.below("records/")[0]
+	return w, w.bucket.below("records/")[1]
 }
 
 func TestDamageThatATrimFindsIsReportedUntilTheObjectIsBack(t *testing.T) {

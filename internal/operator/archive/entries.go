@@ -92,7 +92,7 @@ func entryAt(index uint64, row, data []byte) (e *raftpb.Entry, position uint64) 
 
 // decodeEntries returns exactly the entries that ref stands for.
 func decodeEntries(ref Ref, data []byte) (*stretch, error) {
-	s := stretch{through: ref.After}
+	s := stretch{after: ref.After, through: ref.After}
 	for e := range intactEntries(ref, data) {
 		if err := s.add(e); err != nil {
 			return nil, err

@@ -42,7 +42,7 @@ func (r *round) mend(ctx context.Context, ref Ref, damage error) (lost *Ref, err
 	if err != nil {
 		return nil, err
 	}
-	if !tiles(fresh, after, ref.Through) {
+	if !tiles(slices.Concat(front, fresh), ref.After, ref.Through) {
 		return nil, errOtherEntry(ref.Through)
 	}
 	for range ref.Height {
