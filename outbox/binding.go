@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -41,6 +42,11 @@ func (o *Outbox) adopt() error {
 func (t *tx) bind(key client.Key, log api.LogID) error {
 	if t.Taken == 0 && !t.Binding.Fixed { // it has never taken a transfer, so a wrong first start binds nobody
 		t.LogID, t.Epoch, t.Upgrade, t.Lag = api.LogID{}, 0, upgrade{Since: t.now}, 0
+	}
+	if t.FineUntil.IsZero() {
+		if t.FineUntil = time.Unix(0, 0).UTC(); t.Gateway != "" {
+			t.FineUntil = t.now
+		}
 	}
 	if t.LogID != (api.LogID{}) && log != (api.LogID{}) && t.LogID != log {
 		return fmt.Errorf("it belongs to log %s, not to %s", t.LogID, log)

@@ -116,8 +116,10 @@ func (s *sender) findAgain(ctx context.Context, old row) (row, error) {
 	v, err := s.lookUp(ctx, &old)
 	switch {
 	case v.position != 0:
-	case old.State == TooOld || old.wasTooOld: // never to be sent again, since it may have been put under a new name
+	case old.State == TooOld && old.wasCancelled: // any other may have been paid, and be another outbox's to send again
 		return old.givenUp(), err
+	case old.State == TooOld || old.wasTooOld: // never to be sent again, since it may have been put under a new name
+		v.state = TooOld
 	case old.State == Lost:
 		v.state = Lost
 	default:

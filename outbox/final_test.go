@@ -102,7 +102,6 @@ func TestOnlyANewNameIsRefusedForATimeFinerThanAMillisecond(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		fine := outbox.Name{Reference: "sale", Created: created.Add(999_600)}
 		wantRefusal(s.t, api.Malformed)(s.Put(fine, []byte("sale")))
-		wantRefusal(s.t, api.Malformed)(s.Cancel(fine))
 		s.commit("sale")
 		for _, at := range []*shop{s, s.another()} {
 			if got, err := at.Put(fine, []byte("sale")); err != nil || got.State != outbox.Committed {
@@ -177,6 +176,57 @@ func TestACancellationThatIsOvertakenIsAProblem(t *testing.T) {
 		s.wantPaid("sale")
 		if s.restart(); !strings.Contains(strings.Join(s.Status().Problems, " "), `"sale" is paid at position 1`) {
 			s.t.Fatalf("the status is %+v", s.Status())
+		}
+	})
+}
+
+func TestATransferThatIsTooOldBecauseItWasPaidIsNotVoidedAfterARestore(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		backup, other := s.log.Copy(), s.holdElsewhere(named("sale"))
+		s.commit("sale")
+		must(s.t, s.Close())
+		s.log.Trim(false)
+		other.open()
+		other.await("sale", outbox.TooOld)
+		other.restoreFrom(backup)
+		s.open()
+		s.wantPaid("sale")
+	})
+}
+
+func TestAFineTimeFromBeforeTheFoldersUpgradeIsTaken(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		fine := outbox.Name{Reference: "sale", Created: namedNow("").Created.Add(time.Microsecond)}
+		(&oldFolder{shop: s}).upgrade("")
+		s.wantPaid()
+		s.pay(fine)
+		s.wantPaid("sale")
+	})
+}
+
+// noCheckIns lets lookups through, but keeps the outbox from checking the log's upgrade.
+type noCheckIns struct {
+	client.Transport
+	until time.Time
+}
+
+func (n noCheckIns) CheckIn(ctx context.Context, request api.CheckIn) (api.CheckInResult, uint64, error) {
+	if time.Now().Before(n.until) {
+		return api.CheckInResult{}, 0, client.ErrUnreachable
+	}
+	return n.Transport.CheckIn(ctx, request)
+}
+
+func TestANewOutboxCallsNoTransferCancelledThatAnOldIDHasPaid(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		paid := old.take("paid", outbox.Committed)
+		s.log.Upgrade()
+		first := s.another()
+		first.wantPaid("paid")
+		wantRefusal(s.t, api.TooOld)(first.Put(paid, []byte("paid")))
+		s.cfg.Cluster.Transports = []client.Transport{noCheckIns{s.cfg.Cluster.Transports[0], time.Now().Add(time.Second)}}
+		if got, _ := s.another().Get(paid); got.State == outbox.Cancelled {
+			s.t.Fatalf("it says %+v", got)
 		}
 	})
 }

@@ -62,6 +62,8 @@ type facts struct {
 	RecoverFrom uint64 `json:"recover_from,omitempty"`
 	// The transfers from Yielding on, unless that is zero, wait for other outboxes' voids; see yieldToVoids.
 	Yielding rowKey `json:"yielding,omitzero"`
+	// FineUntil is when a release that took times finer than a millisecond left the folder. Its replicas may hold such transfers.
+	FineUntil time.Time `json:"fine_until,omitzero"`
 	oldFacts
 }
 
@@ -128,7 +130,7 @@ type row struct {
 	firstLeft bool
 	// wasTooOld means that it has been given up, so that only its void may be sent.
 	wasTooOld bool
-	// wasCancelled means that a recovery has undone its void.
+	// wasCancelled means that the log has held its void, in a row that is not Cancelled.
 	wasCancelled bool
 	// promised means that an earlier release has called it cancelled, which it did only if it had never left.
 	promised bool

@@ -94,10 +94,10 @@ func (s *sender) oldPayments(ctx context.Context, level uint32) (paid map[digest
 		seen[id], paid[digestOf(record.Payload)] = true, true
 		return !record.Trimmed && len(seen) < maxOldPayments, err
 	}
-	_, unknown, err := s.findStranger(ctx, byTime)
+	unknown, err := s.findStranger(ctx, byTime)
 	if byPosition := byTime; err == nil && !unknown && u.CheckedAt > 0 { // which no outbox's clock can hide from
 		byPosition.after, byPosition.from = time.Time{}, u.CheckedAt
-		_, unknown, err = s.findStranger(ctx, byPosition)
+		unknown, err = s.findStranger(ctx, byPosition)
 	}
 	return paid, !unknown, err
 }

@@ -117,7 +117,11 @@ func (o *Outbox) check(items []Item) ([]checkedItem, error) {
 		if err := cmp.Or(err, checkPayload(item.Payload)); err != nil {
 			return checked, err
 		}
-		checked = append(checked, checkedItem{Item{name, item.Payload}, digestOf(item.Payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge), item.checkPrecision()})
+		var tooFine error
+		if name.Created.After(o.store.summary().FineUntil) {
+			tooFine = item.checkPrecision()
+		}
+		checked = append(checked, checkedItem{Item{name, item.Payload}, digestOf(item.Payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge), tooFine})
 		bytes += len(item.Payload)
 	}
 	return checked, nil

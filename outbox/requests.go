@@ -50,7 +50,6 @@ func (t Transfer) Refusal() error {
 // reaches the log first wins. It returns once the transfer is Cancelling on disk, and Wait tells the end.
 // A transfer that has ended already is returned as it is.
 func (o *Outbox) Cancel(name Name) (Transfer, error) {
-	tooFine := name.checkPrecision()
 	name, err := name.complete()
 	if err != nil {
 		return Transfer{}, err
@@ -63,13 +62,10 @@ func (o *Outbox) Cancel(name Name) (Transfer, error) {
 			o.sender.cancellations.Add(1)
 		case old.State != "":
 			return old, nil
-		case t.Upgrade.bars(name) || tooFine != nil:
+		case t.Upgrade.bars(name):
 			return old, errAskLog
 		default:
-			if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), 0)); err != nil {
-				return old, err
-			}
-			next = t.newRow(name, Cancelling)
+			return o.addVoid(t, t.newRow(name, Cancelling))
 		}
 		t.replace(old, next)
 		return next, nil
@@ -77,10 +73,7 @@ func (o *Outbox) Cancel(name Name) (Transfer, error) {
 	if pause.Wake(o.sender.newVoid); !errors.Is(err, errAskLog) {
 		return transfer, err
 	}
-	switch transfer, err = o.askLog(name, nil); {
-	case client.HasReason(err, api.NotFound):
-		err = cmp.Or(tooFine, err)
-	case transfer.State == TooOld:
+	if transfer, err = o.askLog(name, nil); transfer.State == TooOld {
 		return o.turnDown(name, nil)
 	}
 	return transfer, err
@@ -171,11 +164,12 @@ func (o *Outbox) askLog(name Name, payload []byte) (Transfer, error) {
 			pause.Wake(o.sender.newEpoch)
 		case err != nil:
 			cause = cmp.Or(cause, err)
+		case v.state == Cancelled && !upgrade.knows(name):
 		case v.state != "" || upgrade.bars(name):
 			v.state, r.wasTooOld = cmp.Or(v.state, TooOld), upgrade.bars(name) // a void says nothing of an old ID
 			r = r.with(v, o.store.now())
 			return r.transfer(), nil
-		case upgrade.Checked || name.Created.After(upgrade.Since):
+		case upgrade.knows(name):
 			return r.transfer(), api.Errorf(api.NotFound, "neither this outbox nor the log has reference %q with that time", name.Reference)
 		}
 	}

@@ -16,12 +16,15 @@ func (r row) givenUp() row {
 	if r.key.inherited() { // no other folder has that ID
 		return r.in(TooOld)
 	}
-	r.wasTooOld, r.wasCancelled = true, r.wasCancelled || r.State == TooOld
+	r.wasTooOld = true
 	return r.in(Cancelling)
 }
 
 // turnDown makes a name that has no row TooOld for good. If another outbox is quicker, it returns what that has paid.
 func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
+	if !o.sender.takesVoids.Load() {
+		return o.turnDownLater(name)
+	}
 	r := row{Transfer: Transfer{Name: name}}
 	v, err := o.sendVoid(r)
 	if endsEpoch(err) {
@@ -40,6 +43,26 @@ func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
 	}
 	r.State = TooOld
 	return r.transfer(), nil
+}
+
+// turnDownLater leaves the void to the sender, so that the caller's later transfers need not wait for the log's upgrade.
+func (o *Outbox) turnDownLater(name Name) (Transfer, error) {
+	defer pause.Wake(o.sender.newVoid)
+	return o.ask(name, func(t *tx, old row) (row, error) {
+		if old.State != "" {
+			return old, nil
+		}
+		return o.addVoid(t, t.newRow(name, Waiting).givenUp())
+	})
+}
+
+// addVoid stores a new row that has no payload.
+func (o *Outbox) addVoid(t *tx, next row) (row, error) {
+	if err := o.checkRoom(&t.summary, rowSize(len(next.Reference), 0)); err != nil {
+		return row{}, err
+	}
+	t.replace(row{}, next)
+	return next, nil
 }
 
 func (o *Outbox) sendVoid(r row) (verdict, error) {
@@ -62,12 +85,7 @@ func (o *Outbox) keepVoid(name Name, v verdict) error {
 		} else if v.epoch != t.Epoch || t.RecoverFrom != 0 {
 			return old, api.Errorf(Unconfirmed, "the outbox has yet to follow the log into its epoch")
 		}
-		next := t.newRow(name, TooOld).with(v, t.now)
-		err := o.checkRoom(&t.summary, rowSize(len(name.Reference), 0))
-		if err == nil {
-			t.replace(old, next)
-		}
-		return next, err
+		return o.addVoid(t, t.newRow(name, TooOld).with(v, t.now))
 	})
 	return err
 }

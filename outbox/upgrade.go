@@ -42,6 +42,11 @@ func (u *upgrade) withheld(key rowKey) bool { return !later(key, u.Withheld) }
 
 func (u *upgrade) bars(name Name) bool { return !name.Created.After(u.Barred) }
 
+// knows reports whether bars has its last word on a name.
+func (u *upgrade) knows(name Name) bool {
+	return u.Checked || u.bars(name) || name.Created.After(u.Since)
+}
+
 // barThrough bars nothing past the folder's first start.
 func (u *upgrade) barThrough(moment time.Time) { u.barEarliest(moment, u.Since) }
 
@@ -205,7 +210,7 @@ func (s *sender) findRepeats(ctx context.Context, held *summary, level uint32) (
 		l.Tag = 0
 	}
 	if held.Inherits && l.Unchecked != (rowKey{}) {
-		_, stranger, err = s.findStranger(ctx, search{after: l.Unchecked.issued(), tag: l.Tag, from: l.From, level: level})
+		stranger, err = s.findStranger(ctx, search{after: l.Unchecked.issued(), tag: l.Tag, from: l.From, level: level})
 	}
 	if stranger {
 		return l.Unchecked, nil
@@ -247,28 +252,28 @@ type search struct {
 	excuse func(api.ID) (bool, error)
 }
 
-// findStranger looks for one that has no row here. If there can be none, it returns the time after which that is sure.
-func (s *sender) findStranger(ctx context.Context, q search) (known time.Time, found bool, err error) {
+// findStranger looks for one that has no row here.
+func (s *sender) findStranger(ctx context.Context, q search) (found bool, err error) {
 	for after, from, own := q.after, q.from, q.own; ; {
 		answer, err := s.gateway.FindLater(ctx, oldids.Question(after, q.tag, q.level), from)
 		switch {
 		case client.HasReason(err, api.NotFound):
-			return after, false, nil
+			return false, nil
 		case client.HasReason(err, api.Trimmed):
-			return after, true, nil
+			return true, nil
 		case err != nil:
-			return after, false, err
+			return false, err
 		}
 		var stored record
 		key := rowKey(withVersion(answer.ID, 7))
 		if err := s.store.do(func(t *tx) { _, stored = t.locate(key) }); err != nil {
-			return after, false, err
+			return false, err
 		}
 		if stored == nil && oldids.HasMagic(answer.ID) {
 			if q.excuse == nil {
-				return after, true, nil
+				return true, nil
 			} else if excused, err := q.excuse(answer.ID); err != nil || !excused {
-				return after, true, err
+				return true, err
 			}
 		}
 		if answer.Trimmed && key.issued().After(after) { // it may stand for any that were earlier, and hide later ones

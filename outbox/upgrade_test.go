@@ -278,7 +278,8 @@ func TestAPrunedReferenceOfACallerWhoseClockWasAheadIsNotPaidAgain(t *testing.T)
 		s.log.SetDown(false)
 		time.Sleep(2 * keep)
 		s.wantPruned(time.Now(), 1)
-		wantRefusal(s.t, outbox.Unconfirmed)(s.Put(paid, []byte(paid.Reference)))
+		s.pay(paid) // which must not hold its caller up until the log takes voids
+		s.wantPaid("paid")
 		s.log.Upgrade()
 		s.wantPaid("paid")
 		wantRefusal(s.t, api.TooOld)(s.Put(paid, []byte(paid.Reference)))
@@ -313,6 +314,7 @@ func TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne(t *testing.T) {
 		standby.upgrade("")
 		s.wantPaid("first", "waiting")
 		s.log.Upgrade()
+		s.wantPaid("first", "waiting")
 		wantRefusal(s.t, api.TooOld)(s.Put(waiting, []byte(waiting.Reference)))
 		if s.wantPaid("first", "waiting"); s.log.Searches.Load() > 0 {
 			s.t.Errorf("it searched the log %d times", s.log.Searches.Load())

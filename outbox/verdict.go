@@ -154,6 +154,7 @@ func (r row) judged(v verdict, now time.Time) row {
 	case v.state == TooOld && r.State == Cancelling && r.promised: // it had never left, and now it cannot commit
 		return r.in(Cancelled)
 	case v.state == Cancelled && (r.wasTooOld || r.State == TooOld) && !r.key.inherited(): // it may have been paid before its void
+		r.wasCancelled = true
 		return r.in(TooOld)
 	}
 	return r.with(v, now)

@@ -12,7 +12,7 @@ The ID cuts a time to milliseconds, while databases round it.
 
 ## Fix
 
-A `PUT` or `DELETE` with a finer time is `malformed`, unless the outbox or the log holds that name, or the reference has its own time. So the mistake fails at a caller's first request.
+A `PUT` with a finer time is `malformed`, unless the outbox or the log holds that name, or the reference has its own time. So the mistake fails at a caller's first request.
 
 ## Test
 
@@ -20,7 +20,7 @@ A `PUT` or `DELETE` with a finer time is `malformed`, unless the outbox or the l
 
 ## What else was weighed or tried
 
-Refusing in `api.Created` would break a published vector, and answer 400 to repeats of paid transfers. So `DeriveID` still cuts, in both clients.
+Refusing in `api.Created` would break a published vector, and answer 400 to repeats of paid transfers. So `DeriveID` still cuts, in both clients. The first fix also refused a `DELETE`, and repeats of what a replica had taken under 0.5.0. So names from before the folder's upgrade are now taken, by the catalog's `fine_until`.
 
 ## Cost
 

@@ -22,6 +22,8 @@ A 410 now waits until a void has taken the ID, or the leader has called that voi
 
 Sending the transfer because the log lacks it would pay a barred name twice. Calling a voided row `cancelled` hid accepted requests from the list of `too_old` ones, which an older test caught.
 
+Another model's test of the first fix found three faults. It voided every `too_old` row after a restore, which cancelled a transfer that was too old because it had been paid. It answered 503 below level 4, which held up a caller's later transfers. And a new folder took the void for a cancellation before it knew its bar. All three are mended.
+
 ## Cost
 
-One record and one row for each name that is turned down. Below level 4, which takes no voids, the answer is 202 or 503 until the upgrade. A row that 0.5.0 had given up gets its void only at the next restore.
+One record and one row for each name that is turned down. Below level 4, which takes no voids, the name reads `cancelling` until the upgrade. A row that 0.5.0 had given up gets no void, and a replica of 0.5.0 calls a voided name `cancelled`. A 410 on the leader's word holds only in its epoch.

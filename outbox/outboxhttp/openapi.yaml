@@ -22,7 +22,7 @@ paths:
       - name: Weir-Created
         in: header
         description: >-
-          When the caller created the transfer, in whole milliseconds. A finer time is malformed, unless the outbox or the log holds the name.
+          When the caller created the transfer, in whole milliseconds. A finer time is malformed in a PUT of a new name.
           With the reference it names the transfer, so it must be the same
           in every request. It is required unless the reference is a UUIDv7 or a ULID, and must then be that reference's own time.
         schema: {type: string, format: date-time}
@@ -211,7 +211,7 @@ components:
       description: The token is missing or wrong (unauthorized).
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     TooOld:
-      description: The transfer was created so long ago that the log cannot tell whether it has committed (too_old). No outbox can send its ID from now on.
+      description: The transfer was created so long ago that the log cannot tell whether it has committed (too_old). No outbox can send its ID any more in this epoch.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     NotFound:
       description: Neither this outbox nor the log has the transfer (not_found). Another outbox may yet send it.

@@ -54,7 +54,7 @@ func (o *oldOutbox) sell(ctx context.Context, till int) sales {
 		time.Sleep(time.Duration(10+5*till) * time.Millisecond) // so that the tills' times cross
 		sold.names = append(sold.names, name)
 		for _, name := range []outbox.Name{name, sold.names[n/2]} {
-			if status := o.insist(http.MethodPut, name); status > http.StatusAccepted && sold.cancelled[name.Reference] == 0 {
+			if status := o.insist(http.MethodPut, name); status > http.StatusAccepted && status != http.StatusGone && sold.cancelled[name.Reference] == 0 {
 				o.site.t.Errorf("%s got the status %d", name.Reference, status)
 			}
 		}
@@ -71,12 +71,18 @@ func (o *oldOutbox) repeatElsewhere(names []outbox.Name) {
 	box, err := outbox.Open(outbox.Config{Dir: s.t.TempDir(), Init: true, Key: o.config.Key, Cluster: s.config(), Log: slog.New(slog.DiscardHandler)})
 	s.must(err)
 	defer func() { s.must(box.Close()) }()
+	takesVoids := s.status(0).Format != nil && s.status(0).Format.Level >= 4
 	callers, ctx := errgroup.WithContext(s.context())
 	callers.SetLimit(8)
 	for _, name := range names {
 		callers.Go(func() error {
 			transfer, err := box.Put(name, []byte(name.Reference))
-			if err == nil {
+			for ; err == nil && transfer.State == outbox.Waiting && ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				transfer, err = box.Get(name)
+			}
+			if err == nil && transfer.State == outbox.Cancelling && !takesVoids { // it has been given up
+				return nil
+			} else if err == nil {
 				transfer, err = box.Wait(ctx, name)
 			}
 			if transfer.State.Pending() || err != nil && !client.HasReason(err, api.TooOld) && !client.HasReason(err, outbox.WasCancelled) {
@@ -114,6 +120,7 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 	before := o.status()
 	o.kill()
 	o.startAs(current)
+	upgraded := time.Now()
 	if got := o.status(); before.Waiting < 500 || got.Cancelling < before.Cancelled {
 		t.Fatalf("the status was %+v, and is now %+v", before, got)
 	}
@@ -134,24 +141,40 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 	t.Logf("its last %d drained in %v", left, time.Since(began))
 	o.repeatElsewhere(slices.Concat(earliest, tills[0].names, tills[len(tills)-1].names))
 
-	paidAt, voids := map[string]uint64{}, int64(0)
+	paidAt, voids := map[string]uint64{}, map[api.ID]bool{}
 	for line := range strings.Lines(s.weir("read", "--json", "--gateway", o.config.Key.Gateway)) {
 		var r api.Record
 		if s.must(json.Unmarshal([]byte(line), &r)); r.Void {
-			voids++
+			voids[r.ID] = true
 		} else if first := paidAt[string(r.Payload)]; first != 0 {
 			t.Fatalf("%s is at positions %d and %d", r.Payload, first, r.Position)
 		} else {
 			paidAt[string(r.Payload)] = r.Position
 		}
 	}
-	unpaid := int64(0)
+	// A name from before the upgrade that is turned down has a void under its derived ID.
+	turnedDown := func(name outbox.Name) bool {
+		id, _ := api.DeriveID(name.Reference, name.Created)
+		if name.Created.After(upgraded) || !voids[id] {
+			return false
+		}
+		delete(voids, id)
+		return true
+	}
+	for _, name := range earliest {
+		turnedDown(name)
+	}
+	var unpaid, tooOld int64
 	for _, sold := range tills {
 		var previous uint64
+		missed := false // a till may have created one sale before the upgrade, and put it only afterwards
 		for _, name := range sold.names {
 			at, status := paidAt[name.Reference], sold.cancelled[name.Reference]
 			if at == 0 && (status == http.StatusOK || status == http.StatusAccepted) {
 				unpaid++
+			} else if turnedDown(name) && at == 0 && !missed {
+				o.want(http.StatusGone, name)
+				missed, tooOld = true, tooOld+1
 			} else if at <= previous || status == http.StatusOK {
 				t.Fatalf("%s is at %d, after %d; its cancellation got %d", name.Reference, at, previous, status)
 			}
@@ -159,8 +182,8 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 		}
 	}
 	lacks := slices.ContainsFunc(o.transfers, func(transfer outbox.Transfer) bool { return paidAt[transfer.Reference] == 0 })
-	if lacks || voids != unpaid || end.Cancelled != unpaid || end.Committed != int64(len(paidAt)) || end.Lost+end.TooOld > 0 {
-		t.Fatalf("the log has %d transfers and %d voids, %d were cancelled, and the status is %+v", len(paidAt), voids, unpaid, end)
+	if lacks || int64(len(voids)) != unpaid || end.Cancelled != unpaid || end.Committed != int64(len(paidAt)) || end.Lost > 0 || end.TooOld != tooOld {
+		t.Fatalf("the log has %d transfers and %d voids, %d were cancelled, and the status is %+v", len(paidAt), len(voids), unpaid, end)
 	}
-	t.Logf("%d transfers and %d voids are in the log", len(paidAt), voids)
+	t.Logf("%d transfers and %d voids are in the log", len(paidAt), len(voids))
 }

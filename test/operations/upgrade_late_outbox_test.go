@@ -45,8 +45,9 @@ func (o *oldOutbox) wantPaid(names ...outbox.Name) outbox.Status {
 	status := o.await("an empty outbox", func(status outbox.Status) bool { return status.Epoch == epoch && status.Waiting == 0 })
 	for line := range strings.Lines(s.weir("read", "--json", "--gateway", o.config.Key.Gateway)) {
 		var r api.Record
-		s.must(json.Unmarshal([]byte(line), &r))
-		paid[string(r.Payload)]++
+		if s.must(json.Unmarshal([]byte(line), &r)); !r.Void {
+			paid[string(r.Payload)]++
+		}
 	}
 	for _, transfer := range o.transfers {
 		paid[transfer.Reference]--
