@@ -22,15 +22,11 @@ if "--old" not in sys.argv:
         v.start()
         need(wait(v.ready, 30) and c.whole(), f"{v.name} did not come back")
 c.fill(5)
-checked = c.weir("serve", "--check", "--config", v5.config)
-if "v4" in c.must("status") + checked.stdout.replace(str(ROOT), "") + checked.stderr.replace(str(ROOT), ""):
-    finish("the operator is told of v4")
-
 for v in c:
     v.stop()
 for path in pathlib.Path("/dev/shm").iterdir():
     shutil.rmtree(path) if path.is_dir() else path.unlink()
 for v in c:
     v.start()
-want(c.write(seconds=30)["outcome"] == "committed", f"nothing had named v4, and no write committed for 30 s with every voter running: {c[0].status().get('waiting')}")
+want(c.write(seconds=30)["outcome"] == "committed", f"no write committed for 30 s with every voter running: {c[0].status().get('waiting')}")
 finish("the cluster resumed")
