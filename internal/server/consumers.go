@@ -32,7 +32,7 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 	if err := v.mayLease(ctx); err != nil {
 		return nil, err
 	}
-	readsArchive := v.archiveServed()
+	readsArchive, brokersRead := v.archiveServed(), v.brokersReadArchive()
 	epoch, updates := v.Info().Epoch, make([]*wire.ShardUpdate, len(claims))
 	for i, c := range claims {
 		switch {
@@ -43,7 +43,7 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 		}
 		u := &wire.ShardUpdate{Consumer: c.Consumer, Shard: c.Shard, Position: c.Cursor.Position, Claim: &wire.ShardClaim{
 			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), CreateShards: c.CreateShards,
-			ReadsArchive: readsArchive && (c.CreateShards == 0 || v.readsArchive()), // a Kafka client cannot ask a validator that has no such port
+			ReadsArchive: readsArchive && (c.CreateShards == 0 || brokersRead),
 		}}
 		if err := v.attribute(u, c.Token); err != nil {
 			return nil, err

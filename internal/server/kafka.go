@@ -3,24 +3,29 @@ package server
 import (
 	"context"
 
+	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
-// OldestServed goes by this validator's own key, since Kafka's clients are sent to those that have one, if any does.
+// brokersReadArchive is archiveServed for Kafka's clients, which cannot ask a validator that has no such port.
+func (v *validator) brokersReadArchive() bool {
+	return v.readsArchive() || v.archiveBegun() && v.othersKeys().HeldByBroker
+}
+
 func (v *validator) OldestServed() (uint64, error) {
-	return state.OldestServed(v.node.State.Cluster(), v.readsArchive())
+	return state.OldestServed(v.node.State.Cluster(), v.brokersReadArchive())
 }
 
 func (v *validator) WouldStart(consumer string, shards uint32) (uint64, error) {
-	return v.node.State.WouldStart(consumer, shards, v.readsArchive())
+	return v.node.State.WouldStart(consumer, shards, v.brokersReadArchive())
 }
 
 func (v *validator) MayWork(token, consumer string) error {
 	return state.MayWork(v.node.State.TokenOf(token), v.node.State.Consumers().Named(consumer))
 }
 
-func (v *validator) KafkaPorts(ctx context.Context) (map[string]string, error) {
-	ports, ok := ask(ctx, v.loop, func(answer func(map[string]string)) { answer(v.node.KafkaPorts()) })
+func (v *validator) KafkaPorts(ctx context.Context) (map[string]node.KafkaPort, error) {
+	ports, ok := ask(ctx, v.loop, func(answer func(map[string]node.KafkaPort)) { answer(v.node.KafkaPorts()) })
 	if !ok {
 		return nil, errStopping
 	}

@@ -12,7 +12,7 @@ The oldest record had come to count any validator's key. One with none says "ask
 
 ## Fix
 
-While some validators with a Kafka port have the key, only those are brokers. Each port goes by its own key, as in 0.5.0, and logs a read that it sends elsewhere. So a group that is made while all of those are down still starts at the trim point.
+While some validators with a Kafka port have the key, only those get partitions. The port counts no key of a validator that has no such port, and logs a read that it sends elsewhere.
 
 ## Test
 

@@ -27,18 +27,38 @@ func TestKafkasClientsAreSentOnlyToValidatorsWithTheArchivesKey(t *testing.T) {
 	must(t, s.Kill(0))
 	must(t, s.Restart(0))
 	must(t, s.WaitReady(t.Context()))
-	hasKey := func(b kmsg.MetadataResponseBroker) bool { return fmt.Sprint(b.Host, ":", b.Port) == s.brokers[0] }
-	awaitBrokers := func(count int) {
+	awaitLeaders := func(want ...string) {
 		c := s.connect()
 		waitFor(t, func() string {
 			r, err := kmsg.NewPtrMetadataRequest().RequestWith(t.Context(), c)
-			if err != nil || len(r.Brokers) != count || !slices.ContainsFunc(r.Brokers, hasKey) {
-				return fmt.Sprintf("want %d brokers, and got %+v, %v", count, r, err)
+			if err != nil || len(r.Brokers) != s.Size() { // each of which may be coordinating a group
+				return fmt.Sprintf("got %+v, %v", r, err)
+			}
+			for _, b := range r.Brokers {
+				leads := slices.ContainsFunc(r.Topics[0].Partitions, func(p kmsg.MetadataResponseTopicPartition) bool { return p.Leader == b.NodeID })
+				if address := fmt.Sprint(b.Host, ":", b.Port); leads != slices.Contains(want, address) {
+					return fmt.Sprintf("whether %s leads is %v, and only %v should", address, leads, want)
+				}
 			}
 			return ""
 		})
 	}
-	awaitBrokers(s.Size())
+	awaitLeaders(s.brokers...)
 	s.command(api.Command{SetArchive: &api.SetArchive{Location: "file://" + t.TempDir(), Recipients: []string{string(regexp.MustCompile(`age1\w+`).Find(key))}}})
-	awaitBrokers(1)
+	awaitLeaders(s.brokers[0])
+
+	s.write()
+	clustertest.Weir(t, s.Cluster, "archive", "status", "--wait", "1m")
+	s.trim()
+	must(t, s.Kill(0))
+	c, r := s.connect(), &kmsg.OffsetFetchRequest{Group: "late", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "weir-1", Partitions: []int32{0}}}}
+	waitFor(t, func() string {
+		answer, err := r.RequestWith(t.Context(), c)
+		if err != nil || answer.ErrorCode != 0 {
+			return fmt.Sprintf("got %+v, %v", answer, err)
+		} else if offset := answer.Topics[0].Partitions[0].Offset; offset != 1 {
+			t.Errorf("while the key's holder is down, a new group starts at %d", offset)
+		}
+		return ""
+	})
 }

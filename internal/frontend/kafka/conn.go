@@ -13,6 +13,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 const (
@@ -51,7 +52,7 @@ type conn struct {
 	// confirmed is when the validator last proved to be current, and drained when a fetch last took all that there was.
 	confirmed, drained time.Time
 	// ports are those that served readers when it was confirmed.
-	ports map[string]string
+	ports map[string]node.KafkaPort
 }
 
 func (s *Server) serve(socket *limits.Conn) {

@@ -22,6 +22,7 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 // pipes is a listener with no sockets, so that the tests run on a fake clock.
@@ -243,7 +244,7 @@ func TestAClientIsSentForNewMetadataOnceABrokerHasGone(t *testing.T) {
 			}
 		}
 		expect(noError, "at first")
-		p.ports["v2"] = "127.0.0.1:7414"
+		p.ports["v2"] = node.KafkaPort{Address: "127.0.0.1:7414"}
 		expect(noError, "with a new broker")
 		delete(p.ports, "v2")
 		expect(notLeader, "once that had gone")

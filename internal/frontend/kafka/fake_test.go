@@ -9,12 +9,13 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 // fake has every record in the first shard, and one consumer at most, whatever its name.
 type fake struct {
 	*servicetest.Fake
-	ports map[string]string
+	ports map[string]node.KafkaPort
 	// first is the log's own start. The archive, if there is one, has all before it.
 	first   uint64
 	archive *servicetest.Fake
@@ -30,7 +31,7 @@ type fake struct {
 var errNoConsumer = api.Errorf(api.NotFound, "no consumer has that name")
 
 func newFake() *fake {
-	return &fake{Fake: servicetest.New(), ports: map[string]string{"v1": "127.0.0.1:7404"}, first: 1}
+	return &fake{Fake: servicetest.New(), ports: map[string]node.KafkaPort{"v1": {Address: "127.0.0.1:7404"}}, first: 1}
 }
 
 func (f *fake) trim(through uint64) {
@@ -117,6 +118,6 @@ func (f *fake) OldestServed() (uint64, error) {
 
 func (f *fake) First() uint64                  { return f.first }
 func (*fake) PassOthers([]uint64, []bool) bool { return false }
-func (f *fake) KafkaPorts(context.Context) (map[string]string, error) {
+func (f *fake) KafkaPorts(context.Context) (map[string]node.KafkaPort, error) {
 	return maps.Clone(f.ports), nil
 }

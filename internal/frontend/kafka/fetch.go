@@ -155,7 +155,7 @@ func (c *conn) confirm() (err error) {
 		return err
 	}
 	for name := range before {
-		if c.ports[name] == "" {
+		if c.ports[name].Address == "" {
 			return errBrokerGone
 		}
 	}

@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -31,6 +32,8 @@ type group struct {
 	// alive ends with the group.
 	alive context.Context
 	end   context.CancelFunc
+	// unused is set if it has ended for want of clients.
+	unused atomic.Bool
 
 	mu      sync.Mutex
 	members members
@@ -134,6 +137,7 @@ func (g *group) expireMembers() {
 		g.mu.Lock()
 		now := time.Now()
 		if g.members.expire(now); len(g.members.all) == 0 && min(now.Sub(opened), now.Sub(g.used)) > emptyLife {
+			g.unused.Store(true)
 			g.end()
 		}
 		g.mu.Unlock()

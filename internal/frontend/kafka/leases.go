@@ -103,7 +103,7 @@ func (l *leases) keep() {
 func (l *leases) release() {
 	l.group.end()
 	for i := range l.saves {
-		l.saves[i].Release = true
+		l.saves[i].Release, l.saves[i].CutShort = true, !l.group.unused.Load()
 	}
 	ctx, cancel := context.WithTimeout(l.running, releaseWait)
 	defer cancel()

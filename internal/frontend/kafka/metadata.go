@@ -24,18 +24,19 @@ var errNoBrokers = errors.New("no validator with a Kafka port can serve readers 
 type brokers []broker
 
 type broker struct {
-	name string
+	name     string
+	lacksKey bool
 	kmsg.MetadataResponseBroker
 }
 
 // brokers returns at least one, or an error.
 func (s *Server) brokers() (all brokers, err error) {
 	ports, err := s.svc.KafkaPorts(s.running)
-	for name, address := range ports {
-		host, digits, _ := net.SplitHostPort(address)
+	for name, listed := range ports {
+		host, digits, _ := net.SplitHostPort(listed.Address)
 		if port, err := strconv.Atoi(digits); err == nil {
 			// The Java client keeps the top half of the IDs for itself.
-			all = append(all, broker{name, kmsg.MetadataResponseBroker{NodeID: int32(xxh3.HashString(name) >> 34), Host: host, Port: int32(port)}})
+			all = append(all, broker{name, listed.LacksKey, kmsg.MetadataResponseBroker{NodeID: int32(xxh3.HashString(name) >> 34), Host: host, Port: int32(port)}})
 		}
 	}
 	if len(all) == 0 {
@@ -43,6 +44,14 @@ func (s *Server) brokers() (all brokers, err error) {
 	}
 	slices.SortFunc(all, func(a, b broker) int { return cmp.Compare(a.name, b.name) })
 	return all, nil
+}
+
+// leaders are those that get partitions. A client cannot ask another for the archive, so those with its key come first.
+func (all brokers) leaders() brokers {
+	if withKey := slices.DeleteFunc(slices.Clone(all), func(b broker) bool { return b.lacksKey }); len(withKey) > 0 {
+		return withKey
+	}
+	return all
 }
 
 // coordinator is the broker that holds the consumer's leases, so a group stays put while that one lives.
@@ -70,6 +79,7 @@ func (c *conn) metadata(r *kmsg.MetadataRequest) (kmsg.Response, error) {
 	for _, b := range all {
 		response.Brokers = append(response.Brokers, b.MetadataResponseBroker)
 	}
+	leaders := all.leaders()
 	for _, name := range topics {
 		topic, shards := kmsg.NewMetadataResponseTopic(), int(shardsOf(name))
 		if topic.Topic = &name; shards == 0 {
@@ -78,7 +88,7 @@ func (c *conn) metadata(r *kmsg.MetadataRequest) (kmsg.Response, error) {
 			return nil, limits.ErrBytes
 		}
 		for i := range shards {
-			leader := []int32{all[(shards+i)%len(all)].NodeID}
+			leader := []int32{leaders[(shards+i)%len(leaders)].NodeID}
 			topic.Partitions = append(topic.Partitions, kmsg.MetadataResponseTopicPartition{Partition: int32(i), Leader: leader[0], LeaderEpoch: -1, Replicas: leader, ISR: leader})
 		}
 		response.Topics = append(response.Topics, topic)

@@ -17,14 +17,15 @@ import (
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 // Service is what the port needs of a validator.
 type Service interface {
 	service.Service
 	feed.Archived
-	// KafkaPorts maps the names of the validators that can serve readers to the host:port of their Kafka ports.
-	KafkaPorts(ctx context.Context) (map[string]string, error)
+	// KafkaPorts is node.Node's.
+	KafkaPorts(ctx context.Context) (map[string]node.KafkaPort, error)
 	// OldestServed is the first position that can be read, in the log or its archive.
 	OldestServed() (uint64, error)
 	// WouldStart is the first position of a consumer that made itself now, or why it may not.

@@ -7,23 +7,24 @@ import (
 
 // ArchiveKeys is what a validator knows of the other members' keys for an encrypted archive.
 type ArchiveKeys struct {
-	// Held is whether one of them has a key.
-	Held bool
+	// Held is whether one of them has a key, and HeldByBroker whether that one has a Kafka port too.
+	Held, HeldByBroker bool
 	// Silent are those that have not said, which an older release never does.
 	Silent []*wire.Member
-	said   map[string]bool
+	said   map[string]*wire.ClientPorts
 }
 
 // ArchiveKeys keeps what was known before of a member that is out of reach.
 func (n *Node) ArchiveKeys(before ArchiveKeys) ArchiveKeys {
-	keys := ArchiveKeys{said: map[string]bool{}}
+	keys := ArchiveKeys{said: map[string]*wire.ClientPorts{}}
 	for _, m := range n.peers.Roster().GetMembers() {
-		has, known := before.said[m.Name]
+		ports, known := before.said[m.Name]
 		if p := n.peers.Named(m.Name); n.peers.Reachable(n.options.Now(), p) {
-			has, known = p.ClientPorts.GetArchiveKey(), p.Pulse.Reads() >= record.Level5
+			ports, known = p.ClientPorts, p.Pulse.Reads() >= record.Level5
 		}
 		if known {
-			keys.said[m.Name], keys.Held = has, keys.Held || has
+			keys.said[m.Name], keys.Held = ports, keys.Held || ports.GetArchiveKey()
+			keys.HeldByBroker = keys.HeldByBroker || ports.GetArchiveKey() && ports.GetKafka() != ""
 		} else if m.Name != n.options.Name {
 			keys.Silent = append(keys.Silent, m)
 		}

@@ -2,10 +2,16 @@ package node
 
 import "github.com/weirlog/weir/api"
 
-// KafkaPorts maps the names of the members in reach that can serve readers to their Kafka ports.
-// A Kafka client cannot ask another, so if only some of them can decrypt the archive, it lists only those.
-func (n *Node) KafkaPorts() map[string]string {
-	found, withKey := map[string]string{}, map[string]string{}
+// KafkaPort is where a validator serves Kafka's clients.
+type KafkaPort struct {
+	Address string
+	// LacksKey is set if the log has an archive that the validator cannot decrypt.
+	LacksKey bool
+}
+
+// KafkaPorts has those of the members in reach that can serve readers, by name.
+func (n *Node) KafkaPorts() map[string]KafkaPort {
+	found, encrypted := map[string]KafkaPort{}, len(n.State.Cluster().GetArchive().GetRecipients()) > 0
 	for _, m := range n.peers.Roster().GetMembers() {
 		ports, phase, applied := n.options.ClientPorts, n.reportedPhase(), n.applied.Index
 		if p := n.peers.Named(m.Name); n.peers.Reachable(n.options.Now(), p) {
@@ -15,13 +21,8 @@ func (n *Node) KafkaPorts() map[string]string {
 		}
 		serves := phase == api.PhaseLeader || phase == api.PhaseFollower || phase == api.PhaseReplica
 		if address := dialAddress(ports.GetKafka(), m.Address); address != "" && serves && !m.Leaving && !n.progress.behind(applied) {
-			if found[m.Name] = address; ports.GetArchiveKey() {
-				withKey[m.Name] = address
-			}
+			found[m.Name] = KafkaPort{address, encrypted && !ports.GetArchiveKey()}
 		}
-	}
-	if len(withKey) > 0 && len(n.State.Cluster().GetArchive().GetRecipients()) > 0 {
-		return withKey
 	}
 	return found
 }

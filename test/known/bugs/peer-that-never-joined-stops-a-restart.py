@@ -1,5 +1,5 @@
 """Under 0.5.0, files are made for v4, which never runs. v5 is made and added instead, so its configuration lists v4. The cluster is upgraded, and later loses power.
-Every voter comes back with its disk intact, so writes must resume, or else the operator must have been told of the name beforehand.
+Every voter comes back with its disk intact, so writes must resume.
 --control: no files are made for v4. --old: no upgrade."""
 import cluster as library
 from lab import *
