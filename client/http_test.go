@@ -144,7 +144,7 @@ func TestTheTokenGoesOnlyWhereItIsNeeded(t *testing.T) {
 
 func TestTheClientLinksNoServerCode(t *testing.T) {
 	const module = "github.com/weirlog/weir/"
-	allowed := regexp.MustCompile(`^(` + module + `(api|client|client/pace|internal/endpoint(/.*)?|internal/base/(oldids|pause|protofields)|internal/network/writepb)|github.com/google/uuid|github.com/segmentio/.*|golang.org/x/sys/cpu)$`)
+	allowed := regexp.MustCompile(`^(` + module + `(api|client|client/pace|internal/endpoint(/.*)?|internal/base/(pause|protofields)|internal/network/writepb)|github.com/google/uuid|github.com/segmentio/.*|golang.org/x/sys/cpu)$`)
 	dependencies := func(pkg string) []string {
 		out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", pkg).Output()
 		if err != nil || len(out) == 0 {

@@ -12,8 +12,7 @@ func TestTheManualNamesEveryOpenBug(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pages := allPages(t)
-	listed := pages["../README.md"] + pages["../docs/known-issues.md"]
+	listed := allPages(t)["../README.md"]
 	for _, script := range scripts {
 		if !strings.Contains(listed, strings.TrimPrefix(script, "../")+")") {
 			t.Errorf("the known issues do not link to %s", script)

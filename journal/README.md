@@ -136,6 +136,9 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Tests that failed now and then](occasional-failures.md)
 - [The known issues, tried again](known-issues-tried-again.md)
 - [An independent test of the outbox](outboxes-tested-independently.md)
+- [The weakened tests of 0.5.0, judged](weakened-tests-judged.md)
+- [What the fixes of 0.6.0 cost](cost-of-the-fixes-of-0.6.0.md)
+- [Leads that have no script yet](leads-of-0.6.0.md)
 - [Old and new outboxes take turns](old-and-new-outboxes.md)
 - [The peak's baseline: release 0.4.0](peak-baseline.md)
 - [The promises, checked against what clients saw](promises-checked-against-what-clients-saw.md)

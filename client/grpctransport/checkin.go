@@ -13,7 +13,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/base/oldids"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 func (t *transport) CheckIn(ctx context.Context, request api.CheckIn) (api.CheckInResult, uint64, error) {
@@ -40,6 +40,6 @@ func epochOf(trailer metadata.MD) (epoch uint64) {
 func (t *transport) PackedCheckIn(ctx context.Context, r api.OwnLookup) (api.Record, uint64, error) {
 	const laterFrom = 5
 	request := &weirpb.OwnLookupRequest{Gateway: r.Gateway, Id: r.ID[:], Signature: r.Signature, KeyVersion: r.KeyVersion}
-	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, laterFrom, protowire.VarintType), oldids.CheckInFrom))
+	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, laterFrom, protowire.VarintType), endpoint.PackedLaterFrom))
 	return t.lookUp(naming(ctx, client.LogOf(ctx)), weirpb.Weir_LookupOwn_FullMethodName, request)
 }

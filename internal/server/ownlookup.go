@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/base/oldids"
+	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/signature"
@@ -25,7 +26,7 @@ var errNoSearch = api.FieldErrorf(api.UpgradeNeeded, "later_from", "validators s
 // the moment that its retirement is acknowledged. A live key opens all of its
 // gateway's writes, whichever key signed them.
 func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.Record, error) {
-	report := oldids.ReportIn(request)
+	report := endpoint.UnpackReport(request)
 	switch {
 	case request.LaterFrom != 0 && !oldids.IsQuestion(request.ID) && !report.Given: // NotFound would tell an outbox of release 0.4.0 that it may send
 		return api.Record{}, errNoSearch

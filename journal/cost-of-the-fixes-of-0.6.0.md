@@ -1,0 +1,20 @@
+# What the fixes of 0.6.0 cost
+
+Release 0.5.0 (`cb79c469`) and `1e1879d0` took turns on one otherwise idle machine with 32 AMD EPYC cores, three times each. Every promise held in every run.
+
+```text
+weir bench scenarios/month-end.yaml
+weir bench scenarios/loop-limit.yaml --max-procs 8 --dir /dev/shm
+```
+
+| In the rush | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| `month-end`, writes a second | 44,408, 44,699, 44,673 | 44,670, 44,719, 44,707 |
+| Its p99, ms | 83, 83, 83 | 83, 83, 83 |
+| `loop-limit`, writes a second | 1,983,581, 2,003,329, 1,917,894 | 1,950,402, 1,855,610, 1,838,368 |
+| Its p99, ms | 44, 39, 46 | 43, 48, 87 |
+| Seconds for which the host withheld cores | 21, 14, 34 | 19, 32, 68 |
+
+`month-end` is unchanged. The median of `loop-limit` is 6.5% lower, and its worst run 4.1% below the old worst. The two slow runs also lost more time to the host, and the one even pair differs by 1.7%. We did not profile the difference. The write's path has gained a marker that is updated at each turn of the loop, a check for suspended keys, and charges at receipts.
+
+`month-end-edges` and `chaos` were not compared. Each bug's report gives what its fix cost in availability and formats.

@@ -1,0 +1,37 @@
+# Leads that have no script yet
+
+These were seen once, or only read in the code, while the fixes of 0.6.0 were made and tested. [The README](../README.md#known-issues) has the bugs that were reproduced.
+
+## Validators
+
+- In seed 814016 of `TestSeeds` a follower stalls, perhaps since a lost request never expires in `spread/requests.go`. Seeds 811004 and 811011 fail for limits of the simulation itself. None loses a write.
+- `archive.LastCommitted` ignores an archive of a later epoch, so snapshots from before a vouch may pass.
+- A marker that 0.5.0 wrote names no folder, so a stale one should still condemn a current folder.
+- `Woke` can date a leader's last message in the future, which would delay an election. It did not show in 90 tries.
+- A full follower learns a new horizon only with a newer trim. Hung reads stop upkeep, and so a trim's answer. A bound near 2⁶³ bytes overflows the test for a full disk.
+- `weir validator set --region ""` is refused, although its help offers it. `weir init --add` refuses a removed name at a new host, and `weir certs renew` issues keys for removed hosts.
+
+## Archives and backups
+
+- Damage that only a reader meets does not reach the status, and a backup remembers only one object that it cannot mend.
+- A volume that hangs in a sync reports no problem. After 64 abandoned calls, a remounted path may stay blocked until a restart.
+- With downloads of 2 s, a large trim started over in one run of three, and was unfinished after 275 s in the others.
+- A restored cluster with suspended keys dates its archive as current, which could mislead a second restore. A second restore from one backup once moved the archive's start from 1 to 1,552.
+- `--gone` cannot see an idle old cluster.
+- `5babafa9` mended a fault in the mend of an object that spans the trim point, and has had no independent test.
+
+## Clients and outboxes
+
+- One balancer that leads to two live clusters may move a writer back to the old epoch. One dead address keeps a writer from following a restore that was given up.
+- `weir tail --consumer` saves its cursor past records that are still in its pipe.
+- A lookup prints `(trimmed)` whenever it meets a validator that lacks the archive's key.
+- A resting TLS connection took 34 KiB, where the manual says 10.
+- Plain text inside a UTF-16 file can pass `weir write` if it has bare line feeds.
+- `prune?lost=true` may drop a resent void that no backup holds. `DeriveID` cuts a fine time in silence.
+
+## Consumers and Kafka
+
+- A cursor of another sharding is refused only if the consumer was made again under the same name. A gateway that is registered again after a restore can change shards.
+- A TypeScript worker whose `apply` slows down suddenly can repeat records once.
+- A Kafka answer has one write deadline of 30 s, so a thin line may never get a backlog.
+- A keyless validator that restarts while the key's holder is down starts a new Kafka group at the trim point.
