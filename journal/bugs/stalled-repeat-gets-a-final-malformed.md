@@ -12,11 +12,11 @@ Every error in reading a body became `malformed`, the server's own timeout inclu
 
 ## Fix
 
-Both answer 503 unless the whole body has arrived.
+Both answer 503 unless the whole body has arrived. A stall inside the headers drew a 400 from net/http itself, so the outbox now closes that connection with no answer.
 
 ## Test
 
-`TestABodyThatBreaksOffGetsNoFinalAnswer` and `TestABodyThatBreaksOffIsToBeSentAgain`. The script is `test/known/fixed/stalled-repeat-gets-a-final-malformed.py`.
+`TestABodyThatBreaksOffGetsNoFinalAnswer`, `TestHeadersThatStallGetNoFinalAnswer` and `TestABodyThatBreaksOffIsToBeSentAgain`. The script is `test/known/fixed/stalled-repeat-gets-a-final-malformed.py`.
 
 ## What else was weighed or tried
 

@@ -1,10 +1,13 @@
 package outboxhttp
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -31,17 +34,29 @@ func (l callers) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return caller{conn.(*limits.Conn), new(atomic.Bool)}, nil
+	return caller{conn.(*limits.Conn), new(atomic.Bool), new(atomic.Bool)}, nil
 }
 
 type caller struct {
 	*limits.Conn
 	// trusted is set once checkUser has passed.
 	trusted *atomic.Bool
+	// stalled is whether the last read ran out of time.
+	stalled *atomic.Bool
+}
+
+func (c caller) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.stalled.Store(errors.Is(err, os.ErrDeadlineExceeded))
+	return n, err
 }
 
 // Write gives up on a caller that does not read. The server's own timeout would count the wait for a commit too.
 func (c caller) Write(p []byte) (int, error) {
+	// net/http takes the half line before a stall for a bad header, and its 400 would end the caller's repeats.
+	if c.stalled.Load() && bytes.HasPrefix(p, []byte("HTTP/1.1 400 ")) {
+		return 0, os.ErrDeadlineExceeded
+	}
 	_ = c.SetWriteDeadline(time.Now().Add(limits.SendTimeout)) // a closed connection fails below
 	return c.Conn.Write(p)
 }

@@ -44,17 +44,20 @@ func (o *oldOutbox) insist(method string, name outbox.Name) int {
 type sales struct {
 	names     []outbox.Name
 	cancelled map[string]int
+	gone      map[string]bool // those that got 410
 }
 
 // sell puts new transfers and repeats earlier ones, and cancels one in ten.
 func (o *oldOutbox) sell(ctx context.Context, till int) sales {
-	sold := sales{cancelled: map[string]int{}}
+	sold := sales{cancelled: map[string]int{}, gone: map[string]bool{}}
 	for n := 0; ctx.Err() == nil; n++ {
 		name := outbox.Name{Reference: fmt.Sprintf("till%d-%d", till, n), Created: time.Now().Truncate(time.Millisecond)}
 		time.Sleep(time.Duration(10+5*till) * time.Millisecond) // so that the tills' times cross
 		sold.names = append(sold.names, name)
 		for _, name := range []outbox.Name{name, sold.names[n/2]} {
-			if status := o.insist(http.MethodPut, name); status > http.StatusAccepted && status != http.StatusGone && sold.cancelled[name.Reference] == 0 {
+			if status := o.insist(http.MethodPut, name); status == http.StatusGone {
+				sold.gone[name.Reference] = true
+			} else if status > http.StatusAccepted && sold.cancelled[name.Reference] == 0 {
 				o.site.t.Errorf("%s got the status %d", name.Reference, status)
 			}
 		}
@@ -170,12 +173,15 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 		missed := false // a till may have created one sale before the upgrade, and put it only afterwards
 		for _, name := range sold.names {
 			at, status := paidAt[name.Reference], sold.cancelled[name.Reference]
-			if at == 0 && (status == http.StatusOK || status == http.StatusAccepted) {
-				unpaid++
-			} else if turnedDown(name) && at == 0 && !missed {
-				o.want(http.StatusGone, name)
+			early := !name.Created.After(upgraded)
+			if early && o.call(http.MethodGet, "/v1/outbox/"+name.Reference, "", new(outbox.Transfer)) == nil { // only an old row takes any time
+				turnedDown(name)
+			}
+			if at == 0 && early && !missed && o.insist(http.MethodPut, name) == http.StatusGone && turnedDown(name) {
 				missed, tooOld = true, tooOld+1
-			} else if at <= previous || status == http.StatusOK {
+			} else if at == 0 && (status == http.StatusOK || status == http.StatusAccepted) {
+				unpaid++
+			} else if at <= previous || status == http.StatusOK || sold.gone[name.Reference] {
 				t.Fatalf("%s is at %d, after %d; its cancellation got %d", name.Reference, at, previous, status)
 			}
 			previous = max(previous, at)

@@ -23,6 +23,6 @@ sales = (sales or [sale("sale-2")]) + [sale("sale-3")]
 answers = []
 wait(lambda: answers.append(box.call("POST", "/v1/outbox?wait=5s", json.dumps({"transfers": sales}))) or answers[-1][0] not in (0, 202, 503), 40, 1)
 code, answer = answers[-1]
-want(code != 503, f"after 40 s and {len(answers)} tries the POST still gets {answer}; the log holds {list(times_in_log(cluster))}, and the outbox's problems are {box.status()['problems']}")
-need(code in (200, 410, 503), f"the POST got {code} {answer}")
+want(code not in (202, 503), f"after 40 s and {len(answers)} tries the POST still gets {answer}; the log holds {list(times_in_log(cluster))}, and the outbox's problems are {box.status()['problems']}")
+need(code in (200, 202, 410, 503), f"the POST got {code} {answer}")
 finish(f"the POST got {code}, and the log holds {list(times_in_log(cluster))}")
