@@ -1,4 +1,4 @@
-# A peer that never joined stopped a restart, with no warning
+# A peer that never joined stopped a restart, with no warning (open)
 
 It was found by a black-box test by a model that had not written the code.
 
@@ -16,7 +16,7 @@ The wait stays. While the cluster works, `weir status` names such a peer and the
 
 ## Test
 
-`TestAPeerThatWasNeverAddedHoldsAnElectionOnlyWhileItIsAway` and `test/known/fixed/peer-that-never-joined-stops-a-restart.py`.
+`TestAPeerThatWasNeverAddedHoldsAnElectionOnlyWhileItIsAway` covers the warning. A warning is no fix, and `test/known/bugs/peer-that-never-joined-stops-a-restart.py` still shows the stall.
 
 ## What was tried
 
