@@ -84,3 +84,13 @@ The quick black-box run failed once at `5095b842`. In the six seconds after its 
 | Half of it, which we kept | 10 | 1.41 and 1.80 | 1.39 |
 
 These runs show no gain, so the check may fail again. It is unchanged.
+
+## The first full run with the fixes of 0.6.0
+
+| What failed | Cause | Change |
+| --- | --- | --- |
+| The install test | The client had come to link a package of the server. | The shared code moved to `internal/endpoint`. |
+| An outbox's upgrade under load | The log had two more voids than the test expected. Names from before the upgrade now get voids when they are turned down, and the test missed some. | It counts those, and also fails if a name that got 410 is paid. Nine further runs passed. |
+| The script of a sale during an upgrade | A partial fix had changed its answer from 503 to 202. | It demands a final answer, and still shows the bug. |
+| The script of slow, bad sectors | The salvage took over 90 s. | It is an open bug again, with the same limit. |
+| The script of a follower without far links | Beside seven other rushes, it got 1,980 writes a second before its fault, and needs 3,000. | An open bug's script that lacks its rate now reports that, and does not fail. |

@@ -81,7 +81,7 @@ func (v *validator) othersKeys() node.ArchiveKeys {
 		v.archiveKeys = v.node.ArchiveKeys(v.archiveKeys)
 		answer(v.archiveKeys)
 	})
-	keys.Held = keys.Held || !told // so that one which is stopping calls nothing gone
+	keys.Held, keys.HeldByBroker = keys.Held || !told, keys.HeldByBroker || !told // so that one which is stopping calls nothing gone
 	return keys
 }
 

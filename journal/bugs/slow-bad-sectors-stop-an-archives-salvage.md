@@ -12,7 +12,7 @@ With 64 KiB of sectors that each took a second to fail, a salvage gave up as if 
 
 ## Fix
 
-It writes each block as it goes around bad ones.
+It writes each block as it goes around bad ones. So the salvage no longer gives up. In CI it still missed the script's limit of 90 s, for a cause that we have not traced, and so the script stays among the open bugs.
 
 ## Test
 

@@ -1,4 +1,4 @@
-"""A disk takes a second to fail each read of a bad sector. With 64 KiB of those in an archive's folder, a salvage restores nothing.
+"""A disk takes a second to fail each read of a bad sector. With 64 KiB of those in an archive's folder, a salvage can take over 90 s.
 
 strace gives the errors, for one file. With --control each takes a tenth of a second."""
 from lab import *
@@ -17,7 +17,10 @@ for v in c:
 
 delay = "100ms" if "--control" in sys.argv else "1s"
 disk = ["strace", "-f", "-qq", "-o", "/dev/null", *(f"-P{f}" for f in bad), "-e", "trace=read,pread64", "-e", f"inject=read,pread64:error=EIO:delay_enter={delay}"]
-done = run(c, disk, "restore", f"file://{vault}", "--salvage", "--drill", ROOT / "drill")
+try:
+    done = run(c, disk, "restore", f"file://{vault}", "--salvage", "--drill", ROOT / "drill")
+except subprocess.TimeoutExpired:
+    insist(False, "the salvage had not got past sixteen bad sectors after 90 s")
 print(done.stdout, done.stderr)
 want(done.returncode == 0, f"the salvage exited with {done.returncode}, and restored none of the 100 intact records")
 finish("the salvage kept the intact records")
