@@ -46,6 +46,8 @@ type pass struct {
 	verdicts chan verdict
 	// skipped is set once a transfer has been too large for a proxy.
 	skipped atomic.Bool
+	// yielded is set once it has passed transfers that wait for voids. Only the next pass can keep their order.
+	yielded bool
 }
 
 // sendTransfers makes one pass. It returns nil when the next should go back for some.
@@ -115,7 +117,7 @@ func (p *pass) takeRows(t *tx, after rowKey, b *batch) rowKey {
 		return t.LastKey
 	}
 	for _, r := range rows {
-		if !r.key.inherited() && p.awaitsUpgrade.Load() || t.yields(r.key) { // which holds for all after it too
+		if p.yielded = p.yielded || t.yields(r.key); p.yielded || !r.key.inherited() && p.awaitsUpgrade.Load() { // which holds for all after it too
 			return t.LastKey
 		}
 		if payload := t.payload(r); payload != nil {

@@ -2,11 +2,13 @@ package httpapi
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
@@ -57,4 +59,17 @@ func TestAnUnfinishedHandshakeHoldsAPlace(t *testing.T) {
 	}
 	check(t, silent.Close())
 	servicetest.Eventually(t, "its place to be freed", func() bool { return d.Budget.Connections.Used() == 0 })
+}
+
+func TestTheRestOfARefusedRequestIsTakenOverTLS(t *testing.T) {
+	c := tls.Client(openSecured(t, config.Limits{}).dial(""), &tls.Config{InsecureSkipVerify: true})
+	_, err := fmt.Fprintf(c, "POST %s HTTP/1.1\r\nHost: weir\r\nContent-Length: %d\r\n\r\n", api.PathWrites, api.MaxRequestBytes+1)
+	for range 8 {
+		check(t, err) // a reset could destroy the answer
+		_, err = c.Write(make([]byte, 64<<10))
+		time.Sleep(5 * time.Millisecond)
+	}
+	if a := readAnswer(t, c); a.status != http.StatusRequestEntityTooLarge {
+		t.Errorf("got %d %s", a.status, a.body)
+	}
 }

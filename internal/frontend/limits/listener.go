@@ -214,7 +214,7 @@ func (c *Conn) Close() error {
 	}
 	defer c.free()
 	if c.linger.Load() && c.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
-		_, _ = io.Copy(io.Discard, c.Conn) // ends when the client closes, or at the deadline
+		_, _ = io.Copy(io.Discard, c) // ends when the client closes, or at the deadline
 	}
 	if c.Surplus() {
 		c.visit.expiry.Stop()
