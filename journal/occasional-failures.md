@@ -95,4 +95,4 @@ These runs show no gain, so the check may fail again. It is unchanged.
 | The script of slow, bad sectors | The salvage took over 90 s. | It is an open bug again, with the same limit. |
 | The script of a follower without far links | Beside seven other rushes, it got 1,980 writes a second before its fault, and needs 3,000. | An open bug's script that lacks its rate now reports that, and does not fail. |
 
-The second run found [a fault of the new bound on TLS](bugs/tls-guard-resets-a-refused-request.md). In it, `TestUncommittedTailStaysBoundedAcrossElections` also gathered only 19 of its 20 terms in time, with the bound unbroken. It had run beside the heaviest jobs, and got 0 to 2 terms a round. Later in that run it got 4 or 5, and 0.5.0 got 4. We take crowded cores for the cause, but did not prove it. The test is unchanged, and CI now starts the fault tests last.
+The second run found [a fault of the new bound on TLS](bugs/tls-guard-resets-a-refused-request.md). In it, `TestUncommittedTailStaysBoundedAcrossElections` also gathered only 18 of its 20 terms in time, with the bound unbroken. It had run beside the heaviest jobs, and got 0 to 2 terms a round. Later in that run it got 4 or 5, and 0.5.0 got 4. We take crowded cores for the cause, but did not prove it. The test is unchanged, and CI now starts the fault tests last.
