@@ -217,6 +217,23 @@ paths:
           description: No gateway of this name is registered.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/Later"}
+  /v1/status/unsettled:
+    parameters: [{$ref: "#/components/parameters/log"}]
+    get:
+      operationId: unsettled
+      summary: The gateways that may still hold a transfer from before a deadline (read token)
+      parameters:
+        - {name: deadline, in: query, required: true, description: "A date, or a time in RFC 3339.", schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: One page, which may be empty though more follow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UnsettledPage"}}}
+        "400":
+          description: The deadline is missing or malformed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Later"}
   /v1/consumers:
     parameters: [{$ref: "#/components/parameters/log"}]
     get:
@@ -799,6 +816,10 @@ components:
             backed_up: {$ref: "#/components/schemas/Count"}
             awaited: {type: array, items: {type: string}, description: "The validators that the cluster waits for, while too few have proved their disks."}
             forked_from: {type: array, items: {type: string}, description: Members that have applied other entries than this one.}
+            problems:
+              type: array
+              description: What an operator must act on at once, worst first.
+              items: {type: object, properties: {title: {type: string}, detail: {type: string}, stops_writes: {type: boolean}}}
             strangers: {type: array, items: {type: string}, description: "Names under this validator's `peers` that have never been members. After a power cut, the cluster would wait for them."}
             clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}
@@ -900,6 +921,12 @@ components:
         time: {type: string, format: date-time, description: The validators' time of day.}
         last: {$ref: "#/components/schemas/Count"}
         latest_us: {type: integer, format: int64, description: "The time of this outbox's latest report, which the next must exceed."}
+    UnsettledPage:
+      type: object
+      properties:
+        gateways: {type: array, items: {$ref: "#/components/schemas/GatewayOutbox"}, description: "Each has the outboxes in question, and is `reported` only if it has a known outbox."}
+        next: {$ref: "#/components/schemas/Count"}
+        known_seconds: {type: number, description: An outbox that has not reported within this time may be missing.}
     ForgetOutbox:
       type: object
       required: [gateway, source]

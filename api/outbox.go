@@ -17,6 +17,8 @@ const (
 
 	// PathOutbox needs a read token: GET ?gateway=, answered by GatewayOutbox.
 	PathOutbox = "/v1/status/outbox"
+	// PathUnsettled needs a read token: GET ?deadline=&after=, answered by UnsettledPage.
+	PathUnsettled = "/v1/status/unsettled"
 	// PathForgetOutbox needs an admin token: POST ForgetOutbox, answered by GatewayOutbox.
 	PathForgetOutbox = "/v1/admin/forget-outbox"
 
@@ -25,7 +27,7 @@ const (
 )
 
 // OutboxReport is a gateway's word on the writes that it has yet to send. It rides with
-// a write or a CheckIn, is not stored, and has no bearing on admission. The zero
+// a write or a CheckIn, is not in the log, and has no bearing on admission. The zero
 // value is no report.
 type OutboxReport struct {
 	Given bool
@@ -170,6 +172,16 @@ type SourceOutbox struct {
 	ReportAgeSeconds float64 `json:"report_age_seconds"`
 	// Silent says that it had writes waiting and then stopped sending. The cluster's totals leave it out.
 	Silent bool `json:"silent,omitempty"`
+}
+
+// UnsettledPage lists gateways that may still hold a transfer from before a deadline, each with the
+// outboxes that may. One that is not Reported has no known outbox.
+type UnsettledPage struct {
+	Gateways []GatewayOutbox `json:"gateways"`
+	// Next is the after of the next page, or zero at the end. A page may be empty before that.
+	Next uint32 `json:"next,omitempty"`
+	// KnownSeconds is as in OutboxCoverage.
+	KnownSeconds float64 `json:"known_seconds"`
 }
 
 // ForgetOutbox drops the last report of an outbox that is gone for good.

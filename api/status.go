@@ -21,6 +21,8 @@ type Status struct {
 	Awaited []string `json:"awaited,omitempty"`
 	// ForkedFrom names the members that have applied other entries than this one, as after a rollback.
 	ForkedFrom []string `json:"forked_from,omitempty"`
+	// Problems is what FindProblems returns. A Short status leaves it out.
+	Problems []Problem `json:"problems,omitempty"`
 	// Strangers names those under this validator's peers that have never been members. A unanimous election waits for them.
 	Strangers []string `json:"strangers,omitempty"`
 

@@ -3,6 +3,7 @@ package client
 import (
 	"container/list"
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -25,6 +26,21 @@ func (g *Gateway) NameOutbox(source uint32) { g.source.Store(source) }
 // api.NotFound error if no gateway has that name.
 func (c *Client) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {
 	return control[api.GatewayOutbox](ctx, c, withQuery(api.PathOutbox, "gateway", gateway), nil)
+}
+
+// Unsettled lists every gateway that may still hold a transfer from before a deadline.
+func (c *Client) Unsettled(ctx context.Context, deadline time.Time) (api.UnsettledPage, error) {
+	all := api.UnsettledPage{Gateways: []api.GatewayOutbox{}, KnownSeconds: math.Inf(1)}
+	for after := uint64(0); ; {
+		page, err := control[api.UnsettledPage](ctx, c, withQuery(api.PathUnsettled, "deadline", api.FormatTime(deadline), "after", after), nil)
+		if err != nil {
+			return api.UnsettledPage{}, err
+		}
+		all.Gateways, all.KnownSeconds = append(all.Gateways, page.Gateways...), min(all.KnownSeconds, page.KnownSeconds)
+		if after = uint64(page.Next); after == 0 {
+			return all, nil
+		}
+	}
 }
 
 // ForgetOutbox drops the last report of an outbox that is gone for good, and returns the gateway's others.

@@ -21,7 +21,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Too few disks of {{ $labels.job }} are proved, so it waits for {{ $labels.peer }}. Start that, or run `weir vouch --without {{ $labels.peer }}` on another's host. A sole voter needs `weir vouch`."
+          summary: "Too few disks of {{ $labels.job }} are proved, so it waits for {{ $labels.peer }}. Start that. To go on without it, `weir status` gives the command."
+
+      - alert: WeirKeysSuspended
+        expr: max by (job) (weir_keys_suspended and weir_ready == 1) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway of {{ $labels.job }} can write until `weir gateway confirm`."
 
       - alert: WeirCommitsStalled
         expr: |

@@ -416,7 +416,7 @@ tests:
         alertname: WeirWaitsForValidator
         exp_alerts:
           - exp_labels: {job: weir, peer: v3, severity: critical}
-            exp_annotations: {summary: "Too few disks of weir are proved, so it waits for v3. Start that, or run `weir vouch --without v3` on another's host. A sole voter needs `weir vouch`."}
+            exp_annotations: {summary: "Too few disks of weir are proved, so it waits for v3. Start that. To go on without it, `weir status` gives the command."}
 
   - name: a validator meets another with a different log
     interval: 1m
@@ -485,3 +485,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: weir, consumer: fraud, severity: critical}
             exp_annotations: {summary: "A new epoch or a trim has stopped consumer fraud of weir."}
+
+  - name: suspended keys
+    interval: 1m
+    input_series:
+      - {series: 'weir_ready{job="weir", instance="v1"}', values: 1x10}
+      - {series: 'weir_keys_suspended{job="weir", instance="v1"}', values: 1x5 0x5}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: WeirKeysSuspended, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WeirKeysSuspended
+        exp_alerts:
+          - exp_labels: {severity: critical, job: weir}
+            exp_annotations: {summary: "No gateway of weir can write until `weir gateway confirm`."}

@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -179,6 +180,19 @@ func TestAlertsForFourOfNineRejoining(t *testing.T) {
 	rejoin(5)
 	s.hold(10*time.Minute, rejoining(4))
 	s.fires("WeirNoValidatorToSpare")
+}
+
+func TestAlertsForSuspendedKeys(t *testing.T) {
+	s := healthy(t, cluster.Options{})
+	check(t, s.Stop(s.ctx, 0))
+	check(t, s.Wipe(1, 2))
+	s.weir(slices.DeleteFunc(s.KeepingRights("recover", "--config", s.ConfigPath(0), "--yes"), func(word string) bool { return word == "--confirm-keys" })...)
+	check(t, s.Restart(0, 1, 2))
+	s.hold(2*time.Hour, s.allCurrent)
+	s.fires("WeirKeysSuspended")
+	s.weir("gateway", "confirm", "--yes", "--profile", s.ProfilePath())
+	s.hold(time.Minute, func(now, _ sample) bool { return now.sum("weir_keys_suspended") == 0 })
+	s.silent("WeirKeysSuspended")
 }
 
 func TestAlertsForARecoveryAfterALongOutage(t *testing.T) {

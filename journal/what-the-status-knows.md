@@ -10,7 +10,7 @@
 | Each validator saves its table | 32 MB a save, and a crash loses what came since. |
 | **Validators copy each other's tables, and say how far back they remember** | A restart of a majority forgets the quiet outboxes, though the status then says so. |
 
-Only the last was built. The others would need its statement too, since no list holds an outbox that has never been heard.
+The last was built first, and [the second was added](bugs/status-forgets-waiting-transfers-in-a-restart.md). The others would need its statement too, since no list holds an outbox that has never been heard.
 
 A validator claims a memory only if half of the voters have it. One that was paused while all the others restarted has an old table with a hole in it. `TestNoValidatorClaimsToRememberAnOutboxThatItLacks` mixes restarts and partitions.
 

@@ -48,13 +48,17 @@ func (a *admin) do(cmd *cobra.Command, command api.Command) error {
 	return a.print(cmd, result, result.Message)
 }
 
-// print writes value as JSON or text as a line, whichever was asked for.
-func (a *admin) print(cmd *cobra.Command, value any, text string) error {
+// print writes value as JSON, or lines of text, whichever was asked for.
+func (a *admin) print(cmd *cobra.Command, value any, lines ...string) error {
 	if a.json {
 		return cli.PrintJSON(cmd.OutOrStdout(), value)
 	}
-	_, err := fmt.Fprintln(cmd.OutOrStdout(), cli.Printable(text))
-	return err
+	for _, line := range lines {
+		if _, err := fmt.Fprintln(cmd.OutOrStdout(), cli.Printable(line)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // overview asks every validator, so that the answer is the best informed one's.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
@@ -39,6 +40,25 @@ func (v *validator) CheckIn(ctx context.Context, request *api.CheckIn) (api.Chec
 
 func (v *validator) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {
 	return v.withReports(ctx, gateway, func(*outboxes.Table, uint32) error { return nil })
+}
+
+var errReportsUnknown = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has yet to copy the others' reports")
+
+func (v *validator) Unsettled(ctx context.Context, deadline time.Time, after uint32) (api.UnsettledPage, error) {
+	if err := v.Await(ctx, 0); err != nil { // or it might not know every gateway
+		return api.UnsettledPage{}, err
+	}
+	page, ok := ask(ctx, v.loop, func(answer func(api.UnsettledPage)) {
+		now, table := v.node.Reports()
+		gateways := v.node.State.Gateways.View()
+		answer(table.Unsettled(now, deadline, after, gateways.Count(), gateways.Name))
+	})
+	if !ok {
+		return page, errStopping
+	} else if page.KnownSeconds == 0 {
+		return page, errReportsUnknown
+	}
+	return page, nil
 }
 
 func (v *validator) ForgetOutbox(ctx context.Context, request api.ForgetOutbox) (api.GatewayOutbox, error) {

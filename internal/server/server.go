@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -117,10 +118,10 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	v.rationQuestions()
 	v.readHistory(ctx, identities)
 	go l.watchFolder(watched)
-	return v.serve(ctx, cfg, room, log)
+	return v.serve(ctx, cfg, dir, room, log)
 }
 
-func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limits.Descriptors, log *slog.Logger) error {
+func (v *validator) serve(ctx context.Context, cfg *config.Validator, dir disk.FS, room limits.Descriptors, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go v.tokens.keepStamped(ctx, stampPath(cfg))
@@ -129,6 +130,9 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limit
 	if !cfg.Drill { // which must not take over the live cluster's archive
 		v.workers.Go(func() { v.keepArchive(ctx, cfg.Name, log) })
 	}
+	looping, endLooping := context.WithCancel(context.WithoutCancel(ctx))
+	var saving sync.WaitGroup
+	saving.Go(func() { v.keepReports(looping, dir, log) })
 	ports, err := openClientPorts(cfg, room, v, log, cancel)
 	if err == nil {
 		log.Info("serving", "validator", cfg.Name, "http", cfg.Listen.HTTP, "grpc", cfg.Listen.GRPC, "peer", cfg.Listen.Peer)
@@ -138,11 +142,14 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, room limit
 	}
 	cancel()
 	v.stop()
+	endLooping()
 
 	closed := make(chan error, 1)
 	go func() {
 		v.workers.Wait()
-		closed <- errors.Join(v.node.SaveCommit(), v.node.Close())
+		err := v.node.SaveCommit()
+		saving.Wait()
+		closed <- errors.Join(err, v.node.Close())
 	}()
 	select {
 	case closeErr := <-closed:

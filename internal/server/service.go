@@ -50,6 +50,7 @@ func (v *validator) Status() api.Status {
 	status.Ingress = v.node.Ingress.Status()
 	status.Archive, status.KeysSuspended = v.archiveStatus(), v.node.State.Cluster().GetKeysSuspended()
 	status.Consumers = v.describeConsumers(v.node.State.Consumers(), v.End(), false)
+	status.Problems = status.FindProblems()
 	return status
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -80,12 +81,18 @@ func TestACutOffOutboxIsListedOrSaidToBeBeyondTheValidatorsMemory(t *testing.T) 
 	}
 	s.wantReport(0, 1)
 
+	s.await(1, "a save", func(api.Status) bool {
+		_, err := os.Stat(filepath.Join(s.DataDir(1), "reports"))
+		return err == nil
+	})
 	s.must(s.Kill(0, 1, 2))
 	s.must(s.Restart(0, 1, 2))
 	s.awaitVoters(0, 1, 2)
-	all := s.await(0, "the others' reports", func(status api.Status) bool { return status.Outboxes.Coverage.KnownSeconds > 0 })
+	all := s.await(0, "the saved report", func(status api.Status) bool {
+		return status.Outboxes.Coverage.KnownSeconds > 0 && status.Outboxes.Coverage.Outboxes == 1
+	})
 	one, err := s.client(0).Outbox(s.context(), s.key.Gateway)
-	if s.must(err); one.Reported || max(one.KnownSeconds, all.Outboxes.Coverage.KnownSeconds) >= time.Since(heard).Seconds() {
+	if s.must(err); !one.Reported || max(one.KnownSeconds, all.Outboxes.Coverage.KnownSeconds) >= time.Since(heard).Seconds() {
 		t.Errorf("%v after the report, the status says %+v and %+v", time.Since(heard), all.Outboxes, one)
 	}
 }

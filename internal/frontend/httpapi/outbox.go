@@ -1,9 +1,12 @@
 package httpapi
 
 import (
+	"math"
+
 	"github.com/valyala/fasthttp"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
 // attachReport gives a request's outbox report to its first write. A bad report must
@@ -26,6 +29,27 @@ func (s *Server) outbox(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	return s.answerJSON(ctx, report)
+}
+
+func (s *Server) unsettled(ctx *fasthttp.RequestCtx) error {
+	q := newQuery(ctx, "deadline", "after")
+	after := q.number("after", math.MaxUint32)
+	deadline, err := api.ParseTime(string(q.text("deadline")))
+	if err != nil {
+		q.fail("deadline", err.Error())
+	}
+	if q.err != nil {
+		return q.err
+	}
+	if !s.Budget.Listings.Take(1) {
+		return limits.ErrListings
+	}
+	defer s.Budget.Listings.Give(1)
+	page, err := s.svc.Unsettled(s.running, deadline, uint32(after))
+	if err != nil {
+		return err
+	}
+	return s.answerJSON(ctx, page)
 }
 
 func (s *Server) checkIn(ctx *fasthttp.RequestCtx) error {

@@ -131,6 +131,7 @@ func newServer(target submit.Target, o Options) *Server {
 		{method: post, path: api.PathSave, handle: s.save, role: api.RoleRead, bare: true},
 		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead, bare: true},
 		{method: get, path: api.PathOutbox, handle: s.outbox, role: api.RoleRead},
+		{method: get, path: api.PathUnsettled, handle: s.unsettled, role: api.RoleRead},
 		{method: get, path: api.PathInfo, handle: s.info},
 		{method: get, path: api.PathMembers, handle: s.members, bare: true},
 		{method: get, path: api.PathHealth, handle: s.health, probe: true},

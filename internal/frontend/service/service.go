@@ -3,6 +3,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/ingress"
@@ -30,6 +31,8 @@ type Service interface {
 	ForgetOutbox(ctx context.Context, request api.ForgetOutbox) (api.GatewayOutbox, error)
 	// Outbox returns a gateway's latest reports of the writes that wait with it, whichever validators took them.
 	Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error)
+	// Unsettled lists the gateways, after a number, that may still hold a transfer from before a deadline.
+	Unsettled(ctx context.Context, deadline time.Time, after uint32) (api.UnsettledPage, error)
 	// Members lists the client ports of the validators in reach. It fails unless this one is Ready.
 	Members(ctx context.Context) ([]api.Member, error)
 

@@ -75,28 +75,41 @@ func describeTotals(t api.OutboxTotals) string {
 	}
 }
 
-// DescribeOutbox puts one gateway's reports into words.
-func DescribeOutbox(g api.GatewayOutbox) string {
-	unknown := "\nReports are not stored, so " + describeUnknown(g.KnownSeconds) + "."
+// DescribeOutbox puts one gateway's reports into lines.
+func DescribeOutbox(g api.GatewayOutbox) []string {
+	unknown := "Unknown: " + describeUnknown(g.KnownSeconds) + "."
 	if !g.Reported {
-		return fmt.Sprintf("No validator in reach has a report from %s.", g.Name) + unknown
+		return []string{fmt.Sprintf("No validator in reach has a report from %s.", g.Name), unknown}
 	}
-	text := fmt.Sprintf("The latest reports of %s add up to %s waiting.", g.Name, Count(g.Waiting, "write"))
+	lines := []string{fmt.Sprintf("The latest reports of %s add up to %s waiting.", g.Name, Count(g.Waiting, "write"))}
 	for _, o := range g.Outboxes {
-		name := fmt.Sprint("Outbox ", o.Source)
-		if o.Source == 0 {
-			name = "The last writer with no outbox"
-		}
-		text += "\n  " + describeReport(name, o)
+		lines = append(lines, "  "+describeReport(o))
 		if o.Silent {
-			text += fmt.Sprintf("\n  If it is gone for good, have its writes sent again, and then run: weir gateway forget-outbox %s %d", g.Name, o.Source)
+			lines = append(lines, fmt.Sprintf("  If it is gone for good, have its writes sent again, and then run: weir gateway forget-outbox %s %d", g.Name, o.Source))
 		}
 	}
-	return text + unknown
+	return append(lines, unknown)
 }
 
-func describeReport(name string, o api.SourceOutbox) string {
-	ago := wholeSeconds(o.ReportAgeSeconds)
+// DescribeUnsettled has a line for each outbox, or gateway with none, whose merchant must be asked.
+func DescribeUnsettled(all api.UnsettledPage) (lines []string) {
+	for _, g := range all.Gateways {
+		if !g.Reported {
+			lines = append(lines, g.Name+": No outbox is known.")
+		}
+		for _, o := range g.Outboxes {
+			lines = append(lines, g.Name+": "+describeReport(o))
+		}
+	}
+	return append(lines, fmt.Sprintf("%s may still hold transfers from before then. Where a gateway has several, %s.",
+		Count(len(all.Gateways), "gateway"), describeUnknown(all.KnownSeconds)))
+}
+
+func describeReport(o api.SourceOutbox) string {
+	name, ago := fmt.Sprint("Outbox ", o.Source), wholeSeconds(o.ReportAgeSeconds)
+	if o.Source == 0 {
+		name = "The last writer with no outbox"
+	}
 	if o.Waiting == 0 {
 		return fmt.Sprintf("%s had nothing waiting %v ago.", name, ago)
 	}

@@ -174,28 +174,33 @@ func (o *Overview) Print(w io.Writer) error {
 	return o.PrintValidators(w)
 }
 
+// TakesWrites reports whether a gateway could commit, given its share.
+func (o *Overview) TakesWrites() bool {
+	return o.Ready && !slices.ContainsFunc(o.FindProblems(), func(p api.Problem) bool { return p.StopsWrites })
+}
+
 func (o *Overview) state() string {
+	problems, state := o.FindProblems(), "taking writes, under capacity"
 	switch {
 	case len(o.ForkedFrom) > 0:
-		return "FORKED: acknowledged writes differ between validators (" + strings.Join(o.ForkedFrom, ", ") + "); keep every data folder, since each may hold the only copy of some"
+		return "FORKED: " + problems[0].Detail
 	case o.LogID == (api.LogID{}) && slices.ContainsFunc(o.Validators, func(v api.PeerStatus) bool { return v.Phase == api.PhaseRecovering }):
 		return "NO USABLE LOG: data folders hold what is left of one, so keep them; start every validator, or see `weir recover` and `weir restore`"
 	case o.LogID == (api.LogID{}):
 		return "NOT FOUNDED: start every validator, then run `weir found`"
 	case !o.Ready:
 		return "NOT TAKING WRITES: " + cmp.Or(o.Waiting, "no leader")
-	case o.Flow.Stopped == api.NoSpace:
-		return "NOT TAKING WRITES: no majority has disk space; enlarge the disks, or run `weir trim`"
-	case o.Flow.Stopped != "":
-		return "NOT TAKING WRITES: " + cmp.Or(o.Waiting, string(o.Flow.Stopped))
-	case o.Flow.StalledSeconds > 0:
-		return fmt.Sprintf("NOT TAKING WRITES: nothing has committed for %s s; look for stalled disks among the voters", Number(o.Flow.StalledSeconds))
+	case !o.TakesWrites():
+		return "NOT TAKING WRITES: " + problems[0].Detail
 	case o.Flow.OverCapacity:
-		return "OVER CAPACITY: gateways above their share are refused, and told when to return"
+		state = "OVER CAPACITY: gateways above their share are refused, and told when to return"
 	case o.Flow.Slack:
-		return "taking writes, but holding back so that a validator can catch up"
+		state = "taking writes, but holding back so that a validator can catch up"
 	}
-	return "taking writes, under capacity"
+	for _, p := range problems {
+		state += "; " + strings.ToUpper(p.Title)
+	}
+	return state
 }
 
 func (o *Overview) trusting() string {

@@ -87,3 +87,6 @@ func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) api.CheckInResul
 	last, _ := n.Reader.Applied()
 	return api.CheckInResult{Time: api.TimeOf(n.clock.best(now).UnixMilli()), Last: last, LatestUS: n.outboxes.LatestUS(gateway, report.Source)}
 }
+
+// Reports returns the table of reports, and the time to use with it.
+func (n *Node) Reports() (now time.Time, table *outboxes.Table) { return n.options.Now(), n.outboxes }

@@ -55,6 +55,14 @@ func (s *sum) addTo(totals *api.OutboxTotals) {
 
 func seconds(ms int64) float64 { return float64(ms) / 1000 }
 
+func (t *Table) describe(r *row, now moment) api.SourceOutbox {
+	one := api.SourceOutbox{Source: r.source, Waiting: int64(r.waiting), ReportAgeSeconds: seconds(r.ageMS(now))}
+	if r.waiting > 0 {
+		one.OldestSeconds, one.Silent = seconds(int64(r.oldestMS)), t.summary.isSilent(r, now.sinceOrigin)
+	}
+	return one
+}
+
 // Gateway lists and adds up the latest reports of one gateway's outboxes.
 func (t *Table) Gateway(at time.Time, gateway uint32, name string) api.GatewayOutbox {
 	var total sum
@@ -65,12 +73,7 @@ func (t *Table) Gateway(at time.Time, gateway uint32, name string) api.GatewayOu
 			continue
 		}
 		total.add(r, now)
-		quiet := t.summary.isSilent(r, now.sinceOrigin)
-		one := api.SourceOutbox{Source: r.source, Waiting: int64(r.waiting), ReportAgeSeconds: seconds(r.ageMS(now))}
-		if r.waiting > 0 {
-			one.OldestSeconds, one.Silent = seconds(int64(r.oldestMS)), quiet
-		}
-		each, anySending = append(each, one), anySending || !quiet
+		each, anySending = append(each, t.describe(r, now)), anySending || !t.summary.isSilent(r, now.sinceOrigin)
 	}
 	known := seconds(t.known(at).Milliseconds())
 	if len(each) == 0 {

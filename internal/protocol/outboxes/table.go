@@ -2,8 +2,8 @@
 //
 // A report carries the time at which its outbox made it, and every validator keeps each
 // outbox's latest. So the order in which reports arrive does not matter, and validators that
-// have seen the same ones agree. Only the pace reads any of this. None of it is stored either, so
-// validators copy each other's tables, and every answer says how far back their memory goes.
+// have seen the same ones agree. Only the pace reads any of this. Validators copy each other's tables,
+// and every answer says how far back that memory goes. They also save them now and then, for a restart of all.
 package outboxes
 
 import (

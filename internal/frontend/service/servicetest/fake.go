@@ -190,6 +190,11 @@ func (f *Fake) Outbox(_ context.Context, gateway string) (api.GatewayOutbox, err
 	return shop, f.failure()
 }
 
+// Unsettled implements service.Service.
+func (f *Fake) Unsettled(context.Context, time.Time, uint32) (api.UnsettledPage, error) {
+	return api.UnsettledPage{Gateways: []api.GatewayOutbox{shop}, KnownSeconds: 60}, f.failure()
+}
+
 // Healthy implements service.Service.
 func (f *Fake) Healthy() bool { return !f.Stuck.Load() }
 

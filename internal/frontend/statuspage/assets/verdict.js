@@ -5,9 +5,10 @@ import { describeDominant, describeTrend, heldBack } from "./outboxes.js";
 
 /** Judges a fresh status, given the refusals a second by reason if they are known. */
 export function judge(status, reasons) {
+  const [worst, ...others] = status.problems ?? [];
   if (!status.ready) {
     const why = status.waiting || `Its phase is ${words(status.phase)}, and it has no session with a leader`;
-    return verdict("bad", `${status.validator} is not taking writes`, why,
+    return verdict("bad", `${status.validator} is not taking writes`, why, worst && `${worst.title}: ${worst.detail}`,
       "The dimmed figures are not current; another validator may know more");
   }
 
@@ -24,12 +25,9 @@ export function judge(status, reasons) {
     status.flow.slack && "The cluster is holding back a little so that a validator catches up",
     status.format?.upgrade_complete === false && "An upgrade is incomplete",
   ];
-  if (status.flow.stopped === "no_space" || reasons?.has("no_space")) {
+  if (worst) return verdict("bad", worst.title, worst.detail, ...others.map((problem) => problem.title), ...notes);
+  if (reasons?.has("no_space")) {
     return verdict("bad", "Out of disk space", "Writes are refused until a majority has room", ...notes);
-  }
-  if (status.flow.stalled_s > 0) {
-    return verdict("bad", "Nothing commits",
-      `The log has not moved for ${age(status.flow.stalled_s * 1000)}. Look for stalled disks among the voters`, ...notes);
   }
   if (status.flow.over_capacity) {
     return verdict("warn", "Over capacity",
