@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
@@ -17,11 +18,11 @@ const defaultClusterDir = "weir-cluster"
 
 func newInitCommand() *cobra.Command {
 	var (
-		dir      string
-		add, lab bool
-		plan     layout.Plan
-		faults   config.Lab
-		confirm  cli.Confirmation
+		dir              string
+		add, remove, lab bool
+		plan             layout.Plan
+		faults           config.Lab
+		confirm          cli.Confirmation
 	)
 	cmd := &cobra.Command{
 		Use:   "init [REGION/]NAME=HOST[:PORT]...",
@@ -40,6 +41,8 @@ unless PORT names another start. Run again, init writes only what is missing.`,
 				return cli.Usagef("name the validators, as in: weir init v1=10.0.0.1 v2=10.0.0.2 v3=10.0.0.3")
 			case add:
 				return addValidators(cmd.OutOrStdout(), dir, args)
+			case remove:
+				return removeValidators(cmd.OutOrStdout(), dir, args)
 			case lab:
 				plan.Lab = &faults
 			case faults.Sync != 0 || faults.MiBPerSecond != 0:
@@ -52,6 +55,8 @@ unless PORT names another start. Run again, init writes only what is missing.`,
 	confirm.Flags(flags)
 	flags.StringVar(&dir, "dir", defaultClusterDir, "`folder` to write to")
 	flags.BoolVar(&add, "add", false, "lay out more validators for the cluster in that folder")
+	flags.BoolVar(&remove, "remove", false, "note that the named validators have left the cluster in that folder")
+	cli.Exclusive(cmd, "add", "remove")
 	flags.StringVar(&plan.Data, "data", "", "`folder` on each host that gets a data folder for its validator (default: beside weir.yaml)")
 	flags.BoolVar(&plan.NoClientTLS, "no-client-tls", false, "serve clients in plain text, behind a proxy on a trusted network")
 	flags.StringSliceVar(&plan.AlsoHosts, "also-host", nil, "another `name` for the client-port certificates, such as a load balancer's; may be repeated")
@@ -60,6 +65,7 @@ unless PORT names another start. Run again, init writes only what is missing.`,
 	flags.Float64Var(&faults.MiBPerSecond, "lab-mib-per-s", 0, "with --lab, how fast the modelled disk writes")
 	for _, founding := range []string{"data", "no-client-tls", "also-host", "lab", "lab-sync", "lab-mib-per-s"} {
 		cli.Exclusive(cmd, "add", founding)
+		cli.Exclusive(cmd, "remove", founding)
 	}
 	return cmd
 }
@@ -98,6 +104,20 @@ func addValidators(out io.Writer, dir string, args []string) error {
 		return cli.Usage(err)
 	}
 	folder.PrintJoiningSteps(out, members)
+	return nil
+}
+
+func removeValidators(out io.Writer, dir string, names []string) error {
+	folder, err := openClusterDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := folder.Remove(name); err != nil {
+			return cli.Usage(err)
+		}
+		fmt.Fprintf(out, "%s gets no more keys from %s, and its name and ports are free.\n", name, dir)
+	}
 	return nil
 }
 

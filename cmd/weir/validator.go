@@ -2,6 +2,9 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
 	"strings"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/operator/layout"
 )
 
 func newValidatorCommand() *cobra.Command {
@@ -29,6 +33,24 @@ func (a *admin) changeLayout(cmd *cobra.Command, confirm *cli.Confirmation, comm
 		}
 	}
 	return a.do(cmd, command)
+}
+
+// tellFolder notes a change of the members in the folder that `weir init` wrote, if the profile is there.
+// The cluster has made the change, so a failure here is only reported.
+func (a *admin) tellFolder(cmd *cobra.Command, name string, note func(*layout.Folder, string) error) (told bool) {
+	if cmd.Flags().Changed("endpoint") { // which may be another cluster's
+		return false
+	}
+	folder, err := layout.Open(a.connection.ProfileDir())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	} else if err == nil && folder.Has(name) {
+		err = note(folder, name)
+	}
+	if err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The folder beside the profile could not be changed to match: %s\n", cli.Printable(err.Error()))
+	}
+	return err == nil
 }
 
 func newValidatorAddCommand() *cobra.Command {
@@ -55,7 +77,11 @@ that lost its disk needs no command: start it again.`,
 			if cmd.Flags().Changed("replica") {
 				listing.Replica = &replica
 			}
-			return a.changeLayout(cmd, &confirm, api.Command{AddValidator: listing})
+			if err := a.changeLayout(cmd, &confirm, api.Command{AddValidator: listing}); err != nil {
+				return err
+			}
+			a.tellFolder(cmd, args[0], (*layout.Folder).Readmit)
+			return nil
 		},
 	})
 	confirm.Flags(cmd.Flags())
@@ -147,7 +173,14 @@ It asks first if the rest could no longer survive the loss of a region.`,
 		Example: `  weir validator remove v4`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.changeLayout(cmd, &confirm, api.Command{RemoveValidator: &api.Named{Name: args[0]}})
+			if err := a.changeLayout(cmd, &confirm, api.Command{RemoveValidator: &api.Named{Name: args[0]}}); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Take %s out of `peers` and `regions` in every host's %s, which needs no restart.\n", args[0], layout.ConfigFile)
+			if !a.tellFolder(cmd, args[0], (*layout.Folder).Remove) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "So that it gets no more keys, run `weir init --remove %s` where the cluster was laid out.\n", args[0])
+			}
+			return nil
 		},
 	})
 	confirm.Flags(cmd.Flags())

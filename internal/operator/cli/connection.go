@@ -56,6 +56,9 @@ func (c *Connection) profilePath() string {
 	return cmp.Or(c.profile, os.Getenv("WEIR_PROFILE"), devProfile)
 }
 
+// ProfileDir is the folder that holds the profile.
+func (c *Connection) ProfileDir() string { return filepath.Dir(c.profilePath()) }
+
 // Profile returns the profile, with the flags and the environment laid over it.
 func (c *Connection) Profile() (*config.Profile, error) {
 	path := c.profilePath()

@@ -6,13 +6,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/pki"
 )
 
@@ -114,13 +112,16 @@ func (f *Folder) Renew(names []string, life time.Duration) ([]Member, error) {
 	if life <= 0 || life > pki.AuthorityLife {
 		return nil, fmt.Errorf("a certificate's life must be above zero and at most %.0f days", pki.AuthorityLife.Hours()/24)
 	}
-	members := f.Members()
 	for _, name := range names {
-		if !slices.ContainsFunc(members, func(m Member) bool { return m.Name == name }) {
+		if !f.Has(name) {
 			return nil, fmt.Errorf("%s holds no validator %q", f.dir, name)
 		}
 	}
-	members = slices.DeleteFunc(members, func(m Member) bool { return len(names) > 0 && !slices.Contains(names, m.Name) })
+	f.noteMoves()
+	members := f.Members()
+	if len(names) > 0 { // which may be about to return
+		members = slices.DeleteFunc(f.everyMember(), func(m Member) bool { return !slices.Contains(names, m.Name) })
+	}
 	for _, m := range members {
 		for _, files := range f.pairs() {
 			if err := f.issue(m, files, life); err != nil {
@@ -128,7 +129,7 @@ func (f *Folder) Renew(names []string, life time.Duration) ([]Member, error) {
 			}
 		}
 	}
-	return members, f.writeBrowserCA()
+	return members, cmp.Or(f.save(), f.writeBrowserCA()) // a move is then known even without its weir.yaml
 }
 
 // ErrReplacing means that AddCA made no CA, so a key that has leaked is still the newest.
@@ -213,13 +214,6 @@ func (f *Folder) hosts(members ...Member) []string {
 	hosts := append([]string{pki.ServerName, "localhost", "127.0.0.1", "::1"}, f.state.Plan.AlsoHosts...)
 	for _, m := range members {
 		hosts = append(hosts, m.Host)
-		// A validator that has moved names its new host in its own file, which may have left this folder.
-		var moved config.Validator
-		if config.DecodeYAML(f.ConfigPath(m.Name), &moved) == nil {
-			if host, _, err := net.SplitHostPort(moved.Peers[m.Name]); err == nil && checkHost(host) == nil {
-				hosts = append(hosts, host)
-			}
-		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(hosts)))
 }

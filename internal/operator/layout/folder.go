@@ -53,9 +53,12 @@ type Folder struct {
 
 // state is the file from which all the others can be made again.
 type state struct {
-	Version int      `yaml:"version"`
-	Plan    Plan     `yaml:"plan"`
-	Added   []Member `yaml:"added,omitempty"`
+	Version int  `yaml:"version"`
+	Plan    Plan `yaml:"plan"`
+	// Added replaces an earlier member of the same name, which has moved or returned.
+	Added []Member `yaml:"added,omitempty"`
+	// Removed names those that have left the cluster.
+	Removed []string `yaml:"removed,omitempty"`
 	Token   string   `yaml:"token"`
 	// Authorities are all trusted, and the last one signs.
 	Authorities []authority `yaml:"authorities"`
@@ -111,43 +114,11 @@ func Open(dir string) (*Folder, error) {
 	if f.state.Token == "" || len(f.state.Authorities) == 0 {
 		return nil, fmt.Errorf("%s lacks its token or its CA", f.statePath())
 	}
+	f.noteMoves()
 	if err := f.state.Plan.check(f.Members()); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.statePath(), err)
 	}
 	return f, nil
-}
-
-// Add lays out validators that join after the founding, and lists them in every configuration and the profile.
-func (f *Folder) Add(members ...Member) error {
-	var added []Member
-	for _, m := range members {
-		if !slices.Contains(f.Members(), m) {
-			added = append(added, m)
-		}
-	}
-	if err := f.state.Plan.check(slices.Concat(f.Members(), added)); err != nil {
-		return err
-	}
-	f.state.Added = append(f.state.Added, added...)
-	if err := f.save(); err != nil {
-		return err
-	}
-	if err := f.complete(); err != nil {
-		return err
-	}
-	for _, m := range f.Members() {
-		if err := listPeers(f.ConfigPath(m.Name), members); err != nil {
-			return err
-		}
-	}
-	if err := f.writeBrowserCA(); err != nil {
-		return err
-	}
-	var profile config.Profile
-	if err := config.DecodeYAML(f.ProfilePath(), &profile); err != nil {
-		return err
-	}
-	return f.writeProfile(profile, members)
 }
 
 // Move gives the founders new client ports, and replaces the profile to match.
@@ -162,9 +133,6 @@ func (f *Folder) Move(founders []Member) error {
 
 // Plan is what the cluster was laid out with.
 func (f *Folder) Plan() Plan { return f.state.Plan }
-
-// Members lists the founders, and then those added.
-func (f *Folder) Members() []Member { return slices.Concat(f.state.Plan.Members, f.state.Added) }
 
 // Token founds the log, and is then its first admin token.
 func (f *Folder) Token() string { return f.state.Token }

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,25 +10,41 @@ import (
 	"github.com/weirlog/weir/internal/config"
 )
 
-// listPeers adds members to the peers of a configuration, and keeps the operator's edits and comments.
 func listPeers(path string, members []Member) error {
+	return editPeers(path, func(peers, _ *yaml.Node) {
+		for _, m := range members {
+			if valueOf(peers, m.Name) == nil {
+				var name, address yaml.Node
+				name.SetString(m.Name)
+				address.SetString(m.PeerAddress())
+				peers.Content = append(peers.Content, &name, &address)
+			}
+		}
+	})
+}
+
+func unlistPeer(path, name string) error {
+	return editPeers(path, func(peers, regions *yaml.Node) {
+		for _, mapping := range []*yaml.Node{peers, regions} {
+			if i := slices.Index(mapping.Content, valueOf(mapping, name)); i > 0 {
+				mapping.Content = slices.Delete(mapping.Content, i-1, i+1)
+			}
+		}
+	})
+}
+
+// editPeers adds or takes out peers of a configuration, and keeps the operator's edits and comments.
+func editPeers(path string, edit func(peers, regions *yaml.Node)) error {
 	var root yaml.Node
 	if err := config.DecodeYAML(path, &root); err != nil {
 		return err
 	}
 	peers := valueOf(&root, "peers")
 	if peers == nil || peers.Kind != yaml.MappingNode {
-		return fmt.Errorf("%s has no peers to add to", path)
+		return fmt.Errorf("%s has no peers", path)
 	}
 	listed := len(peers.Content)
-	for _, m := range members {
-		if valueOf(peers, m.Name) == nil {
-			var name, address yaml.Node
-			name.SetString(m.Name)
-			address.SetString(m.PeerAddress())
-			peers.Content = append(peers.Content, &name, &address)
-		}
-	}
+	edit(peers, cmp.Or(valueOf(&root, "regions"), new(yaml.Node)))
 	if len(peers.Content) == listed {
 		return nil
 	}

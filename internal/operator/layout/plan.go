@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,7 +93,7 @@ func (m Member) withPorts(first int) Member {
 func ParseMembers(args []string, existing []Member) ([]Member, error) {
 	var members []Member
 	for _, arg := range args {
-		m, err := parseMember(arg, slices.Concat(existing, members))
+		m, err := parseMember(arg, existing, members)
 		if err != nil {
 			return nil, fmt.Errorf("%q: %w", arg, err)
 		}
@@ -104,7 +105,7 @@ func ParseMembers(args []string, existing []Member) ([]Member, error) {
 	return members, nil
 }
 
-func parseMember(arg string, others []Member) (Member, error) {
+func parseMember(arg string, existing, earlier []Member) (Member, error) {
 	name, place, ok := strings.Cut(arg, "=")
 	if !ok {
 		return Member{}, errors.New("want NAME=HOST or NAME=HOST:PORT, such as v1=10.0.0.1")
@@ -121,7 +122,13 @@ func parseMember(arg string, others []Member) (Member, error) {
 		return Member{Name: name, Host: host}.withPorts(first), nil
 	}
 	m := Member{Name: name, Host: strings.Trim(place, "[]")}.withPorts(DefaultPort)
-	for slices.ContainsFunc(others, func(other Member) bool { return other.Name != name && m.sharedPort(other) != 0 }) {
+	isInTheWay := func(other Member) bool { return other.Name != path.Base(name) && m.sharedPort(other) != 0 }
+	// Where each validator has a host of its own, only the usual ports are open.
+	if i := slices.IndexFunc(existing, isInTheWay); i >= 0 && !config.IsLoopback(m.Host) && !slices.ContainsFunc(existing, func(e Member) bool { return e.HTTPPort != DefaultPort }) {
+		return Member{}, fmt.Errorf("%s has the usual ports of that host; if it was removed, run `weir init --remove %[1]s` first, and otherwise name another port, as in %s=%s",
+			existing[i].Name, name, joinAddress(m.Host, DefaultPort+portStride))
+	}
+	for slices.ContainsFunc(slices.Concat(existing, earlier), isInTheWay) {
 		m = m.withPorts(m.HTTPPort + portStride)
 	}
 	return m, nil

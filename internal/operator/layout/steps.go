@@ -65,6 +65,9 @@ func (f *Folder) PrintJoiningSteps(w io.Writer, members []Member) {
 // PrintBundleSteps tells the operator to install every validator's CA bundle.
 func (f *Folder) PrintBundleSteps(w io.Writer) {
 	f.printCopy(w, f.Members(), bundleFile)
+	if len(f.state.Removed) > 0 {
+		fmt.Fprintf(w, "That leaves out those that were removed: %s.\n", strings.Join(f.state.Removed, ", "))
+	}
 	fmt.Fprintf(w, "Give %s to every gateway, reader and proxy.\n", filepath.Join(f.dir, bundleFile))
 }
 
