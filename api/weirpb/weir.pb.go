@@ -711,7 +711,12 @@ type StreamedWriteRequest struct {
 	Ordered  bool                   `protobuf:"varint,6,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	// Allows parts between the first and the last, so that a slow write, such as a late
 	// resend, holds up no other's result. It does nothing for an ordered request.
-	MoreParts     bool `protobuf:"varint,135,opt,name=more_parts,json=moreParts,proto3" json:"more_parts,omitempty"`
+	MoreParts bool `protobuf:"varint,135,opt,name=more_parts,json=moreParts,proto3" json:"more_parts,omitempty"`
+	// For a proxy that joins its clients' requests, so that none is refused for another's writes. It has a bit for each
+	// of the first 512 writes, from the lowest of its first byte, which is set where another client's request begins.
+	Starts []byte `protobuf:"bytes,136,opt,name=starts,proto3" json:"starts,omitempty"`
+	// For a proxy that suspects forgeries. Once 16 signatures have failed, the rest may be refused unchecked.
+	Doubted       bool `protobuf:"varint,137,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +796,20 @@ func (x *StreamedWriteRequest) GetOrdered() bool {
 func (x *StreamedWriteRequest) GetMoreParts() bool {
 	if x != nil {
 		return x.MoreParts
+	}
+	return false
+}
+
+func (x *StreamedWriteRequest) GetStarts() []byte {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+func (x *StreamedWriteRequest) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
 	}
 	return false
 }
@@ -2513,7 +2532,7 @@ const file_weir_proto_rawDesc = "" +
 	"\rWriteResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12)\n" +
 	"\aresults\x18\x02 \x03(\v2\x0f.weir.v1.ResultR\aresults\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xd4\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x88\x02\n" +
 	"\x14StreamedWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\x12\x1a\n" +
@@ -2522,7 +2541,9 @@ const file_weir_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aordered\x18\x06 \x01(\bR\aordered\x12\x1e\n" +
 	"\n" +
-	"more_parts\x18\x87\x01 \x01(\bR\tmoreParts\"i\n" +
+	"more_parts\x18\x87\x01 \x01(\bR\tmoreParts\x12\x17\n" +
+	"\x06starts\x18\x88\x01 \x01(\fR\x06starts\x12\x19\n" +
+	"\adoubted\x18\x89\x01 \x01(\bR\adoubted\"i\n" +
 	"\tWritePart\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12 \n" +

@@ -13,13 +13,14 @@ import (
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/shield"
 	"github.com/weirlog/weir/internal/frontend/submit"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 const (
 	// gatherFor is the least time between two messages of small requests. The first after a lull leaves at once.
 	gatherFor = time.Millisecond
 	// A message this large leaves at once, since its fixed cost is already small beside that of its writes.
-	fullWrites, fullBytes = 512, 128 << 10
+	fullWrites, fullBytes = ingress.MostStarts, 128 << 10
 	// mostGathering allows two messages for each epoch. Clients name at most three: none, the last and the present.
 	mostGathering = 8
 	// sampleWrites go ahead of the rest of a request that may be forged.
@@ -80,7 +81,11 @@ func mayShareMessage(b *submit.Batch) bool {
 }
 
 func (f *forwarder) sendAlone(b *submit.Batch, firstAtMost int) {
-	if m := inSteps(b, 0, firstAtMost); f.bytes.Take(m.shares[0].thenBytes) {
+	m := inSteps(b, 0, firstAtMost)
+	for rest := m.shares[0].then; rest != nil; rest = rest.shares[0].then {
+		rest.head.Doubted = firstAtMost < len(b.Writes) // a sample may pass with no signature checked
+	}
+	if f.bytes.Take(m.shares[0].thenBytes) {
 		f.send(m)
 	} else {
 		f.finishWith(b, clogged)

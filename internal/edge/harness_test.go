@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,6 +28,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 var (
@@ -66,15 +68,26 @@ type validator struct {
 	// forgeries counts those that have reached it.
 	forgeries atomic.Int64
 	lookedUp  chan struct{}
+	// An empty one has no log, and so is unready too.
+	unready, empty atomic.Bool
 
 	mu       sync.Mutex
 	requests []service.Request
 }
 
+func (v *validator) Ready() bool { return !v.unready.Load() && !v.empty.Load() }
+
+func (v *validator) Info() api.Info {
+	if v.empty.Load() {
+		return api.Info{}
+	}
+	return v.Fake.Info()
+}
+
 func (v *validator) Members(context.Context) ([]api.Member, error) { return *v.listed.Load(), nil }
 
 func (v *validator) SubmitRequest(r service.Request, settled []int32) []int32 {
-	seen := service.Request{Writes: make([]api.Write, len(r.Writes))}
+	seen := service.Request{Writes: make([]api.Write, len(r.Writes)), Starts: ingress.Starts(strings.Clone(string(r.Starts))), Doubted: r.Doubted}
 	for i, w := range r.Writes {
 		seen.Writes[i] = api.Write{ID: w.ID, Outbox: w.Outbox, Epoch: w.Epoch}
 	}
@@ -84,6 +97,10 @@ func (v *validator) SubmitRequest(r service.Request, settled []int32) []int32 {
 	v.mu.Lock()
 	v.requests = append(v.requests, seen)
 	v.mu.Unlock()
+	if r.Writes[0].Gateway == "stranger" {
+		r.OnWait()
+		<-v.lookedUp
+	}
 	if slices.ContainsFunc(r.Writes, isSlow) {
 		return v.submitSlow(r, settled)
 	}

@@ -48,12 +48,15 @@ type members struct {
 // newMembers keeps its streams until ctx ends.
 func newMembers(ctx context.Context, cfg Config, answers *forwarder) *members {
 	const silence = checkEvery + checkWait
+	readers := nearest.New(nearest.Options[reader]{
+		Probe: func(ctx context.Context, r reader) error { return r.probe(ctx, cfg.LogID) }, Silence: silence, Timeout: readWait,
+	})
 	return &members{
 		cfg: cfg, listedAt: map[api.Member]time.Time{}, warning: rate.Sometimes{Interval: time.Minute},
-		reads: reads{nearest.New(nearest.Options[reader]{Probe: probeReader, Silence: silence, Timeout: readWait}), cfg.LogID.String()},
+		reads: reads{readers, cfg.LogID.String()},
 		writes: &writes{
 			validators: nearest.New(nearest.Options[*writer]{Probe: probeWriter, Silence: silence, Timeout: openWait}),
-			answers:    answers, log: cfg.LogID, logger: cfg.Log, running: ctx,
+			readers:    readers, answers: answers, log: cfg.LogID, logger: cfg.Log, running: ctx,
 		},
 	}
 }
@@ -167,7 +170,7 @@ func (m *members) add(url, grpcAddress string) error {
 		if err != nil {
 			return nil, err
 		}
-		return m.writes.newWriter(conn), nil
+		return m.writes.newWriter([]string{key, keyOf(url, "")}, conn), nil
 	})
 }
 

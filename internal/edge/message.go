@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/submit"
 	"github.com/weirlog/weir/internal/network/writepb"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 // message is one request to a validator, with the writes of any number of clients' requests.
@@ -15,6 +17,7 @@ type message struct {
 	encoded  *[]byte
 	writes   int
 	shares   []share
+	starts   ingress.StartBits
 	queuedAt time.Time
 	// suspect keeps likely forgeries apart. Until they are checked, they take the room of the writes behind them.
 	suspect bool
@@ -39,7 +42,17 @@ func (m *message) add(s share) {
 	for i := range s.count {
 		*m.encoded = writepb.AppendWrite(*m.encoded, &s.batch.Writes[s.first+i])
 	}
+	m.starts.Set(m.writes)
 	m.shares, m.writes = append(m.shares, s), m.writes+s.count
+}
+
+// seal ends the message, and gives up its bytes.
+func (m *message) seal(tag uint64) (encoded *[]byte) {
+	m.head.Tag, encoded, m.encoded = tag, m.encoded, nil
+	if *encoded = writepb.AppendHead(*encoded, m.head); len(m.shares) > 1 {
+		*encoded = writepb.AppendStarts(*encoded, bytes.TrimRight(m.starts[:], "\x00"))
+	}
+	return encoded
 }
 
 func (s *share) results() []api.Result { return s.batch.Results[s.first:][:s.count] }

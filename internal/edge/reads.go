@@ -43,9 +43,13 @@ func (r reader) Close() error {
 	return r.Endpoint.Close()
 }
 
-func probeReader(ctx context.Context, r reader) error {
+func (r reader) probe(ctx context.Context, log api.LogID) error {
 	body, _, err := r.Open(ctx, api.PathReady, nil)
 	if api.ReasonOf(err) != "" {
+		var info api.Info
+		if _, err := r.Call(ctx, api.PathInfo, nil, &info); err == nil && info.LogID != log {
+			return nearest.ErrStranger
+		}
 		return nearest.ErrUnfit
 	} else if err != nil {
 		return err

@@ -119,10 +119,8 @@ func (s *stream) next() (encoded *[]byte) {
 	}
 	m := s.pop()
 	s.lastTag++
-	m.head.Tag, s.sent[s.lastTag] = s.lastTag, m
-	*m.encoded = writepb.AppendHead(*m.encoded, m.head)
-	encoded, m.encoded = m.encoded, nil
-	return encoded
+	s.sent[s.lastTag] = m
+	return m.seal(s.lastTag)
 }
 
 func (s *stream) pop() (m *message) {

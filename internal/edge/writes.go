@@ -30,10 +30,12 @@ const (
 // writes spreads messages over the near validators that take writes.
 type writes struct {
 	validators *nearest.Set[*writer]
-	answers    *forwarder
-	log        api.LogID
-	logger     *slog.Logger
-	running    context.Context
+	// readers hear what the writers find, since they seldom probe a validator that answers.
+	readers *nearest.Set[reader]
+	answers *forwarder
+	log     api.LogID
+	logger  *slog.Logger
+	running context.Context
 }
 
 // send offers a message to one validator after another. Only one ever gets it.
@@ -72,6 +74,8 @@ func (w *writes) send(m *message) {
 // writer keeps a stream to one validator.
 type writer struct {
 	*writes
+	// keys are its validator's among the readers. A seed that came with no gRPC address has its own.
+	keys   []string
 	conn   *grpc.ClientConn
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -82,8 +86,8 @@ type writer struct {
 	tried chan struct{}
 }
 
-func (w *writes) newWriter(conn *grpc.ClientConn) *writer {
-	v := &writer{writes: w, conn: conn, tried: make(chan struct{})}
+func (w *writes) newWriter(keys []string, conn *grpc.ClientConn) *writer {
+	v := &writer{writes: w, keys: keys, conn: conn, tried: make(chan struct{})}
 	v.ctx, v.stop = context.WithCancel(metadata.AppendToOutgoingContext(w.running, api.HeaderLog, w.log.String()))
 	go v.keepStream()
 	return v
@@ -95,6 +99,12 @@ func (v *writer) address() string { return path.Base(v.conn.Target()) }
 func (v *writer) take(m *message) bool {
 	s := v.stream.Load()
 	return s != nil && s.take(m)
+}
+
+func (v *writer) tellReaders(ready bool) {
+	for _, key := range v.keys {
+		v.readers.Recheck(key, ready)
+	}
 }
 
 func (v *writer) setReady(ready bool) {
@@ -142,6 +152,7 @@ func (v *writer) keepStream() {
 			warned, err = false, v.watch(s)
 			v.stream.Store(nil)
 		}
+		v.tellReaders(false)
 		if tried(); !warned && v.ctx.Err() == nil {
 			warned = true
 			v.logger.Warn("a validator is out of reach", "address", v.address(), "cause", err)
@@ -172,6 +183,7 @@ func (v *writer) watch(s *stream) error {
 		switch late := ctx.Err() != nil; {
 		case !late:
 			v.setReady(err == nil)
+			v.tellReaders(err == nil)
 		case heard == s.heard.Load():
 			s.close(errSilent)
 		}

@@ -100,7 +100,8 @@ func (c *cluster) boot() {
 	c.ingresses = make([]*ingress.Ingress, c.validators)
 	for i := range c.ingresses {
 		c.ingresses[i] = ingress.New(ingress.Options{
-			State: &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
+			AreNew: newIndex{}.AreNew,
+			State:  &c.state, Random: rand.New(rand.NewPCG(c.seed, uint64(2+i))), Now: c.time,
 			OnOutboxReports: c.reports.TakeAll,
 			// Signatures are no part of the model.
 			RunChecks: func(verifications []*signature.Verification, _ bool) {

@@ -102,7 +102,7 @@ func (s *Set[T]) runProbe(m *member[T], began time.Time, wait time.Duration, lea
 	defer s.rank()
 	m.probe = probe{began: began, askedAt: began, took: took}
 	if err != nil {
-		if m.state = left; timedOut {
+		if m.state = left; timedOut || errors.Is(err, ErrStranger) {
 			m.state = quiet
 		} else if errors.Is(err, ErrUnfit) {
 			m.probe.found = unfit

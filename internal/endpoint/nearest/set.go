@@ -18,6 +18,8 @@ import (
 var (
 	// ErrUnfit is what a probe returns for an endpoint that answers, but cannot serve just now.
 	ErrUnfit = errors.New("the endpoint is out of service")
+	// ErrStranger is what a probe returns for one whose answers would mislead. It comes after those that are only unfit.
+	ErrStranger = errors.New("the endpoint does not hold the log")
 	// ErrSilent is the cause with which the requests of a silent endpoint end.
 	ErrSilent = errors.New("it is silent, and another endpoint answers")
 )

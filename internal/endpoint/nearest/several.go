@@ -15,3 +15,14 @@ func (s *Set[T]) ProbeFar() {
 		}
 	}
 }
+
+// Recheck takes word from elsewhere of whether a target is fit, and probes those of its members that seem otherwise.
+func (s *Set[T]) Recheck(key string, isFit bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range s.ranked {
+		if m.target.Key == key && s.survey.begun() && (m.probe.found == fit) != isFit {
+			s.ask(m, 1)
+		}
+	}
+}

@@ -18,9 +18,10 @@ type job struct {
 	refusal *api.Error
 
 	halfDone bool // guarded by stream.mu
+	stalled  bool // its worker's own
 	next     *job
-	// finishFunc is j.finish, bound once because binding allocates.
-	finishFunc func()
+	// These are j.finish and j.stall, bound once because binding allocates.
+	finishFunc, stallFunc func()
 }
 
 var jobs sync.Pool
@@ -29,7 +30,7 @@ func newJob(stream *writeStream, r request, arrived time.Time) *job {
 	j, ok := jobs.Get().(*job)
 	if !ok {
 		j = new(job)
-		j.finishFunc = j.finish
+		j.finishFunc, j.stallFunc = j.finish, j.stall
 	}
 	j.request, j.stream, j.arrived = r, stream, arrived
 	return j
@@ -43,8 +44,20 @@ func (j *job) finish() {
 	w.advance(j)
 }
 
+// stall runs on the job's worker, which is about to wait for the leader. The requests behind it must not.
+func (j *job) stall() {
+	w := j.stream
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !j.stalled {
+		j.stalled = true
+		w.stalled++
+		w.addWorker()
+	}
+}
+
 func (j *job) release() {
-	*j = job{finishFunc: j.finishFunc}
+	*j = job{finishFunc: j.finishFunc, stallFunc: j.stallFunc}
 	jobs.Put(j)
 }
 

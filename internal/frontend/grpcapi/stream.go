@@ -14,6 +14,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
 	"github.com/weirlog/weir/internal/network/writepb"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 const (
@@ -54,6 +55,7 @@ type writeStream struct {
 	waitingWrites int
 	workers       int
 	starting      int // workers that have yet to run
+	stalled       int // workers that wait for the leader
 	unanswered    int
 	// closed means that no more requests are taken; cause is why, if not EOF.
 	closed bool
@@ -123,13 +125,19 @@ func (w *writeStream) take(r request) *api.Error {
 	w.unanswered += r.weight()
 	w.waitingWrites += r.weight()
 	w.waiting.push(newJob(w, r, now))
-	// Writes should wait in the service, not here: only it can tell gateways how fast to send.
-	if w.workers == 0 || w.waitingWrites >= writesPerWorker*(w.starting+1) && w.lease.Grow(workerBytes) {
+	w.addWorker()
+	return nil
+}
+
+// addWorker starts one if it is needed. Writes should wait in the service, not
+// here: only it can tell gateways how fast to send. The caller holds w.mu.
+func (w *writeStream) addWorker() {
+	needed := w.waitingWrites >= writesPerWorker*(w.starting+1) || w.waitingWrites > 0 && w.workers == w.stalled
+	if w.workers == 0 || needed && w.lease.Grow(workerBytes) {
 		w.workers++
 		w.starting++
 		go w.work()
 	}
-	return nil
 }
 
 // weight counts an empty request too, so that those are bounded as well.
@@ -157,6 +165,9 @@ func (w *writeStream) work() {
 		limits.PutBuffer(j.message)
 
 		w.mu.Lock()
+		if j.stalled {
+			w.stalled--
+		}
 		w.lease.Shrink(size)
 		w.advance(j)
 	}
@@ -167,6 +178,9 @@ func (w *writeStream) work() {
 
 func (w *writeStream) submit(j *job) error {
 	j.batch = j.parse(w.link.Conn)
+	if j.batch.OnWait = j.stallFunc; w.inParts {
+		j.batch.Starts, j.batch.Doubted = ingress.Starts(j.Starts), j.Doubted
+	}
 	if w.validators != nil && w.inParts {
 		j.batch.OnFirstPart = func() { w.queuePart(firstPart(&j.request, j.batch)) }
 	} else if w.inParts && j.MoreParts {

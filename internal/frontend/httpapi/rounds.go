@@ -69,6 +69,8 @@ type roundState struct {
 	abandoned bool
 	// judged is whether any of its writes has proved genuine or forged.
 	judged bool
+	// wasteful is whether it has sent far more TLS than text, since a new write of it last committed.
+	wasteful bool
 	pending
 }
 

@@ -350,7 +350,7 @@ func TestARoundOfAnySizeHasRoomForItsRequests(t *testing.T) {
 	for size := range r.cores*groupSize + 1 {
 		clients := make([]*client, size)
 		for i := range clients {
-			clients[i] = &client{unread: bytes.Repeat([]byte{byte(i)}, maxHeaderBytes)}
+			clients[i] = &client{socket: new(sockets.Socket), unread: bytes.Repeat([]byte{byte(i)}, maxHeaderBytes)}
 		}
 		r.share(clients, (*workspace).submit)
 		for i, c := range clients {

@@ -15,6 +15,8 @@ const (
 	// acceptCost is what a new connection takes of a core, in requests.
 	acceptCost     = 8
 	newcomerMemory = 128
+	// mostFraming is far more than TLS adds to a single write. Key updates of that size cost as much as a few requests.
+	mostFraming = 512
 )
 
 // suspects is the connections whose writes have been forgeries. Even refusing a request costs
@@ -68,8 +70,9 @@ func (s *Server) learn(c *client, results []api.Result) {
 		c.Standing.Learn(results)
 	}
 	s.newcomers.learn(c, &results[0])
+	c.wasteful = c.wasteful && !shield.ProvesSender(&results[0])
 }
 
 func (s *Server) isSuspect(c *client) bool {
-	return c.Standing.Suspect() || !c.judged && s.newcomers.suspect()
+	return c.Standing.Suspect() || c.wasteful || !c.judged && s.newcomers.suspect()
 }

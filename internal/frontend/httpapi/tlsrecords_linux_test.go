@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,5 +77,53 @@ func TestATLSRecordThatNeverEndsIsCutOffOnAUsedConnection(t *testing.T) {
 				t.Error("an idle connection was cut off too")
 			}
 		})
+	}
+}
+
+// corked sends what it was given only when it is read.
+type corked struct {
+	net.Conn
+	unsent []byte
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	c.unsent = append(c.unsent, p...)
+	return len(p), nil
+}
+
+func (c *corked) Read(p []byte) (int, error) {
+	_, err := c.Conn.Write(c.unsent)
+	if c.unsent = nil; err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(p)
+}
+
+// Records of one byte stand for key updates, which package tls cannot send.
+func TestTheRoundsGiveLittleTimeToTLSThatHoldsLittleText(t *testing.T) {
+	d := openSecured(t, config.Limits{})
+	d.fake.Answer.Store(&refused)
+	secure := d.client.Transport.(*http.Transport).TLSClientConfig.Clone()
+	secure.ServerName = "127.0.0.1"
+	conn := tls.Client(&corked{Conn: d.dial("")}, secure)
+	c := &caller{conn, t, bufio.NewReader(conn)}
+	answered := func() {
+		if t.Helper(); c.next().status != refused.HTTPStatus() {
+			t.Fatal("a write did not get its answer")
+		}
+	}
+	c.send(rawWrite(goodWrite))
+	answered()
+	grouped := d.fake.Grouped.Load()
+	for _, b := range rawWrite(goodWrite + strings.Repeat(" ", 500)) {
+		c.send(string(b))
+	}
+	if answered(); d.fake.Grouped.Load() != grouped {
+		t.Error("one turn read all its records")
+	}
+	d.cores.behind.Store(-1)
+	c.send(rawWrite(goodWrite))
+	if answered(); d.cores.behind.Load() >= 0 {
+		t.Error("its next write was not read among the suspects")
 	}
 }

@@ -90,12 +90,15 @@ func (w *workspace) submitGroup(clients []*client) {
 // receive reads all that has arrived. Its error is nil only if there may be more.
 func (w *workspace) receive(c *client) (text []byte, err error) {
 	text, c.unread = append(w.text[len(w.text):], c.unread...), nil
+	earlier := len(text)
+	c.socket.BeginTurn()
 	for err == nil && len(text) < maxHeaderBytes {
 		var n int
 		n, err = c.Conn.Read(text[len(text):maxHeaderBytes])
 		text = text[:len(text)+n]
 	}
 	w.text = w.text[:len(w.text)+len(text)]
+	c.wasteful = c.wasteful || len(text) > earlier && c.socket.TurnBytes() > len(text)-earlier+mostFraming
 	return text, err
 }
 

@@ -57,7 +57,7 @@ func (c *Standing) Learn(results []api.Result) (forged int) {
 	for i := range results {
 		if r := &results[i]; IsForgery(r) {
 			forged++
-		} else if r.Outcome == api.Committed && !r.Duplicate {
+		} else if ProvesSender(r) {
 			fresh = true
 		}
 	}
@@ -123,6 +123,9 @@ func (s *Shield) Learn(now time.Time, c *Standing, from Peer, results []api.Resu
 		c.heldUntil = now.Add(holdFor)
 	}
 }
+
+// ProvesSender reports whether a write was new, and has committed.
+func ProvesSender(r *api.Result) bool { return r.Outcome == api.Committed && !r.Duplicate }
 
 // IsForgery reports whether a write was signed by no key that the log knows.
 func IsForgery(r *api.Result) bool {

@@ -21,6 +21,13 @@ import (
 // temporary net.Error, so a TLS connection carries on after it.
 var ErrEmpty error = syscall.EAGAIN
 
+// A TLS peer can cause any amount of work for each byte of text, and others wait for the goroutine. So in one
+// turn a detached Socket reads only so much, though it stays Readable, and is Blocked after so many writes.
+const (
+	MostTurnBytes  = 9 << 10
+	mostTurnWrites = 8
+)
+
 // stream is a socket in the runtime's care.
 type stream interface {
 	io.ReadWriteCloser
@@ -41,6 +48,8 @@ type Socket struct {
 	readable, hungUp bool
 	// unsent is what a Write could not send while detached.
 	unsent []byte
+	// These count the present turn's bytes read, and its writes.
+	turnBytes, turnWrites int
 	// heard is set by a detached Read that gets bytes, and patience is LimitOnceHeard's.
 	heard    bool
 	patience time.Duration
@@ -77,6 +86,7 @@ func (s *Socket) Detach() error {
 	}
 	s.attached.Close()
 	s.attached, s.readable, s.hungUp, s.heard = nil, false, false, false
+	s.BeginTurn()
 	return nil
 }
 
@@ -108,6 +118,12 @@ func (s *Socket) TakeHeard() (heard bool) {
 	return heard
 }
 
+// BeginTurn renews a detached socket's allowance.
+func (s *Socket) BeginTurn() { s.turnBytes, s.turnWrites = 0, 0 }
+
+// TurnBytes is how much a detached socket has read in this turn.
+func (s *Socket) TurnBytes() int { return s.turnBytes }
+
 // LimitOnceHeard makes the next bytes that an attached socket reads set its read deadline
 // to some time after them. Zero undoes that.
 func (s *Socket) LimitOnceHeard(patience time.Duration) { s.patience = patience }
@@ -120,10 +136,12 @@ func (s *Socket) Read(p []byte) (int, error) {
 		}
 		return n, err
 	}
-	if !s.readable {
+	if !s.readable || s.turnBytes == MostTurnBytes {
 		return 0, ErrEmpty
 	}
+	p = p[:min(len(p), MostTurnBytes-s.turnBytes)]
 	n, err := receive(s.fd, p)
+	s.turnBytes += n
 	s.readable = err == nil && (n == len(p) || s.hungUp)
 	if s.heard = s.heard || n > 0; n == 0 && err == nil {
 		return 0, io.EOF
@@ -141,7 +159,7 @@ func (s *Socket) Write(p []byte) (n int, err error) {
 		}
 		return s.attached.Write(p)
 	}
-	if !s.Blocked() {
+	if s.turnWrites++; !s.Blocked() && s.turnWrites <= mostTurnWrites {
 		if n, err = send(s.fd, p); err != nil && !errors.Is(err, syscall.EAGAIN) {
 			return 0, err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
 // bytesPerWrite covers a Write, its Result and that result once encoded.
@@ -32,6 +33,10 @@ type Batch struct {
 	OnFirstPart func()
 	// OnMiddlePart is service.Request's OnPart.
 	OnMiddlePart func(known []int32)
+	// These are service.Request's too.
+	OnWait  func()
+	Starts  ingress.Starts
+	Doubted bool
 
 	// settled has the indexes of the results that were known when Submit returned.
 	settled []int32
@@ -150,7 +155,7 @@ func (b *Batch) Release() {
 	clear(b.Results)
 	clear(b.rejected)
 	b.Writes, b.Results, b.rejected, b.done = b.Writes[:0], b.Results[:0], b.rejected[:0], nil
-	b.told, b.OnMiddlePart = b.told[:0], nil
+	b.told, b.OnMiddlePart, b.OnWait, b.Starts, b.Doubted = b.told[:0], nil, nil, "", false
 	b.Order, b.settled, b.From, b.OnFirstPart = nil, b.settled[:0], nil, nil
 	pools[classOf(cap(b.Writes))].Put(b)
 }

@@ -36,7 +36,10 @@ func (v validator) submitGroup(g *Group) {
 }
 
 func (b *Batch) request() service.Request {
-	return service.Request{Writes: b.Writes, Results: b.Results, Order: b.Order, Done: b.finishFunc, OnPart: b.OnMiddlePart}
+	return service.Request{
+		Writes: b.Writes, Results: b.Results, Order: b.Order, Starts: b.Starts, Doubted: b.Doubted,
+		Done: b.finishFunc, OnPart: b.OnMiddlePart, OnWait: b.OnWait,
+	}
 }
 
 // Forwarder passes writes on to validators.

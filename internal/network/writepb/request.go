@@ -16,7 +16,7 @@ import (
 const (
 	requestTag, requestWrites, requestSequence, requestOffset, requestEpoch, requestOrdered = 1, 2, 3, 4, 5, 6
 
-	requestMoreParts = 135
+	requestMoreParts, requestStarts, requestDoubted = 135, 136, 137
 
 	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion      = 1, 2, 3, 4, 5
 	writeOutboxWaiting, writeOutboxOldest, writeOutboxSource, writeOutboxTime = 6, 7, 8, 9
@@ -33,7 +33,7 @@ type Head struct {
 	Tag uint64
 	// Order holds the epoch of any request, or zero if it names none. Its other fields count only if the request is Ordered.
 	api.Order
-	Ordered, MoreParts bool
+	Ordered, MoreParts, Doubted bool
 }
 
 // AppendHead begins a StreamedWriteRequest, which also reads as a WriteRequest or an OrderedWriteRequest.
@@ -42,11 +42,19 @@ func AppendHead(dst []byte, h Head) []byte {
 	if h.MoreParts {
 		dst = append(protowire.AppendTag(dst, requestMoreParts, protowire.VarintType), 1)
 	}
+	if h.Doubted {
+		dst = append(protowire.AppendTag(dst, requestDoubted, protowire.VarintType), 1)
+	}
 	if !h.Ordered {
 		return dst
 	}
 	dst = pf.AppendVarint(pf.AppendBytes(dst, requestSequence, h.Sequence[:]), requestOffset, uint64(h.Offset))
 	return pf.AppendVarint(dst, requestOrdered, 1)
+}
+
+// AppendStarts adds that field to a StreamedWriteRequest.
+func AppendStarts(dst, starts []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(dst, requestStarts, protowire.BytesType), starts)
 }
 
 // MaxWriteBytes is the most that AppendWrite adds beside the payload, if the name and the signature are well formed.
@@ -80,6 +88,8 @@ func Void(is bool) []byte {
 type Survey struct {
 	Head
 	Writes int
+	// Starts points into the message.
+	Starts string
 	// BadOrder, if set, is why the request cannot be taken as an ordered one.
 	BadOrder *api.Error
 }
@@ -103,6 +113,10 @@ func SurveyRequest(message []byte) (s Survey, err error) {
 			s.Ordered = f.Varint != 0
 		case f.IsVarint(requestMoreParts):
 			s.MoreParts = f.Varint != 0
+		case f.IsBytes(requestStarts):
+			s.Starts = unsafe.String(unsafe.SliceData(f.Bytes), len(f.Bytes))
+		case f.IsVarint(requestDoubted):
+			s.Doubted = f.Varint != 0
 		}
 	}
 	if f.Broken {

@@ -27,6 +27,7 @@ type Gate struct {
 	step    uint32 // of useStep
 	// pages hold the buckets, by gateway number.
 	pages   []*[pageBuckets]bucket
+	repeats map[uint32]*[pageBuckets]bucket
 	senders Senders
 
 	// coreWait is in turnarounds. It was last short at coresClearAt.
@@ -48,7 +49,10 @@ type Gate struct {
 
 // NewGate returns a gate that limits nobody.
 func NewGate(random *rand.Rand) *Gate {
-	return &Gate{random: random, figures: Figures{Turnaround: DefaultTarget, WriteBytes: TypicalWrite}, turnaround: DefaultTarget.Seconds()}
+	return &Gate{
+		random: random, figures: Figures{Turnaround: DefaultTarget, WriteBytes: TypicalWrite}, turnaround: DefaultTarget.Seconds(),
+		repeats: map[uint32]*[pageBuckets]bucket{},
+	}
 }
 
 // Set takes the leader's latest figures and credit.

@@ -22,6 +22,7 @@ type candidate struct {
 	weight, charge float32
 	offer          flow.Offer
 	maybeKnown     bool
+	repeat         bool // see repeats.go
 }
 
 // scratch is the working memory of one request.
@@ -40,6 +41,7 @@ type scratch struct {
 	room    flow.Room
 	spare   int64
 	refused []refusedOffer
+	samples []sample
 }
 
 // keep leaves the candidates that pass a test.
@@ -94,16 +96,21 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 	var passed ahead
 	var last uint32
 	var refused candidate // the last write, if the gate refused it
+	var next int32        // the place after the last candidate
 	s.room = flow.Room{Batch: len(s.Writes) > 1, Checks: in.checkQueue(len(s.candidates)), Coming: in.checks.genuinePart() * float64(in.checks.bytes)}
 	s.spare = in.session.spareCredit()
 	s.keep(func(c *candidate) bool {
-		if c.gateway == refused.gateway {
+		if s.Starts.anyIn(next, c.at) { // those ahead are another sender's, so they count as another request would
+			s.room.Coming += in.checks.genuinePart() * float64(passed.all.Bytes)
+			passed, refused = ahead{}, candidate{}
+		}
+		if next = c.at + 1; c.account() == refused.account() {
 			c.offer, s.Results[c.at] = refused.offer, s.Results[refused.at]
-			in.tally.refused.note(c.gateway)
+			in.countRefusal(c, s)
 			s.noteRefused(c)
 			return false
 		}
-		if c.gateway != last {
+		if c.account() != last {
 			passed.own = 0
 		}
 		if !in.admits(c, passed, s) {
@@ -112,7 +119,7 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 			}
 			return false
 		}
-		last, passed = c.gateway, ahead{passed.all.Plus(record.OneWrite(int(c.size))), passed.own + float64(c.charge)}
+		last, passed = c.account(), ahead{passed.all.Plus(record.OneWrite(int(c.size))), passed.own + float64(c.charge)}
 		return true
 	})
 }
@@ -122,8 +129,9 @@ func (in *Ingress) admits(c *candidate, passed ahead, s *scratch) bool {
 	session, size := in.session, int(c.size)
 	room := &s.room
 	session.measure(room, passed.all)
-	in.gate.SetWeight(c.gateway, c.weight)
-	c.offer = in.gate.Judge(c.gateway, passed.own, float64(c.charge), *room)
+	c.repeat = c.repeat && !in.gate.IsOverShare(c.gateway) // since it may be new after all
+	in.gate.SetWeight(c.account(), c.weight)
+	c.offer = in.gate.Judge(c.account(), passed.own, float64(c.charge), *room)
 	reason := api.OverCapacity
 	switch {
 	case c.offer.Verdict == flow.OverShare:
@@ -137,22 +145,22 @@ func (in *Ingress) admits(c *candidate, passed ahead, s *scratch) bool {
 	default:
 		session.reserve(size, in.Now())
 	}
-	in.refuse(c, reason, s.Results)
+	in.refuse(c, reason, s)
 	s.noteRefused(c)
 	return false
 }
 
 func (in *Ingress) refuseAll(s *scratch, reason api.Reason, scope api.Scope) {
 	s.keep(func(c *candidate) bool {
-		in.refuse(c, reason, s.Results)
+		in.refuse(c, reason, s)
 		s.Results[c.at].Scope = scope
 		return false
 	})
 }
 
-func (in *Ingress) refuse(c *candidate, reason api.Reason, results []api.Result) {
-	results[c.at] = in.gate.Refuse(reason, c.gateway, c.charge)
-	in.tally.refused.note(c.gateway)
+func (in *Ingress) refuse(c *candidate, reason api.Reason, s *scratch) {
+	s.Results[c.at] = in.gate.Refuse(reason, c.account(), c.charge)
+	in.countRefusal(c, s)
 }
 
 // accept takes credit for the candidates that still fit. They have been judged by a level's rules.
@@ -186,11 +194,11 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		s.accepted++
 		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
-		in.gate.Hold(c.gateway, c.charge)
+		in.gate.Hold(c.account(), c.charge)
 		f := in.openForward(allMaybeKnown || c.maybeKnown, level, now)
 		session.take(f,
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: keyVersion(w), Void: w.Void, Signature: w.Signature, Payload: w.Payload},
-			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer})
+			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, repeat: c.repeat, offer: c.offer})
 		if s.Order != nil {
 			in.chain(f, s.Order, c.at)
 		}

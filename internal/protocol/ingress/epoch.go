@@ -63,10 +63,10 @@ func (in *Ingress) tolerates(what api.Outdated, gateway string) bool {
 
 func (in *Ingress) refuseForEpoch(c *candidate, s *scratch) {
 	if in.sessionEpoch() == 0 {
-		in.refuse(c, api.CatchingUp, s.Results)
+		in.refuse(c, api.CatchingUp, s)
 		return
 	}
-	if in.refuse(c, api.WrongEpoch, s.Results); s.namedEpoch(c) == 0 {
+	if in.refuse(c, api.WrongEpoch, s); s.namedEpoch(c) == 0 {
 		s.Results[c.at].Message = "the log has left its first epoch, and may have lost writes; check yours, and then name the new epoch in " + api.HeaderEpoch
 	}
 }

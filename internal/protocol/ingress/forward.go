@@ -55,10 +55,11 @@ type forward struct {
 type slot struct {
 	request *request // nil once answered, which a timeout does without settling it
 	at      int32
-	gateway uint32 // its account at the gate
+	gateway uint32
 	size    int32
 	charge  float32
 	settled bool
+	repeat  bool // as its candidate was
 	offer   flow.Offer
 }
 

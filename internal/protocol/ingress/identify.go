@@ -19,11 +19,11 @@ var keysSuspended = api.Result{
 	Outcome: api.Refused, Reason: state.ErrKeysSuspended.Reason, RetryAfterMS: state.ErrKeysSuspended.RetryAfterMS, Message: state.ErrKeysSuspended.Message,
 }
 
-// identify checks each write's form and finds its gateway and key. It calls
-// one unknown, or the level too low, only once the state has been shown to be current.
-func (in *Ingress) identify(s *scratch) {
-	if in.find(s) {
-		return
+// findAfresh follows a find that did not know all. It calls a gateway or key
+// unknown, or the level too low, only once the state has been shown to be current.
+func (in *Ingress) findAfresh(s *scratch) {
+	if s.OnWait != nil {
+		s.OnWait()
 	}
 	if current := in.Refresh(); in.find(s) || current {
 		return
@@ -31,13 +31,19 @@ func (in *Ingress) identify(s *scratch) {
 	unsure := flow.Refusal(api.CatchingUp)
 	in.steps.Do(func() { unsure.Scope = in.refusalScope })
 	for i := range s.Results {
-		if reason := s.Results[i].Reason; reason == api.UnknownGateway || reason == api.UnknownKey || reason == api.UpgradeNeeded {
+		if needsCurrentState(s.Results[i]) {
 			s.Results[i] = unsure
 		}
 	}
 }
 
-// find is identify by the state as it is. It reports whether that knows every gateway, key and kind of write.
+// needsCurrentState takes what find has made of a write.
+func needsCurrentState(r api.Result) bool {
+	return r.Reason == api.UnknownGateway || r.Reason == api.UnknownKey || r.Reason == api.UpgradeNeeded
+}
+
+// find checks each write's form, and finds its gateway and key in the state as
+// it is. It reports whether that knows every gateway, key and kind of write.
 func (in *Ingress) find(s *scratch) (allKnown bool) {
 	s.findNames(in.State.Gateways.View())
 	cluster := in.State.Cluster()

@@ -32,7 +32,7 @@ type Options struct {
 	Wake func()
 	// Go packs a Forward on a worker.
 	Go func(work func())
-	// AreNew is the local ID index's. Submit calls it only while Forwards are being packed.
+	// AreNew is the local ID index's.
 	AreNew func(heads []record.Head, isNew []bool)
 	// PackBytes is the least that is packed here. Zero means the default.
 	PackBytes int
@@ -54,7 +54,7 @@ type Options struct {
 // and one of its own, which calls the rest. They all wait for each other's steps, so the validator's loop calls none.
 type Ingress struct {
 	Options
-	packsLately atomic.Bool
+	packsLately, repeatsLately atomic.Bool
 
 	steps   serial.Steps // guards the rest
 	gate    *flow.Gate
@@ -76,6 +76,7 @@ type Ingress struct {
 	opening     opening
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
+	repeatedAt  time.Time
 	checks      checkLoad
 	tally       tally
 	finished    []*request    // to call once the step is over

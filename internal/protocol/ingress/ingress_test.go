@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ type rig struct {
 	sent   []*wire.Message
 	grant  *wire.Grant
 	nextID byte
+	logged []api.ID
 }
 
 func newRig(t testing.TB, ceiling int64) *rig { return newRigWith(t, api.Synthetic, ceiling) }
@@ -43,6 +45,11 @@ func newRigWith(t testing.TB, scheme api.Scheme, ceiling int64) *rig {
 		State: s, Random: rand.New(rand.NewPCG(1, 2)), Now: func() time.Time { return r.now }, Wake: func() {},
 		Send:    func(_ string, _ wire.Lane, m *wire.Message) { r.sent = append(r.sent, m) },
 		Refresh: func() bool { return false },
+		AreNew: func(heads []record.Head, isNew []bool) {
+			for i := range heads {
+				isNew[i] = !slices.Contains(r.logged, heads[i].ID)
+			}
+		},
 	})
 	r.advance(0)
 	r.grant = &wire.Grant{

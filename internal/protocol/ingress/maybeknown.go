@@ -19,12 +19,9 @@ func (in *Ingress) flagMaybeKnown(g *group) {
 	g.keys = g.keys[:0]
 	for i := range g.requests {
 		s := &g.requests[i]
-		for _, c := range s.mayRepeat() {
-			g.keys = append(g.keys, record.Head{Key: record.Key{Gateway: c.gateway, ID: s.Writes[c.at].ID}})
-		}
+		g.keys = s.appendKeys(g.keys, s.mayRepeat())
 	}
-	g.isNew = slices.Grow(g.isNew[:0], len(g.keys))[:len(g.keys)]
-	in.AreNew(g.keys, g.isNew)
+	in.askIndex(g)
 	isNew := g.isNew
 	for i := range g.requests {
 		candidates := g.requests[i].mayRepeat()
@@ -33,6 +30,19 @@ func (in *Ingress) flagMaybeKnown(g *group) {
 		}
 		isNew = isNew[len(candidates):]
 	}
+}
+
+func (s *scratch) appendKeys(keys []record.Head, candidates []candidate) []record.Head {
+	for _, c := range candidates {
+		keys = append(keys, record.Head{Key: record.Key{Gateway: c.gateway, ID: s.Writes[c.at].ID}})
+	}
+	return keys
+}
+
+// askIndex fills in the group's isNew for its keys.
+func (in *Ingress) askIndex(g *group) {
+	g.isNew = slices.Grow(g.isNew[:0], len(g.keys))[:len(g.keys)]
+	in.AreNew(g.keys, g.isNew)
 }
 
 // mayRepeat is only the first candidate of an ordered request, since what has committed of one is a prefix.

@@ -38,11 +38,8 @@ func (in *Ingress) settle(now time.Time, receipt *wire.Receipt) {
 func (in *Ingress) settleWrite(now time.Time, w *slot, verdict wire.Receipt_Verdict, position uint64) {
 	s := in.session
 	w.settled, s.held = true, s.held.Minus(record.OneWrite(int(w.size)))
-	in.gate.Release(w.gateway, w.charge)
-	// One that is out of order is so only because another was refused.
-	if (verdict != wire.Receipt_COMMITTED || in.behind || in.charged.addEarly(now, position)) && verdict != wire.Receipt_OUT_OF_ORDER {
-		in.gate.Charge(w.gateway, w.charge)
-	}
+	in.gate.Release(w.account(), w.charge)
+	in.charge(now, w, verdict, position)
 	if in.isNoDemand(verdict) {
 		s.demand.Withdraw(w.offer, int(w.size)) // or it would lower the pace of new writes
 	}

@@ -17,9 +17,15 @@ type Request struct {
 	Done    func()
 	// Order is nil unless the request is ordered.
 	Order *api.Order
-	// OnPart, unless nil, gets the indexes of accepted writes that have their results while others still wait.
-	// It comes before Done, in one of the ingress's steps, and never for an ordered request.
+	// OnPart, unless nil, gets the indexes of writes that have their results while others still wait. It must
+	// not block. It comes before Done, one call at a time, and never for an ordered request.
 	OnPart func(known []int32)
+	// OnWait, unless nil, is called before SubmitRequest waits for the leader.
+	OnWait func()
+	// Starts is empty unless an edge has made the request of several.
+	Starts Starts
+	// Doubted has the rest of the writes refused unchecked, once many have proved forged.
+	Doubted bool
 }
 
 // group is requests that take each step together. They share nothing else.
@@ -73,7 +79,15 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 	for i, r := range requests {
 		s := &g.requests[i]
 		s.Request = r
-		in.identify(s)
+		if !in.find(s) {
+			if !hasTurn && s.mayGoInHalves() {
+				in.submitInHalves(r)
+				g.recycle()
+				return settled
+			}
+			in.findAfresh(s)
+		}
+		in.flagRepeats(g, s)
 		if !hasTurn { // it is alone, and may wait
 			s.place = in.sequences.enter(r.Order) // only now, so that nothing waits for its refresh
 		}
@@ -82,6 +96,9 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 	g.in, g.lists, g.settled = in, !hasTurn, settled
 	if in.steps.DoLast(g.screenFunc); g.screened > 0 {
 		in.verify(g, hasTurn)
+		if s := &g.requests[0]; s.Order != nil && len(s.candidates) < len(s.Writes) { // it has another last write now
+			in.flagRepeats(g, s)
+		}
 		in.flagMaybeKnown(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
 		in.steps.Do(g.concludeFunc)
@@ -91,15 +108,26 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 		s := &g.requests[i]
 		in.sequences.leave(s)
 		in.Timings.Note(host.Checking, g.concludedAt.Sub(began), s.accepted)
+		if len(s.samples) > 0 {
+			in.checkSamples(g, s)
+		}
 		if s.accepted == 0 {
 			s.Done()
 		}
-		clear(s.names)
-		*s = scratch{names: s.names, numbers: s.numbers, candidates: s.candidates[:0], refused: s.refused[:0]}
 	}
-	settled, g.settled, g.in = g.settled, nil, nil
-	groups.Put(g)
+	settled = g.settled
+	g.recycle()
 	return settled
+}
+
+func (g *group) recycle() {
+	for i := range g.requests {
+		s := &g.requests[i]
+		clear(s.names)
+		*s = scratch{names: s.names, numbers: s.numbers, candidates: s.candidates[:0], refused: s.refused[:0], samples: s.samples[:0]}
+	}
+	g.settled, g.in = nil, nil
+	groups.Put(g)
 }
 
 func (g *group) screen() {

@@ -1,10 +1,6 @@
 package ingress
 
 import (
-	"cmp"
-	"slices"
-	"time"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 )
@@ -53,42 +49,6 @@ func (t *tally) countFailures(results []api.Result) {
 	}
 }
 
-const (
-	refusedPeriod = 2 * time.Second
-	refusedShown  = 10
-)
-
-// mostRefused finds the gateways refused most, in fixed memory. Each cell keeps
-// the gateway that has a majority of the refusals hashed to it.
-type mostRefused struct {
-	cells [512]refusedCell
-	since time.Time
-	last  []refusedCell // the top of the last period
-}
-
-type refusedCell struct{ gateway, lead, count uint32 }
-
-func (m *mostRefused) note(gateway uint32) {
-	switch cell := &m.cells[gateway%uint32(len(m.cells))]; {
-	case cell.gateway == gateway:
-		cell.lead++
-		cell.count++
-	case cell.lead > 0:
-		cell.lead--
-	default:
-		*cell = refusedCell{gateway, 1, 1}
-	}
-}
-
-func (m *mostRefused) age(now time.Time) {
-	if now.Sub(m.since) < refusedPeriod {
-		return
-	}
-	top := slices.DeleteFunc(slices.Clone(m.cells[:]), func(c refusedCell) bool { return c.count == 0 })
-	slices.SortFunc(top, func(a, b refusedCell) int { return cmp.Compare(b.count, a.count) })
-	*m = mostRefused{since: now, last: top[:min(len(top), refusedShown)]}
-}
-
 // Status reports on this ingress.
 func (in *Ingress) Status() (status api.IngressStatus) {
 	in.steps.Do(func() { status = in.status() })
@@ -107,7 +67,7 @@ func (in *Ingress) status() api.IngressStatus {
 	}
 	for _, cell := range t.refused.last {
 		status.MostRefused = append(status.MostRefused, api.RefusedGateway{
-			Name: in.State.Gateways.View().Name(cell.gateway), PerSecond: float64(cell.count) / refusedPeriod.Seconds(),
+			Name: in.State.Gateways.View().Name(cell.gateway), PerSecond: cell.proved() / refusedPeriod.Seconds(),
 		})
 	}
 	s := in.session

@@ -6,13 +6,18 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// checksFade is how long a check counts toward the genuine part.
-const checksFade = 100 * time.Millisecond
+const (
+	// checksFade is how long a check counts toward the genuine part.
+	checksFade = 100 * time.Millisecond
+	// mostForgeries ends the checks of a request that is Doubted.
+	mostForgeries = 16
+)
 
 // verifications is the signatures of one call's candidates.
 type verifications struct {
@@ -21,64 +26,96 @@ type verifications struct {
 	heads, signed []byte
 }
 
+var (
+	badSignature = invalid(api.BadSignature, "signature",
+		"does not match this log's identity, the gateway, the ID and the payload under that key version")
+	behindForgeries = api.Result{
+		Outcome: api.Refused, Reason: api.OverCapacity, RetryAfterMS: int64(hint.Vacancy),
+		Message: "this write was not checked, since so many signatures before it in its request failed",
+	}
+)
+
 // verify drops the candidates whose signatures are wrong. It runs between steps.
 func (in *Ingress) verify(g *group, hasTurn bool) {
-	cluster := in.State.Cluster()
-	g.makeVerifications(api.LogID(cluster.LogId))
 	defer g.forgetVerifications()
-	if api.Scheme(cluster.Signatures) == api.Synthetic {
-		if !hasTurn && in.AwaitTurn != nil {
-			in.AwaitTurn(len(g.each))
-		}
-		g.checkSynthetic()
-	} else {
-		for i := range g.each {
-			g.pointers = append(g.pointers, &g.each[i])
-		}
-		in.RunChecks(g.pointers, hasTurn)
+	log := in.logID()
+	for i := range g.requests {
+		g.addVerifications(log, &g.requests[i])
 	}
-	next := 0
+	checked := len(g.each)
+	if !hasTurn && g.requests[0].Doubted {
+		checked = in.checkUntilForged(&g.verifications)
+	} else {
+		in.check(&g.verifications, g.each, hasTurn)
+	}
+	at, unchecked := -1, behindForgeries
 	for i := range g.requests {
 		s := &g.requests[i]
 		s.keep(func(c *candidate) bool {
-			genuine := g.each[next].Genuine
-			if next++; !genuine {
-				s.Results[c.at] = invalid(api.BadSignature, "signature",
-					"does not match this log's identity, the gateway, the ID and the payload under that key version")
+			switch at++; {
+			case at >= checked:
+				s.Results[c.at], unchecked.Message = unchecked, "" // only the first has it, to keep the answer small
+			case !g.each[at].Genuine:
+				s.Results[c.at] = badSignature
 			}
-			return genuine
+			return g.each[at].Genuine
 		})
 	}
 }
 
-func (g *group) makeVerifications(log api.LogID) {
-	for i := range g.requests {
-		s := &g.requests[i]
-		for _, c := range s.candidates {
-			w, from := &s.Writes[c.at], len(g.heads)
-			head := record.Record{Key: record.Key{ID: w.ID}, Void: w.Void}
-			g.heads = head.AppendSignedHead(g.heads, log, w.Gateway)
-			g.each = append(g.each, signature.Verification{Key: s.gateways.Key(c.gateway, keyVersion(w)), Head: g.heads[from:], Body: w.Payload, Signature: w.Signature})
-		}
+func (in *Ingress) logID() api.LogID { return api.LogID(in.State.Cluster().LogId) }
+
+func (v *verifications) addVerifications(log api.LogID, s *scratch) {
+	for _, c := range s.candidates {
+		w, from := &s.Writes[c.at], len(v.heads)
+		head := record.Record{Key: record.Key{ID: w.ID}, Void: w.Void}
+		v.heads = head.AppendSignedHead(v.heads, log, w.Gateway)
+		v.each = append(v.each, signature.Verification{Key: s.gateways.Key(c.gateway, keyVersion(w)), Head: v.heads[from:], Body: w.Payload, Signature: w.Signature})
 	}
+}
+
+// check takes some or all of v's verifications.
+func (in *Ingress) check(v *verifications, some []signature.Verification, hasTurn bool) {
 	var fetched byte
-	for i := range g.each {
-		fetched += g.each[i].Key[0]
+	for i := range some {
+		fetched += some[i].Key[0]
 	}
 	runtime.KeepAlive(fetched)
-}
-
-func (c *verifications) checkSynthetic() {
-	for i := range c.each {
-		verification := &c.each[i]
-		c.signed = append(append(c.signed[:0], verification.Head...), verification.Body...)
-		verification.Genuine = api.Verify(api.Synthetic, verification.Key, c.signed, verification.Signature)
+	if api.Scheme(in.State.Cluster().Signatures) != api.Synthetic {
+		v.pointers = v.pointers[:0]
+		for i := range some {
+			v.pointers = append(v.pointers, &some[i])
+		}
+		in.RunChecks(v.pointers, hasTurn)
+		return
+	}
+	if !hasTurn && in.AwaitTurn != nil {
+		in.AwaitTurn(len(some))
+	}
+	for i := range some {
+		each := &some[i]
+		v.signed = append(append(v.signed[:0], each.Head...), each.Body...)
+		each.Genuine = api.Verify(api.Synthetic, each.Key, v.signed, each.Signature)
 	}
 }
 
-func (c *verifications) forgetVerifications() {
-	clear(c.each)
-	c.each, c.pointers, c.heads = c.each[:0], c.pointers[:0], c.heads[:0]
+// checkUntilForged returns how many it has checked. Each piece is only as large as those before it were genuine.
+func (in *Ingress) checkUntilForged(v *verifications) (checked int) {
+	for forged := 0; checked < len(v.each) && forged < mostForgeries; {
+		piece := v.each[checked:min(checked+max(checked-forged, mostForgeries), len(v.each))]
+		in.check(v, piece, false)
+		for i := range piece {
+			if checked++; !piece[i].Genuine {
+				forged++
+			}
+		}
+	}
+	return checked
+}
+
+func (v *verifications) forgetVerifications() {
+	clear(v.each)
+	v.each, v.pointers, v.heads = v.each[:0], v.pointers[:0], v.heads[:0]
 }
 
 // checkLoad follows the signature checks. Forgeries must not lower the fair rate, or take

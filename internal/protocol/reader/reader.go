@@ -68,8 +68,14 @@ func (r *Reader) TimeIndex() *timeindex.Index { return r.times }
 // SetIndex enables Lookup.
 func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
 
-// AreNew is the ID index's, which must have been set.
-func (r *Reader) AreNew(heads []record.Head, isNew []bool) { r.index.Load().AreNew(heads, isNew) }
+// AreNew is the ID index's. Until that is set, none is known to be new.
+func (r *Reader) AreNew(heads []record.Head, isNew []bool) {
+	if index := r.index.Load(); index != nil {
+		index.AreNew(heads, isNew)
+	} else {
+		clear(isNew)
+	}
+}
 
 // OpenNext opens an entry that is about to be applied. The ID index may read it at once.
 func (r *Reader) OpenNext(e *raftpb.Entry) (*record.Batch, error) {
