@@ -109,6 +109,8 @@ type Claim struct {
 	Cursor Cursor `json:"cursor,omitzero"`
 	// CreateShards, inside a validator, makes the consumer with so many if it is new.
 	CreateShards uint32 `json:"-"`
+	// CreateFrom, unless zero, is the latest position at which such a consumer may start, even if that has been trimmed.
+	CreateFrom uint64 `json:"-"`
 	// Token, inside a validator, is the sender's bearer token. It is empty if the validator acts for itself.
 	Token string `json:"-"`
 }
@@ -143,6 +145,8 @@ type Save struct {
 	Release  bool   `json:"release,omitempty"`
 	// Passed, inside a validator, is ShardStatus.Passed.
 	Passed uint64 `json:"-"`
+	// Note, inside a validator, is ShardStatus.Note.
+	Note string `json:"-"`
 	// CutShort, inside a validator, says that the readers under a released lease may still run.
 	CutShort bool `json:"-"`
 	// Token is as in a Claim.
@@ -189,4 +193,8 @@ type ShardStatus struct {
 	LagSeconds float64 `json:"lag_seconds"`
 	// Passed, inside a validator, is how many positions up to the cursor are known to hold no payload of the shard.
 	Passed uint64 `json:"-"`
+	// Moved, inside a validator, is the index of the entry in which an operator moved the shard, until a worker goes on from there.
+	Moved uint64 `json:"-"`
+	// Note, inside a validator, is the metadata of a Kafka group's last commit.
+	Note string `json:"-"`
 }

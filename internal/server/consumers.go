@@ -11,6 +11,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 var errNoLeases = hint.Errorf(api.NoLeader, hint.Election, "this validator is in no cluster that takes writes, so it can give and renew no lease; ask another")
@@ -42,7 +43,7 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 			return nil, api.FieldErrorf(api.Malformed, "worker", "must be %s", api.NameRule)
 		}
 		u := &wire.ShardUpdate{Consumer: c.Consumer, Shard: c.Shard, Position: c.Cursor.Position, Claim: &wire.ShardClaim{
-			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), CreateShards: c.CreateShards,
+			Worker: c.Worker, Nonce: rand.Uint32(), OwnPosition: !c.Cursor.IsZero(), CreateShards: c.CreateShards, CreateFrom: c.CreateFrom,
 			ReadsArchive: readsArchive && (c.CreateShards == 0 || brokersRead),
 		}}
 		if err := v.attribute(u, c.Token); err != nil {
@@ -52,6 +53,9 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 		refusal := v.node.State.CheckShardUpdate(epoch, u)
 		if api.ReasonOf(refusal) != api.ShardHeld {
 			refusal = cmp.Or(v.node.State.CheckUndo(u, v.checkCursor(ctx, c.Cursor)), v.node.State.CheckFirstClaim(u), refusal, v.node.State.PlaceSelfMade(u))
+		}
+		if refusal == nil && i == 0 && v.node.State.Consumers().Named(c.Consumer) == nil {
+			refusal = v.checkGroupStartKnown()
 		}
 		if updates[i] = u; refusal != nil {
 			return nil, refusal
@@ -76,6 +80,9 @@ func (v *validator) Save(ctx context.Context, saves ...api.Save) ([]api.Lease, e
 		updates[i] = &wire.ShardUpdate{
 			Consumer: s.Consumer, Shard: s.Shard, Fence: s.Fence, Position: s.Cursor.Position, Passed: s.Passed,
 			Release: s.Release, CutShort: s.CutShort, ReadsArchive: readsArchive,
+		}
+		if v.node.State.Level() >= record.Level5 { // or else each renewal would pass for a change
+			updates[i].Note = []byte(s.Note)
 		}
 		if err := cmp.Or(v.attribute(updates[i], s.Token), v.node.State.CheckShardUpdate(epoch, updates[i])); err != nil {
 			return nil, err

@@ -85,18 +85,28 @@ func (v *validator) othersKeys() node.ArchiveKeys {
 	return keys
 }
 
+// silentOnKey names a member that has not said whether it has a key, if the oldest record served depends on that.
+func (v *validator) silentOnKey() string {
+	if cluster := v.node.State.Cluster(); state.OldestKept(cluster) > cluster.GetTrim().GetPosition() || v.readsArchive() {
+		return ""
+	} else if keys := v.othersKeys(); !keys.Held && len(keys.Silent) > 0 {
+		return keys.Silent[0].Name
+	}
+	return ""
+}
+
 // checkOldestKnown refuses a command that goes by the oldest record served, while that depends on a silent member.
 func (v *validator) checkOldestKnown(c *api.Command) error {
 	cluster := v.node.State.Cluster()
 	kept, live := state.OldestKept(cluster), cluster.Trim.GetPosition()+1
 	goesByOldest := c.AddConsumer != nil && c.AddConsumer.From == 0 && v.node.State.Consumers().Named(c.AddConsumer.Name) == nil ||
 		c.ResumeConsumer != nil && c.ResumeConsumer.SkipTrimmed
-	if !goesByOldest || kept == live || v.readsArchive() {
+	if !goesByOldest {
 		return nil
 	}
-	if keys := v.othersKeys(); !keys.Held && len(keys.Silent) > 0 {
+	if silent := v.silentOnKey(); silent != "" {
 		return api.Errorf(api.Rejected, "%s has not said whether it has the archive's key, so the oldest record that is served may be at %d or at %d; "+
-			"start or upgrade it, or name the position with --from, and in a resume add --skip-unread", keys.Silent[0].Name, kept, live)
+			"start or upgrade it, or name the position with --from, and in a resume add --skip-unread", silent, kept, live)
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
@@ -17,7 +19,26 @@ func (v *validator) OldestServed() (uint64, error) {
 }
 
 func (v *validator) WouldStart(consumer string, shards uint32) (uint64, error) {
+	if err := v.checkGroupStartKnown(); err != nil {
+		return 0, err
+	}
 	return v.node.State.WouldStart(consumer, shards, v.brokersReadArchive())
+}
+
+// checkGroupStartKnown has a new group wait while its start depends on a silent member.
+func (v *validator) checkGroupStartKnown() error {
+	if silent := v.silentOnKey(); silent != "" {
+		return hint.Errorf(api.Repairing, hint.CatchUp, "%s has not said whether it has the archive's key, so a new group's start is unknown; "+
+			"start or upgrade it, or use `weir consumer add --from`", silent)
+	}
+	return nil
+}
+
+func (v *validator) NoteKafkaReadFailed(ctx context.Context) {
+	ask(ctx, v.loop, func(done func(struct{})) {
+		v.node.NoteKafkaReadFailed()
+		done(struct{}{})
+	})
 }
 
 func (v *validator) MayWork(token, consumer string) error {

@@ -51,6 +51,10 @@ func TestKafkasClientsAreSentOnlyToValidatorsWithTheArchivesKey(t *testing.T) {
 	clustertest.Weir(t, s.Cluster, "archive", "status", "--wait", "1m")
 	s.trim()
 	must(t, s.Kill(0))
+	for _, keyless := range []int{1, 2} { // which then have never heard from the holder
+		must(t, s.Kill(keyless))
+		must(t, s.Restart(keyless))
+	}
 	c, r := s.connect(), &kmsg.OffsetFetchRequest{Group: "late", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "weir-1", Partitions: []int32{0}}}}
 	waitFor(t, func() string {
 		answer, err := r.RequestWith(t.Context(), c)
@@ -61,4 +65,22 @@ func TestKafkasClientsAreSentOnlyToValidatorsWithTheArchivesKey(t *testing.T) {
 		}
 		return ""
 	})
+}
+
+func TestAFirstCommitFromBeforeATrimStopsItsGroup(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, cluster.Options{Validators: 1})
+	s.write()
+	s.trim()
+	r := &kmsg.OffsetCommitRequest{Group: "late", Generation: -1}
+	r.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "weir-2", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 31}, {Partition: 1, Offset: 11}}}}
+	_, err := r.RequestWith(t.Context(), s.connect())
+	must(t, err)
+	listed, err := s.weir.Consumers(t.Context(), "late")
+	must(t, err)
+	for i, shard := range listed[0].Each {
+		if shard.State != api.ShardTrimmed || shard.Cursor.Position != 10 || shard.Worker != "" {
+			t.Errorf("shard %d is %+v", i, shard)
+		}
+	}
 }

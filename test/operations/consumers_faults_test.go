@@ -45,11 +45,12 @@ func TestAValidatorWithoutTheArchivesKeySendsReadersOn(t *testing.T) {
 	s.SetArchiveIdentity("")
 	s.must(s.Restart(0)) // which has now never heard from the holder
 	s.must(s.WaitReady(s.context(), 0))
-	s.refused("v3 has not said", "consumer", "resume", "books", "--skip-trimmed", "--endpoint", s.URL(0))
-	s.refused("v3 has not said", "consumer", "add", "audit", "--endpoint", s.URL(0))
+	s.says("resumed: 0", "consumer", "resume", "books", "--skip-trimmed", "--endpoint", s.URL(0))
+	s.weir("consumer", "add", "audit", "--shards", "1", "--endpoint", s.URL(0))
 	s.SetArchiveIdentity(identity)
 	s.must(s.Restart(2))
 	s.consumesExactly(client.Worker{Consumer: "books"}, 1, s.last())
+	s.consumesExactly(client.Worker{Consumer: "audit"}, 1, s.last())
 }
 
 func TestALagReachesIntoTheArchive(t *testing.T) {

@@ -7,6 +7,7 @@ const (
 	noError                   code = 0
 	unknownTopicOrPartition   code = 3
 	notLeader                 code = 6
+	offsetMetadataTooLarge    code = 12
 	coordinatorLoading        code = 14
 	coordinatorNotAvailable   code = 15
 	notCoordinator            code = 16

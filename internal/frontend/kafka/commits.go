@@ -11,8 +11,11 @@ import (
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
-func (s *Server) commitOffsets(r *kmsg.OffsetCommitRequest, token string) kmsg.Response {
-	response, failure := r.ResponseKind().(*kmsg.OffsetCommitResponse), s.commit(r, token)
+// maxNoteBytes bounds a commit's metadata, so that one message holds the saves of every shard.
+const maxNoteBytes = 256
+
+func (c *conn) commitOffsets(r *kmsg.OffsetCommitRequest) kmsg.Response {
+	response, failure := r.ResponseKind().(*kmsg.OffsetCommitResponse), c.commit(r, c.token, &c.told)
 	for _, asked := range r.Topics {
 		topic := kmsg.OffsetCommitResponseTopic{Topic: asked.Topic}
 		for _, p := range asked.Partitions {
@@ -24,13 +27,13 @@ func (s *Server) commitOffsets(r *kmsg.OffsetCommitRequest, token string) kmsg.R
 }
 
 // commit saves all of the offsets, or refuses all.
-func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string) (failure code) {
+func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string, told *toldOffsets) (failure code) {
 	if len(r.Topics) != 1 || shardsOf(r.Topics[0].Topic) == 0 {
 		return unknownTopicOrPartition
 	}
 	g, topic := s.group(r.Group), r.Topics[0]
 	if r.Generation < 0 { // from a client that picks its own partitions
-		if g, failure = s.openGroup(r.Group, shardsOf(topic.Topic), token); g == nil {
+		if g, failure = s.openGroup(r.Group, shardsOf(topic.Topic), s.firstUnread(topic), token); g == nil {
 			return failure
 		}
 	}
@@ -43,10 +46,15 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string) (failure code
 	}
 	last, _ := s.svc.Applied()
 	numbering, done := numberingOf(s.svc.Info()), make(chan error, 1)
-	c := commit{epoch: numbering.epoch(), positions: map[uint32]uint64{}, done: done}
+	c := commit{epoch: numbering.epoch(), positions: map[uint32]uint64{}, notes: map[uint32]string{}, done: done}
 	for _, p := range topic.Partitions {
-		if shard, exists := shardOf(topic.Topic, p.Partition); !exists || shard.Of != g.shards {
+		shard, exists := shardOf(topic.Topic, p.Partition)
+		if !exists || shard.Of != g.shards {
 			return unknownTopicOrPartition
+		}
+		if c.notes[shard.Index] = *cmp.Or(p.Metadata, new(string)); len(c.notes[shard.Index]) > maxNoteBytes {
+			s.warn("refused a Kafka group's commit", "group", r.Group, "cause", "its metadata is too long", "limit", maxNoteBytes)
+			return offsetMetadataTooLarge
 		} else if position, ok := numbering.readThrough(p.Offset, last); ok {
 			c.positions[shard.Index] = position
 		} else if p.Offset == oldestOffset {
@@ -54,6 +62,11 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string) (failure code
 		} else if p.Offset > oldestOffset {
 			s.warn("refused a Kafka group's commit", "group", r.Group, "cause", errUndone)
 			return offsetLost
+		}
+	}
+	if r.Generation < 0 { // a member has joined since any move
+		if err := s.checkKnowsOfMove(g.name, c, told); err != nil {
+			return s.codeOfGroup(r.Group, err)
 		}
 	}
 	select {
@@ -64,17 +77,30 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string) (failure code
 	}
 }
 
+// firstUnread is the lowest position that a commit leaves to be read, or zero if it names none.
+func (s *Server) firstUnread(topic kmsg.OffsetCommitRequestTopic) (first uint64) {
+	for _, p := range topic.Partitions {
+		if p.Offset > oldestOffset { // a group makes its consumer only in the first epoch, where offsets are positions
+			first = min(cmp.Or(first, uint64(p.Offset)), uint64(p.Offset))
+		}
+	}
+	return first
+}
+
 // fetchOffsets never says that a partition has none, since most clients would then start at the log's end.
-func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest, token string) kmsg.Response {
+func (c *conn) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 	response, topics := r.ResponseKind().(*kmsg.OffsetFetchResponse), r.Topics
-	consumer, failure := s.awaitConsumer(r, token)
+	consumer, failure := c.awaitConsumer(r, c.token)
+	if failure == noError {
+		c.noteTold(r.Group, consumer)
+	}
 	if topics == nil && consumer.Shards > 0 { // which asks for all
 		topics = []kmsg.OffsetFetchRequestTopic{{Topic: topicWith(consumer.Shards)}}
 		for i := range int32(consumer.Shards) {
 			topics[0].Partitions = append(topics[0].Partitions, i)
 		}
 	}
-	numbering := numberingOf(s.svc.Info())
+	numbering := numberingOf(c.svc.Info())
 	response.ErrorCode = failure
 	for _, asked := range topics {
 		topic := kmsg.OffsetFetchResponseTopic{Topic: asked.Topic}
@@ -83,7 +109,8 @@ func (s *Server) fetchOffsets(r *kmsg.OffsetFetchRequest, token string) kmsg.Res
 			if shard, exists := shardOf(asked.Topic, partition); failure != noError || !exists {
 				answer.Offset, answer.ErrorCode = -1, cmp.Or(failure, unknownTopicOrPartition)
 			} else {
-				answer.Offset = numbering.after(consumer.Each[shard.Index].Cursor.Position)
+				saved := &consumer.Each[shard.Index]
+				answer.Offset, answer.Metadata = numbering.after(saved.Cursor.Position), &saved.Note
 			}
 			topic.Partitions = append(topic.Partitions, answer)
 		}

@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,15 +13,21 @@ import (
 
 // committed is about the busy partition.
 func (c client) committed() (int64, code) {
-	r := &kmsg.OffsetFetchRequest{Version: 5, Group: "fraud", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "weir-2", Partitions: []int32{busy}}}}
-	answer := c.ask(r).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0]
+	answer := c.lastCommit()
 	return answer.Offset, answer.ErrorCode
 }
 
+func (c client) lastCommit() kmsg.OffsetFetchResponseTopicPartition {
+	r := &kmsg.OffsetFetchRequest{Version: 5, Group: "fraud", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "weir-2", Partitions: []int32{busy}}}}
+	return c.ask(r).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0]
+}
+
 // commit is that of a client which assigns itself the busy partition.
-func (c client) commit(offset int64) code {
+func (c client) commit(offset int64) code { return c.commitWith(offset, nil) }
+
+func (c client) commitWith(offset int64, metadata *string) code {
 	r := &kmsg.OffsetCommitRequest{Version: 7, Group: "fraud", Generation: -1}
-	r.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "weir-2", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: busy, Offset: offset}}}}
+	r.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "weir-2", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: busy, Offset: offset, Metadata: metadata}}}}
 	return c.ask(r).(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
 }
 
@@ -121,5 +129,38 @@ func TestAskingForANewGroupsOffsetsMakesNoConsumer(t *testing.T) {
 		if offset, failure := p.logIn().committed(); offset != 21 || p.shards != nil {
 			t.Errorf("got offset %d and error %d, and left %d shards", offset, failure, len(p.shards))
 		}
+	})
+}
+
+func TestACommitKeepsItsMetadataOrIsRefused(t *testing.T) {
+	withPort(t, 9, func(p *port) {
+		c, longest := p.logIn(), strings.Repeat("x", maxNoteBytes)
+		if got := [...]code{c.commitWith(4, &longest), c.commitWith(6, new(longest+"x"))}; got != [...]code{noError, offsetMetadataTooLarge} {
+			t.Errorf("the commits got the errors %v", got)
+		}
+		time.Sleep(2 * emptyLife)
+		c.join() // under new leases
+		time.Sleep(2 * renewEvery)
+		if got := c.lastCommit(); got.Offset != 4 || *got.Metadata != longest {
+			t.Errorf("got offset %d with %q", got.Offset, *got.Metadata)
+		}
+	})
+}
+
+func TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt(t *testing.T) {
+	withPort(t, 20, func(p *port) {
+		idle := p.logIn()
+		idle.commit(11)
+		time.Sleep(2 * emptyLife)
+		p.mu.Lock()
+		p.shards = slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(4), Moved: 77}}, 2)
+		p.mu.Unlock()
+		if got := [...]code{idle.commit(12), p.logIn().commit(12)}; got != [...]code{groupStopped, groupStopped} {
+			t.Errorf("commits on the old connection and a new one got the errors %v", got)
+		}
+		if offset, _ := p.logIn().committed(); offset != 5 || idle.commit(12) != groupStopped {
+			t.Errorf("another client was given offset %d, or that let the old one commit", offset)
+		}
+		p.commitLeadsTo(p.logIn(), 7, 7) // as the other does once it has reconnected
 	})
 }

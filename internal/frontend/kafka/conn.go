@@ -46,6 +46,9 @@ type conn struct {
 	loginBy time.Time
 	token   string
 
+	// told is what its client was last shown to know of its group's offsets.
+	told toldOffsets
+
 	partitions map[api.Shard]*partition
 	// ahead, if set, is to run once the response has been sent.
 	ahead func()
@@ -172,9 +175,9 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 	case *kmsg.LeaveGroupRequest:
 		return c.leaveGroup(r), nil
 	case *kmsg.OffsetCommitRequest:
-		return c.commitOffsets(r, c.token), nil
+		return c.commitOffsets(r), nil
 	default:
-		return c.fetchOffsets(r.(*kmsg.OffsetFetchRequest), c.token), nil
+		return c.fetchOffsets(r.(*kmsg.OffsetFetchRequest)), nil
 	}
 }
 

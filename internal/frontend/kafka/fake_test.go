@@ -70,6 +70,12 @@ func (f *fake) ListConsumers(_ context.Context, name string) ([]api.ConsumerStat
 	return []api.ConsumerStatus{{Shards: uint32(len(f.shards)), Each: slices.Clone(f.shards)}}, nil
 }
 
+func (f *fake) NoteKafkaReadFailed(context.Context) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.ports["v1"] = node.KafkaPort{Address: f.ports["v1"].Address, Failing: true}
+}
+
 func (f *fake) MayWork(_, _ string) error { return f.barred }
 
 func (f *fake) WouldStart(string, uint32) (uint64, error) {
@@ -97,7 +103,11 @@ func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, s := range saves {
-		f.shards[s.Shard] = api.ShardStatus{Cursor: s.Cursor, Passed: s.Passed}
+		shard := &f.shards[s.Shard]
+		if shard.Cursor.Position != s.Cursor.Position {
+			shard.Moved = 0
+		}
+		shard.Cursor, shard.Passed, shard.Note = s.Cursor, s.Passed, s.Note
 	}
 	return nil, nil
 }
@@ -105,6 +115,8 @@ func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
 func (f *fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed error) (feed.Scanner, error) {
 	if f.archive == nil {
 		return nil, trimmed
+	} else if err := f.archive.Failure.Load(); err != nil {
+		return nil, err
 	}
 	return f.archive, nil
 }
@@ -119,5 +131,7 @@ func (f *fake) OldestServed() (uint64, error) {
 func (f *fake) First() uint64                  { return f.first }
 func (*fake) PassOthers([]uint64, []bool) bool { return false }
 func (f *fake) KafkaPorts(context.Context) (map[string]node.KafkaPort, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	return maps.Clone(f.ports), nil
 }

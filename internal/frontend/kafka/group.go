@@ -25,6 +25,8 @@ var errOtherCoordinator = api.Errorf(api.Fenced, "another validator coordinates 
 type group struct {
 	name   string
 	shards uint32
+	// createFrom is as in api.Claim.
+	createFrom uint64
 	// opened is closed once the leases are held, or else failure is set.
 	opened  chan struct{}
 	failure code
@@ -63,7 +65,7 @@ func (g *group) with(use func(*members, time.Time) code) code {
 }
 
 // openGroup makes this validator the coordinator, and the consumer too if that is new.
-func (s *Server) openGroup(name string, shards uint32, token string) (*group, code) {
+func (s *Server) openGroup(name string, shards uint32, createFrom uint64, token string) (*group, code) {
 	if !api.ValidName(name) {
 		return nil, invalidGroupID
 	} else if err := s.mayWork(token, name); err != nil {
@@ -72,7 +74,7 @@ func (s *Server) openGroup(name string, shards uint32, token string) (*group, co
 	s.mu.Lock()
 	g := s.groups[name]
 	if g == nil {
-		g = &group{name: name, shards: shards, opened: make(chan struct{}), commits: make(chan commit), members: members{charge: s.charge}}
+		g = &group{name: name, shards: shards, createFrom: createFrom, opened: make(chan struct{}), commits: make(chan commit), members: members{charge: s.charge}}
 		g.alive, g.end = context.WithCancel(s.running)
 		s.groups[name] = g
 		s.working.Go(func() { s.coordinate(g, token) })
@@ -156,7 +158,7 @@ func (s *Server) codeOfGroup(name string, err error) code {
 	case api.ConsumerStopped, api.Trimmed, api.NotFound, api.Rejected, api.Unauthorized, api.Forbidden:
 		s.warn("a Kafka group may not read", "group", name, "cause", err)
 		return groupStopped
-	case api.ShardHeld:
+	case api.ShardHeld, api.Repairing:
 		s.warn("a Kafka group waits for its shards", "group", name, "cause", err)
 		return coordinatorLoading
 	}

@@ -34,6 +34,7 @@ type commit struct {
 	positions map[uint32]uint64
 	// atOldest has the shards for which it gave oldestOffset instead.
 	atOldest []uint32
+	notes    map[uint32]string
 	done     chan<- error // with room
 }
 
@@ -49,7 +50,7 @@ func (s *Server) takeLeases(g *group, token string) (*leases, error) {
 	}
 	wanted := make([]api.Claim, g.shards)
 	for i := range g.shards {
-		wanted[i] = api.Claim{Consumer: g.name, Shard: i, Worker: state.KafkaWorker(self), CreateShards: g.shards, Token: token}
+		wanted[i] = api.Claim{Consumer: g.name, Shard: i, Worker: state.KafkaWorker(self), CreateShards: g.shards, CreateFrom: g.createFrom, Token: token}
 	}
 	given, err := s.svc.Claim(g.alive, wanted...)
 	if err != nil {
@@ -64,7 +65,7 @@ func (s *Server) takeLeases(g *group, token string) (*leases, error) {
 	l := &leases{Server: s, group: g, stopped: make([]bool, g.shards)}
 	for i, lease := range given {
 		save := lease.Save(lease.Cursor)
-		save.Passed = consumer.Each[i].Passed // only this lease can change that, and it saves nothing once fenced
+		save.Passed, save.Note = consumer.Each[i].Passed, consumer.Each[i].Note // only this lease can change those, and it saves nothing once fenced
 		l.saves = append(l.saves, save)
 	}
 	return l, nil
@@ -158,6 +159,7 @@ func (l *leases) take(c commit, changed map[uint32]api.Save) error {
 		if position > save.Cursor.Position || position < save.Cursor.Position-save.Passed {
 			save.Cursor, save.Passed, l.stopped[shard] = save.Cursor.At(position), 0, false
 		}
+		save.Note = c.notes[shard]
 		changed[shard] = *save
 	}
 	return nil

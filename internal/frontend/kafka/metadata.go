@@ -26,6 +26,7 @@ type brokers []broker
 type broker struct {
 	name     string
 	lacksKey bool
+	failing  bool
 	kmsg.MetadataResponseBroker
 }
 
@@ -36,7 +37,7 @@ func (s *Server) brokers() (all brokers, err error) {
 		host, digits, _ := net.SplitHostPort(listed.Address)
 		if port, err := strconv.Atoi(digits); err == nil {
 			// The Java client keeps the top half of the IDs for itself.
-			all = append(all, broker{name, listed.LacksKey, kmsg.MetadataResponseBroker{NodeID: int32(xxh3.HashString(name) >> 34), Host: host, Port: int32(port)}})
+			all = append(all, broker{name, listed.LacksKey, listed.Failing, kmsg.MetadataResponseBroker{NodeID: int32(xxh3.HashString(name) >> 34), Host: host, Port: int32(port)}})
 		}
 	}
 	if len(all) == 0 {
@@ -46,10 +47,15 @@ func (s *Server) brokers() (all brokers, err error) {
 	return all, nil
 }
 
-// leaders are those that get partitions. A client cannot ask another for the archive, so those with its key come first.
+// leaders are those that get partitions. A client cannot choose another by itself,
+// so those with the archive's key come first, and among them those whose reads have not just failed.
 func (all brokers) leaders() brokers {
-	if withKey := slices.DeleteFunc(slices.Clone(all), func(b broker) bool { return b.lacksKey }); len(withKey) > 0 {
-		return withKey
+	return all.avoiding(func(b broker) bool { return b.lacksKey }).avoiding(func(b broker) bool { return b.failing })
+}
+
+func (all brokers) avoiding(unfit func(broker) bool) brokers {
+	if rest := slices.DeleteFunc(slices.Clone(all), unfit); len(rest) > 0 {
+		return rest
 	}
 	return all
 }

@@ -151,6 +151,7 @@ func (c *conn) codeOfRead(err error) code {
 		return offsetLost
 	} else if reason == api.OverCapacity || reason == api.Repairing {
 		c.warn("turned a Kafka client's read away", "client", c.socket.RemoteAddr(), "cause", err)
+		c.failures.Do(func() { c.svc.NoteKafkaReadFailed(c.running) })
 	} else if err == nil {
 		return noError
 	}

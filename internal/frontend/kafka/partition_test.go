@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 const busy, quiet = 0, 1 // the partitions of weir-2
@@ -98,6 +99,25 @@ func TestAPausedReaderPassesWhatItsGroupKnowsToBeQuiet(t *testing.T) {
 		p.trim(20)
 		if got := p.fetch(c, newFetch, quiet, 1); got.failure != noError {
 			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestAValidatorWhoseReadFailsLeadsNoPartition(t *testing.T) {
+	withPort(t, 10, func(p *port) {
+		p.ports["v2"] = node.KafkaPort{Address: "127.0.0.2:7404"}
+		p.archiveAll()
+		p.trim(5)
+		p.archive.Failure.Store(api.Errorf(api.Repairing, "the bucket refuses this validator"))
+		c := p.logIn()
+		if got := p.fetch(c, newFetch, busy, 1); got.failure != notLeader {
+			t.Errorf("got %+v", got)
+		}
+		r := c.ask(&kmsg.MetadataRequest{Version: 4, Topics: []kmsg.MetadataRequestTopic{{Topic: new("weir-2")}}}).(*kmsg.MetadataResponse)
+		for _, partition := range r.Topics[0].Partitions {
+			if partition.Leader != r.Brokers[1].NodeID {
+				t.Errorf("it still leads partition %d", partition.Partition)
+			}
 		}
 	})
 }

@@ -56,7 +56,7 @@ func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg
 	if r.MemberID != "" && s.group(r.Group) == nil {
 		return unknownMemberID
 	}
-	g, failure := s.openGroup(r.Group, shards, token)
+	g, failure := s.openGroup(r.Group, shards, 0, token)
 	if g == nil {
 		return failure
 	}

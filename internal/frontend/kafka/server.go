@@ -24,8 +24,9 @@ import (
 type Service interface {
 	service.Service
 	feed.Archived
-	// KafkaPorts is node.Node's.
+	// KafkaPorts and NoteKafkaReadFailed are node.Node's.
 	KafkaPorts(ctx context.Context) (map[string]node.KafkaPort, error)
+	NoteKafkaReadFailed(ctx context.Context)
 	// OldestServed is the first position that can be read, in the log or its archive.
 	OldestServed() (uint64, error)
 	// WouldStart is the first position of a consumer that made itself now, or why it may not.
@@ -55,14 +56,19 @@ type Server struct {
 	// working counts the goroutines of connections and groups.
 	working  sync.WaitGroup
 	warnings rate.Sometimes
+	// failures paces the calls of NoteKafkaReadFailed.
+	failures rate.Sometimes
 
 	mu     sync.Mutex
 	groups map[string]*group
+	// toldMoves has, by group, the last move after which some client has fetched its offsets here.
+	toldMoves map[string]uint64
 }
 
 // New returns a Server that is yet to Serve.
 func New(svc Service, options Options) *Server {
-	s := &Server{svc: svc, options: options, groups: map[string]*group{}, warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	s := &Server{svc: svc, options: options, groups: map[string]*group{}, toldMoves: map[string]uint64{}, warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	s.failures.Interval = time.Second
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s
 }

@@ -595,28 +595,30 @@ type Pulse struct {
 	ShortOfSpace    bool   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	MembersUnsaved  bool   `protobuf:"varint,26,opt,name=members_unsaved,json=membersUnsaved,proto3" json:"members_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
 	// For the round trip: its clock, and the receiver's last one plus the time since.
-	ClockMicros   int64        `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
-	EchoMicros    int64        `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
-	UnixMicros    int64        `protobuf:"varint,60,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"` // its time of day, which may be wrong
-	Expired       *Expired     `protobuf:"bytes,61,opt,name=expired,proto3" json:"expired,omitempty"`
-	Start         *Start       `protobuf:"bytes,45,opt,name=start,proto3" json:"start,omitempty"` // release 0.4.0 has none
-	Unproved      bool         `protobuf:"varint,46,opt,name=unproved,proto3" json:"unproved,omitempty"`
-	LostData      bool         `protobuf:"varint,47,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`      // it has cut a damaged end off its log, or cannot read that back
-	Admits        *Start       `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
-	LaterStart    *Start       `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
-	Vouch         *Vouch       `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	LostCommit    *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`             // an entry that its marker or the archive shows to have committed, and that its folder lacks
-	Strangers     []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                 // peers in its configuration that its folder has never listed, and that have not answered
-	Excused       []string     `protobuf:"bytes,153,rep,name=excused,proto3" json:"excused,omitempty"`                                     // for a receiver with no log: those that have no say in which epoch it joins
-	TrustsOwnDisk bool         `protobuf:"varint,152,opt,name=trusts_own_disk,json=trustsOwnDisk,proto3" json:"trusts_own_disk,omitempty"` // as its configuration says
-	Epochs        []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                              // the base epoch, and each that its log has begun since; none until it has read that
-	Forked        bool         `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                                       // the receiver has applied an entry that differs from the sender's
-	TrimDue       uint64       `protobuf:"varint,71,opt,name=trim_due,json=trimDue,proto3" json:"trim_due,omitempty"`                      // the position through which a trim waits for the archive to be read again
-	NoLinkTo      []string     `protobuf:"bytes,170,rep,name=no_link_to,json=noLinkTo,proto3" json:"no_link_to,omitempty"`                 // see api.PeerStatus
-	TakesWrites   bool         `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"`          // it has a leader, in an epoch that awaits no rejoins
-	ClientPorts   *ClientPorts `protobuf:"bytes,135,opt,name=client_ports,json=clientPorts,proto3" json:"client_ports,omitempty"`          // until the receiver says that it trusts the sender
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockMicros     int64        `protobuf:"varint,23,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	EchoMicros      int64        `protobuf:"varint,24,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	UnixMicros      int64        `protobuf:"varint,60,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"` // its time of day, which may be wrong
+	Expired         *Expired     `protobuf:"bytes,61,opt,name=expired,proto3" json:"expired,omitempty"`
+	Start           *Start       `protobuf:"bytes,45,opt,name=start,proto3" json:"start,omitempty"` // release 0.4.0 has none
+	Unproved        bool         `protobuf:"varint,46,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	LostData        bool         `protobuf:"varint,47,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`      // it has cut a damaged end off its log, or cannot read that back
+	Admits          *Start       `protobuf:"bytes,48,opt,name=admits,proto3" json:"admits,omitempty"`                           // the receiver's, from a leader
+	LaterStart      *Start       `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
+	Vouch           *Vouch       `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	LostCommit      *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`                   // an entry that its marker or the archive shows to have committed, and that its folder lacks
+	Strangers       []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                       // peers in its configuration that its folder has never listed, and that have not answered
+	Excused         []string     `protobuf:"bytes,153,rep,name=excused,proto3" json:"excused,omitempty"`                                           // for a receiver with no log: those that have no say in which epoch it joins
+	TrustsOwnDisk   bool         `protobuf:"varint,152,opt,name=trusts_own_disk,json=trustsOwnDisk,proto3" json:"trusts_own_disk,omitempty"`       // as its configuration says
+	Epochs          []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                                    // the base epoch, and each that its log has begun since; none until it has read that
+	Forked          bool         `protobuf:"varint,70,opt,name=forked,proto3" json:"forked,omitempty"`                                             // the receiver has applied an entry that differs from the sender's
+	TrimDue         uint64       `protobuf:"varint,71,opt,name=trim_due,json=trimDue,proto3" json:"trim_due,omitempty"`                            // the position through which a trim waits for the archive to be read again
+	NoLinkTo        []string     `protobuf:"bytes,170,rep,name=no_link_to,json=noLinkTo,proto3" json:"no_link_to,omitempty"`                       // see api.PeerStatus
+	TakesWrites     bool         `protobuf:"varint,80,opt,name=takes_writes,json=takesWrites,proto3" json:"takes_writes,omitempty"`                // it has a leader, in an epoch that awaits no rejoins
+	ClientPorts     *ClientPorts `protobuf:"bytes,135,opt,name=client_ports,json=clientPorts,proto3" json:"client_ports,omitempty"`                // until the receiver says that it trusts the sender
+	FailsKafkaReads bool         `protobuf:"varint,136,opt,name=fails_kafka_reads,json=failsKafkaReads,proto3" json:"fails_kafka_reads,omitempty"` // it has lately turned away a read that another might serve
+	KafkaPorts      []*KafkaPort `protobuf:"bytes,137,rep,name=kafka_ports,json=kafkaPorts,proto3" json:"kafka_ports,omitempty"`                   // from a leader
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Pulse) Reset() {
@@ -1016,6 +1018,20 @@ func (x *Pulse) GetTakesWrites() bool {
 func (x *Pulse) GetClientPorts() *ClientPorts {
 	if x != nil {
 		return x.ClientPorts
+	}
+	return nil
+}
+
+func (x *Pulse) GetFailsKafkaReads() bool {
+	if x != nil {
+		return x.FailsKafkaReads
+	}
+	return false
+}
+
+func (x *Pulse) GetKafkaPorts() []*KafkaPort {
+	if x != nil {
+		return x.KafkaPorts
 	}
 	return nil
 }
@@ -2782,6 +2798,75 @@ func (x *CommandAnswer) GetTicket() string {
 }
 
 // ClientPorts is where a validator listens for clients, as its configuration says.
+// A member that serves Kafka's clients. See node.KafkaPort.
+type KafkaPort struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	LacksKey      bool                   `protobuf:"varint,3,opt,name=lacks_key,json=lacksKey,proto3" json:"lacks_key,omitempty"`
+	Failing       bool                   `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KafkaPort) Reset() {
+	*x = KafkaPort{}
+	mi := &file_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KafkaPort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KafkaPort) ProtoMessage() {}
+
+func (x *KafkaPort) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KafkaPort.ProtoReflect.Descriptor instead.
+func (*KafkaPort) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *KafkaPort) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *KafkaPort) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *KafkaPort) GetLacksKey() bool {
+	if x != nil {
+		return x.LacksKey
+	}
+	return false
+}
+
+func (x *KafkaPort) GetFailing() bool {
+	if x != nil {
+		return x.Failing
+	}
+	return false
+}
+
 type ClientPorts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Http          string                 `protobuf:"bytes,1,opt,name=http,proto3" json:"http,omitempty"`
@@ -2794,7 +2879,7 @@ type ClientPorts struct {
 
 func (x *ClientPorts) Reset() {
 	*x = ClientPorts{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2891,7 @@ func (x *ClientPorts) String() string {
 func (*ClientPorts) ProtoMessage() {}
 
 func (x *ClientPorts) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2904,7 @@ func (x *ClientPorts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientPorts.ProtoReflect.Descriptor instead.
 func (*ClientPorts) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClientPorts) GetHttp() string {
@@ -2863,7 +2948,7 @@ type Outboxes_Page struct {
 
 func (x *Outboxes_Page) Reset() {
 	*x = Outboxes_Page{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2960,7 @@ func (x *Outboxes_Page) String() string {
 func (*Outboxes_Page) ProtoMessage() {}
 
 func (x *Outboxes_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3062,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
 	"\apadding\x18o \x01(\fR\apadding\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x83\x0e\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xe8\x0e\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3040,7 +3125,10 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"no_link_to\x18\xaa\x01 \x03(\tR\bnoLinkTo\x12!\n" +
 	"\ftakes_writes\x18P \x01(\bR\vtakesWrites\x12:\n" +
-	"\fclient_ports\x18\x87\x01 \x01(\v2\x16.weir.wire.ClientPortsR\vclientPortsJ\x04\b\x06\x10\a\"\x80\x01\n" +
+	"\fclient_ports\x18\x87\x01 \x01(\v2\x16.weir.wire.ClientPortsR\vclientPorts\x12+\n" +
+	"\x11fails_kafka_reads\x18\x88\x01 \x01(\bR\x0ffailsKafkaReads\x126\n" +
+	"\vkafka_ports\x18\x89\x01 \x03(\v2\x14.weir.wire.KafkaPortR\n" +
+	"kafkaPortsJ\x04\b\x06\x10\a\"\x80\x01\n" +
 	"\x0fOutdatedRequest\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
@@ -3220,7 +3308,12 @@ const file_peer_proto_rawDesc = "" +
 	"keyVersion\x12\x18\n" +
 	"\adeletes\x18( \x01(\x04R\adeletes\x12\x18\n" +
 	"\aforgets\x18) \x01(\x04R\aforgets\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"l\n" +
+	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"p\n" +
+	"\tKafkaPort\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tlacks_key\x18\x03 \x01(\bR\blacksKey\x12\x18\n" +
+	"\afailing\x18\x04 \x01(\bR\afailing\"l\n" +
 	"\vClientPorts\x12\x12\n" +
 	"\x04http\x18\x01 \x01(\tR\x04http\x12\x12\n" +
 	"\x04grpc\x18\x02 \x01(\tR\x04grpc\x12\x14\n" +
@@ -3241,7 +3334,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -3270,20 +3363,21 @@ var file_peer_proto_goTypes = []any{
 	(*Fetched)(nil),         // 24: weir.wire.Fetched
 	(*CommandRequest)(nil),  // 25: weir.wire.CommandRequest
 	(*CommandAnswer)(nil),   // 26: weir.wire.CommandAnswer
-	(*ClientPorts)(nil),     // 27: weir.wire.ClientPorts
-	(*Outboxes_Page)(nil),   // 28: weir.wire.Outboxes.Page
-	(*raftpb.Message)(nil),  // 29: raftpb.Message
-	(*Roster)(nil),          // 30: weir.wire.Roster
-	(*Mark)(nil),            // 31: weir.wire.Mark
-	(*Start)(nil),           // 32: weir.wire.Start
-	(*Rights)(nil),          // 33: weir.wire.Rights
-	(*raftpb.Entry)(nil),    // 34: raftpb.Entry
-	(*Checkpoint)(nil),      // 35: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 36: weir.wire.GatewayPage
-	(*Command)(nil),         // 37: weir.wire.Command
+	(*KafkaPort)(nil),       // 27: weir.wire.KafkaPort
+	(*ClientPorts)(nil),     // 28: weir.wire.ClientPorts
+	(*Outboxes_Page)(nil),   // 29: weir.wire.Outboxes.Page
+	(*raftpb.Message)(nil),  // 30: raftpb.Message
+	(*Roster)(nil),          // 31: weir.wire.Roster
+	(*Mark)(nil),            // 32: weir.wire.Mark
+	(*Start)(nil),           // 33: weir.wire.Start
+	(*Rights)(nil),          // 34: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 35: raftpb.Entry
+	(*Checkpoint)(nil),      // 36: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 37: weir.wire.GatewayPage
+	(*Command)(nil),         // 38: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	29, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	30, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
@@ -3300,47 +3394,48 @@ var file_peer_proto_depIdxs = []int32{
 	4,  // 14: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 15: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
 	3,  // 16: weir.wire.Outboxes.secondhand:type_name -> weir.wire.Outboxes
-	28, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
-	28, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
+	29, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
+	29, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
 	6,  // 19: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	30, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	31, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	31, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	31, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	31, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	31, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	32, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	32, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
+	32, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	32, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
 	9,  // 25: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	32, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	32, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	32, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	33, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	33, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	33, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
 	7,  // 29: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	31, // 30: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
-	27, // 31: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
-	33, // 32: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	15, // 33: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	14, // 34: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 35: weir.wire.Forward.breaks:type_name -> weir.wire.Break
-	17, // 36: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	15, // 37: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	15, // 38: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	15, // 39: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 40: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	19, // 41: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	34, // 42: weir.wire.Run.entries:type_name -> raftpb.Entry
-	19, // 43: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	29, // 44: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	34, // 45: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 46: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	35, // 47: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	31, // 48: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	31, // 49: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	36, // 50: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	34, // 51: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	37, // 52: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	32, // 30: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
+	28, // 31: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
+	27, // 32: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
+	34, // 33: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	15, // 34: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	14, // 35: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 36: weir.wire.Forward.breaks:type_name -> weir.wire.Break
+	17, // 37: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	15, // 38: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	15, // 39: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	15, // 40: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 41: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	19, // 42: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	35, // 43: weir.wire.Run.entries:type_name -> raftpb.Entry
+	19, // 44: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	30, // 45: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	35, // 46: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 47: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	36, // 48: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	32, // 49: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	32, // 50: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	37, // 51: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	35, // 52: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	38, // 53: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3356,7 +3451,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{31, 0}
+	return file_stored_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Mark is a record.Mark.
@@ -656,6 +656,7 @@ type Cluster struct {
 	Starts        []*Start        `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                     // the last that was admitted under each Raft ID; from level 4 on
 	DateSteps     []*DateStep     `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"`              // the latest, oldest first; noted only at level 3
 	PastConsumers []*PastConsumer `protobuf:"bytes,141,rep,name=past_consumers,json=pastConsumers,proto3" json:"past_consumers,omitempty"` // the latest that were removed, oldest first; from level 5 on
+	KeyHolders    *KeyHolders     `protobuf:"bytes,142,opt,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`          // from level 5 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +918,13 @@ func (x *Cluster) GetDateSteps() []*DateStep {
 func (x *Cluster) GetPastConsumers() []*PastConsumer {
 	if x != nil {
 		return x.PastConsumers
+	}
+	return nil
+}
+
+func (x *Cluster) GetKeyHolders() *KeyHolders {
+	if x != nil {
+		return x.KeyHolders
 	}
 	return nil
 }
@@ -1822,8 +1830,10 @@ type Shard struct {
 	// a cursor begins here. It is zero if that was below level 5.
 	First uint64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	// Its consumer once had another number of shards, and no worker with its own cursor has had this one yet.
-	Resharded     bool `protobuf:"varint,8,opt,name=resharded,proto3" json:"resharded,omitempty"`
-	GroupMayRun   bool `protobuf:"varint,9,opt,name=group_may_run,json=groupMayRun,proto3" json:"group_may_run,omitempty"` // its last lease was a Kafka group's, and was cut short
+	Resharded     bool   `protobuf:"varint,8,opt,name=resharded,proto3" json:"resharded,omitempty"`
+	GroupMayRun   bool   `protobuf:"varint,9,opt,name=group_may_run,json=groupMayRun,proto3" json:"group_may_run,omitempty"` // its last lease was a Kafka group's, and was cut short
+	Moved         uint64 `protobuf:"varint,10,opt,name=moved,proto3" json:"moved,omitempty"`                                 // see api.ShardStatus; from level 5 on
+	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                    // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1921,6 +1931,20 @@ func (x *Shard) GetGroupMayRun() bool {
 	return false
 }
 
+func (x *Shard) GetMoved() uint64 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
+func (x *Shard) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
 // ShardUpdates change nothing in another epoch.
 type ShardUpdates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1988,6 +2012,7 @@ type ShardUpdate struct {
 	Token         uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`                                  // the Token.Mark of its sender, unless that is a validator
 	ReadsArchive  bool   `protobuf:"varint,9,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"` // so a save may go back there
 	CutShort      bool   `protobuf:"varint,10,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`            // with release: see api.Save
+	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                     // see api.Save
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2092,7 +2117,67 @@ func (x *ShardUpdate) GetCutShort() bool {
 	return false
 }
 
+func (x *ShardUpdate) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
 // ShardClaim is the rest of an api.Claim.
+// The members that had a key for an encrypted archive when a leader last heard them.
+type KeyHolders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Brokers       []string               `protobuf:"bytes,2,rep,name=brokers,proto3" json:"brokers,omitempty"` // those of them that have a Kafka port
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHolders) Reset() {
+	*x = KeyHolders{}
+	mi := &file_stored_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHolders) ProtoMessage() {}
+
+func (x *KeyHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHolders.ProtoReflect.Descriptor instead.
+func (*KeyHolders) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *KeyHolders) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *KeyHolders) GetBrokers() []string {
+	if x != nil {
+		return x.Brokers
+	}
+	return nil
+}
+
 type ShardClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -2100,13 +2185,14 @@ type ShardClaim struct {
 	OwnPosition   bool                   `protobuf:"varint,3,opt,name=own_position,json=ownPosition,proto3" json:"own_position,omitempty"` // the update's position replaces the saved one
 	ReadsArchive  bool                   `protobuf:"varint,4,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`
 	CreateShards  uint32                 `protobuf:"varint,5,opt,name=create_shards,json=createShards,proto3" json:"create_shards,omitempty"`
+	CreateFrom    uint64                 `protobuf:"varint,6,opt,name=create_from,json=createFrom,proto3" json:"create_from,omitempty"` // see api.Claim; it counts from level 5 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardClaim) Reset() {
 	*x = ShardClaim{}
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2204,7 @@ func (x *ShardClaim) String() string {
 func (*ShardClaim) ProtoMessage() {}
 
 func (x *ShardClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2217,7 @@ func (x *ShardClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClaim.ProtoReflect.Descriptor instead.
 func (*ShardClaim) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{22}
+	return file_stored_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardClaim) GetWorker() string {
@@ -2169,6 +2255,13 @@ func (x *ShardClaim) GetCreateShards() uint32 {
 	return 0
 }
 
+func (x *ShardClaim) GetCreateFrom() uint64 {
+	if x != nil {
+		return x.CreateFrom
+	}
+	return 0
+}
+
 // DateDisorder says that the batches' dates have gone back. After a position they only rise.
 type DateDisorder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2180,7 +2273,7 @@ type DateDisorder struct {
 
 func (x *DateDisorder) Reset() {
 	*x = DateDisorder{}
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2285,7 @@ func (x *DateDisorder) String() string {
 func (*DateDisorder) ProtoMessage() {}
 
 func (x *DateDisorder) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2298,7 @@ func (x *DateDisorder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
 func (*DateDisorder) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{23}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DateDisorder) GetThrough() uint64 {
@@ -2234,7 +2327,7 @@ type TrimmedTimes struct {
 
 func (x *TrimmedTimes) Reset() {
 	*x = TrimmedTimes{}
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2339,7 @@ func (x *TrimmedTimes) String() string {
 func (*TrimmedTimes) ProtoMessage() {}
 
 func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2352,7 @@ func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
 func (*TrimmedTimes) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24}
+	return file_stored_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrimmedTimes) GetThrough() uint64 {
@@ -2291,7 +2384,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2396,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2409,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25}
+	return file_stored_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -2370,13 +2463,14 @@ type Command struct {
 	Starts        []*Start       `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                    // that this entry admits; from level 4 on
 	Rights        *Rights        `protobuf:"bytes,54,opt,name=rights,proto3" json:"rights,omitempty"`                                    // with begin_epoch
 	ShardUpdates  *ShardUpdates  `protobuf:"bytes,140,opt,name=shard_updates,json=shardUpdates,proto3" json:"shard_updates,omitempty"`   // from level 4 on
+	KeyHolders    *KeyHolders    `protobuf:"bytes,142,opt,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`         // from level 5 on, and with the raise to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2482,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2495,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{26}
+	return file_stored_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Command) GetJson() []byte {
@@ -2488,6 +2582,13 @@ func (x *Command) GetShardUpdates() *ShardUpdates {
 	return nil
 }
 
+func (x *Command) GetKeyHolders() *KeyHolders {
+	if x != nil {
+		return x.KeyHolders
+	}
+	return nil
+}
+
 // Rights says who may use a new epoch. What it goes on from may lack a removal or a
 // revocation, so the old tokens and keys grant nothing.
 type Rights struct {
@@ -2501,7 +2602,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2614,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2627,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{27}
+	return file_stored_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Rights) GetTokenSha256() []byte {
@@ -2565,7 +2666,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2678,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2691,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{28}
+	return file_stored_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -2647,7 +2748,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2760,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2773,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{29}
+	return file_stored_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -2711,7 +2812,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2824,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2837,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{30}
+	return file_stored_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -2794,7 +2895,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2907,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2920,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{31}
+	return file_stored_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -2863,7 +2964,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2976,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2989,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25, 0}
+	return file_stored_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -2977,7 +3078,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xa5\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xde\n" +
 	"\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
@@ -3022,7 +3123,9 @@ const file_stored_proto_rawDesc = "" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x122\n" +
 	"\n" +
 	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\x12?\n" +
-	"\x0epast_consumers\x18\x8d\x01 \x03(\v2\x17.weir.wire.PastConsumerR\rpastConsumers\":\n" +
+	"\x0epast_consumers\x18\x8d\x01 \x03(\v2\x17.weir.wire.PastConsumerR\rpastConsumers\x127\n" +
+	"\vkey_holders\x18\x8e\x01 \x01(\v2\x15.weir.wire.KeyHoldersR\n" +
+	"keyHolders\":\n" +
 	"\fPastConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\"J\n" +
@@ -3095,7 +3198,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
 	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xf1\x01\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\x9b\x02\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
@@ -3105,10 +3208,13 @@ const file_stored_proto_rawDesc = "" +
 	"\x05nonce\x18\x06 \x01(\aR\x05nonce\x12\x14\n" +
 	"\x05first\x18\a \x01(\x04R\x05first\x12\x1c\n" +
 	"\tresharded\x18\b \x01(\bR\tresharded\x12\"\n" +
-	"\rgroup_may_run\x18\t \x01(\bR\vgroupMayRun\"V\n" +
+	"\rgroup_may_run\x18\t \x01(\bR\vgroupMayRun\x12\x14\n" +
+	"\x05moved\x18\n" +
+	" \x01(\x04R\x05moved\x12\x12\n" +
+	"\x04note\x18\v \x01(\fR\x04note\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
-	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xa8\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xbc\x02\n" +
 	"\vShardUpdate\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -3120,14 +3226,21 @@ const file_stored_proto_rawDesc = "" +
 	"\x05token\x18\b \x01(\x06R\x05token\x12#\n" +
 	"\rreads_archive\x18\t \x01(\bR\freadsArchive\x12\x1b\n" +
 	"\tcut_short\x18\n" +
-	" \x01(\bR\bcutShort\"\xa7\x01\n" +
+	" \x01(\bR\bcutShort\x12\x12\n" +
+	"\x04note\x18\v \x01(\fR\x04note\"@\n" +
+	"\n" +
+	"KeyHolders\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +
+	"\abrokers\x18\x02 \x03(\tR\abrokers\"\xc8\x01\n" +
 	"\n" +
 	"ShardClaim\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\aR\x05nonce\x12!\n" +
 	"\fown_position\x18\x03 \x01(\bR\vownPosition\x12#\n" +
 	"\rreads_archive\x18\x04 \x01(\bR\freadsArchive\x12#\n" +
-	"\rcreate_shards\x18\x05 \x01(\rR\fcreateShards\"B\n" +
+	"\rcreate_shards\x18\x05 \x01(\rR\fcreateShards\x12\x1f\n" +
+	"\vcreate_from\x18\x06 \x01(\x04R\n" +
+	"createFrom\"B\n" +
 	"\fDateDisorder\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x03R\ahighest\"B\n" +
@@ -3145,7 +3258,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
-	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\x9b\x04\n" +
+	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xd4\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -3160,7 +3273,9 @@ const file_stored_proto_rawDesc = "" +
 	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x12)\n" +
 	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12=\n" +
-	"\rshard_updates\x18\x8c\x01 \x01(\v2\x17.weir.wire.ShardUpdatesR\fshardUpdates\"m\n" +
+	"\rshard_updates\x18\x8c\x01 \x01(\v2\x17.weir.wire.ShardUpdatesR\fshardUpdates\x127\n" +
+	"\vkey_holders\x18\x8e\x01 \x01(\v2\x15.weir.wire.KeyHoldersR\n" +
+	"keyHolders\"m\n" +
 	"\x06Rights\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
 	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\x12\x19\n" +
@@ -3211,7 +3326,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -3236,66 +3351,69 @@ var file_stored_proto_goTypes = []any{
 	(*Shard)(nil),               // 20: weir.wire.Shard
 	(*ShardUpdates)(nil),        // 21: weir.wire.ShardUpdates
 	(*ShardUpdate)(nil),         // 22: weir.wire.ShardUpdate
-	(*ShardClaim)(nil),          // 23: weir.wire.ShardClaim
-	(*DateDisorder)(nil),        // 24: weir.wire.DateDisorder
-	(*TrimmedTimes)(nil),        // 25: weir.wire.TrimmedTimes
-	(*GatewayPage)(nil),         // 26: weir.wire.GatewayPage
-	(*Command)(nil),             // 27: weir.wire.Command
-	(*Rights)(nil),              // 28: weir.wire.Rights
-	(*Guard)(nil),               // 29: weir.wire.Guard
-	(*Ticket)(nil),              // 30: weir.wire.Ticket
-	(*PastCommand)(nil),         // 31: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 32: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 33: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 34: raftpb.ConfState
+	(*KeyHolders)(nil),          // 23: weir.wire.KeyHolders
+	(*ShardClaim)(nil),          // 24: weir.wire.ShardClaim
+	(*DateDisorder)(nil),        // 25: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 26: weir.wire.TrimmedTimes
+	(*GatewayPage)(nil),         // 27: weir.wire.GatewayPage
+	(*Command)(nil),             // 28: weir.wire.Command
+	(*Rights)(nil),              // 29: weir.wire.Rights
+	(*Guard)(nil),               // 30: weir.wire.Guard
+	(*Ticket)(nil),              // 31: weir.wire.Ticket
+	(*PastCommand)(nil),         // 32: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 33: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 34: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 35: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
 	1,  // 1: weir.wire.Start.entry:type_name -> weir.wire.Mark
 	4,  // 2: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 3: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	34, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	35, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 5: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 6: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
 	10, // 7: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
 	10, // 8: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	31, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	32, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
 	17, // 10: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
 	16, // 11: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
 	12, // 12: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
 	3,  // 13: weir.wire.Cluster.starts:type_name -> weir.wire.Start
 	9,  // 14: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
 	8,  // 15: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
-	13, // 16: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
-	14, // 17: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 18: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
-	13, // 19: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
-	14, // 20: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 21: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
-	7,  // 22: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	24, // 23: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	25, // 24: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	19, // 25: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
-	20, // 26: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
-	22, // 27: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
-	23, // 28: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
-	33, // 29: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 30: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	29, // 31: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	11, // 32: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	17, // 33: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	15, // 34: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 35: weir.wire.Command.starts:type_name -> weir.wire.Start
-	28, // 36: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	21, // 37: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
-	30, // 38: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	30, // 39: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 40: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	23, // 16: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
+	13, // 17: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	14, // 18: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 19: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	13, // 20: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	14, // 21: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 22: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
+	7,  // 23: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	25, // 24: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	26, // 25: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	19, // 26: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
+	20, // 27: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	22, // 28: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	24, // 29: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	34, // 30: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 31: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	30, // 32: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	11, // 33: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	17, // 34: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	15, // 35: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 36: weir.wire.Command.starts:type_name -> weir.wire.Start
+	29, // 37: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	21, // 38: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	23, // 39: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
+	31, // 40: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	31, // 41: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 42: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -3309,7 +3427,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,7 @@ type Leader struct {
 	leases        leases
 	memberChange  uint64 // the index of the latest proposed
 	levelChange   uint64 // likewise
+	holdersChange uint64 // likewise
 	trial         uint64 // the index of the empty entry that tries the disks for a removal, or zero
 	trimAskedAt   time.Time
 	idsAgedAt     time.Time
@@ -232,6 +233,7 @@ func (l *Leader) decide(v *View) {
 	} else if v.Sequencing {
 		l.changeMembers(v)
 		l.raiseLevel(v, v.levelDue())
+		l.recordKeyHolders(v)
 		l.ageIDs(v)
 		l.trim(v)
 	}

@@ -104,7 +104,7 @@ func (l *Leader) expireLeases(now time.Time) (releases []*wire.ShardUpdate) {
 			}
 			if renewed[key] = at; now.Sub(at) > api.LeaseTime {
 				releases = append(releases, &wire.ShardUpdate{
-					Consumer: c.Name, Shard: key.shard, Fence: shard.Fence, Position: shard.Position, Passed: shard.Passed, Release: true, CutShort: true,
+					Consumer: c.Name, Shard: key.shard, Fence: shard.Fence, Position: shard.Position, Passed: shard.Passed, Note: shard.Note, Release: true, CutShort: true,
 				})
 			}
 		}

@@ -18,6 +18,9 @@ func (l *Leader) raiseLevel(v *View, level record.Level) {
 	if level >= record.Level4 { // release 0.4.0 cannot read the field
 		command.RaisedUnixMilli = v.TimeOfDay.UnixMilli()
 	}
+	if level >= record.Level5 {
+		command.KeyHolders = v.KeyHolders
+	}
 	if index, ok := l.propose(command); ok {
 		l.levelChange = index
 		l.sequencer.ExpectLevel(level)

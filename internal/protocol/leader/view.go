@@ -31,6 +31,8 @@ type View struct {
 	Reads record.Level
 	// HoldsLevel is set while that level might shut out one of its clients.
 	HoldsLevel bool
+	// KeyHolders is what the log should list.
+	KeyHolders *wire.KeyHolders
 
 	Votes, Stopping, ShortOfSpace bool
 	// MembersUnsaved is set while a restart would forget the last change of members.

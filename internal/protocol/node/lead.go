@@ -74,6 +74,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Part(),
 		HoldsLevel: n.holdsLevel(), Links: n.progress.links, Health: n.health(now), Speed: n.meter.Speed(),
 		HandedOver: n.raft.HandedOver(), Moved: n.raft.HandedOver() && n.movedInTerm+1 == n.raft.Term(),
+		KeyHolders: n.ArchiveKeys(ArchiveKeys{}).holders,
 	}
 	matches := n.raft.Matches()
 	for _, p := range n.peers.Linked() {

@@ -153,6 +153,8 @@ type Node struct {
 	outboxes   *outboxes.Table
 	shards     shardRequests
 
+	failsKafkaUntil time.Time
+
 	// Decided at each tick.
 	candidacy consensus.Candidacy
 	meter     rank.Meter

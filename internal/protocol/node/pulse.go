@@ -98,6 +98,9 @@ func (n *Node) pulse() *wire.Pulse {
 		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
 		pulse.Epochs = n.raft.Epochs()
 	}
+	if pulse.FailsKafkaReads = n.failsKafkaReads(); n.knownLeader().Name == n.options.Name {
+		pulse.KafkaPorts = n.kafkaPortsInReach()
+	}
 	if !pulse.TakesWrites {
 		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.silentStrangers()
 	}

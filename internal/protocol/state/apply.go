@@ -63,6 +63,11 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 		}
 		return Applied{}, nil
 	}
+	if stored.KeyHolders != nil {
+		if s.noteKeyHolders(stored.KeyHolders); stored.RaiseLevel == 0 {
+			return Applied{}, nil
+		}
+	}
 	if stored.RaiseLevel != 0 {
 		return Applied{}, s.raiseLevel(record.Level(stored.RaiseLevel), stored.RaisedUnixMilli)
 	}

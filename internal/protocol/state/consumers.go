@@ -220,7 +220,7 @@ func (s *State) resumeConsumer(old *wire.Consumer, r *api.ResumeConsumer, readsA
 	if s.Level() < record.Level5 {
 		next, result.Message, err = resumedAtLevel4(s.Cluster(), old, r)
 	} else {
-		next, result.Message, err = resumed(s.Cluster(), old, r, readsArchive)
+		next, result.Message, err = resumed(s.Cluster(), old, r, readsArchive, s.index)
 	}
 	if err != nil {
 		return api.CommandResult{}, err

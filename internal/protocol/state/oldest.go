@@ -21,3 +21,9 @@ func OldestServed(c *wire.Cluster, readsArchive bool) (uint64, error) {
 	}
 	return OldestKept(c), nil
 }
+
+func (s *State) noteKeyHolders(holders *wire.KeyHolders) {
+	draft := s.draft()
+	draft.KeyHolders = holders
+	s.cluster.Store(draft)
+}

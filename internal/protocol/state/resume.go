@@ -37,7 +37,7 @@ type resumption struct {
 }
 
 // resumed returns a consumer as a resume leaves it, and the answer. The worker of each shard that changes is fenced.
-func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsumer, readsArchive bool) (*wire.Consumer, string, error) {
+func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsumer, readsArchive bool, entry uint64) (*wire.Consumer, string, error) {
 	r := resumption{ResumeConsumer: request, cluster: cluster}
 	r.oldest, r.unknown = OldestServed(cluster, readsArchive)
 	var notes shardNotes
@@ -46,6 +46,9 @@ func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsu
 		next, note, err := r.shard(shard)
 		if err != nil {
 			return nil, err
+		}
+		if r.From != 0 {
+			next.Moved = entry
 		}
 		notes.add(index, note)
 		reached = reached || next.Position+1 == r.From

@@ -45,7 +45,7 @@ func (s *State) resumeForLevel4(r api.ResumeConsumer, readsArchive bool) (*api.C
 	if cluster, old := s.Cluster(), s.Consumers().Named(r.Name); old != nil {
 		// The log answers a resume that it rejects, which may be the repeat of one that has run.
 		if then, _, rejection := resumedAtLevel4(cluster, old, &r); rejection == nil {
-			now, _, err := resumed(cluster, old, &r, readsArchive)
+			now, _, err := resumed(cluster, old, &r, readsArchive, 0)
 			if err != nil {
 				return nil, err
 			}

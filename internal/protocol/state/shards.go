@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -92,15 +93,19 @@ func (all Consumers) mayCreate(cluster *wire.Cluster, u *wire.ShardUpdate) bool 
 }
 
 func startOfSelfMade(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error) {
-	return OldestServed(cluster, u.Claim.ReadsArchive)
+	oldest, unknown := OldestServed(cluster, u.Claim.ReadsArchive)
+	return min(oldest, cmp.Or(u.Claim.CreateFrom, oldest)), unknown
 }
 
 // storedStart is startOfSelfMade by the rule of the log's level. See PlaceSelfMade.
 func storedStart(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error) {
-	return OldestServed(cluster, u.Claim.ReadsArchive && cluster.Level() >= record.Level5)
+	if cluster.Level() < record.Level5 {
+		return OldestServed(cluster, false)
+	}
+	return startOfSelfMade(cluster, u)
 }
 
-// PlaceSelfMade has a claim that makes a consumer name its position, if the log's level would otherwise leave the archive out.
+// PlaceSelfMade has a claim that makes a consumer name its position, if the log's level would otherwise start it too late.
 func (s *State) PlaceSelfMade(u *wire.ShardUpdate) error {
 	if s.Level() >= record.Level5 || s.Consumers().Named(u.Consumer) != nil {
 		return nil
@@ -142,7 +147,8 @@ func (s *State) ShardAfter(epoch uint64, u *wire.ShardUpdate) (*wire.Shard, erro
 
 // OnlyRenews reports whether a valid update leaves its shard as it is, and so needs no entry.
 func (all Consumers) OnlyRenews(u *wire.ShardUpdate) bool {
-	return u.Claim == nil && !u.Release && u.Position == all.Shard(u.Consumer, u.Shard).GetPosition()
+	shard := all.Shard(u.Consumer, u.Shard)
+	return u.Claim == nil && !u.Release && u.Position == shard.GetPosition() && bytes.Equal(u.Note, shard.GetNote())
 }
 
 // ChangesHolder reports whether an update begins or ends a lease. A worker waits for those, so they are not held back to fill an entry.
@@ -161,7 +167,9 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 			if token, counts := senderOf(cluster, u); counts {
 				c.Tokens = []string{token.Name}
 			}
-			all = all.with(c)
+			if all = all.with(c); u.Claim.CreateFrom != 0 && cluster.Level() >= record.Level5 && all.check(cluster, batch.Epoch, u) != nil {
+				continue // it starts behind a trim
+			}
 		} else if c == before.Named(u.Consumer) {
 			all = all.with(copyOfConsumer(c))
 		}
@@ -172,13 +180,18 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 }
 
 func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index uint64) *wire.Shard {
-	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First, Resharded: old.Resharded && !u.Claim.GetOwnPosition()}
+	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First, Note: old.Note, Resharded: old.Resharded && !u.Claim.GetOwnPosition()}
 	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
 	if u.Claim.GetOwnPosition() {
-		next.Position, next.Passed = claimedPosition(old, u), u.Passed
+		next.Position, next.Passed, next.Note = claimedPosition(old, u), u.Passed, nil
 	} else if u.Claim == nil && u.Position >= min(old.Position, served-1) {
 		// A save that comes late may take the cursor back, which only repeats records, but never to one that is not served.
-		next.Position, next.Passed = u.Position, u.Passed
+		if next.Position, next.Passed = u.Position, u.Passed; cluster.Level() >= record.Level5 {
+			next.Note = u.Note
+		}
+	}
+	if next.Position-next.Passed == old.Position-old.Passed {
+		next.Moved = old.Moved
 	}
 	if u.Claim != nil {
 		next.Fence, next.Worker, next.Nonce = index, u.Claim.Worker, u.Claim.Nonce

@@ -32,7 +32,10 @@ client = start()
 need(wait(lambda: 10 in handle(client), 30), "the client did not get ten records")
 need(wait(lambda: cluster.weir("consumer", "resume", "fraud", "--from", 5).returncode == 0, 40, 1), "the idle consumer could not be moved")
 cluster.fill(1)
-got = [] if "--control" in sys.argv else handle(client)
+try:
+    got = [] if "--control" in sys.argv else handle(client)
+except kafka.errors.GroupAuthorizationFailedError:
+    got = []
 client.close()
 got += handle(start())
 want(5 in got, f"after the move back to position 5, the group got only {got}")

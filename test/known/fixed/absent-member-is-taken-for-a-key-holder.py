@@ -33,7 +33,7 @@ else:
         step()
 cluster.leader()
 time.sleep(3)
-want(cluster.weir("consumer", "add", "audit", "--shards", 1).returncode == 5, "not refused"); cluster.must("consumer", "add", "audit", "--shards", 1, "--from", 16)
+cluster.must("consumer", "add", "audit", "--shards", 1)
 skip = cluster.weir("consumer", "resume", "audit", "--skip-trimmed")
 out = ROOT / "out"
 spawn(rig.WEIR, "tail", "--consumer", "audit", "--shard", 0, "--json", env=cluster.env, stdout=open(out, "w"), stderr=open(ROOT / "err", "w"))
