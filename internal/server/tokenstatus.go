@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/metrics"
 )
 
 // ShortStatus is for everybody alike, since a validator that cannot tell a removed
@@ -31,7 +32,7 @@ func shorten(s *api.Status) api.Status {
 		Info: s.Info, Short: true, Phase: s.Phase, Waiting: s.Waiting, Awaited: s.Awaited,
 		Ready: s.Ready, Term: s.Term, Leader: s.Leader, ForkedFrom: s.ForkedFrom,
 		FirstPosition: s.FirstPosition, LastPosition: s.LastPosition, BackedUp: s.BackedUp, ClockAgreed: s.ClockAgreed,
-		Gateways: s.Gateways, Voters: s.Voters, Bound: s.Bound, Flow: s.Flow, Ingress: s.Ingress, Storage: s.Storage, Validators: s.Validators,
+		Gateways: s.Gateways, Voters: s.Voters, Bound: s.Bound, Flow: s.Flow, Ingress: s.Ingress, Storage: *metrics.Coarse(s.Storage), Validators: s.Validators,
 		Regions: s.Regions,
 	}
 	short.Ingress.MostRefused = nil

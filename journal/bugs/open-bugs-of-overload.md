@@ -22,6 +22,8 @@ Half a core has 10 µs for each of the script's 50,000 forgeries a second, which
 
 Refusing everything while the queue is stale left 0 genuine writes a second of 1,000, against 4. Putting last the names that were lately forged would let anyone demote a gateway. [Pacing forgers' connections](../edge.md#forgers) has since mended it for gateways that connect directly or through an edge.
 
+No better way to tell forgeries would help. A trial build knew the script's forgers by name, and gave them a fixed answer without parsing their requests. It committed 25 and 34 genuine writes a second in two runs, against 50 in one run without it, on a shared machine. A fix must keep those requests from these cores.
+
 ## resends-wait-after-a-power-cut
 
 In a rush the index of the newest records is held in memory, and after a power cut it must be read from the log again, on a disk that the rush still fills. We tried writing it at once, which [costs 6% of a JSON rush](../a-horizon-for-ids.md). Then 387 attempts a second got `lookups_busy`, against 962, and 99 resends were answered, against 4, at a p99 of 13.5 s. Each lookup still reads cold pages behind the log's syncs. That mends too little for its price, and was undone. Reading faster cannot meet the script either: what was held covers about 80 MB of log, which is 20 s of the whole disk.

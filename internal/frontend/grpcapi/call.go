@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"context"
 	"errors"
+	"io"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -21,7 +22,10 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
-var errNotReading = status.Error(codes.Aborted, "the client stopped reading what it was sent")
+var (
+	errNotReading = status.Error(codes.Aborted, "the client stopped reading what it was sent")
+	errNoRequest  = api.Errorf(api.Malformed, "the call ended with no request")
+)
 
 // call is one call of a Weir method.
 type call struct {
@@ -51,7 +55,7 @@ func (s *Server) handler(method func(*call) error) grpc.StreamHandler {
 			return weirpb.FromError(cause)
 		}
 		if _, ok := status.FromError(err); !ok {
-			s.Log.Error("a call failed unexpectedly", "cause", err)
+			s.failures.Do(func() { s.Log.Error("a call failed unexpectedly", "cause", err) })
 			return status.Error(codes.Internal, "the validator failed; its log has the cause")
 		}
 		return err
@@ -89,7 +93,26 @@ func (c *call) receiveRead(request any) error {
 	if err := bearer.Authorize(c.svc, c.authorization(), api.RoleRead); err != nil {
 		return err
 	}
-	return c.stream.RecvMsg(request)
+	c.link.standing.Prove()
+	return c.receiveOnly(request)
+}
+
+// receiveOnly takes the one message of a call.
+func (c *call) receiveOnly(request any) error {
+	err := c.receiveNext(request)
+	if errors.Is(err, io.EOF) {
+		return errNoRequest
+	}
+	return err
+}
+
+// receiveNext blames the client for a message that is cut short, to which gRPC gives no status.
+func (c *call) receiveNext(request any) error {
+	err := c.stream.RecvMsg(request)
+	if _, hasStatus := status.FromError(err); hasStatus || errors.Is(err, io.EOF) {
+		return err
+	}
+	return api.Errorf(api.Malformed, "the request could not be read: %v", err)
 }
 
 // sendMessage is send for a generated message.

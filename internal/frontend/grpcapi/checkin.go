@@ -7,7 +7,7 @@ func (c *call) checkIn() error {
 		return cause
 	}
 	var request weirpb.CheckInRequest
-	if err := c.stream.RecvMsg(&request); err != nil {
+	if err := c.receiveOnly(&request); err != nil {
 		return err
 	}
 	ctx, cancel := c.context()

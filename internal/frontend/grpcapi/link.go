@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/shield"
 )
 
 // sweepInterval is how often a link looks for a stall.
@@ -29,15 +30,11 @@ type linkListener struct {
 
 func (l linkListener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
-	for err == nil && !l.budget.Links.Take(1) {
-		c.Close()
-		c, err = l.Listener.Accept()
-	}
 	if err != nil {
 		return nil, err
 	}
 	link := newLink(c, &l.budget.Transit)
-	link.onClose = func() { l.budget.Links.Give(1) }
+	link.standing = &c.(*limits.Conn).Standing
 	return handshaking{link, context.AfterFunc(l.running, func() { link.Close() })}, nil
 }
 
@@ -68,9 +65,8 @@ func (h handshaking) Close() error {
 type link struct {
 	net.Conn
 	// in buffers for the transport, so that the meter is never ahead of it by a frame.
-	in *bufio.Reader
-	// onClose, if set, is called once.
-	onClose func()
+	in       *bufio.Reader
+	standing *shield.Standing
 
 	mu     sync.Mutex
 	lease  limits.Lease
@@ -126,6 +122,14 @@ func (l *link) begin(onEnd func()) (s *stream) {
 		}
 	})
 	return s
+}
+
+// strangersCalls counts its calls in progress, unless its sender is known.
+func (l *link) strangersCalls() (calls int) {
+	if !l.standing.Known() {
+		l.measure(func(m *meter) { calls = len(m.open) })
+	}
+	return calls
 }
 
 // measure charges for the change that act makes in what the meter holds. If it
@@ -220,9 +224,6 @@ func (l *link) closeIfStalled() {
 
 func (l *link) Close() error {
 	l.mu.Lock()
-	if !l.closed && l.onClose != nil {
-		l.onClose()
-	}
 	l.closed = true
 	for id := range l.meter.open {
 		l.meter.forget(id)

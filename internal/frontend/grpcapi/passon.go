@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
@@ -21,6 +23,9 @@ type Validators interface {
 	// Call runs call with a validator's connection, and with another's if that fails before it has called heard.
 	Call(ctx context.Context, call func(ctx context.Context, to *grpc.ClientConn, heard func()) error) error
 }
+
+// publicMethods are those that a validator answers with no token.
+var publicMethods = []string{weirpb.Weir_Info_FullMethodName, weirpb.Weir_LookupOwn_FullMethodName, weirpb.Weir_CheckIn_FullMethodName}
 
 // reading is handler for a method that an edge passes on.
 func (s *Server) reading(method func(*call) error) grpc.StreamHandler {
@@ -33,7 +38,7 @@ func (s *Server) reading(method func(*call) error) grpc.StreamHandler {
 // passOn has a validator answer the call, and judge its token.
 func (c *call) passOn() error {
 	var request rawMessage
-	if err := c.stream.RecvMsg(&request); err != nil {
+	if err := c.receiveOnly(&request); err != nil {
 		return err
 	} else if len(*request.bytes) > maxQueryBytes {
 		return api.Errorf(api.TooLarge, "only a request with writes may be over %d bytes", maxQueryBytes)
@@ -57,7 +62,11 @@ func (c *call) passOn() error {
 				return err
 			}
 			_ = answers.SendMsg(mem.BufferSlice{mem.SliceBuffer(*request.bytes)}) // receiving tells why it failed
-			return c.copyAnswers(answers, heard)
+			return c.copyAnswers(answers, func() {
+				if heard(); !slices.Contains(publicMethods, method) {
+					c.link.standing.Prove()
+				}
+			})
 		})
 		if err != nil && c.running.Err() != nil {
 			return feed.ErrStopping

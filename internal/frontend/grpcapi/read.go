@@ -20,7 +20,7 @@ import (
 
 func (c *call) info() error {
 	var request weirpb.InfoRequest
-	if err := c.stream.RecvMsg(&request); err != nil {
+	if err := c.receiveOnly(&request); err != nil {
 		return err
 	}
 	ctx, cancel := c.context()
@@ -59,7 +59,7 @@ func (c *call) lookupOwn() error {
 		return cause
 	}
 	var request weirpb.OwnLookupRequest
-	if err := c.stream.RecvMsg(&request); err != nil {
+	if err := c.receiveOnly(&request); err != nil {
 		return err
 	}
 	id, cause := weirpb.ParseID("id", request.GetId())

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -61,6 +62,7 @@ type Server struct {
 	Options
 	grpc        *grpc.Server
 	reflections *semaphore.Weighted
+	failures    *rate.Sometimes
 
 	// running ends at Shutdown, and with it every stream.
 	running context.Context
@@ -78,7 +80,7 @@ func NewEdge(writes submit.Forwarder, validators Validators, o Options) *Server 
 }
 
 func newServer(s *Server) *Server {
-	s.reflections = semaphore.NewWeighted(maxReflections)
+	s.reflections, s.failures = semaphore.NewWeighted(maxReflections), limits.LogPace()
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(newCodec()),
@@ -133,7 +135,7 @@ func (s *Server) Serve(l net.Listener) error {
 		config.NextProtos = []string{"h2"}
 		l = limits.ListenTLS(l, config)
 	}
-	err := s.grpc.Serve(linkListener{s.Budget.Listen(l, 0), s.Budget, s.running})
+	err := s.grpc.Serve(linkListener{s.Budget.ListenGRPC(l), s.Budget, s.running})
 	if errors.Is(err, grpc.ErrServerStopped) {
 		return nil
 	}
@@ -152,7 +154,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // admit counts a call before any memory is spent on it, and until all of that is free.
 // A client that does not read its answer keeps a call going after its handler has returned.
 func (s *Server) admit(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if !s.Budget.Calls.Take(1) {
+	link := linkOf(ctx)
+	if !s.Budget.TakeCall(link.strangersCalls()) {
 		return nil, weirpb.FromError(limits.ErrCalls)
 	}
 	reflects := strings.Contains(info.FullMethodName, "grpc.reflection.")
@@ -165,7 +168,7 @@ func (s *Server) admit(ctx context.Context, info *tap.Info) (context.Context, er
 			s.reflections.Release(1)
 		}
 	}
-	metered := linkOf(ctx).begin(end)
+	metered := link.begin(end)
 	if metered == nil {
 		end()
 		return nil, status.Error(codes.Unavailable, "the connection is closing")

@@ -22,7 +22,7 @@ type request struct {
 }
 
 func (c *call) receiveWrites(raw *rawMessage) (request, error) {
-	if err := c.stream.RecvMsg(raw); err != nil {
+	if err := c.receiveNext(raw); err != nil {
 		return request{}, err
 	}
 	c.link.measure(func(m *meter) { m.take(c.metered, prefixBytes+len(*raw.bytes)) })
@@ -110,7 +110,7 @@ func (c *call) writeOrdered() error { return c.writeOnce(true) }
 func (c *call) writeOnce(ordered bool) error {
 	r, err := c.receiveWrites(new(rawMessage))
 	if errors.Is(err, io.EOF) {
-		return api.Errorf(api.Malformed, "the call ended with no request")
+		return errNoRequest
 	} else if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (s *Server) apiError(err error) *api.Error {
 	if cause, ok := errors.AsType[*api.Error](err); ok {
 		return cause
 	}
-	s.Log.Error("a request failed unexpectedly", "cause", err)
+	s.failures.Do(func() { s.Log.Error("a request failed unexpectedly", "cause", err) })
 	return api.Errorf(reasonInternal, "the validator failed; its log has the cause")
 }
 

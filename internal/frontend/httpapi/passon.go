@@ -33,7 +33,8 @@ func (s *Server) passOnAllButWrites() {
 			if path == api.PathTail || path == api.PathRecords {
 				quota = &s.Budget.Readers
 			}
-			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.passOn(ctx, quota) }
+			needsToken := r.role != "" && path != api.PathStatus // anybody may get a short one
+			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.passOn(ctx, quota, needsToken) }
 		default: // it speaks of one validator
 			delete(s.routes, path)
 		}
@@ -41,7 +42,7 @@ func (s *Server) passOnAllButWrites() {
 }
 
 // passOn has a validator answer the request, and judge its token.
-func (s *Server) passOn(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
+func (s *Server) passOn(ctx *fasthttp.RequestCtx, quota *limits.Quota, needsToken bool) error {
 	lease := s.Budget.Bytes.Lease()
 	defer lease.Release()
 	request, err := s.copyRequest(ctx, &lease)
@@ -55,6 +56,9 @@ func (s *Server) passOn(ctx *fasthttp.RequestCtx, quota *limits.Quota) error {
 	if err != nil {
 		quota.Give(1)
 		return err
+	}
+	if needsToken && response.StatusCode == http.StatusOK {
+		conn(ctx).Standing.Prove()
 	}
 	answer := &passedBody{stream: stream{running: s.running, conn: conn(ctx)}, body: response.Body, quota: quota}
 	if size := response.ContentLength; size >= 0 && size <= copiedBytes {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
+	"golang.org/x/time/rate"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/threads"
@@ -71,6 +72,7 @@ type Server struct {
 	dealt     atomic.Uint64
 	accepts   acceptPace
 	newcomers newcomers
+	failures  *rate.Sometimes
 
 	// running ends at Shutdown, and with it every read that waits.
 	running context.Context
@@ -113,7 +115,7 @@ func NewEdge(writes submit.Forwarder, validators http.RoundTripper, withMetrics 
 }
 
 func newServer(target submit.Target, o Options) *Server {
-	s := &Server{target: target, Options: o, routes: map[string]*route{}}
+	s := &Server{target: target, Options: o, routes: map[string]*route{}, failures: limits.LogPace()}
 	s.running, s.stop = context.WithCancel(context.Background())
 
 	const get, post = http.MethodGet, http.MethodPost
@@ -310,7 +312,11 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 	if r.role == "" || r.path == api.PathStatus { // which checks the token itself
 		return nil
 	}
-	return bearer.Authorize(s.svc, authorization(ctx), r.role)
+	err := bearer.Authorize(s.svc, authorization(ctx), r.role)
+	if err == nil {
+		conn(ctx).Standing.Prove()
+	}
+	return err
 }
 
 func (s *Server) checkLog(h *fasthttp.RequestHeader, writes bool) *api.Error {

@@ -36,7 +36,7 @@ var (
 // conn is one client's connection. As in Kafka, its requests are answered one at a time.
 type conn struct {
 	*Server
-	socket net.Conn
+	socket *limits.Conn
 	in     *bufio.Reader
 	// memory is what the present request and its response hold, which is held bytes.
 	memory limits.Lease

@@ -76,6 +76,7 @@ func (c *conn) logIn(message []byte) error {
 	err := c.svc.Authorize(c.token, api.RoleRead)
 	if err == nil {
 		c.login = loggedIn
+		c.socket.Standing.Prove()
 	}
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/base/threads"
@@ -38,6 +40,8 @@ type Budget struct {
 	Search *Lane
 
 	maxSurplus int
+	// These hold Connections and Links.
+	strangers, strangeLinks strangers
 }
 
 // historyShare gives competing replays a sixteenth of the cores while writes come in, if they
@@ -95,6 +99,9 @@ var (
 	ErrReaders     = hint.Errorf(api.OverCapacity, hint.Vacancy, "this validator has all the readers that limits.readers allows")
 )
 
+// LogPace limits a line of the log that clients can cause.
+func LogPace() *rate.Sometimes { return &rate.Sometimes{First: 10, Interval: 10 * time.Second} }
+
 // Quota is a counter with a limit. Nothing ever waits for it.
 type Quota struct {
 	limit    int64
@@ -104,10 +111,17 @@ type Quota struct {
 
 // Take takes n, or takes nothing and returns false.
 func (q *Quota) Take(n int64) bool {
+	taken := q.takeWithin(n, q.limit)
+	if !taken {
+		q.refusals.Add(1)
+	}
+	return taken
+}
+
+func (q *Quota) takeWithin(n, limit int64) bool {
 	for {
 		used := q.used.Load()
-		if used+n > q.limit {
-			q.refusals.Add(1)
+		if used+n > limit {
 			return false
 		}
 		if q.used.CompareAndSwap(used, used+n) {

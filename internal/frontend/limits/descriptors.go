@@ -9,7 +9,7 @@ import (
 
 const (
 	// ownDescriptors is kept for the process's own files and links. A validator needs the most:
-	// 32 closed segments, a file for each worker, and four connections for each of 32 members.
+	// 32 closed segments, a file for each worker, four connections for each of 32 members, and mostLeaving.
 	ownDescriptors = 256
 	// mostVisitors is the most of each kind of connection that is held only for a moment.
 	mostVisitors = 256

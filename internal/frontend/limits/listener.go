@@ -31,7 +31,7 @@ const (
 
 const (
 	surplusLife = 2 * time.Second
-	// surplusTurn is how long a surplus connection that has spoken is safe from newer ones. Without it, a flood would leave none the time to be answered.
+	// surplusTurn is how long a surplus connection that is not stalled is safe from newer ones. Without it, a flood would leave none the time to be answered.
 	surplusTurn   = 100 * time.Millisecond
 	lingerTime    = time.Second
 	acceptBackoff = 50 * time.Millisecond
@@ -43,22 +43,30 @@ const (
 // Listener counts its connections against a Budget.
 type Listener struct {
 	net.Listener
-	admitted *Quota
-	surplus  Quota
+	budget  *Budget
+	grpc    bool
+	surplus Quota
 	// latest has the surplus connections, oldest first, among some that have closed. Only Accept uses it.
 	latest []*Conn
 	close  func() error
 }
 
-// Listen wraps l. Past the limit it still accepts up to surplus connections,
+// Listen wraps l. At the limit a stranger makes way. Failing that, it still accepts up to surplus connections,
 // for a moment each, so that the server can tell them why it is turning them
-// away. Any more take the place of one that is old, silent or of a host with many, or are closed at once.
+// away. Any more take the place of one that is old, stalled or of a host with many, or are closed at once.
 func (b *Budget) Listen(l net.Listener, surplus int) *Listener {
 	GrowTable(int(b.Connections.Limit()))
 	return &Listener{
-		Listener: l, admitted: &b.Connections,
+		Listener: l, budget: b,
 		surplus: Quota{limit: int64(min(surplus, b.maxSurplus))}, close: sync.OnceValue(l.Close),
 	}
+}
+
+// ListenGRPC is Listen for connections that count against Links too. It takes no surplus.
+func (b *Budget) ListenGRPC(l net.Listener) *Listener {
+	limited := b.Listen(l, 0)
+	limited.grpc = true
+	return limited
 }
 
 // Close may be called more than once.
@@ -68,25 +76,32 @@ func (l *Listener) Close() error { return l.close() }
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		c, err := l.Listener.Accept()
-		switch {
+		switch conn := (&Conn{Conn: c, came: time.Now()}); {
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 			// Running out of descriptors passes; it must not stop the server.
 			time.Sleep(acceptBackoff)
 		case err != nil:
 			return nil, err
-		case l.admitted.Take(1):
+		case l.admit(conn):
 			limitUnsent(c)
-			return &Conn{Conn: c, quota: l.admitted}, nil
+			return conn, nil
 		case l.takeSurplus(hostOf(c)):
-			conn := &Conn{Conn: c, quota: &l.surplus, visit: &visit{
-				host: hostOf(c), came: time.Now(), expiry: time.AfterFunc(surplusLife, func() { c.Close() }),
-			}}
+			conn.seats, conn.visit = []seat{{quota: &l.surplus}}, &visit{host: hostOf(c), expiry: time.AfterFunc(surplusLife, func() { c.Close() })}
 			l.latest = append(l.latest, conn)
 			return conn, nil
 		default:
 			c.Close()
 		}
 	}
+}
+
+func (l *Listener) admit(c *Conn) bool {
+	b := l.budget
+	if (!l.grpc || b.seat(c, &b.Links, &b.strangeLinks)) && b.seat(c, &b.Connections, &b.strangers) {
+		return true
+	}
+	c.leaveSeats()
+	return false
 }
 
 // takeSurplus keeps clients that say nothing from holding every place, which the probes need too.
@@ -108,15 +123,13 @@ func (l *Listener) leastDeserving(host string) *Conn {
 		return nil
 	}
 	oldest, lead := l.latest[0], 0
-	if time.Since(oldest.visit.came) >= surplusTurn {
+	if time.Since(oldest.came) >= surplusTurn {
 		return oldest
 	}
 	for i, c := range l.latest {
 		// A probe's first bytes come just behind its connection, so the newer half may be about to speak.
-		if v := c.visit; !v.spoke && i < len(l.latest)/2 {
-			if v.spoke = hasSpoken(c.Conn); !v.spoke {
-				return c
-			}
+		if i < len(l.latest)/2 && c.isStalled() {
+			return c
 		}
 		switch c.visit.host {
 		case host:
@@ -129,6 +142,22 @@ func (l *Listener) leastDeserving(host string) *Conn {
 		return oldest
 	}
 	return nil
+}
+
+// isStalled reports whether a surplus connection has said nothing, or its server waits for it to say more.
+func (c *Conn) isStalled() bool {
+	v := c.visit
+	v.spoke = v.spoke || hasSpoken(c.Conn)
+	return !v.spoke || v.awaited.Load() && !hasUnread(c.Conn)
+}
+
+func hasUnread(c net.Conn) (has bool) {
+	withSocket(c, func(fd int) {
+		var first [1]byte
+		n, _, _ := unix.Recvfrom(fd, first[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		has = n > 0
+	})
+	return has
 }
 
 func hostOf(c net.Conn) string {
@@ -168,21 +197,29 @@ type Conn struct {
 	net.Conn
 	Standing shield.Standing
 
-	quota                 *Quota
-	visit                 *visit // nil unless it is surplus
-	heard                 bool
-	linger, closed, freed atomic.Bool
+	came                             time.Time
+	seats                            []seat
+	visit                            *visit // nil unless it is surplus
+	heard                            bool
+	linger, dismissed, closed, freed atomic.Bool
 }
 
 // visit is the short stay of a surplus connection.
 type visit struct {
-	host   string
-	came   time.Time
-	expiry *time.Timer
-	spoke  bool // as far as Accept knows
+	host    string
+	expiry  *time.Timer
+	spoke   bool        // as far as Accept knows
+	awaited atomic.Bool // during a Read
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	if c.dismissed.Load() {
+		return 0, io.EOF
+	}
+	if c.Surplus() {
+		c.visit.awaited.Store(true)
+		defer c.visit.awaited.Store(false)
+	}
 	n, err := c.Conn.Read(p)
 	if g := guardOf(c.Conn); g != nil && n > 0 {
 		if g.unexplained = 0; !c.heard && !g.endHandshake() {
@@ -224,6 +261,6 @@ func (c *Conn) Close() error {
 
 func (c *Conn) free() {
 	if !c.freed.Swap(true) {
-		c.quota.Give(1)
+		c.leaveSeats()
 	}
 }

@@ -54,3 +54,22 @@ func TestNoFloodOfSilentOrStalledClientsShutsAProbeOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientThatStallsAfterAByteMakesWayForItsOwnHost(t *testing.T) {
+	p := newPort(t, 0, 4)
+	for range 4 {
+		client, served := p.connect()
+		_, _ = client.Write([]byte("G"))
+		if _, err := served.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+		go served.Read(make([]byte, 1)) //nolint:errcheck // it ends with the connection
+		for !served.visit.awaited.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		served.came = time.Now().Add(time.Hour) // so that it is not too old, however slow the test
+	}
+	if !p.takeSurplus("127.0.0.1") {
+		t.Error("a probe would find no place")
+	}
+}

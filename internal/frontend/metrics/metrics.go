@@ -64,7 +64,7 @@ func (s sink) status(status api.Status) {
 	s.outboxes(status.Outboxes)
 	s.archive(status.Archive)
 	s.consumers(status.Consumers)
-	s.storage(coarse(status.Storage))
+	s.storage(Coarse(status.Storage))
 	for i := range status.Validators {
 		s.peer(&status.Validators[i])
 	}

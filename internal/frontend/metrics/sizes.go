@@ -13,7 +13,8 @@ import (
 // token, and so show no exact count of stored or replicated bytes.
 const sizeStep = 16 << 20
 
-func coarse(storage api.StorageStatus) *api.StorageStatus {
+// Coarse is what anybody may know of a validator's storage.
+func Coarse(storage api.StorageStatus) *api.StorageStatus {
 	storage.LogBytes = (storage.LogBytes + sizeStep - 1) / sizeStep * sizeStep
 	storage.FreeBytes = storage.FreeBytes / sizeStep * sizeStep
 	return &storage

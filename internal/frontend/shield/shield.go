@@ -39,7 +39,7 @@ const (
 
 // Standing is what is known of one connection. The zero value is that of a new one.
 type Standing struct {
-	suspect atomic.Bool
+	suspect, known atomic.Bool
 
 	mu        sync.Mutex
 	forgeries int
@@ -50,6 +50,16 @@ type Standing struct {
 
 // Suspect reports whether its next write is more likely forged than not.
 func (c *Standing) Suspect() bool { return c.suspect.Load() }
+
+// Prove takes a valid token, or a write for which ProvesSender holds.
+func (c *Standing) Prove() {
+	if !c.known.Load() {
+		c.known.Store(true)
+	}
+}
+
+// Known reports whether Prove has been called.
+func (c *Standing) Known() bool { return c.known.Load() }
 
 // Learn takes results of its writes, and counts the forgeries among them.
 func (c *Standing) Learn(results []api.Result) (forged int) {

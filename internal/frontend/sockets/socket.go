@@ -42,7 +42,9 @@ type Socket struct {
 	local, remote net.Addr
 	attached      stream // nil while it is detached
 
-	fd int
+	// moving is held while attached or fd changes, for the sake of CloseRead.
+	moving sync.Mutex
+	fd     int
 	// readable is false once a read has emptied the socket. hungUp keeps it true, since
 	// the end of the stream may have come with the last bytes.
 	readable, hungUp bool
@@ -75,6 +77,8 @@ func (l listener) Accept() (net.Conn, error) {
 // Detach takes the socket from the runtime. No other call may be under way. After an
 // error, such as a lack of descriptors, it is still attached.
 func (s *Socket) Detach() error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
 	raw, err := s.attached.SyscallConn()
 	if err != nil {
 		return err
@@ -94,7 +98,9 @@ func (s *Socket) Detach() error {
 // It must not be in a Set.
 func (s *Socket) Attach(deadline time.Time) error {
 	unsent := s.unsent
+	s.moving.Lock()
 	s.attached, s.unsent = os.NewFile(uintptr(s.fd), "socket"), nil
+	s.moving.Unlock()
 	// This also fails if the runtime could not take it.
 	if err := s.attached.SetWriteDeadline(deadline); err != nil || len(unsent) == 0 {
 		return err
@@ -201,9 +207,26 @@ func (s *Socket) Close() error {
 	if s.attached != nil {
 		return s.attached.Close()
 	}
+	s.moving.Lock()
+	defer s.moving.Unlock()
 	fd := s.fd
 	s.fd = -1
 	return syscall.Close(fd)
+}
+
+// CloseRead wakes its reader with the end of the stream. Any goroutine may call it, at any time.
+func (s *Socket) CloseRead() (err error) {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	if s.attached == nil {
+		return unix.Shutdown(s.fd, unix.SHUT_RD)
+	}
+	raw, err := s.attached.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_RD) })
+	return errors.Join(controlErr, err)
 }
 
 // SyscallConn fails while the socket is detached.

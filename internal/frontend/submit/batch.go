@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/frontend/shield"
 	"github.com/weirlog/weir/internal/protocol/ingress"
 )
 
@@ -138,10 +139,14 @@ func (b *Batch) Finish() {
 		b.Results[r.index] = Failure(r.cause)
 	}
 	var committed uint64
+	proved := false
 	for i := range b.Results {
-		if b.Results[i].Outcome == api.Committed {
-			committed++
+		if r := &b.Results[i]; r.Outcome == api.Committed {
+			committed, proved = committed+1, proved || shield.ProvesSender(r)
 		}
+	}
+	if proved && b.From != nil {
+		b.From.Standing.Prove()
 	}
 	if committed > 0 {
 		b.acks.Observe(time.Since(b.started), committed)
