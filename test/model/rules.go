@@ -12,14 +12,16 @@ const (
 	voidMarkers     clause = "void-markers"     // a start is ignored once the log names a later one
 	givenUpProofs   clause = "given-up-proofs"  // a vote in a unanimous election costs the voter its proof
 	everyMinority   clause = "every-minority"   // the old disks are a minority of each configuration, and not only of the last
+	censusEnd       clause = "census-end"       // after a census, an unproved voter votes only for a log as long as every voter's
+	censusTerm      clause = "census-term"      // and it votes and follows only in a term that no voter had reached
 )
 
-var clauses = []clause{silence, newEntry, provedCandidate, namedStarts, electedStarts, voidMarkers, givenUpProofs, everyMinority}
+var clauses = []clause{silence, newEntry, provedCandidate, namedStarts, electedStarts, voidMarkers, givenUpProofs, everyMinority, censusEnd, censusTerm}
 
 type model struct {
 	configurations                           []configuration
 	voters, terms, entries, boots, tableBits int
-	snapshots, formerHosts                   bool
+	snapshots, formerHosts, censuses         bool
 	without                                  clause
 }
 
@@ -57,6 +59,7 @@ func (m *moves) all() {
 			m.lead(i)
 		}
 		m.learnMembers(i)
+		m.takeCensus(i)
 		m.fail(i)
 		for j := range m.voters {
 			if j != i {
@@ -207,6 +210,7 @@ func (m *moves) hear(j, i int) {
 func (m *moves) vote(j, i int) {
 	a, b := &m.from.voters[i], &m.from.voters[j]
 	asked := a.roll == 0 && b.proved() && m.configurations[a.configuration].voters().has(j) || a.roll.has(j) && (a.named[j] == b.start || m.without == namedStarts)
+	asked = asked || a.roll == 0 && m.afterCensus(b, a.term) && (a.end() >= b.census.end || m.without == censusEnd)
 	if !asked || a.granted.has(j) || a.term == b.term && b.voted || a.end() < b.end() {
 		return
 	}
@@ -249,6 +253,9 @@ func (m *moves) admit(j, i int) {
 	}
 	admitAt := func(index uint8) {
 		m.try("is admitted by", j, i, func(_ *state, v *voter) { v.admittedAt = max(v.admittedAt, endAt(a.term, index)) })
+	}
+	if m.afterCensus(b, a.term) {
+		admitAt(0)
 	}
 	for k, e := range a.log[:a.length] {
 		if index := uint8(k + 1); e.term == a.term && (e.names[j] == b.start || e.elects && m.without == electedStarts) {

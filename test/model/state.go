@@ -105,7 +105,8 @@ type memory struct {
 
 type voter struct {
 	// old is set from when it loses data until it is proved again.
-	old bool
+	old    bool
+	census census
 	disk
 	memory
 }
