@@ -32,6 +32,8 @@ type machine struct {
 
 	// installed is the level that its release reads.
 	installed record.Level
+	// knowsNoProofs has it elect and lead as release 0.4.0 does.
+	knowsNoProofs bool
 
 	drive  drive
 	marker *marker.Marker
@@ -137,7 +139,7 @@ func (m *machine) start() {
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, Regions: regions, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
-		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, Mount: m.mount, TrustOwnDisk: m.plan.trustOwnDisk,
+		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, Mount: m.mount, TrustOwnDisk: m.plan.trustOwnDisk || m.knowsNoProofs,
 		PackBytes: m.plan.packBytes, WorkerBytes: m.plan.workerBytes,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
 		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes,

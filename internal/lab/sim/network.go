@@ -177,6 +177,10 @@ func (s *socket) receive(lane wire.Lane, m *wire.Message) {
 			p.failf("a message from %s does not survive encoding", peer)
 		}
 	}
+	if m.Pulse != nil && (p.knowsNoProofs || peer.knowsNoProofs) {
+		m = proto.CloneOf(m)
+		m.Pulse.Start, m.Pulse.Unproved, m.Pulse.Admits = nil, false, nil
+	}
 	p.onLoop(func() {
 		p.hear(peer.machine, m)
 		p.node.OnMessage(peer.name, lane, m)

@@ -42,6 +42,8 @@ type Machine interface {
 	Apply(e *raftpb.Entry) *raftpb.ConfChangeV2
 	// Roll is nil unless a unanimous election is both needed and possible.
 	Roll(now time.Time) *Roll
+	// Census is nil unless the present start has taken one.
+	Census() *Census
 	// SetStart changes this validator's start, and saves that with the next change on disk.
 	SetStart(*wire.Start)
 	// EntryNaming returns the data of an entry that admits some starts.

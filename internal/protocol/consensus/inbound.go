@@ -59,7 +59,10 @@ func (r *Raft) step(now time.Time, from *peers.Peer, m *raftpb.Message, namedSta
 }
 
 func (r *Raft) passesGuards(now time.Time, from *peers.Peer, m *raftpb.Message, namedStart uint64) bool {
-	if !r.takes(from, m) || !r.mayHear(from, m, namedStart) || r.endangersEpoch(from, m) {
+	if !r.takes(from, m) {
+		return false
+	}
+	if r.admitByCensus(from, m); !r.mayHear(from, m, namedStart) || r.endangersEpoch(from, m) {
 		return false
 	}
 	if r.proofs.forgot = r.proofs.forgot || r.provesLoss(m); r.proofs.forgot {

@@ -120,7 +120,7 @@ func (r *Raft) mayHear(from *peers.Peer, m *raftpb.Message, namedStart uint64) b
 	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return namedStart == own.Id || namedStart == 0 && r.Proved()
+		return namedStart == own.Id || namedStart == 0 && (r.Proved() || r.censusFor(from).allows(m))
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		return r.campaign.roll != nil || r.Proved()
 	case raftpb.MsgTimeoutNow:

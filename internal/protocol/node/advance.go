@@ -59,6 +59,7 @@ func (n *Node) tick(now time.Time) {
 	n.scope = n.refusalScope(now)
 	n.tendHold(now)
 	n.tendIdentity(now)
+	n.takeCensus(now)
 	n.learnMembers()
 	n.commands.Expire(now)
 	n.tendShards(now)

@@ -32,6 +32,7 @@ type identity struct {
 	tailCut bool
 	// wentBack is set from when the marker shows that the folder is an old one until it is proved.
 	wentBack bool
+	census   census
 }
 
 func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error {
@@ -164,7 +165,7 @@ func (n *Node) tendIdentity(now time.Time) {
 		}
 		n.writer.Flush()
 	}
-	if n.running() && !n.proved() && n.spared(now) &&
+	if n.running() && !n.peers.Self.Start.Admitted() && n.spared(now) &&
 		slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return leads(p) && p.Pulse.Start == nil }) {
 		n.retire("its disk is unproved, and a leader of release 0.4.0 can admit it only under a new ID")
 		return

@@ -30,7 +30,8 @@ type attendance struct {
 	// bereft names a validator that knows, from its marker or the archive, of a commit which this one's log lacks.
 	bereft string
 	// sole is set if no other validator could contradict this one's disk.
-	sole bool
+	sole   bool
+	census consensus.Census
 }
 
 // takeAttendance goes by the members that have been applied, as Raft does. Raft must be running.
@@ -41,7 +42,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
 	own := &wire.Pulse{
 		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),
-		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(),
+		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(), Term: n.raft.Term(),
 	}
 	for _, m := range cluster.Roster.Members {
 		pulse := own
@@ -56,6 +57,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		if wire.CompareEnds(pulse.GetLostCommit().Value(), n.raft.Last()) > 0 {
 			a.bereft = m.Name
 		}
+		a.census.Note(0, pulse.GetApplied().Value(), pulse.GetFetched().Value(), pulse.GetLostCommit().Value())
 		for _, name := range pulse.GetStrangers() {
 			if !n.everListed(name) && !slices.Contains(a.missing, name) {
 				a.missing = append(a.missing, name)
@@ -109,7 +111,7 @@ func (a *attendance) add(m *wire.Member, pulse *wire.Pulse) {
 	case runs && pulse.RaftId == m.Voter:
 		// Release 0.4.0 has no starts, and votes whichever is named.
 		a.present = append(a.present, cmp.Or(pulse.Start, &wire.Start{RaftId: m.Voter, Id: pulse.Run | 1}).At(nil))
-		if !pulse.Unproved {
+		if a.census.Note(pulse.Term, pulse.Last()); !pulse.Unproved {
 			a.proved = append(a.proved, m.Voter)
 		}
 	}
@@ -216,7 +218,7 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 	case a.bereft != "" && longest:
 		return a.bereft + " knows from its marker or the archive that entries have committed which no voter holds; bring back the newest folders, or see `weir restore`. To go on without those, " + goOn, awaited
 	case len(old) > 0:
-		return "too few voters have proved their disks, and release 0.4.0 cannot win the unanimous election that this needs; if that lasts, upgrade " + strings.Join(old, ", ") + " now", old
+		return "too few voters have proved their disks, so they compare their logs before they elect a leader; if that lasts, upgrade " + strings.Join(old, ", ") + " now", old
 	case a.sole && !n.trustsDisk():
 		return "it is the only voter, and nothing shows that its disk is not an old snapshot. To go on, " + goOn, awaited
 	}

@@ -187,6 +187,14 @@ func (t *Table) SteadyLinks(now time.Time) (links int) {
 	return links
 }
 
+// SpokeTogether reports whether each of some peers sent its last pulse when all their present links were up.
+func (t *Table) SpokeTogether(peers []*Peer) bool {
+	return !slices.ContainsFunc(peers, func(p *Peer) bool {
+		since := t.clockMicros(p.LinkedAt.Add(leastTimeout)) // the margin is for clocks that run at different rates
+		return slices.ContainsFunc(peers, func(q *Peer) bool { return q.Pulse.EchoMicros < since })
+	})
+}
+
 // Votes reports whether id is the voter of that name.
 func (t *Table) Votes(name string, id uint64) bool {
 	return id != 0 && t.roster.Member(name).GetVoter() == id
