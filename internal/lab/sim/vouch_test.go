@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	datafolder "github.com/weirlog/weir/internal/operator/folder"
 )
 
 // vouchTwice leaves the first vouch's winner alone with its epoch, of which it has applied nothing. On some seeds
@@ -118,5 +119,21 @@ func TestValidatorsRejoinARecoveredLogThatWasOnceVouchedFor(t *testing.T) {
 		w.healAll()
 		w.pass(2 * time.Second)
 		w.recoverFrom(founder)
+	})
+}
+
+func TestAFolderShowsAnEpochThatNoCheckpointHoldsYet(t *testing.T) {
+	schedule(t, 3, func(w *world, m *machine, others []*machine) {
+		w.blackOut(never)
+		w.isolate(m, others[0])
+		w.pass(time.Second)
+		epoch := w.vouch(m, others[1]).Epoch
+		f, err := datafolder.Inspect(m.drive.disk.Clone())
+		if err != nil {
+			w.failf("%v", err)
+		}
+		if summary, err := f.Summary(); err != nil || summary.Epoch != epoch || len(summary.Ancestors) != 1 {
+			w.failf("in epoch %d, the folder is shown as %+v: %v", epoch, summary, err)
+		}
 	})
 }

@@ -120,7 +120,7 @@ func PlanRecovery(ctx context.Context, dir disk.FS, o RecoveryOptions, progress 
 	if err := f.checkSealed(); err != nil {
 		return nil, fmt.Errorf("%w, so a retry could commit twice; use another validator's folder, or a backup", err)
 	}
-	// Every other validator will copy this log, so none of it may be damaged.
+	// Every other validator will copy this log, so none of it may be damaged, unless a trim has passed that.
 	current, err := f.replay(ctx, f.Log.Base().Index+1, progress)
 	if damage, ok := errors.AsType[*logstore.DamageError](err); ok {
 		if !o.DropFromDamage {
@@ -236,7 +236,7 @@ func (f *Folder) replay(ctx context.Context, from uint64, progress *Progress) (s
 	report := f.reporter(progress)
 	err := f.walk(ctx, from,
 		func(entries []*raftpb.Entry) error { return errors.Join(report(entries), applyAll(&s, entries)) },
-		func(index uint64) error { return &logstore.DamageError{Index: index} })
+		f.unlessTrimmed(func(index uint64) error { return &logstore.DamageError{Index: index} }))
 	return s.Snapshot(), err
 }
 

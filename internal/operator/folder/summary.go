@@ -1,14 +1,18 @@
 package folder
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -16,6 +20,8 @@ import (
 type Summary struct {
 	LogID api.LogID `json:"log_id"`
 	Epoch uint64    `json:"epoch"`
+	// EpochInDoubt is set if the folder does not know the entry that began it to be committed.
+	EpochInDoubt bool `json:"epoch_in_doubt,omitempty"`
 	// Ancestors are the epochs that it descends from, its parent first.
 	Ancestors []uint64 `json:"ancestors,omitempty"`
 	// Validator last ran on the folder. A backup has Finished instead, and holds all that had committed by then.
@@ -47,17 +53,42 @@ func (f *Folder) Summary() (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	cluster, base, last := f.cluster(), f.Log.Base(), f.Log.Last()
+	settled, cluster := f.cluster(), f.cluster()
+	if f.Label.Kind != Backup {
+		if settled, cluster, err = f.laterClusters(); err != nil {
+			return Summary{}, err
+		}
+	}
+	base, last := f.Log.Base(), f.Log.Last()
 	s := Summary{
 		LogID: api.LogID(cluster.LogId), Epoch: cluster.Epoch, Ancestors: ancestorsOf(cluster), Validator: local.Name, Finished: f.Label.Finished,
-		First: base.Position + 1, Last: last.Position, Committed: last.Position, Trimmed: cluster.Trim.GetPosition(),
-		LastTerm: last.Term, LastEntry: last.Index, LogBytes: f.Log.Bytes(),
+		First: base.Position + 1, Last: last.Position, Committed: last.Position, Trimmed: settled.Trim.GetPosition(),
+		LastTerm: last.Term, LastEntry: last.Index, LogBytes: f.Log.Bytes(), EpochInDoubt: cluster.Epoch != settled.Epoch,
 	}
 	if f.Label.Kind != Backup {
 		s.Suspect = f.found.Suspect
 		s.Committed, err = f.committed()
 	}
 	return s, err
+}
+
+// laterClusters brings the checkpoint, which may be seconds old, to the last known commit and to the log's end. It passes over damage.
+func (f *Folder) laterClusters() (committed, last *wire.Cluster, err error) {
+	var s state.State
+	s.Restore(f.Snapshot)
+	committed = s.Cluster()
+	err = f.walk(context.Background(), s.Index()+1, func(entries []*raftpb.Entry) error {
+		for _, e := range entries {
+			if _, err := s.Apply(e); err != nil {
+				return err
+			}
+			if e.GetIndex() <= f.found.State.Commit {
+				committed = s.Cluster()
+			}
+		}
+		return nil
+	}, func(uint64) error { return nil })
+	return committed, s.Cluster(), err
 }
 
 func ancestorsOf(cluster *wire.Cluster) (epochs []uint64) {
@@ -101,6 +132,9 @@ func (s Summary) Print(w io.Writer) error {
 		fmt.Fprintf(&text, "%-11s %s\n", name, fmt.Sprintf(format, args...))
 	}
 	line("Log", "%s, epoch %d", s.LogID, s.Epoch)
+	if s.EpochInDoubt {
+		line("In doubt", "the entry that began this epoch is not known to be committed")
+	}
 	if len(s.Ancestors) > 0 {
 		line("Ancestors", "%d, the latest of which is epoch %d", len(s.Ancestors), s.Ancestors[0])
 	}

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
@@ -38,9 +35,19 @@ func (f *Folder) checkUndamaged(ctx context.Context, progress *Progress) error {
 	if err := f.checkSealed(); err != nil {
 		return fmt.Errorf("a vouch answers only for a move, but %w", err)
 	}
-	return f.walk(ctx, f.Log.Base().Index+1, f.reporter(progress), func(index uint64) error {
+	return f.walk(ctx, f.Log.Base().Index+1, f.reporter(progress), f.unlessTrimmed(func(index uint64) error {
 		return fmt.Errorf("a vouch answers only for a move, but %s is damaged", f.describeEntry(index))
-	})
+	}))
+}
+
+// unlessTrimmed has a walk pass over damage in a validator's folder that nobody will read again.
+func (f *Folder) unlessTrimmed(damaged func(index uint64) error) func(index uint64) error {
+	return func(index uint64) error {
+		if through, err := f.dispensable(); err == nil && f.Label.Kind != Backup && index <= through.Index && f.cluster().Trim.GetIndex() <= f.found.State.Commit {
+			return nil
+		}
+		return damaged(index)
+	}
 }
 
 // vouchedIdentity returns the identity that a vouch brings back, or nil if the
@@ -76,13 +83,11 @@ func (f *Folder) vouchedIdentity(name string) (*wire.Local, error) {
 
 // checkVouchable needs the horizon at the log's end, since the checkpoint may be older than a trim.
 func (f *Folder) checkVouchable() error {
-	var s state.State
-	s.Restore(f.Snapshot)
-	err := f.walk(context.Background(), s.Index()+1, func(entries []*raftpb.Entry) error { return applyAll(&s, entries) }, func(uint64) error { return nil })
+	_, last, err := f.laterClusters()
 	if err != nil {
 		return err
 	}
-	return f.checkInvariants(s.Cluster().Horizon.GetPosition())
+	return f.checkInvariants(last.Horizon.GetPosition())
 }
 
 // Vouch takes an operator's word that the named validator's folder was moved on

@@ -37,7 +37,7 @@ func (n *Node) fetch(now time.Time) {
 	trim, _ := n.retention.TrimPoint()
 	n.transfers.Advance(now, transfer.Situation{
 		Trimmed: trim.Index, Votes: n.votes() && n.reachesBase(), Spared: func() bool { return n.spared(now) },
-		Index: n.index, Applied: n.applied.Index, Busy: n.changingFolder() || n.peers.Self.RaftID == 0,
+		Index: n.index, Applied: n.applied.Index, Checkpointed: n.upkeep.Checkpointed, Busy: n.changingFolder() || n.peers.Self.RaftID == 0,
 		CannotReach: func(base record.Mark) bool {
 			return n.running() && !n.raft.Holds(base) && n.writer.Idle() ||
 				n.replay.blockedAt != 0 && now.Sub(n.replay.blockedSince) > repairPatience

@@ -168,8 +168,13 @@ func (s Snapshot) Files() int { return len(s.Checkpoint.GetPageVersions()) + 1 }
 
 // CheckFile reads one of them, and fails with ErrNoCheckpoint if it is damaged or missing.
 func (s Snapshot) CheckFile(folder disk.FS, number int) error {
+	name, into := checkpointFile, proto.Message(&wire.Checkpoint{})
 	if versions := s.Checkpoint.GetPageVersions(); number < len(versions) {
-		return readMessage(folder, pageFile(number, versions[number]), &wire.GatewayPage{})
+		name, into = pageFile(number, versions[number]), &wire.GatewayPage{}
 	}
-	return readMessage(folder, checkpointFile, &wire.Checkpoint{})
+	_ = disk.WithFile(folder, name, func(f disk.File, size int64) error { // the read meets any trouble again
+		f.DropStalePages(0, size)
+		return nil
+	})
+	return readMessage(folder, name, into)
 }

@@ -34,6 +34,7 @@ type Planner struct {
 	start    start
 	// unsealableThrough is the last position of any damaged entry that was found below the trim point.
 	unsealableThrough uint64
+	givenUp           record.Mark
 }
 
 // Situation is how the validator stands at a tick.
@@ -41,6 +42,8 @@ type Situation struct {
 	// Index is nil while it has no log.
 	Index   *ids.Index
 	Applied uint64
+	// Checkpointed is the index of the saved state.
+	Checkpointed func() uint64
 	// Busy is set while something else is changing its folder.
 	Busy bool
 	// CannotReach reports that its log will never come to a mark by itself.
@@ -56,6 +59,7 @@ type Situation struct {
 func (p *Planner) Advance(now time.Time, s Situation) {
 	p.Expire(now, p.Peers.RoundTrip())
 	p.watchStart(now, s)
+	p.giveUpTrimmed(now, s)
 	if s.Busy || !p.TakeTurn(now) {
 		return
 	}
@@ -71,7 +75,7 @@ func (p *Planner) Advance(now time.Time, s Situation) {
 	case s.Index.Sealed() < sealedByPeers && !mustReset && !p.repairsTurn():
 		p.askForIDs(s.Index, sealedByPeers)
 	case mustReset:
-		p.Resets++
+		p.Resets, p.givenUp = p.Resets+1, record.Mark{}
 		p.ReplaceLog(base)
 	case p.Log.Flawed():
 		p.Store(p.Log.MendFlaw, func(err error) {
@@ -98,6 +102,28 @@ func (p *Planner) unsealable(applied uint64) uint64 {
 		}
 	}
 	return p.unsealableThrough
+}
+
+// giveUpTrimmed ends the search for damaged entries that a trim has passed, once no peer has mended them and no restart needs them.
+func (p *Planner) giveUpTrimmed(now time.Time, s Situation) {
+	if s.Index == nil || p.unsealableThrough == 0 || p.Trouble() == nil && len(p.Peers.Members(now)) > 0 {
+		return
+	}
+	trim := p.State.Cluster().GetTrim().Value()
+	for _, damaged := range p.Log.Damaged() {
+		if damaged.Index <= min(trim.Index, s.Applied, s.Checkpointed()) && damaged.Position <= s.Index.Sealed() {
+			p.givenUp = damaged
+			p.Log.GiveUp(damaged.Index)
+		}
+	}
+}
+
+// Base is the entry after which a peer can have every other from this log.
+func (p *Planner) Base() record.Mark {
+	if base := p.Log.Base(); base.Index >= p.givenUp.Index {
+		return base
+	}
+	return p.givenUp
 }
 
 // repairsTurn keeps IDs that no peer can give yet from holding up the repair of entries.

@@ -51,6 +51,8 @@ type File interface {
 	Allocate(size int64) error
 	// Sync makes the file's bytes and size durable, but not its name.
 	Sync() error
+	// DropStalePages makes the next read of a range give what the drive holds, if the page cache holds something else.
+	DropStalePages(offset, length int64)
 	// Born is when the file was created, which on Linux no copy of a file
 	// preserves. It is the zero time on a file system that does not record it.
 	Born() (time.Time, error)

@@ -42,3 +42,6 @@ func bypassCache(f osFile) (File, error) {
 		return err
 	})
 }
+
+// DropStalePages does nothing, since no read on macOS is sure to pass the page cache.
+func (osFile) DropStalePages(int64, int64) {}

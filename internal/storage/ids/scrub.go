@@ -3,6 +3,8 @@ package ids
 import (
 	"errors"
 	"slices"
+
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // ScrubCursor is how far a Scrub has come. A pass goes from the oldest run to the newest.
@@ -47,7 +49,17 @@ func (s *store) scrubRun(p piece, page *uint32, maxBytes int) (read int, done bo
 	pages := min(max(maxBytes/pageBytes, 1), int(p.run.pages-*page))
 	c := s.newCursor(p, pages)
 	defer c.release()
+	if c.file, err = s.open(p.run); err != nil {
+		return 0, false, err
+	}
 	c.number = *page
+	from, to := int64(c.number)*pageBytes, (int64(c.number)+int64(pages))*pageBytes
+	if int(c.number)+pages == int(p.run.pages) {
+		to = p.run.size
+	}
+	if file, stored := c.file.(disk.File); stored {
+		file.DropStalePages(from, to-from)
+	}
 	for range pages {
 		if c.nextPage(pages) == nil {
 			return read, false, c.err

@@ -28,13 +28,20 @@ func (l *Log) Damaged() []record.Mark {
 	return slices.Clone(l.damaged)
 }
 
+// GiveUp stops listing damage through an index, which a trim has passed. Reads still fail at it.
+func (l *Log) GiveUp(index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.givenUp, l.damaged = index, l.damaged[len(marksThrough(l.damaged, index)):]
+}
+
 // noteDamage lists an entry as damaged, and returns the error for its reader.
 // If the entry was replaced during the read, its successor gets a needless Repair.
 func (l *Log) noteDamage(index uint64) error {
 	var mark record.Mark
 	err := l.withEntry(index, func(s *segment) {
 		mark = s.markAt(index)
-		if i := len(marksThrough(l.damaged, index)); i == 0 || l.damaged[i-1].Index != index {
+		if i := len(marksThrough(l.damaged, index)); index > l.givenUp && (i == 0 || l.damaged[i-1].Index != index) {
 			l.damaged = slices.Insert(l.damaged, i, mark)
 			l.damaged = l.damaged[:min(len(l.damaged), maxDamaged)]
 		}

@@ -81,6 +81,8 @@ func (l *Log) checkSegment(sequence uint64) error {
 	if err != nil {
 		return err
 	}
+	s.file.DropStalePages(0, framesOffset)
+	s.file.DropStalePages(s.entriesEnd(), s.size-s.entriesEnd())
 	good, err := s.headerIsGood()
 	if good && s.active {
 		good, err = s.framesAreGood(s.entriesEnd(), s.size)

@@ -163,7 +163,8 @@ type Log struct {
 	// would bring back what followed it, so a segment that ends there must stay.
 	trimBelow uint64
 	damaged   []record.Mark // by index
-	flawed    uint64        // the sequence of a segment that awaits MendFlaw, or zero
+	givenUp   uint64
+	flawed    uint64 // the sequence of a segment that awaits MendFlaw, or zero
 	// suspect is whether the folder holds a suspicion, and renewed whether a
 	// new State.Local has been synced since Open.
 	suspect, renewed bool

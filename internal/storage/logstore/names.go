@@ -71,6 +71,15 @@ func (n *numberFile) set(fs disk.FS, value uint64) error {
 	return nil
 }
 
+// takeOver sets the number in another's file, and so needs no new inode.
+func (n *numberFile) takeOver(fs disk.FS, other *numberFile, value uint64) error {
+	if err := fs.Rename(numberedName(other.prefix, other.value), numberedName(n.prefix, value)); err != nil {
+		return err
+	}
+	n.value, n.exists, other.exists = value, true, false
+	return nil
+}
+
 func (n *numberFile) remove(fs disk.FS) error {
 	if !n.exists {
 		return nil

@@ -151,7 +151,7 @@ func (l *Log) restart(sequence uint64, base record.Mark) error {
 	l.segments = []*segment{next}
 	l.bytes += next.bytes
 	l.overrides++
-	l.damaged = nil
+	l.damaged, l.givenUp = nil, 0
 	files := l.forget(old)
 	l.mu.Unlock()
 	return errors.Join(releaseAll(files), l.removeBefore(sequence, sequencesOf(old)))

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"sort"
 )
@@ -34,6 +35,8 @@ func (l *Log) Scrub(cursor *uint64, maxBytes int) error {
 		case budget < int64(maxBytes) && run.bytes() > budget:
 			return run.file.release()
 		}
+		start := cmp.Or(gapStart, run.offset())
+		run.file.DropStalePages(start, run.offset()+run.bytes()-start)
 		if gapStart != 0 {
 			if err := l.checkGaps(&run, gapStart); err != nil {
 				return errors.Join(err, run.file.release())

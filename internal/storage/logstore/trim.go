@@ -51,7 +51,11 @@ func (l *Log) noteTrim(index uint64) error {
 	if err := l.writable(); err != nil || index <= l.trimmed.value {
 		return err
 	}
-	if err := unlessFull(l.trimmed.set(l.fs, index)); err != nil {
+	err := l.trimmed.set(l.fs, index)
+	if disk.IsFull(err) && !l.trimmed.exists && l.first.exists && len(l.leftovers) == 0 {
+		err = l.trimmed.takeOver(l.fs, &l.first, index) // which removeBefore would have to give up for room anyway
+	}
+	if err := unlessFull(err); err != nil {
 		return fmt.Errorf("note a trim: %w", err)
 	}
 	return l.mustHold(l.fs.SyncDir())

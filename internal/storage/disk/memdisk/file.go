@@ -257,3 +257,11 @@ func (h *handle) Close() error {
 	h.closed = true
 	return nil
 }
+
+func (h *handle) DropStalePages(offset, length int64) {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	if h.file.touchesBad(offset, offset+length) {
+		h.file.dropCache()
+	}
+}
