@@ -14,11 +14,11 @@ import (
 
 func newVouchCommand() *cobra.Command {
 	var (
-		file    cli.ConfigFile
-		without []string
-		newest  bool
-		next    newRights
-		confirm cli.Confirmation
+		file                 cli.ConfigFile
+		without              []string
+		newest, dropArchived bool
+		next                 newRights
+		confirm              cli.Confirmation
 	)
 	cmd := &cobra.Command{
 		Use:   "vouch",
@@ -29,6 +29,7 @@ missing. If you cannot start them, run this with --without on the host of any va
 A sole voter needs it after each reboot, with no names. Either begins an epoch, since writes may be lost.
 Every token is dropped, and a new one is printed. The gateways' keys are suspended until "weir gateway confirm".
 A removal may be lost too, so --members must name every present member, including those that are missing.
+It is refused if the archive holds more than the voters in reach, since a restore then loses less.
 
 On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
 its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.
@@ -65,12 +66,13 @@ alone. That is only for an upgrade from release 0.4.0 with too few other voters 
 			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
 				return err
 			}
-			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, &wire.Vouch{Without: without, Rights: &next.rights}, next.present, next.token)
+			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, &wire.Vouch{Without: without, Rights: &next.rights, DropArchived: dropArchived}, next.present, next.token)
 		},
 	}
 	file.Flags(cmd.Flags())
 	cmd.Flags().StringSliceVar(&without, "without", nil, "the `names` of the missing validators, which must be a minority")
 	cmd.Flags().BoolVar(&newest, "newest", false, "during an upgrade from 0.4.0, say that this running validator's disk is no snapshot")
+	cmd.Flags().BoolVar(&dropArchived, "drop-archived", false, "go on although the archive holds more than the voters in reach, and lose that")
 	cli.Exclusive(cmd, "newest", "without")
 	next.rightsFlags(cmd)
 	confirm.Flags(cmd.Flags())

@@ -12,6 +12,9 @@ import (
 // from the file's own folder. What all validators must agree on, such as the
 // bound, lives in the log instead.
 type Validator struct {
+	// File is where Load found it.
+	File string `yaml:"-"`
+
 	Name string `yaml:"name"`
 	Data string `yaml:"data"`
 	// RuntimeDir is a folder on tmpfs, for the marker that tells a restart from a reboot. Empty means the usual place.

@@ -42,6 +42,7 @@ func Load(path string) (*Validator, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.File = path
 	v.Limits.Connections = cmp.Or(v.Limits.Connections, DefaultConnections)
 	v.Limits.BufferedBytes = cmp.Or(v.Limits.BufferedBytes, DefaultBufferedBytes)
 	v.Limits.Readers = cmp.Or(v.Limits.Readers, DefaultReaders)

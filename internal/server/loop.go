@@ -174,6 +174,7 @@ func (l *loop) drain() {
 func (l *loop) handle(event linkEvent) {
 	switch event.Kind {
 	case transport.Up:
+		l.node.OnCredential(event.Peer, node.Credential{Dated: event.Dated, Listed: event.Listed})
 		l.node.OnLinkUp(event.Peer)
 	case transport.Down:
 		l.node.OnLinkDown(event.Peer)

@@ -21,6 +21,7 @@ const TrustWarning = "trust_own_disk is on, so a start on a snapshot of this dis
 
 const (
 	checkMarkerEvery = 250 * time.Millisecond
+	checkPeersEvery  = time.Second
 	askArchiveWait   = 10 * time.Second
 )
 
@@ -61,6 +62,23 @@ func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
 	}
 }
 
+// watchPeers keeps the node up to date with the peers in its configuration. It passes over a file that is being edited.
+func (l *loop) watchPeers(ctx context.Context, file string) {
+	for {
+		select {
+		case <-l.stopped:
+			return
+		case <-time.After(checkPeersEvery):
+		}
+		if cfg, err := config.Load(file); err == nil {
+			ask(ctx, l, func(done func(struct{})) {
+				l.node.OnConfiguredPeers(cfg.Peers)
+				done(struct{}{})
+			})
+		}
+	}
+}
+
 // askArchive is node.Options.AskArchive.
 func (l *loop) askArchive(ctx context.Context, cluster *wire.Cluster, log *slog.Logger) {
 	ctx, cancel := context.WithTimeout(ctx, askArchiveWait)
@@ -72,10 +90,9 @@ func (l *loop) askArchive(ctx context.Context, cluster *wire.Cluster, log *slog.
 	}
 	if err != nil {
 		log.Warn("the archive cannot say whether the voters' disks are old", "error", err)
-		return
 	}
 	ask(ctx, l, func(done func(struct{})) {
-		l.node.OnArchiveEnd(end)
+		l.node.OnArchiveEnd(end, err)
 		done(struct{}{})
 	})
 }

@@ -118,6 +118,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	v.rationQuestions()
 	v.readHistory(ctx, identities)
 	go l.watchFolder(watched)
+	go l.watchPeers(ctx, cfg.File)
 	return v.serve(ctx, cfg, dir, room, log)
 }
 

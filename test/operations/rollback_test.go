@@ -95,7 +95,7 @@ func TestAfterAPowerCutAMajorityWaitsForTheRestOrForAVouch(t *testing.T) {
 	s.must(s.Reboot(0, 1, 2))
 	s.must(s.Restart(0, 1))
 	s.expectUnproved(0, "v3")
-	if output, _ := s.run("status"); !strings.Contains(output, "weir vouch --without v3") {
+	if output, _ := s.run("status"); !strings.Contains(output, "weir vouch --members v1,v2,v3 --without v3") {
 		t.Errorf("the status names no command:\n%s", output)
 	}
 	for _, wrong := range []string{"", "v1", "v2", "v9"} {

@@ -76,9 +76,13 @@ func TestAPeerThatWasNeverAddedHoldsAnElectionOnlyWhileItIsAway(t *testing.T) {
 				w.expectAwaited(leader, peer)
 				cure(w, peer)
 				w.write(leader, 1)
-				if named := leader.process.node.Status().Strangers; len(named) != 1 || named[0] != peer.name {
+				w.pass(time.Second)
+				if named := leader.process.node.Status().Strangers; len(named) != 0 {
 					w.failf("the status warns of %v", named)
 				}
+				w.blackOut(never)
+				w.isolate(without(w.machines, peer)...)
+				w.write(leader, 1)
 			}, listEveryPeer)
 		})
 	}
@@ -203,4 +207,19 @@ func TestAPeerThatWasRemovedHoldsNobodyUp(t *testing.T) {
 		w.mend(members)
 		w.write(leader, 1)
 	}, listEveryPeer)
+}
+
+func TestBelowLevel4AVoterThatSawALaterStartVoidsAFormerHostsMarker(t *testing.T) {
+	scheduleFrom(t, foundBelowLevel4, 3, func(w *world, holder *machine, followers []*machine) {
+		moved, missed := followers[0], followers[1]
+		comeBack := moved.leaveHost()
+		w.passWhile("it is not proved", func() bool { return !moved.proved })
+		w.pass(time.Second)
+		w.stopForWork([]*machine{missed})
+		w.write(holder, 2)
+		comeBack()
+		w.isolate(moved, missed)
+		w.expectNoCommit(missed)
+		w.finishUpgrade()
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 // detour is the extra time, one way, between two sites.
@@ -100,6 +101,7 @@ func (s *socket) open() {
 	p.after(0, func() {
 		p.onLoop(func() {
 			p.links[peer.number] = s
+			p.node.OnCredential(peer.name, node.Credential{Dated: peer.certified, Listed: func() bool { return !peer.isTwin }})
 			p.node.OnLinkUp(peer.name)
 		})
 	})

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/weirlog/weir/api"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 )
@@ -134,6 +136,25 @@ func TestAFolderShowsAnEpochThatNoCheckpointHoldsYet(t *testing.T) {
 		}
 		if summary, err := f.Summary(); err != nil || summary.Epoch != epoch || len(summary.Ancestors) != 1 {
 			w.failf("in epoch %d, the folder is shown as %+v: %v", epoch, summary, err)
+		}
+	})
+}
+
+func TestAVouchGivesUpNothingThatTheArchiveHolds(t *testing.T) {
+	schedule(t, 3, func(w *world, holder *machine, followers []*machine) {
+		old, missed := followers[0], followers[1]
+		w.insist(&api.Command{SetArchive: &api.SetArchive{Location: "file:///archive"}})
+		w.await("the archive is set", w.operator.busy)
+		w.pass(2 * time.Second)
+		old.backUp()
+		w.stopForWork([]*machine{missed})
+		w.write(holder, 2)
+		missed.archived = w.ledger.applied()
+		old.rollBack()
+		w.isolate(old, missed)
+		w.pass(time.Second)
+		if answer := w.vouch(missed, holder); !strings.Contains(answer.Refusal, "archive") {
+			w.failf("the answer is %v", answer)
 		}
 	})
 }

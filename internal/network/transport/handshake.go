@@ -112,7 +112,7 @@ func (p *peer[M]) dial(listed string) error {
 		return err
 	}
 	p.theirs = answer.Stamp
-	p.install(conns).open()
+	p.install(conns, answer.Stamp.Run).open()
 	return nil
 }
 
@@ -264,7 +264,7 @@ func (p *peer[M]) consider(control *conn, offer hello) (*link[M], hello) {
 	if crossed || p.parked == nil || p.attempt != offer.Attempt {
 		return nil, answer
 	}
-	l := p.install([wire.Lanes]*conn{wire.Control: control, wire.Bulk: p.parked})
+	l := p.install([wire.Lanes]*conn{wire.Control: control, wire.Bulk: p.parked}, offer.Stamp.Run)
 	p.parked, p.theirs = nil, offer.Stamp
 	answer.Accepted, answer.Stamp = true, p.nextStamp()
 	return l, answer

@@ -30,12 +30,13 @@ var (
 
 // link is a pair of connections that live and die together.
 type link[M proto.Message] struct {
-	ctx    context.Context
-	close  context.CancelCauseFunc
-	born   time.Time
-	opened chan struct{} // closed once the handshake is done with the connections
-	lanes  [wire.Lanes]outbox[M]
-	conns  [wire.Lanes]*conn
+	ctx     context.Context
+	close   context.CancelCauseFunc
+	born    time.Time
+	peerRun uint64
+	opened  chan struct{} // closed once the handshake is done with the connections
+	lanes   [wire.Lanes]outbox[M]
+	conns   [wire.Lanes]*conn
 }
 
 // outbox holds the messages that wait for one lane's writer.
@@ -68,6 +69,14 @@ func newLink[M proto.Message](ctx context.Context, conns [wire.Lanes]*conn) *lin
 		context.AfterFunc(l.ctx, func() { c.socket.Close() })
 	}
 	return l
+}
+
+// dated is the second from which the older of the peer's two certificates is valid.
+func (l *link[M]) dated() int64 {
+	of := func(lane wire.Lane) int64 {
+		return l.conns[lane].tls.ConnectionState().PeerCertificates[0].NotBefore.Unix()
+	}
+	return min(of(wire.Control), of(wire.Bulk))
 }
 
 func (l *link[M]) open() { close(l.opened) }

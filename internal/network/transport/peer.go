@@ -88,11 +88,12 @@ func (p *peer[M]) state() (address string, live *link[M]) {
 }
 
 // install makes a link of conns, in place of any other. The caller holds p.mu.
-func (p *peer[M]) install(conns [wire.Lanes]*conn) *link[M] {
+func (p *peer[M]) install(conns [wire.Lanes]*conn, run uint64) *link[M] {
 	if p.newest != nil {
 		p.newest.close(errReplaced)
 	}
 	p.newest = newLink[M](p.transport.ctx, conns)
+	p.newest.peerRun = run
 	p.displaced.Store(false)
 	pause.Wake(p.linked)
 	return p.newest
@@ -115,7 +116,11 @@ func (p *peer[M]) serve(l *link[M]) {
 	t := p.transport
 	p.serving.Store(l)
 	p.logLink("link up")
-	t.deliver(Event[M]{Peer: p.name, Kind: Up})
+	t.deliver(Event[M]{Peer: p.name, Kind: Up, Dated: l.dated(), Listed: func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.incumbent.Listed(l.peerRun)
+	}})
 	cause := l.run(t.options.New, func(lane wire.Lane, m M) {
 		t.deliver(Event[M]{Peer: p.name, Kind: Received, Lane: lane, Message: m})
 	})

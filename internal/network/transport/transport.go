@@ -40,6 +40,9 @@ type Event[M proto.Message] struct {
 	Kind    EventKind
 	Lane    wire.Lane
 	Message M
+	// With Up, Dated is when the peer's certificates became valid, and Listed reports whether it is the process that answers at its address.
+	Dated  int64
+	Listed func() bool
 }
 
 // Options configures a Transport.

@@ -588,6 +588,7 @@ type Pulse struct {
 	LastTerm        uint64 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied         *Mark  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
 	Fetched         *Mark  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"` // the last entry in its state, while a peer's checkpoint keeps that ahead of its log, or for a removed receiver
+	Indexed         *Mark  `protobuf:"bytes,164,opt,name=indexed,proto3" json:"indexed,omitempty"` // while its IDs are ahead of applied: their last position, and the entry that its folder had for that
 	Base            *Mark  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`        // its log holds the entries after this
 	Trim            *Mark  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`        // the newest committed trim that it knows
 	Horizon         uint64 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise, the position through which IDs may be forgotten
@@ -606,7 +607,11 @@ type Pulse struct {
 	LaterStart      *Start       `protobuf:"bytes,49,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"` // of the receiver's Raft ID, which voids the one that it claims
 	Vouch           *Vouch       `protobuf:"bytes,50,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	LostCommit      *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`                   // an entry that its marker or the archive shows to have committed, and that its folder lacks
-	Strangers       []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                       // peers in its configuration that its folder has never listed, and that have not answered
+	Strangers       []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                       // peers in its configuration that its folder does not list, and that have not answered
+	Outsiders       []string     `protobuf:"bytes,160,rep,name=outsiders,proto3" json:"outsiders,omitempty"`                                       // see Local
+	PassWanted      uint64       `protobuf:"varint,161,opt,name=pass_wanted,json=passWanted,proto3" json:"pass_wanted,omitempty"`                  // for a removed receiver: the index of the Pass with which it could show that it is back
+	Pass            []byte       `protobuf:"bytes,162,opt,name=pass,proto3" json:"pass,omitempty"`                                                 // that Pass's signature of the sender's name and the receiver's
+	Disputed        bool         `protobuf:"varint,163,opt,name=disputed,proto3" json:"disputed,omitempty"`                                        // it has met another epoch of its log since it last took writes
 	Excused         []string     `protobuf:"bytes,153,rep,name=excused,proto3" json:"excused,omitempty"`                                           // for a receiver with no log: those that have no say in which epoch it joins
 	TrustsOwnDisk   bool         `protobuf:"varint,152,opt,name=trusts_own_disk,json=trustsOwnDisk,proto3" json:"trusts_own_disk,omitempty"`       // as its configuration says
 	Epochs          []uint64     `protobuf:"fixed64,110,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`                                    // the base epoch, and each that its log has begun since; none until it has read that
@@ -840,6 +845,13 @@ func (x *Pulse) GetFetched() *Mark {
 	return nil
 }
 
+func (x *Pulse) GetIndexed() *Mark {
+	if x != nil {
+		return x.Indexed
+	}
+	return nil
+}
+
 func (x *Pulse) GetBase() *Mark {
 	if x != nil {
 		return x.Base
@@ -964,6 +976,34 @@ func (x *Pulse) GetStrangers() []string {
 		return x.Strangers
 	}
 	return nil
+}
+
+func (x *Pulse) GetOutsiders() []string {
+	if x != nil {
+		return x.Outsiders
+	}
+	return nil
+}
+
+func (x *Pulse) GetPassWanted() uint64 {
+	if x != nil {
+		return x.PassWanted
+	}
+	return 0
+}
+
+func (x *Pulse) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *Pulse) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 func (x *Pulse) GetExcused() []string {
@@ -1110,8 +1150,9 @@ func (x *OutdatedRequest) GetSecondsLeft() uint32 {
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Without       []string               `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
-	Rights        *Rights                `protobuf:"bytes,2,opt,name=rights,proto3" json:"rights,omitempty"`    // with none, it only asks what the answer would be
-	Newest        bool                   `protobuf:"varint,150,opt,name=newest,proto3" json:"newest,omitempty"` // instead of all that, this validator's disk is no snapshot; the answer is done once it is proved
+	Rights        *Rights                `protobuf:"bytes,2,opt,name=rights,proto3" json:"rights,omitempty"`                                    // with none, it only asks what the answer would be
+	DropArchived  bool                   `protobuf:"varint,160,opt,name=drop_archived,json=dropArchived,proto3" json:"drop_archived,omitempty"` // even if the archive holds entries that no voter in reach does
+	Newest        bool                   `protobuf:"varint,150,opt,name=newest,proto3" json:"newest,omitempty"`                                 // instead of all that, this validator's disk is no snapshot; the answer is done once it is proved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1201,13 @@ func (x *Vouch) GetRights() *Rights {
 	return nil
 }
 
+func (x *Vouch) GetDropArchived() bool {
+	if x != nil {
+		return x.DropArchived
+	}
+	return false
+}
+
 func (x *Vouch) GetNewest() bool {
 	if x != nil {
 		return x.Newest
@@ -1176,10 +1224,12 @@ type VouchAnswer struct {
 	Epoch      uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	KnowsToken bool                   `protobuf:"varint,5,opt,name=knows_token,json=knowsToken,proto3" json:"knows_token,omitempty"` // the one in the vouch's rights
 	// Once it would take the vouch: the members that it lists, and those of the others that it can reach.
-	Members       []string `protobuf:"bytes,135,rep,name=members,proto3" json:"members,omitempty"`
-	InReach       []string `protobuf:"bytes,136,rep,name=in_reach,json=inReach,proto3" json:"in_reach,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members        []string `protobuf:"bytes,135,rep,name=members,proto3" json:"members,omitempty"`
+	InReach        []string `protobuf:"bytes,136,rep,name=in_reach,json=inReach,proto3" json:"in_reach,omitempty"`
+	ArchiveTrouble string   `protobuf:"bytes,160,opt,name=archive_trouble,json=archiveTrouble,proto3" json:"archive_trouble,omitempty"` // why the archive could not be compared with the voters' logs
+	KeptThrough    uint64   `protobuf:"varint,161,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`         // once done: the position through which the epoch's log is surely its parent's
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VouchAnswer) Reset() {
@@ -1259,6 +1309,20 @@ func (x *VouchAnswer) GetInReach() []string {
 		return x.InReach
 	}
 	return nil
+}
+
+func (x *VouchAnswer) GetArchiveTrouble() string {
+	if x != nil {
+		return x.ArchiveTrouble
+	}
+	return ""
+}
+
+func (x *VouchAnswer) GetKeptThrough() uint64 {
+	if x != nil {
+		return x.KeptThrough
+	}
+	return 0
 }
 
 // Expired is a voter's word that the records through a position are at least so old.
@@ -3062,7 +3126,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
 	"\apadding\x18o \x01(\fR\apadding\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xe8\x0e\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x87\x10\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3094,7 +3158,8 @@ const file_peer_proto_rawDesc = "" +
 	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12)\n" +
 	"\aapplied\x18\x12 \x01(\v2\x0f.weir.wire.MarkR\aapplied\x12)\n" +
-	"\afetched\x18o \x01(\v2\x0f.weir.wire.MarkR\afetched\x12#\n" +
+	"\afetched\x18o \x01(\v2\x0f.weir.wire.MarkR\afetched\x12*\n" +
+	"\aindexed\x18\xa4\x01 \x01(\v2\x0f.weir.wire.MarkR\aindexed\x12#\n" +
 	"\x04base\x18\x13 \x01(\v2\x0f.weir.wire.MarkR\x04base\x12#\n" +
 	"\x04trim\x18\x14 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12\x18\n" +
 	"\ahorizon\x18> \x01(\x04R\ahorizon\x12*\n" +
@@ -3116,7 +3181,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05vouch\x182 \x01(\v2\x10.weir.wire.VouchR\x05vouch\x121\n" +
 	"\vlost_commit\x18\x96\x01 \x01(\v2\x0f.weir.wire.MarkR\n" +
 	"lostCommit\x12\x1d\n" +
-	"\tstrangers\x18\x97\x01 \x03(\tR\tstrangers\x12\x19\n" +
+	"\tstrangers\x18\x97\x01 \x03(\tR\tstrangers\x12\x1d\n" +
+	"\toutsiders\x18\xa0\x01 \x03(\tR\toutsiders\x12 \n" +
+	"\vpass_wanted\x18\xa1\x01 \x01(\x04R\n" +
+	"passWanted\x12\x13\n" +
+	"\x04pass\x18\xa2\x01 \x01(\fR\x04pass\x12\x1b\n" +
+	"\bdisputed\x18\xa3\x01 \x01(\bR\bdisputed\x12\x19\n" +
 	"\aexcused\x18\x99\x01 \x03(\tR\aexcused\x12'\n" +
 	"\x0ftrusts_own_disk\x18\x98\x01 \x01(\bR\rtrustsOwnDisk\x12\x16\n" +
 	"\x06epochs\x18n \x03(\x06R\x06epochs\x12\x16\n" +
@@ -3133,11 +3203,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x1c\n" +
 	"\tvalidator\x18\x03 \x01(\tR\tvalidator\x12!\n" +
-	"\fseconds_left\x18\x04 \x01(\rR\vsecondsLeft\"e\n" +
+	"\fseconds_left\x18\x04 \x01(\rR\vsecondsLeft\"\x8b\x01\n" +
 	"\x05Vouch\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12)\n" +
-	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12\x17\n" +
-	"\x06newest\x18\x96\x01 \x01(\bR\x06newest\"\xc3\x01\n" +
+	"\x06rights\x18\x02 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12$\n" +
+	"\rdrop_archived\x18\xa0\x01 \x01(\bR\fdropArchived\x12\x17\n" +
+	"\x06newest\x18\x96\x01 \x01(\bR\x06newest\"\x91\x02\n" +
 	"\vVouchAnswer\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
@@ -3146,7 +3217,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vknows_token\x18\x05 \x01(\bR\n" +
 	"knowsToken\x12\x19\n" +
 	"\amembers\x18\x87\x01 \x03(\tR\amembers\x12\x1a\n" +
-	"\bin_reach\x18\x88\x01 \x03(\tR\ainReach\"?\n" +
+	"\bin_reach\x18\x88\x01 \x03(\tR\ainReach\x12(\n" +
+	"\x0farchive_trouble\x18\xa0\x01 \x01(\tR\x0earchiveTrouble\x12\"\n" +
+	"\fkept_through\x18\xa1\x01 \x01(\x04R\vkeptThrough\"?\n" +
 	"\aExpired\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"4\n" +
@@ -3400,42 +3473,43 @@ var file_peer_proto_depIdxs = []int32{
 	31, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
 	32, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
 	32, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	32, // 23: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	32, // 24: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	9,  // 25: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	33, // 26: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	33, // 27: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	33, // 28: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
-	7,  // 29: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	32, // 30: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
-	28, // 31: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
-	27, // 32: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
-	34, // 33: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	15, // 34: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	14, // 35: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 36: weir.wire.Forward.breaks:type_name -> weir.wire.Break
-	17, // 37: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	15, // 38: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	15, // 39: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	15, // 40: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 41: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	19, // 42: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	35, // 43: weir.wire.Run.entries:type_name -> raftpb.Entry
-	19, // 44: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	30, // 45: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	35, // 46: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 47: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	36, // 48: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	32, // 49: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	32, // 50: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	37, // 51: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	35, // 52: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	38, // 53: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	32, // 23: weir.wire.Pulse.indexed:type_name -> weir.wire.Mark
+	32, // 24: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	32, // 25: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	9,  // 26: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	33, // 27: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	33, // 28: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	33, // 29: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	7,  // 30: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
+	32, // 31: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
+	28, // 32: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
+	27, // 33: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
+	34, // 34: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	15, // 35: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	14, // 36: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 37: weir.wire.Forward.breaks:type_name -> weir.wire.Break
+	17, // 38: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	15, // 39: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	15, // 40: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	15, // 41: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 42: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	19, // 43: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	35, // 44: weir.wire.Run.entries:type_name -> raftpb.Entry
+	19, // 45: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	30, // 46: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	35, // 47: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 48: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	36, // 49: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	32, // 50: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	32, // 51: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	37, // 52: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	35, // 53: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	38, // 54: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{32, 0}
+	return file_stored_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Mark is a record.Mark.
@@ -162,6 +162,8 @@ type Local struct {
 	HoldWhat      string   `protobuf:"bytes,122,opt,name=hold_what,json=holdWhat,proto3" json:"hold_what,omitempty"`
 	HoldGateway   string   `protobuf:"bytes,123,opt,name=hold_gateway,json=holdGateway,proto3" json:"hold_gateway,omitempty"`
 	HoldValidator string   `protobuf:"bytes,124,opt,name=hold_validator,json=holdValidator,proto3" json:"hold_validator,omitempty"`
+	Outsiders     []string `protobuf:"bytes,160,rep,name=outsiders,proto3" json:"outsiders,omitempty"`                     // names in its configuration that it has seen, while current, to be no members
+	PeerStarts    []*Start `protobuf:"bytes,161,rep,name=peer_starts,json=peerStarts,proto3" json:"peer_starts,omitempty"` // the last proved one of each peer, from when the log could name none
 	ForkedFrom    []string `protobuf:"bytes,125,rep,name=forked_from,json=forkedFrom,proto3" json:"forked_from,omitempty"` // members whose logs have proved to differ from this one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -309,6 +311,20 @@ func (x *Local) GetHoldValidator() string {
 	return ""
 }
 
+func (x *Local) GetOutsiders() []string {
+	if x != nil {
+		return x.Outsiders
+	}
+	return nil
+}
+
+func (x *Local) GetPeerStarts() []*Start {
+	if x != nil {
+		return x.PeerStarts
+	}
+	return nil
+}
+
 func (x *Local) GetForkedFrom() []string {
 	if x != nil {
 		return x.ForkedFrom
@@ -394,7 +410,8 @@ type Member struct {
 	// The epoch in which it was listed, or stopped being a replica, if that command had
 	// marks_newcomer. Release 0.3.0 sets none, so zero says nothing.
 	NewInEpoch    uint64 `protobuf:"varint,8,opt,name=new_in_epoch,json=newInEpoch,proto3" json:"new_in_epoch,omitempty"`
-	Region        string `protobuf:"bytes,110,opt,name=region,proto3" json:"region,omitempty"` // from level 4 on
+	Region        string `protobuf:"bytes,110,opt,name=region,proto3" json:"region,omitempty"`                                     // from level 4 on
+	CertifiedFrom int64  `protobuf:"varint,160,opt,name=certified_from,json=certifiedFrom,proto3" json:"certified_from,omitempty"` // if its name was once removed, a certificate dated before this second is void; from level 5 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +507,13 @@ func (x *Member) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Member) GetCertifiedFrom() int64 {
+	if x != nil {
+		return x.CertifiedFrom
+	}
+	return 0
 }
 
 // Roster is the members, sorted by name, as of a log index.
@@ -652,7 +676,11 @@ type Cluster struct {
 	Archive       *Archive `protobuf:"bytes,74,opt,name=archive,proto3" json:"archive,omitempty"` // from level 4 on
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
-	Removed       []string        `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []string `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	// These three are from level 5 on.
+	RemovedLately []string        `protobuf:"bytes,160,rep,name=removed_lately,json=removedLately,proto3" json:"removed_lately,omitempty"` // those of the removed that left at that level
+	Passes        []*Pass         `protobuf:"bytes,161,rep,name=passes,proto3" json:"passes,omitempty"`                                    // the latest, oldest first
+	PassIsNew     bool            `protobuf:"varint,162,opt,name=pass_is_new,json=passIsNew,proto3" json:"pass_is_new,omitempty"`          // no validator has been removed since the last was made
 	Starts        []*Start        `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                     // the last that was admitted under each Raft ID; from level 4 on
 	DateSteps     []*DateStep     `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"`              // the latest, oldest first; noted only at level 3
 	PastConsumers []*PastConsumer `protobuf:"bytes,141,rep,name=past_consumers,json=pastConsumers,proto3" json:"past_consumers,omitempty"` // the latest that were removed, oldest first; from level 5 on
@@ -901,6 +929,27 @@ func (x *Cluster) GetRemoved() []string {
 	return nil
 }
 
+func (x *Cluster) GetRemovedLately() []string {
+	if x != nil {
+		return x.RemovedLately
+	}
+	return nil
+}
+
+func (x *Cluster) GetPasses() []*Pass {
+	if x != nil {
+		return x.Passes
+	}
+	return nil
+}
+
+func (x *Cluster) GetPassIsNew() bool {
+	if x != nil {
+		return x.PassIsNew
+	}
+	return false
+}
+
 func (x *Cluster) GetStarts() []*Start {
 	if x != nil {
 		return x.Starts
@@ -929,6 +978,59 @@ func (x *Cluster) GetKeyHolders() *KeyHolders {
 	return nil
 }
 
+// Pass is a secret that was committed after a removal, so that the removed validator never learnt it.
+type Pass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // of its entry
+	Secret        []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pass) Reset() {
+	*x = Pass{}
+	mi := &file_stored_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pass) ProtoMessage() {}
+
+func (x *Pass) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
+func (*Pass) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Pass) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Pass) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // PastConsumer is one that was removed. Its workers may still hold their cursors.
 type PastConsumer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -940,7 +1042,7 @@ type PastConsumer struct {
 
 func (x *PastConsumer) Reset() {
 	*x = PastConsumer{}
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1054,7 @@ func (x *PastConsumer) String() string {
 func (*PastConsumer) ProtoMessage() {}
 
 func (x *PastConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[7]
+	mi := &file_stored_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1067,7 @@ func (x *PastConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastConsumer.ProtoReflect.Descriptor instead.
 func (*PastConsumer) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{7}
+	return file_stored_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PastConsumer) GetName() string {
@@ -994,7 +1096,7 @@ type DateStep struct {
 
 func (x *DateStep) Reset() {
 	*x = DateStep{}
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1108,7 @@ func (x *DateStep) String() string {
 func (*DateStep) ProtoMessage() {}
 
 func (x *DateStep) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[8]
+	mi := &file_stored_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1121,7 @@ func (x *DateStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateStep.ProtoReflect.Descriptor instead.
 func (*DateStep) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{8}
+	return file_stored_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DateStep) GetPosition() uint64 {
@@ -1055,7 +1157,7 @@ type PastTrim struct {
 
 func (x *PastTrim) Reset() {
 	*x = PastTrim{}
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1169,7 @@ func (x *PastTrim) String() string {
 func (*PastTrim) ProtoMessage() {}
 
 func (x *PastTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[9]
+	mi := &file_stored_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1182,7 @@ func (x *PastTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastTrim.ProtoReflect.Descriptor instead.
 func (*PastTrim) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{9}
+	return file_stored_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PastTrim) GetPosition() uint64 {
@@ -1115,7 +1217,7 @@ type IDLimit struct {
 
 func (x *IDLimit) Reset() {
 	*x = IDLimit{}
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1229,7 @@ func (x *IDLimit) String() string {
 func (*IDLimit) ProtoMessage() {}
 
 func (x *IDLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[10]
+	mi := &file_stored_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1242,7 @@ func (x *IDLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDLimit.ProtoReflect.Descriptor instead.
 func (*IDLimit) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{10}
+	return file_stored_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IDLimit) GetGateway() uint32 {
@@ -1172,7 +1274,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1286,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1299,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Archive) GetLocation() string {
@@ -1262,7 +1364,7 @@ type ArchiveProgress struct {
 
 func (x *ArchiveProgress) Reset() {
 	*x = ArchiveProgress{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1376,7 @@ func (x *ArchiveProgress) String() string {
 func (*ArchiveProgress) ProtoMessage() {}
 
 func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1389,7 @@ func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
 func (*ArchiveProgress) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{12}
+	return file_stored_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchiveProgress) GetEpoch() uint64 {
@@ -1364,7 +1466,7 @@ type ArchiveProblem struct {
 
 func (x *ArchiveProblem) Reset() {
 	*x = ArchiveProblem{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1478,7 @@ func (x *ArchiveProblem) String() string {
 func (*ArchiveProblem) ProtoMessage() {}
 
 func (x *ArchiveProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1491,7 @@ func (x *ArchiveProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProblem.ProtoReflect.Descriptor instead.
 func (*ArchiveProblem) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveProblem) GetReason() string {
@@ -1420,7 +1522,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1534,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1547,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveReport) GetVersion() uint64 {
@@ -1495,7 +1597,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1609,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1622,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15}
+	return file_stored_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Backup) GetId() []byte {
@@ -1554,7 +1656,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1668,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1681,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{16}
+	return file_stored_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1656,7 +1758,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1770,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1783,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{17}
+	return file_stored_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -1760,7 +1862,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1874,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1887,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{18}
+	return file_stored_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Consumer) GetName() string {
@@ -1840,7 +1942,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1954,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1967,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{19}
+	return file_stored_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Shard) GetPosition() uint64 {
@@ -1956,7 +2058,7 @@ type ShardUpdates struct {
 
 func (x *ShardUpdates) Reset() {
 	*x = ShardUpdates{}
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2070,7 @@ func (x *ShardUpdates) String() string {
 func (*ShardUpdates) ProtoMessage() {}
 
 func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2083,7 @@ func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdates.ProtoReflect.Descriptor instead.
 func (*ShardUpdates) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{20}
+	return file_stored_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardUpdates) GetEpoch() uint64 {
@@ -2019,7 +2121,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2133,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2146,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{21}
+	return file_stored_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardUpdate) GetConsumer() string {
@@ -2136,7 +2238,7 @@ type KeyHolders struct {
 
 func (x *KeyHolders) Reset() {
 	*x = KeyHolders{}
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2250,7 @@ func (x *KeyHolders) String() string {
 func (*KeyHolders) ProtoMessage() {}
 
 func (x *KeyHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2263,7 @@ func (x *KeyHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolders.ProtoReflect.Descriptor instead.
 func (*KeyHolders) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{22}
+	return file_stored_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyHolders) GetMembers() []string {
@@ -2192,7 +2294,7 @@ type ShardClaim struct {
 
 func (x *ShardClaim) Reset() {
 	*x = ShardClaim{}
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2306,7 @@ func (x *ShardClaim) String() string {
 func (*ShardClaim) ProtoMessage() {}
 
 func (x *ShardClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2319,7 @@ func (x *ShardClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClaim.ProtoReflect.Descriptor instead.
 func (*ShardClaim) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{23}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardClaim) GetWorker() string {
@@ -2273,7 +2375,7 @@ type DateDisorder struct {
 
 func (x *DateDisorder) Reset() {
 	*x = DateDisorder{}
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2387,7 @@ func (x *DateDisorder) String() string {
 func (*DateDisorder) ProtoMessage() {}
 
 func (x *DateDisorder) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2400,7 @@ func (x *DateDisorder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
 func (*DateDisorder) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24}
+	return file_stored_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DateDisorder) GetThrough() uint64 {
@@ -2327,7 +2429,7 @@ type TrimmedTimes struct {
 
 func (x *TrimmedTimes) Reset() {
 	*x = TrimmedTimes{}
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2441,7 @@ func (x *TrimmedTimes) String() string {
 func (*TrimmedTimes) ProtoMessage() {}
 
 func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2454,7 @@ func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
 func (*TrimmedTimes) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25}
+	return file_stored_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrimmedTimes) GetThrough() uint64 {
@@ -2384,7 +2486,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2498,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2511,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{26}
+	return file_stored_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -2461,6 +2563,7 @@ type Command struct {
 	BeginEpoch    *Recovery      `protobuf:"bytes,55,opt,name=begin_epoch,json=beginEpoch,proto3" json:"begin_epoch,omitempty"`          // from level 4 on; its parent is the epoch in which it is applied
 	ArchiveReport *ArchiveReport `protobuf:"bytes,70,opt,name=archive_report,json=archiveReport,proto3" json:"archive_report,omitempty"` // from level 4 on
 	Starts        []*Start       `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                    // that this entry admits; from level 4 on
+	NewPass       []byte         `protobuf:"bytes,160,opt,name=new_pass,json=newPass,proto3" json:"new_pass,omitempty"`                  // from level 5 on
 	Rights        *Rights        `protobuf:"bytes,54,opt,name=rights,proto3" json:"rights,omitempty"`                                    // with begin_epoch
 	ShardUpdates  *ShardUpdates  `protobuf:"bytes,140,opt,name=shard_updates,json=shardUpdates,proto3" json:"shard_updates,omitempty"`   // from level 4 on
 	KeyHolders    *KeyHolders    `protobuf:"bytes,142,opt,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`         // from level 5 on, and with the raise to it
@@ -2470,7 +2573,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2585,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2598,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{27}
+	return file_stored_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Command) GetJson() []byte {
@@ -2568,6 +2671,13 @@ func (x *Command) GetStarts() []*Start {
 	return nil
 }
 
+func (x *Command) GetNewPass() []byte {
+	if x != nil {
+		return x.NewPass
+	}
+	return nil
+}
+
 func (x *Command) GetRights() *Rights {
 	if x != nil {
 		return x.Rights
@@ -2602,7 +2712,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2724,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2737,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{28}
+	return file_stored_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Rights) GetTokenSha256() []byte {
@@ -2666,7 +2776,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2788,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2801,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{29}
+	return file_stored_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -2748,7 +2858,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2870,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2883,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{30}
+	return file_stored_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -2812,7 +2922,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2934,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2947,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{31}
+	return file_stored_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -2887,15 +2997,16 @@ type MemberChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          MemberChange_Step      `protobuf:"varint,1,opt,name=step,proto3,enum=weir.wire.MemberChange_Step" json:"step,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"` // the learner's
-	Replaces      uint64                 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`           // the member's voter when this was proposed
+	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`                        // the learner's
+	Replaces      uint64                 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`                                  // the member's voter when this was proposed
+	CertifiedFrom int64                  `protobuf:"varint,160,opt,name=certified_from,json=certifiedFrom,proto3" json:"certified_from,omitempty"` // with ADD_LEARNER, for Member.certified_from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3018,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3031,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{32}
+	return file_stored_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -2951,6 +3062,13 @@ func (x *MemberChange) GetReplaces() uint64 {
 	return 0
 }
 
+func (x *MemberChange) GetCertifiedFrom() int64 {
+	if x != nil {
+		return x.CertifiedFrom
+	}
+	return 0
+}
+
 type GatewayPage_Gateway struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2964,7 +3082,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[33]
+	mi := &file_stored_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3094,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[33]
+	mi := &file_stored_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3107,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{26, 0}
+	return file_stored_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -3036,7 +3154,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x91\x04\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xe4\x04\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -3053,13 +3171,16 @@ const file_stored_proto_rawDesc = "" +
 	"\x0fhold_until_unix\x18y \x01(\x03R\rholdUntilUnix\x12\x1b\n" +
 	"\thold_what\x18z \x01(\tR\bholdWhat\x12!\n" +
 	"\fhold_gateway\x18{ \x01(\tR\vholdGateway\x12%\n" +
-	"\x0ehold_validator\x18| \x01(\tR\rholdValidator\x12\x1f\n" +
+	"\x0ehold_validator\x18| \x01(\tR\rholdValidator\x12\x1d\n" +
+	"\toutsiders\x18\xa0\x01 \x03(\tR\toutsiders\x122\n" +
+	"\vpeer_starts\x18\xa1\x01 \x03(\v2\x10.weir.wire.StartR\n" +
+	"peerStarts\x12\x1f\n" +
 	"\vforked_from\x18} \x03(\tR\n" +
 	"forkedFromJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"W\n" +
 	"\x05Start\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xf2\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\x9a\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -3070,7 +3191,8 @@ const file_stored_proto_rawDesc = "" +
 	"\trecovered\x18\a \x01(\bR\trecovered\x12 \n" +
 	"\fnew_in_epoch\x18\b \x01(\x04R\n" +
 	"newInEpoch\x12\x16\n" +
-	"\x06region\x18n \x01(\tR\x06region\"i\n" +
+	"\x06region\x18n \x01(\tR\x06region\x12&\n" +
+	"\x0ecertified_from\x18\xa0\x01 \x01(\x03R\rcertifiedFrom\"i\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\amembers\x18\x02 \x03(\v2\x11.weir.wire.MemberR\amembers\x12\x1c\n" +
@@ -3078,8 +3200,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xde\n" +
-	"\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xd1\v\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -3119,13 +3240,19 @@ const file_stored_proto_rawDesc = "" +
 	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12%\n" +
 	"\x0ekeys_suspended\x18K \x01(\bR\rkeysSuspended\x12,\n" +
 	"\aarchive\x18J \x01(\v2\x12.weir.wire.ArchiveR\aarchive\x12\x18\n" +
-	"\aremoved\x18  \x03(\tR\aremoved\x12(\n" +
+	"\aremoved\x18  \x03(\tR\aremoved\x12&\n" +
+	"\x0eremoved_lately\x18\xa0\x01 \x03(\tR\rremovedLately\x12(\n" +
+	"\x06passes\x18\xa1\x01 \x03(\v2\x0f.weir.wire.PassR\x06passes\x12\x1f\n" +
+	"\vpass_is_new\x18\xa2\x01 \x01(\bR\tpassIsNew\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x122\n" +
 	"\n" +
 	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\x12?\n" +
 	"\x0epast_consumers\x18\x8d\x01 \x03(\v2\x17.weir.wire.PastConsumerR\rpastConsumers\x127\n" +
 	"\vkey_holders\x18\x8e\x01 \x01(\v2\x15.weir.wire.KeyHoldersR\n" +
-	"keyHolders\":\n" +
+	"keyHolders\"4\n" +
+	"\x04Pass\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\":\n" +
 	"\fPastConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\"J\n" +
@@ -3258,7 +3385,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
-	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xd4\x04\n" +
+	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xf0\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -3271,7 +3398,8 @@ const file_stored_proto_rawDesc = "" +
 	"\vbegin_epoch\x187 \x01(\v2\x13.weir.wire.RecoveryR\n" +
 	"beginEpoch\x12?\n" +
 	"\x0earchive_report\x18F \x01(\v2\x18.weir.wire.ArchiveReportR\rarchiveReport\x12(\n" +
-	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x12)\n" +
+	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x12\x1a\n" +
+	"\bnew_pass\x18\xa0\x01 \x01(\fR\anewPass\x12)\n" +
 	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12=\n" +
 	"\rshard_updates\x18\x8c\x01 \x01(\v2\x17.weir.wire.ShardUpdatesR\fshardUpdates\x127\n" +
 	"\vkey_holders\x18\x8e\x01 \x01(\v2\x15.weir.wire.KeyHoldersR\n" +
@@ -3300,12 +3428,13 @@ const file_stored_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12\x1f\n" +
 	"\vkey_version\x18\x06 \x01(\rR\n" +
-	"keyVersion\"\xcd\x01\n" +
+	"keyVersion\"\xf5\x01\n" +
 	"\fMemberChange\x120\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1c.weir.wire.MemberChange.StepR\x04step\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\x04R\breplaces\"B\n" +
+	"\breplaces\x18\x04 \x01(\x04R\breplaces\x12&\n" +
+	"\x0ecertified_from\x18\xa0\x01 \x01(\x03R\rcertifiedFrom\"B\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vADD_LEARNER\x10\x00\x12\x10\n" +
 	"\fDROP_LEARNER\x10\x01\x12\v\n" +
@@ -3326,7 +3455,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -3336,84 +3465,87 @@ var file_stored_proto_goTypes = []any{
 	(*Roster)(nil),              // 5: weir.wire.Roster
 	(*Token)(nil),               // 6: weir.wire.Token
 	(*Cluster)(nil),             // 7: weir.wire.Cluster
-	(*PastConsumer)(nil),        // 8: weir.wire.PastConsumer
-	(*DateStep)(nil),            // 9: weir.wire.DateStep
-	(*PastTrim)(nil),            // 10: weir.wire.PastTrim
-	(*IDLimit)(nil),             // 11: weir.wire.IDLimit
-	(*Archive)(nil),             // 12: weir.wire.Archive
-	(*ArchiveProgress)(nil),     // 13: weir.wire.ArchiveProgress
-	(*ArchiveProblem)(nil),      // 14: weir.wire.ArchiveProblem
-	(*ArchiveReport)(nil),       // 15: weir.wire.ArchiveReport
-	(*Backup)(nil),              // 16: weir.wire.Backup
-	(*Recovery)(nil),            // 17: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 18: weir.wire.Checkpoint
-	(*Consumer)(nil),            // 19: weir.wire.Consumer
-	(*Shard)(nil),               // 20: weir.wire.Shard
-	(*ShardUpdates)(nil),        // 21: weir.wire.ShardUpdates
-	(*ShardUpdate)(nil),         // 22: weir.wire.ShardUpdate
-	(*KeyHolders)(nil),          // 23: weir.wire.KeyHolders
-	(*ShardClaim)(nil),          // 24: weir.wire.ShardClaim
-	(*DateDisorder)(nil),        // 25: weir.wire.DateDisorder
-	(*TrimmedTimes)(nil),        // 26: weir.wire.TrimmedTimes
-	(*GatewayPage)(nil),         // 27: weir.wire.GatewayPage
-	(*Command)(nil),             // 28: weir.wire.Command
-	(*Rights)(nil),              // 29: weir.wire.Rights
-	(*Guard)(nil),               // 30: weir.wire.Guard
-	(*Ticket)(nil),              // 31: weir.wire.Ticket
-	(*PastCommand)(nil),         // 32: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 33: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 34: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 35: raftpb.ConfState
+	(*Pass)(nil),                // 8: weir.wire.Pass
+	(*PastConsumer)(nil),        // 9: weir.wire.PastConsumer
+	(*DateStep)(nil),            // 10: weir.wire.DateStep
+	(*PastTrim)(nil),            // 11: weir.wire.PastTrim
+	(*IDLimit)(nil),             // 12: weir.wire.IDLimit
+	(*Archive)(nil),             // 13: weir.wire.Archive
+	(*ArchiveProgress)(nil),     // 14: weir.wire.ArchiveProgress
+	(*ArchiveProblem)(nil),      // 15: weir.wire.ArchiveProblem
+	(*ArchiveReport)(nil),       // 16: weir.wire.ArchiveReport
+	(*Backup)(nil),              // 17: weir.wire.Backup
+	(*Recovery)(nil),            // 18: weir.wire.Recovery
+	(*Checkpoint)(nil),          // 19: weir.wire.Checkpoint
+	(*Consumer)(nil),            // 20: weir.wire.Consumer
+	(*Shard)(nil),               // 21: weir.wire.Shard
+	(*ShardUpdates)(nil),        // 22: weir.wire.ShardUpdates
+	(*ShardUpdate)(nil),         // 23: weir.wire.ShardUpdate
+	(*KeyHolders)(nil),          // 24: weir.wire.KeyHolders
+	(*ShardClaim)(nil),          // 25: weir.wire.ShardClaim
+	(*DateDisorder)(nil),        // 26: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 27: weir.wire.TrimmedTimes
+	(*GatewayPage)(nil),         // 28: weir.wire.GatewayPage
+	(*Command)(nil),             // 29: weir.wire.Command
+	(*Rights)(nil),              // 30: weir.wire.Rights
+	(*Guard)(nil),               // 31: weir.wire.Guard
+	(*Ticket)(nil),              // 32: weir.wire.Ticket
+	(*PastCommand)(nil),         // 33: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 34: weir.wire.MemberChange
+	(*GatewayPage_Gateway)(nil), // 35: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 36: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
-	1,  // 1: weir.wire.Start.entry:type_name -> weir.wire.Mark
-	4,  // 2: weir.wire.Roster.members:type_name -> weir.wire.Member
-	5,  // 3: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	35, // 4: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
-	6,  // 5: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
-	1,  // 6: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
-	10, // 7: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
-	10, // 8: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	32, // 9: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	17, // 10: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	16, // 11: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
-	12, // 12: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
-	3,  // 13: weir.wire.Cluster.starts:type_name -> weir.wire.Start
-	9,  // 14: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
-	8,  // 15: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
-	23, // 16: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
-	13, // 17: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
-	14, // 18: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 19: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
-	13, // 20: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
-	14, // 21: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 22: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
-	7,  // 23: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	25, // 24: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	26, // 25: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	19, // 26: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
-	20, // 27: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
-	22, // 28: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
-	24, // 29: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
-	34, // 30: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 31: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	30, // 32: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	11, // 33: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	17, // 34: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	15, // 35: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 36: weir.wire.Command.starts:type_name -> weir.wire.Start
-	29, // 37: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	21, // 38: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
-	23, // 39: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
-	31, // 40: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	31, // 41: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 42: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	3,  // 1: weir.wire.Local.peer_starts:type_name -> weir.wire.Start
+	1,  // 2: weir.wire.Start.entry:type_name -> weir.wire.Mark
+	4,  // 3: weir.wire.Roster.members:type_name -> weir.wire.Member
+	5,  // 4: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
+	36, // 5: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	6,  // 6: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
+	1,  // 7: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
+	11, // 8: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
+	11, // 9: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
+	33, // 10: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	18, // 11: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	17, // 12: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	13, // 13: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
+	8,  // 14: weir.wire.Cluster.passes:type_name -> weir.wire.Pass
+	3,  // 15: weir.wire.Cluster.starts:type_name -> weir.wire.Start
+	10, // 16: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	9,  // 17: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
+	24, // 18: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
+	14, // 19: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	15, // 20: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 21: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	14, // 22: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	15, // 23: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 24: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
+	7,  // 25: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	26, // 26: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	27, // 27: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	20, // 28: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
+	21, // 29: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	23, // 30: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	25, // 31: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	35, // 32: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 33: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	31, // 34: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	12, // 35: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	18, // 36: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	16, // 37: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 38: weir.wire.Command.starts:type_name -> weir.wire.Start
+	30, // 39: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	22, // 40: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	24, // 41: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
+	32, // 42: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	32, // 43: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 44: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -3427,7 +3559,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,7 @@ const (
 // It shows the token before an epoch can begin, since nobody could administer one that began as the command was interrupted.
 func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouch *wire.Vouch, present folder.Present, token string) error {
 	var before uint64
-	request := &wire.Vouch{Without: vouch.Without}
+	request := &wire.Vouch{Without: vouch.Without, DropArchived: vouch.DropArchived}
 	for deadline := time.Now().Add(vouchWait); ; {
 		answer, err := sendVouch(ctx, cfg, request)
 		if err != nil {
@@ -38,10 +38,15 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouc
 		case answer.Done && !answer.KnowsToken:
 			return fmt.Errorf("another vouch has begun epoch %d, so only that one's token is valid", answer.Epoch)
 		case answer.Done:
-			return printVouched(out, answer.Epoch, vouch.Rights)
+			return printVouched(out, answer, vouch.Rights)
 		case request != vouch && len(answer.Members) > 0:
 			if vouch.Rights.Members, err = keptMembers(present, answer, cfg.Name); err != nil {
 				return err
+			}
+			if answer.ArchiveTrouble != "" {
+				if _, err := fmt.Fprintf(out, "The archive could not be compared with these disks: %s\n", answer.ArchiveTrouble); err != nil {
+					return err
+				}
 			}
 			if request = vouch; token == "" {
 				continue
@@ -96,11 +101,12 @@ func keptMembers(present folder.Present, answer *wire.VouchAnswer, self string) 
 	return kept, nil
 }
 
-func printVouched(out io.Writer, epoch uint64, rights *wire.Rights) error {
+func printVouched(out io.Writer, answer *wire.VouchAnswer, rights *wire.Rights) error {
 	steps := tokensDropped
 	if !rights.KeysConfirmed {
 		steps += keysSuspended
 	}
-	_, err := fmt.Fprintf(out, "The cluster goes on in epoch %d. If any of its disks was an old snapshot, writes may have been lost.\n%s", epoch, steps)
+	_, err := fmt.Fprintf(out, "The cluster goes on in epoch %d, unchanged through position %d. If any of its disks was an old snapshot, later writes may have been lost.\n%s",
+		answer.Epoch, answer.KeptThrough, steps)
 	return err
 }

@@ -117,7 +117,7 @@ func Start(o Options) (*Raft, error) {
 	}
 	r.storage.add(o.Tail)
 	r.proofs = proofs{named: map[uint64]*wire.Start{}, admitting: map[uint64]*wire.Start{}}
-	r.noteStarts(o.Starts)
+	r.NoteStarts(o.Starts)
 	r.epochs = epochsOf(o.Peers.Self.Epoch, o.Recoveries)
 	r.noteEntries(o.Tail)
 	r.Tail = nil

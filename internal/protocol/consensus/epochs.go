@@ -55,14 +55,17 @@ func (e *epochs) lackedBy(p *wire.Pulse) bool {
 	return len(e.ids) > 1 && !slices.Contains(p.Epochs, e.ids[len(e.ids)-1])
 }
 
-// undidStateOf reports whether a peer has applied an entry that one of the epochs undid. That outlasts a trim.
+// undidStateOf reports whether a peer has applied or indexed an entry that one of the epochs undid. That outlasts a trim.
 func (e *epochs) undidStateOf(p *wire.Pulse) bool {
 	undid := func(m record.Mark) bool {
 		return slices.ContainsFunc(e.began, func(b *wire.Recovery) bool {
 			return m.Term < b.Entry.GetTerm() && (m.Term > b.LastTerm || m.Index >= b.Entry.Index)
 		})
 	}
-	return undid(p.Applied.Value()) || undid(p.Fetched.Value())
+	indexedPast := func(b *wire.Recovery) bool {
+		return len(p.Epochs) > 0 && !slices.Contains(p.Epochs, b.Epoch) && p.Indexed.GetPosition() > b.LastPosition
+	}
+	return undid(p.Applied.Value()) || undid(p.Fetched.Value()) || undid(p.Indexed.Value()) || slices.ContainsFunc(e.began, indexedPast)
 }
 
 // partedFrom reports whether a peer's log has gone on without the last epoch, so that neither can ever lead the other.

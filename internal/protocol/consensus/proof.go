@@ -37,7 +37,8 @@ func (r *Raft) Proved() bool {
 	return r.Peers.Self.Start.ProvedBy(record.Mark{Index: r.storage.last, Term: term})
 }
 
-func (r *Raft) noteStarts(starts []*wire.Start) {
+// NoteStarts takes starts that void the earlier ones of their Raft IDs.
+func (r *Raft) NoteStarts(starts []*wire.Start) {
 	for _, start := range starts {
 		if wire.CompareEnds(start.Entry.Value(), r.proofs.named[start.RaftId].GetEntry().Value()) > 0 {
 			r.proofs.named[start.RaftId] = start
@@ -49,7 +50,7 @@ func (r *Raft) noteEntries(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		r.last = record.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
 		r.Meter.OnAppend(len(e.GetData()))
-		r.noteStarts(state.StartsIn(e))
+		r.NoteStarts(state.StartsIn(e))
 		if began := state.EpochIn(e); began != nil && e.GetIndex() > r.StateIndex {
 			r.epochs.add(began)
 		}

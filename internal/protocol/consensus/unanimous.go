@@ -10,6 +10,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // Roll is who must vote in a unanimous election.
@@ -74,14 +75,11 @@ func (r *Raft) askForVote(to *peers.Peer, request *raftpb.Message) {
 	}
 }
 
-// epochTerms is more terms than any epoch's elections use.
-const epochTerms = 1 << 24
-
 // passUnknownTerms gives a new epoch terms of its own. An absent voter may hold entries of terms that all those present
 // have forgotten, and an index and a term must still name one entry. The random part does the same for a forgotten epoch.
 func (r *Raft) passUnknownTerms() {
-	if first := r.last.Term + epochTerms; r.term < first {
-		r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(first + r.Random.Uint64N(epochTerms))})
+	if first := r.last.Term + state.EpochTerms; r.term < first {
+		r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(first + r.Random.Uint64N(state.EpochTerms))})
 	}
 }
 

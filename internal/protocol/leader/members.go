@@ -29,6 +29,10 @@ func (l *Leader) changeMembers(v *View) {
 		}
 		return
 	}
+	if state.PassDue(v.Cluster) {
+		l.memberChange = l.proposePass()
+		return
+	}
 	trial := l.trial
 	l.trial = 0 // unless a removal still waits for it
 	for _, m := range v.Cluster.Roster.Members {
@@ -50,7 +54,7 @@ func (l *Leader) changeMembers(v *View) {
 				continue
 			}
 		}
-		change, err := state.ConfChange(step, m, learner)
+		change, err := state.ConfChange(step, m, learner, v.certifiedFrom(step, m))
 		if err != nil {
 			l.options.Fail(err)
 			return

@@ -1,11 +1,13 @@
 package leader
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // checkReturn lets a removed name be used again only while every voter can hear of that.
@@ -47,4 +49,18 @@ func (r returns) note(v *View) {
 func (r returns) mayBeIgnored(v *View, name string) bool {
 	return state.Returning(v.Cluster, name) &&
 		slices.ContainsFunc(v.Cluster.Roster.Members, func(m *wire.Member) bool { return m.Voter != 0 && !r[name][m.Name] })
+}
+
+// certifiedFrom voids the certificates that a returning name had before the one with which it joins.
+func (v *View) certifiedFrom(step wire.MemberChange_Step, m *wire.Member) int64 {
+	if step != wire.MemberChange_ADD_LEARNER || !state.Returning(v.Cluster, m.Name) || v.Cluster.Level() < record.Level5 {
+		return 0
+	}
+	return v.peer(m.Name).Certified
+}
+
+func (l *Leader) proposePass() (index uint64) {
+	secret := binary.LittleEndian.AppendUint64(nil, l.options.Random.Uint64())
+	index, _ = l.propose(&wire.Command{NewPass: binary.LittleEndian.AppendUint64(secret, l.options.Random.Uint64())})
+	return index
 }

@@ -68,6 +68,8 @@ type Peer struct {
 	Voter, Current bool
 	// Close is set if it is so little behind that a handover would hardly wait for it.
 	Close bool
+	// Certified is the date of its certificate, in seconds.
+	Certified int64
 	// Match is how far its log is known to match the leader's.
 	Match     uint64
 	RoundTrip time.Duration

@@ -72,6 +72,7 @@ func (n *Node) tick(now time.Time) {
 	}
 	n.noteLeader(now)
 	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))
+	n.noteOutsiders()
 	n.tendForks(now)
 	n.watchEpochs()
 }

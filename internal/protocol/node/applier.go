@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -89,4 +90,18 @@ func (n *Node) indexPastLog() bool {
 		return n.applier.beganBehind
 	}
 	return n.index != nil && n.index.Covered() > max(n.applied.Position, n.applier.prepared.Position)
+}
+
+// indexedAhead is for peers to see whether their epoch has undone records whose IDs this validator holds.
+// Those can be saved before the commit index is, and no later record would take their place.
+func (n *Node) indexedAhead() *wire.Mark {
+	if !n.indexPastLog() {
+		return nil
+	}
+	mark := n.indexed
+	if mark.Position <= n.applied.Position {
+		mark = n.applied
+	}
+	mark.Position = n.index.Covered()
+	return wire.MarkOf(mark)
 }

@@ -1,39 +1,57 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// archiveWait is short, since a bucket that is away must not stop the cluster.
-const archiveWait = 2 * time.Second
+const (
+	// archiveWait is short, since a bucket that is away must not stop the cluster. An operator can wait longer.
+	archiveWait, vouchArchiveWait = 2 * time.Second, 12 * time.Second
+	// archiveEndLasts is how long an answer speaks for a new vouch.
+	archiveEndLasts = 3 * time.Second
+)
 
 // archiveEnd is what the archive has shown since the validator last had a leader.
 // It is outside every snapshot, so it can contradict disks that have all gone back together.
 type archiveEnd struct {
-	askedAt  time.Time
-	answered bool
-	mark     record.Mark
+	askedAt, usedAt time.Time
+	answered        bool
+	trouble         error
+	mark            record.Mark
 }
 
 // awaitsArchive asks the archive at its first call.
-func (n *Node) awaitsArchive(now time.Time) bool {
+func (n *Node) awaitsArchive(now time.Time, wait time.Duration) bool {
 	end, cluster := &n.archiveEnd, n.State.Cluster()
 	if cluster.Archive == nil || n.options.AskArchive == nil {
 		return false
 	}
 	if end.askedAt.IsZero() {
-		end.askedAt = now
+		end.askedAt, end.answered, end.trouble = now, false, errors.New("it did not answer")
 		n.options.AskArchive(cluster)
 	}
-	return !end.answered && now.Sub(end.askedAt) < archiveWait
+	return !end.answered && now.Sub(end.askedAt) < wait
 }
 
 // OnArchiveEnd takes the answer to Options.AskArchive.
-func (n *Node) OnArchiveEnd(mark record.Mark) {
-	n.archiveEnd.answered, n.archiveEnd.mark = true, mark
+func (n *Node) OnArchiveEnd(mark record.Mark, err error) {
+	if n.archiveEnd.answered, n.archiveEnd.trouble = true, err; err == nil {
+		n.archiveEnd.mark = mark
+	}
+}
+
+// vouchAwaitsArchive asks anew for each command, which repeats its request until it ends.
+func (n *Node) vouchAwaitsArchive(now time.Time) bool {
+	end := &n.archiveEnd
+	if now.Sub(end.usedAt) > archiveEndLasts {
+		end.askedAt = time.Time{}
+	}
+	end.usedAt = now
+	return n.awaitsArchive(now, vouchArchiveWait)
 }
 
 // lostCommit is an entry that the marker or the archive shows to have committed, if the folder lacks it.

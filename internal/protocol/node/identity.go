@@ -46,8 +46,10 @@ func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error 
 	if local.Forked {
 		return ErrForked
 	}
-	n.lineage = lineage{local.LogId, local.Epoch}
+	n.lineage = lineage{logID: local.LogId, epoch: local.Epoch}
 	n.forks.load(local.ForkedFrom)
+	n.outsiders.saved, n.peerStarts = local.Outsiders, local.PeerStarts
+	n.OnConfiguredPeers(n.options.Seeds)
 	n.loadHold(local)
 	n.peers.JoinOnly(cmp.Or(local.Epoch, n.options.JoinEpoch))
 	n.retention.Clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
@@ -77,6 +79,7 @@ func (n *Node) local(id uint64) []byte {
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, WentBack: n.identity.wentBack,
 		Run: n.peers.Self.Run, PreviousRun: n.previousRun, Start: n.peers.Self.Start,
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()), ForkedFrom: n.forks.saved,
+		Outsiders: n.outsiders.saved, PeerStarts: n.peerStarts,
 		HoldUntilUnix: hold.savedUnix, HoldWhat: hold.cause.GetWhat(), HoldGateway: hold.cause.GetGateway(), HoldValidator: hold.cause.GetValidator(),
 	}).Encode()
 	if err != nil {

@@ -82,7 +82,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 			v.Peers = append(v.Peers, leader.Peer{
 				Name: p.Name, Pulse: p.Pulse, Voter: n.peers.Votes(p.Name, p.Pulse.RaftId),
 				Current: !n.progress.behind(p.Pulse.Applied.GetIndex()), Match: matches[p.Pulse.RaftId], RoundTrip: p.RoundTrip,
-				Close: n.progress.close(p),
+				Close: n.progress.close(p), Certified: n.credentials[p.Name].Dated,
 			})
 		}
 	}

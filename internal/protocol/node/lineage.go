@@ -11,6 +11,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // lineage is the log and the base epoch that a folder's entries belong to. The checkpoint
@@ -19,6 +20,8 @@ import (
 type lineage struct {
 	logID []byte
 	epoch uint64
+	// disputed is set from when the validator meets another epoch of its log until it takes writes.
+	disputed bool
 }
 
 // checkLineage fails for a peer's state that the validator must not take up.
@@ -82,9 +85,9 @@ func (n *Node) epochObstacle() string {
 
 // watchEpochs decides Bypassed.
 func (n *Node) watchEpochs() {
-	n.bypassed.Store(!n.takesWrites() && slices.ContainsFunc(n.peers.InOtherEpochs(), func(p *peers.Peer) bool {
-		return p.Pulse.TakesWrites && bytes.Equal(p.Pulse.LogId, n.lineage.logID)
-	}))
+	rivals := slices.DeleteFunc(n.peers.InOtherEpochs(), func(p *peers.Peer) bool { return !bytes.Equal(p.Pulse.LogId, n.lineage.logID) })
+	n.lineage.disputed = !n.takesWrites() && (n.lineage.disputed || len(rivals) > 0)
+	n.bypassed.Store(!n.takesWrites() && slices.ContainsFunc(rivals, func(p *peers.Peer) bool { return p.Pulse.TakesWrites }))
 }
 
 // Bypassed reports whether the log takes writes in another epoch, and none in this one. A client that
@@ -93,3 +96,12 @@ func (n *Node) Bypassed() bool { return n.bypassed.Load() }
 
 // BaseEpoch is that of the folder, or zero if it has had no log.
 func (n *Node) BaseEpoch() uint64 { return n.lineage.epoch }
+
+// hidesEpochFrom keeps a restored epoch that takes no writes from a peer that may run release 0.4.0 in another.
+// That release exits if it meets a higher epoch while it has no leader, though its own may be the live one.
+func (n *Node) hidesEpochFrom(p *peers.Peer) bool {
+	if !state.Restored(n.State.Cluster()) || n.State.Level() >= record.Level4 || n.takesWrites() || p.KnowsStarts() {
+		return false
+	}
+	return p.Pulse == nil || len(p.Pulse.LogId) > 0 && p.Pulse.Epoch != n.lineage.epoch
+}

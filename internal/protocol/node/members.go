@@ -7,9 +7,9 @@ func (n *Node) membersUnsaved() bool {
 	return max(n.writer.Durable().Commit, n.log.Base().Index) < n.State.Cluster().GetRoster().GetIndex()
 }
 
-// returning reports whether this validator is listed again under a name that was removed, and has yet to join.
-func (n *Node) returning() bool {
-	m := n.peers.Roster().Member(n.options.Name)
+// returning reports whether a validator is listed again under a name that was removed, and has yet to join.
+func (n *Node) returning(name string) bool {
+	m := n.peers.Roster().Member(name)
 	return m != nil && m.Voter == 0 && m.Learner == 0 && slices.Contains(n.State.Cluster().GetRemoved(), m.Name)
 }
 

@@ -30,8 +30,8 @@ func (n *Node) OnLinkDown(peer string) {
 // OnMessage takes a message from a peer.
 func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	now := n.options.Now()
-	if n.Recalling() || n.wasRemoved(peer) {
-		n.peers.Ignore(now, peer, lane)
+	if n.Recalling() || n.isVoid(peer) && !n.showsReturn(peer, m.Pulse) {
+		n.peers.Ignore(now, peer, lane, m)
 		return
 	}
 	from := n.peers.OnMessage(now, peer, lane, m)

@@ -68,7 +68,7 @@ type Options struct {
 	Marker *marker.Marker
 	// Mount changes whenever the folder's file system is mounted anew. It is zero where nothing shows that.
 	Mount uint64
-	// AskArchive has OnArchiveEnd called later with the last entry in a cluster's archive, unless that cannot be read. It may be nil.
+	// AskArchive has OnArchiveEnd called later with the last entry in a cluster's archive. It may be nil.
 	AskArchive func(*wire.Cluster)
 	// TrustOwnDisk is that of the configuration.
 	TrustOwnDisk bool
@@ -127,6 +127,8 @@ type Node struct {
 	index   *ids.Index      // nil until there is a log
 	raft    *consensus.Raft // nil unless it is running
 	applied record.Mark
+	// indexed is the entry that held the last position of the ID index, when the folder was opened.
+	indexed record.Mark
 	phase   phase
 	err     error
 	// remains is set if the folder had no usable checkpoint, but held what is left of a log.
@@ -141,17 +143,21 @@ type Node struct {
 	recall     recall
 	vouch      vouch
 	archiveEnd archiveEnd
-	leading    *leader.Leader // nil unless it leads
-	commands   leader.Forwarder
-	transfers  *transfer.Planner
-	server     transfer.Server
-	upkeep     *upkeep.Upkeep
-	retention  *retention.Keeper
-	progress   progress
-	congestion flow.Congestion
-	levelHold  levelHold
-	outboxes   *outboxes.Table
-	shards     shardRequests
+	outsiders  outsiders
+	peerStarts peerStarts
+	// credentials has that of the latest link under each name.
+	credentials map[string]Credential
+	leading     *leader.Leader // nil unless it leads
+	commands    leader.Forwarder
+	transfers   *transfer.Planner
+	server      transfer.Server
+	upkeep      *upkeep.Upkeep
+	retention   *retention.Keeper
+	progress    progress
+	congestion  flow.Congestion
+	levelHold   levelHold
+	outboxes    *outboxes.Table
+	shards      shardRequests
 
 	failsKafkaUntil time.Time
 
@@ -200,7 +206,7 @@ func Open(o Options) (*Node, error) {
 		return nil, err
 	}
 	o.Disk = reserved.Whole()
-	n := &Node{options: o, State: &state.State{}, phase: fetching}
+	n := &Node{options: o, State: &state.State{}, phase: fetching, credentials: map[string]Credential{}}
 	n.retention = &retention.Keeper{State: n.State, Now: o.Now, TimeOfDay: o.TimeOfDay, Logger: o.Log, Go: o.Host.Go}
 	log, found, err := logstore.Open(reserved.Half(), logstore.Options{
 		SegmentBytes: o.SegmentBytes, SectorBytes: o.SectorBytes, Salt: o.Random.Uint64(), Now: n.retention.SegmentDate,

@@ -73,6 +73,7 @@ func (n *Node) showProof() {
 
 // hearOfStart acts on what a peer's pulse says of this validator's start.
 func (n *Node) hearOfStart(from *peers.Peer) {
+	n.noteStart(from)
 	switch self := &n.peers.Self; {
 	case self.RaftID == 0:
 	case !n.running() && !n.replayNeedsPeers(): // it will soon know whether the peer's log has forked from its own

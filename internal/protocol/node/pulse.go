@@ -2,12 +2,12 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (
@@ -52,11 +52,13 @@ func (n *Node) sendPulses(now time.Time) {
 
 func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	switch {
-	case n.wasRemoved(p.Name):
-		n.peers.Dismiss(now, p, cmp.Or(n.fetched(), wire.MarkOf(n.applied)))
+	case n.hidesEpochFrom(p):
+		n.peers.KeepAlive(now, p)
+	case n.isVoid(p.Name):
+		n.peers.Dismiss(now, p, &wire.Pulse{Fetched: cmp.Or(n.fetched(), wire.MarkOf(n.applied)), PassWanted: state.NewestPass(n.State.Cluster())})
 	default:
 		pulse := n.pulse()
-		pulse.Forked = n.forks.proven[p.Name]
+		pulse.Forked, pulse.Pass = n.forks.proven[p.Name], n.passFor(p)
 		if !p.Pulse.GetTrusts() {
 			pulse.ClientPorts = n.options.ClientPorts
 		}
@@ -72,13 +74,6 @@ func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	}
 }
 
-// wasRemoved reports whether a peer's certificate is void. It goes by the applied state, since
-// until then this validator may need the peer's word that the removal has committed. A member
-// that knows of a later addition under that name makes the certificate good again.
-func (n *Node) wasRemoved(peer string) bool {
-	return n.peers.Roster().Member(peer) == nil && slices.Contains(n.State.Cluster().GetRemoved(), peer)
-}
-
 func (n *Node) pulse() *wire.Pulse {
 	last := n.log.Last()
 	trim, horizon := n.retention.TrimPoint()
@@ -88,11 +83,11 @@ func (n *Node) pulse() *wire.Pulse {
 		CanLead: n.votes() && n.proved() && n.stopping.IsZero(), Unfit: !n.running() || n.candidacy.Unfit,
 		ReadsLevel: uint32(n.options.Reads),
 		Links:      uint32(n.progress.links),
-		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.log.Base()), Trim: wire.MarkOf(trim), Horizon: horizon,
+		Applied:    wire.MarkOf(n.applied), Base: wire.MarkOf(n.transfers.Base()), Trim: wire.MarkOf(trim), Horizon: horizon,
 		SyncDelayMicros: n.writer.Delay().Microseconds(), ShortOfSpace: n.shortOfSpace(),
 		UnixMicros: n.options.TimeOfDay().UnixMicro(), Expired: n.retention.Vote, TrimDue: n.retention.Waiting,
 		MembersUnsaved: n.swappingIn(n.peers.Self.RaftID) || n.membersUnsaved(),
-		TakesWrites:    n.takesWrites(), Fetched: n.fetched(), TrustsOwnDisk: n.options.TrustOwnDisk, NoLinkTo: n.unlinkedVoters(),
+		TakesWrites:    n.takesWrites(), Fetched: n.fetched(), Indexed: n.indexedAhead(), TrustsOwnDisk: n.options.TrustOwnDisk, NoLinkTo: n.unlinkedVoters(),
 	}
 	if n.running() {
 		last, pulse.ResignedTerm, pulse.LaggingTerm = n.raft.Last(), n.raft.ResignedTerm(), n.raft.LaggingTerm()
@@ -103,6 +98,7 @@ func (n *Node) pulse() *wire.Pulse {
 	}
 	if !pulse.TakesWrites {
 		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.silentStrangers()
+		pulse.Outsiders, pulse.Disputed = n.outsiders.saved, n.lineage.disputed
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term
 	n.meter.Speed().Tell(pulse)

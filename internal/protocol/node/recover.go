@@ -72,7 +72,7 @@ func (n *Node) install(snapshot state.Snapshot, index *ids.Index) {
 	n.upkeep.Install(snapshot, index)
 	n.Reader.SetIndex(index)
 	n.peers.SetLog(n.State.Cluster())
-	n.lineage = lineage{n.State.Cluster().LogId, n.State.Cluster().BaseEpoch()}
+	n.lineage = lineage{logID: n.State.Cluster().LogId, epoch: n.State.Cluster().BaseEpoch()}
 }
 
 // replaceState saves and adopts a snapshot that did not come from the local log.
@@ -121,6 +121,7 @@ func (n *Node) resetLog(base record.Mark) {
 	}
 	n.writer.Alone(func() error { return n.log.Reset(base) }, func() {
 		n.replay, n.applied, n.applier = replay{reading: n.replay.reading}, base, applier{}
+		n.indexed = record.Mark{}
 		n.Reader.Rewind(base.Index)
 		n.on(finished)
 		n.options.Log.Info("the log now starts from a peer's trim point", "position", base.Position+1)

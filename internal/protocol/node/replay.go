@@ -40,7 +40,7 @@ func (n *Node) savedCommit() uint64 {
 // place finds the first entry that the state or the ID index lacks.
 func (n *Node) place() {
 	from, covered := min(n.State.Index(), n.savedCommit()), n.index.Covered()
-	var mark record.Mark
+	var mark, indexed record.Mark
 	var err error
 	n.replay.reading = true
 	n.options.Host.Go(host.Readers, func() {
@@ -51,17 +51,27 @@ func (n *Node) place() {
 			}
 			from = min(from, unindexed-1)
 		}
-		mark, err = n.log.MarkAt(from)
+		if mark, err = n.log.MarkAt(from); err == nil && min(covered, n.log.Last().Position) > mark.Position {
+			indexed, err = n.markOfPosition(min(covered, n.log.Last().Position))
+		}
 	}, func() {
 		switch n.replay.reading = false; {
 		case n.phase != placing: // the log may have been replaced meanwhile
 		case err != nil:
 			n.Fail(fmt.Errorf("finding where to resume the log: %w", err))
 		default:
-			n.applied = mark
+			n.applied, n.indexed = mark, indexed
 			n.on(finished)
 		}
 	})
+}
+
+func (n *Node) markOfPosition(position uint64) (record.Mark, error) {
+	index, err := n.log.IndexOf(position)
+	if err != nil {
+		return record.Mark{}, err
+	}
+	return n.log.MarkAt(index)
 }
 
 // replayMore applies the tail as far as it is committed, and reads more. It reports whether nothing is left to do.

@@ -10,7 +10,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/consensus"
-	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -30,8 +29,10 @@ type attendance struct {
 	// bereft names a validator that knows, from its marker or the archive, of a commit which this one's log lacks.
 	bereft string
 	// sole is set if no other validator could contradict this one's disk.
-	sole   bool
-	census consensus.Census
+	sole bool
+	// longest is the end of the best log among those present.
+	longest record.Mark
+	census  consensus.Census
 }
 
 // takeAttendance goes by the members that have been applied, as Raft does. Raft must be running.
@@ -42,8 +43,11 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
 	own := &wire.Pulse{
 		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),
-		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(), Term: n.raft.Term(),
+		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(),
+		Term: n.raft.Term(), LastIndex: n.raft.Last().Index, LastTerm: n.raft.Last().Term,
 	}
+	var strangers []string
+	outsiders, absentReplicas := slices.Clone(n.outsiders.saved), 0
 	for _, m := range cluster.Roster.Members {
 		pulse := own
 		if p := n.peers.Named(m.Name); n.peers.Reachable(now, p) && n.raft.Voided(p) == nil {
@@ -58,37 +62,18 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 			a.bereft = m.Name
 		}
 		a.census.Note(0, pulse.GetApplied().Value(), pulse.GetFetched().Value(), pulse.GetLostCommit().Value())
-		for _, name := range pulse.GetStrangers() {
-			if !n.everListed(name) && !slices.Contains(a.missing, name) {
-				a.missing = append(a.missing, name)
-			}
-		}
+		strangers, outsiders = append(strangers, pulse.GetStrangers()...), append(outsiders, pulse.GetOutsiders()...)
 		// One that has yet to rejoin after a recovery may have done so, in a time that this disk has forgotten.
 		if state.Counted(cluster, cluster.Roster, m) < counted {
 			a.add(m, pulse)
+		} else if pulse == nil {
+			absentReplicas++
 		}
 	}
+	slices.Sort(strangers)
+	strangers = slices.DeleteFunc(slices.Compact(strangers), func(name string) bool { return !n.isStranger(name) || !n.isSilent(name) })
+	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, absentReplicas)...)
 	return a
-}
-
-// silentStrangers names the strangers that have not shown what they hold. They may
-// have joined in a time that this disk has forgotten. One that has brings its newer roster, which stops the election.
-func (n *Node) silentStrangers() []string {
-	return slices.DeleteFunc(n.strangers(), func(name string) bool {
-		p := n.peers.Named(name)
-		return p != nil && p.Pulse != nil
-	})
-}
-
-// strangers names the configured peers that the folder has never listed.
-func (n *Node) strangers() (names []string) {
-	for name := range n.options.Seeds {
-		if name != n.options.Name && !n.everListed(name) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }
 
 func (n *Node) everListed(name string) bool {
@@ -111,6 +96,9 @@ func (a *attendance) add(m *wire.Member, pulse *wire.Pulse) {
 	case runs && pulse.RaftId == m.Voter:
 		// Release 0.4.0 has no starts, and votes whichever is named.
 		a.present = append(a.present, cmp.Or(pulse.Start, &wire.Start{RaftId: m.Voter, Id: pulse.Run | 1}).At(nil))
+		if wire.CompareEnds(pulse.Last(), a.longest) > 0 {
+			a.longest = pulse.Last()
+		}
 		if a.census.Note(pulse.Term, pulse.Last()); !pulse.Unproved {
 			a.proved = append(a.proved, m.Voter)
 		}
@@ -163,7 +151,7 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 		return nil
 	}
 	if len(a.missing) == 0 && a.bereft == "" && (!a.sole || m.trustsDisk()) {
-		if m.awaitsArchive(now) {
+		if m.awaitsArchive(now, archiveWait) {
 			return nil
 		}
 		return &consensus.Roll{Starts: a.present}
@@ -181,15 +169,9 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		return "", nil
 	}
 	a := n.takeAttendance(now)
-	goOn := "`weir vouch`"
-	if len(a.missing) > 0 {
-		goOn = "`weir vouch --without " + strings.Join(a.missing, ",") + "`"
-	}
-	if goOn = "run " + goOn + " on this host, which begins an epoch, since writes may be lost"; n.State.Level() < record.Level4 {
-		goOn = "run `weir vouch --newest` on each host whose disk is surely no snapshot, and otherwise see `weir recover`"
-	}
-	strangers := slices.DeleteFunc(slices.Clone(a.missing), n.everListed)
-	longest := !slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return wire.CompareEnds(p.Pulse.Last(), n.raft.Last()) > 0 })
+	goOn := n.vouchAdvice(now, a.missing)
+	strangers := slices.DeleteFunc(slices.Clone(a.missing), func(name string) bool { return !n.isStranger(name) })
+	longest := wire.CompareEnds(n.raft.Last(), a.longest) >= 0
 	if a.sole {
 		awaited = []string{n.options.Name}
 	}
@@ -211,7 +193,7 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 			strings.Join(n.ForkedFrom(), ", "), goOn), a.missing
 	case len(strangers) > 0:
 		return fmt.Sprintf("too few voters have proved their disks, and their folders may be from before %s joined, since a configuration lists that under `peers`; missing: %s. "+
-			"If it never joined, start it, or take it out of each `peers` and restart. To go on without that, %s", strings.Join(strangers, ", "), strings.Join(a.missing, ", "), goOn), a.missing
+			"If it is no member, take it out of each `peers`. To go on without that, %s", strings.Join(strangers, ", "), strings.Join(a.missing, ", "), goOn), a.missing
 	case len(a.missing) > 0:
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing

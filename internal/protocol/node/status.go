@@ -39,7 +39,7 @@ func (n *Node) Status() api.Status {
 	}
 	_, status.Awaited = n.awaitedForProof(now)
 	if n.Current() {
-		status.Strangers = n.strangers()
+		status.Strangers = n.awaitedAmong(n.strangers(), n.strangers(), 0)
 	}
 	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
@@ -99,7 +99,7 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 		status.Why = "there is no link to it"
 		return status
 	case !n.peers.Reachable(now, p):
-		status.Why = cmp.Or(p.Distrust, "it is silent")
+		status.Why = cmp.Or(n.mayBeFormer(m.Name), p.Distrust, "it is silent")
 		return status
 	}
 	applied := p.Pulse.Applied.Value()
@@ -157,7 +157,7 @@ func (n *Node) obstacle(now time.Time) string {
 	case roster == nil:
 		return "it has no log: start the other validators, and for a new cluster run `weir found` once"
 	case roster.Member(n.options.Name) == nil:
-		return "the cluster does not list it: run `weir validator add`, or shut it down"
+		return "the cluster does not list it: run `weir validator add " + n.options.Name + " " + n.options.Seeds[n.options.Name] + "`, or shut it down"
 	case !n.running() && n.replay.blockedAt != 0:
 		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.replay.blockedAt)
 	case n.transfers.AwaitsStart():
@@ -184,7 +184,7 @@ func (n *Node) obstacle(now time.Time) string {
 		return forProof
 	case n.congestion.Congested():
 		return "its link to the leader is too slow to answer writes in time, so it refuses them"
-	case n.returning() && len(n.missingVoters(now)) > 0:
+	case n.returning(n.options.Name) && len(n.missingVoters(now)) > 0:
 		return "its name was once removed, so it joins only once every voter has heard that it is back; start or remove: " + strings.Join(n.missingVoters(now), ", ")
 	case !n.proved():
 		return "its disk is unproved, until a leader admits it or every voter agrees on one"

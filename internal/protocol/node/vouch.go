@@ -54,7 +54,14 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 		answer.KnowsToken = slices.ContainsFunc(n.State.Cluster().Tokens, func(t *wire.Token) bool {
 			return bytes.Equal(t.Sha256, request.Rights.GetTokenSha256())
 		})
+		if recoveries := n.State.Cluster().Recoveries; len(recoveries) > 0 {
+			answer.KeptThrough = recoveries[len(recoveries)-1].KeptThrough
+		}
+	case n.vouchAwaitsArchive(now):
 	default:
+		if trouble := n.archiveEnd.trouble; trouble != nil {
+			answer.ArchiveTrouble = trouble.Error()
+		}
 		answer.Members, answer.InReach = n.membersToVouchFor(now)
 		if answer.Refusal = n.refuseVouch(now, request); answer.Refusal == "" && request.Rights != nil {
 			n.vouch = vouch{request, now.Add(vouchLasts)}
@@ -97,6 +104,19 @@ func (n *Node) membersToVouchFor(now time.Time) (listed, inReach []string) {
 	return listed, inReach
 }
 
+// vouchAdvice gives the whole command, since the status may be read on any host.
+func (n *Node) vouchAdvice(now time.Time, missing []string) string {
+	if n.State.Level() < record.Level4 {
+		return "run `weir vouch --newest` on each host whose disk is surely no snapshot, and otherwise see `weir recover`"
+	}
+	members, _ := n.membersToVouchFor(now)
+	command := "weir vouch --members " + strings.Join(members, ",")
+	if len(missing) > 0 {
+		command += " --without " + strings.Join(missing, ",")
+	}
+	return fmt.Sprintf("run `%s` on the host of %s, leaving out of --members any that was removed. That begins an epoch, since writes may be lost", command, n.options.Name)
+}
+
 const vouchForMove = "this validator's folder was moved or copied, so it has no vote; if no other copy is in use, stop it and run `weir vouch` with no --without"
 
 // awaitsVouchForMove reports whether a move has cost this validator its vote, and too few others have theirs to admit it again.
@@ -119,6 +139,9 @@ func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {
 		return n.obstacle(now)
 	case !covers(request, a.missing):
 		return "the cluster waits for " + strings.Join(a.missing, ", ") + "; start each, or name it with --without"
+	case wire.CompareEnds(n.archiveEnd.mark, a.longest) > 0 && !request.DropArchived:
+		return fmt.Sprintf("the archive holds entries that no voter in reach does: it ends at entry %d, with position %d. "+
+			"Bring back the newest folders, or restore the archive; to give those entries up, add --drop-archived", n.archiveEnd.mark.Index, n.archiveEnd.mark.Position)
 	case n.State.Level() < record.Level4 && (a.sole || len(a.missing) > 0 || a.bereft != ""):
 		return "no epoch can begin until the upgrade is complete; if these disks are surely no snapshots, run `weir vouch --newest` on each host"
 	}

@@ -46,3 +46,26 @@ func TestASoleVoterOnACopiedFolderSaysToStopItAndVouch(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochShowsWhichPeersHaveIndexedWhatItUndid(t *testing.T) {
+	for name, c := range map[string]struct {
+		entries, positions uint64
+		forked             int
+	}{"what was kept": {}, "its own later entry": {1, 0, 1}, "IDs from a peer": {0, 1, 1}} {
+		r := newRig(t)
+		r.addGateway()
+		r.write(api.ID{1}, []byte("kept"))
+		r.await("it is applied", func() bool { return r.applied.Position == 1 })
+		theirs := r.applied
+		r.marker.Clear()
+		r.restartBeforeACheckpoint()
+		r.await("it goes on", func() bool { return r.Vouch(&wire.Vouch{Rights: &wire.Rights{}}).Done })
+
+		theirs.Index, theirs.Position = theirs.Index+c.entries, theirs.Position+c.positions
+		r.OnLinkUp("b")
+		r.OnMessage("b", wire.Bulk, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, LogId: r.State.Cluster().LogId, Epoch: 1, Epochs: []uint64{1}, Indexed: wire.MarkOf(theirs)}})
+		if forked := r.ForkedFrom(); len(forked) != c.forked {
+			t.Errorf("with a peer that has indexed %s, it has forked from %v", name, forked)
+		}
+	}
+}

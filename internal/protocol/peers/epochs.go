@@ -56,7 +56,7 @@ func (t *Table) baseOfNamed() uint64 {
 
 // undisputedEpoch is the only epoch in sight that takes writes. Where none does, it is the only one in sight.
 // But any one folder can be made to begin an epoch, even a removed validator's, so a restored epoch that takes
-// no writes must also wait until every configured peer has had its say.
+// no writes must also wait until every configured peer has had its say. So must a first epoch that has met another.
 func (t *Table) undisputedEpoch() uint64 {
 	var held, working []uint64
 	for _, p := range t.linked {
@@ -66,10 +66,11 @@ func (t *Table) undisputedEpoch() uint64 {
 			}
 		}
 	}
+	disputed := slices.ContainsFunc(t.linked, func(p *Peer) bool { return p.Pulse.GetDisputed() })
 	switch held, working = slices.Compact(held), slices.Compact(working); {
 	case len(working) == 1:
 		return working[0]
-	case len(held) == 1 && (held[0] == api.FirstEpoch || len(t.Unheard()) == 0):
+	case len(held) == 1 && (held[0] == api.FirstEpoch && !disputed || len(t.Unheard()) == 0):
 		return held[0]
 	}
 	return 0

@@ -28,6 +28,8 @@ type Peer struct {
 	Pulse     *wire.Pulse
 	RoundTrip time.Duration
 	LinkedAt  time.Time
+	// Ignored is the latest pulse that was not believed.
+	Ignored *wire.Pulse
 	// ClientPorts come with the first pulses of a link.
 	ClientPorts *wire.ClientPorts
 
@@ -48,6 +50,11 @@ func (p *Peer) Trusted() bool { return p.Pulse != nil && p.bulkWorks && p.Distru
 
 // In reports whether the peer last said that it was in a phase.
 func (p *Peer) In(phase api.Phase) bool { return p.Pulse.GetPhase() == string(phase) }
+
+// KnowsStarts reports whether the peer has shown that its release is later than 0.4.0.
+func (p *Peer) KnowsStarts() bool {
+	return cmp.Or(p.Pulse, p.Ignored).GetStart() != nil || p.lastBeat.GetHeldMicros() != 0
+}
 
 // SyncDelay is how long the peer's disk is taking.
 func (p *Peer) SyncDelay() time.Duration {
@@ -263,9 +270,9 @@ func (t *Table) OnMessage(now time.Time, name string, lane wire.Lane, m *wire.Me
 }
 
 // Ignore takes a message of which nothing may be believed, and forgets what its sender has said before.
-func (t *Table) Ignore(now time.Time, name string, lane wire.Lane) {
+func (t *Table) Ignore(now time.Time, name string, lane wire.Lane, m *wire.Message) {
 	if p := t.Named(name); p != nil {
-		p.heard[lane], p.Pulse = now, nil
+		p.heard[lane], p.Pulse, p.Ignored = now, nil, cmp.Or(m.Pulse, p.Ignored)
 	}
 }
 
@@ -331,11 +338,17 @@ func (t *Table) Pulse(now time.Time, p *Peer, pulse *wire.Pulse) {
 	t.Send(p.Name, wire.Control, &wire.Message{Pulse: pulse})
 }
 
+// KeepAlive takes the place of a pulse, and says nothing of this validator.
+func (t *Table) KeepAlive(now time.Time, p *Peer) {
+	t.Send(p.Name, wire.Bulk, t.beat(now, p))
+	t.Send(p.Name, wire.Control, &wire.Message{})
+}
+
 // Dismiss is the pulse for a validator that has been removed. It keeps its link only to
-// learn that it is no member, so that it stops serving clients. The last entry in the state shows which branch says so.
-func (t *Table) Dismiss(now time.Time, p *Peer, state *wire.Mark) {
+// learn that it is no member, so that it stops serving clients. Its Fetched shows which branch says so.
+func (t *Table) Dismiss(now time.Time, p *Peer, pulse *wire.Pulse) {
 	p.Pulse = nil
-	t.Pulse(now, p, &wire.Pulse{Fetched: state})
+	t.Pulse(now, p, pulse)
 }
 
 // Tend drops dead links, seeks those that are missing, and fits the timeout to the round trips.

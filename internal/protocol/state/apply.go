@@ -74,6 +74,10 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if stored.ArchiveReport != nil {
 		return s.reportArchive(stored.ArchiveReport), nil
 	}
+	if len(stored.NewPass) > 0 {
+		s.addPass(stored.NewPass)
+		return Applied{}, nil
+	}
 	if stored.AgeIdsSeconds != 0 {
 		s.ageIDs(stored.AgeIdsSeconds)
 		return Applied{}, nil

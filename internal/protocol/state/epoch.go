@@ -13,6 +13,9 @@ import (
 // Twice as much is still exact in every language's JSON numbers.
 const leastDrawnEpoch = 1 << 52
 
+// EpochTerms is more terms than any epoch's elections use. One that begins inside the log skips at least so many.
+const EpochTerms = 1 << 24
+
 // NewEpoch makes an epoch's identity from a random number.
 func NewEpoch(random uint64) uint64 { return leastDrawnEpoch + random%leastDrawnEpoch }
 

@@ -35,6 +35,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	noteRemoved(cluster, s.Checkpoint.Cluster.Roster.Members)
 	cluster.Conf = &raftpb.ConfState{}
 	for _, m := range f.Members {
+		m.CertifiedFrom = s.Checkpoint.Cluster.Roster.Member(m.Name).GetCertifiedFrom()
 		if m.Recovered = !m.Replica; m.Voter != 0 {
 			cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 		}

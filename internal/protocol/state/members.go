@@ -103,6 +103,9 @@ func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 	for _, m := range earlier {
 		if draft.Roster.Member(m.Name) == nil {
 			draft.Removed = append(slices.DeleteFunc(draft.Removed, func(name string) bool { return name == m.Name }), m.Name)
+			if draft.PassIsNew = false; draft.Level() >= record.Level5 && !slices.Contains(draft.RemovedLately, m.Name) {
+				draft.RemovedLately = append(draft.RemovedLately, m.Name)
+			}
 		}
 	}
 	draft.Removed = slices.DeleteFunc(draft.Removed, func(name string) bool {
@@ -110,6 +113,7 @@ func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 		return m.GetVoter() != 0 || m.GetLearner() != 0
 	})
 	draft.Removed = draft.Removed[max(0, len(draft.Removed)-maxRemoved):]
+	draft.RemovedLately = slices.DeleteFunc(draft.RemovedLately, func(name string) bool { return !slices.Contains(draft.Removed, name) })
 }
 
 // Returning reports whether a member's name was once removed, and has not joined since.
@@ -130,7 +134,7 @@ func markLeaving(draft *wire.Cluster, name string) (api.CommandResult, error) {
 }
 
 // ConfChange returns the Raft proposal for one step of a member's life.
-func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64) (*raftpb.ConfChangeV2, error) {
+func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64, certifiedFrom int64) (*raftpb.ConfChangeV2, error) {
 	change := &raftpb.ConfChangeV2{}
 	add := func(kind raftpb.ConfChangeType, id uint64) {
 		if id != 0 {
@@ -153,7 +157,7 @@ func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64) (*r
 		change.Changes = []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum()}}
 	}
 	var err error
-	change.Context, err = proto.Marshal(&wire.MemberChange{Step: step, Name: m.Name, RaftId: learner, Replaces: m.Voter})
+	change.Context, err = proto.Marshal(&wire.MemberChange{Step: step, Name: m.Name, RaftId: learner, Replaces: m.Voter, CertifiedFrom: certifiedFrom})
 	return change, err
 }
 
@@ -191,7 +195,7 @@ func changeRoster(roster *wire.Roster, c *wire.MemberChange) bool {
 	}
 	switch {
 	case c.Step == wire.MemberChange_ADD_LEARNER && m.Learner == 0:
-		m.Learner = c.RaftId
+		m.Learner, m.CertifiedFrom = c.RaftId, max(m.CertifiedFrom, c.CertifiedFrom)
 	case c.Step == wire.MemberChange_DROP_LEARNER && m.Learner == c.RaftId:
 		m.Learner = 0
 	case c.Step == wire.MemberChange_PROMOTE && m.Learner == c.RaftId && !m.Replica:

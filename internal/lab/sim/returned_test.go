@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/protocol/state"
+)
+
+func (w *world) addAgain(m *machine) {
+	m.wipe()
+	w.mend([]*machine{m})
+	w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address()}})
+	w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(m.name).GetVoter() == 0 })
+	w.pass(2 * time.Second)
+}
+
+func (w *world) removeAndStop(machines ...*machine) {
+	for _, m := range machines {
+		w.insist(&api.Command{RemoveValidator: &api.Named{Name: m.name}})
+		w.passWhile("it is listed", func() bool { return w.ledger.roster().Member(m.name) != nil })
+		w.pass(2 * time.Second)
+		w.stopForWork([]*machine{m})
+	}
+}
+
+func TestFoldersFromBeforeTheReturnOfNamesWaitForThose(t *testing.T) {
+	schedule(t, 7, func(w *world, leader *machine, followers []*machine) {
+		kept, returned := append([]*machine{leader}, followers[:2]...), without(w.machines, leader, followers[0], followers[1])
+		w.removeAndStop(returned...)
+		if named := leader.process.node.Status().Strangers; len(named) != len(returned) {
+			w.failf("the status warns of %v", named)
+		}
+		for _, m := range kept {
+			m.backUp()
+		}
+		for _, m := range returned {
+			w.addAgain(m)
+		}
+		w.write(leader, 2)
+		w.stopForWork(w.machines)
+		for _, m := range kept {
+			m.rollBack()
+		}
+		w.isolate(kept...)
+		w.expectNoCommit(leader)
+		w.expectAwaited(leader, returned...)
+	})
+}
+
+func TestFoldersThatSawTwoPeersBeforeTheyJoinedWaitForThose(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		founders := slices.Clone(w.machines)
+		for _, m := range founders {
+			m.process.node.OnConfiguredPeers(map[string]string{"v4": "v4:1", "v5": "v5:1"})
+		}
+		w.pass(time.Second)
+		leader.backUp()
+		followers[0].backUp()
+		w.stopForWork(followers[1:])
+		added := w.grow(2)
+		w.write(leader, 2)
+		w.blackOut(never)
+		leader.rollBack()
+		followers[0].rollBack()
+		w.isolate(founders...)
+		w.expectNoCommit(leader)
+		w.expectAwaited(leader, added...)
+	}, listEveryPeer)
+}
+
+func TestANameThatReturnsVoidsItsOlderCertificates(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		back := followers[0]
+		w.removeAndStop(back)
+		back.certified = 20
+		w.addAgain(back)
+
+		back.wipe()
+		back.certified = 10
+		w.mend(w.machines)
+		w.pass(3 * time.Second)
+		if phase, why := back.process.node.Status().Phase, leader.process.node.Status().Validators[back.number].Why; phase != api.PhaseEmpty || !strings.Contains(why, "certificate") {
+			w.failf("with the removed certificate it is %s, and the leader says %q", phase, why)
+		}
+		back.kill()
+		back.certified = 30
+	})
+}
+
+func TestANameReturnsOnlyAtItsListedAddress(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
+		back := followers[0]
+		w.removeAndStop(back)
+		back.wipe()
+		w.mend(w.machines)
+		w.pass(time.Second)
+		for _, m := range without(w.machines, back) {
+			m.process.node.OnCredential(back.name, node.Credential{Listed: func() bool { return false }})
+		}
+		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: back.name, Address: back.address()}})
+		w.await("it is listed", w.operator.busy)
+		if w.pass(3 * time.Second); back.process.node.Status().Phase != api.PhaseEmpty {
+			w.failf("a process at another address got the log")
+		}
+		back.kill()
+	})
+}
+
+func TestAMemberThatMissedTheReturnOfEveryOtherCatchesUp(t *testing.T) {
+	schedule(t, 2, func(w *world, first *machine, followers []*machine) {
+		replica := w.addMachine()
+		replica.start()
+		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: replica.name, Address: replica.address(), Replica: new(true)}})
+		w.passWhile("it has not joined", func() bool { return !replica.process.node.Current() })
+		w.removeAndStop(first)
+		w.stopForWork([]*machine{replica})
+		w.addAgain(first)
+		w.removeAndStop(followers[0])
+		w.mend([]*machine{first, replica})
+		w.write(replica, 1)
+	}, listEveryPeer)
+}
+
+func TestARemovedValidatorKnowsNoPassThatCounts(t *testing.T) {
+	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+		removed, p := followers[1], leader.process
+		w.removeAndStop(followers[0])
+		w.insist(&api.Command{RemoveValidator: &api.Named{Name: removed.name}})
+		w.pass(5 * time.Second)
+		known, said := removed.process.node.State.Cluster(), proto.CloneOf(removed.process.said)
+		said.Pass = state.ShowPass(known, known.Passes[len(known.Passes)-1].Index, removed.name, leader.name)
+		said.Roster = &wire.Roster{Index: 1 << 40, Members: []*wire.Member{{Name: removed.name, Address: removed.address()}}}
+		p.onLoop(func() { p.node.OnMessage(removed.name, wire.Control, &wire.Message{Pulse: said}) })
+		if w.pass(ms); len(p.node.Status().Validators) != 2 {
+			w.failf("%s believed it", leader)
+		}
+	})
+}
