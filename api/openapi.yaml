@@ -820,7 +820,7 @@ components:
               type: array
               description: What an operator must act on at once, worst first.
               items: {type: object, properties: {title: {type: string}, detail: {type: string}, stops_writes: {type: boolean}}}
-            strangers: {type: array, items: {type: string}, description: "Names under this validator's `peers` that have never been members. After a power cut, the cluster would wait for them."}
+            strangers: {type: array, items: {type: string}, description: "Names under this validator's `peers` that are no members. After a power cut, the cluster may wait for them."}
             clock_agreed: {type: boolean}
             gateways: {$ref: "#/components/schemas/Count"}
             voters: {type: integer, description: "Votes in the cluster, counting those of validators that are down or rejoining."}

@@ -23,7 +23,7 @@ type Status struct {
 	ForkedFrom []string `json:"forked_from,omitempty"`
 	// Problems is what FindProblems returns. A Short status leaves it out.
 	Problems []Problem `json:"problems,omitempty"`
-	// Strangers names those under this validator's peers that have never been members. A unanimous election waits for them.
+	// Strangers names those under this validator's peers that are no members. A unanimous election may wait for them.
 	Strangers []string `json:"strangers,omitempty"`
 
 	FirstPosition uint64 `json:"first_position"` // the oldest record that can be read

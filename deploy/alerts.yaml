@@ -206,7 +206,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lists a peer that never joined, and would wait for it after a power cut."
+          summary: "{{ $labels.instance }} lists a peer that is no member, and may wait for it after a power cut."
 
       - alert: WeirDiskDamage
         expr: weir_damaged_entries > 0 or increase(weir_repairs_total[1h]) > 0

@@ -452,7 +452,7 @@ tests:
         alertname: WeirPeerNeverJoined
         exp_alerts:
           - exp_labels: {job: weir, instance: v1, severity: warning}
-            exp_annotations: {summary: "v1 lists a peer that never joined, and would wait for it after a power cut."}
+            exp_annotations: {summary: "v1 lists a peer that is no member, and may wait for it after a power cut."}
 
   - name: the scrub's last pass becomes three days old
     interval: 1m

@@ -4,28 +4,20 @@ It was found by a black-box test by a model that had not written the code.
 
 ## How it showed
 
-One validator was started on its old folder. An empty one heard it first, took its state, and then exited as a folder of the old epoch.
+One validator was started on its old folder, and met the recovered one. An empty one then heard only the old folder, and copied it.
 
 ## Cause
 
-Since 4bb2bc7 such a folder listens for 3 s before it exits, and it answered fetches meanwhile.
+An empty validator joined epoch 1 as soon as that was the only one in sight, even if it took no writes.
 
 ## Fix
 
-It answers none once it has met a later epoch.
+A validator that has met another epoch since it last took writes says so. An empty one then waits to hear all its peers, as it does for a restored epoch. Preferring the later epoch would make it join a stray restore.
 
 ## Test
 
-`TestAnEmptyValidatorCopiesNoFolderThatHasMetALaterEpoch`, which failed before the fix.
-
-## What was tried
-
-Having the empty one prefer the highest epoch would make it join a stray restore.
+`test/known/fixed/empty-validator-joins-the-old-epoch.py`.
 
 ## Cost
 
 None.
-
-## Its test today
-
-**The bug is back, and that test would fail.** An empty validator that hears only a folder of epoch 1 copies it, even if that folder has met a later epoch. It must then be emptied again. `TestAnEmptyValidatorJoinsNeitherOfTwoEpochsUntilOneIsNamed` covers only two recovered epochs, and `join_epoch`.

@@ -1,17 +1,27 @@
-# Three of seven on old snapshots still fork the log, if the other four names had once been removed (open)
+# Old snapshots forked the log, if the newcomers had names that were once removed
 
-Found by a black-box test by a model that had not written the code. 0.5.0 has it too. It is another form of `former-members-ignore-the-peers-in-their-files`.
+It was found by a black-box test by a model that had not written the code.
 
-Shrink seven validators to three. Take snapshots of the three data disks. Add the four again under their names, with all seven in every `weir.yaml`, and commit a write. Cut the power, and start the first three on their snapshots, ahead of the rest. There is no archive.
+## How it showed
 
-Expected: they wait, as in the control, where the four names are new.
+Seven validators shrank to three, and grew again under the same names. After a power cut the three started on snapshots, and acknowledged a second write at one position.
 
-Came: another write was acknowledged at the same position of epoch 1, in 2 of 2 runs.
+## Cause
 
-Cause: `everListed` (internal/protocol/node/roll.go) excuses every name in `Cluster.Removed`, though such a name can return. By reading, names that a restore's `--members` left out are excused too.
+An election never waited for a configured peer that had been removed, though its name can return.
 
-Fix: waiting for removed names would stop every cluster that still lists one. So state the limit in guarantees.md, and in the runbook's row on returning names: use a new name, or discard the older snapshots.
+## Fix
+
+A name that is removed at level 5, also by a restore, counts like [any other peer that is no member](peer-that-never-joined-stops-a-restart.md). One that still runs, and knows of no later members, holds nobody up.
+
+## What remains
+
+Names that were removed below level 5 are still excused. Earlier runbooks left them in `peers`, so waiting would stop sound clusters. `test/known/bugs/names-that-0.5.0-removed-are-not-waited-for.py` shows that.
 
 ## Test
 
-`test/known/bugs/returned-names-are-not-waited-for.py` shows it.
+`TestFoldersFromBeforeTheReturnOfNamesWaitForThose` and `test/known/fixed/returned-names-are-not-waited-for.py`.
+
+## Cost
+
+Removed validators must be taken out of `peers`. Two that stay there hold the election after a power cut, until they are taken out. Such a snapshot cannot be told from a cluster that shrank for good, so the only other sound rule was to forbid the return of names, which a StatefulSet needs.

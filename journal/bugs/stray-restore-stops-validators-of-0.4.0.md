@@ -1,17 +1,23 @@
-# A stray restore by this release stops a live majority of 0.4.0 at its next restart (open)
+# A stray restore stopped a live majority of 0.4.0 at its next restart
 
-Found by a black-box test by a model that had not written the code. It is journal/bugs/restart-beside-a-stray-restore-stops-the-cluster again.
+It was found by a black-box test by a model that had not written the code.
 
-Two of three validators run 0.4.0, and are out of reach while this release restores a backup on the third. They come back and take writes beside it. One of the two is restarted.
+## How it showed
 
-They should go on. Instead a live validator exits with "the cluster has been recovered by force", and advises emptying its folder, which holds the newest writes.
+Two validators of 0.4.0 took writes beside a third that this release had restored. When one restarted, the other exited, and advised emptying its folder.
 
-It showed in 3 of 3 runs. It did not with `--control`, nor with `--old`, in which 0.4.0 makes and runs the restore.
+## Cause
 
-Cause, by reading: 0.4.0 exits if it meets a higher epoch while it has no leader. Its own restored validator had yielded for good by then. This release's never yields (node/lineage.go), and its random epoch is above 1.
+Release 0.4.0 exits if it meets a higher epoch while it has no leader.
 
-Fix: a validator whose epoch takes no writes should not show that epoch to a peer of 0.4.0 once it has seen the peer's epoch take writes, also after a restart.
+## Fix
+
+Below level 4, a restored validator that takes no writes sends no pulse until the peer has shown that it is empty, in the same epoch, or of a later release.
 
 ## Test
 
-`test/known/bugs/stray-restore-stops-validators-of-0.4.0.py` shows it.
+`test/known/fixed/stray-restore-stops-validators-of-0.4.0.py`.
+
+## Cost
+
+An old folder under 0.4.0 learns of a restore only once that takes writes.

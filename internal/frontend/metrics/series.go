@@ -52,7 +52,7 @@ func (s sink) validator(v *api.Status) {
 	s.flag("trusts_own_disk", "1 if this validator runs with trust_own_disk.", slices.ContainsFunc(v.Validators, func(peer api.PeerStatus) bool {
 		return peer.Name == v.Validator && peer.TrustsOwnDisk
 	}))
-	s.gauge("strangers", "Names under this validator's peers that have never been members.", float64(len(v.Strangers)))
+	s.gauge("strangers", "Names under this validator's peers that are no members.", float64(len(v.Strangers)))
 	s.flag("keys_suspended", "1 from a new epoch until the gateways' keys are confirmed.", v.KeysSuspended)
 	s.gauge("forked_members", "Members that have applied other entries than this validator.", float64(len(v.ForkedFrom)))
 	s.gauge("term", "The Raft term.", float64(v.Term))

@@ -77,7 +77,7 @@ func TestAPeerThatWasNeverAddedHoldsAnElectionOnlyWhileItIsAway(t *testing.T) {
 				cure(w, peer)
 				w.write(leader, 1)
 				w.pass(time.Second)
-				if named := leader.process.node.Status().Strangers; len(named) != 0 {
+				if named := leader.process.node.Status().Strangers; len(named) != 1 || named[0] != peer.name {
 					w.failf("the status warns of %v", named)
 				}
 				w.blackOut(never)

@@ -48,6 +48,7 @@ func TestFoldersFromBeforeTheReturnOfNamesWaitForThose(t *testing.T) {
 		w.stopForWork(w.machines)
 		for _, m := range kept {
 			m.rollBack()
+			m.reboot()
 		}
 		w.isolate(kept...)
 		w.expectNoCommit(leader)

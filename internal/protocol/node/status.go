@@ -39,7 +39,7 @@ func (n *Node) Status() api.Status {
 	}
 	_, status.Awaited = n.awaitedForProof(now)
 	if n.Current() {
-		status.Strangers = n.awaitedAmong(n.strangers(), n.strangers(), 0)
+		status.Strangers = n.strangers()
 	}
 	_, status.ClockAgreed = n.clock.Read(now)
 	status.Outboxes, status.Format = new(n.outboxes.Status()), n.formatStatus(now)
