@@ -169,7 +169,7 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		return "", nil
 	}
 	a := n.takeAttendance(now)
-	goOn := n.vouchAdvice(now, a.missing)
+	goOn := n.vouchAdvice(now, &a)
 	strangers := slices.DeleteFunc(slices.Clone(a.missing), func(name string) bool { return !n.isStranger(name) })
 	longest := wire.CompareEnds(n.raft.Last(), a.longest) >= 0
 	if a.sole {

@@ -105,14 +105,17 @@ func (n *Node) membersToVouchFor(now time.Time) (listed, inReach []string) {
 }
 
 // vouchAdvice gives the whole command, since the status may be read on any host.
-func (n *Node) vouchAdvice(now time.Time, missing []string) string {
+func (n *Node) vouchAdvice(now time.Time, a *attendance) string {
 	if n.State.Level() < record.Level4 {
 		return "run `weir vouch --newest` on each host whose disk is surely no snapshot, and otherwise see `weir recover`"
 	}
 	members, _ := n.membersToVouchFor(now)
 	command := "weir vouch --members " + strings.Join(members, ",")
-	if len(missing) > 0 {
-		command += " --without " + strings.Join(missing, ",")
+	if wire.CompareEnds(n.archiveEnd.mark, a.longest) > 0 && len(a.missing) == 0 { // the status has then said what is lost
+		command += " --drop-archived"
+	}
+	if len(a.missing) > 0 {
+		command += " --without " + strings.Join(a.missing, ",")
 	}
 	return fmt.Sprintf("run `%s` on the host of %s, leaving out of --members any that was removed. That begins an epoch, since writes may be lost", command, n.options.Name)
 }

@@ -65,7 +65,7 @@ func Fork(t testing.TB, c *cluster.Cluster, commit func()) {
 	must(t, c.Restart(1))
 }
 
-// Vouch waits until a validator says that the cluster awaits some others, and has it go on without them.
+// Vouch waits until a validator says that the cluster awaits some others, and has it go on without them, whatever is lost.
 func Vouch(t testing.TB, c *cluster.Cluster, at int, without ...int) {
 	t.Helper()
 	var names []string
@@ -80,7 +80,7 @@ func Vouch(t testing.TB, c *cluster.Cluster, at int, without ...int) {
 			t.Fatalf("%s awaits %v, and not %v: %s %v", c.Name(at), status.Awaited, names, status.Waiting, err)
 		}
 	}
-	vouch := exec.CommandContext(t.Context(), Binary(t), c.KeepingRights("vouch", "--config", c.ConfigPath(at), "--without", strings.Join(names, ","), "--yes")...)
+	vouch := exec.CommandContext(t.Context(), Binary(t), c.KeepingRights("vouch", "--config", c.ConfigPath(at), "--without", strings.Join(names, ","), "--drop-archived", "--yes")...)
 	if output, err := vouch.CombinedOutput(); err != nil {
 		t.Fatalf("weir vouch: %v\n%s", err, output)
 	}
