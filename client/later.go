@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/oldids"
 )
 
 // FindLater asks for the position and ID of the gateway's first write, from a
@@ -13,7 +14,7 @@ import (
 func (g *Gateway) FindLater(ctx context.Context, id api.ID, from uint64) (api.Record, error) {
 	var end api.CheckInResult // without which a long search might never catch up with another writer
 	for request := (api.OwnLookup{ID: id, LaterFrom: max(from, 1)}); ; {
-		record, err := g.lookUp(ctx, request)
+		record, err := g.search(ctx, request)
 		cause, _ := errors.AsType[*api.Error](err)
 		if cause == nil || cause.Reason != api.NotFound || cause.FirstPosition <= request.LaterFrom {
 			return record, err
@@ -27,4 +28,15 @@ func (g *Gateway) FindLater(ctx context.Context, id api.ID, from uint64) (api.Re
 			return record, cause
 		}
 	}
+}
+
+// search asks each validator in the words of its release, since both may answer while they are being upgraded.
+func (g *Gateway) search(ctx context.Context, request api.OwnLookup) (api.Record, error) {
+	return g.client.lookUp(ctx, g.client.Epoch(), func(ctx context.Context, t Transport) (api.Record, uint64, error) {
+		record, epoch, err := t.LookupOwn(ctx, g.signed(request))
+		if id, ok := oldids.Reword(request.ID); ok && HasReason(err, api.UpgradeNeeded) {
+			return t.LookupOwn(ctx, g.signed(api.OwnLookup{ID: id, LaterFrom: request.LaterFrom}))
+		}
+		return record, epoch, err
+	})
 }

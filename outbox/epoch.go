@@ -24,7 +24,11 @@ func (s *sender) followEpoch(ctx context.Context) error {
 		case err != nil:
 			return err
 		case held.LogID != info.LogID:
-			return s.store.do(func(t *tx) { t.LogID, t.Epoch = info.LogID, epoch })
+			return s.store.do(func(t *tx) {
+				if t.LogID, t.Epoch = info.LogID, epoch; len(info.Recoveries) > 0 && s.mayHaveMissedRestore() {
+					t.yieldToVoids()
+				}
+			})
 		case held.Epoch == epoch:
 			return nil
 		}
@@ -59,9 +63,13 @@ func (r *recovery) run(ctx context.Context) error {
 		if t.RecoverFrom == 0 {
 			t.yieldToVoids()
 		}
+		t.HoldsVoids = true
 		t.RecoverFrom, t.Lineage.From, t.Upgrade.CheckedAt = kept+1, min(t.Lineage.From, kept+1), min(t.Upgrade.CheckedAt, kept+1)
 	})
 	if err != nil {
+		return err
+	}
+	if err := r.revise(ctx, (*tx).turnedDownRows, r.turnDownAgain); err != nil {
 		return err
 	}
 	// This log may be from another backup, which holds what was lost, or remembers more.
@@ -71,7 +79,7 @@ func (r *recovery) run(ctx context.Context) error {
 	if err := r.revise(ctx, func(t *tx, after rowKey) []row { return t.committedPast(kept, after, stepRows) }, r.judge); err != nil {
 		return err
 	}
-	if err := r.revise(ctx, unsettled(func(r record) bool { return r.has(firstLeftBit) }), r.chooseID); err != nil {
+	if err := r.revise(ctx, unsettled(func(r record) bool { return r.key().inherited() && r.has(firstLeftBit) }), r.chooseID); err != nil {
 		return err
 	}
 	if err := r.store.do(func(t *tx) { t.Epoch, t.RecoverFrom, t.Ages.Expired = r.epoch, 0, min(t.Ages.Expired, kept) }); err != nil {
@@ -105,9 +113,22 @@ func (r *recovery) judge(ctx context.Context, old row) (row, error) {
 	case old.State == Conflict: // its caller has been refused, and the winner is another outbox's to send
 		return row{}, nil
 	case old.payloadBytes > 0 && !old.wasTooOld:
+		old.wasPaid = !old.key.inherited()
 		return old.in(Waiting), nil
 	}
 	return r.findAgain(ctx, old)
+}
+
+// turnDownAgain has a void sent if what made a name's answer final has gone with its epoch.
+// A payment since the restore makes that void lose, which reports it.
+func (r *recovery) turnDownAgain(ctx context.Context, old row) (row, error) {
+	switch v, err := r.lookUp(ctx, &old); {
+	case err != nil || v.state == TooOld:
+		return old, err
+	case v.position != 0 && v.position < r.store.summary().RecoverFrom:
+		return old.judged(v, r.store.now()), nil
+	}
+	return old.givenUp(), nil
 }
 
 // findAgain is for a row that cannot be sent. It is lost only on a validator's
@@ -116,8 +137,6 @@ func (s *sender) findAgain(ctx context.Context, old row) (row, error) {
 	v, err := s.lookUp(ctx, &old)
 	switch {
 	case v.position != 0:
-	case old.State == TooOld && old.wasCancelled: // any other may have been paid, and be another outbox's to send again
-		return old.givenUp(), err
 	case old.State == TooOld || old.wasTooOld: // never to be sent again, since it may have been put under a new name
 		v.state = TooOld
 	case old.State == Lost:

@@ -187,7 +187,7 @@ func TestATransferThatIsTooOldBecauseItWasPaidIsNotVoidedAfterARestore(t *testin
 		must(s.t, s.Close())
 		s.log.Trim(false)
 		other.open()
-		other.await("sale", outbox.TooOld)
+		waitFor(s.t, "a row that no caller has heard of", func() bool { got, _ := other.Get(named("sale")); return got.State == outbox.TooOld })
 		other.restoreFrom(backup)
 		s.open()
 		s.wantPaid("sale")

@@ -62,6 +62,8 @@ type facts struct {
 	RecoverFrom uint64 `json:"recover_from,omitempty"`
 	// The transfers from Yielding on, unless that is zero, wait for other outboxes' voids; see yieldToVoids.
 	Yielding rowKey `json:"yielding,omitzero"`
+	// HoldsVoids means that the voids of too old transfers wait for other outboxes' payments; see holdsVoid.
+	HoldsVoids bool `json:"holds_voids,omitempty"`
 	// FineUntil is when a release that took times finer than a millisecond left the folder. Its replicas may hold such transfers.
 	FineUntil time.Time `json:"fine_until,omitzero"`
 	oldFacts
@@ -132,12 +134,20 @@ type row struct {
 	wasTooOld bool
 	// wasCancelled means that the log has held its void, in a row that is not Cancelled.
 	wasCancelled bool
+	// turnedDown means that a caller has been told TooOld, although the log held no void for it.
+	turnedDown bool
+	// unaccepted means that it was too old when it came, and has a row only for its void.
+	unaccepted bool
+	// wasPaid means that a restore has undone its payment.
+	wasPaid bool
 	// promised means that an earlier release has called it cancelled, which it did only if it had never left.
 	promised bool
 	// unnamed means that it must not be sent under its old ID, and waits for its caller to give its time; see holdUnnamed.
 	unnamed bool
 	// uncompared is its verdict's. The next Put has the log compare the payloads.
 	uncompared bool
+	// final is its verdict's too.
+	final bool
 }
 
 // place is where a payload lies.
@@ -155,7 +165,7 @@ func (r row) in(state State) row { return r.with(verdict{state: state}, time.Tim
 
 // with returns the row as the log has judged it.
 func (r row) with(v verdict, now time.Time) row {
-	r.wasTooOld, r.uncompared = r.wasTooOld || r.State == TooOld, v.uncompared
+	r.wasTooOld, r.uncompared, r.final = r.wasTooOld || r.State == TooOld, v.uncompared, v.final
 	r.State, r.Position, r.Epoch, r.CommittedAt = v.state, 0, 0, time.Time{}
 	if v.position != 0 {
 		r.Position, r.Epoch, r.CommittedAt = v.position, v.epoch, now
@@ -179,7 +189,7 @@ const (
 	// These are the flags. Only version 2 set withdrawnBit. It had another use for the two lowest bits.
 	renewedBit, withdrawnBit, firstLeftBit, wasTooOldBit, promisedBit, unnamedBit = 0x80, 0x40, 0x20, 0x10, 0x08, 0x04
 	// These count only in a row that is not inherited.
-	wasCancelledBit, uncomparedBit = 0x02, 0x01
+	wasPaidBit, turnedDownBit, unacceptedBit, finalBit, wasCancelledBit, uncomparedBit = 0x80, 0x40, 0x20, 0x08, 0x02, 0x01
 )
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld, 6: Cancelling, 7: Conflict}
@@ -190,6 +200,7 @@ func (r record) has(flag byte) bool { return r[17]&flag != 0 }
 func (r record) payloadBytes() int  { return int(binary.BigEndian.Uint32(r[18:])) }
 func (r record) journal() uint32    { return binary.BigEndian.Uint32(r[22:]) }
 func (r record) position() uint64   { return binary.BigEndian.Uint64(r[46:]) }
+func (r record) digest() digest     { return digest(r[headBytes:]) }
 func (r record) size() int          { return referenceAt + int(r[referenceAt-1]) }
 func (r record) reference() []byte  { return r[referenceAt:r.size()] }
 
@@ -197,29 +208,17 @@ func (r record) acceptedAt() time.Time { return timeIn(r[30:]) }
 
 func timeIn(b []byte) time.Time { return time.UnixMilli(int64(binary.BigEndian.Uint64(b))).UTC() }
 
+func bit(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
 func (r *row) appendHead(b []byte) []byte {
-	var flags byte
-	if r.renewed {
-		flags |= renewedBit
-	}
-	if r.firstLeft {
-		flags |= firstLeftBit
-	}
-	if r.wasTooOld {
-		flags |= wasTooOldBit
-	}
-	if r.promised {
-		flags |= promisedBit
-	}
-	if r.unnamed {
-		flags |= unnamedBit
-	}
-	if r.wasCancelled {
-		flags |= wasCancelledBit
-	}
-	if r.uncompared {
-		flags |= uncomparedBit
-	}
+	flags := bit(r.renewed, renewedBit) | bit(r.firstLeft, firstLeftBit) | bit(r.wasTooOld, wasTooOldBit) | bit(r.promised, promisedBit) |
+		bit(r.unnamed, unnamedBit) | bit(r.wasPaid, wasPaidBit) | bit(r.turnedDown, turnedDownBit) | bit(r.final, finalBit) |
+		bit(r.unaccepted, unacceptedBit) | bit(r.wasCancelled, wasCancelledBit) | bit(r.uncompared, uncomparedBit)
 	b = append(append(b, r.key[:]...), byte(slices.Index(codedStates[:], r.State)), flags)
 	for _, n := range [...]uint32{uint32(r.payloadBytes), r.payloadAt.journal, r.payloadAt.offset} {
 		b = binary.BigEndian.AppendUint32(b, n)
@@ -238,16 +237,16 @@ func (r record) row() row {
 	decoded := row{
 		Transfer:     Transfer{Name: Name{string(r.reference()), r.key().created()}, State: r.state(), AcceptedAt: r.acceptedAt()},
 		key:          r.key(),
-		digest:       digest(r[headBytes:]),
+		digest:       r.digest(),
 		payloadBytes: r.payloadBytes(),
 		payloadAt:    place{r.journal(), binary.BigEndian.Uint32(r[26:])},
-		renewed:      r.has(renewedBit),
-		firstLeft:    r.has(firstLeftBit),
 		wasTooOld:    r.has(wasTooOldBit),
-		promised:     r.has(promisedBit),
-		unnamed:      r.has(unnamedBit),
-		wasCancelled: r.has(wasCancelledBit) && !r.key().inherited(),
-		uncompared:   r.has(uncomparedBit) && !r.key().inherited(),
+	}
+	if r.key().inherited() {
+		decoded.renewed, decoded.firstLeft, decoded.promised, decoded.unnamed = r.has(renewedBit), r.has(firstLeftBit), r.has(promisedBit), r.has(unnamedBit)
+	} else {
+		decoded.wasPaid, decoded.turnedDown, decoded.final = r.has(wasPaidBit), r.has(turnedDownBit), r.has(finalBit)
+		decoded.unaccepted, decoded.wasCancelled, decoded.uncompared = r.has(unacceptedBit), r.has(wasCancelledBit), r.has(uncomparedBit)
 	}
 	if r.position() != 0 {
 		decoded.CommittedAt, decoded.Position, decoded.Epoch = timeIn(r[38:]), r.position(), binary.BigEndian.Uint64(r[54:])

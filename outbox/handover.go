@@ -6,21 +6,20 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 )
 
 // An outbox of release 0.4.0 may hold the same transfer as this one, under another ID. So unless Config.OldOutboxesStopped
 // rules that out, the two kinds of ID take turns: only old ones are sent below voidLevel, and only derived ones from then on.
 
-// maxOldPayments bounds the search for what other outboxes have paid, at two questions each.
-const maxOldPayments = 1 << 14
+// oldPaymentsAtOnce is how many of other outboxes' payments are kept in memory, to compare the rows with.
+const oldPaymentsAtOnce = 1 << 14
 
 var errAwaitsUpgrade = errors.New("new transfers wait until the log reaches level 4, since an outbox of release 0.4.0 could pay them too; " +
 	"if all of this gateway's old outboxes stopped before its first new one started, restart with --old-outboxes-stopped")
 
 // takeOver settles which kind of ID may be sent. Nothing is being sent meanwhile.
 func (s *sender) takeOver(ctx context.Context) error {
-	if s.cfg.OldOutboxesStopped {
+	if s.believesStopped() {
 		return s.releaseWithheld(ctx)
 	}
 	view, err := s.confirm(ctx)
@@ -46,60 +45,49 @@ func (s *sender) takeOver(ctx context.Context) error {
 func (s *sender) takeOverAt(ctx context.Context, info api.Info) error {
 	held, upgradedAt := s.store.summary(), info.UpgradedAt.Time
 	if held.Upgrade.Since.Before(upgradedAt) || held.Upgrade.CheckedAt > 0 {
-		if err := s.dropOldPayments(ctx, info); err != nil {
+		if err := s.dropOldPayments(ctx, upgradedAt); err != nil {
 			return err
 		}
 	}
 	if err := s.withholdOldIDs(ctx); err != nil {
 		return err
 	}
-	return s.store.do(func(t *tx) { t.Upgrade.TookOver = upgradedAt.UTC() })
+	return s.store.do(func(t *tx) { t.Upgrade.TookOver, t.Upgrade.Unscreened = upgradedAt.UTC(), 0 })
 }
 
-// dropOldPayments makes TooOld whatever another outbox may have paid under an old ID since this folder's first start.
+// dropOldPayments gives up whatever another outbox may have paid under an old ID since this folder's first start.
 // The log has only the payloads to tell by, and two transfers may have the same one, so none is called Committed.
-func (s *sender) dropOldPayments(ctx context.Context, info api.Info) error {
-	paid, complete, err := s.oldPayments(ctx, info.Level)
-	if err != nil || complete && len(paid) == 0 {
+func (s *sender) dropOldPayments(ctx context.Context, upgradedAt time.Time) error {
+	early := func(r record) bool {
+		return !r.key().inherited() && (!r.key().created().After(upgradedAt) || !r.acceptedAt().After(upgradedAt))
+	}
+	paid, found, atRisk := map[digest]bool{}, 0, true
+	drop := func(unknown bool) error {
+		defer clear(paid)
+		if err := s.store.do(func(t *tx) { t.Upgrade.barEarliest(upgradedAt) }); err != nil {
+			return err
+		}
+		err := s.giveUp(ctx, func(r record) bool { return early(r) && (unknown || paid[r.digest()] || r.digest() == digest{}) })
+		if err != nil {
+			return err
+		}
+		return s.store.do(func(t *tx) { atRisk = len(payable(early)(t, rowKey{})) > 0 })
+	}
+	visit := func(p oldPayment) (more bool, err error) {
+		if paid[p.digest], found = true, found+1; found%oldPaymentsAtOnce == 1 {
+			err = drop(false)
+		}
+		return err == nil && atRisk, err
+	}
+	u := s.store.summary().Upgrade
+	all, err := s.eachOldPayment(ctx, search{after: u.Since.Add(-clocksDiffer), until: u.CheckedAt}, visit)
+	if all && u.CheckedAt > 0 { // no outbox's clock can hide from a search by position
+		all, err = s.eachOldPayment(ctx, search{from: u.CheckedAt}, visit)
+	}
+	if err != nil || all && found == 0 {
 		return err
 	}
-	if err := s.store.do(func(t *tx) { t.Upgrade.barEarliest(info.UpgradedAt.Time) }); err != nil {
-		return err
-	}
-	mayBePaid := func(stored record) bool {
-		if key := stored.key(); key.inherited() || key.created().After(info.UpgradedAt.Time) && stored.acceptedAt().After(info.UpgradedAt.Time) {
-			return false
-		}
-		given := stored.row().digest
-		return !complete || paid[given] || given == digest{}
-	}
-	return s.revise(ctx, unsettled(mayBePaid), s.findOrGiveUp)
-}
-
-// oldPayments returns the digests of what other outboxes have paid under old IDs, and whether those are all.
-func (s *sender) oldPayments(ctx context.Context, level uint32) (paid map[digest]bool, complete bool, err error) {
-	u, paid := s.store.summary().Upgrade, map[digest]bool{}
-	byTime, seen := search{after: u.Since.Add(-clocksDiffer), level: level}, map[api.ID]bool{}
-	if err := s.store.do(func(t *tx) { byTime.own = t.latestSpans() }); err != nil {
-		return nil, false, err
-	}
-	byTime.excuse = func(id api.ID) (bool, error) {
-		if seen[id] {
-			return true, nil
-		}
-		record, err := s.gateway.Lookup(ctx, id)
-		if client.HasReason(err, api.TooOld) {
-			return false, nil
-		}
-		seen[id], paid[digestOf(record.Payload)] = true, true
-		return !record.Trimmed && len(seen) < maxOldPayments, err
-	}
-	unknown, err := s.findStranger(ctx, byTime)
-	if byPosition := byTime; err == nil && !unknown && u.CheckedAt > 0 { // which no outbox's clock can hide from
-		byPosition.after, byPosition.from = time.Time{}, u.CheckedAt
-		unknown, err = s.findStranger(ctx, byPosition)
-	}
-	return paid, !unknown, err
+	return drop(!all)
 }
 
 func sendsOldID(r record) bool {

@@ -32,7 +32,7 @@ func numbersOf(kind string, names []string) (numbers []uint32) {
 func openStore(f *folder, cfg *Config, mayBeNew bool, onSettled func([]string)) (*store, error) {
 	s := &store{
 		sizes: cfg.sizes, clock: cfg.clock, folder: f, log: cfg.Log, onSettled: onSettled,
-		notice: forgottenNotice(f, cfg.Log), overtaken: overtakenNotice(f, cfg.Log),
+		notice: forgottenNotice(f, cfg.Log), overtaken: overtakenNotice(f, cfg.Log), reversed: reversedNotice(f, cfg.Log),
 		chunks: chunkSet{payloads: map[uint32]int64{}}, references: references{recent: map[[2]uint64]recentRow{}},
 		steps: make(chan step, groupSteps), done: make(chan struct{}), ended: make(chan struct{}), stalled: make(chan struct{}),
 	}
@@ -53,7 +53,7 @@ func (s *store) load(mayBeNew bool) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.notice.read(), s.overtaken.read()); err != nil {
+	if err := errors.Join(s.notice.read(), s.overtaken.read(), s.reversed.read()); err != nil {
 		return err
 	}
 	for _, number := range slices.Backward(numbersOf("catalog", names)) {

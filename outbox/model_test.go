@@ -55,8 +55,8 @@ type model struct {
 	boxes  []*replica
 	// forgets lets trims forget IDs at once, which alone may make a transfer too old.
 	forgets bool
-	// forgotten is the highest ID that any trim has forgotten. An outbox may void one that is no higher.
-	forgotten string
+	// turnedDown has the references that were put at an outbox that held them as too old. Only those may get a void unasked.
+	turnedDown map[string]bool
 
 	names     []outbox.Name
 	cancelled map[string]bool
@@ -103,7 +103,7 @@ func (r *replica) owe(names ...outbox.Name) {
 }
 
 func newModel(t *testing.T, seed uint64) *model {
-	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), log: fakelog.New(), forgets: seed%4 == 3, cancelled: map[string]bool{}}
+	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), log: fakelog.New(), forgets: seed%4 == 3, cancelled: map[string]bool{}, turnedDown: map[string]bool{}}
 	m.past, m.backups = map[uint64][]api.Record{}, append(m.backups, m.log.Copy())
 	cluster := m.log.Cluster()
 	m.proxy = &unrulyProxy{Transport: cluster.Transports[0], random: rand.New(rand.NewPCG(seed, 1))}
@@ -154,7 +154,6 @@ func (m *model) strike() {
 		}
 	case 6:
 		m.log.Trim(!m.forgets || m.random.IntN(2) == 0)
-		m.forgotten = max(m.forgotten, m.log.Limit().String())
 	case 7:
 		m.backups = append(m.backups, m.log.Copy())
 	case 8:
@@ -192,8 +191,20 @@ func (m *model) trade() {
 		}
 	default:
 		box.owe(name)
-		m.checkLoss(box, m.hear(box.Put(name, []byte(name.Reference))))
+		m.checkLoss(box, m.put(box, name))
 	}
+}
+
+func (m *model) put(box *replica, name outbox.Name) outbox.Transfer {
+	var before outbox.Transfer
+	if box.Holds(name.Reference) {
+		before, _ = box.Get(name)
+	}
+	transfer := m.hear(box.Put(name, []byte(name.Reference)))
+	if before.State == outbox.TooOld || transfer.State == outbox.TooOld {
+		m.turnedDown[name.Reference] = true
+	}
+	return transfer
 }
 
 func (m *model) hear(transfer outbox.Transfer, err error) outbox.Transfer {
@@ -226,7 +237,7 @@ func (m *model) finish() {
 		must(m.t, err)
 		for _, transfer := range lost {
 			m.checkLoss(box, transfer)
-			m.hear(box.Put(transfer.Name, []byte(transfer.Reference)))
+			m.put(box, transfer.Name)
 		}
 	}
 	time.Sleep(time.Minute)
@@ -290,7 +301,7 @@ func (m *model) checkHistory(epochs map[uint64][]api.Record) {
 		seen := map[string]bool{}
 		for _, r := range records {
 			reference := references[r.ID]
-			if seen[reference] || r.Void && !m.cancelled[reference] && r.ID.String() > m.forgotten || !r.Void && string(r.Payload) != reference {
+			if seen[reference] || r.Void && !m.cancelled[reference] && !m.turnedDown[reference] || !r.Void && string(r.Payload) != reference {
 				m.t.Fatalf("epoch %d should not hold %+v, which is for %q", epoch, r, reference)
 			}
 			seen[reference] = true

@@ -13,6 +13,7 @@ import (
 const (
 	noticeName    = "FORGOTTEN"
 	overtakenName = "OVERTAKEN"
+	reversedName  = "REVERSED"
 	// shownNoticeBytes bounds what the status repeats of the notice.
 	shownNoticeBytes = 600
 )
@@ -33,6 +34,10 @@ func forgottenNotice(f *folder, log *slog.Logger) *notice {
 
 func overtakenNotice(f *folder, log *slog.Logger) *notice {
 	return &notice{name: overtakenName, harm: "a restore undid the voids of transfers that another outbox has then paid", advice: "Reverse those payments", folder: f, log: log}
+}
+
+func reversedNotice(f *folder, log *slog.Logger) *notice {
+	return &notice{name: reversedName, harm: "since a restore, transfers have ended otherwise than their callers were told", advice: "Check those sales", folder: f, log: log}
 }
 
 func (n *notice) stands() bool { return *n.text.Load() != nil }

@@ -84,6 +84,8 @@ func (p *pass) read(ctx context.Context) error {
 			return err
 		} else if after, news = next.through, nil; len(next.takenRows) == 0 {
 			continue
+		} else if err := p.screen(ctx, next); err != nil {
+			return err
 		}
 		select {
 		case batches <- next:
@@ -155,7 +157,7 @@ func (p *pass) send(ctx context.Context) error {
 }
 
 func (p *pass) mayAwaitVoids() bool {
-	return !p.cfg.Unordered && p.takesVoids.Load() && p.store.summary().Cancelling > 0
+	return !p.cfg.Unordered && p.takesVoids() && p.store.summary().Cancelling > 0
 }
 
 // awaitVoids drops a batch's cancelled transfers, and returns once the rest cannot overtake any that is being
@@ -169,7 +171,7 @@ func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
 		err := p.store.do(func(t *tx) {
 			open = t.search(rowKey{}, 1, func(c *chunk) bool { return c.Cancelling > 0 && len(c.Payloads) > 0 && !later(c.First, b.through) },
 				func(r record) bool {
-					return r.state() == Cancelling && r.payloadBytes() > 0 && !later(r.key(), b.through)
+					return r.state() == Cancelling && r.payloadBytes() > 0 && !later(r.key(), b.through) && !t.holdsVoid(r)
 				})
 		})
 		if err != nil || len(open) == 0 {
@@ -237,7 +239,7 @@ func (p *pass) dropCancelled(b *batch) bool {
 	err := p.store.do(func(t *tx) {
 		cancelled = slices.DeleteFunc(takenRows, func(c *takenRow) bool {
 			_, r := t.locate(c.row.key)
-			return r == nil || r.state() != Cancelling && r.state() != Cancelled
+			return r == nil || r.state() != Cancelling && r.state() != Cancelled && r.state() != TooOld
 		})
 	})
 	if err != nil {

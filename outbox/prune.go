@@ -22,7 +22,7 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 		for _, r := range rows {
 			switch after = r.key; {
 			case r.AcceptedAt.Before(which.Before):
-				if which.takes(&r, t.Ages.Expired) {
+				if which.takes(&r, t.Ages.Expired, t.now.Add(-o.cfg.Keep)) {
 					t.replace(r, row{})
 					pruned++
 				}
@@ -38,12 +38,12 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 	return pruned, ctx.Err()
 }
 
-func (p Pruning) takes(r *row, expired uint64) bool {
+func (p Pruning) takes(r *row, expired uint64, keptFrom time.Time) bool {
 	switch r.State {
 	case Committed:
 		return r.payloadBytes == 0
 	case Cancelled:
-		return r.Position <= expired
+		return r.Position <= expired && (!r.turnedDown || r.AcceptedAt.Before(keptFrom))
 	default:
 		return p.Lost && !r.State.Pending()
 	}

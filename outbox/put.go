@@ -132,6 +132,7 @@ func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
 	if old.digest == given || old.State != Lost {
 		old = t.name(old, name)
 	}
+	old = o.beforeAnswer(t, old)
 	next := old.in(Waiting)
 	switch {
 	case old.State == "" && (aged || t.Upgrade.bars(name) || item.tooFine != nil),
@@ -146,7 +147,7 @@ func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
 		return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
 	case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
 		next = t.newRow(name, Cancelling)
-		next.wasTooOld, next.wasCancelled = old.wasTooOld, old.wasCancelled
+		next.wasTooOld, next.wasCancelled, next.turnedDown = old.wasTooOld, old.wasCancelled, old.turnedDown
 	case old.State == Cancelling && old.payloadBytes == 0 && !old.key.inherited():
 		next = old
 	case old.State != Lost && !old.uncompared:

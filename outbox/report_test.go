@@ -86,6 +86,7 @@ func TestAVoidHidesNoLostTransferFromTheCluster(t *testing.T) {
 		})
 		s.cancel("b")
 		s.wantVoid("b")
+		time.Sleep(2 * s.cfg.CheckEvery) // for which a restore holds the next void back
 		wantRefusal(s.t, api.TooOld)(s.Put(outbox.Name{Reference: "c", Created: time.Unix(1, 0)}, []byte("c")))
 		if time.Sleep(time.Second); s.log.CheckedIn.Load().Waiting != 1 {
 			s.t.Errorf("it then reported %+v", s.log.CheckedIn.Load())

@@ -55,7 +55,7 @@ func (o *Outbox) Cancel(name Name) (Transfer, error) {
 		return Transfer{}, err
 	}
 	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
-		old = t.name(old, name)
+		old = o.beforeAnswer(t, t.name(old, name))
 		next := old.in(Cancelling) // with its payload, in case the transfer has won and a restore undoes that
 		switch {
 		case old.State == Waiting || old.State == Lost:
@@ -86,11 +86,15 @@ func (t *tx) newRow(name Name, state State) row {
 // Get returns a transfer's present state. If the outbox does not know it, Get asks the log, and the error may
 // be Unconfirmed or api.NotFound. The latter is not final, since another outbox may be about to send it.
 func (o *Outbox) Get(name Name) (Transfer, error) {
+	return o.get(name, func(_ *tx, r row) row { return r })
+}
+
+func (o *Outbox) get(name Name, prepare func(*tx, row) row) (Transfer, error) {
 	name, err := name.complete()
 	if err != nil {
 		return Transfer{}, err
 	}
-	transfer, err := o.ask(name, func(_ *tx, r row) (row, error) { return r, nil })
+	transfer, err := o.ask(name, func(t *tx, r row) (row, error) { return prepare(t, r), nil })
 	if err == nil && transfer.State == "" {
 		return o.askLog(name, nil)
 	}
@@ -103,7 +107,7 @@ func (o *Outbox) Wait(ctx context.Context, name Name) (Transfer, error) {
 	defer forget()
 	for {
 		var again <-chan time.Time
-		transfer, err := o.Get(name)
+		transfer, err := o.get(name, o.beforeAnswer)
 		switch {
 		case ctx.Err() != nil:
 			return transfer, err

@@ -25,6 +25,8 @@ type sender struct {
 	logTime atomic.Pointer[reading]
 	// started is this machine's own time at the start.
 	started reading
+	// wasCutOff is only for run. It means that transfers may have waited here with no way to the log.
+	wasCutOff bool
 	// starting ends once a validator has told the time, or soon after the start.
 	starting context.Context
 	endStart context.CancelFunc
@@ -36,10 +38,16 @@ type sender struct {
 	cancellations atomic.Uint64
 	// revived means that a transfer waits again, which the pass may have gone by.
 	revived atomic.Bool
-	// takesVoids is whether the log's level was high enough, when it was last heard.
-	takesVoids atomic.Bool
+	// level is the log's, as it was last heard.
+	level      atomic.Uint32
+	heardLevel atomic.Bool
 	// awaitsUpgrade means that no derived ID may be sent yet; see takeOver.
 	awaitsUpgrade atomic.Bool
+	// oldOutboxRuns means that the log has shown Config.OldOutboxesStopped to be wrong.
+	oldOutboxRuns atomic.Bool
+	// These are only for screen. They are the folders whose old IDs it has seen, and nil until it has met a fast clock.
+	oldTags         [][3]byte
+	lastOldPayments map[digest]bool
 
 	newTransfer, newVoid, voidsChanged, newEpoch chan struct{}
 	// reportDue calls for a report, which no write may be there to carry.
@@ -50,7 +58,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, started: reading{store.now(), time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
-		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1),
+		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), wasCutOff: store.summary().Waiting > 0,
 	}
 	var err error
 	if s.client, err = client.New(cluster); err != nil {
@@ -87,6 +95,7 @@ func (s *sender) run(ctx context.Context) {
 			s.health.noteHeldBack(nil)
 			s.sendInEpoch(ctx)
 		case !endsEpoch(err):
+			s.wasCutOff = true
 			s.health.noteHeldBack(err)
 			pause.Wake(s.reportDue)
 			pause.For(ctx, retryAfterError)

@@ -78,6 +78,10 @@ func (o *Outbox) Status() Status {
 	status.Forgot = forgot != nil
 	report(forgot)
 	report(o.store.overtaken.problem())
+	report(o.store.reversed.problem())
+	if o.sender.oldOutboxRuns.Load() {
+		report(errOldOutboxRuns)
+	}
 	report(o.sender.health.problem(held, attempts))
 	if status.AwaitsUpgrade = o.sender.awaitsUpgrade.Load(); status.AwaitsUpgrade {
 		report(errAwaitsUpgrade)

@@ -45,9 +45,9 @@ type store struct {
 	sizes
 	folder disk.FS
 	log    *slog.Logger
-	// notice tells of damage, and overtaken of cancellations that have been reversed.
-	notice, overtaken *notice
-	clock             func() time.Time
+	// notice tells of damage, overtaken of cancellations that a restore has reversed, and reversed of other such answers.
+	notice, overtaken, reversed *notice
+	clock                       func() time.Time
 	// place is the source that follows from where the folder is.
 	place uint32
 

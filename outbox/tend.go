@@ -34,7 +34,7 @@ func (o *Outbox) tend(ctx context.Context) {
 		}
 		revived := false
 		err := o.store.do(func(t *tx) {
-			for _, n := range []*notice{t.store.notice, t.store.overtaken} {
+			for _, n := range []*notice{t.store.notice, t.store.overtaken, t.store.reversed} {
 				if n.stands() {
 					t.fail(n.read())
 				}

@@ -20,40 +20,58 @@ func (r row) givenUp() row {
 	return r.in(Cancelling)
 }
 
-// turnDown makes a name that has no row TooOld for good. If another outbox is quicker, it returns what that has paid.
-func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
-	if !o.sender.takesVoids.Load() {
-		return o.turnDownLater(name)
+// beforeAnswer readies a row for a caller who may act on TooOld. It returns any other as it is.
+func (o *Outbox) beforeAnswer(t *tx, old row) row {
+	if old.State != TooOld || old.key.inherited() || old.turnedDown || old.wasCancelled {
+		return old
 	}
-	r := row{Transfer: Transfer{Name: name}}
-	v, err := o.sendVoid(r)
-	if endsEpoch(err) {
-		pause.Wake(o.sender.newEpoch)
+	next := old
+	if next.turnedDown = old.final || o.sender.needsNoVoid(old.Name); !next.turnedDown {
+		next = old.givenUp()
+		pause.Wake(o.sender.newVoid)
 	}
-	switch v.state {
-	case Conflict:
-		return o.askLog(name, payload)
-	case TooOld:
-	case Cancelled:
-		if err := o.keepVoid(name, v); err != nil {
-			return r.transfer(), err
-		}
-	default:
-		return r.transfer(), api.Errorf(Unconfirmed, "reference %q is too old for this outbox to send, but another could until the log has taken its void: %v", name.Reference, err)
-	}
-	r.State = TooOld
-	return r.transfer(), nil
+	t.replace(old, next)
+	return next
 }
 
-// turnDownLater leaves the void to the sender, so that the caller's later transfers need not wait for the log's upgrade.
-func (o *Outbox) turnDownLater(name Name) (Transfer, error) {
-	defer pause.Wake(o.sender.newVoid)
-	return o.ask(name, func(t *tx, old row) (row, error) {
-		if old.State != "" {
-			return old, nil
-		}
-		return o.addVoid(t, t.newRow(name, Waiting).givenUp())
+// turnedDownRows is search for the rows that answer TooOld for good, and have no position.
+func (t *tx) turnedDownRows(after rowKey) []row {
+	return t.search(after, stepRows, func(c *chunk) bool { return c.TooOld+c.Cancelled > 0 }, func(r record) bool {
+		return !r.key().inherited() && !r.state().Pending() && r.position() == 0 && (r.has(turnedDownBit) || r.state() == TooOld && r.has(wasCancelledBit))
 	})
+}
+
+// turnDown makes a name TooOld for good. If another outbox is quicker, it returns what that has paid.
+// The row is stored before its void leaves, so that no void is forgotten whose answer is lost.
+func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
+	// The caller's later transfers need not wait until the void can be sent.
+	later := !o.sender.takesVoids() || o.store.summary().HoldsVoids
+	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
+		if old.State != "" {
+			return o.beforeAnswer(t, old), nil
+		}
+		next := t.newRow(name, Waiting).givenUp()
+		if next.unaccepted = !later; payload != nil {
+			next.digest = digestOf(payload) // if the void loses, the winner must be compared with this
+		}
+		if o.sender.needsNoVoid(name) {
+			next.unaccepted = true
+			next = next.judged(verdict{state: TooOld}, t.now)
+		}
+		return o.addVoid(t, next)
+	})
+	if pause.Wake(o.sender.newVoid); err != nil || later || transfer.State != Cancelling {
+		return transfer, err
+	}
+	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
+	defer giveUp()
+	switch transfer, err = o.Wait(ctx, name); {
+	case err != nil || transfer.State == TooOld:
+		return transfer, err
+	case transfer.State.Pending():
+		return transfer, api.Errorf(Unconfirmed, "reference %q is too old for this outbox to send, but another could until the log has taken its void", name.Reference)
+	}
+	return o.askLog(name, payload)
 }
 
 // addVoid stores a new row that has no payload.
@@ -63,29 +81,4 @@ func (o *Outbox) addVoid(t *tx, next row) (row, error) {
 	}
 	t.replace(row{}, next)
 	return next, nil
-}
-
-func (o *Outbox) sendVoid(r row) (verdict, error) {
-	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
-	defer giveUp()
-	if err := o.lookups.Acquire(ctx, 1); err != nil {
-		return verdict{}, err
-	}
-	defer o.lookups.Release(1)
-	void := takenRow{row: r, Entry: client.Entry{ID: r.logID(), Void: true}}
-	err := o.sender.writeVoids(ctx, &void)
-	return void.verdict(), err
-}
-
-// keepVoid stores a row for a void that has committed, so that it is sent again after a restore.
-func (o *Outbox) keepVoid(name Name, v verdict) error {
-	_, err := o.ask(name, func(t *tx, old row) (row, error) {
-		if old.State != "" {
-			return old, nil
-		} else if v.epoch != t.Epoch || t.RecoverFrom != 0 {
-			return old, api.Errorf(Unconfirmed, "the outbox has yet to follow the log into its epoch")
-		}
-		return o.addVoid(t, t.newRow(name, TooOld).with(v, t.now))
-	})
-	return err
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/base/oldids"
 )
 
 // Before release 0.5.0 an outbox gave each transfer an ID of its own, so the log cannot recognize
@@ -16,8 +15,6 @@ import (
 const (
 	// clocksDiffer is how far a caller's clock may have been ahead of an earlier outbox's.
 	clocksDiffer = time.Minute
-	// A search looks between the last searchedSpans runs of the folder's own records, in its last searchedChunks.
-	searchedSpans, searchedChunks = 256, 64
 )
 
 // upgrade is what the store knows of the transfers that earlier releases have paid.
@@ -30,6 +27,10 @@ type upgrade struct {
 	Checked bool `json:"checked,omitempty"`
 	// CheckedAt is the log's next position at that check, if it was below voidLevel.
 	CheckedAt uint64 `json:"checked_at,omitempty"`
+	// Alone means that the log, if it was below voidLevel then, showed no other old folder at work beside this one.
+	Alone bool `json:"alone,omitempty"`
+	// Unscreened is the first position that screenOldOutboxes has yet to search. It is zero if there is no need.
+	Unscreened uint64 `json:"unscreened,omitempty"`
 	// TookOver is the log's api.Info.UpgradedAt, once the rows allow for what was paid until then.
 	TookOver time.Time `json:"took_over,omitzero"`
 	// The unnamed rows through Withheld were accepted before the log's upgrade.
@@ -51,7 +52,7 @@ func (u *upgrade) knows(name Name) bool {
 func (u *upgrade) barThrough(moment time.Time) { u.barEarliest(moment, u.Since) }
 
 func (u *upgrade) barEarliest(moments ...time.Time) {
-	if moment := slices.MinFunc(moments, time.Time.Compare); moment.After(u.Barred) {
+	if moment := earliest(moments...); moment.After(u.Barred) {
 		u.Barred = moment.UTC()
 	}
 }
@@ -137,11 +138,15 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 	if info.Level < voidLevel { // the log cannot show what other old folders have accepted or cancelled
 		barred, checkedAt = held.Upgrade.Since, info.Last+1
 	}
-	repeatsAfter, err := s.findRepeats(ctx, held, info.Level)
+	repeatsAfter, err := s.findRepeats(ctx, held)
 	if err != nil {
 		return err
 	}
-	if err := s.store.do(func(t *tx) { t.Upgrade.barThrough(barred) }); err != nil {
+	alone, err := s.wasAlone(ctx, held)
+	if err != nil {
+		return err
+	}
+	if err := s.store.do(func(t *tx) { t.Upgrade.Alone = alone; t.Upgrade.barThrough(barred) }); err != nil {
 		return err
 	}
 	if barred = s.store.summary().Upgrade.Barred; held.Outdated || held.Lineage.LacksRenewals {
@@ -166,13 +171,21 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 	if err := s.revise(ctx, unsettled(mayBeRepeat), s.findOrGiveUp); err != nil {
 		return err
 	}
-	return s.store.do(func(t *tx) { t.Upgrade.Checked, t.Upgrade.CheckedAt, t.oldFacts = true, checkedAt, oldFacts{} })
+	return s.store.do(func(t *tx) {
+		if t.Upgrade.Since.Before(info.UpgradedAt.Time) {
+			t.Upgrade.Unscreened = 1
+		}
+		t.Upgrade.Checked, t.Upgrade.CheckedAt, t.oldFacts = true, checkedAt, oldFacts{}
+	})
 }
 
 // findOrGiveUp gives a row up, unless the log holds its ID.
 func (s *sender) findOrGiveUp(ctx context.Context, r row) (row, error) {
 	v, err := s.lookUp(ctx, &r)
 	if v.position == 0 || v.state == Cancelled && !r.key.inherited() { // a void says nothing of an old ID
+		if s.needsNoVoid(r.Name) {
+			return r.with(verdict{state: TooOld, final: true}, time.Time{}), err
+		}
 		return r.givenUp(), err
 	}
 	return r.judged(v, s.store.now()), err
@@ -199,90 +212,18 @@ func (s *sender) chooseID(ctx context.Context, r row) (row, error) {
 	return other, nil
 }
 
-// span is a run of positions that all hold this folder's transfers.
-type span struct{ first, last uint64 }
-
 // findRepeats returns the key after which inherited rows may be repeats. They may if the earlier
 // release took them in an old copy of its folder, before the log could show that it was one.
-func (s *sender) findRepeats(ctx context.Context, held *summary, level uint32) (after rowKey, err error) {
-	l, stranger := held.Lineage, false
+func (s *sender) findRepeats(ctx context.Context, held *summary) (after rowKey, err error) {
+	l, none := held.Lineage, true
 	if l.Unused {
 		l.Tag = 0
 	}
 	if held.Inherits && l.Unchecked != (rowKey{}) {
-		stranger, err = s.findStranger(ctx, search{after: l.Unchecked.issued(), tag: l.Tag, from: l.From, level: level})
+		none, err = s.noStranger(ctx, search{after: l.Unchecked.issued(), tag: l.Tag, from: l.From})
 	}
-	if stranger {
+	if !none {
 		return l.Unchecked, nil
 	}
 	return held.LastKey, err
-}
-
-// latestSpans returns those of the newest commits.
-func (t *tx) latestSpans() (own []span) {
-	chunks := 0
-	for _, c := range slices.Backward(t.chunks.list) {
-		if c.Committed == 0 {
-			continue
-		}
-		chunks++
-		for _, r := range slices.Backward(slices.Collect(t.open(c).all())) {
-			switch last := len(own) - 1; {
-			case r.position() == 0 || !r.key().inherited():
-			case len(own) > searchedSpans || chunks > searchedChunks:
-				return own
-			case last >= 0 && own[last].first == r.position()+1:
-				own[last].first--
-			default:
-				own = append(own, span{r.position(), r.position()})
-			}
-		}
-	}
-	return own
-}
-
-// search asks for the earlier outboxes' IDs that are later than a time.
-type search struct {
-	after time.Time
-	tag   uint32 // of the only folder that counts, unless it is zero
-	from  uint64
-	own   []span // which need no asking
-	level uint32 // the log's
-	// excuse, if it is set, may let the search go on past an ID that it has found.
-	excuse func(api.ID) (bool, error)
-}
-
-// findStranger looks for one that has no row here.
-func (s *sender) findStranger(ctx context.Context, q search) (found bool, err error) {
-	for after, from, own := q.after, q.from, q.own; ; {
-		answer, err := s.gateway.FindLater(ctx, oldids.Question(after, q.tag, q.level), from)
-		switch {
-		case client.HasReason(err, api.NotFound):
-			return false, nil
-		case client.HasReason(err, api.Trimmed):
-			return true, nil
-		case err != nil:
-			return false, err
-		}
-		var stored record
-		key := rowKey(withVersion(answer.ID, 7))
-		if err := s.store.do(func(t *tx) { _, stored = t.locate(key) }); err != nil {
-			return false, err
-		}
-		if stored == nil && oldids.HasMagic(answer.ID) {
-			if q.excuse == nil {
-				return true, nil
-			} else if excused, err := q.excuse(answer.ID); err != nil || !excused {
-				return true, err
-			}
-		}
-		if answer.Trimmed && key.issued().After(after) { // it may stand for any that were earlier, and hide later ones
-			after = key.issued()
-			continue
-		}
-		from = max(from, answer.Position) + 1
-		if i := slices.IndexFunc(own, func(s span) bool { return s.first <= from && from <= s.last }); i >= 0 {
-			from = own[i].last + 1
-		}
-	}
 }

@@ -101,7 +101,7 @@ func TestAnUpgradedFolderDrainsUnderItsOldIDsAndVoidsItsCancellations(t *testing
 			s.pay(name)
 		}
 		s.wantPaid("paid", "unanswered", "renewed", "waiting", "new")
-		if s.restart(); s.Status().Cancelling != 3 || s.log.Records()[3].ID != old.rows[3].ID {
+		if s.restart(); s.Status().Cancelling != 2 || s.Status().TooOld != 1 || s.log.Records()[3].ID != old.rows[3].ID {
 			s.t.Fatalf("the status is %+v, and the log holds %+v", s.Status(), s.log.Records())
 		}
 		s.log.Upgrade()
@@ -278,7 +278,7 @@ func TestAPrunedReferenceOfACallerWhoseClockWasAheadIsNotPaidAgain(t *testing.T)
 		s.log.SetDown(false)
 		time.Sleep(2 * keep)
 		s.wantPruned(time.Now(), 1)
-		s.pay(paid) // which must not hold its caller up until the log takes voids
+		wantRefusal(s.t, api.TooOld)(s.Put(paid, []byte(paid.Reference))) // which must not hold its caller up until the log takes voids
 		s.wantPaid("paid")
 		s.log.Upgrade()
 		s.wantPaid("paid")
@@ -316,8 +316,8 @@ func TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne(t *testing.T) {
 		s.log.Upgrade()
 		s.wantPaid("first", "waiting")
 		wantRefusal(s.t, api.TooOld)(s.Put(waiting, []byte(waiting.Reference)))
-		if s.wantPaid("first", "waiting"); s.log.Searches.Load() > 0 {
-			s.t.Errorf("it searched the log %d times", s.log.Searches.Load())
+		if s.wantPaid("first", "waiting"); len(s.log.Records()) != 2 {
+			s.t.Errorf("the log holds a void for a paid transfer: %+v", s.log.Records())
 		}
 	})
 }

@@ -30,6 +30,8 @@ type verdict struct {
 	position, epoch uint64
 	// uncompared means that the record is trimmed, and the row had no payload to compare it with.
 	uncompared bool
+	// final means that TooOld needs no void in this epoch.
+	final bool
 }
 
 // takenRow is a row that the sender has taken, to send its transfer or its void.
@@ -60,7 +62,7 @@ func (c *takenRow) verdict() verdict {
 	case c.Result.Reason == api.Conflict:
 		v.state = Conflict
 	case c.Result.Reason == api.TooOld:
-		v = verdict{key: c.row.key, state: TooOld}
+		v = verdict{key: c.row.key, state: TooOld, final: true}
 	}
 	return v
 }
@@ -91,7 +93,7 @@ func (s *sender) lookUpWith(ctx context.Context, r *row, payload func() ([]byte,
 	case client.HasReason(err, api.NotFound):
 		return verdict{}, nil
 	case client.HasReason(err, api.TooOld):
-		v = verdict{key: r.key, state: TooOld}
+		v = verdict{key: r.key, state: TooOld, final: true}
 	case err != nil:
 		return verdict{}, err
 	case record.Void:
@@ -139,8 +141,13 @@ func (s *sender) settle(verdicts []verdict) error {
 }
 
 func (t *tx) settle(r row, v verdict) {
-	if r.wasCancelled && (v.state == Committed || v.state == Conflict) {
+	switch paid := v.state == Committed || v.state == Conflict; {
+	case paid && r.wasCancelled:
 		t.post(t.store.overtaken, "Reference %q is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
+	case paid && r.turnedDown:
+		t.post(t.store.reversed, "Reference %q was too old, and is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
+	case v.state == Cancelled && r.wasPaid && r.State == Waiting:
+		t.post(t.store.reversed, "Reference %q was paid, and is cancelled at position %d in epoch %d.", r.Reference, v.position, v.epoch)
 	}
 	t.replace(r, r.judged(v, t.now))
 	t.Binding.Fixed = true
@@ -148,7 +155,13 @@ func (t *tx) settle(r row, v verdict) {
 
 // judged returns what any verdict of the log makes of a row, which may be no row.
 func (r row) judged(v verdict, now time.Time) row {
+	if v.position != 0 {
+		r.turnedDown, r.wasPaid = false, false
+	}
+	r.unaccepted = r.unaccepted && v.state != Committed && v.state != Conflict
 	switch {
+	case r.unaccepted: // callers see it as TooOld, but it is no problem of this outbox's
+		r.turnedDown, v.state = v.position == 0, Cancelled
 	case v.state == Committed && r.digest == digest{}: // another outbox has paid it, and answers for it after a restore
 		return row{}
 	case v.state == TooOld && r.State == Cancelling && r.promised: // it had never left, and now it cannot commit

@@ -13,8 +13,11 @@ import (
 // voidLevel is the log's first that takes voids, and takes no writes from outboxes of earlier releases.
 const voidLevel = 4
 
+func (s *sender) takesVoids() bool { return s.level.Load() >= voidLevel }
+
 func (s *sender) noteLevel(info api.Info) {
-	s.takesVoids.Store(info.Level >= voidLevel)
+	s.level.Store(info.Level)
+	s.heardLevel.Store(true)
 	if pause.Wake(s.voidsChanged); info.Level >= voidLevel && s.awaitsUpgrade.Load() {
 		pause.Wake(s.newEpoch) // which has the sender begin again
 	}
@@ -39,7 +42,8 @@ func (s *sender) sendVoids(ctx context.Context) error {
 	}
 	var takenRows []*takenRow
 	err := s.store.do(func(t *tx) {
-		for _, r := range t.inState(Cancelling, rowKey{}, min(s.takeLimit(), stepRows)) {
+		due := func(r record) bool { return r.state() == Cancelling && !t.holdsVoid(r) }
+		for _, r := range t.search(rowKey{}, min(s.takeLimit(), stepRows), func(c *chunk) bool { return c.Cancelling > 0 }, due) {
 			takenRows, t.Binding.Disowned = append(takenRows, &takenRow{row: r, Entry: client.Entry{ID: r.logID(), Void: true}}), false
 		}
 	})
@@ -48,6 +52,9 @@ func (s *sender) sendVoids(ctx context.Context) error {
 	} else if len(takenRows) == 0 {
 		await(ctx, s.newVoid)
 		return nil
+	}
+	if takenRows, err = s.spareVoids(ctx, takenRows); err != nil || len(takenRows) == 0 {
+		return err
 	}
 	switch err = s.writeVoids(ctx, takenRows...); {
 	case endsEpoch(err):

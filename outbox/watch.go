@@ -31,9 +31,13 @@ func (s *sender) watchLog(ctx context.Context) {
 			s.noteLevel(info)
 			old.run(ctx, info.Epoch)
 		}
+		every := s.cfg.CheckEvery
+		if err != nil || !founded { // other outboxes wait only so long for this one after a restore
+			every /= 4
+		}
 		// Gateways that started together should not ask together.
 		select {
-		case <-time.After(time.Duration(float64(s.cfg.CheckEvery) * (0.6 + 0.35*rand.Float64()))):
+		case <-time.After(time.Duration(float64(every) * (0.6 + 0.35*rand.Float64()))):
 		case <-s.reportDue:
 			skipped = busyChecks
 		case <-ctx.Done():

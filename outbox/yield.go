@@ -1,7 +1,9 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
 )
@@ -14,24 +16,56 @@ func (t *tx) yieldToVoids() {
 	}
 }
 
+// mayHaveMissedRestore is for the first contact with a log that has been restored, and does not say when.
+// Only a folder that was empty at this start, and has reached the log at once, is surely later.
+func (s *sender) mayHaveMissedRestore() bool {
+	const atOnce = time.Second
+	return s.wasCutOff || s.store.now().Sub(s.store.summary().OldestAt).Abs() > atOnce
+}
+
 func (f *facts) yields(key rowKey) bool { return f.Yielding != rowKey{} && !later(f.Yielding, key) }
 
-// endYield counts that time from when the log takes the gateway's key, since no void can commit before.
+// holdsVoid reports whether a row's void must wait. A transfer may be too old because it was
+// paid, and then the outbox that paid it needs time to send it again.
+func (f *facts) holdsVoid(r record) bool {
+	return f.HoldsVoids && r.has(wasTooOldBit) && !r.has(wasCancelledBit)
+}
+
+// endYield lets the held voids go, and then the transfers that yield. Each turn lets every other outbox notice the restore.
 func (s *sender) endYield(ctx context.Context) error {
-	if s.store.summary().Yielding == (rowKey{}) {
+	held, turn := s.store.summary(), min(s.cfg.CheckEvery, DefaultCheckEvery)*4/3
+	if held.Yielding != (rowKey{}) {
+		s.cfg.Log.Info("the transfers that were waiting at the restore let other outboxes' voids go first", "for", 2*turn)
+	} else if !held.HoldsVoids {
 		return nil
 	}
-	wait := min(s.cfg.CheckEvery, DefaultCheckEvery) * 4 / 3
-	s.cfg.Log.Info("the transfers that were waiting at the restore let other outboxes' voids go first", "for", wait)
-	for err := s.checkIn(ctx); err != nil; err = s.checkIn(ctx) {
-		if endsEpoch(err) || ctx.Err() != nil {
-			return err
-		}
-		pause.For(ctx, min(retryAfterError, s.cfg.CheckEvery))
+	if err := s.awaitTurn(ctx, turn); err != nil {
+		return err
 	}
-	if pause.For(ctx, wait); ctx.Err() != nil {
-		return ctx.Err()
+	err := s.store.do(func(t *tx) { t.HoldsVoids = false })
+	if pause.Wake(s.newVoid); err != nil || held.Yielding == (rowKey{}) {
+		return err
+	}
+	if err := s.awaitTurn(ctx, turn); err != nil {
+		return err
 	}
 	defer s.revive()
 	return s.store.do(func(t *tx) { t.Yielding = rowKey{} })
+}
+
+// awaitTurn counts only the time in which the log is up and takes the gateway's key, since nothing can commit otherwise.
+func (s *sender) awaitTurn(ctx context.Context, turn time.Duration) error {
+	const steps = 8
+	for left, wasUp := steps, false; ; pause.For(ctx, turn/steps) {
+		err := s.checkIn(ctx)
+		if endsEpoch(err) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		if wasUp && err == nil {
+			left--
+		}
+		if wasUp = err == nil; left == 0 {
+			return nil
+		}
+	}
 }

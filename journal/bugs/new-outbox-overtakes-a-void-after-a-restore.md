@@ -1,13 +1,27 @@
-# An outbox that had never reached the cluster does not let voids go first after a restore (open)
+# An outbox that had never reached the cluster did not let voids go first after a restore
 
-Found by a black-box test by a model that had not written the code. It is a form of cancelled-transfer-is-paid-after-a-restore, which 0.5.0 has.
+Found by a black-box test by a model that had not written the code.
 
-A new outbox starts while cut off, and takes a transfer. That is cancelled at the other outbox, with 200. An earlier backup is restored, with both running and in reach. The transfer is paid at once. It showed in 3 of 3 runs, and not in the control, where the new outbox had reached the cluster once.
+## How it showed
 
-Cause: `followEpoch` (outbox/epoch.go) stores the epoch with no `yieldToVoids` when `held.LogID` is unset.
+A new outbox took a transfer while it was cut off. That was cancelled at the other outbox, an earlier backup was restored, and the transfer was paid at once.
 
-Fix: yield there too if the log's epoch began after the oldest waiting row was accepted, or name this case in the manual.
+## Cause
+
+A folder with no epoch took the log's, and so saw no restore.
+
+## Fix
+
+At its first contact with a log that has ever been restored, an outbox yields too, unless it started empty and reached the log at its first try, within a second of its oldest transfer.
 
 ## Test
 
-`test/known/bugs/new-outbox-overtakes-a-void-after-a-restore.py` shows it.
+`TestAnOutboxThatHadNeverReachedTheLogLetsVoidsGoFirst`. The script is `test/known/fixed/new-outbox-overtakes-a-void-after-a-restore.py`.
+
+## What else was weighed or tried
+
+The log does not say when its epoch began. The first attempt went only by the transfer's age, and failed: a small cluster is restored in under a second.
+
+## Cost
+
+A new outbox that starts in an outage waits 80 s once, even if the restore was long ago.

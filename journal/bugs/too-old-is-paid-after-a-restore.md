@@ -1,15 +1,29 @@
-# A name that got 410 on the leader's word is paid after a restore, beside its new reference (open)
+# A name that got 410 on the leader's word was paid after a restore
 
-Found by a black-box test by a model that had not written the code. Outboxes of 0.5.0 have it too. It is a form of too-old-at-one-replica-is-paid-by-the-other.
+Found by a black-box test by a model that had not written the code.
 
-A transfer waits at an outbox that is cut off. The log forgets later IDs, and the repeat at the other outbox, past `--max-age`, gets 410. The caller brings the backup up to date, gets `not_found`, and pays under a new reference. A backup from before the trim is restored, and the first outbox returns. Both names are paid, and neither outbox lists a problem. The outbox that said 410 ran throughout.
+## How it showed
 
-It showed in 3 of 3 runs, and not when the newest backup is restored.
+A transfer waited at an outbox that was cut off. Its repeat at the other got 410, and the caller paid under a new reference. A backup from before the trim was restored, the first outbox returned, and both names were paid.
 
-Cause: `turnDown` (outbox/tooold.go) stores no row in `case TooOld`. The limit goes with the epoch, so no void is sent while the other outbox yields.
+## Cause
 
-Fix: store a TooOld row there, or say "in this epoch" in the manual. Mind restore-makes-a-replica-void-a-paid-transfer: what tells them apart is whether a caller got 410.
+The leader's limit ends with its epoch, and the outbox kept no trace of having answered 410. A row that had become `too_old` in an earlier epoch also gave 410 with nothing behind it.
+
+## Fix
+
+The outbox stores that a caller was told, and sends a void after a restore. A row notes whether its `too_old` is of this epoch, and otherwise gets a void before its 410.
+
+Such a name may be too old because it was paid. So a recovery has three turns: payments and cancellations at once, these voids after 40 s, and transfers that were waiting after 80 s. If a turn is missed, the notice `REVERSED` names the transfer.
 
 ## Test
 
-`test/known/bugs/too-old-is-paid-after-a-restore.py` shows it.
+`TestANameThatTheLeaderCalledTooOldIsNotPaidAfterARestore` and `TestAPaymentGoesBeforeTheVoidOfItsTooOldRepeatOrIsReported`. The script is `test/known/fixed/too-old-is-paid-after-a-restore.py`.
+
+## What else was weighed or tried
+
+A void that is sent at once brings back restore-makes-a-replica-void-a-paid-transfer.
+
+## Cost
+
+One row for each such name, and three flags in a row. Waiting transfers yield for 80 s after a restore, where it was 40 s. An outbox that is away for its turn still loses it, but says so.

@@ -1,18 +1,29 @@
-# The void behind a 410 makes other outboxes call a paid transfer `cancelled` (open)
+# The void behind a 410 made other outboxes call a paid transfer `cancelled`
 
-Found by a black-box test by a model that had not written the code. New in 8832bf66: 0.5.0 sends no such void.
+Found by a black-box test by a model that had not written the code.
 
-An outbox of 0.4.0 pays `sale-1`, and the log reaches level 4. A repeat at a new replica rightly gets 410, which now commits a void under the derived ID. Then:
+## How it showed
 
-- A replica that is still on 0.5.0 answers `PUT` with 409 `cancelled` ("a new transfer needs a new reference") and `DELETE` with 200 `cancelled`. That needs no fault: 3 of 3 runs.
-- A replica of this release that starts empty in an outage of 2 s answers `GET ?wait=` with 200 `cancelled`: 5 of 15 starts.
+An outbox of 0.4.0 paid a transfer. Its repeat at a new replica rightly got 410, which committed a void under the derived ID. A replica of 0.5.0 then answered `cancelled`, and told its caller to use a new reference.
 
-The transfer is paid. In the control, with no such repeat, all say `too_old`.
+## Cause
 
-Cause: `turnDown` (outbox/tooold.go) commits an ordinary void. 0.5.0 believes any void. In this release `askLog` (outbox/requests.go) returns a found void before `upgrade.Checked`, when `bars` is still false.
+The fix in 8832bf66 sent a void for every name that it turned down, and 0.5.0 believes any void.
 
-Fix: in `askLog`, believe a void only if `Checked` or the name is after `Since`. For 0.5.0, send no void for a name that an old outbox may have paid, or say in the changelog that a gateway's replicas must be upgraded together.
+## Fix
+
+A name from before the upgrade gets a void only if a search of the log shows that no old ID has paid its payload (`outbox/oldvoids.go`).
 
 ## Test
 
-`test/known/bugs/void-of-a-410-calls-a-paid-transfer-cancelled.py` shows it.
+`TestNoVoidIsSentForWhatAnOldIDHasPaid`. The script is `test/known/fixed/void-of-a-410-calls-a-paid-transfer-cancelled.py`.
+
+## What else was weighed or tried
+
+Validators could hide such voids from old clients, but outboxes are upgraded before validators. Sending no void for any such name would let a replica that started earlier pay it after the 410.
+
+The search cannot tell if the records are trimmed, if it takes over 3 s, or if a `DELETE` gives no payload to compare. Then no void is sent. The manual has the caller wait until the gateway's folders have emptied, which is safe without a void, while nothing protects a caller whom 0.5.0 tells `cancelled`.
+
+## Cost
+
+One search for each such name. In the cases above, the 410 has no record behind it. A replica of 0.5.0 can still say `cancelled` of a transfer that waited in a third folder during the search, and is paid under its old ID afterwards: `test/known/bugs/old-backlog-is-paid-after-its-void.py`.

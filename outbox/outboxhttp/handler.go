@@ -240,7 +240,12 @@ func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) 
 	if err != nil {
 		return err
 	}
-	transfer, err := h.wait(r, name, wait)
+	var transfer outbox.Transfer
+	if wait > 0 {
+		transfer, err = h.wait(r, name, wait)
+	} else {
+		transfer, err = h.box.Get(name)
+	}
 	if err != nil {
 		return err
 	}

@@ -106,7 +106,7 @@ func TestSampleOutboxesStillOpen(t *testing.T) {
 func openOutbox(t *testing.T, c *cluster.Cluster, dir string) *outbox.Outbox {
 	box, err := outbox.Open(outbox.Config{
 		Dir: dir, Cluster: client.Config{Endpoints: []string{c.URL(0)}}, Key: keyAt(records), OldOutboxesStopped: true,
-		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		CheckEvery: time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	must(t, err)
 	t.Cleanup(func() { _ = box.Close() })

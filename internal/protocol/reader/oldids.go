@@ -9,7 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// searchedRecords bounds the gateway's records that one call of FindOldID reads.
+// searchedRecords bounds the gateway's records that FindOldID reads in its last and longest scan.
 const searchedRecords = 1024
 
 // FindOldID answers an oldids.Question, by which an outbox that is upgraded after the validators learns whether its folder
@@ -29,11 +29,15 @@ func (r *Reader) FindOldID(g *state.Gateway, question api.ID, from uint64) (foun
 		none.FirstPosition = through + 1
 		return found, none
 	}
-	page, err := r.Scan(from, searchedRecords, api.Filter{Gateway: g.Name}, func(stored *api.Record) {
-		if found.Position == 0 && oldids.Answers(question, stored.ID) {
-			found = api.Record{Position: stored.Position, Time: stored.Time, Gateway: g.Name, ID: stored.ID, Payload: []byte{}, Signature: []byte{}}
-		}
-	})
+	// Old IDs come in rows, and a search is charged for its time, so it looks at the nearest records first.
+	page := api.Page{Next: from, Last: from}
+	for limit := 1; limit <= searchedRecords && err == nil && found.Position == 0 && page.Next <= page.Last; limit *= 32 {
+		page, err = r.Scan(page.Next, limit, api.Filter{Gateway: g.Name}, func(stored *api.Record) {
+			if found.Position == 0 && oldids.Answers(question, stored.ID) {
+				found = api.Record{Position: stored.Position, Time: stored.Time, Gateway: g.Name, ID: stored.ID, Payload: []byte{}, Signature: []byte{}}
+			}
+		})
+	}
 	switch {
 	case api.ReasonOf(err) == api.Trimmed: // just now
 		return found, r.explain(errors.New(err.Error()))

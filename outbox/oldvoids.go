@@ -1,0 +1,78 @@
+package outbox
+
+import (
+	"context"
+	"slices"
+
+	"github.com/weirlog/weir/internal/base/pause"
+)
+
+// A name from before the upgrade from release 0.4.0 is turned down without a void in two cases.
+// The log may take none yet. Or an old ID may have paid it, and release 0.5.0 takes any void for a cancellation.
+
+// needsNoVoid reports that the log takes no voids, and shows no other folder that could send the name.
+func (s *sender) needsNoVoid(name Name) bool {
+	u := s.store.summary().Upgrade
+	return s.heardLevel.Load() && !s.takesVoids() && s.believesStopped() && u.Alone && u.bars(name)
+}
+
+// wasAlone looks for other folders' IDs among this one's last commits.
+func (s *sender) wasAlone(ctx context.Context, held *summary) (bool, error) {
+	if !held.Inherits || s.takesVoids() {
+		return false, nil
+	}
+	q := search{after: held.Upgrade.Since.Add(-s.cfg.MaxAge), passTrimmed: true}
+	err := s.store.do(func(t *tx) {
+		if own := t.latestSpans(); len(own) > searchedSpans {
+			q.from = own[searchedSpans].first
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	return s.noStranger(ctx, q)
+}
+
+// mayHaveOldIDs returns those of some rows for which a short search cannot rule out a payment under an old ID.
+func (s *sender) mayHaveOldIDs(ctx context.Context, rows ...row) ([]row, error) {
+	u := s.store.summary().Upgrade
+	if rows = slices.DeleteFunc(rows, func(r row) bool { return r.key.inherited() || !u.bars(r.Name) }); len(rows) == 0 {
+		return nil, nil
+	}
+	brief, giveUp := context.WithTimeout(ctx, askLogFor)
+	defer giveUp()
+	first, paid := slices.MinFunc(rows, func(a, b row) int { return a.Created.Compare(b.Created) }), map[digest]bool{}
+	all, err := s.eachOldPayment(brief, search{after: first.Created.Add(-clocksDiffer)}, func(p oldPayment) (bool, error) {
+		paid[p.digest], paid[digest{}] = true, true // a row with no digest may be any
+		return slices.ContainsFunc(rows, func(r row) bool { return !paid[r.digest] }), nil
+	})
+	if err != nil && brief.Err() == nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(rows, func(r row) bool { return all && !paid[r.digest] }), ctx.Err()
+}
+
+// spareVoids ends those of the rows that were given up and must get no void. It returns the others.
+func (s *sender) spareVoids(ctx context.Context, voids []*takenRow) ([]*takenRow, error) {
+	var givenUp []row
+	for _, c := range voids {
+		if c.row.wasTooOld && !c.row.wasCancelled {
+			givenUp = append(givenUp, c.row)
+		}
+	}
+	rows, err := s.mayHaveOldIDs(ctx, givenUp...)
+	if err != nil || len(rows) == 0 {
+		return voids, err
+	}
+	spared := map[rowKey]bool{}
+	for _, r := range rows {
+		spared[r.key] = true
+	}
+	defer pause.Wake(s.voidsChanged)
+	err = s.revise(ctx, unsettled(func(r record) bool { return spared[r.key()] }), func(ctx context.Context, r row) (row, error) {
+		r, err := s.findAgain(ctx, r)
+		r.final = r.State == TooOld
+		return r, err
+	})
+	return slices.DeleteFunc(voids, func(c *takenRow) bool { return spared[c.row.key] }), err
+}

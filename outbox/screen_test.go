@@ -1,0 +1,121 @@
+package outbox_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/outbox"
+)
+
+func TestAnOldOutboxThatStillPaysIsBelievedBeforeTheOperator(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		replica := s.another()
+		replica.wantPaid()
+		paid := old.take("paid", outbox.Committed)
+		old.take("another", outbox.Committed)
+		replica.pay(paid)
+		replica.pay(old.take("at both", outbox.Waiting))
+		replica.wantHeld(1, "paid", "another")
+		replica.wantProblem("has paid since this one started")
+
+		old.send(7) // and then it stops for good
+		time.Sleep(time.Second)
+		replica.restart()
+		replica.pay(namedNow("new"))
+		replica.wantPaid("paid", "another", "at both", "new")
+	})
+}
+
+func TestWhatAnOldOutboxPaidUnseenUntilTheUpgradeIsNotPaidAgain(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		s.log.SetDown(true)
+		replica := s.another()
+		time.Sleep(time.Second)
+		replica.pay(old.take("paid", outbox.Committed))
+		replica.pay(namedNow("new"))
+		s.log.Upgrade()
+		replica.wantPaid("paid", "new")
+	})
+}
+
+func TestARepeatThatAFastClockHasDatedPastTheUpgradeIsNotPaidAgain(t *testing.T) {
+	for _, lead := range []time.Duration{3 * time.Minute, 9 * time.Hour} {
+		t.Run(lead.String(), func(t *testing.T) {
+			onAnOldLog(t, func(s *shop, old *oldFolder) {
+				paid := old.take("paid", outbox.Committed)
+				paid.Created = paid.Created.Add(lead)
+				time.Sleep(time.Minute)
+				s.log.Upgrade()
+				replica := s.another()
+				replica.pay(paid)
+				replica.pay(outbox.Name{Reference: "new", Created: namedNow("").Created.Add(lead)})
+				replica.wantPaid("paid", "new")
+				wantRefusal(s.t, api.TooOld)(replica.Put(paid, []byte("paid")))
+			})
+		})
+	}
+}
+
+func TestNoVoidIsSentForWhatAnOldIDHasPaid(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		unpaid := namedNow("unpaid")
+		put, cancelled, waited := old.take("put", outbox.Committed), old.take("cancelled", outbox.Committed), old.take("waited", outbox.Committed)
+		s.log.Upgrade()
+		replica := s.holdElsewhere(waited)
+		replica.open()
+		replica.wantPaid("put", "cancelled", "waited")
+		wantRefusal(s.t, api.TooOld)(replica.Put(put, []byte("put")))
+		if got, err := replica.Cancel(cancelled); err != nil || got.State != outbox.TooOld {
+			s.t.Fatalf("it says %+v, %v", got, err)
+		}
+		wantRefusal(s.t, api.TooOld)(replica.Put(waited, []byte("waited")))
+		got, err := replica.Put(unpaid, []byte("unpaid"))
+		wantRefusal(s.t, api.TooOld)(got, err)
+		if voids := s.log.Records()[3:]; len(voids) != 1 || voids[0].ID != got.ID {
+			s.t.Fatalf("the log's voids are %+v, want only %s", voids, got.ID)
+		}
+	})
+}
+
+func TestASaleFromAnOutboxsUpgradeEndsAtOnceUnlessAnotherFolderMayHoldIt(t *testing.T) {
+	for want, alone := range map[outbox.State]bool{outbox.TooOld: true, outbox.Cancelling: false} {
+		t.Run(string(want), func(t *testing.T) {
+			onAnOldLog(t, func(s *shop, old *oldFolder) {
+				if old.take("own", outbox.Committed); !alone {
+					(&oldFolder{shop: s, tag: 2}).take("another's", outbox.Committed)
+				}
+				early, late := namedNow("put before it reached the log"), namedNow("put afterwards")
+				old.upgrade("")
+				s.pay(early)
+				s.wantPaid(s.log.Payloads()...)
+				for _, name := range []outbox.Name{early, late} {
+					if got, _ := s.Put(name, []byte(name.Reference)); got.State != want {
+						s.t.Errorf("it says %+v", got)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestABusyOldOutboxStrandsNoOtherTransfer(t *testing.T) {
+	besideAnOldOutbox(t, func(s *shop, old *oldFolder) {
+		replica := s.another()
+		replica.wantHeld(0)
+		replica.pay(namedNow("new"))
+		replica.pay(old.take("first", outbox.Committed))
+		records := s.log.Records()
+		for i := range 17_000 {
+			r := records[0]
+			r.Position, r.Payload, r.ID[9], r.ID[10] = uint64(i+2), fmt.Append(nil, i), byte((i+1)>>8), byte(i+1)
+			records = append(records, r)
+		}
+		s.log.Replace(records)
+		replica.pay(old.take("last", outbox.Committed))
+		s.log.Upgrade()
+		replica.wantPaid(slices.Concat(s.log.Payloads()[:len(records)+1], []string{"new"})...)
+	})
+}

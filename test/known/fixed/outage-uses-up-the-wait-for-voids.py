@@ -1,0 +1,35 @@
+"""A transfer waits in an outbox that is cut off, and is cancelled at the gateway's other outbox, which answers 200 `cancelled`.
+An earlier backup is restored. Just after it has come up, the restored cluster is down again for 41 s. Both outboxes have the default
+settings and run throughout, and both reach the restored cluster whenever it is up. The cancelled transfer must not be paid.
+
+--control leaves the second outage out."""
+from lab import *
+
+cluster = Cluster(3).found()
+line = Proxy(cluster)
+first, second = Outbox(cluster, "--endpoint", line.url, name="first"), Outbox(cluster, name="second")
+for outbox in first, second:
+    need(outbox.start() and outbox.put(f"hello-{outbox.port}", query="?wait=10s")[0] == 200, f"an outbox does not work: {outbox.last_words()}")
+cluster.must("backup", ROOT / "backup")
+line.before = lambda path, body: (502, {}, b"bad gateway")
+need(first.put("sale-1", b"pay 12.50")[0] == 202, "the first outbox did not take the transfer")
+need(wait(lambda: second.cancel("sale-1")[1].get("state") == "cancelled", 15), "the transfer was not cancelled")
+
+for v in cluster:
+    v.stop()
+line.before = lambda path, body: None
+restore(cluster, ROOT / "backup")
+need(wait(lambda: first.status().get("epoch") == cluster.epoch, 30), "the first outbox did not notice the restore")
+time.sleep(1)
+if "--control" not in sys.argv:
+    for v in cluster:
+        v.stop()
+    need_pace(second.status().get("epoch") == 1, "the second outbox had its regular check before the outage")
+    time.sleep(41)
+    for v in cluster:
+        v.start()
+
+settled = lambda o: o.status().get("epoch") == cluster.epoch and o.get("sale-1").get("state") not in ("waiting", "cancelling")
+need(wait(lambda: settled(first) and settled(second), 90, 0.5), "the outboxes did not settle")
+want(not times_in_log(cluster)["pay 12.50"], f"a transfer that was answered `cancelled` is paid, and the outbox that cancelled it now calls it {second.get('sale-1').get('state')}")
+finish("the transfer stayed cancelled")
