@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,17 +46,26 @@ type sales struct {
 	names     []outbox.Name
 	cancelled map[string]int
 	gone      map[string]bool // those that got 410
+	// sinceStop has the first answer to each that the old outbox had not answered.
+	sinceStop map[string]int
 }
 
-// sell puts new transfers and repeats earlier ones, and cancels one in ten.
-func (o *oldOutbox) sell(ctx context.Context, till int) sales {
-	sold := sales{cancelled: map[string]int{}, gone: map[string]bool{}}
+// sell puts new transfers and repeats earlier ones, and cancels one in ten. It cuts its times only once the upgrade is near.
+func (o *oldOutbox) sell(ctx context.Context, till int, near, stopped *atomic.Bool) sales {
+	sold := sales{cancelled: map[string]int{}, gone: map[string]bool{}, sinceStop: map[string]int{}}
 	for n := 0; ctx.Err() == nil; n++ {
-		name := outbox.Name{Reference: fmt.Sprintf("till%d-%d", till, n), Created: time.Now().Truncate(time.Millisecond)}
+		name := outbox.Name{Reference: fmt.Sprintf("till%d-%d", till, n), Created: time.Now()}
+		if near.Load() {
+			name.Created = name.Created.Truncate(time.Millisecond)
+		}
 		time.Sleep(time.Duration(10+5*till) * time.Millisecond) // so that the tills' times cross
 		sold.names = append(sold.names, name)
-		for _, name := range []outbox.Name{name, sold.names[n/2]} {
-			if status := o.insist(http.MethodPut, name); status == http.StatusGone {
+		for i, name := range []outbox.Name{name, sold.names[n/2]} {
+			status := o.insist(http.MethodPut, name)
+			if i == 0 && stopped.Load() {
+				sold.sinceStop[name.Reference] = status
+			}
+			if status == http.StatusGone {
 				sold.gone[name.Reference] = true
 			} else if status > http.StatusAccepted && sold.cancelled[name.Reference] == 0 {
 				o.site.t.Errorf("%s got the status %d", name.Reference, status)
@@ -113,15 +123,18 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 	o.start()
 	ctx, closeTills := context.WithCancel(t.Context())
 	var open sync.WaitGroup
+	var near, stopped atomic.Bool
 	defer open.Wait()
 	defer closeTills()
 	for till := range tills {
-		open.Go(func() { tills[till] = o.sell(ctx, till) })
+		open.Go(func() { tills[till] = o.sell(ctx, till, &near, &stopped) })
 	}
 	stop := s.overload()
 	o.await("a cancellation", func(status outbox.Status) bool { o.refill(); return status.Cancelled > 1 && status.Committed > 20 })
 	before := o.status()
+	near.Store(true)
 	o.kill()
+	stopped.Store(true)
 	o.startAs(current)
 	upgraded := time.Now()
 	if got := o.status(); before.Waiting < 500 || got.Cancelling < before.Cancelled {
@@ -155,30 +168,27 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 			paidAt[string(r.Payload)] = r.Position
 		}
 	}
-	// A name from before the upgrade that is turned down has a void under its derived ID.
-	turnedDown := func(name outbox.Name) bool {
-		id, _ := api.DeriveID(name.Reference, name.Created)
-		if name.Created.After(upgraded) || !voids[id] {
-			return false
+	// Only a name from before the upgrade that is not paid may have a void under its derived ID.
+	excuseVoid := func(name outbox.Name) {
+		if id, _ := api.DeriveID(name.Reference, name.Created); !name.Created.After(upgraded) && paidAt[name.Reference] == 0 {
+			delete(voids, id)
 		}
-		delete(voids, id)
-		return true
-	}
-	for _, name := range earliest {
-		turnedDown(name)
 	}
 	var unpaid, tooOld int64
 	for _, sold := range tills {
 		var previous uint64
 		missed := false // a till may have created one sale before the upgrade, and put it only afterwards
 		for _, name := range sold.names {
-			at, status := paidAt[name.Reference], sold.cancelled[name.Reference]
+			at, status, first := paidAt[name.Reference], sold.cancelled[name.Reference], sold.sinceStop[name.Reference]
 			early := !name.Created.After(upgraded)
 			if early && o.call(http.MethodGet, "/v1/outbox/"+name.Reference, "", new(outbox.Transfer)) == nil { // only an old row takes any time
-				turnedDown(name)
+				excuseVoid(name)
 			}
-			if at == 0 && early && !missed && o.insist(http.MethodPut, name) == http.StatusGone && turnedDown(name) {
-				missed, tooOld = true, tooOld+1
+			if at == 0 && early && first != 0 && !missed && o.insist(http.MethodPut, name) == http.StatusGone {
+				if missed = true; first == http.StatusAccepted {
+					tooOld++
+				}
+				excuseVoid(name)
 			} else if at == 0 && (status == http.StatusOK || status == http.StatusAccepted) {
 				unpaid++
 			} else if at <= previous || status == http.StatusOK || sold.gone[name.Reference] {

@@ -41,12 +41,15 @@ func (o *oldOutbox) want(status int, names ...outbox.Name) {
 func (o *oldOutbox) wantPaid(names ...outbox.Name) outbox.Status {
 	s, paid, want := o.site, map[string]int{}, map[string]int{}
 	s.t.Helper()
+	voids := map[api.ID]bool{}
 	epoch := s.status(0).Epoch
 	status := o.await("an empty outbox", func(status outbox.Status) bool { return status.Epoch == epoch && status.Waiting == 0 })
 	for line := range strings.Lines(s.weir("read", "--json", "--gateway", o.config.Key.Gateway)) {
 		var r api.Record
 		if s.must(json.Unmarshal([]byte(line), &r)); !r.Void {
 			paid[string(r.Payload)]++
+		} else {
+			voids[r.ID] = true
 		}
 	}
 	for _, transfer := range o.transfers {
@@ -54,6 +57,9 @@ func (o *oldOutbox) wantPaid(names ...outbox.Name) outbox.Status {
 	}
 	for _, name := range names {
 		want[name.Reference] = 1
+	}
+	if delete(voids, o.turnedDown); len(voids) > 0 {
+		s.t.Fatalf("the log holds voids that nobody has asked for: %v", voids)
 	}
 	if maps.DeleteFunc(paid, func(_ string, times int) bool { return times == 0 }); !maps.Equal(paid, want) {
 		s.t.Fatalf("beside the backlog, the log holds %v, want %v; the status is %+v", paid, want, status)
@@ -95,7 +101,7 @@ func TestUpgradedValidatorsTellAnOldCopyFromAnOutboxThatWasOffline(t *testing.T)
 		}
 		for o, goBack := range folders {
 			goBack()
-			o.startAs(current)
+			o.startAs(current, "--check-every", "500ms")
 			status := o.await("an empty outbox", func(status outbox.Status) bool { return status.Waiting == 0 })
 			if o.kill(); (status.TooOld == 1) != (o == copied) || status.Committed+status.TooOld != int64(len(o.transfers)+1) {
 				t.Fatalf("with IDs remembered for %q, the status is %+v", remember, status)
@@ -133,10 +139,13 @@ func TestAnOutboxThatRunsPastTheValidatorsUpgradePaysNothingTwice(t *testing.T) 
 	o.kill()
 	o.start("--endpoint", o.nowhere())
 	unsent := o.sale("unsent") // after the log's last write, but before its upgrade
+	// A caller of that release had no cause to cut its times.
+	early.Created, unsent.Created = early.Created.Add(time.Microsecond), unsent.Created.Add(time.Microsecond)
 
 	s.upgradeValidators(current)
 	dated, elsewhere, here := o.sale(client.NewID().String()), o.sale("elsewhere"), o.sale("here")
 	o.repeatElsewhere([]outbox.Name{early, unsent, elsewhere})
+	o.turnedDown, _ = api.DeriveID(unsent.Reference, unsent.Created) // since the log did not hold it yet
 	o.kill()
 	o.startAs(current, "--check-every", "500ms")
 	if status := o.wantPaid(early, unsent, dated, elsewhere); status.Lost != 2 {

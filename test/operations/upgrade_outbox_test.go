@@ -37,6 +37,8 @@ type oldOutbox struct {
 	running                *exec.Cmd
 	// transfers is what the outbox has last said of each.
 	transfers []outbox.Transfer
+	// turnedDown is the one ID for which wantPaid allows a void.
+	turnedDown api.ID
 }
 
 // newOldOutbox returns a stopped outbox with a backlog. Its gateway's weight is small, so that it stays behind.
