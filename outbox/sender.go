@@ -25,8 +25,8 @@ type sender struct {
 	logTime atomic.Pointer[reading]
 	// started is this machine's own time at the start.
 	started reading
-	// wasCutOff is only for run. It means that transfers may have waited here with no way to the log.
-	wasCutOff bool
+	// startedEmpty means that no transfer waited then.
+	startedEmpty bool
 	// starting ends once a validator has told the time, or soon after the start.
 	starting context.Context
 	endStart context.CancelFunc
@@ -58,7 +58,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, started: reading{store.now(), time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
-		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), wasCutOff: store.summary().Waiting > 0,
+		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), startedEmpty: store.summary().Waiting == 0,
 	}
 	var err error
 	if s.client, err = client.New(cluster); err != nil {
@@ -95,7 +95,6 @@ func (s *sender) run(ctx context.Context) {
 			s.health.noteHeldBack(nil)
 			s.sendInEpoch(ctx)
 		case !endsEpoch(err):
-			s.wasCutOff = true
 			s.health.noteHeldBack(err)
 			pause.Wake(s.reportDue)
 			pause.For(ctx, retryAfterError)

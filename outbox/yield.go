@@ -20,7 +20,7 @@ func (t *tx) yieldToVoids() {
 // Only a folder that was empty at this start, and has reached the log at once, is surely later.
 func (s *sender) mayHaveMissedRestore() bool {
 	const atOnce = time.Second
-	return s.wasCutOff || s.store.now().Sub(s.store.summary().OldestAt).Abs() > atOnce
+	return !s.startedEmpty || time.Since(s.started.at) > atOnce
 }
 
 func (f *facts) yields(key rowKey) bool { return f.Yielding != rowKey{} && !later(f.Yielding, key) }

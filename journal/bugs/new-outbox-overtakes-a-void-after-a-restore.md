@@ -12,7 +12,7 @@ A folder with no epoch took the log's, and so saw no restore.
 
 ## Fix
 
-At its first contact with a log that has ever been restored, an outbox yields too, unless it started empty and reached the log at its first try, within a second of its oldest transfer.
+At its first contact with a log that has ever been restored, an outbox yields too, unless it started empty and reached the log within a second.
 
 ## Test
 
