@@ -10,6 +10,9 @@ import (
 // A name from before the upgrade from release 0.4.0 is turned down without a void in two cases.
 // The log may take none yet. Or an old ID may have paid it, and release 0.5.0 takes any void for a cancellation.
 
+// comparedOldPayments keeps a search short, since other voids wait behind it.
+const comparedOldPayments = 64
+
 // needsNoVoid reports that the log takes no voids, and shows no other folder that could send the name.
 func (s *sender) needsNoVoid(name Name) bool {
 	u := s.store.summary().Upgrade
@@ -42,9 +45,11 @@ func (s *sender) mayHaveOldIDs(ctx context.Context, rows ...row) ([]row, error) 
 	brief, giveUp := context.WithTimeout(ctx, askLogFor)
 	defer giveUp()
 	first, paid := slices.MinFunc(rows, func(a, b row) int { return a.Created.Compare(b.Created) }), map[digest]bool{}
+	seen := 0
 	all, err := s.eachOldPayment(brief, search{after: first.Created.Add(-clocksDiffer)}, func(p oldPayment) (bool, error) {
 		paid[p.digest], paid[digest{}] = true, true // a row with no digest may be any
-		return slices.ContainsFunc(rows, func(r row) bool { return !paid[r.digest] }), nil
+		seen++
+		return seen < comparedOldPayments && slices.ContainsFunc(rows, func(r row) bool { return !paid[r.digest] }), nil
 	})
 	if err != nil && brief.Err() == nil {
 		return nil, err

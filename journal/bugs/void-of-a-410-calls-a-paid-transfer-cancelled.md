@@ -22,7 +22,7 @@ A name from before the upgrade gets a void only if a search of the log shows tha
 
 Validators could hide such voids from old clients, but outboxes are upgraded before validators. Sending no void for any such name would let a replica that started earlier pay it after the 410.
 
-The search cannot tell if the records are trimmed, if it takes over 3 s, or if a `DELETE` gives no payload to compare. Then no void is sent. The manual has the caller wait until the gateway's folders have emptied, which is safe without a void, while nothing protects a caller whom 0.5.0 tells `cancelled`.
+The search cannot tell if the records are trimmed, if it passes 64 payments or 3 s, or if a `DELETE` gives no payload to compare. Then no void is sent. The manual has the caller wait until the gateway's folders have emptied, which is safe without a void, while nothing protects a caller whom 0.5.0 tells `cancelled`.
 
 ## Cost
 

@@ -33,7 +33,7 @@ type merchant struct {
 
 func (s *site) newMerchant(name string) *merchant {
 	key := s.register(name)
-	box, err := outbox.Open(outbox.Config{Dir: s.t.TempDir(), Init: true, Cluster: s.config(), Key: key, Log: slog.New(slog.DiscardHandler)})
+	box, err := outbox.Open(outbox.Config{Dir: s.t.TempDir(), Init: true, Cluster: s.config(), Key: key, CheckEvery: outbox.DefaultCheckEvery / 2, Log: slog.New(slog.DiscardHandler)})
 	s.must(err)
 	s.t.Cleanup(func() { s.must(box.Close()) })
 	return &merchant{Outbox: box, key: key}
