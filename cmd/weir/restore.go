@@ -69,7 +69,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags.BoolVar(&o.newMembers, "new-members", false, "replace the backup's members by the configuration's peers")
 	flags.BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
 	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup or archive, restore all that is intact and name what is lost")
-	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, whose retries cannot be refused")
+	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, or ones dated in the future, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
 	for _, other := range []string{"config", "new-members", "new-addresses", "token-sha256", "confirm-keys", "members", "confirm-members", "gone"} {
 		cli.Exclusive(cmd, "drill", other)

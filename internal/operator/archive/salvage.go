@@ -2,21 +2,17 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"io"
 	"iter"
-	"sync"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 // Scavenge returns the first intact entry at or after an index, and those that follow it
@@ -88,43 +84,6 @@ func countCommands(entries []*raftpb.Entry) (count int) {
 	return count
 }
 
-// Insisting returns the archive for a salvage, which must not give records up for one wrong answer of a store.
-func (a *Archive) Insisting() *Archive {
-	if a.isBackup() {
-		return a
-	}
-	careful := *a
-	careful.store = store{&insisting{Bucket: a.Bucket}}
-	return &careful
-}
-
-// An object is missing only if it still is after each of these pauses.
-var pausesForMissing = []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond}
-
-type insisting struct {
-	bucket.Bucket
-	missing sync.Map
-}
-
-func (b *insisting) Get(ctx context.Context, name string, w io.Writer) error {
-	err := b.Bucket.Get(ctx, name, w)
-	if _, known := b.missing.Load(name); known {
-		return err
-	}
-	for _, length := range pausesForMissing {
-		if !errors.Is(err, bucket.ErrNotFound) {
-			return err
-		} else if !pause.For(ctx, length) {
-			return ctx.Err()
-		}
-		err = b.Bucket.Get(ctx, name, w)
-	}
-	if errors.Is(err, bucket.ErrNotFound) {
-		b.missing.Store(name, true)
-	}
-	return err
-}
-
 // LostIDs lists the runs of some saved IDs that have a damaged object.
 func (a *Archive) LostIDs(ctx context.Context, saved *SavedIDs) (gaps []ids.Gap, err error) {
 	list, err := a.idObjects(ctx, saved)
@@ -141,6 +100,37 @@ func (a *Archive) LostIDs(ctx context.Context, saved *SavedIDs) (gaps []ids.Gap,
 		}
 	}
 	return gaps, err
+}
+
+// DateGaps notes the times in some lost IDs, up to a limit. The summaries of their records have outlived them.
+func (a *Archive) DateGaps(ctx context.Context, gaps []ids.Gap, limitMilli int64) (dated []ids.Gap, err error) {
+	for _, gap := range gaps {
+		note := func(summary []byte) bool {
+			times, err := timeindex.ParseSummary(summary)
+			if err != nil {
+				return false
+			}
+			latest, all := times.LatestIDBy(limitMilli)
+			gap.LatestID = max(gap.LatestID, latest)
+			return all
+		}
+		gap.DatesKnown = gap.First > a.Start.Position || note(a.TimesBefore)
+		for ref, err := range a.Find(ctx, func(r *Ref) bool {
+			within := r.After.Position+1 >= gap.First && r.Through.Position <= gap.Last
+			return holdsAnyOf(r, gap) && (!within || !note(r.Times))
+		}) {
+			if err != nil && !isDamage(err) {
+				return nil, err
+			}
+			gap.DatesKnown = note(ref.Times) && gap.DatesKnown
+		}
+		dated = append(dated, gap)
+	}
+	return dated, nil
+}
+
+func holdsAnyOf(r *Ref, gap ids.Gap) bool {
+	return r.Through.Position >= gap.First && r.After.Position < gap.Last
 }
 
 // HoldsRecordsOf reports whether every record of some lost IDs is intact.
@@ -162,5 +152,5 @@ func (a *Archive) HoldsRecordsOf(ctx context.Context, gaps []ids.Gap) (bool, err
 
 // PartsOf is Read for the records of some lost IDs.
 func (a *Archive) PartsOf(ctx context.Context, gap ids.Gap) iter.Seq[Part] {
-	return a.Read(ctx, func(r *Ref) bool { return r.Through.Position >= gap.First && r.After.Position < gap.Last })
+	return a.Read(ctx, func(r *Ref) bool { return holdsAnyOf(r, gap) })
 }

@@ -3,14 +3,21 @@ package archive_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/operator/backup/backuptest"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/bucket"
+	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
@@ -114,5 +121,77 @@ func TestASalvageRemakesDamagedIDsAndKeepsNoneOfTheirRecords(t *testing.T) {
 			}
 			w.bucket.objects[name][9] ^= 1
 		}
+	}
+}
+
+func TestASalvageBarsTheLostIDsOfAFastClock(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setPlainArchive("s3://vault")
+	w.clockAhead = time.Hour
+	w.write(10)
+	fast := w.history
+	w.clockAhead = 1000 * time.Hour
+	w.write(5)
+	w.clockAhead = 0
+	w.wantProblem("")
+	w.trim()
+	for _, name := range w.bucket.below("records/") {
+		clear(w.bucket.objects[name])
+	}
+	w.keeps = true
+	w.write(3)
+	w.upload()
+	for _, name := range w.bucket.below("ids/") {
+		clear(w.bucket.objects[name])
+	}
+
+	dir, now := memdisk.New(), founding.Add(2*time.Hour)
+	options := folder.RestoreOptions{Salvage: true, AcceptDoubles: true, Founder: w.founder()}
+	options.Now = now
+	_, err := folder.RestoreArchive(t.Context(), w.openArchive(""), dir, options, &folder.Progress{})
+	w.must(err)
+	snapshot, err := state.Load(dir)
+	w.must(err)
+	w.open(dir, snapshot)
+	for _, r := range fast {
+		match, err := w.index.Find(r.Key, r.Payload)
+		if _, dated := api.IDTime(r.ID); err != nil || dated && match.Forgotten == 0 {
+			t.Fatalf("the lost ID %s could commit again: %v", r.ID, err)
+		}
+	}
+	fresh := fast[0].Key
+	binary.BigEndian.PutUint64(fresh.ID[:], uint64(now.UnixMilli())<<16|0x7000)
+	if match, err := w.index.Find(fresh, nil); err != nil || match.Forgotten != 0 {
+		t.Fatalf("a new ID gets %+v, %v", match, err)
+	}
+}
+
+// countsUnreadable counts the reads that meet a bad sector.
+type countsUnreadable struct {
+	bucket.Bucket
+	reads atomic.Int32
+}
+
+func (b *countsUnreadable) Get(ctx context.Context, name string, w io.Writer) error {
+	err := b.Bucket.Get(ctx, name, w)
+	if disk.IsUnreadable(err) {
+		b.reads.Add(1)
+	}
+	return err
+}
+
+func TestASalvageGoesThroughBadSectorsOnce(t *testing.T) {
+	w, d := newWorld(t, 0), memdisk.New()
+	objects := &countsUnreadable{Bucket: backuptest.On(d).Objects}
+	w.setPlainArchive("s3://vault")
+	w.writeUpTo(1, 200)
+	(&archive.Uploader{Name: "v1", Sizes: archive.DefaultSizes}).Step(t.Context(), objects, w.source())
+	files, err := d.List()
+	w.must(err)
+	w.must(d.SpoilSector(files[slices.IndexFunc(files, func(name string) bool { return strings.Contains(name, "records") })], 3*memdisk.SectorBytes))
+	a, err := archive.Open(t.Context(), objects, nil, "")
+	w.must(err)
+	if lost := w.salvage(a); lost == 0 || lost > 50 || objects.reads.Load() != 1 {
+		t.Fatalf("the salvage gave up %d records, and met the bad sector in %d reads", lost, objects.reads.Load())
 	}
 }

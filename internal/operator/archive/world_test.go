@@ -47,6 +47,8 @@ type world struct {
 	history []record.Record
 	// keeps is set while retention wants no trim.
 	keeps bool
+	// clockAhead is how fast the gateway's clock is.
+	clockAhead time.Duration
 }
 
 func newWorld(t testing.TB, seed uint64, others ...string) *world {
@@ -129,7 +131,7 @@ func (w *world) writeUpTo(records, batches int) {
 		var rows [][]byte
 		for range 1 + w.random.IntN(records) {
 			r := record.Record{Key: record.Key{Gateway: 1}, KeyVersion: 1, Payload: binary.AppendUvarint(nil, w.random.Uint64())}
-			binary.BigEndian.PutUint64(r.ID[:], uint64(date.UnixMilli)<<16|0x7000)
+			binary.BigEndian.PutUint64(r.ID[:], uint64(date.UnixMilli+w.clockAhead.Milliseconds())<<16|0x7000)
 			binary.BigEndian.PutUint64(r.ID[8:], w.random.Uint64()>>2|1<<63)
 			if w.random.IntN(4) == 0 {
 				binary.BigEndian.PutUint64(r.ID[:], w.random.Uint64()<<16|1<<63|0x4000)

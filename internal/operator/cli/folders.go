@@ -107,7 +107,12 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 		fmt.Fprintf(&text, "Lost        the last %d entries, with any records after position %d\n", s.LostEnd, r.End.Position)
 	}
 	for _, gap := range s.LostIDs {
-		fmt.Fprintf(&text, "Lost        the IDs of the trimmed positions %d to %d; a UUIDv7 that may be one of them gets too_old\n", gap.First, gap.Last)
+		verdict := "a UUIDv7 that may be one of them gets too_old"
+		if !gap.DatesKnown {
+			verdict = "some may be dated too late to be barred, and could commit twice"
+		}
+		fmt.Fprintf(&text, "Lost        the IDs of the trimmed positions %d to %d; %s\n", gap.First, gap.Last, verdict)
+		fmt.Fprintf(&text, "Barred      UUIDv7s dated through %s, even those that never committed\n", gap.Through.UTC().Format(time.RFC3339Nano))
 	}
 	if text.Len() == 0 {
 		text.WriteString("Lost        nothing\n")

@@ -107,14 +107,14 @@ func (s *fromArchive) salvage(ctx context.Context, lost []ids.Gap) *salvage {
 		Source: s, saved: s.Snapshot, sealed: s.start.Position, start: s.start, last: record.Mark(s.End),
 		keepsCommands: func(l Loss) (bool, error) { return s.KeepsCommands(ctx, l.After.Index, l.Through.Index) },
 		scavenge:      func(index uint64) ([]logstore.Found, error) { return s.Scavenge(ctx, index) },
-		lostIDs: func(first, last uint64, _ int64) ([]ids.Gap, error) {
+		lostIDs: func(first, last uint64, limitMilli int64) ([]ids.Gap, error) {
 			switch {
 			case first > last:
 				return nil, nil
 			case last <= s.start.Position:
-				return lost, nil
+				return s.DateGaps(ctx, lost, limitMilli)
 			}
-			return []ids.Gap{{First: first, Last: last}}, nil
+			return s.DateGaps(ctx, []ids.Gap{{First: first, Last: last}}, limitMilli)
 		},
 	}
 }

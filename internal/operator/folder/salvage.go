@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -31,15 +32,24 @@ type Salvaged struct {
 	// LostEnd counts the entries that the backup once had after the last that is saved.
 	LostEnd uint64
 	// LostIDs are of trimmed records. Their retries are too old, as far as limits can stand for them.
-	LostIDs []ids.Gap
+	LostIDs []BarredIDs
 }
+
+// BarredIDs are lost ones. Any UUIDv7 that may be among them is too old, if it is not dated after Through.
+type BarredIDs struct {
+	ids.Gap
+	Through time.Time
+}
+
+// barsAhead is how far past a salvage the limits for lost IDs may reach. They bar new IDs as well.
+const barsAhead = 10 * time.Minute
 
 // salvage is a damaged backup as a Source. It gives every intact entry, and
 // stand-ins for the others, so that every record keeps its position.
 type salvage struct {
 	Source // of the IDs
 	saved  state.Snapshot
-	// sealed is the last position whose ID is saved, and lostIDs lists the positions of a range that have none.
+	// sealed is the last position whose ID is saved, and lostIDs lists the positions of a range that have none, for limits that may reach a date.
 	sealed  uint64
 	lostIDs func(first, last uint64, unixMilli int64) ([]ids.Gap, error)
 	// scavenge returns the first intact entry at or after an index, and some that follow it.
@@ -91,7 +101,10 @@ func (s *salvage) plan(ctx context.Context, r *Recovery, o RestoreOptions, progr
 	r.term = max(r.term, s.end.Term+1)
 	r.Before.First = min(r.Before.First, s.start.Position+1)
 	r.Before.Last, r.Before.Committed, r.Before.LastTerm, r.Before.LastEntry = s.end.Position, s.end.Position, s.end.Term, s.end.Index
-	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index, LostIDs: what.lostIDs.gaps}
+	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index}
+	for _, gap := range what.lostIDs.gaps {
+		r.Salvaged.LostIDs = append(r.Salvaged.LostIDs, BarredIDs{gap, time.UnixMilli(gap.BarredThrough(what.lostIDs.unixMilli))})
+	}
 	if len(s.losses) > 0 {
 		key := s.standIns.signer.PublicKey()
 		current, s.standIns.number, err = current.WithRevokedGateway(s.standIns.gateway, key[:])
@@ -186,7 +199,7 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 	last.Restore(current)
 	latest := cmp.Or(last.Date().UnixMilli, o.Now.UnixMilli())
 	for _, loss := range append([]Loss{{Through: what.start}}, what.skipped...) {
-		gaps, err := s.lostIDs(loss.After.Position+1, loss.Through.Position, max(latest, last.Disorder().GetHighest()))
+		gaps, err := s.lostIDs(loss.After.Position+1, loss.Through.Position, max(latest, last.Disorder().GetHighest(), o.Now.Add(barsAhead).UnixMilli()))
 		if err != nil {
 			return lost, err
 		}

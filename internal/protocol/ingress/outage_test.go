@@ -40,3 +40,15 @@ func TestHintsGrowWithAnOutageThatManyWaitFor(t *testing.T) {
 	wantShort("early in the next outage", hintAfter(300*time.Millisecond, 10_000))
 	wantShort("when few gateways wait", hintAfter(10*time.Second, 100))
 }
+
+func TestARushLeavesTheDisksAloneWhileTheyAreFull(t *testing.T) {
+	r := newRig(t, 1000)
+	r.grant.FairRate, r.grant.TurnaroundMicros = 1000, 100_000
+	if r.give(); !r.View().Limiting {
+		t.Fatal("there is no rush")
+	}
+	r.grant.Stop = string(api.NoSpace)
+	if r.give(); r.View().Limiting {
+		t.Fatal("the work that would free space waits for the end of a rush that takes no writes")
+	}
+}

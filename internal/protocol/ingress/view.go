@@ -14,7 +14,8 @@ const grantMemory = 10 * time.Second
 type View struct {
 	// Ready is set if there is a session, in a cluster that awaits no rejoins after a recovery.
 	Ready bool
-	// Limiting is set while the cluster holds gateways to their shares.
+	// Limiting is set while the cluster holds gateways to their shares. Full disks end that,
+	// since they take no writes, and the work that frees them must not wait for the rush's end.
 	Limiting bool
 	// Drained is set once it is Refusing, and no write waits for its answer.
 	Drained bool
@@ -33,7 +34,8 @@ func (in *Ingress) View() (v View) {
 func (in *Ingress) view() View {
 	v := View{Drained: in.refusing, grant: in.lastGrant, grantedAt: in.lastGrantAt}
 	if s := in.session; s != nil {
-		v.Ready, v.Limiting = !in.refusing && s.grant.Stop != string(api.CatchingUp), in.gate.Limiting()
+		v.Ready = !in.refusing && s.grant.Stop != string(api.CatchingUp)
+		v.Limiting = in.gate.Limiting() && s.grant.Stop != string(api.NoSpace)
 		v.Drained, v.Flow = in.refusing && s.held.Writes == 0, flowStatus(s.grant)
 	}
 	return v

@@ -13,13 +13,16 @@ type Gap struct {
 	First, Last uint64
 	// Barred means that each of them is known to be a UUIDv7 that Bar will refuse.
 	Barred bool
+	// LatestID is a time in one of them, which Bar must reach too. With DatesKnown, none has a later one.
+	LatestID   int64
+	DatesKnown bool
 
 	// watermarks are those of the damaged run, if known says that they could be read.
 	watermarks watermarks
 	known      bool
 }
 
-// Gaps lists those from first through last, which had committed by a date. Verify finds the damage.
+// Gaps lists those from first through last, for limits that may reach a date. Verify finds the damage.
 func (x *Index) Gaps(first, last uint64, unixMilli int64) (gaps []Gap, err error) {
 	v := x.view.Load()
 	for _, p := range v.tiling.within(extent{first, min(last, v.sealed)}) {
@@ -30,11 +33,16 @@ func (x *Index) Gaps(first, last uint64, unixMilli int64) (gaps []Gap, err error
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
-		datedAhead := slices.ContainsFunc(keySketches, func(keySketch uint32) bool { return keySketch > watermarkAt(unixMilli) })
-		gaps = append(gaps, Gap{
-			First: p.first, Last: p.last, watermarks: keySketches, known: err == nil,
-			Barred: err == nil && !p.run.cover.holdsUntimed() && !datedAhead,
-		})
+		gap := Gap{First: p.first, Last: p.last, watermarks: keySketches, known: err == nil, DatesKnown: err == nil}
+		for _, watermark := range keySketches {
+			if watermark > watermarkAt(unixMilli) {
+				gap.DatesKnown = false
+			} else if watermark > 0 {
+				gap.LatestID = max(gap.LatestID, int64(limitBelow(watermark).high>>16))
+			}
+		}
+		gap.Barred = gap.DatesKnown && !p.run.cover.holdsUntimed()
+		gaps = append(gaps, gap)
 	}
 	if first = max(first, v.sealed+1); first <= last {
 		gaps = append(gaps, Gap{First: first, Last: last})
@@ -67,17 +75,24 @@ func (x *Index) Bar(gap Gap, gateways int, unixMilli int64) error {
 	return nil
 }
 
-// watermark leaves out any ID that was dated ahead, since a limit that high would bar the gateway's new IDs.
+// BarredThrough is the latest time in an ID that Bar refuses, if the records had committed by a date.
+func (g Gap) BarredThrough(unixMilli int64) int64 {
+	return int64(limitBelow(g.highest(unixMilli)).high >> 16)
+}
+
+func (g Gap) highest(unixMilli int64) uint32 {
+	return watermarkAt(max(unixMilli, g.LatestID-clockSlackMillis))
+}
+
+// watermark leaves out any ID that is dated after LatestID, since a limit that high would bar the gateway's new IDs.
 func (g Gap) watermark(gateway uint32, unixMilli int64) uint32 {
 	switch {
 	case !g.known:
-		return watermarkAt(unixMilli)
+		return g.highest(unixMilli)
 	case int(gateway) >= len(g.watermarks):
 		return 0
-	case g.Barred:
-		return g.watermarks[gateway]
 	}
-	return min(g.watermarks[gateway], watermarkAt(unixMilli))
+	return min(g.watermarks[gateway], g.highest(unixMilli))
 }
 
 // watermarkAt is over every ID that was forgettable at a date.

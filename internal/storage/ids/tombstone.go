@@ -209,7 +209,7 @@ func (f *forgetter) endGateway() {
 // of one costs as much to read as the whole, so only a small one is taken in parts.
 func (x *Index) toForget(v *view) tiling {
 	p, plan := v.oldestSealed, x.plan.Load()
-	if p.run == nil || v.cramped || p.first > plan.Horizon || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
+	if p.run == nil || v.cramped.forgetting || p.first > plan.Horizon || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
 		return nil
 	}
 	p.last = min(p.last, plan.Horizon)

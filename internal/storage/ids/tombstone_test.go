@@ -167,3 +167,20 @@ func TestNoLimitPassesTheHorizonsDate(t *testing.T) {
 		t.Errorf("%d IDs are forgotten, or a new one is too old", n.Forgotten())
 	}
 }
+
+func TestAMergeWithNoRoomKeepsNoExpiredID(t *testing.T) {
+	const span = 1024
+	n := newNode(t, newHistory(), Options{Span: span})
+	for range 17 * span {
+		n.history.commitNow(1, 0)
+	}
+	n.sealAndTrim(n.history.last())
+	before := n.disk.Used()
+	n.disk.SetCapacity(before + before/4)
+	n.settle(Idle)
+	n.forgetAndTrim(n.history.last())
+	if n.settle(Idle); n.disk.Used() > before/2 {
+		t.Fatalf("the expired IDs still take %d of %d bytes", n.disk.Used(), before)
+	}
+	n.checkEvery(101)
+}

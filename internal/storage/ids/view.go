@@ -107,8 +107,8 @@ type view struct {
 	// trimmed is the position last passed to Want. Sealed runs up to there are
 	// repaired from peers, and later ones from the log.
 	trimmed uint64
-	// cramped holds off merges from a lack of space until the next new run.
-	cramped bool
+	// cramped holds off the work that has lacked space, until the next new run.
+	cramped cramped
 	// toppedFrom is the position from which every key has passed through the tops, and none came from a peer.
 	toppedFrom uint64
 
@@ -127,6 +127,8 @@ type view struct {
 	untopped     groups // those that the tops do not speak for
 	cells        *recentCells
 }
+
+type cramped struct{ merging, forgetting bool }
 
 // update publishes a changed copy of the view.
 func (x *Index) update(change func(*view)) {
@@ -175,7 +177,7 @@ func (x *Index) update(change func(*view)) {
 			v.toLoad = g // the newest is the most useful
 		}
 	}
-	if !v.cramped {
+	if !v.cramped.merging {
 		v.toMerge, v.toWrite = v.tiling.nextMerge(x.span), v.tiling.firstHeld(x.span)
 	}
 	x.view.Store(&v)
@@ -206,7 +208,7 @@ func (x *Index) install(r *run) {
 	if r.kind == tombstone {
 		groups = groups.forget(after, x.span)
 	}
-	x.update(func(v *view) { v.tiling, v.groups, v.garbage, v.cramped = after, groups, garbage, false })
+	x.update(func(v *view) { v.tiling, v.groups, v.garbage, v.cramped = after, groups, garbage, cramped{} })
 }
 
 // retire drops the first table, which is frozen and wholly in the tiling.

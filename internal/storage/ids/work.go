@@ -245,9 +245,10 @@ func (x *Index) advanceMerge(sources tiling, b Budget) (Spent, error) {
 		if err != nil {
 			return Spent{}, err
 		}
-		shrinks := len(sources) == 1 && sources[0].run.kind == sealed && !sources[0].run.cover.holdsUntimed()
+		forgets := len(sources) == 1 && sources[0].run.kind == sealed
+		shrinks := forgets && !sources[0].run.cover.holdsUntimed()
 		if free < 2*sources.bytes() && !shrinks { // a merge must not be what fills the disk
-			x.update(func(v *view) { v.cramped = true })
+			x.update(func(v *view) { v.cramped = cramped{merging: true, forgetting: forgets} })
 			return Spent{}, nil
 		}
 		if w.merging, err = x.newMergeJob(sources); err != nil {

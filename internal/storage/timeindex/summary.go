@@ -34,6 +34,17 @@ func (s *Summary) PartlyUnknown() bool {
 	return len(s.time.intervals) > 0 && s.time.intervals[0].first == 0
 }
 
+// LatestIDBy is the latest time in an ID that is known not to pass a limit, or zero. With all, no ID has a later time.
+func (s *Summary) LatestIDBy(limitMilli int64) (unixMilli int64, all bool) {
+	for _, v := range s.created.intervals {
+		if v.last > limitMilli {
+			return unixMilli, false
+		}
+		unixMilli = v.last
+	}
+	return unixMilli, true
+}
+
 // Add takes some records of one batch.
 func (s *Summary) Add(heads []record.Head, date record.Date) {
 	if date.Known && len(heads) > 0 {
