@@ -71,6 +71,19 @@ func (v *validator) checkProof(g *state.Gateway, keyVersion uint32, signed func(
 		return reader.ErrUnknownGateway
 	}
 	version := max(keyVersion, 1)
+	err := v.checkProofUnder(g, version, signed, proof)
+	if reason := api.ReasonOf(err); reason != api.UnknownKey && reason != api.BadSignature {
+		return err
+	}
+	if other := state.Renumbered(v.node.State.Cluster(), version, g.Versions(), g.Retired); other != 0 {
+		if second := v.checkProofUnder(g, other, signed, proof); api.ReasonOf(second) != api.BadSignature {
+			return second
+		}
+	}
+	return err
+}
+
+func (v *validator) checkProofUnder(g *state.Gateway, version uint32, signed func(api.LogID) []byte, proof []byte) error {
 	key := g.Key(version)
 	if key == nil {
 		return &api.Error{Reason: api.UnknownKey, Field: "key_version", Message: fmt.Sprintf("the gateway's newest key is version %d", g.Versions())}

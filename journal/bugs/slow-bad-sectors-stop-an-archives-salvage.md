@@ -4,20 +4,20 @@ It was found by a black-box test by a model that had not written the code.
 
 ## How it showed
 
-With 64 KiB of sectors that each took a second to fail, a salvage gave up as if the folder hung.
+With 64 KiB of sectors that each took a second to fail, a salvage gave up as if the folder hung. After a first fix it went on, but took minutes.
 
 ## Cause
 
-`disk.Copy` wrote only whole MiBs, so its work looked like a stall.
+`disk.Copy` wrote only whole MiBs, so its work looked like a stall. The salvage also read the object in each of its four passes. And at every bad sector, the search for a block that shows the drive to work began with the same bad file.
 
 ## Fix
 
-It writes each block as it goes around bad ones. So the salvage no longer gives up. In CI it still missed the script's limit of 90 s, for a cause that we have not traced, and so the script stays among the open bugs.
+The copy writes each block as it comes, and tries the bad file last as a witness. A salvage remembers what it could read of such an object. Each bad sector is now read three times, and not twenty.
 
 ## Test
 
-`TestACopyShowsProgressAtEachBadSector`, which failed before the fix.
+`TestACopyShowsProgressAtEachBadSector` and `TestASalvageGoesThroughBadSectorsOnce`, which failed before their fixes, and the script.
 
 ## Cost
 
-None.
+A salvage may hold 512 MiB more.

@@ -18,6 +18,8 @@ type candidate struct {
 	at      int32 // its place in the request
 	gateway uint32
 	size    int32 // as a record
+	// keyVersion is the log's number for its key, which the write may name otherwise.
+	keyVersion uint32
 	// charge is its size over its gateway's weight.
 	weight, charge float32
 	offer          flow.Offer
@@ -197,7 +199,7 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		in.gate.Hold(c.account(), c.charge)
 		f := in.openForward(allMaybeKnown || c.maybeKnown, level, now)
 		session.take(f,
-			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: keyVersion(w), Void: w.Void, Signature: w.Signature, Payload: w.Payload},
+			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: c.keyVersion, Void: w.Void, Signature: w.Signature, Payload: w.Payload},
 			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, repeat: c.repeat, offer: c.offer})
 		if s.Order != nil {
 			in.chain(f, s.Order, c.at)

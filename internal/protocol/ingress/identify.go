@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -25,7 +26,7 @@ func (in *Ingress) findAfresh(s *scratch) {
 	if s.OnWait != nil {
 		s.OnWait()
 	}
-	if current := in.Refresh(); in.find(s) || current {
+	if current := in.Refresh(); in.find(s, current) || current {
 		return
 	}
 	unsure := flow.Refusal(api.CatchingUp)
@@ -44,7 +45,7 @@ func needsCurrentState(r api.Result) bool {
 
 // find checks each write's form, and finds its gateway and key in the state as
 // it is. It reports whether that knows every gateway, key and kind of write.
-func (in *Ingress) find(s *scratch) (allKnown bool) {
+func (in *Ingress) find(s *scratch, current bool) (allKnown bool) {
 	s.findNames(in.State.Gateways.View())
 	cluster := in.State.Cluster()
 	suspended, takesVoids := cluster.GetKeysSuspended(), cluster.Level() >= record.Level4
@@ -57,7 +58,11 @@ func (in *Ingress) find(s *scratch) (allKnown bool) {
 			run++
 		}
 		number, version := s.numbers[run], keyVersion(w)
-		switch g := s.gateways.Brief(number); {
+		g := s.gateways.Brief(number)
+		if current && version > uint32(g.Versions) {
+			version = cmp.Or(state.Renumbered(cluster, version, uint32(g.Versions), uint32(g.Retired)), version)
+		}
+		switch {
 		case number == 0 && !api.ValidName(w.Gateway):
 			*result = invalid(api.Malformed, "gateway", "must be "+api.NameRule)
 		case !wellFormed(w, result):
@@ -69,16 +74,26 @@ func (in *Ingress) find(s *scratch) (allKnown bool) {
 			*result, allKnown = flow.Refusal(api.UpgradeNeeded), false
 			result.Message = "the log takes no voids until its upgrade to release 0.5.0 is complete"
 		case version <= uint32(g.Versions):
-			head := record.Head{Key: record.Key{Gateway: number}, KeyVersion: version, PayloadBytes: uint32(len(w.Payload)), Void: w.Void}
-			size := head.Size()
-			s.candidates = append(s.candidates, candidate{at: int32(i), gateway: number, size: int32(size), weight: g.Weight, charge: float32(size) / g.Weight})
+			c := candidate{at: int32(i), gateway: number, weight: g.Weight}
+			c.useKey(version, w)
+			s.candidates = append(s.candidates, c)
 		case number == 0:
 			*result, allKnown = invalid(api.UnknownGateway, "gateway", "no gateway of this name is registered"), false
 		default:
-			*result, allKnown = invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions)), false
+			*result, allKnown = unknownKey(g), false
 		}
 	}
 	return allKnown
+}
+
+func (c *candidate) useKey(version uint32, w *api.Write) {
+	head := record.Head{Key: record.Key{Gateway: c.gateway}, KeyVersion: version, PayloadBytes: uint32(len(w.Payload)), Void: w.Void}
+	size := head.Size()
+	c.keyVersion, c.size, c.charge = version, int32(size), float32(size)/c.weight
+}
+
+func unknownKey(g state.Brief) api.Result {
+	return invalid(api.UnknownKey, "key_version", fmt.Sprintf("the gateway's newest key is version %d", g.Versions))
 }
 
 // findNames looks all the names up together, and so waits for memory only a few times.

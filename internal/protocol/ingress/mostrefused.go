@@ -103,7 +103,7 @@ func (in *Ingress) checkSamples(g *group, s *scratch) {
 		s.candidates = append(s.candidates, each.candidate)
 	}
 	defer g.forgetVerifications()
-	g.addVerifications(in.logID(), s)
+	g.addVerifications(in.State.Cluster(), s)
 	in.check(&g.verifications, g.each, true)
 	isNew := in.areSurelyNew(g, s, s.candidates)
 	in.steps.Do(func() {

@@ -79,7 +79,7 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 	for i, r := range requests {
 		s := &g.requests[i]
 		s.Request = r
-		if !in.find(s) {
+		if !in.find(s, false) {
 			if !hasTurn && s.mayGoInHalves() {
 				in.submitInHalves(r)
 				g.recycle()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -24,6 +25,8 @@ type verifications struct {
 	each          []signature.Verification
 	pointers      []*signature.Verification
 	heads, signed []byte
+	checked       int
+	renumbered    []secondTry
 }
 
 var (
@@ -38,9 +41,9 @@ var (
 // verify drops the candidates whose signatures are wrong. It runs between steps.
 func (in *Ingress) verify(g *group, hasTurn bool) {
 	defer g.forgetVerifications()
-	log := in.logID()
+	cluster := in.State.Cluster()
 	for i := range g.requests {
-		g.addVerifications(log, &g.requests[i])
+		g.addVerifications(cluster, &g.requests[i])
 	}
 	checked := len(g.each)
 	if !hasTurn && g.requests[0].Doubted {
@@ -56,26 +59,32 @@ func (in *Ingress) verify(g *group, hasTurn bool) {
 			case at >= checked:
 				s.Results[c.at], unchecked.Message = unchecked, "" // only the first has it, to keep the answer small
 			case !g.each[at].Genuine:
-				s.Results[c.at] = badSignature
+				s.Results[c.at] = notGenuine(&s.Writes[c.at], s.gateways.Brief(c.gateway))
 			}
 			return g.each[at].Genuine
 		})
 	}
 }
 
-func (in *Ingress) logID() api.LogID { return api.LogID(in.State.Cluster().LogId) }
-
-func (v *verifications) addVerifications(log api.LogID, s *scratch) {
-	for _, c := range s.candidates {
+func (v *verifications) addVerifications(cluster *wire.Cluster, s *scratch) {
+	log := api.LogID(cluster.LogId)
+	for i := range s.candidates {
+		c := &s.candidates[i]
+		v.noteRenumbered(cluster, s, c)
 		w, from := &s.Writes[c.at], len(v.heads)
 		head := record.Record{Key: record.Key{ID: w.ID}, Void: w.Void}
 		v.heads = head.AppendSignedHead(v.heads, log, w.Gateway)
-		v.each = append(v.each, signature.Verification{Key: s.gateways.Key(c.gateway, keyVersion(w)), Head: v.heads[from:], Body: w.Payload, Signature: w.Signature})
+		v.each = append(v.each, signature.Verification{Key: s.gateways.Key(c.gateway, c.keyVersion), Head: v.heads[from:], Body: w.Payload, Signature: w.Signature})
 	}
 }
 
-// check takes some or all of v's verifications.
+// check takes the next of v's verifications.
 func (in *Ingress) check(v *verifications, some []signature.Verification, hasTurn bool) {
+	in.checkOnce(v, some, hasTurn)
+	in.tryRenumbered(v, len(some), hasTurn)
+}
+
+func (in *Ingress) checkOnce(v *verifications, some []signature.Verification, hasTurn bool) {
 	var fetched byte
 	for i := range some {
 		fetched += some[i].Key[0]
@@ -115,6 +124,7 @@ func (in *Ingress) checkUntilForged(v *verifications) (checked int) {
 
 func (v *verifications) forgetVerifications() {
 	clear(v.each)
+	v.renumbered, v.checked = nil, 0
 	v.each, v.pointers, v.heads = v.each[:0], v.pointers[:0], v.heads[:0]
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 )
 
@@ -67,7 +68,7 @@ func (s storedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 // copyAround writes each block as it comes, since a drive may take seconds over every bad one.
 func (s storedFile) copyAround(ctx context.Context, w io.Writer, offset, end int64) (unreadable error) {
 	for block := alignedBlock(); offset < end && ctx.Err() == nil; offset += probeBytes {
-		if _, err := ReadAt(s.drive, s, block, offset); IsUnreadable(err) {
+		if _, err := ReadAt(othersFirst{s.drive, s.name}, s, block, offset); IsUnreadable(err) {
 			unreadable = err
 			clear(block)
 		} else if err != nil {
@@ -78,4 +79,18 @@ func (s storedFile) copyAround(ctx context.Context, w io.Writer, offset, end int
 		}
 	}
 	return unreadable
+}
+
+// othersFirst lists a file with bad sectors last, so that the search for a witness does not meet those again and again.
+type othersFirst struct {
+	Drive
+	bad string
+}
+
+func (o othersFirst) List() ([]string, error) {
+	names, err := o.Drive.List()
+	if i := slices.Index(names, o.bad); i >= 0 {
+		names = append(slices.Delete(names, i, i+1), o.bad)
+	}
+	return names, err
 }
