@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"github.com/weirlog/weir/api"
@@ -52,10 +53,10 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 		// A standby's cursor may be out of date, so it is not judged. Any other's says more than its position does.
 		refusal := v.node.State.CheckShardUpdate(epoch, u)
 		if api.ReasonOf(refusal) != api.ShardHeld {
-			refusal = cmp.Or(v.node.State.CheckUndo(u, v.checkCursor(ctx, c.Cursor)), v.node.State.CheckFirstClaim(u), refusal, v.node.State.PlaceSelfMade(u))
+			refusal = cmp.Or(v.checkOwnCursor(ctx, u, c.Cursor), v.node.State.CheckFirstClaim(u), refusal, v.node.State.PlaceSelfMade(u))
 		}
 		if refusal == nil && i == 0 && v.node.State.Consumers().Named(c.Consumer) == nil {
-			refusal = v.checkGroupStartKnown()
+			refusal = v.checkKafkaStartKnown()
 		}
 		if updates[i] = u; refusal != nil {
 			return nil, refusal
@@ -116,6 +117,17 @@ func (v *validator) attribute(u *wire.ShardUpdate, bearer string) error {
 	}
 	u.Token = token.Mark()
 	return nil
+}
+
+// checkOwnCursor tells a worker to undo trimmed records only once this validator has fetched the first of them.
+func (v *validator) checkOwnCursor(ctx context.Context, u *wire.ShardUpdate, cursor api.Cursor) error {
+	verdict := v.node.State.CheckUndo(u, v.checkCursor(ctx, cursor))
+	undo, _ := errors.AsType[*api.Error](verdict)
+	if api.ReasonOf(verdict) != api.WrongEpoch || undo.Cursor.Position >= v.node.State.Cluster().GetTrim().GetPosition() {
+		return verdict
+	}
+	_, err := v.FetchArchived(ctx, undo.Cursor.Position+1, api.Filter{}, api.Errorf(api.Repairing, "the archive has just ceased to be served; ask again"))
+	return cmp.Or(err, verdict)
 }
 
 // checkCursor fails unless the log holds all that was read through a cursor.

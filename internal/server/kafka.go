@@ -15,21 +15,23 @@ func (v *validator) brokersReadArchive() bool {
 }
 
 func (v *validator) OldestServed() (uint64, error) {
+	if err := v.checkKafkaStartKnown(); err != nil {
+		return 0, err
+	}
 	return state.OldestServed(v.node.State.Cluster(), v.brokersReadArchive())
 }
 
 func (v *validator) WouldStart(consumer string, shards uint32) (uint64, error) {
-	if err := v.checkGroupStartKnown(); err != nil {
+	if err := v.checkKafkaStartKnown(); err != nil {
 		return 0, err
 	}
 	return v.node.State.WouldStart(consumer, shards, v.brokersReadArchive())
 }
 
-// checkGroupStartKnown has a new group wait while its start depends on a silent member.
-func (v *validator) checkGroupStartKnown() error {
+// checkKafkaStartKnown has a client wait while the oldest record served depends on a silent member.
+func (v *validator) checkKafkaStartKnown() error {
 	if silent := v.silentOnKey(); silent != "" {
-		return hint.Errorf(api.Repairing, hint.CatchUp, "%s has not said whether it has the archive's key, so a new group's start is unknown; "+
-			"start or upgrade it, or use `weir consumer add --from`", silent)
+		return hint.Errorf(api.Repairing, hint.CatchUp, "%s has not said whether it has the archive's key, so the oldest record is unknown; start or upgrade it", silent)
 	}
 	return nil
 }

@@ -1,10 +1,10 @@
 # An absent member was taken for a holder of the archive's key
 
-It was found by a black-box test by a model that had not written the code.
+Found by a black-box test by a model that had not written the code.
 
 ## How it showed
 
-No validator had the key, and one member was down. A new consumer was placed in the archive, and its worker got no record.
+No validator had the key, and one member was down. A new consumer was placed in the archive, and its worker got no record. Reads of trimmed records got `repairing`.
 
 ## Cause
 
@@ -12,18 +12,16 @@ The fix for a restarting holder counted every unheard member as one, and command
 
 ## Fix
 
-An add without `--from`, and `--skip-trimmed`, are refused while their outcome depends on a silent member, which the answer names. For reads, a member that has never joined does not count.
-
-This is partial. After a validator restarts while a member is down, a read of trimmed records there still gets `repairing`, until that member returns or is removed.
+From level 5 on, the leader records in the log which members have a key, beginning with the entry that raises the level. The log speaks for any member that is out of reach.
 
 ## Test
 
-`TestAValidatorWithoutTheArchivesKeySendsReadersOn`.
+`TestAValidatorWithoutTheArchivesKeySendsReadersOn`, and the script of this name.
 
-## What was tried
+## What else was weighed or tried
 
-Nothing else. Recording in the log who has a key would end the rest.
+The first fix refused an add without `--from`, and `--skip-trimmed`, while their outcome depended on a silent member. It left reads waiting, and still applies below level 5.
 
 ## Cost
 
-Those two commands need a position meanwhile.
+One entry whenever the holders change.

@@ -1,19 +1,27 @@
-# A Kafka group's refused first commit makes its consumer after the trim, so the next run skips records (open)
+# A Kafka group's refused first commit made its consumer after the trim
 
-Found by a black-box test by a model that had not written the code. 0.5.0 has it too. By the code, it was closed while OffsetFetch made the consumer, and d5114501 reopened it.
+Found by a black-box test by a model that had not written the code.
 
-A new group assigns its own partition and handles 1 to 10 of 60. The log is trimmed through 50. The client closes, which commits, and runs again. A new group starts at the oldest record, so the retention's next trim is the one that passes it.
+## How it showed
 
-Expected: the shard is `trimmed`, and the next run gets `GROUP_AUTHORIZATION_FAILED`, as in the control, which commits once before the trim.
+A client that assigned its own partition handled 1 to 10. The log was trimmed through 50 before its first commit. Its next run went on at 51 with no error.
 
-Came: the consumer is at 50. The next run handles 51 to 60, and `poll` gives no error in either run.
+## Cause
 
-It showed in every run (1e1879d0).
+The commit made the consumer at the oldest record of that moment, and was then refused, which clients only log.
 
-Cause: `commit` (internal/frontend/kafka/commits.go) calls `openGroup`, which makes the consumer at the oldest record of now. `take` then refuses with `errBackPastTrim`, which clients only log for an automatic commit, and the consumer stays.
+## Fix
 
-Fix: when a commit makes the consumer, store the committed position, so that the shard is `trimmed`.
+The claim that makes the consumer carries the commit's lowest offset, and no shard starts later than that. So the shards are `trimmed`. Below level 5 only the first shard can be placed so, which still stops the group.
 
 ## Test
 
-`test/known/bugs/first-kafka-commit-after-a-trim-skips-it.py` shows it.
+`TestAFirstCommitFromBeforeATrimStopsItsGroup`.
+
+## What else was weighed or tried
+
+Making the consumer at OffsetFetch had closed this before, but left a consumer for every client that only names a group.
+
+## Cost
+
+A field in a claim, at level 5.

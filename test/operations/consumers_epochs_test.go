@@ -3,7 +3,10 @@
 package operations
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -53,4 +56,41 @@ func TestAConsumerMissesNothingAfterARestoreIsReplaced(t *testing.T) {
 	}
 	s.weir("consumer", "resume", "fraud", "--cursor", common)
 	s.consumesExactly(fraud, batchWrites+1, s.last())
+}
+
+func TestOldFoldersWaitForAVouchAfterARestoreThatTookWrites(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{}), filepath.Join(t.TempDir(), "backup")
+	s.weir("consumer", "add", "fraud", "--shards", "1")
+	s.write(batchWrites)
+	s.backUp(dir)
+	kept := s.through(s.last())
+	for range 50 { // so that the old folders have more syncs than the restored ones, as in any real cluster
+		s.write(1)
+	}
+	s.must(s.Stop(s.context(), 0, 1, 2))
+	for i := range s.Size() {
+		s.must(os.Rename(s.DataDir(i), s.DataDir(i)+"-aside"))
+		s.must(os.Mkdir(s.DataDir(i), 0o700))
+	}
+	s.restore(dir, kept)
+	s.write(1)
+	s.must(s.Stop(s.context(), 0, 1, 2))
+	for i := range s.Size() {
+		s.must(os.RemoveAll(s.DataDir(i)))
+		s.must(os.Rename(s.DataDir(i)+"-aside", s.DataDir(i)))
+	}
+	s.must(s.Restart(0, 1, 2))
+	advises := 0
+	s.await(0, "the advice to vouch", func(api.Status) bool {
+		return slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool { // those with the longest log give it
+			status, _ := s.Status(s.context(), i)
+			advises = i
+			return strings.Contains(status.Waiting, "which no voter holds")
+		})
+	})
+	s.weir("vouch", "--config", s.ConfigPath(advises), "--members", "v1,v2,v3", "--yes")
+	s.await(0, "a stopped shard", func(status api.Status) bool {
+		return len(status.Consumers) == 1 && status.Consumers[0].States[api.ShardStopped] == 1
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/node"
 )
 
 // committed is about the busy partition.
@@ -162,5 +163,23 @@ func TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt(t *testing.T) {
 			t.Errorf("another client was given offset %d, or that let the old one commit", offset)
 		}
 		p.commitLeadsTo(p.logIn(), 7, 7) // as the other does once it has reconnected
+	})
+}
+
+func TestAGroupInTheArchiveLeavesACoordinatorWithNoKey(t *testing.T) {
+	withPort(t, 10, func(p *port) {
+		p.ports["v1"] = node.KafkaPort{Address: "127.0.0.1:7404", LacksKey: true}
+		p.archiveAll()
+		p.trim(5)
+		p.archive.Failure.Store(api.Errorf(api.Repairing, "the key is elsewhere"))
+		c := p.logIn()
+		p.commitLeadsTo(c, 2, 2)
+		p.mu.Lock()
+		p.ports["v2"] = node.KafkaPort{Address: "127.0.0.2:7404"}
+		p.mu.Unlock()
+		time.Sleep(3 * renewEvery)
+		if got := c.commit(3); got != notCoordinator {
+			t.Errorf("once the key's holder was back, a commit got error %d", got)
+		}
 	})
 }

@@ -50,9 +50,12 @@ func (s *Server) brokers() (all brokers, err error) {
 // leaders are those that get partitions. A client cannot choose another by itself,
 // so those with the archive's key come first, and among them those whose reads have not just failed.
 func (all brokers) leaders() brokers {
-	return all.avoiding(func(b broker) bool { return b.lacksKey }).avoiding(func(b broker) bool { return b.failing })
+	return all.withKey().avoiding(func(b broker) bool { return b.failing })
 }
 
+func (all brokers) withKey() brokers { return all.avoiding(func(b broker) bool { return b.lacksKey }) }
+
+// avoiding returns all, if all are unfit.
 func (all brokers) avoiding(unfit func(broker) bool) brokers {
 	if rest := slices.DeleteFunc(slices.Clone(all), unfit); len(rest) > 0 {
 		return rest
@@ -67,6 +70,7 @@ func (all brokers) coordinator(group string, consumer api.ConsumerStatus) broker
 			return b
 		}
 	}
+	all = all.withKey() // only those can move a quiet shard through the archive
 	return all[xxh3.HashString(group)%uint64(len(all))]
 }
 

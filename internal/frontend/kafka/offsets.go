@@ -59,8 +59,11 @@ func (n numbering) after(position uint64) int64 { return n.offset(position) + 1 
 // readThrough is the inverse of after, and also takes a record's own offset. It fails for an
 // offset that follows an undone record, or one beyond the log's last position.
 func (n numbering) readThrough(offset int64, last uint64) (position uint64, ok bool) {
-	for _, e := range n {
-		if position = uint64(offset) - 1 - e.base; position <= last && (n.after(position) == offset || n.offset(position+1) == offset) {
+	for i, e := range n {
+		position = uint64(offset) - 1 - e.base
+		// An epoch's first offset follows no record of that epoch, so it holds even if a later one has taken its position.
+		begins := position+1 == e.first && !slices.ContainsFunc(n[i:], func(later numberedEpoch) bool { return later.first < e.first })
+		if position <= last && (n.after(position) == offset || begins) {
 			return position, true
 		}
 	}

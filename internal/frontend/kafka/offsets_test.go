@@ -65,3 +65,14 @@ func TestTheLatestOffsetIsAboveUndoneOnesAndEveryPartitionReachesIt(t *testing.T
 		}
 	})
 }
+
+func TestAnEpochsFirstOffsetHoldsWhileAllBeforeItIsKept(t *testing.T) {
+	first := api.Recovery{Epoch: 7, FromEpoch: api.FirstEpoch, KeptThrough: 10}
+	marked := numberingOf(api.Info{Epoch: 7, Recoveries: []api.Recovery{first}}).offset(11)
+	for kept, holds := range map[uint64]bool{9: false, 10: true, 11: true} {
+		n := numberingOf(api.Info{Epoch: 8, Recoveries: []api.Recovery{first, {Epoch: 8, FromEpoch: 7, KeptThrough: kept}}})
+		if position, ok := n.readThrough(marked, 20); ok != holds || ok && position != 10 {
+			t.Errorf("with %d kept, it goes on after %d: %v", kept, position, ok)
+		}
+	}
+}

@@ -27,7 +27,9 @@ func (l *leases) startPass() <-chan pass {
 	}
 	l.working.Go(func() {
 		ctx := l.group.alive
-		l.passArchived(ctx, p)
+		if api.ReasonOf(l.passArchived(ctx, p)) == api.Repairing && l.keyIsElsewhere() {
+			l.group.end() // so that it moves there
+		}
 		for began, more := time.Now(), true; more && time.Since(began) < passTime; {
 			more = false
 			l.search(ctx, func() { more = l.svc.PassOthers(p.to, p.stopped) })
@@ -47,26 +49,34 @@ func (l *leases) endPass(p pass) {
 }
 
 // passArchived moves the shards that are behind the trim point.
-func (s *Server) passArchived(ctx context.Context, p pass) {
+func (s *Server) passArchived(ctx context.Context, p pass) error {
 	began := time.Now()
 	for i := range p.to {
 		filter := api.Filter{Shard: api.Shard{Index: uint32(i), Of: uint32(len(p.to))}}
 		for !p.stopped[i] && p.to[i]+1 < s.svc.First() && time.Since(began) < passTime {
 			part, err := s.svc.FetchArchived(ctx, p.to[i]+1, filter, errBackPastTrim)
 			if err != nil {
-				return
+				return err
 			}
 			var page api.Page
 			s.search(ctx, func() {
 				page, err = part.Scan(p.to[i]+1, 1, filter, func(r *api.Record) { p.to[i], p.stopped[i] = r.Position-1, !r.Void })
 			})
 			if err != nil || page.Next == 0 {
-				return
+				return err
 			} else if !p.stopped[i] {
 				p.to[i] = page.Next - 1
 			}
 		}
 	}
+	return nil
+}
+
+// keyIsElsewhere reports whether another broker has the archive's key, and this one has not.
+func (s *Server) keyIsElsewhere() bool {
+	all, _ := s.brokers()
+	isSelf := func(b broker) bool { return b.name == s.svc.Info().Validator }
+	return slices.ContainsFunc(all, isSelf) && !slices.ContainsFunc(all.withKey(), isSelf)
 }
 
 // search runs work in its turn among those that sift the history, unless ctx ends first.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -56,6 +57,9 @@ func (n *Node) vouchAwaitsArchive(now time.Time) bool {
 
 // lostCommit is an entry that the marker or the archive shows to have committed, if the folder lacks it.
 func (n *Node) lostCommit() *wire.Mark {
+	if n.outlivedByRestore() {
+		return &wire.Mark{Term: math.MaxUint64} // no log of this epoch holds that one's commits
+	}
 	known := n.archiveEnd.mark
 	if was := n.options.Marker.Place(); wire.CompareEnds(was.Commit, known) > 0 && was.History == historyOf(n.State.Cluster()) {
 		known = was.Commit

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/marker"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -32,13 +33,22 @@ func (n *Node) markPlace() {
 	if known := m.Place().Commit; known.Index > n.applied.Index && n.raft.Holds(known) {
 		place.Commit = known // a restart forgets the latest commits
 	}
-	m.SetPlace(place)
+	if m.SetPlace(place); n.takesWrites() && n.applied.Term == n.raft.Term() { // by when a vouch has begun its epoch
+		m.SetServed(place.History)
+	}
 	// If the volume moves away, the log usually records that, and so voids this marker. Where it cannot, the mount must show it.
 	if n.State.Level() < record.Level4 || n.soleVoter() {
 		m.SetMount(n.options.Mount)
 	} else {
 		m.SetMount(0)
 	}
+}
+
+// outlivedByRestore reports whether another restore or recovery than the folder's own has since taken writes on this host.
+// The folder lacks all that committed there, and workers may have undone records for it, so only a new epoch may go on.
+func (n *Node) outlivedByRestore() bool {
+	cluster := n.State.Cluster()
+	return n.options.Marker.ServedOther(historyOf(cluster)) && n.State.Level() >= record.Level4 && !state.AwaitsRejoins(cluster)
 }
 
 // supersedesMarker reports whether the folder is no earlier state of the one that the marker speaks for.

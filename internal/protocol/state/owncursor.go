@@ -20,7 +20,8 @@ func (s *State) CheckUndo(u *wire.ShardUpdate, verdict error) error {
 		return errNoShard(s.Consumers().Named(u.Consumer), u)
 	}
 	kept := undone.Cursor
-	oldest, unknown := OldestServed(s.Cluster(), u.Claim.ReadsArchive)
+	problem := s.Cluster().GetArchive().GetProblem()
+	oldest, unknown := OldestServed(s.Cluster(), u.Claim.ReadsArchive && (problem == nil || problem.Reason == string(api.ArchiveUnavailable)))
 	if kept.Position+1 < oldest && unknown != nil {
 		return unknown
 	}

@@ -22,6 +22,8 @@ type Marker struct {
 	// mount, unless zero, is the only mount of the folder's file system on which the marker proves it.
 	mount atomic.Uint64
 	place place
+	// servedLog and servedEpoch are those of the last History in which a cluster took writes here.
+	servedLog, servedEpoch atomic.Uint64
 }
 
 // Blank reports whether it speaks for no folder.
@@ -64,6 +66,7 @@ func (m *Marker) dropStale() {
 	if run := m.run.Load(); m.runAgain.Load() != run {
 		m.mount.Store(0)
 		m.place.log.Store(0)
+		m.servedLog.Store(0)
 		m.runAgain.Store(run)
 	}
 }

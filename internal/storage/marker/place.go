@@ -54,6 +54,17 @@ func (m *Marker) SetPlace(to Place) {
 	update(&p.log, to.Log)
 }
 
+// SetServed notes that the folder's cluster takes writes. That outlasts the folder.
+func (m *Marker) SetServed(h History) {
+	update(&m.servedEpoch, h.Epoch)
+	update(&m.servedLog, h.Log)
+}
+
+// ServedOther reports whether the log last took writes here in another base epoch.
+func (m *Marker) ServedOther(h History) bool {
+	return h.Log != 0 && m.servedLog.Load() == h.Log && m.servedEpoch.Load() != h.Epoch
+}
+
 // update spares the validator's loop the stores that would change nothing.
 func update(word *atomic.Uint64, value uint64) {
 	if word.Load() != value {
