@@ -65,6 +65,21 @@ func TestAFaultyRelayIsSoonPassedOver(t *testing.T) {
 	}
 }
 
+func TestNeighboursWithNoFarLinksArePassedOver(t *testing.T) {
+	for _, regions := range []string{"aabbc", "aaabbbccc"} {
+		t.Run(regions, func(t *testing.T) {
+			c := newCluster(t, regions, true)
+			c.lost = func(from, to *validator, _ *wire.Message) bool {
+				return from != c.leader() && to != c.leader() && (from.region == "a") != (to.region == "a")
+			}
+			c.run(6*time.Second, rushRate)
+			c.reset()
+			c.run(3*time.Second, rushRate)
+			c.atMost("p90 of commits", c.wait(0.9), 20)
+		})
+	}
+}
+
 // Each follower stalls in its turn, as virtual machines do.
 func TestAStalledRelayCostsNextToNothing(t *testing.T) {
 	for regions, usual := range map[string]float64{"aaaaaaaaa": 5, "aaabbbccc": 14, "aaaccc": 34 + 30} { // a far receipt takes a round trip

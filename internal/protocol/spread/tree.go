@@ -2,6 +2,7 @@ package spread
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -71,6 +72,10 @@ func (r *relay) noteFailure(now time.Time, follower string, at *batch) {
 	if !slices.Contains(r.failed, follower) {
 		r.failed = append(r.failed, follower)
 	}
+}
+
+func (r *relay) keepsFailing(f *follower) bool {
+	return r.blameLasts > leastBlame && slices.Contains(r.failed, f.name)
 }
 
 // tree chooses the routes of each batch anew, so that the followers take turns. Each region has a head, which
@@ -155,7 +160,7 @@ func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *fol
 	for _, f := range region {
 		faults := len(f.failed)
 		for _, other := range region { // a broken path may be the fault of either end
-			if other.blameLasts > leastBlame && slices.Contains(other.failed, f.name) {
+			if other.keepsFailing(f) {
 				faults++
 			}
 		}
@@ -172,8 +177,15 @@ func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *fol
 	return head
 }
 
-// feederOf returns the first candidate that has room and has not failed a follower, or else the least loaded.
+// feederOf returns the first candidate that has room and has not failed a follower, or else the least loaded. That is never
+// one that keeps failing the follower, who would only ask the leader for the copy. The leader is always a candidate.
 func (t *tree) feederOf(f *follower, candidates []branch) branch {
+	load := func(b branch) float64 {
+		if b.keepsFailing(f) {
+			return math.Inf(1)
+		}
+		return b.load
+	}
 	for _, copies := range [...]float64{easyCopies, fairCopies} {
 		for _, b := range candidates {
 			if b.load <= copies*t.load && !slices.Contains(b.failed, f.name) {
@@ -181,7 +193,7 @@ func (t *tree) feederOf(f *follower, candidates []branch) branch {
 			}
 		}
 	}
-	return slices.MinFunc(candidates, func(a, b branch) int { return cmp.Compare(a.load, b.load) })
+	return slices.MinFunc(candidates, func(a, b branch) int { return cmp.Compare(load(a), load(b)) })
 }
 
 // regionsOf returns the leader's region, and the others with the nearest first.
