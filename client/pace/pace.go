@@ -43,9 +43,12 @@ const (
 	// with nothing committing in between, before the whole cluster is taken to be out.
 	detours = 3
 
-	// Hints are held to these, so that a wrong one cannot stop a gateway for good.
+	// Hints are held to these, so that a wrong one cannot stop a gateway for long.
 	longestPause = time.Minute
-	slowestPace  = 0.01
+	slowestPace  = 0.1
+	// A pace is for writes as large as the one that was answered, which may be far larger than the rest of
+	// a group. So it counts in full for one write, and the others together take at most longestGroup.
+	longestGroup = 100 * time.Millisecond
 )
 
 type phase uint8
@@ -108,7 +111,9 @@ func (p *Pacer) Next() time.Duration {
 	case p.phase == paused:
 		return p.resume
 	case p.pace > 0:
-		return p.sent + time.Duration(float64(p.gap/p.pace)*float64(time.Second))
+		others := max(float32(math.Floor(float64(p.gap)-0.5)), 0)
+		wait := min(p.gap/p.pace, (p.gap-others)/p.pace+float32(longestGroup.Seconds()))
+		return p.sent + time.Duration(float64(wait)*float64(time.Second))
 	case p.room() > 0:
 		return p.sent
 	}

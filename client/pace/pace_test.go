@@ -205,3 +205,24 @@ func TestAbsurdHintsAreHeldToLimits(t *testing.T) {
 	wantTake(t, p, longestPause, 1)
 	wantTake(t, p, longestPause+101*time.Second, 1)
 }
+
+func TestNoPaceSilencesAGatewayForLong(t *testing.T) {
+	p := refused(10, 0.003)
+	wantTake(t, p, 10*ms, 1)
+	p.Answer(20*ms, commit(0.003), 0.5)
+	wantTake(t, p, 9*time.Second, 0)
+	wantTake(t, p, 11*time.Second, 1)
+}
+
+func TestALargeWritesPaceIsNotChargedForItsWholeGroup(t *testing.T) {
+	p := refused(10, 25_000)
+	wantTake(t, p, 10*ms, 1)
+	p.Answer(20*ms, commit(25_000), 0.5)
+	wantTake(t, p, 20*ms, 200)
+	for range 199 {
+		p.Answer(30*ms, commit(25_000), 0.5)
+	}
+	p.Answer(30*ms, commit(10), 0.5)
+	wantTake(t, p, 110*ms, 0)
+	wantTake(t, p, 220*ms, 1)
+}

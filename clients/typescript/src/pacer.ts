@@ -28,9 +28,12 @@ const KEPT_ON_SETBACK = 0.75;
 /** A gateway that has met no failure yet grows its window by this instead, so that a far one is soon at full speed. */
 const FIRST_GROWTH = 0.5;
 
-// Hints are held to these, so that a wrong one cannot stop a gateway for good.
+// Hints are held to these, so that a wrong one cannot stop a gateway for long.
 const LONGEST_PAUSE_MS = 60_000;
-const SLOWEST_PACE = 0.01;
+const SLOWEST_PACE = 0.1;
+// A pace is for writes as large as the one that was answered, which may be far larger than the rest of
+// a group. So it counts in full for one write, and the others together take at most this.
+const LONGEST_GROUP_MS = 100;
 
 /**
  * How often each write in flight may be turned away by one validator, with nothing
@@ -110,7 +113,11 @@ export class Pacer {
   next(): number {
     if (this.#phase === "free") return 0;
     if (this.#phase === "paused") return this.#resume;
-    if (this.#pace > 0) return this.#sent + (1000 * this.#gap) / this.#pace;
+    if (this.#pace > 0) {
+      const others = Math.max(Math.floor(this.#gap - 0.5), 0);
+      const eachMs = 1000 / this.#pace;
+      return this.#sent + (this.#gap - others) * eachMs + Math.min(others * eachMs, LONGEST_GROUP_MS);
+    }
     return this.#room() > 0 ? this.#sent : this.#sent + PATIENCE_MS;
   }
 

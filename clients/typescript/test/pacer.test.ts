@@ -121,6 +121,23 @@ test("absurd hints are held to limits", () => {
   assert.deepEqual([60_000, 161_000].map((now) => take(pacer, now)), [1, 1]);
 });
 
+test("no pace silences a gateway for long", () => {
+  const pacer = refused(refusal(10, 0.003));
+  take(pacer, 10);
+  pacer.answer(20, commit(0.003), 0.5);
+  assert.deepEqual([9000, 11_000].map((now) => take(pacer, now)), [0, 1]);
+});
+
+test("a large write's pace is not charged for its whole group", () => {
+  const pacer = refused(refusal(10, 25_000));
+  take(pacer, 10);
+  pacer.answer(20, commit(25_000), 0.5);
+  assert.equal(take(pacer, 20), 200);
+  for (let i = 0; i < 199; i++) pacer.answer(30, commit(25_000), 0.5);
+  pacer.answer(30, commit(10), 0.5);
+  assert.deepEqual([110, 220].map((now) => take(pacer, now)), [0, 1]);
+});
+
 const cutOff: Result = { ...refusal(150), scope: "validator" };
 
 test("one validator's refusals do not pause the gateway", () => {

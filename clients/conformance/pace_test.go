@@ -1,0 +1,35 @@
+//go:build extras
+
+package conformance
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+// The usual pace lets 40 writes go together, and the tap answers them with the pace of a far larger write.
+func paceOfALargeWrite(f *fixture) {
+	const usual, slow = 5000, 1
+	var slowed atomic.Int32
+	tap := f.tap(0, edits{results: func(n int, results []api.Result) error {
+		pace := float64(usual)
+		if n > 0 && len(results) > 1 {
+			pace = slow
+			slowed.Add(int32(len(results)))
+		}
+		for i := range results {
+			if n == 0 {
+				results[i] = api.Result{Outcome: api.Unknown, Reason: api.TimedOut, RetryAfterMS: 100}
+			}
+			results[i].Pace = pace
+		}
+		return nil
+	}})
+	began := time.Now()
+	f.wantLog(f.open(tap.only()).write(transfers(fullRequest)...))
+	if took := time.Since(began); slowed.Load() < 40 || took > 30*time.Second {
+		f.Fatalf("it took %v, with %d writes in groups whose pace then fell", took, slowed.Load())
+	}
+}
