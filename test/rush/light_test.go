@@ -3,6 +3,7 @@ package rush
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/internal/lab/figure"
 )
@@ -30,4 +31,18 @@ func TestLightGatewaysAreServedBesideWritesThatEachFillTheQueue(t *testing.T) {
 		phases: []phase{rush, rush},
 	})
 	figure.AtLeast(t, "light first tries", f[1].lightFraction(), 0.98)
+}
+
+func TestSmallWritesAreServedInAFloodOfWritesLargerThanTheWindow(t *testing.T) {
+	for name, weight := range map[string]float64{"light": 1, "urgent": 1e6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			flood := func(length time.Duration) phase { return phase{length: length, rate: 100, rogueRate: 40} }
+			f := run(t, scenario{
+				seed: 6, validators: 3, machine: machine{rate: 2 << 20, sync: 4 * time.Millisecond}, merchants: 100, even: true, weight: weight,
+				rogues: 200, rogueWeight: 1, rogueBytes: 220_000, phases: []phase{{length: 4 * second, rate: 100}, flood(5 * second), flood(30 * second)},
+			})[2]
+			figure.AtLeast(t, "small writes a second", float64(f.committed-f.rogueCommitted)/f.seconds, 95)
+		})
+	}
 }

@@ -78,6 +78,9 @@ func (g *Gate) SetWeight(gateway uint32, weight float32) {
 // reweigh lets a raised weight lighten the earlier writes too, or the
 // gateway would be refused until it had paid for them at the old one.
 func (g *Gate) reweigh(b *bucket, weight float32) {
+	if b.perByte == 0 {
+		g.weighed++
+	}
 	if 1/weight < b.perByte {
 		part := 1 / weight / b.perByte
 		lighten := func(at float64) float64 { return min(at, g.clock+float64(part)*(at-g.clock)) }

@@ -32,6 +32,7 @@ type capacity struct {
 	stage                stage
 	// slack is the part of the usual rate to give up, so that a validator can catch up.
 	slack float64
+	trial trial
 	// bursting is set while a burst counts as demand. The load between bursts is thin, so only a very slow commit shows a limit.
 	bursting bool
 	// usual is the mean rate over the last queuedFor seconds with a queue, before any slack.
@@ -123,11 +124,14 @@ func (c *capacity) turnaround() float64 { return c.trip + longestWaits*c.wait() 
 // quick is the shortest time over which anything is averaged.
 func (c *capacity) quick() float64 { return quickWaits * c.wait() }
 
+// holdsBack reports whether commits are being kept under the usual rate.
+func (c *capacity) holdsBack() bool { return c.slack > 0 && !c.trial.running }
+
 // usable is the rate, or less if the cores, another stage, a quota or slack allow no more. Slack is a part of the usual
 // rate, since the catch-up that it is for has slowed the cluster already.
 func (c *capacity) usable() float64 {
 	rate := min(c.rate, cmp.Or(c.cores.rate, c.rate), cmp.Or(c.stage.rate, c.rate), cmp.Or(c.quota.rate, c.rate))
-	if c.slack > 0 {
+	if c.holdsBack() {
 		return min(rate, (1-c.slack)*cmp.Or(c.known(), c.rate))
 	}
 	return rate
@@ -135,7 +139,7 @@ func (c *capacity) usable() float64 {
 
 // known is the rate that the cluster is known to manage, while the leader holds commits under it. Otherwise it is zero.
 func (c *capacity) known() float64 {
-	if c.slack > 0 {
+	if c.holdsBack() {
 		return cmp.Or(c.quota.rate, c.usual)
 	}
 	return c.quota.rate
@@ -200,7 +204,7 @@ func (c *capacity) learn(s sample) {
 		c.packed = min(c.packed, packed)
 	}
 	c.packed = max(c.packed, packed*min(least/c.rate, 1))
-	if c.slack == 0 {
+	if !c.holdsBack() {
 		c.queuedFor = clamp(c.queuedFor+math.Copysign(s.busy, delay-shortWaits*wait), timerNoise, usualMemory)
 		c.usual = toward(cmp.Or(c.usual, c.rate), c.usable(), s.busy, c.queuedFor)
 	}
@@ -217,7 +221,7 @@ func (c *capacity) follow(s sample, delay, latest, least, most float64) {
 		most = max(most, least)
 	}
 	switch {
-	case delay < wait && (c.slack > 0 || known > 0 && (least < c.rate || c.rate < known)):
+	case delay < wait && (c.holdsBack() || known > 0 && (least < c.rate || c.rate < known)):
 		// It is the leader that holds commits back, so they cannot show that a fall, as from a checkpoint, is over.
 		c.rate = max(c.rate, toward(c.rate, beyondProved*known, s.busy, c.turnaround()+max(c.disks.waryFor, 0)))
 	case least > c.rate:

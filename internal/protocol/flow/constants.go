@@ -53,6 +53,10 @@ const (
 	dipRarely  = 300.0 // the same while none could shorten the wait, so that they delay under a thousandth of the writes
 	dipCalm    = 1.5   // seconds of short delays, that make one needless where syncs are slow
 
+	// The trial.
+	trialLength = 3.0  // seconds, in which a rush finds the capacity
+	trialEvery  = 60.0 // seconds, so that a catch-up loses a twentieth of its slack
+
 	// The queue.
 	shortWaits        = 0.7      // waits, below which even a write over its share is taken
 	openWaits         = 1.3      // waits, above which the cut applies
@@ -130,6 +134,7 @@ const (
 	// Hints.
 	foresight     = 5.0                    // times as long as limiting has lasted, that a hint trusts it to last
 	dippedRate    = 0.5                    // of the usual fair rate, under which a hint takes it to be in a dip
+	checkAfter    = 5.0                    // seconds, after which a gateway that greater weights have crowded out tries again
 	longestHint   = 60.0                   // seconds
 	returnRate    = 0.4                    // of capacity, for gateways told to come back for credit
 	outageSpacing = 500 * time.Microsecond // between those told to come back after an outage

@@ -31,7 +31,7 @@ type Controller struct {
 	pace     pace
 	// cut is the rank from which writes are refused while the queue is long.
 	cut float64
-	// overdue is set while a commit takes longer than capacity or any burst explains.
+	// overdue is set while a commit takes longer than capacity, a burst or large writes explain.
 	overdue bool
 	usages  []*Usage
 	// lightQueue is the bytes up to which light gateways may fill a queue that is too long for anybody else.
@@ -98,6 +98,7 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 			heaviest: last.FairRate / mostFairRate, // they may be the last to return
 		}
 		c.load.wanted, c.capacity.usual, c.capacity.queuedFor = c.capacity.rate, c.capacity.rate, longestHold
+		c.capacity.trial.trustedFor = trialEvery
 	}
 	return c
 }
@@ -123,7 +124,7 @@ func (c *Controller) Room() int {
 		return 0
 	case c.dip.running():
 		return int(c.dip.limit) - c.pipeline.bytes
-	case c.capacity.slack > 0:
+	case c.capacity.holdsBack():
 		return int(c.paced)
 	}
 	return math.MaxInt
@@ -250,6 +251,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	c.paced = min(c.paced+c.capacity.usable()*elapsed, c.capacity.work(1))
 	c.capacity.leastTrip = min(toward(cmp.Or(c.capacity.leastTrip, c.capacity.trip), c.capacity.trip, elapsed, burstMemory), c.capacity.trip)
 	c.capacity.limiting = c.pace.limiting()
+	c.capacity.trial.advance(elapsed, &c.capacity)
 	if c.pace.dominated(&c.capacity, &c.load) {
 		c.load.burst.calmFor = 0 // a spike is then a few gateways that follow a rise in the pace
 	}
@@ -261,7 +263,8 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	if c.dip.running() {
 		c.load.waits = 1 // the queue is the leader's own doing
 	}
-	c.overdue = s.Oldest.Seconds() > slowedTurnarounds*c.capacity.turnaround()+c.load.burst.size/c.capacity.usable()
+	forLarge := min(c.overshoot()/c.capacity.usable(), lightPatience.Seconds())
+	c.overdue = s.Oldest.Seconds() > slowedTurnarounds*c.capacity.turnaround()+c.load.burst.size/c.capacity.usable()+forLarge
 	if !s.Stopped && !c.overdue { // a stall says nothing of shares
 		c.steer(min(elapsed, 2*stepEvery.Seconds()), s)
 	}
@@ -290,6 +293,7 @@ func (c *Controller) steer(step float64, s Situation) {
 	capacity, load := &c.capacity, &c.load
 	// Where commits are quick, a long queue only shows that capacity is more than was thought. The gap is no slowness.
 	slow := max(s.Oldest, c.lastDelay).Seconds()+capacity.stage.queue() > capacity.trip+capacity.gap+shortWaits*capacity.wait()
+	slow = slow || capacity.holdsBack() // the queue is then at the leader, where no commit's delay shows it
 	tooLong := 1.0
 	if c.pace.lull() && load.fits(capacity, 1) > backLoad { // gateways still keep the pace, which will mend the queue
 		tooLong = openWaits

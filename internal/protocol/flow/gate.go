@@ -29,6 +29,8 @@ type Gate struct {
 	pages   []*[pageBuckets]bucket
 	repeats map[uint32]*[pageBuckets]bucket
 	senders Senders
+	// weighed counts the buckets whose weight has been set, and so the gateways that have written.
+	weighed int
 
 	// coreWait is in turnarounds. It was last short at coresClearAt.
 	coreWait     float64

@@ -61,7 +61,20 @@ func (g *Gate) Pace(gateway uint32, amount float32) float64 {
 	if amount == 0 {
 		return 0
 	}
-	return g.figures.FairRate / (float64(amount) * float64(max(len(g.senders[gateway&^repeatsBit]), 1)))
+	round := float64(amount) * float64(max(len(g.senders[gateway&^repeatsBit]), 1))
+	return g.advisedRate(gateway, round) / round
+}
+
+// advisedRate is the rate at which a gateway is told to wait out an amount. Great weights can bring the fair
+// rate to nearly nothing, and only an answer can tell the others that they have finished. So those try again
+// after checkAfter, unless they are so many that their attempts would be more than the cluster commits.
+func (g *Gate) advisedRate(gateway uint32, amount float64) float64 {
+	fair := g.figures.FairRate
+	if fair == 0 || amount <= fair*checkAfter {
+		return fair
+	}
+	even := g.figures.Window / max(g.turnaround, timerNoise) / float64(max(g.weighed, 1))
+	return max(fair, min(amount/checkAfter, even*float64(cmp.Or(g.bucket(gateway).perByte, 1))))
 }
 
 // Senders has, by gateway and source, the outboxes that divide a pace, each with its part over an even one.
@@ -89,13 +102,15 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 		if g.isMuchOfTheLoad(b, g.usualRate*useMemory) { // such gateways are few, so an early return costs little
 			rate = max(rate, dippedRate*g.usualRate)
 		}
-		drain := clamp((g.fill(b)-g.depth(b)/2)/rate, 0, trusted)
+		excess, step := max(g.fill(b)-g.depth(b)/2, 0), float64(amount)+g.usualWrite(b)
+		rate = max(rate, g.advisedRate(gateway, excess+step))
+		drain := min(excess/rate, trusted)
 		// The cut is low only while a queue is mended. A longer pause would idle the disks, or pass for a lull.
 		fade := min(useMemory*math.Ln2*((rankOf(float64(b.use))-g.credit.Cut)/ranksToDouble-1), g.turnaround, lullAfter)
 		if g.dominates(b) {
 			fade = 0
 		}
-		wait, spread = max(drain, fade), spread/4+min((float64(amount)+g.usualWrite(b))/rate, trusted)
+		wait, spread = max(drain, fade), spread/4+min(step/rate, trusted)
 	}
 	return duration(min(wait+g.random.Float64()*spread, longestHint))
 }

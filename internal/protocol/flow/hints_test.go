@@ -50,3 +50,21 @@ func TestADipInTheRateDoesNotSendLargeGatewaysAwayForLong(t *testing.T) {
 		t.Errorf("the hint is %d ms in a dip, and %d once the rate has stayed low", dip, lasting)
 	}
 }
+
+func TestGatewaysThatAGreatWeightCrowdsOutTryAgainSoonUnlessTheyAreMany(t *testing.T) {
+	const write = 1000
+	silence := func(gateways uint32) float64 {
+		g, now := NewGate(rand.New(rand.NewPCG(1, 2))), time.Unix(1_800_000_000, 0)
+		g.Set(now, Figures{FairRate: 3, Window: 200 * write, Turnaround: 100 * ms, WriteBytes: write}, Credit{})
+		g.Advance(now.Add(time.Minute))
+		for gateway := range gateways {
+			g.SetWeight(gateway, 1)
+		}
+		g.Charge(0, 10*write)
+		r := g.Refuse(api.OverShare, 0, write)
+		return max(float64(r.RetryAfterMS)/1000, 1/r.Pace)
+	}
+	if few, many := silence(5), silence(100_000); few > 5.1 || many < 45 {
+		t.Errorf("a few gateways are silent for %.1f s, and many for %.1f s", few, many)
+	}
+}

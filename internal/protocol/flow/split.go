@@ -54,7 +54,7 @@ func (c *Controller) Credit(usage *Usage) Credit {
 	most := min(c.mostQueue(), longest)
 	light := max(most, c.lightQueue)
 	if !c.overdue { // a rush, or a few large writes, can fill the queue before the gates hear of any cut
-		light = max(light, (1+lightPart)*most+float64(len(c.usages))*c.load.heavyBytes)
+		light = max(light, (1+lightPart)*most+c.overshoot())
 	}
 	if !c.capacity.distant() { // between regions the cut keeps that room for light gateways
 		most, light = min(most, shownQueue), min(light, shownLight*shownQueue)
@@ -83,6 +83,9 @@ func (c *Controller) Credit(usage *Usage) Credit {
 		Cut:   c.cut, Rate: rate,
 	}
 }
+
+// overshoot is the bytes by which the queue can pass its credit, since each ingress may do so by one write.
+func (c *Controller) overshoot() float64 { return float64(len(c.usages)) * c.load.heavyBytes }
 
 // shownRate is what is committing just now, where credit must keep to that, and is otherwise infinite. Fast disks
 // on one site have hardly a queue, so their capacity is a guess that errs several times high. When they slow

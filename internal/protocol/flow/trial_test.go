@@ -1,0 +1,26 @@
+package flow
+
+import "testing"
+
+func TestARushThatBeginsUnderSlackFindsTheCapacityAndHasFairShares(t *testing.T) {
+	s := newScript(t, 4*ms, 24*mib)
+	s.offer(mib, 5*second)
+	s.slack = mostSlack
+	s.offer(mib, 2*second)
+	s.offer(40*mib, 4*second)
+	if !s.Figures().OverCapacity() {
+		t.Error("no gateway is held to a share")
+	}
+	held := s.offer(40*mib, 5*second)
+	s.slack = 0
+	s.offer(40*mib, 3*second)
+	between(s, "the part of the goodput that slack leaves", held/s.offer(40*mib, 3*second), 0.75, 0.82)
+}
+
+func TestSlackDoesNotKeepTheRateOfDisksThatHaveRecovered(t *testing.T) {
+	s := newScript(t, 4*ms, 8*mib)
+	s.offer(40*mib, 5*second)
+	s.slack, s.rate = mostSlack, 24*mib
+	s.offer(40*mib, 65*second)
+	between(s, "goodput after a minute", s.offer(40*mib, 5*second), 0.65*s.rate, 0.78*s.rate)
+}
