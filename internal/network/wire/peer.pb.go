@@ -98,7 +98,7 @@ func (x Receipt_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Verdict.Descriptor instead.
 func (Receipt_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15, 0}
+	return file_peer_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Fetch_Piece int32
@@ -150,7 +150,7 @@ func (x Fetch_Piece) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fetch_Piece.Descriptor instead.
 func (Fetch_Piece) EnumDescriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21, 0}
+	return file_peer_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Message holds at most one body. With none, it only shows that its lane works.
@@ -1494,6 +1494,7 @@ type Forward struct {
 	WantedByRank    []uint32               `protobuf:"varint,10,rep,packed,name=wanted_by_rank,json=wantedByRank,proto3" json:"wanted_by_rank,omitempty"` // wanted_bytes, by how much their gateways have written lately
 	CoreWaitMicros  int64                  `protobuf:"varint,11,opt,name=core_wait_micros,json=coreWaitMicros,proto3" json:"core_wait_micros,omitempty"`  // how long requests are waiting for a core
 	RefusedRequests uint32                 `protobuf:"varint,12,opt,name=refused_requests,json=refusedRequests,proto3" json:"refused_requests,omitempty"` // those of which nothing was accepted, for any reason, since the last report
+	Behind          bool                   `protobuf:"varint,14,opt,name=behind,proto3" json:"behind,omitempty"`                                          // its own log is too old to charge gateways from, so it wants Charges
 	WantedBelow     []uint32               `protobuf:"varint,13,rep,packed,name=wanted_below,json=wantedBelow,proto3" json:"wanted_below,omitempty"`      // the part of the first of wanted_by_rank that is at rank -1, -2 and so on
 	Chains          []*Chain               `protobuf:"bytes,30,rep,name=chains,proto3" json:"chains,omitempty"`                                           // in the order of the records; only at level 2
 	Level           uint32                 `protobuf:"varint,85,opt,name=level,proto3" json:"level,omitempty"`                                            // the lowest at which any of the records was accepted; release 0.4.0 gives none
@@ -1630,6 +1631,13 @@ func (x *Forward) GetRefusedRequests() uint32 {
 		return x.RefusedRequests
 	}
 	return 0
+}
+
+func (x *Forward) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 func (x *Forward) GetWantedBelow() []uint32 {
@@ -1857,18 +1865,19 @@ type Grant struct {
 	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Receipts []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// A flow.Credit: what may be held once these receipts are counted.
-	CreditBytes       int64   `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
-	ShortBytes        int64   `protobuf:"varint,24,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // the bottom of the credit, which goes to anybody
-	BeyondBytes       int64   `protobuf:"varint,21,opt,name=beyond_bytes,json=beyondBytes,proto3" json:"beyond_bytes,omitempty"` // beyond the credit, for writes under the cut
-	LightBytes        int64   `protobuf:"varint,92,opt,name=light_bytes,json=lightBytes,proto3" json:"light_bytes,omitempty"`    // beyond that, if their gateways are also lighter than most
-	CutUse            float32 `protobuf:"fixed32,23,opt,name=cut_use,json=cutUse,proto3" json:"cut_use,omitempty"`               // the most that their gateways have written lately
-	ShareBytes        int64   `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`     // the ingress's part of the window
-	Ceiling           *Amount `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Carried           *Amount `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                                                  // uncommitted from this validator's earlier sessions
-	Stop              string  `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                                                        // an api.Reason, while no credit is given at all
-	LookupBytes       int64   `protobuf:"varint,17,opt,name=lookup_bytes,json=lookupBytes,proto3" json:"lookup_bytes,omitempty"`                     // held, but waiting for lookups of IDs, and so using no credit
-	Taken             *uint64 `protobuf:"varint,90,opt,name=taken,proto3,oneof" json:"taken,omitempty"`                                              // how many of the session's writes the leader has taken in
-	ApplierWaitMicros int64   `protobuf:"varint,91,opt,name=applier_wait_micros,json=applierWaitMicros,proto3" json:"applier_wait_micros,omitempty"` // how long committed entries are waiting for its applier
+	CreditBytes       int64    `protobuf:"varint,4,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
+	ShortBytes        int64    `protobuf:"varint,24,opt,name=short_bytes,json=shortBytes,proto3" json:"short_bytes,omitempty"`    // the bottom of the credit, which goes to anybody
+	BeyondBytes       int64    `protobuf:"varint,21,opt,name=beyond_bytes,json=beyondBytes,proto3" json:"beyond_bytes,omitempty"` // beyond the credit, for writes under the cut
+	LightBytes        int64    `protobuf:"varint,92,opt,name=light_bytes,json=lightBytes,proto3" json:"light_bytes,omitempty"`    // beyond that, if their gateways are also lighter than most
+	CutUse            float32  `protobuf:"fixed32,23,opt,name=cut_use,json=cutUse,proto3" json:"cut_use,omitempty"`               // the most that their gateways have written lately
+	ShareBytes        int64    `protobuf:"varint,5,opt,name=share_bytes,json=shareBytes,proto3" json:"share_bytes,omitempty"`     // the ingress's part of the window
+	Ceiling           *Amount  `protobuf:"bytes,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Carried           *Amount  `protobuf:"bytes,7,opt,name=carried,proto3" json:"carried,omitempty"`                                                  // uncommitted from this validator's earlier sessions
+	Stop              string   `protobuf:"bytes,8,opt,name=stop,proto3" json:"stop,omitempty"`                                                        // an api.Reason, while no credit is given at all
+	LookupBytes       int64    `protobuf:"varint,17,opt,name=lookup_bytes,json=lookupBytes,proto3" json:"lookup_bytes,omitempty"`                     // held, but waiting for lookups of IDs, and so using no credit
+	Taken             *uint64  `protobuf:"varint,90,opt,name=taken,proto3,oneof" json:"taken,omitempty"`                                              // how many of the session's writes the leader has taken in
+	ApplierWaitMicros int64    `protobuf:"varint,91,opt,name=applier_wait_micros,json=applierWaitMicros,proto3" json:"applier_wait_micros,omitempty"` // how long committed entries are waiting for its applier
+	Charges           *Charges `protobuf:"bytes,28,opt,name=charges,proto3" json:"charges,omitempty"`                                                 // only for an ingress that is behind
 	// The flow.Figures.
 	WindowBytes      int64   `protobuf:"varint,11,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
 	TurnaroundMicros int64   `protobuf:"varint,10,opt,name=turnaround_micros,json=turnaroundMicros,proto3" json:"turnaround_micros,omitempty"`
@@ -2026,6 +2035,13 @@ func (x *Grant) GetApplierWaitMicros() int64 {
 	return 0
 }
 
+func (x *Grant) GetCharges() *Charges {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
 func (x *Grant) GetWindowBytes() int64 {
 	if x != nil {
 		return x.WindowBytes
@@ -2138,6 +2154,67 @@ func (x *Grant) GetPack() bool {
 	return false
 }
 
+// Charges is what has committed through other sessions since the last Grant. The lists have an item for each run of one gateway's writes.
+type Charges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateways      []uint32               `protobuf:"varint,1,rep,packed,name=gateways,proto3" json:"gateways,omitempty"`
+	Writes        []uint32               `protobuf:"varint,2,rep,packed,name=writes,proto3" json:"writes,omitempty"`
+	Bytes         []uint64               `protobuf:"varint,3,rep,packed,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charges) Reset() {
+	*x = Charges{}
+	mi := &file_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charges) ProtoMessage() {}
+
+func (x *Charges) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charges.ProtoReflect.Descriptor instead.
+func (*Charges) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Charges) GetGateways() []uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Charges) GetWrites() []uint32 {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Charges) GetBytes() []uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
 // Receipt settles a run of writes, whose positions follow on from the one given.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2151,7 +2228,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2240,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2253,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetFirst() uint64 {
@@ -2224,7 +2301,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2313,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2326,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Run) GetTerm() uint64 {
@@ -2319,7 +2396,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2408,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2421,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetName() string {
@@ -2372,7 +2449,7 @@ type ThinAppend struct {
 
 func (x *ThinAppend) Reset() {
 	*x = ThinAppend{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2461,7 @@ func (x *ThinAppend) String() string {
 func (*ThinAppend) ProtoMessage() {}
 
 func (x *ThinAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2474,7 @@ func (x *ThinAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThinAppend.ProtoReflect.Descriptor instead.
 func (*ThinAppend) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ThinAppend) GetAppend() *raftpb.Message {
@@ -2425,7 +2502,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2514,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2527,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Relayed) GetEntry() *raftpb.Entry {
@@ -2479,7 +2556,7 @@ type Missing struct {
 
 func (x *Missing) Reset() {
 	*x = Missing{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2568,7 @@ func (x *Missing) String() string {
 func (*Missing) ProtoMessage() {}
 
 func (x *Missing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2581,7 @@ func (x *Missing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missing.ProtoReflect.Descriptor instead.
 func (*Missing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Missing) GetTerm() uint64 {
@@ -2544,7 +2621,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2633,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2646,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fetch) GetRequest() uint64 {
@@ -2631,7 +2708,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2720,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2733,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fetched) GetRequest() uint64 {
@@ -2726,7 +2803,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2815,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2828,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommandRequest) GetRequest() uint64 {
@@ -2784,7 +2861,7 @@ type CommandAnswer struct {
 
 func (x *CommandAnswer) Reset() {
 	*x = CommandAnswer{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2873,7 @@ func (x *CommandAnswer) String() string {
 func (*CommandAnswer) ProtoMessage() {}
 
 func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2886,7 @@ func (x *CommandAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandAnswer.ProtoReflect.Descriptor instead.
 func (*CommandAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommandAnswer) GetRequest() uint64 {
@@ -2875,7 +2952,7 @@ type KafkaPort struct {
 
 func (x *KafkaPort) Reset() {
 	*x = KafkaPort{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2964,7 @@ func (x *KafkaPort) String() string {
 func (*KafkaPort) ProtoMessage() {}
 
 func (x *KafkaPort) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2977,7 @@ func (x *KafkaPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KafkaPort.ProtoReflect.Descriptor instead.
 func (*KafkaPort) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KafkaPort) GetName() string {
@@ -2943,7 +3020,7 @@ type ClientPorts struct {
 
 func (x *ClientPorts) Reset() {
 	*x = ClientPorts{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3032,7 @@ func (x *ClientPorts) String() string {
 func (*ClientPorts) ProtoMessage() {}
 
 func (x *ClientPorts) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3045,7 @@ func (x *ClientPorts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientPorts.ProtoReflect.Descriptor instead.
 func (*ClientPorts) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClientPorts) GetHttp() string {
@@ -3012,7 +3089,7 @@ type Outboxes_Page struct {
 
 func (x *Outboxes_Page) Reset() {
 	*x = Outboxes_Page{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3101,7 @@ func (x *Outboxes_Page) String() string {
 func (*Outboxes_Page) ProtoMessage() {}
 
 func (x *Outboxes_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3304,7 @@ const file_peer_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"!\n" +
 	"\x05Close\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"\x9c\x05\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\xb4\x05\n" +
 	"\aForward\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x18\n" +
@@ -3244,7 +3321,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ewanted_by_rank\x18\n" +
 	" \x03(\rR\fwantedByRank\x12(\n" +
 	"\x10core_wait_micros\x18\v \x01(\x03R\x0ecoreWaitMicros\x12)\n" +
-	"\x10refused_requests\x18\f \x01(\rR\x0frefusedRequests\x12!\n" +
+	"\x10refused_requests\x18\f \x01(\rR\x0frefusedRequests\x12\x16\n" +
+	"\x06behind\x18\x0e \x01(\bR\x06behind\x12!\n" +
 	"\fwanted_below\x18\r \x03(\rR\vwantedBelow\x12(\n" +
 	"\x06chains\x18\x1e \x03(\v2\x10.weir.wire.ChainR\x06chains\x12\x14\n" +
 	"\x05level\x18U \x01(\rR\x05level\x12\x16\n" +
@@ -3261,7 +3339,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\"6\n" +
 	"\x06Amount\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x03R\x06writes\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xf6\a\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xa4\b\n" +
 	"\x05Grant\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -3280,7 +3358,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x04stop\x18\b \x01(\tR\x04stop\x12!\n" +
 	"\flookup_bytes\x18\x11 \x01(\x03R\vlookupBytes\x12\x19\n" +
 	"\x05taken\x18Z \x01(\x04H\x00R\x05taken\x88\x01\x01\x12.\n" +
-	"\x13applier_wait_micros\x18[ \x01(\x03R\x11applierWaitMicros\x12!\n" +
+	"\x13applier_wait_micros\x18[ \x01(\x03R\x11applierWaitMicros\x12,\n" +
+	"\acharges\x18\x1c \x01(\v2\x12.weir.wire.ChargesR\acharges\x12!\n" +
 	"\fwindow_bytes\x18\v \x01(\x03R\vwindowBytes\x12+\n" +
 	"\x11turnaround_micros\x18\n" +
 	" \x01(\x03R\x10turnaroundMicros\x12!\n" +
@@ -3300,7 +3379,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x187 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05level\x18U \x01(\rR\x05level\x12\x12\n" +
 	"\x04pack\x18V \x01(\bR\x04packB\b\n" +
-	"\x06_takenJ\x04\b\x14\x10\x15\"\xca\x02\n" +
+	"\x06_takenJ\x04\b\x14\x10\x15\"S\n" +
+	"\aCharges\x12\x1a\n" +
+	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x16\n" +
+	"\x06writes\x18\x02 \x03(\rR\x06writes\x12\x14\n" +
+	"\x05bytes\x18\x03 \x03(\x04R\x05bytes\"\xca\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
@@ -3407,7 +3490,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -3426,90 +3509,92 @@ var file_peer_proto_goTypes = []any{
 	(*Chain)(nil),           // 14: weir.wire.Chain
 	(*Amount)(nil),          // 15: weir.wire.Amount
 	(*Grant)(nil),           // 16: weir.wire.Grant
-	(*Receipt)(nil),         // 17: weir.wire.Receipt
-	(*Run)(nil),             // 18: weir.wire.Run
-	(*Route)(nil),           // 19: weir.wire.Route
-	(*ThinAppend)(nil),      // 20: weir.wire.ThinAppend
-	(*Relayed)(nil),         // 21: weir.wire.Relayed
-	(*Missing)(nil),         // 22: weir.wire.Missing
-	(*Fetch)(nil),           // 23: weir.wire.Fetch
-	(*Fetched)(nil),         // 24: weir.wire.Fetched
-	(*CommandRequest)(nil),  // 25: weir.wire.CommandRequest
-	(*CommandAnswer)(nil),   // 26: weir.wire.CommandAnswer
-	(*KafkaPort)(nil),       // 27: weir.wire.KafkaPort
-	(*ClientPorts)(nil),     // 28: weir.wire.ClientPorts
-	(*Outboxes_Page)(nil),   // 29: weir.wire.Outboxes.Page
-	(*raftpb.Message)(nil),  // 30: raftpb.Message
-	(*Roster)(nil),          // 31: weir.wire.Roster
-	(*Mark)(nil),            // 32: weir.wire.Mark
-	(*Start)(nil),           // 33: weir.wire.Start
-	(*Rights)(nil),          // 34: weir.wire.Rights
-	(*raftpb.Entry)(nil),    // 35: raftpb.Entry
-	(*Checkpoint)(nil),      // 36: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 37: weir.wire.GatewayPage
-	(*Command)(nil),         // 38: weir.wire.Command
+	(*Charges)(nil),         // 17: weir.wire.Charges
+	(*Receipt)(nil),         // 18: weir.wire.Receipt
+	(*Run)(nil),             // 19: weir.wire.Run
+	(*Route)(nil),           // 20: weir.wire.Route
+	(*ThinAppend)(nil),      // 21: weir.wire.ThinAppend
+	(*Relayed)(nil),         // 22: weir.wire.Relayed
+	(*Missing)(nil),         // 23: weir.wire.Missing
+	(*Fetch)(nil),           // 24: weir.wire.Fetch
+	(*Fetched)(nil),         // 25: weir.wire.Fetched
+	(*CommandRequest)(nil),  // 26: weir.wire.CommandRequest
+	(*CommandAnswer)(nil),   // 27: weir.wire.CommandAnswer
+	(*KafkaPort)(nil),       // 28: weir.wire.KafkaPort
+	(*ClientPorts)(nil),     // 29: weir.wire.ClientPorts
+	(*Outboxes_Page)(nil),   // 30: weir.wire.Outboxes.Page
+	(*raftpb.Message)(nil),  // 31: raftpb.Message
+	(*Roster)(nil),          // 32: weir.wire.Roster
+	(*Mark)(nil),            // 33: weir.wire.Mark
+	(*Start)(nil),           // 34: weir.wire.Start
+	(*Rights)(nil),          // 35: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 36: raftpb.Entry
+	(*Checkpoint)(nil),      // 37: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 38: weir.wire.GatewayPage
+	(*Command)(nil),         // 39: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	30, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	31, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
 	16, // 4: weir.wire.Message.grant:type_name -> weir.wire.Grant
 	11, // 5: weir.wire.Message.close:type_name -> weir.wire.Close
-	23, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
-	24, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
-	25, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
-	26, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
-	20, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
-	21, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
-	22, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
-	18, // 13: weir.wire.Message.run:type_name -> weir.wire.Run
+	24, // 6: weir.wire.Message.fetch:type_name -> weir.wire.Fetch
+	25, // 7: weir.wire.Message.fetched:type_name -> weir.wire.Fetched
+	26, // 8: weir.wire.Message.command_request:type_name -> weir.wire.CommandRequest
+	27, // 9: weir.wire.Message.command_answer:type_name -> weir.wire.CommandAnswer
+	21, // 10: weir.wire.Message.thin_append:type_name -> weir.wire.ThinAppend
+	22, // 11: weir.wire.Message.relayed:type_name -> weir.wire.Relayed
+	23, // 12: weir.wire.Message.missing:type_name -> weir.wire.Missing
+	19, // 13: weir.wire.Message.run:type_name -> weir.wire.Run
 	4,  // 14: weir.wire.Message.beat:type_name -> weir.wire.Beat
 	3,  // 15: weir.wire.Message.outboxes:type_name -> weir.wire.Outboxes
 	3,  // 16: weir.wire.Outboxes.secondhand:type_name -> weir.wire.Outboxes
-	29, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
-	29, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
+	30, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
+	30, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
 	6,  // 19: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	31, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	32, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	32, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	32, // 23: weir.wire.Pulse.indexed:type_name -> weir.wire.Mark
-	32, // 24: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	32, // 25: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	32, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	33, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	33, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
+	33, // 23: weir.wire.Pulse.indexed:type_name -> weir.wire.Mark
+	33, // 24: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	33, // 25: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
 	9,  // 26: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	33, // 27: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	33, // 28: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	33, // 29: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	34, // 27: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	34, // 28: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	34, // 29: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
 	7,  // 30: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	32, // 31: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
-	28, // 32: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
-	27, // 33: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
-	34, // 34: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	33, // 31: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
+	29, // 32: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
+	28, // 33: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
+	35, // 34: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
 	15, // 35: weir.wire.Forward.held:type_name -> weir.wire.Amount
 	14, // 36: weir.wire.Forward.chains:type_name -> weir.wire.Chain
 	13, // 37: weir.wire.Forward.breaks:type_name -> weir.wire.Break
-	17, // 38: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	18, // 38: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
 	15, // 39: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
 	15, // 40: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	15, // 41: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 42: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	19, // 43: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	35, // 44: weir.wire.Run.entries:type_name -> raftpb.Entry
-	19, // 45: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	30, // 46: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	35, // 47: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 48: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	36, // 49: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	32, // 50: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	32, // 51: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	37, // 52: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	35, // 53: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	38, // 54: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	17, // 41: weir.wire.Grant.charges:type_name -> weir.wire.Charges
+	15, // 42: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 43: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	20, // 44: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	36, // 45: weir.wire.Run.entries:type_name -> raftpb.Entry
+	20, // 46: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	31, // 47: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	36, // 48: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 49: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	37, // 50: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	33, // 51: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	33, // 52: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	38, // 53: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	36, // 54: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	39, // 55: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3525,7 +3610,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,11 @@ type Charge struct {
 // Charge fills a gateway's bucket for one write.
 func (g *Gate) Charge(gateway uint32, amount float32) { g.charge(g.bucket(gateway), amount, amount) }
 
+// ChargeRun is Charge for so many writes, of which only the total is known.
+func (g *Gate) ChargeRun(gateway uint32, total float32, writes uint32) {
+	g.charge(g.bucket(gateway), total, total/float32(max(writes, 1)))
+}
+
 // ChargeAll is Charge for a batch. A run of one gateway's ordinary writes costs little more than one.
 func (g *Gate) ChargeAll(charges []Charge) {
 	var fetched uint32

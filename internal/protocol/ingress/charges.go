@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -84,4 +85,20 @@ func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
 			}
 		})
 	})
+}
+
+// chargeForOthers stands in for Committed while the local log is behind. With only
+// its own receipts to go by, each such ingress would give a flooder a whole share.
+func (in *Ingress) chargeForOthers(c *wire.Charges) {
+	if c == nil || !in.behind {
+		return
+	}
+	gateways := in.State.Gateways.View()
+	for i, gateway := range c.Gateways[:min(len(c.Gateways), len(c.Writes), len(c.Bytes))] {
+		// One whose registration is yet to be applied cannot write here.
+		if weight := gateways.Brief(gateway).Weight; weight > 0 {
+			in.gate.SetWeight(gateway, weight)
+			in.gate.ChargeRun(gateway, float32(c.Bytes[i])/weight, c.Writes[i])
+		}
+	}
 }

@@ -46,3 +46,20 @@ func TestEachPositionIsChargedOnceByItsReceiptOrTheLog(t *testing.T) {
 		t.Errorf("position %d was charged %d times, and %v remain", at+1, times[at+1], charged.early)
 	}
 }
+
+func TestAnIngressThatIsBehindGivesAFlooderNoShareOfItsOwn(t *testing.T) {
+	for behind, reason := range map[bool]api.Reason{true: api.OverShare, false: ""} { // a current log does the charging itself
+		r := newRig(t, 1000)
+		r.now = r.now.Add(time.Second)
+		r.Advance(r.now, Situation{Leader: Leader{Name: "a", Term: 1}, Timeout: time.Hour, Behind: behind})
+		if said := r.sent[len(r.sent)-1].Forward.GetBehind(); said != behind {
+			t.Errorf("behind is %v, and the leader is told %v", behind, said)
+		}
+		r.grant.TurnaroundMicros, r.grant.FairRate = 100_000, 1000
+		r.grant.Charges = &wire.Charges{Gateways: []uint32{1, 1 << 30}, Writes: []uint32{100, 1}, Bytes: []uint64{25_000, 250}}
+		r.give()
+		if got := r.write(nil).Reason; got != reason {
+			t.Errorf("behind is %v, and the write gets %q, want %q", behind, got, reason)
+		}
+	}
+}

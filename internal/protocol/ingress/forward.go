@@ -234,6 +234,7 @@ func (in *Ingress) report(now time.Time, m *wire.Forward) {
 	s, checks := in.session, &in.checks
 	m.Session, m.GrantSeen, m.Held, m.Breaks = s.id, s.grant.Number, wire.AmountOf(s.held), s.breaks
 	s.sentAt, s.breaks = now, nil
+	m.Behind = in.behind && !in.refusing // a link that is too thin to take writes has no room for charges
 	s.demand.Report(m)
 	m.Fullness = float32(max(s.fullness(record.Amount{}), in.checkQueue(api.MaxRequestWrites).Fullness()))
 	in.gate.SetFullness(now, float64(m.Fullness))

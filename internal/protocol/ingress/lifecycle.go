@@ -105,6 +105,7 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 		return
 	}
 	in.gate.Set(now, flow.FiguresOf(grant), flow.CreditOf(grant))
+	in.chargeForOthers(grant.Charges)
 	for _, receipt := range grant.Receipts {
 		if receipt.First > s.next || uint64(receipt.Count) > s.next-receipt.First {
 			in.abandon()

@@ -27,6 +27,7 @@ func (s *Sequencer) onCommit(now time.Time, commit uint64) {
 	}
 	if committed := s.unapplied[committedBefore:]; len(committed) > 0 {
 		s.credit.onCommit(now, committed)
+		s.noteCharges(committed)
 	}
 }
 

@@ -40,7 +40,7 @@ func (c *credit) onCommit(now time.Time, entries []*entry) {
 
 func (s *Sequencer) onReport(session *session, f *wire.Forward) {
 	s.credit.OnReport(&session.usage, f)
-	session.reported = f.Held.Value()
+	session.reported, session.behind = f.Held.Value(), f.Behind
 	if f.GrantSeen >= session.ceilingSince {
 		// The ingress now obeys the ceiling, so what it holds above it can only fall.
 		session.mayHold = session.mayHold.Least(session.ceiling.Most(session.reported.Plus(session.carried())))
@@ -106,7 +106,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 	}
 	grant := &wire.Grant{
 		Epoch: s.State.Cluster().GetEpoch(), Level: uint32(s.State.Level()), Pack: s.State.Level() >= record.Level4 && !now.Before(session.packsAgainAt),
-		Session: session.id, Number: session.grants, Receipts: session.receipts,
+		Session: session.id, Number: session.grants, Receipts: session.receipts, Charges: session.charges,
 		Ceiling: wire.AmountOf(session.ceiling), Carried: wire.AmountOf(session.carried()), Stop: c.stop,
 		LookupBytes: session.aside.Bytes, Backlog: wire.AmountOf(s.backlog()),
 	}
@@ -114,7 +114,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		grant.ApplierWaitMicros = s.ApplierWait(now).Microseconds()
 	}
 	c.Fill(grant, &session.usage)
-	session.receipts = nil
+	session.receipts, session.charges = nil, nil
 	return grant
 }
 

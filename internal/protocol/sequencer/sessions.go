@@ -40,6 +40,10 @@ type session struct {
 	grants    uint64
 	grantedAt time.Time
 	receipts  []*wire.Receipt
+
+	// While the ingress says that it is behind, charges gather for its next grant.
+	behind  bool
+	charges *wire.Charges
 }
 
 func (s *session) open() bool { return s.account.session == s }
