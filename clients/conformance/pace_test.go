@@ -28,7 +28,7 @@ func paceOfALargeWrite(f *fixture) {
 		return nil
 	}})
 	began := time.Now()
-	f.wantLog(f.open(tap.only()).write(transfers(fullRequest)...))
+	f.wantLog(f.open(tap.only()).write(transfers(2 * burst)...))
 	if took := time.Since(began); slowed.Load() < 40 || took > 30*time.Second {
 		f.Fatalf("it took %v, with %d writes in groups whose pace then fell", took, slowed.Load())
 	}
