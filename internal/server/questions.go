@@ -11,6 +11,8 @@ import (
 
 var errDiskTaken = hint.Errorf(api.OverCapacity, hint.Election, "writes leave this validator's disk little time for old records; ask another, or later")
 
+var errLinkTaken = hint.Errorf(api.OverCapacity, hint.Election, "writes leave this validator's links little room for old records; ask a replica, or later")
+
 // rationQuestions must come before the validator serves.
 func (v *validator) rationQuestions() {
 	v.spare = spare.NewDisk(func() spare.Usage {
@@ -18,13 +20,18 @@ func (v *validator) rationQuestions() {
 		usage.QuickFor = v.QuickFor()
 		return usage
 	}, v.coldBytes)
+	v.spareLink = spare.NewLink(func() spare.Usage {
+		usage := v.usage()
+		usage.Rush = usage.Rush && v.Ready() // or else what it knows of a rush is stale
+		return usage
+	})
 	v.SetRation(v.spare.Try)
 }
 
 func (v *validator) usage() spare.Usage {
 	records, bytes := v.Taken()
 	rush, linksFull := v.Rush()
-	return spare.Usage{Rush: rush, LinksFull: linksFull, Records: records, Bytes: bytes, Last: v.Committed()}
+	return spare.Usage{Rush: rush, LinksFull: linksFull, Records: records, Bytes: bytes, Last: v.Committed(), RushRecords: v.RushRecords()}
 }
 
 // coldBytes counts what the process has read from outside the page cache.
@@ -53,3 +60,14 @@ func (v *validator) AwaitDisk(ctx context.Context, position uint64) error {
 
 // Sent is feed.Rationed's.
 func (v *validator) Sent(position uint64, bytes int) { v.spare.Sent(position, bytes) }
+
+// AwaitLink is feed.Rationed's.
+func (v *validator) AwaitLink(ctx context.Context, position uint64) error {
+	if !v.spareLink.Wait(ctx, position, readWait) {
+		return errLinkTaken
+	}
+	return nil
+}
+
+// SentOnLink is feed.Rationed's.
+func (v *validator) SentOnLink(position uint64, bytes int) { v.spareLink.Sent(position, bytes) }

@@ -25,6 +25,7 @@ type validator struct {
 	tokens          tokenList
 	finding         finding
 	spare           *spare.Disk
+	spareLink       *spare.Link
 	labColdBytes    func() int64 // nil outside a lab
 	ownLookups      lookupBudget
 	checks          *cpu.Checks

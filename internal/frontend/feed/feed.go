@@ -39,6 +39,8 @@ var ErrStopping = hint.Errorf(api.NoLeader, hint.Moment, "this validator is stop
 type Rationed interface {
 	AwaitDisk(ctx context.Context, position uint64) error
 	Sent(position uint64, bytes int)
+	AwaitLink(ctx context.Context, position uint64) error
+	SentOnLink(position uint64, bytes int)
 }
 
 // Request says what to read.
@@ -181,7 +183,14 @@ func (r *Reader) turnOn(ctx context.Context, source Scanner, dst *[]byte, end, l
 	} else if r.request.Filter.Gateway != "" || !r.request.Filter.CreatedRange().IsZero() {
 		lane = r.budget.Search
 	}
-	if rationed, ok := r.svc.(Rationed); ok && lane != r.budget.Live {
+	rationed, isRationed := r.svc.(Rationed)
+	if isRationed { // even in the live lane, whose records may be large
+		if err := rationed.AwaitLink(ctx, r.Next); err != nil {
+			return 0, err
+		}
+		defer func(from uint64, length int) { rationed.SentOnLink(from, len(*dst)-length) }(r.Next, len(*dst))
+	}
+	if isRationed && lane != r.budget.Live {
 		if err := rationed.AwaitDisk(ctx, r.Next); err != nil {
 			return 0, err
 		}

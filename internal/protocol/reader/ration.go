@@ -9,18 +9,28 @@ import (
 type ration struct {
 	rush, linksFull atomic.Bool
 	records, bytes  atomic.Uint64
+	calmRecords     atomic.Uint64 // when there was last no rush
 	quickFor        atomic.Int64
 	try             atomic.Pointer[func(position uint64) (done func(), ok bool)]
 }
 
 // SetRush says whether writes need all of the disk, and of the links.
 func (r *ration) SetRush(rush, linksFull bool) {
+	if !rush {
+		r.calmRecords.Store(r.records.Load())
+	}
 	r.rush.Store(rush)
 	r.linksFull.Store(linksFull)
 }
 
 // Rush is what SetRush last said.
 func (r *ration) Rush() (rush, linksFull bool) { return r.rush.Load(), r.linksFull.Load() }
+
+// RushRecords counts those that have been applied since the rush began.
+func (r *ration) RushRecords() uint64 {
+	calm := r.calmRecords.Load() // first, so that it is not the greater
+	return r.records.Load() - calm
+}
 
 // SetQuickFor says for how long the log's syncs have shown that the disk has room.
 func (r *ration) SetQuickFor(d time.Duration) { r.quickFor.Store(int64(d)) }

@@ -1,6 +1,6 @@
 // Package spare rations the disk among questions: lookups, resends of old writes, replays, backups
 // and the archive. It counts only bytes that came from the drive, so what memory answers is free.
-// While the links are full too, it also counts the old records that are sent.
+// While the links are full too, it also counts the old records that are sent, and Link paces replays.
 package spare
 
 import (
@@ -44,6 +44,8 @@ type Usage struct {
 	QuickFor time.Duration
 	// The log has taken so many Records and Bytes, and its last position is Last.
 	Records, Bytes, Last uint64
+	// RushRecords is how many of them came since the Rush began.
+	RushRecords uint64
 }
 
 // Disk is the ration. Any goroutine may use it, and a nil one allows everything.
