@@ -124,7 +124,7 @@ func (f *benchFlags) prepare(cmd *cobra.Command, args []string) (err error) {
 		o.Scenario.Proxies = f.proxies
 	}
 	if f.archive != "" && o.Remote != nil {
-		return errors.New("--archive does not go with --profile; run `weir archive set` on that cluster")
+		return errors.New("--archive does not go with --profile; give that cluster its archive with `weir archive set`")
 	}
 	o.Scenario.Cluster.Archive = cmp.Or(f.archive, o.Scenario.Cluster.Archive)
 	if err := o.Scenario.CheckOverrides(o.Scale); err != nil {

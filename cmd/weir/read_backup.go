@@ -40,7 +40,7 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 			return cli.WithCode(cli.ExitRecovered, fmt.Errorf("the backup is of log %s in epoch %d, which does not continue that history", info.LogID, info.Epoch))
 		}
 		if cursor.Position > last && whole {
-			return fmt.Errorf("the backup ends at position %d, before the cursor; run `weir backup` first", last)
+			return fmt.Errorf("the backup ends at position %d, before the cursor; run `weir backup` again first", last)
 		}
 		r.start = client.Query{From: cursor.Position + 1}
 	}

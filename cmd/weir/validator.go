@@ -115,6 +115,7 @@ func newValidatorSetCommand() *cobra.Command {
 		a       admin
 		confirm cli.Confirmation
 		region  string
+		none    bool
 	)
 	cmd := a.with(&cobra.Command{
 		Use:     "set NAME --region REGION",
@@ -122,14 +123,16 @@ func newValidatorSetCommand() *cobra.Command {
 		Example: `  weir validator set v1 --region fra`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if !cmd.Flags().Changed("region") {
-				return cli.Usagef("give --region")
+			if region == "" && !none {
+				return cli.Usagef("give --region or --no-region")
 			}
 			return a.changeLayout(cmd, &confirm, api.Command{SetValidator: &api.SetValidator{Name: args[0], Region: region}})
 		},
 	})
 	confirm.Flags(cmd.Flags())
-	cmd.Flags().StringVar(&region, "region", "", "the `name` of its region, or \"\" for none")
+	cmd.Flags().StringVar(&region, "region", "", "the `name` of its region")
+	cmd.Flags().BoolVar(&none, "no-region", false, "put it in no region")
+	cli.Exclusive(cmd, "region", "no-region")
 	return cmd
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -52,11 +53,12 @@ func (v *validator) LookupOwn(ctx context.Context, request *api.OwnLookup) (api.
 	if !v.ownLookups.begin(time.Now(), turn) {
 		return api.Record{}, errLookupsBusy
 	}
-	defer func() { v.ownLookups.end(time.Now(), turn) }()
+	endTurn := sync.OnceFunc(func() { v.ownLookups.end(time.Now(), turn) })
+	defer endTurn()
 	if request.LaterFrom != 0 {
 		return v.FindOldID(g, request.ID, request.LaterFrom)
 	}
-	found, err := v.lookupCurrent(ctx, request.Gateway, request.ID)
+	found, err := v.lookupCurrent(ctx, request.Gateway, request.ID, endTurn)
 	if limit := state.BackupLimit(v.node.State.Cluster()); err == nil && limit != math.MaxUint64 {
 		found.BackedUp = &limit
 	}

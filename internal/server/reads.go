@@ -94,12 +94,13 @@ func (v *validator) lookupInLog(ctx context.Context, gateway string, id api.ID, 
 	if err := v.Await(ctx, 0); err != nil {
 		return api.Record{}, err
 	}
-	return v.lookupCurrent(ctx, gateway, id)
+	return v.lookupCurrent(ctx, gateway, id, func() {})
 }
 
-// lookupCurrent is for a caller that has passed a read barrier.
-func (v *validator) lookupCurrent(ctx context.Context, gateway string, id api.ID) (api.Record, error) {
+// lookupCurrent is for a caller that has passed a read barrier. It calls hasRead once it needs the disk no more.
+func (v *validator) lookupCurrent(ctx context.Context, gateway string, id api.ID, hasRead func()) (api.Record, error) {
 	found, ok, err := v.find(ctx, gateway, id)
+	hasRead()
 	if api.ReasonOf(err) == api.TooOld {
 		if err = v.bar(ctx, record.Key{Gateway: v.node.State.Gateways.ByName(gateway).Number, ID: id}); err == nil {
 			found, ok, err = v.find(ctx, gateway, id)

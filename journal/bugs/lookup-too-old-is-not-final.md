@@ -12,7 +12,7 @@ Only a write's `too_old` waited for a committed limit. A lookup went by its vali
 
 ## Fix
 
-Before it says `too_old`, a validator asks the leader to bar the ID. The leader commits a limit at that ID, and answers once no attempt at it is under way. The validator then passes a barrier, and looks again. The log has had such limits at every level, so this needs no new one. A leader of an earlier release cannot be asked, and under one the answer is as it was.
+Before it says `too_old`, a validator asks the leader to bar the ID. The leader commits a limit at that ID, and answers once no attempt at it is under way. The validator then passes a barrier, and looks again. The log has had such limits at every level, so this needs no new one. A leader of an earlier release cannot be asked, and under one [the lookup waits](lookup-too-old-is-not-final-in-an-upgrade.md).
 
 ## Test
 

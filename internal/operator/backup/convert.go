@@ -32,7 +32,7 @@ func (r *run) refuseRecipe() error {
 	names, err := r.Files.List()
 	if slices.Contains(names, recipeFile) {
 		return errors.New("this folder feeds an archive through rclone, which no longer works: " +
-			"upload it once more, fetch that archive, run `weir archive import` on it, and then delete the file `uploads` here")
+			"upload it once more, fetch that archive, give it to `weir archive import`, and then delete the file `uploads` here")
 	}
 	return err
 }
