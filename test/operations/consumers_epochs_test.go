@@ -89,7 +89,7 @@ func TestOldFoldersWaitForAVouchAfterARestoreThatTookWrites(t *testing.T) {
 			return strings.Contains(status.Waiting, "which no voter holds")
 		})
 	})
-	s.weir("vouch", "--config", s.ConfigPath(advises), "--members", "v1,v2,v3", "--yes")
+	s.weir("vouch", "--config", s.ConfigPath(advises), "--yes")
 	s.await(0, "a stopped shard", func(status api.Status) bool {
 		return len(status.Consumers) == 1 && status.Consumers[0].States[api.ShardStopped] == 1
 	})
