@@ -12,9 +12,10 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var (
-		o       offline
-		options folder.RecoveryOptions
-		confirm cli.Confirmation
+		o            offline
+		options      folder.RecoveryOptions
+		confirm      cli.Confirmation
+		dropArchived bool
 	)
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -51,6 +52,11 @@ trimmed write could commit twice. So is any other whose log would end before its
 				if err := recovery.Before.Print(cmd.OutOrStdout()); err != nil {
 					return err
 				}
+				if !dropArchived {
+					if err := cli.CheckArchiveBeforeRecovery(cmd.Context(), cmd.OutOrStdout(), recovery); err != nil {
+						return err
+					}
+				}
 				warning := fmt.Sprintf("Every write after position %d will be lost for good, even if it was acknowledged, "+
 					"and so will any other that this folder lacks.", recovery.End.Position)
 				if recovery.KeptThrough < recovery.End.Position {
@@ -70,6 +76,7 @@ trimmed write could commit twice. So is any other whose log would end before its
 	o.epochFlags(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&options.DropFromDamage, "drop-from-damage", false, "if the log is damaged, lose everything from the first damage on")
+	flags.BoolVar(&dropArchived, "drop-archived", false, "go on although the archive holds more than this folder, and lose that")
 	confirm.Flags(flags)
 	return cmd
 }

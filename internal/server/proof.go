@@ -11,9 +11,7 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/archive"
-	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/marker"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // TrustWarning is for a configuration with trust_own_disk.
@@ -22,7 +20,6 @@ const TrustWarning = "trust_own_disk is on, so a start on a snapshot of this dis
 const (
 	checkMarkerEvery = 250 * time.Millisecond
 	checkPeersEvery  = time.Second
-	askArchiveWait   = 10 * time.Second
 )
 
 var errUnproved = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has yet to prove that its disk is not an old snapshot; ask another")
@@ -81,13 +78,7 @@ func (l *loop) watchPeers(ctx context.Context, file string) {
 
 // askArchive is node.Options.AskArchive.
 func (l *loop) askArchive(ctx context.Context, cluster *wire.Cluster, log *slog.Logger) {
-	ctx, cancel := context.WithTimeout(ctx, askArchiveWait)
-	defer cancel()
-	var end record.Mark
-	b, err := bucket.Open(cluster.Archive.Location)
-	if err == nil {
-		end, err = archive.LastCommitted(ctx, b, cluster)
-	}
+	end, err := archive.LastCommitted(ctx, cluster)
 	if err != nil {
 		log.Warn("the archive cannot say whether the voters' disks are old", "error", err)
 	}

@@ -12,11 +12,11 @@ Only an ordinary unanimous election read the archive.
 
 ## Fix
 
-A vouch reads the newest manifest first, and is refused if that ends beyond every voter in reach, unless it has `--drop-archived`. It says so if the archive cannot be read, and prints the position that it keeps. If the archive is in a later epoch, the last manifest of the voters' own epoch counts. So does that of an epoch which a forgotten vouch began, known by its leap in terms.
+A vouch reads the newest manifest first, and is refused if that ends beyond every voter in reach, unless it has `--drop-archived`. So is a forced recovery. It says so if the archive cannot be read, and prints the position that it keeps. If the archive is in a later epoch, the last manifest of the voters' own epoch counts. So does that of an epoch which a forgotten vouch began, known by its leap in terms.
 
 ## Test
 
-`TestAVouchGivesUpNothingThatTheArchiveHolds` and `test/known/fixed/vouch-ignores-an-archive-that-holds-more.py`.
+`TestAVouchGivesUpNothingThatTheArchiveHolds`, `TestAnArchiveShowsAVouchThatEveryFolderHasForgotten` and `test/known/fixed/vouch-ignores-an-archive-that-holds-more.py`.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // vouchTwice leaves the first vouch's winner alone with its epoch, of which it has applied nothing. On some seeds
@@ -129,8 +130,12 @@ func TestAFolderShowsAnEpochThatNoCheckpointHoldsYet(t *testing.T) {
 		w.blackOut(never)
 		w.isolate(m, others[0])
 		w.pass(time.Second)
-		epoch := w.vouch(m, others[1]).Epoch
-		f, err := datafolder.Inspect(m.drive.disk.Clone())
+		before := m.process.node.State.Snapshot()
+		epoch, stopped := w.vouch(m, others[1]).Epoch, m.drive.disk.Clone()
+		if err := before.Save(stopped, state.Snapshot{}); err != nil {
+			w.failf("%v", err)
+		}
+		f, err := datafolder.Inspect(stopped)
 		if err != nil {
 			w.failf("%v", err)
 		}

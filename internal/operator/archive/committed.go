@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -10,9 +11,17 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
+const lastCommittedWait = 10 * time.Second
+
 // LastCommitted is the last entry that the archive shows a cluster to have committed in its present epoch, or in one that
 // a vouch began from that. It is zero if there is none. A restore does not count, since the cluster that it left may be meant to go on.
-func LastCommitted(ctx context.Context, b bucket.Bucket, cluster *wire.Cluster) (record.Mark, error) {
+func LastCommitted(ctx context.Context, cluster *wire.Cluster) (record.Mark, error) {
+	ctx, cancel := context.WithTimeout(ctx, lastCommittedWait)
+	defer cancel()
+	b, err := bucket.Open(cluster.Archive.Location)
+	if err != nil {
+		return record.Mark{}, err
+	}
 	names, err := Manifests(ctx, b, 1)
 	if err != nil {
 		return record.Mark{}, err

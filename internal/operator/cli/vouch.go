@@ -44,7 +44,7 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouc
 				return err
 			}
 			if answer.ArchiveTrouble != "" {
-				if _, err := fmt.Fprintf(out, "The archive could not be compared with these disks: %s\n", answer.ArchiveTrouble); err != nil {
+				if err := sayArchiveUnread(out, answer.ArchiveTrouble); err != nil {
 					return err
 				}
 			}

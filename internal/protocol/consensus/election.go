@@ -276,8 +276,8 @@ func (r *Raft) jitter(wait time.Duration) time.Duration {
 }
 
 // Woke excuses the leader's silence during a pause of this process.
-func (r *Raft) Woke(pause time.Duration) {
-	r.election.heardLeader = r.election.heardLeader.Add(pause)
+func (r *Raft) Woke(now time.Time, pause time.Duration) {
+	r.election.heardLeader = peers.Excuse(r.election.heardLeader, now, pause)
 }
 
 func later(a, b time.Time) time.Time {

@@ -44,9 +44,9 @@ func (n *Node) Advance() (next time.Time) {
 
 func (n *Node) tick(now time.Time) {
 	if pause := now.Sub(n.tickedAt); pause > longestTick {
-		n.peers.Woke(pause)
+		n.peers.Woke(now, pause)
 		if n.running() {
-			n.raft.Woke(pause)
+			n.raft.Woke(now, pause)
 		}
 	}
 	n.tickedAt = now

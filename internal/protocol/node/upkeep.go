@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -90,5 +91,5 @@ func (n *Node) acknowledges(p *peers.Peer) bool {
 // shortOfSpace is true if the disk could not take the whole backlog and still
 // keep its spare.
 func (n *Node) shortOfSpace() bool {
-	return n.upkeep.Lacks(n.options.SpareBytes + n.State.Cluster().GetMaxBacklogBytes())
+	return n.upkeep.Lacks(n.options.SpareBytes + min(n.State.Cluster().GetMaxBacklogBytes(), math.MaxInt64-n.options.SpareBytes))
 }

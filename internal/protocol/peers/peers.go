@@ -367,10 +367,15 @@ func (t *Table) Tend(now time.Time) {
 }
 
 // Woke excuses the peers' silence during a pause of this process.
-func (t *Table) Woke(pause time.Duration) {
+func (t *Table) Woke(now time.Time, pause time.Duration) {
 	for _, p := range t.linked {
-		p.heard = [2]time.Time{p.heard[0].Add(pause), p.heard[1].Add(pause)}
+		p.heard = [2]time.Time{Excuse(p.heard[0], now, pause), Excuse(p.heard[1], now, pause)}
 	}
+}
+
+// Excuse moves the time of a message past a pause. One that came as the pause ended must not move into the future.
+func Excuse(heard, now time.Time, pause time.Duration) time.Time {
+	return heard.Add(min(pause, now.Sub(heard)))
 }
 
 // DropAll makes every link anew.

@@ -128,7 +128,7 @@ func TestALinkNeedsBothLanes(t *testing.T) {
 func TestAPauseOfOnesOwnIsNotThePeersSilence(t *testing.T) {
 	s := newScript(t)
 	s.now = s.now.Add(time.Minute)
-	s.ends["a"].Woke(time.Minute)
+	s.ends["a"].Woke(s.now, time.Minute)
 	s.reaches("a", "b", "c")
 	s.reaches("b")
 }

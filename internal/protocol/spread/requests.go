@@ -37,8 +37,8 @@ type requests struct {
 type request struct {
 	first, through uint64
 	source         *peers.Peer
-	// at is when it was sent, or its source last answered another.
-	at time.Time
+	// at is when it was sent, or its source last answered one that was sent no later. It may be queued behind those.
+	sentAt, at time.Time
 }
 
 func newRequests(l links) requests {
@@ -72,7 +72,7 @@ func (q *requests) advance(now time.Time, s Standing, held []*wire.Run, ends end
 			break
 		}
 		asked = min(through, holds)
-		q.open = slices.Insert(q.open, at, request{next, asked, source, now})
+		q.open = slices.Insert(q.open, at, request{next, asked, source, now, now})
 		q.links.send(source.Name, &wire.Message{Missing: &wire.Missing{Term: s.Term, Index: next, Through: asked}})
 		next = asked + 1
 	}
@@ -112,7 +112,7 @@ func (q *requests) onAnswer(now time.Time, from string, answer *wire.Run) {
 	if at < 0 {
 		return
 	}
-	prompt := now.Sub(q.open[at].at) <= answerPatience
+	sentAt, prompt := q.open[at].sentAt, now.Sub(q.open[at].at) <= answerPatience
 	if q.open = slices.Delete(q.open, at, at+1); len(answer.Entries) == 0 {
 		q.sources.avoid(now, from, refusalPause)
 		return
@@ -122,7 +122,7 @@ func (q *requests) onAnswer(now time.Time, from string, answer *wire.Run) {
 		q.window, q.overdue = min(q.window+1, maxWindow), 0
 	}
 	for i := range q.open {
-		if q.open[i].source.Name == from {
+		if q.open[i].source.Name == from && !q.open[i].sentAt.Before(sentAt) {
 			q.open[i].at = now
 		}
 	}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/operator/folder"
+)
+
+// CheckArchiveBeforeRecovery fails if a restore of the archive would lose less.
+func CheckArchiveBeforeRecovery(ctx context.Context, out io.Writer, r *folder.Recovery) error {
+	if r.Cluster.Archive == nil {
+		return nil
+	}
+	end, err := archive.LastCommitted(ctx, &wire.Cluster{Archive: r.Cluster.Archive, IndexKey: r.Cluster.IndexKey, Epoch: r.Before.Epoch})
+	if err != nil {
+		return sayArchiveUnread(out, err.Error())
+	}
+	if wire.CompareEnds(end, r.End) > 0 {
+		return fmt.Errorf("the archive holds more than this folder: it ends at term %d, entry %d, with position %d. "+
+			"Use a newer folder, or restore the archive; to give those entries up, add --drop-archived", end.Term, end.Index, end.Position)
+	}
+	return nil
+}
+
+func sayArchiveUnread(out io.Writer, why string) error {
+	_, err := fmt.Fprintf(out, "The archive may hold more, but could not be read: %s\n", why)
+	return err
+}
