@@ -4,11 +4,8 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Validators
 
-- In seed 814016 of `TestSeeds` a follower stalls, perhaps since a lost request never expires in `spread/requests.go`. Seeds 811004 and 811011 fail for limits of the simulation itself. None loses a write.
-- `archive.LastCommitted` ignores an archive of a later epoch, so snapshots from before a vouch may pass.
 - A marker that 0.5.0 wrote names no folder, so a stale one should still condemn a current folder.
-- `Woke` can date a leader's last message in the future, which would delay an election. It did not show in 90 tries.
-- A full follower learns a new horizon only with a newer trim. Hung reads stop upkeep, and so a trim's answer. A bound near 2⁶³ bytes overflows the test for a full disk.
+- A full follower learns a new horizon only with a newer trim. Hung reads stop upkeep, and so a trim's answer.
 - `weir validator set --region ""` is refused, although its help offers it. `weir init --add` refuses a removed name at a new host, and `weir certs renew` issues keys for removed hosts.
 
 ## Archives and backups
