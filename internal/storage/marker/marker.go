@@ -22,8 +22,8 @@ type Marker struct {
 	// mount, unless zero, is the only mount of the folder's file system on which the marker proves it.
 	mount atomic.Uint64
 	place place
-	// servedLog and servedEpoch are those of the last History in which a cluster took writes here.
-	servedLog, servedEpoch atomic.Uint64
+	// These are the last History in which a cluster took writes here.
+	servedLog, servedEpoch, servedRestores atomic.Uint64
 }
 
 // Blank reports whether it speaks for no folder.

@@ -57,12 +57,13 @@ func (m *Marker) SetPlace(to Place) {
 // SetServed notes that the folder's cluster takes writes. That outlasts the folder.
 func (m *Marker) SetServed(h History) {
 	update(&m.servedEpoch, h.Epoch)
+	update(&m.servedRestores, h.Restores)
 	update(&m.servedLog, h.Log)
 }
 
-// ServedOther reports whether the log last took writes here in another base epoch.
+// ServedOther reports whether the log last took writes here in another base epoch, which is not an earlier one.
 func (m *Marker) ServedOther(h History) bool {
-	return h.Log != 0 && m.servedLog.Load() == h.Log && m.servedEpoch.Load() != h.Epoch
+	return h.Log != 0 && m.servedLog.Load() == h.Log && m.servedEpoch.Load() != h.Epoch && m.servedRestores.Load() >= h.Restores
 }
 
 // update spares the validator's loop the stores that would change nothing.
