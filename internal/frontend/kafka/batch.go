@@ -15,6 +15,9 @@ import (
 // Places in a batch. Its length counts from lengthFrom, and its checksum covers all that follows that field.
 const lengthFrom, checksumAt, recordsAt = 12, 17, 61
 
+// recordOverhead is more than a record takes besides its payload, even with a batch of its own.
+const recordOverhead = recordsAt + api.MaxNameBytes + 300
+
 // noTime is the protocol's timestamp for a record that has none.
 const noTime = -1
 

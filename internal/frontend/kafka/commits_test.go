@@ -183,3 +183,17 @@ func TestAGroupInTheArchiveLeavesACoordinatorWithNoKey(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAGroupThatIsInUseIsCutShort(t *testing.T) {
+	for idle, cutShort := range map[time.Duration]bool{0: true, 2 * emptyLife: false} {
+		var ended *port
+		withPort(t, 3, func(p *port) {
+			p.logIn().commit(2)
+			time.Sleep(idle)
+			ended = p
+		})
+		if !ended.released.Release || ended.released.CutShort != cutShort {
+			t.Errorf("a group that was idle for %v ended with %+v", idle, ended.released)
+		}
+	}
+}

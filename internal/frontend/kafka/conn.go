@@ -52,6 +52,8 @@ type conn struct {
 	partitions map[api.Shard]*partition
 	// ahead, if set, is to run once the response has been sent.
 	ahead func()
+	// preparedFor is the byteLimit by which it last read ahead.
+	preparedFor int
 	// confirmed is when the validator last proved to be current, and drained when a fetch last took all that there was.
 	confirmed, drained time.Time
 	// ports are those that served readers when it was confirmed.
@@ -70,10 +72,21 @@ func (s *Server) serve(socket *limits.Conn) {
 		if c.held = 0; err == nil && c.ahead != nil {
 			c.ahead()
 			c.ahead = nil
+			c.expirePrepared()
 		}
 	}
 	if !errors.Is(err, io.EOF) && !errors.As(err, new(net.Error)) && s.running.Err() == nil {
 		s.warn("closed a Kafka client's connection", "client", socket.RemoteAddr(), "cause", err)
+	}
+}
+
+// expirePrepared frees what was read ahead, unless a request soon follows.
+func (c *conn) expirePrepared() {
+	c.expect(preparedLife)
+	if _, err := c.in.Peek(1); err != nil { // any but a timeout comes again
+		c.dropPrepared()
+		c.memory.Release()
+		c.held = 0
 	}
 }
 

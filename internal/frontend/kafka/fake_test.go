@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/feed"
@@ -17,8 +18,9 @@ type fake struct {
 	*servicetest.Fake
 	ports map[string]node.KafkaPort
 	// first is the log's own start. The archive, if there is one, has all before it.
-	first   uint64
-	archive *servicetest.Fake
+	first        uint64
+	archive      *servicetest.Fake
+	downloadTime time.Duration
 	// restored begins an epoch at the log's end, in which no consumer can make itself.
 	restored bool
 	// barred is why no token may work the consumer.
@@ -26,6 +28,8 @@ type fake struct {
 
 	mu     sync.Mutex
 	shards []api.ShardStatus
+	// released is the last save that ended a lease.
+	released api.Save
 }
 
 var errNoConsumer = api.Errorf(api.NotFound, "no consumer has that name")
@@ -103,6 +107,9 @@ func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, s := range saves {
+		if s.Release {
+			f.released = s
+		}
 		shard := &f.shards[s.Shard]
 		if shard.Cursor.Position != s.Cursor.Position {
 			shard.Moved = 0
@@ -118,6 +125,7 @@ func (f *fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed 
 	} else if err := f.archive.Failure.Load(); err != nil {
 		return nil, err
 	}
+	time.Sleep(f.downloadTime)
 	return f.archive, nil
 }
 

@@ -25,6 +25,10 @@ const (
 	failurePause = 100 * time.Millisecond
 	// fetchedCost is the memory for each byte fetched, which is in two buffers that may be half empty.
 	fetchedCost = 4
+	// partitionOverhead is more than a partition takes in a response besides its records, even with a marker.
+	partitionOverhead = 128
+	// preparedLife is how long a response that was read ahead waits for its request.
+	preparedLife = time.Second
 	// Partitions within so many records of each other go on together, so that each batch is unpacked once.
 	abreast = 1 << 14
 )
@@ -47,6 +51,9 @@ func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
 	response, parts, err := layOut(r)
 	if err != nil {
 		return nil, err
+	}
+	if byteLimit(r, parts) < c.preparedFor {
+		c.dropPrepared()
 	}
 	c.open(parts)
 	pause.For(c.running, min(time.Until(deadline), drainEvery-time.Since(c.drained)))
@@ -78,6 +85,10 @@ func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
 
 // readAhead prepares the next response while the client is busy with the last.
 func (c *conn) readAhead(parts []*fetching, r *kmsg.FetchRequest) {
+	if quota := &c.options.Budget.Bytes; quota.Used() > quota.Limit()/4 { // the rest of Kafka's half is for what clients ask for
+		return
+	}
+	c.preparedFor = byteLimit(r, parts)
 	last, _ := c.svc.Applied()
 	c.readThrough(last, parts, new(0), r)
 	for _, f := range parts {
@@ -194,10 +205,32 @@ func (c *conn) fill(parts []*fetching, r *kmsg.FetchRequest, deadline time.Time)
 	}
 }
 
-// readThrough always reads on in the partition that is furthest behind. It counts the
-// response's bytes, and reports whether it has read all up to a position, but for failures.
+// byteLimit is what a response may hold in records, so that the whole of it keeps within the client's limit.
+func byteLimit(r *kmsg.FetchRequest, parts []*fetching) int {
+	return min(int(r.MaxBytes)-len(parts)*partitionOverhead, api.MaxPageBytes)
+}
+
+// readThrough counts the response's bytes, and reports whether it has read all up to a position, but for failures.
+// Partitions in the log go first, so that they wait for no download, and leave half of the room to those in the archive.
 func (c *conn) readThrough(last uint64, parts []*fetching, bytes *int, r *kmsg.FetchRequest) (whole bool) {
-	behind := slices.DeleteFunc(slices.Clone(parts), func(f *fetching) bool { return f.err != nil })
+	var live, archived []*fetching
+	for _, f := range parts {
+		if f.err == nil && f.reader.Next < c.svc.First() {
+			archived = append(archived, f)
+		} else if f.err == nil {
+			live = append(live, f)
+		}
+	}
+	limit := byteLimit(r, parts)
+	if len(archived) == 0 {
+		return c.readAbreast(last, live, bytes, limit)
+	}
+	whole = c.readAbreast(last, live, bytes, limit/2)
+	return c.readAbreast(last, archived, bytes, limit) && whole
+}
+
+// readAbreast always reads on in the partition that is furthest behind.
+func (c *conn) readAbreast(last uint64, behind []*fetching, bytes *int, limit int) (whole bool) {
 	whole = true
 	for began := time.Now(); ; {
 		if behind = slices.DeleteFunc(behind, func(f *fetching) bool { return f.err != nil || f.reader.Next > last }); len(behind) == 0 {
@@ -205,9 +238,9 @@ func (c *conn) readThrough(last uint64, parts []*fetching, bytes *int, r *kmsg.F
 		}
 		f := slices.MinFunc(behind, func(a, b *fetching) int { return cmp.Compare(a.reader.Next, b.reader.Next) })
 		var n int
-		n, f.err = c.read(f.partition)
+		n, f.err = c.read(f.partition, room{limit - *bytes, *bytes == 0})
 		// The piece that finds no room is paid for by the reader's place, as a tail's is.
-		if *bytes += n; n > 0 && (*bytes >= min(int(r.MaxBytes), api.MaxPageBytes) || !c.hold(n*fetchedCost)) || time.Since(began) > searchTime {
+		if *bytes += n; n > 0 && !c.hold(n*fetchedCost) || f.leftOut != 0 || time.Since(began) > searchTime {
 			return false
 		}
 		if n > 0 && len(f.fetched())+n > int(f.asked.PartitionMaxBytes) {

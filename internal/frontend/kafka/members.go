@@ -33,6 +33,8 @@ type members struct {
 	all        []*member
 	generation int32
 	phase      phase
+	// protocol is the generation's way of assigning.
+	protocol string
 	// phaseEnds is when those who hold up a rebalance are dropped.
 	phaseEnds time.Time
 	// charge takes or returns memory. It never fails to return it.
@@ -126,7 +128,7 @@ func (g *members) join(now time.Time, r *kmsg.JoinGroupRequest, answer chan<- km
 	m.dismiss(now, rebalanceInProgress)
 	m.protocols, m.joinBytes, m.joined = r.Protocols, cost, answer
 	m.session, m.rebalanceTime = timeoutsOf(r)
-	if r.MemberID == "" {
+	if r.MemberID == "" && !g.succeed(now, m) {
 		g.all = append(g.all, m)
 		g.drop(now, fencedInstanceID, func(other *member) bool { return other != m && replaced(other) })
 	}
@@ -134,6 +136,19 @@ func (g *members) join(now time.Time, r *kmsg.JoinGroupRequest, answer chan<- km
 		g.rebalance(now)
 	}
 	return noError
+}
+
+// succeed gives a static member that has restarted its old place in a stable group, and reports whether it could.
+func (g *members) succeed(now time.Time, m *member) bool {
+	at := slices.IndexFunc(g.all, func(old *member) bool { return old.isInstance(m.instance) })
+	if _, offers := m.metadata(g.protocol); at < 0 || g.phase != stable || !offers {
+		return false
+	}
+	// If it led, this names its old ID, so that it does not deal the partitions out again.
+	m.joined <- kmsg.JoinGroupResponse{Generation: g.generation, Protocol: new(g.protocol), LeaderID: g.all[0].id, MemberID: m.id}
+	g.charge(-g.all[at].joinBytes)
+	m.joined, m.heard, m.assignment, g.all[at] = nil, now, g.all[at].assignment, m
+	return true
 }
 
 // commonProtocol picks the first of those offered that the others offer too.
@@ -176,6 +191,7 @@ func (g *members) rebalance(now time.Time) {
 	g.generation++
 	g.enter(now, assigning)
 	protocol, _ := commonProtocol(g.all[0].protocols, g.all) // each join has made sure of one
+	g.protocol = protocol
 	var listed []kmsg.JoinGroupResponseMember
 	for _, m := range g.all {
 		metadata, _ := m.metadata(protocol)

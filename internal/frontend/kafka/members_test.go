@@ -99,3 +99,20 @@ func TestAfterAnyComingsAndGoingsTheLivingShareThePartitionsAndTheRestAreFenced(
 		}
 	}
 }
+
+func TestAStaticMemberRestartsWithNoRebalance(t *testing.T) {
+	g, now := &members{charge: func(int) bool { return true }}, time.Unix(0, 0)
+	living := []*joiner{{instance: new("leader")}, {instance: new("other")}}
+	for i := range 20 {
+		living[i%2].step(g, now)
+	}
+	for _, old := range living {
+		next := &joiner{instance: old.instance}
+		for range 3 {
+			next.step(g, now)
+		}
+		if next.assignment == "" || next.assignment != old.assignment || next.generation != old.generation || old.mayCommit(g, now) {
+			t.Errorf("%+v came back as %+v", old, next)
+		}
+	}
+}

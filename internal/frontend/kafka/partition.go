@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"cmp"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
@@ -20,8 +22,28 @@ type partition struct {
 	// batches has what is yet to be sent, if anything. It answers a fetch at the offset from, and ends just before next.
 	batches    *[]byte
 	from, next int64
+	// unsent is the position from which the batches were read.
+	unsent uint64
+	// While a piece is read, room is what the answer has left, and leftOut the first position that did not fit.
+	room    room
+	leftOut uint64
 	// failedAhead is for the next fetch to report.
 	failedAhead error
+}
+
+// room is what an answer may still take. As in Kafka, its first record is taken whatever the size.
+type room struct {
+	bytes int
+	empty bool
+}
+
+func (p *partition) encode(piece []byte, r *api.Record) []byte {
+	fits := len(piece)+len(r.Payload)+recordOverhead <= p.room.bytes || p.room.empty && len(piece) == 0
+	if !fits || p.leftOut != 0 {
+		p.leftOut = cmp.Or(p.leftOut, r.Position)
+		return piece
+	}
+	return p.batcher.add(piece, r)
 }
 
 // openPartition needs a validator that has just proved current, by listing the consumers.
@@ -40,7 +62,7 @@ func (c *conn) openPartition(shard api.Shard, offset int64, consumers []api.Cons
 		return nil, errUndone
 	}
 	p.reader, err = feed.Open(c.running, c.svc, c.options.Budget, feed.Request{
-		Token: c.token, Filter: api.Filter{Shard: shard}, Encode: p.batcher.add,
+		Token: c.token, Filter: api.Filter{Shard: shard}, Encode: p.encode,
 		Start: service.Start{From: p.quietThrough(position, consumers) + 1, Epoch: info.Epoch, MinPosition: end.Position},
 	})
 	if err != nil {
@@ -78,12 +100,16 @@ func (c *conn) nextPiece(p *partition) (*[]byte, error) {
 }
 
 // read adds the next piece to the batches, and returns its size.
-func (c *conn) read(p *partition) (bytes int, err error) {
+func (c *conn) read(p *partition, left room) (bytes int, err error) {
+	if p.room, p.leftOut = left, 0; p.batches == nil {
+		p.unsent = p.reader.Next
+	}
 	piece, err := c.nextPiece(p)
 	if err != nil {
 		return 0, err
 	}
 	defer limits.PutBuffer(piece)
+	p.reader.Next = cmp.Or(p.leftOut, p.reader.Next)
 	if p.reader.Cursor().Epoch != p.batcher.numbering.epoch() {
 		return 0, errEpochUnsure
 	} else if len(*piece) == 0 {
@@ -131,6 +157,16 @@ func (c *conn) recycleBatches() {
 	for _, p := range c.partitions {
 		p.recycle()
 		p.from = p.next
+	}
+}
+
+// dropPrepared takes each partition back to where it was before readAhead.
+func (c *conn) dropPrepared() {
+	for _, p := range c.partitions {
+		if p.batches != nil {
+			p.recycle()
+			p.reader.Next, p.next, p.failedAhead = p.unsent, p.from, nil
+		}
 	}
 }
 
