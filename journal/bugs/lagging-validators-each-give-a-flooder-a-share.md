@@ -12,7 +12,7 @@ An ingress charges gateways from its own log. While that was behind, it charged 
 
 ## The fix
 
-Such an ingress says so in its reports. The leader's grants to it then list who has committed through the other sessions, and it charges those. A flooder now gets 1.0 shares. A leader or ingress of an earlier release ignores the new fields, and behaves as before.
+Such an ingress says so in its reports. The leader's grants to it then list who has committed through the other sessions, and it charges those. A flooder now got 1.0 shares in one run, and 1.4 to 1.6 in four on an overloaded host. A leader or ingress of an earlier release ignores the new fields, and behaves as before.
 
 ## What else was considered
 

@@ -20,7 +20,7 @@ We first passed over a relay after its first failure. On noisy hosts that sent m
 
 ## What it cost
 
-The leader sends those copies itself, as it did on request before. Each new trial of the relay still delays a few commits, at last once a minute.
+The leader sends those copies itself, as it did on request before. Goodput can still fall to a fifth for about 3 s after the cut, since the first failure is not enough. Each new trial of the relay still delays a few commits, at last once a minute.
 
 ## Tests
 
