@@ -81,7 +81,8 @@ func newCluster(t *testing.T, s scenario) *cluster {
 func (c *cluster) elect(term uint64, inherited *wire.Grant) {
 	c.leader = ingress.Leader{Name: "a", Term: term}
 	c.sequencer = sequencer.New(c.time(), sequencer.Options{
-		State: &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget, Inherited: inherited,
+		ConfirmLeader: func(done func(bool)) { done(true) },
+		State:         &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget, Inherited: inherited,
 		FirstDelay: c.emptyDelay(), Distances: c.replicas, SyncGap: c.syncGap, SyncDelay: c.syncDelay, Quota: c.disks[0].spacing.Quota,
 		Go:        func(_ host.Worker, work, done func()) { work(); done() },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },

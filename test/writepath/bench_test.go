@@ -115,7 +115,8 @@ func newPipe(b *testing.B, gateways int, starved bool) *pipe {
 	}
 	p.state.Restore(snapshot)
 	p.sequencer = sequencer.New(p.now, sequencer.Options{
-		State: &p.state, Index: p, Target: flow.DefaultTarget, Distances: &world{}, FirstDelay: commitTime,
+		ConfirmLeader: func(done func(bool)) { done(true) },
+		State:         &p.state, Index: p, Target: flow.DefaultTarget, Distances: &world{}, FirstDelay: commitTime,
 		Inherited: &wire.Grant{WindowBytes: 1 << 30, TurnaroundMicros: 100_000},
 		SyncGap:   func() (gap, sync time.Duration) { return 0, 0 },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },

@@ -89,7 +89,8 @@ func newWorld(t *testing.T, seed uint64, reached map[string]int) *world {
 	w.falseMatches, w.drops = pick(w.random, 0, 0, 0.05, 1), pick(w.random, 0, 0, 0.05)
 	w.found()
 	w.sequencer = sequencer.New(w.now, sequencer.Options{
-		State: &w.state, Index: w, Propose: w.propose, Target: flow.DefaultTarget, FirstDelay: time.Millisecond, Distances: w,
+		ConfirmLeader: func(done func(bool)) { done(true) },
+		State:         &w.state, Index: w, Propose: w.propose, Target: flow.DefaultTarget, FirstDelay: time.Millisecond, Distances: w,
 		SyncGap:   func() (gap, sync time.Duration) { return 0, 0 },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Go:        w.start, WorkerBytes: pick(w.random, 1, 1, 0),

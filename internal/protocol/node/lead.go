@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/protocol/consensus"
+	"github.com/weirlog/weir/internal/protocol/ingress"
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/rank"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
@@ -44,7 +45,8 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 	n.clock.compare(now, true) // the first batch may come before the next tick
 	return sequencer.New(now, sequencer.Options{
 		State: n.State, Index: n.index, Propose: n.raft.Propose, Send: n.send, Go: n.options.Host.Go,
-		WorkerBytes: n.options.WorkerBytes, Timings: n.options.Timings,
+		ConfirmLeader: func(done func(bool)) { n.raft.ConfirmLeader(n.options.Now().Add(ingress.WriteTimeout), done) },
+		WorkerBytes:   n.options.WorkerBytes, Timings: n.options.Timings,
 		TimeOfDay: func(now time.Time) (time.Time, bool) {
 			span, agreed := n.clock.Read(now)
 			return span.Earliest, agreed

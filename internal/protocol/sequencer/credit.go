@@ -108,7 +108,7 @@ func (s *Sequencer) nextGrant(now time.Time, session *session) *wire.Grant {
 		Epoch: s.State.Cluster().GetEpoch(), Level: uint32(s.State.Level()), Pack: s.State.Level() >= record.Level4 && !now.Before(session.packsAgainAt),
 		Session: session.id, Number: session.grants, Receipts: session.receipts, Charges: session.charges,
 		Ceiling: wire.AmountOf(session.ceiling), Carried: wire.AmountOf(session.carried()), Stop: c.stop,
-		LookupBytes: session.aside.Bytes, Backlog: wire.AmountOf(s.backlog()),
+		LookupBytes: session.aside.Bytes + session.withheld.bytes, Backlog: wire.AmountOf(s.backlog()),
 	}
 	if grant.Taken = new(session.next); s.ApplierWait != nil {
 		grant.ApplierWaitMicros = s.ApplierWait(now).Microseconds()

@@ -61,3 +61,38 @@ func TestAnOrderTreatsAHiddenIDAsAnUnusedOne(t *testing.T) {
 		t.Errorf("a later key's ID got %q, and an unused one %q", hidden, unused)
 	}
 }
+
+func TestOnlyALeaderThatIsConfirmedAfterARepeatTellsOfItsRecord(t *testing.T) {
+	c := newScript(t)
+	c.send("b", writeOf(1, 1, "applied"))
+	c.applyAll()
+	c.send("b", writeOf(1, 2, "committed"))
+	c.commitAll()
+
+	c.cutOff = true
+	c.send("a", writeOf(1, 1, "guess"))
+	c.endLookups()
+	c.send("a", writeOf(1, 2, "committed"))
+	c.expect("a")
+	for i, step := range []struct {
+		leads bool
+		told  []string
+	}{{true, []string{"#0 conflict at 1"}}, {false, nil}, {true, []string{"#1 duplicate at 2"}}} {
+		c.confirmations[i](step.leads)
+		c.wait(0)
+		c.expect("a", step.told...)
+	}
+	c.expectDrained()
+}
+
+func TestADuplicateIsToldNoLaterThanTheCommitOfTheWriteBehindIt(t *testing.T) {
+	c := newScript(t)
+	c.send("b", writeOf(1, 1, "first"))
+	c.commitAll()
+	c.cutOff = true
+	c.forwardChain("a", 1, 0, writeOf(1, 1, "first"), writeOf(1, 2, "second"))
+	c.wait(0)
+	c.expect("a")
+	c.commitAll()
+	c.expect("a", "#0 duplicate at 1", "#1 committed at 2")
+}

@@ -125,17 +125,7 @@ func (r *run) settle() {
 	r.stage = settled
 	session, size := r.session, r.size()
 	session.held, session.account.held = session.held.Minus(size), session.account.held.Minus(size)
-	if !session.open() {
-		return
+	if session.open() {
+		session.queueReceipt(r)
 	}
-	if n := len(session.receipts); n > 0 {
-		last := session.receipts[n-1]
-		count := uint64(last.Count)
-		if last.Verdict == r.verdict && last.First+count == r.number() && last.Position+count == r.position {
-			last.Count += uint32(r.count())
-			return
-		}
-	}
-	session.receipts = append(session.receipts,
-		&wire.Receipt{First: r.number(), Count: uint32(r.count()), Verdict: r.verdict, Position: r.position})
 }

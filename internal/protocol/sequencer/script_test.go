@@ -46,6 +46,10 @@ type script struct {
 	lookupErr  error
 	jobs       []func()
 
+	// While it is cut off, confirmations wait.
+	cutOff        bool
+	confirmations []func(bool)
+
 	ingresses map[string]*ingress
 	sessions  uint64
 }
@@ -83,7 +87,7 @@ func newScriptAt(t *testing.T, level record.Level) *script {
 	c.s = New(c.now, Options{
 		State: cluster, Index: c, Propose: c.propose, Send: c.deliver, Target: flow.DefaultTarget, FirstDelay: time.Millisecond,
 		Distances: oneHost{}, SyncGap: func() (gap, sync time.Duration) { return 0, 0 },
-		Go:        c.start,
+		Go: c.start, ConfirmLeader: c.confirmLeader,
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now.Add(c.clockOffset), !c.clocksDisagree },
 	})
 	for i := range gatewayCount {
@@ -92,6 +96,14 @@ func newScriptAt(t *testing.T, level record.Level) *script {
 	c.open("a")
 	c.open("b")
 	return c
+}
+
+func (c *script) confirmLeader(done func(bool)) {
+	if c.cutOff {
+		c.confirmations = append(c.confirmations, done)
+	} else {
+		done(true)
+	}
 }
 
 func publicKey(seed byte) []byte {

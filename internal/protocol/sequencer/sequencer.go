@@ -42,6 +42,8 @@ type Options struct {
 	Send    func(peer string, lane wire.Lane, m *wire.Message)
 	Go      func(worker host.Worker, work, done func())
 	Timings host.Timings
+	// ConfirmLeader calls done(true) once a majority has known no later term at some time after the call.
+	ConfirmLeader func(done func(leads bool))
 	// TimeOfDay is the time that a majority's clocks have reached, if they agree.
 	TimeOfDay func(now time.Time) (t time.Time, agreed bool)
 
@@ -149,6 +151,7 @@ func (s *Sequencer) Advance(now time.Time, situation Situation) (next time.Time)
 	if !situation.Pause {
 		next = s.propose(now)
 	}
+	s.advanceWithheld()
 	s.grant(now, situation)
 	return next
 }

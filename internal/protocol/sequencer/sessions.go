@@ -40,6 +40,7 @@ type session struct {
 	grants    uint64
 	grantedAt time.Time
 	receipts  []*wire.Receipt
+	withheld  withheld
 
 	// While the ingress says that it is behind, charges gather for its next grant.
 	behind  bool
