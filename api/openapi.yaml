@@ -519,7 +519,7 @@ components:
         - time_us: when it counted, in microseconds since 1970. It must rise, since only the latest report is kept. The default is the time of arrival.
 
         A report that cannot be read is ignored, and the answer's Weir-Outbox-Error header says why.
-      schema: {type: string, example: "waiting=120, oldest_ms=3400, source=7"}
+      schema: {type: string, example: "waiting=120, oldest_ms=3400, source=7, time_us=1893456000000000"}
     from:
       name: from
       in: query

@@ -22,7 +22,7 @@ func create(cfg Config) error {
 	}
 	f, err := openFolder(&cfg)
 	if err == nil {
-		err = cmp.Or(f.create(&cfg), f.watched.Close())
+		err = cmp.Or(f.create(&cfg), f.close())
 	}
 	if err != nil {
 		return fmt.Errorf("outbox %s: %w", cfg.Dir, err)

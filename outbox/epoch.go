@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/weirlog/weir/api"
@@ -33,6 +34,7 @@ func (s *sender) followEpoch(ctx context.Context) error {
 			return nil
 		}
 		r := recovery{sender: s, epoch: epoch, kept: map[uint64]uint64{}}
+		r.salvaged = slices.ContainsFunc(info.Recoveries, func(began api.Recovery) bool { return began.Epoch == epoch && !began.Cut })
 		if err := r.run(ctx); err != nil && !endsEpoch(err) {
 			return err
 		}
@@ -43,6 +45,8 @@ func (s *sender) followEpoch(ctx context.Context) error {
 type recovery struct {
 	*sender
 	epoch uint64
+	// salvaged means that the log may have kept records beyond some that it lost.
+	salvaged bool
 
 	mu sync.Mutex
 	// kept is the last position that is unchanged since each earlier epoch.
@@ -63,10 +67,13 @@ func (r *recovery) run(ctx context.Context) error {
 		if t.RecoverFrom == 0 {
 			t.yieldToVoids()
 		}
-		t.HoldsVoids = true
+		t.HoldsVoids, t.DoubtFrom = true, min(cmp.Or(t.DoubtFrom, kept+1), kept+1)
 		t.RecoverFrom, t.Lineage.From, t.Upgrade.CheckedAt = kept+1, min(t.Lineage.From, kept+1), min(t.Upgrade.CheckedAt, kept+1)
 	})
 	if err != nil {
+		return err
+	}
+	if err := r.revise(ctx, func(t *tx, after rowKey) []row { return t.committedPast(kept, after, stepRows) }, r.judge); err != nil {
 		return err
 	}
 	if err := r.revise(ctx, (*tx).turnedDownRows, r.turnDownAgain); err != nil {
@@ -76,13 +83,17 @@ func (r *recovery) run(ctx context.Context) error {
 	if err := r.revise(ctx, func(t *tx, after rowKey) []row { return t.stuckRows(after, stepRows) }, r.findAgain); err != nil {
 		return err
 	}
-	if err := r.revise(ctx, func(t *tx, after rowKey) []row { return t.committedPast(kept, after, stepRows) }, r.judge); err != nil {
-		return err
-	}
 	if err := r.revise(ctx, unsettled(func(r record) bool { return r.key().inherited() && r.has(firstLeftBit) }), r.chooseID); err != nil {
 		return err
 	}
-	if err := r.store.do(func(t *tx) { t.Epoch, t.RecoverFrom, t.Ages.Expired = r.epoch, 0, min(t.Ages.Expired, kept) }); err != nil {
+	if err := r.clearDoubts(ctx, doubtsBeforeSending); err != nil {
+		return err
+	}
+	err = r.store.do(func(t *tx) {
+		t.Epoch, t.RecoverFrom, t.Ages.Expired = r.epoch, 0, min(t.Ages.Expired, kept)
+		t.Resent = resent{Watched: r.salvaged && !r.cfg.Unordered}
+	})
+	if err != nil {
 		return err
 	}
 	held = r.store.summary()
@@ -102,7 +113,7 @@ func (r *recovery) keptSince(ctx context.Context, epoch uint64) (kept uint64, er
 	return kept, err
 }
 
-// judge sends again what may be gone.
+// judge sends again what may be gone. It needs no lookup.
 func (r *recovery) judge(ctx context.Context, old row) (row, error) {
 	switch kept, err := r.keptSince(ctx, old.Epoch); {
 	case err != nil || old.Position <= kept:
@@ -116,7 +127,7 @@ func (r *recovery) judge(ctx context.Context, old row) (row, error) {
 		old.wasPaid = !old.key.inherited()
 		return old.in(Waiting), nil
 	}
-	return r.findAgain(ctx, old)
+	return old, nil // and it is in doubt
 }
 
 // turnDownAgain has a void sent if what made a name's answer final has gone with its epoch.

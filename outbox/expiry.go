@@ -89,7 +89,7 @@ const saveRanEvery = 10 * time.Minute
 
 func (e *expiry) inEpoch(epoch uint64, run func(*tx)) error {
 	return e.store.do(func(t *tx) {
-		if t.Epoch == epoch {
+		if t.Epoch == epoch && t.DoubtFrom == 0 {
 			run(t)
 		}
 	})

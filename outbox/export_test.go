@@ -97,5 +97,5 @@ func (c Config) CreateOld(rows []OldRow, facts string) error {
 			}
 		}
 	})
-	return errors.Join(err, s.close(), f.watched.Close())
+	return errors.Join(err, s.close(), f.close())
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/outbox/internal/firststore"
 	"github.com/weirlog/weir/outbox/internal/mirror"
@@ -35,6 +37,7 @@ var errNoStore = errors.New("its store is missing, or both copies of the catalog
 type folder struct {
 	disk.FS
 	watched *disk.Watched
+	holder  *holder
 	path    string
 }
 
@@ -54,8 +57,17 @@ func openFolder(cfg *Config) (*folder, error) {
 	if cfg.wrap != nil {
 		f.FS = cfg.wrap(watched)
 	}
+	var stat unix.Statfs_t
+	if err = unix.Statfs(path, &stat); err == nil && isRemote(&stat) {
+		f.holder, err = hold(path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, watched.Close())
+	}
 	return f, nil
 }
+
+func (f *folder) close() error { return errors.Join(f.holder.release(), f.watched.Close()) }
 
 // survey returns the names in the store's folder, and whether the file beside it says that there must be a store.
 func (f *folder) survey(dir string) (names []string, used bool, err error) {

@@ -53,13 +53,16 @@ type summary struct {
 type facts struct {
 	Gateway string    `json:"gateway"`
 	LogID   api.LogID `json:"log_id"`
-	// Epoch is the one that every stored position belongs to.
+	// Epoch is the one that every stored position belongs to, unless it is in doubt.
 	Epoch   uint64  `json:"epoch"`
 	Binding binding `json:"binding"`
 	Ages    ages    `json:"ages"`
 	Upgrade upgrade `json:"upgrade"`
 	// RecoverFrom, unless it is zero, is the first position that an unfinished recovery has put in doubt.
 	RecoverFrom uint64 `json:"recover_from,omitempty"`
+	// DoubtFrom, unless it is zero, is the first at which a commit of an earlier epoch may have yet to be looked up.
+	DoubtFrom uint64 `json:"doubt_from,omitempty"`
+	Resent    resent `json:"resent,omitzero"`
 	// The transfers from Yielding on, unless that is zero, wait for other outboxes' voids; see yieldToVoids.
 	Yielding rowKey `json:"yielding,omitzero"`
 	// HoldsVoids means that the voids of too old transfers wait for other outboxes' payments; see holdsVoid.

@@ -168,7 +168,7 @@ func (o *Outbox) open() (err error) {
 		return err
 	}
 	if o.store, err = o.folder.open(&o.cfg, o.watchers.wake); err != nil {
-		return errors.Join(err, o.folder.watched.Close())
+		return errors.Join(err, o.folder.close())
 	}
 	if err = o.adopt(); err != nil {
 		return errors.Join(err, o.closeStore())
@@ -183,7 +183,7 @@ func (o *Outbox) closeStore() error {
 	if errors.Is(err, errStalled) {
 		return err
 	}
-	return cmp.Or(err, o.folder.watched.Close())
+	return cmp.Or(err, o.folder.close())
 }
 
 // Format keeps the key's secret out of anything that prints an Outbox.

@@ -267,7 +267,10 @@ func (p *pass) conclude(ctx context.Context, takenRows []*takenRow, err error) e
 		}
 	}
 	switch {
-	case errors.Is(err, context.Canceled), client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):
+	case client.HasReason(err, api.Conflict):
+		p.lookAhead(ctx, takenRows)
+		return nil
+	case errors.Is(err, context.Canceled), client.HasReason(err, api.TooOld):
 		return nil
 	case client.HasReason(err, client.ProxyLimit):
 		c := takenRows[slices.IndexFunc(takenRows, func(c *takenRow) bool { return !c.Committed() })]

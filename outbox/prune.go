@@ -22,7 +22,7 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 		for _, r := range rows {
 			switch after = r.key; {
 			case r.AcceptedAt.Before(which.Before):
-				if which.takes(&r, t.Ages.Expired, t.now.Add(-o.cfg.Keep)) {
+				if !t.doubts(&r, t.Epoch) && which.takes(&r, t.Ages.Expired, t.now.Add(-o.cfg.Keep)) {
 					t.replace(r, row{})
 					pruned++
 				}

@@ -79,6 +79,11 @@ func (o *Outbox) putSome(answers []Transfer, items []Item) ([]Transfer, error) {
 	last := len(answers) - 1
 	if item := &checked[len(rows)-1]; errors.Is(refusal, errAskLog) {
 		answers[last], refusal = o.answerFromLog(item, answers[last].State)
+	} else if errors.Is(refusal, errInDoubt) {
+		if err := o.clearDoubt(item.Name); err != nil {
+			return append(answers[:last], Transfer{}), err
+		}
+		return o.putSome(answers[:last], items[len(rows)-1:len(rows)])
 	}
 	return answers, cmp.Or(refusal, answers[last].Refusal())
 }

@@ -139,13 +139,21 @@ func (o *Outbox) ask(name Name, run func(*tx, row) (row, error)) (Transfer, erro
 	if err != nil {
 		return Transfer{}, err
 	}
+	if errors.Is(refusal, errInDoubt) {
+		if err := o.clearDoubt(name); err != nil {
+			return Transfer{}, err
+		}
+		return o.ask(name, run)
+	}
 	return r.transfer(), refusal
 }
 
-// rowOf returns the zero row if the reference has none, and an error if it has another time.
+// rowOf returns the zero row if the reference has none, and an error if it has another time or is in doubt.
 func (t *tx) rowOf(name Name) (row, error) {
 	r, _ := t.find(name.Reference)
-	if r.Created.IsZero() || r.Created.Equal(name.Created) {
+	if t.RecoverFrom == 0 && t.doubts(&r, t.Epoch) {
+		return r, errInDoubt
+	} else if r.Created.IsZero() || r.Created.Equal(name.Created) {
 		return r, nil
 	}
 	return r, api.FieldErrorf(api.Conflict, "created", "reference %q was created at %s; give that same time in every request",

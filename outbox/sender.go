@@ -108,6 +108,7 @@ func (s *sender) sendInEpoch(ctx context.Context) {
 	senders, sending := errgroup.WithContext(ctx)
 	senders.Go(func() error { return s.repeat(sending, s.sendTransfers) })
 	senders.Go(func() error { return s.repeat(sending, s.sendVoids) })
+	senders.Go(func() error { return s.repeat(sending, s.clearLastDoubts) })
 	senders.Go(func() error { return s.endYield(sending) })
 	senders.Go(func() error {
 		await(sending, s.newEpoch)

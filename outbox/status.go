@@ -79,6 +79,9 @@ func (o *Outbox) Status() Status {
 	report(forgot)
 	report(o.store.overtaken.problem())
 	report(o.store.reversed.problem())
+	if held.DoubtFrom != 0 && held.RecoverFrom == 0 {
+		report(errInDoubt)
+	}
 	if o.sender.oldOutboxRuns.Load() {
 		report(errOldOutboxRuns)
 	}

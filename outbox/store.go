@@ -14,7 +14,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
@@ -43,7 +42,7 @@ var errStalled = fmt.Errorf("its disk has not answered for %d seconds", stallSec
 // that a power cut could undo. It never tries anything again: its first error stops it.
 type store struct {
 	sizes
-	folder disk.FS
+	folder *folder
 	log    *slog.Logger
 	// notice tells of damage, overtaken of cancellations that a restore has reversed, and reversed of other such answers.
 	notice, overtaken, reversed *notice
@@ -240,6 +239,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 		g.changes = append(append(g.changes, newFacts), text...)
 	}
 	changed := len(g.changes) > 0
+	g.fail(s.folder.holder.check())
 	if changed && g.err == nil {
 		g.Frames++
 		g.fail(s.journal.Append(mirror.Frame{Number: g.Frames, Bulk: g.payloads, Changes: s2.Encode(nil, g.changes)}))
@@ -257,7 +257,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 			if err == nil {
 				err = s.syncPoint.set(s.folder, s.journalNumber, encodeSyncPoint(g.Frames, s.salt()))
 			}
-			if err != nil {
+			if err = cmp.Or(err, s.folder.holder.check()); err != nil {
 				synced <- err
 				return
 			}

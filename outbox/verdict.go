@@ -40,6 +40,8 @@ type takenRow struct {
 	row row
 	// dropped means that it needs no further attempt.
 	dropped bool
+	// asked means that lookAhead has been past it.
+	asked bool
 	// noted means that its commit is on the way to the store.
 	noted atomic.Bool
 }
@@ -146,6 +148,8 @@ func (t *tx) settle(r row, v verdict) {
 		t.post(t.store.overtaken, "Reference %q is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
 	case paid && r.turnedDown:
 		t.post(t.store.reversed, "Reference %q was too old, and is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
+	case v.state == Committed && r.wasPaid:
+		t.noteResent(r, v.position)
 	case v.state == Cancelled && r.wasPaid && r.State == Waiting:
 		t.post(t.store.reversed, "Reference %q was paid, and is cancelled at position %d in epoch %d.", r.Reference, v.position, v.epoch)
 	}
@@ -185,7 +189,9 @@ func (s *sender) revise(ctx context.Context, source func(t *tx, after rowKey) []
 		lookups.SetLimit(lookupsAtOnce)
 		for i := range next {
 			lookups.Go(func() (err error) {
-				next[i], err = judge(ctx, old[i])
+				if err = ctx.Err(); err == nil {
+					next[i], err = judge(ctx, old[i])
+				}
 				return err
 			})
 		}

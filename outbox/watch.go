@@ -70,9 +70,9 @@ func (s *sender) surelyOlder(moment time.Time, age time.Duration) bool {
 }
 
 // stuck counts the accepted transfers that may be missing from the log, though they do not wait.
-// A notice counts as one, since nobody can tell for how many it stands.
+// A notice or a doubt counts as one, since nobody can tell for how many it stands.
 func (s *sender) stuck(held *summary) int64 {
-	if s.store.notice.stands() {
+	if s.store.notice.stands() || held.DoubtFrom != 0 && held.RecoverFrom == 0 {
 		return held.Lost + held.TooOld + 1
 	}
 	return held.Lost + held.TooOld

@@ -1,15 +1,23 @@
-# An outbox no longer reports that a salvage has put its transfers out of order (open)
+# An outbox did not report that a salvage had put its transfers out of order
 
-Found by a black-box test by a model that had not written the code. It is the harm of journal/bugs/trim-hides-a-salvages-disorder, which now needs no trim.
+Found by a black-box test by a model that had not written the code.
 
-An outbox pays 60 transfers. A salvage loses the eleventh, which the outbox sends again behind the sixtieth, as a charge might follow its refund. `problems` stays empty. Release 0.4.0 had `out_of_order` for this.
+## How it showed
 
-It showed in 2 of 2 runs, and not with `--control`.
+A salvage lost the eleventh of 60 transfers. The outbox sent it again behind the sixtieth, and listed no problem. Release 0.4.0 did.
 
-Cause: c06aff3c removed the report with its tests.
+## Cause
 
-Fix: in a recovery, list a problem if a row is sent again while a later row keeps its position.
+c06aff3c removed the report with its tests.
+
+## Fix
+
+After a salvage, a payment that keeps a position below that of the one before it puts both in the notice `REVERSED` (`outbox/resent.go`).
 
 ## Test
 
-`test/known/bugs/salvage-disorders-an-outbox-unreported.py` shows it.
+`TestTransfersThatASalvagePutsOutOfOrderAreAProblem`. The script is `test/known/fixed/salvage-disorders-an-outbox-unreported.py`.
+
+## Cost
+
+One field in the catalog. Rows from before 0.5.0 have no flag to spare, and are not followed.

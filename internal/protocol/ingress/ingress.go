@@ -84,8 +84,8 @@ type Ingress struct {
 	charges     []flow.Charge // Committed's
 	numbers     []uint32      // of gateways to prefetch
 	spares      spares
-	// sendsOtherIDs holds, by gateway, the last source of reports that screenOldOutbox has cleared.
-	sendsOtherIDs map[uint32]uint32
+	// sendsOtherIDs holds, by gateway, the last sources of reports that screenOldOutbox has cleared.
+	sendsOtherIDs map[uint32][]uint32
 }
 
 // request is one call of Submit that has accepted writes.
@@ -105,7 +105,7 @@ func New(o Options) *Ingress {
 	o.PackBytes = cmp.Or(o.PackBytes, defaultPackBytes)
 	return &Ingress{
 		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
-		sendsOtherIDs: map[uint32]uint32{},
+		sendsOtherIDs: map[uint32][]uint32{},
 	}
 }
 

@@ -357,6 +357,7 @@ func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
 
 	// Another program's ID has the mark by chance.
 	want(t, send("no", 9, 0), "", "")
+	want(t, send("no", 11, 0), "", "")
 	want(t, send(old, 9, 0), "", "")
 	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
 }

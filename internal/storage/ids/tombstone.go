@@ -76,8 +76,10 @@ func datedAfter(firstHalf uint64, unixMilli int64) bool {
 	return int64(firstHalf>>16) > unixMilli+clockSlackMillis
 }
 
-// misdated reports that a tombstone was made while the validators' clocks were further ahead than they are now.
-func (x *Index) misdated(r *run) bool { return datedAfter(r.highest, x.plan.Load().HorizonMilli) }
+// misdated reports that a tombstone was made ahead, and has a limit past the horizon's date.
+func (x *Index) misdated(r *run) bool {
+	return datedAfter(r.highest, max(x.plan.Load().HorizonMilli, 0)-clockSlackMillis)
+}
 
 // tombstoneCollector needs the payloads only of the records that it keeps.
 type tombstoneCollector struct {
@@ -111,8 +113,8 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 	forget, plan := make([]sortKey, 0, batchKeys), x.plan.Load()
 	err = x.scanHeads(e, func(position uint64, h *record.Head, unixMilli int64) {
 		read += h.Size()
-		if position <= plan.Horizon { // the clocks may have been set back since the batch was dated
-			unixMilli = min(unixMilli, plan.HorizonMilli)
+		if position <= plan.Horizon { // whose date may be the present, which no limit may pass
+			unixMilli = min(unixMilli, plan.HorizonMilli-clockSlackMillis)
 		}
 		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) {
 			keep = append(keep, position)

@@ -184,3 +184,17 @@ func TestAMergeWithNoRoomKeepsNoExpiredID(t *testing.T) {
 	}
 	n.checkEvery(101)
 }
+
+func TestNoLimitFromTheLogPassesTheHorizonsDate(t *testing.T) {
+	for _, madeAhead := range []bool{false, true} {
+		n := newNode(t, newHistory(), Options{Span: 64})
+		if n.history.commitNow(1, 9_000); madeAhead {
+			n.SetPlan(Plan{RunBytes: 1, Tombstones: true})
+			n.settle(Idle)
+		}
+		n.forgetAndTrim(1)
+		if n.open(); n.isUndecided(record.Key{Gateway: 1, ID: timedID(uint64(dateAt(1)+1), 0, 0)}) {
+			t.Errorf("a new ID is too old; made ahead: %v", madeAhead)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package outbox
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/weirlog/weir/internal/base/pause"
+)
+
+// A network file system may keep a lock to the host that took it, and still report success. So an outbox on one
+// also keeps rewriting a file of its own. Another that starts takes the folder only if that file lies still, and then
+// deletes it. An outbox whose file is gone stops before its next answer, in case it was only paused.
+
+const (
+	holderPrefix = "holder-"
+	beatEvery    = time.Second
+	stillFor     = 5 * beatEvery
+)
+
+// holder is that file. A nil one stands for a folder on a local disk.
+type holder struct {
+	path    string
+	stop    context.CancelFunc
+	beating sync.WaitGroup
+}
+
+// hold makes its own file before it looks for others, so that two which start together cannot miss each other.
+func hold(folder string) (*holder, error) {
+	ctx, stop := context.WithCancel(context.Background())
+	h := &holder{path: filepath.Join(folder, holderPrefix+rand.Text()), stop: stop}
+	err := h.beat(os.O_CREATE)
+	if err == nil {
+		h.beating.Go(func() {
+			for pause.For(ctx, beatEvery) {
+				_ = h.beat(0) // check tells of a file that is gone, and the store of a disk that fails
+			}
+		})
+		err = h.displaceOthers(folder)
+	}
+	if err != nil {
+		return nil, errors.Join(err, h.release())
+	}
+	return h, nil
+}
+
+// beat opens and closes the file each time, since that is when such a file system passes changes on.
+func (h *holder) beat(flag int) error {
+	f, err := os.OpenFile(h.path, os.O_WRONLY|flag, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString(rand.Text())
+	return errors.Join(err, f.Close())
+}
+
+func (h *holder) displaceOthers(folder string) error {
+	before, err := h.others(folder)
+	for waited := time.Duration(0); err == nil && len(before) > 0 && waited < stillFor; waited += beatEvery {
+		time.Sleep(beatEvery)
+		var now map[string][]byte
+		now, err = h.others(folder)
+		for path, text := range now {
+			if !bytes.Equal(text, before[path]) {
+				return fmt.Errorf("%w, from a host that its file system's locks do not reach", ErrLocked)
+			}
+		}
+		before = now
+	}
+	for path := range before {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+func (h *holder) others(folder string) (map[string][]byte, error) {
+	entries, err := os.ReadDir(folder)
+	if err != nil {
+		return nil, err
+	}
+	texts := map[string][]byte{}
+	for _, entry := range entries {
+		if path := filepath.Join(folder, entry.Name()); strings.HasPrefix(entry.Name(), holderPrefix) && path != h.path {
+			if text, err := os.ReadFile(path); err == nil {
+				texts[path] = text
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+		}
+	}
+	return texts, nil
+}
+
+// check fails if another outbox may have read the store, and so would not know what has been written since.
+func (h *holder) check() error {
+	if h == nil {
+		return nil
+	}
+	f, err := os.Open(h.path)
+	if err != nil {
+		return fmt.Errorf("an outbox on another host may have taken the folder: %w", err)
+	}
+	return f.Close()
+}
+
+func (h *holder) release() error {
+	if h == nil {
+		return nil
+	}
+	h.stop()
+	h.beating.Wait()
+	return os.RemoveAll(h.path)
+}
