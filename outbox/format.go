@@ -139,7 +139,7 @@ type row struct {
 	wasCancelled bool
 	// turnedDown means that a caller has been told TooOld, although the log held no void for it.
 	turnedDown bool
-	// unaccepted means that it was too old when it came, and has a row only for its void.
+	// unaccepted means that it was too old when it came, or has been pruned, and has a row only for its void.
 	unaccepted bool
 	// wasPaid means that a restore has undone its payment.
 	wasPaid bool
@@ -172,6 +172,8 @@ func (r row) with(v verdict, now time.Time) row {
 	r.State, r.Position, r.Epoch, r.CommittedAt = v.state, 0, 0, time.Time{}
 	if v.position != 0 {
 		r.Position, r.Epoch, r.CommittedAt = v.position, v.epoch, now
+	} else if r.unaccepted && v.state == Cancelled { // it is kept from then on, as a void would be
+		r.CommittedAt = now
 	}
 	if v.state == Cancelled || v.state == Conflict {
 		r.payloadBytes = 0
@@ -251,7 +253,7 @@ func (r record) row() row {
 		decoded.wasPaid, decoded.turnedDown, decoded.final = r.has(wasPaidBit), r.has(turnedDownBit), r.has(finalBit)
 		decoded.unaccepted, decoded.wasCancelled, decoded.uncompared = r.has(unacceptedBit), r.has(wasCancelledBit), r.has(uncomparedBit)
 	}
-	if r.position() != 0 {
+	if r.position() != 0 || decoded.unaccepted && decoded.State == Cancelled {
 		decoded.CommittedAt, decoded.Position, decoded.Epoch = timeIn(r[38:]), r.position(), binary.BigEndian.Uint64(r[54:])
 	}
 	return decoded

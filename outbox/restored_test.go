@@ -143,3 +143,24 @@ func TestAVoidWhoseAnswerIsLostIsSentAgainAfterARestore(t *testing.T) {
 		other.wantPaid()
 	})
 }
+
+func TestATooOldTransferThatIsPrunedKeepsItsVoidForARestore(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		other := s.holdElsewhere(named("sale"))
+		s.log.Judge(always(api.Result{Outcome: api.Invalid, Reason: api.TooOld}))
+		s.put("sale")
+		time.Sleep(2 * keep)
+		s.await("sale", outbox.TooOld)
+		s.log.Judge(nil)
+		for range 2 {
+			if _, err := s.Prune(s.t.Context(), outbox.Pruning{Before: time.Now(), Lost: true}); err != nil || len(s.Status().Problems) > 0 {
+				s.t.Fatalf("it ended with %v, and the status is %+v", err, s.Status())
+			}
+		}
+		s.undoAll()
+		other.open()
+		other.wantPaid()
+		time.Sleep(2 * keep)
+		s.wantPruned(time.Now(), 1)
+	})
+}
