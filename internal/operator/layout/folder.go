@@ -115,8 +115,14 @@ func Open(dir string) (*Folder, error) {
 		return nil, fmt.Errorf("%s lacks its token or its CA", f.statePath())
 	}
 	f.noteMoves()
-	if err := f.state.Plan.check(f.Members()); err != nil {
-		return nil, fmt.Errorf("%s: %w", f.statePath(), err)
+	if len(f.Members()) == 0 {
+		return nil, fmt.Errorf("%s lists no validator", f.statePath())
+	}
+	// Two may seem to share ports, until the folder has been told that one was removed.
+	for _, m := range f.Members() {
+		if err := f.state.Plan.check([]Member{m}); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.statePath(), err)
+		}
 	}
 	return f, nil
 }

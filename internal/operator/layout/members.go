@@ -127,8 +127,8 @@ func (f *Folder) Remove(name string) error {
 	if !f.Has(name) {
 		return fmt.Errorf("%s holds no validator %q", f.dir, name)
 	}
-	if err := f.state.Plan.check(slices.DeleteFunc(f.Members(), named(name))); err != nil {
-		return err
+	if len(slices.DeleteFunc(f.Members(), named(name))) == 0 {
+		return fmt.Errorf("%s is the only validator in %s", name, f.dir)
 	}
 	f.state.Removed = appendNew(f.state.Removed, name)
 	if err := f.save(); err != nil {

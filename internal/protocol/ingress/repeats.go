@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -43,19 +44,16 @@ func accountOf(gateway uint32, repeat bool) uint32 {
 func (c *candidate) account() uint32 { return accountOf(c.gateway, c.repeat) }
 func (w *slot) account() uint32      { return accountOf(w.gateway, w.repeat) }
 
-// flagRepeats flags the candidates that may not be new. An ordered request goes by its last, so
+// flagRepeats flags the candidates that may not be new. An ordered request is new if any of it is, so
 // that a gateway can send again what it is unsure of, ahead of new writes. It runs between steps.
 func (in *Ingress) flagRepeats(g *group, s *scratch) {
 	if len(s.candidates) == 0 || !in.repeatsLately.Load() {
 		return
 	}
-	asked := s.candidates
-	if s.Order != nil {
-		asked = asked[len(asked)-1:]
-	}
-	isNew := in.areSurelyNew(g, s, asked)
+	isNew := in.areSurelyNew(g, s, s.candidates)
+	allAsNew := s.Order != nil && slices.Contains(isNew, true)
 	for i := range s.candidates {
-		s.candidates[i].repeat = !isNew[min(i, len(isNew)-1)]
+		s.candidates[i].repeat = !allAsNew && !isNew[i]
 	}
 }
 

@@ -26,7 +26,7 @@ func (t *Table) Save(at time.Time, from uint32, name Namer) (saved []Saved, next
 	now := t.moment(at)
 	next = t.walk(from, func(gateway uint32) bool {
 		for r := range t.rows(gateway) {
-			if r.source != 0 || r.waiting > 0 {
+			if r.source != 0 || r.waiting > 0 || r.flags&hadBacklog != 0 {
 				saved = append(saved, Saved{name(gateway), r.source, r.waiting, r.oldestMS, r.madeUS, now.unixMicro - (now.sinceOrigin - r.heard).Microseconds(), r.flags &^ own})
 			}
 		}
@@ -40,7 +40,7 @@ func (t *Table) Save(at time.Time, from uint32, name Namer) (saved []Saved, next
 func (t *Table) Recall(at time.Time, gateway uint32, s Saved) {
 	now := t.moment(at)
 	age := time.Duration(min(max(now.unixMicro-s.heardUS, 0)/1000, math.MaxUint32)) * time.Millisecond
-	t.merge(gateway, row{madeUS: s.madeUS, heard: now.sinceOrigin - age, waiting: s.waiting, oldestMS: s.oldestMS, source: s.source, flags: s.flags & (silent | forgotten)})
+	t.merge(gateway, row{madeUS: s.madeUS, heard: now.sinceOrigin - age, waiting: s.waiting, oldestMS: s.oldestMS, source: s.source, flags: s.flags & (silent | forgotten | hadBacklog)})
 }
 
 // SavedHeader begins the file of a log's reports. Each report then has a line.

@@ -39,9 +39,10 @@ type flags uint8
 
 // Peers exchange the first two.
 const (
-	silent    flags = 1 << iota // the outbox has sent nothing for too long since
-	forgotten                   // an operator has said that it is gone
-	own                         // this validator took the report
+	silent     flags = 1 << iota // the outbox has sent nothing for too long since
+	forgotten                    // an operator has said that it is gone
+	own                          // this validator took the report
+	hadBacklog                   // so another validator may have saved a report that this one must outlast
 )
 
 // compare orders two reports of one outbox. Of two with the same time, the one that hides less wins.
@@ -161,6 +162,9 @@ func (t *Table) drop(r *row) {
 
 func (t *Table) set(gateway uint32, r *row, next row) {
 	next.counted, next.queued, next.queuedIdle = r.counted, r.queued, r.queuedIdle
+	if r.waiting > 0 || r.flags&hadBacklog != 0 {
+		next.flags |= hadBacklog
+	}
 	*r = next
 	t.noteSender(gateway, r)
 	if first := t.first(gateway); next.waiting > 0 && !first.counted {
