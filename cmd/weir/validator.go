@@ -80,7 +80,7 @@ that lost its disk needs no command: start it again.`,
 			if err := a.changeLayout(cmd, &confirm, api.Command{AddValidator: listing}); err != nil {
 				return err
 			}
-			a.tellFolder(cmd, args[0], (*layout.Folder).Readmit)
+			a.tellFolder(cmd, args[0], func(f *layout.Folder, name string) error { return f.Readmit(name, args[1]) })
 			return nil
 		},
 	})

@@ -110,6 +110,9 @@ func describeReport(o api.SourceOutbox) string {
 	if o.Source == 0 {
 		name = "The last writer with no outbox"
 	}
+	if o.Waiting == 0 && o.OldestSeconds > 0 {
+		return fmt.Sprintf("%s was sending the last of its writes %v ago, the oldest of which had waited for %v.", name, ago, wholeSeconds(o.OldestSeconds))
+	}
 	if o.Waiting == 0 {
 		return fmt.Sprintf("%s had nothing waiting %v ago.", name, ago)
 	}

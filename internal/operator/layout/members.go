@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/weirlog/weir/internal/config"
 )
@@ -142,12 +143,15 @@ func (f *Folder) Remove(name string) error {
 	return nil
 }
 
-// Readmit undoes Remove, for a validator that returns with the files that it had.
-func (f *Folder) Readmit(name string) error {
+// Readmit undoes Remove, for a validator that returns at a peer address.
+func (f *Folder) Readmit(name, address string) error {
 	all := f.everyMember()
 	i := slices.IndexFunc(all, named(name))
 	if i < 0 || !slices.Contains(f.state.Removed, name) {
 		return nil
+	}
+	if host, _, _ := net.SplitHostPort(address); !strings.EqualFold(host, all[i].Host) && !config.IsLoopback(all[i].Host) {
+		return fmt.Errorf("it has %s at %s; put the new address in `peers` of %s, and repeat this command", name, all[i].Host, f.ConfigPath(name))
 	}
 	f.place(all[i])
 	members := f.Members()

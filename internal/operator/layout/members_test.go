@@ -56,7 +56,8 @@ func TestARemovedValidatorGetsNoKeysAndFreesItsNameAndPorts(t *testing.T) {
 		t.Errorf("the name has returned with its old key, or with the peers %v", peers)
 	}
 	check(t, f.Remove("v2"))
-	check(t, f.Readmit("v2"))
+	expectError(t, f.Readmit("v2", "10.0.0.7:7403"), "it has v2 at 10.0.0.2")
+	check(t, f.Readmit("v2", "10.0.0.2:7403"))
 	if steps := renewalSteps(f); !strings.Contains(steps, "10.0.0.2:weir-v2") || !strings.Contains(steps, "10.0.0.8:weir-v3") {
 		t.Error(steps)
 	}

@@ -59,6 +59,8 @@ func (t *Table) describe(r *row, now moment) api.SourceOutbox {
 	one := api.SourceOutbox{Source: r.source, Waiting: int64(r.waiting), ReportAgeSeconds: seconds(r.ageMS(now))}
 	if r.waiting > 0 {
 		one.OldestSeconds, one.Silent = seconds(int64(r.oldestMS)), t.summary.isSilent(r, now.sinceOrigin)
+	} else if int64(r.oldestMS) > silentAfter.Milliseconds() { // a backlog that was all under way
+		one.OldestSeconds = seconds(int64(r.oldestMS))
 	}
 	return one
 }

@@ -104,7 +104,7 @@ func (t *Table) appendRows(all *wire.Outboxes, now time.Time, gateway uint32) {
 		}
 		m.Gateways, m.Sources = append(m.Gateways, gateway), append(m.Sources, r.source)
 		m.Waiting, m.OldestMs = append(m.Waiting, r.waiting), append(m.OldestMs, r.oldestMS)
-		m.MadeUs, m.Flags = append(m.MadeUs, r.madeUS), append(m.Flags, uint32(r.flags&^own))
+		m.MadeUs, m.Flags = append(m.MadeUs, r.madeUS), append(m.Flags, uint32(r.flags&exchanged))
 		m.AgeMs = append(m.AgeMs, uint32(min((now.Sub(t.origin)-r.heard).Milliseconds(), math.MaxUint32)))
 	}
 }
@@ -119,7 +119,7 @@ func (t *Table) OnPeerReports(now time.Time, all *wire.Outboxes, registered int)
 			heard := now.Add(-time.Duration(m.AgeMs[i]) * time.Millisecond)
 			next := row{heard: heard.Sub(t.origin), waiting: m.Waiting[i], oldestMS: m.OldestMs[i], source: m.Sources[i]}
 			if i < min(len(m.MadeUs), len(m.Flags)) {
-				next.madeUS, next.flags = m.MadeUs[i], flags(m.Flags[i])&(silent|forgotten)
+				next.madeUS, next.flags = m.MadeUs[i], flags(m.Flags[i])&exchanged
 			} else { // from release 0.4.0
 				next.madeUS = t.timeOfDay(heard).UnixMicro()
 			}

@@ -40,7 +40,7 @@ func (t *Table) Save(at time.Time, from uint32, name Namer) (saved []Saved, next
 func (t *Table) Recall(at time.Time, gateway uint32, s Saved) {
 	now := t.moment(at)
 	age := time.Duration(min(max(now.unixMicro-s.heardUS, 0)/1000, math.MaxUint32)) * time.Millisecond
-	t.merge(gateway, row{madeUS: s.madeUS, heard: now.sinceOrigin - age, waiting: s.waiting, oldestMS: s.oldestMS, source: s.source, flags: s.flags & (silent | forgotten | hadBacklog)})
+	t.merge(gateway, row{madeUS: s.madeUS, heard: now.sinceOrigin - age, waiting: s.waiting, oldestMS: s.oldestMS, source: s.source, flags: s.flags & (exchanged | hadBacklog)})
 }
 
 // SavedHeader begins the file of a log's reports. Each report then has a line.

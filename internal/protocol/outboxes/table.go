@@ -37,12 +37,14 @@ type row struct {
 
 type flags uint8
 
-// Peers exchange the first two.
 const (
 	silent     flags = 1 << iota // the outbox has sent nothing for too long since
 	forgotten                    // an operator has said that it is gone
 	own                          // this validator took the report
 	hadBacklog                   // so another validator may have saved a report that this one must outlast
+	retiredKey                   // it was signed by one, so more may be waiting
+
+	exchanged = silent | forgotten | retiredKey
 )
 
 // compare orders two reports of one outbox. Of two with the same time, the one that hides less wins.
@@ -177,6 +179,9 @@ func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
 	next := row{
 		madeUS: min(report.TimeUS, api.MaxReportTimeUS), heard: at.Sub(t.origin),
 		waiting: report.Waiting, oldestMS: report.OldestMS, source: report.Source, flags: own,
+	}
+	if report.AtLeast {
+		next.flags |= retiredKey
 	}
 	r := t.place(gateway, &next)
 	if r == nil { // it must still show that writes wait

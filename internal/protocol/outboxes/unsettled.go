@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A report leaves out the writes that are under way, so it speaks only for those that are this much older.
+	// reportMargin allows for the clocks of merchants.
 	reportMargin = time.Minute
 	// unsettledRows ends a page.
 	unsettledRows = 1000
@@ -30,7 +30,8 @@ func (t *Table) Unsettled(at, deadline time.Time, after uint32, registered int, 
 		for r := range t.rows(gateway) {
 			isOutbox, age := r.source != 0 && r.flags&forgotten == 0, r.ageMS(now)
 			hasOutbox = hasOutbox || isOutbox
-			if isOutbox && age+reportMargin.Milliseconds() > sinceMS || r.waiting > 0 && age+int64(r.oldestMS) >= sinceMS {
+			unheard := isOutbox && (age+reportMargin.Milliseconds() > sinceMS || r.flags&retiredKey != 0)
+			if unheard || (isOutbox || r.waiting > 0) && age+int64(r.oldestMS) >= sinceMS {
 				total.add(r, now)
 				open = append(open, t.describe(r, now))
 			}

@@ -35,6 +35,10 @@ func TestEveryGatewayThatMayHoldATransferFromBeforeADeadlineIsListed(t *testing.
 			report(9, -time.Second, 0, 0)
 		case 5:
 			report(0, 9*time.Minute, 0, 0)
+		case 8:
+			report(7, 9*time.Minute, 0, 10*time.Minute)
+		case 9:
+			table.Take(now, gateway, api.OutboxReport{Source: 7, AtLeast: true})
 		case 6:
 			report(7, 9*time.Minute, 500, 8*time.Minute)
 		case 7:
@@ -44,7 +48,7 @@ func TestEveryGatewayThatMayHoldATransferFromBeforeADeadlineIsListed(t *testing.
 		default:
 			report(7, 61*time.Second, 0, 0)
 		}
-		if gateway%50 <= 5 {
+		if kind := gateway % 50; kind <= 5 || kind == 8 || kind == 9 {
 			want = append(want, shopName(gateway))
 		}
 	}
