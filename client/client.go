@@ -54,7 +54,7 @@ type Config struct {
 	// all is left within two seconds, if another endpoint answers.
 	Timeout time.Duration
 	// MaxConnections, if set, is shared evenly among the Endpoints, each of which gets at least
-	// one. A request that finds no connection within the Timeout has not left.
+	// one. A request that finds no connection within the Timeout has not left. Each tail has a further one of its own.
 	MaxConnections int
 	// Unzstd, if set to unzstd.Reader, has reads and tails over HTTP compressed to under half their size. That is
 	// off since it takes more of the validator's cores than the read does. Turn it on for a thin link. See journal/consumers.md.

@@ -29,7 +29,7 @@ func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.
 func (t *httpTransport) tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, epoch, err := t.Open(ctx, query.target(api.PathTail), nil)
+	body, epoch, err := t.OutsideLimit().Open(ctx, query.target(api.PathTail), nil)
 	if err != nil {
 		return unlessOldRanges(err)
 	}

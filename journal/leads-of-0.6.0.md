@@ -20,7 +20,6 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 ## Clients and outboxes
 
 - One balancer that leads to two live clusters may move a writer back to the old epoch. One dead address keeps a writer from following a restore that was given up.
-- `weir tail --consumer` saves its cursor past records that are still in its pipe.
 - A lookup prints `(trimmed)` whenever it meets a validator that lacks the archive's key.
 - A resting TLS connection took 34 KiB, where the manual says 10.
 - Plain text inside a UTF-16 file can pass `weir write` if it has bare line feeds.
@@ -33,7 +32,6 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A cursor of another sharding is refused only if the consumer was made again under the same name. A gateway that is registered again after a restore can change shards.
 - A TypeScript worker whose `apply` slows down suddenly can repeat records once.
 - A Kafka answer has one write deadline of 30 s, so a thin line may never get a backlog.
-- A keyless validator that restarts while the key's holder is down starts a new Kafka group at the trim point.
 
 ## Tests that should be stricter
 

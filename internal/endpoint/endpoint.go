@@ -102,6 +102,15 @@ func New(urls []string, o Options) ([]Endpoint, error) {
 	return endpoints, nil
 }
 
+// OutsideLimit is for a request with no end, which would keep one of the MaxConnections from all others.
+func (e Endpoint) OutsideLimit() Endpoint {
+	if e.Transport.MaxConnsPerHost > 0 {
+		e.Transport = e.Transport.Clone()
+		e.Transport.MaxConnsPerHost, e.Transport.DisableKeepAlives = 0, true
+	}
+	return e
+}
+
 // Close releases the Transport's idle connections.
 func (e Endpoint) Close() error {
 	e.Transport.CloseIdleConnections()

@@ -9,6 +9,9 @@ import (
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
+var errNoBrokerHasKey = api.Errorf(api.Trimmed, "the group's next records are in the archive, and no validator with a Kafka port has its key; "+
+	"give one an archive_identity, or give the records up with `weir consumer resume --from POSITION --skip-unread`")
+
 // brokersReadArchive is archiveServed for Kafka's clients, which cannot ask a validator that has no such port.
 func (v *validator) brokersReadArchive() bool {
 	return v.readsArchive() || v.archiveBegun() && v.othersKeys().HeldByBroker

@@ -139,7 +139,7 @@ func (g *group) forgetErrors() { must(g.t, g.errors.Truncate(0)) }
 func (g *group) awaitRefusal(position int) {
 	g.t.Helper()
 	waitFor(g.t, func() string {
-		if text := strings.ToLower(g.read(g.errors)); !slices.ContainsFunc([]string{"group authorization failed", "access this group"},
+		if text := strings.ToLower(g.read(g.errors)); !slices.ContainsFunc([]string{"group authorization failed", "groupauthorizationfailed", "access this group"},
 			func(refusal string) bool { return strings.Contains(text, refusal) }) {
 			return g.name + " has reported no error"
 		}

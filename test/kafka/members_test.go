@@ -29,6 +29,7 @@ var commands = map[string]string{
 	"sarama":          `"$SELF"`,
 	"kafkajs":         `node clients/member.js`,
 	"confluent-kafka": `"${KAFKA_PYTHON:-/usr/bin/python3}" clients/member.py`,
+	"kafka-python":    `"${KAFKA_PYTHON:-/usr/bin/python3}" clients/kafka_python.py`,
 	"kcat": `stdbuf -oL kcat -b "$BROKERS" -G "$GROUP" -f '%o %k %s\n' -X security.protocol=SASL_SSL -X ssl.ca.location="$CA" -X sasl.mechanism=PLAIN ` +
 		`-X sasl.username=weir -X sasl.password="$TOKEN" -X session.timeout.ms=6000 -X heartbeat.interval.ms=1000 weir`,
 }

@@ -176,7 +176,7 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 	case *kmsg.FindCoordinatorRequest:
 		return c.findCoordinator(r), nil
 	case *kmsg.ListOffsetsRequest:
-		return c.listOffsets(r), nil
+		return c.listOffsets(r, h.KafkaPython), nil
 	case *kmsg.FetchRequest:
 		return c.fetch(r)
 	case *kmsg.JoinGroupRequest:

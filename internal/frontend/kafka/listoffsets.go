@@ -19,7 +19,8 @@ const (
 )
 
 // listOffsets gives every partition the same answer, as an offset need not be one of its own records'.
-func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest) kmsg.Response {
+// A true start is only for a client that is known not to move a stored offset up to it, as kafka-go and sarama would.
+func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest, trueStart bool) kmsg.Response {
 	ctx, cancel := context.WithTimeout(c.running, seekTime)
 	defer cancel()
 	response, found := r.ResponseKind().(*kmsg.ListOffsetsResponse), map[int64]kmsg.ListOffsetsResponseTopicPartition{}
@@ -30,7 +31,7 @@ func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest) kmsg.Response {
 			if !known {
 				var err error
 				answer = kmsg.NewListOffsetsResponseTopicPartition()
-				answer.Offset, answer.Timestamp, err = c.offsetAt(ctx, p.Timestamp)
+				answer.Offset, answer.Timestamp, err = c.offsetAt(ctx, p.Timestamp, trueStart)
 				answer.ErrorCode = c.codeOfRead(err)
 				found[p.Timestamp] = answer
 			}
@@ -46,13 +47,17 @@ func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest) kmsg.Response {
 }
 
 // offsetAt finds the first record of a time or later. Either result is -1 if there is none.
-func (c *conn) offsetAt(ctx context.Context, unixMilli int64) (offset, itsTime int64, err error) {
+func (c *conn) offsetAt(ctx context.Context, unixMilli int64, trueStart bool) (offset, itsTime int64, err error) {
 	offset, itsTime = -1, -1
-	if unixMilli <= timeOfStart {
+	if unixMilli <= timeOfStart && !trueStart {
 		return oldestOffset, itsTime, nil
 	}
 	if err = c.svc.Await(ctx, 0); err != nil {
 		return offset, itsTime, err
+	}
+	if unixMilli <= timeOfStart {
+		before, err := c.beforeOldest()
+		return numberingOf(c.svc.Info()).after(before), itsTime, err
 	}
 	if last, _ := c.svc.Applied(); unixMilli == timeOfEnd {
 		// The next record's offset is above every undone one, which sarama would otherwise call out of range.

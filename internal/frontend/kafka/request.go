@@ -31,17 +31,22 @@ var versions = map[kmsg.Key][2]int16{
 
 var errMalformed = errors.New("the request is malformed")
 
-// header is what every request starts with, but for the client's name.
+// header is what every request starts with, but for most of the client's name.
 type header struct {
 	Key         kmsg.Key
 	Version     int16
 	Correlation uint32
+	// KafkaPython is set if the name is that library's default.
+	KafkaPython bool
 }
 
 func readHeader(frame io.Reader) (h header, err error) {
 	fields := fieldReader{from: frame}
-	h = header{kmsg.Key(fields.int16()), fields.int16(), uint32(fields.int32())}
-	fields.skip(int(fields.int16()))
+	h = header{Key: kmsg.Key(fields.int16()), Version: fields.int16(), Correlation: uint32(fields.int32())}
+	const prefix = "kafka-python"
+	length := int(fields.int16())
+	h.KafkaPython = string(fields.bytes(min(length, len(prefix)))) == prefix
+	fields.skip(length - len(prefix))
 	return h, fields.err
 }
 

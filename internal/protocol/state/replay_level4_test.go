@@ -38,6 +38,8 @@ func markForLevel5(stored *wire.Command) {
 		stored.Guard.ReadsArchive = true
 	}
 	for _, u := range stored.GetShardUpdates().GetUpdates() {
-		u.Token, u.ReadsArchive, u.CutShort = 7, true, true
+		if u.Token, u.ReadsArchive, u.CutShort = 7, true, true; u.Claim != nil {
+			u.Claim.CreateFrom = 1
+		}
 	}
 }

@@ -68,7 +68,8 @@ func (x *Index) scan(into *Summary, from, through uint64) (bytes int, err error)
 
 var errTooMuchToRead = errors.New("the index lacks too many of those records")
 
-// Summarize covers exactly the records between two positions. It fails rather than read over maxBytes of the log.
+// Summarize covers exactly the records between two positions. It fails rather than read over maxBytes of whole blocks.
+// Those that it cuts, at each end, do not count, since no index could spare it those.
 func (x *Index) Summarize(from, through uint64, maxBytes int) (s Summary, err error) {
 	for from <= through {
 		if p := x.held(x.partOf(from)); p != nil && p.complete && x.partEnd(from) == from-1+x.block*x.block && x.partEnd(from) <= through {
@@ -77,13 +78,15 @@ func (x *Index) Summarize(from, through uint64, maxBytes int) (s Summary, err er
 			continue
 		}
 		end, block := min(x.blockEnd(from), through), x.load(x.partOf(from)).blocks[x.blockOf(from)]
-		if block == nil || end+1-from < x.block {
-			if block = new(Summary); maxBytes <= 0 {
+		if whole := end+1-from == x.block; block == nil || !whole {
+			if block = new(Summary); whole && maxBytes <= 0 {
 				return Summary{}, errTooMuchToRead
 			}
 			bytes, err := x.scan(block, from, end)
-			if maxBytes -= bytes; err != nil {
+			if err != nil {
 				return Summary{}, err
+			} else if whole {
+				maxBytes -= bytes
 			}
 		}
 		s.Merge(block)

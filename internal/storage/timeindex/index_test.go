@@ -66,6 +66,16 @@ func TestALongLogIsIndexedOnceInBoundedMemoryAndALostFileIsMadeAgain(t *testing.
 	}
 }
 
+func TestASummaryReadsTheBlocksAtItsEndsWhateverTheirSize(t *testing.T) {
+	x := New(memdisk.New(), &minutely{}, 4)
+	if _, err := x.Summarize(2, 6, 1); err != nil {
+		t.Error(err)
+	}
+	if _, err := x.Summarize(2, 14, 1); err == nil {
+		t.Error("two whole blocks were read, over the limit")
+	}
+}
+
 func FuzzParseSummary(f *testing.F) {
 	f.Add(new(Unknown(5)).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -2,6 +2,7 @@
 
 kafka-python 2.0, with no group, reads an empty partition from its beginning and stores its position. It starts again there
 after 30 records have committed and 20 are trimmed. --control gives it one record at first.
+--renamed shows the part that is still open.
 """
 from lab import *
 import kafka
@@ -17,7 +18,8 @@ partition = kafka.TopicPartition("weir-1", 0)
 
 def read(offset):
     client = kafka.KafkaConsumer(bootstrap_servers=[v.kafka for v in cluster], consumer_timeout_ms=4000, security_protocol="SASL_PLAINTEXT",
-                                 sasl_mechanism="PLAIN", sasl_plain_username="weir", sasl_plain_password=cluster.token)
+                                 sasl_mechanism="PLAIN", sasl_plain_username="weir", sasl_plain_password=cluster.token,
+                                 **{"client_id": "books"} if "--renamed" in sys.argv else {})
     client.assign([partition])
     client.seek_to_beginning() if offset is None else client.seek(partition, offset)
     return [message.offset for message in client], client.position(partition)

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package cli
+
+import (
+	"context"
+	"io"
+)
+
+// AwaitRead waits only on Linux.
+func AwaitRead(context.Context, io.Writer) error { return nil }
