@@ -12,7 +12,7 @@ The fix of [former-members-ignore-the-peers-in-their-files](former-members-ignor
 
 ## Fix
 
-Such peers are now done without if two things hold. Some folder has seen each of them in its configuration while the cluster worked, so the listing is no sign of an old folder. And they are too few to matter: a majority of the listed voters must have forgotten a growth, and with one newcomer those are no minority. A validator reads its `peers` again each second, so an edit needs no restart.
+Such peers are now done without if two things hold. Some folder has seen each of them in its configuration while the cluster worked, so the listing is no sign of an old folder. That is not asked below level 5, since 0.5.0 noted nothing. And they are too few to matter: a majority of the listed voters must have forgotten a growth, and with one newcomer those are no minority. A validator reads its `peers` again each second, so an edit needs no restart.
 
 ## What remains
 

@@ -12,7 +12,7 @@ A removal voided a name, and only while the roster lacked it.
 
 ## Fix
 
-A returning name is believed only from the process at its listed address. At level 5 its joining records the date of its certificate, and every earlier one is void from then on, also after a restore. A date, unlike a fingerprint, lets renewals work as before.
+A returning name is believed only from the process at its listed address, which makes its links anew in case it was renewed meanwhile. At level 5 its joining records the date of its certificate, and every earlier one is void from then on, also after a restore. A date, unlike a fingerprint, lets renewals work as before.
 
 ## What remains
 

@@ -19,9 +19,7 @@ func (w *world) grow(count int) (added []*machine) {
 	for range count {
 		m := w.addMachine()
 		m.start()
-		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address()}})
-		w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(m.name).GetVoter() == 0 })
-		w.pass(2 * time.Second)
+		w.add(m)
 		added = append(added, m)
 	}
 	return added

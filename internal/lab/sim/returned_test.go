@@ -17,6 +17,10 @@ import (
 func (w *world) addAgain(m *machine) {
 	m.wipe()
 	w.mend([]*machine{m})
+	w.add(m)
+}
+
+func (w *world) add(m *machine) {
 	w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address()}})
 	w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(m.name).GetVoter() == 0 })
 	w.pass(2 * time.Second)
@@ -81,8 +85,11 @@ func TestANameThatReturnsVoidsItsOlderCertificates(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		back := followers[0]
 		w.removeAndStop(back)
-		back.certified = 20
-		w.addAgain(back)
+		back.wipe()
+		w.mend(w.machines)
+		w.pass(time.Second)
+		back.certified = 20 // while its links stand
+		w.add(back)
 
 		back.wipe()
 		back.certified = 10

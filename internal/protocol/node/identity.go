@@ -32,6 +32,8 @@ type identity struct {
 	tailCut bool
 	// wentBack is set from when the marker shows that the folder is an old one until it is proved.
 	wentBack bool
+	// relinked is set once it has made its links anew for the return of its name.
+	relinked bool
 	census   census
 }
 
@@ -183,6 +185,10 @@ func (n *Node) tendIdentity(now time.Time) {
 	} else if member != nil && !me.minted && n.rosterIsCurrent(now) {
 		n.retire("the cluster no longer lists it")
 		return
+	}
+	if n.returning(n.options.Name) && !me.relinked { // it must join with the certificate that its files hold now
+		me.relinked = true
+		n.peers.DropAll()
 	}
 	me.wantsIn = n.running() && me.minted
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"maps"
 	"slices"
+
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // A stranger is a configured peer that the folder does not list. It may have joined in a time that a majority
@@ -62,7 +64,8 @@ func (n *Node) isSilent(stranger string) bool {
 // only if those are a minority beside the strangers and the absent replicas.
 func (n *Node) awaitedAmong(silent, outsiders []string, absentReplicas int) []string {
 	voters := n.State.Cluster().Roster.Voters()
-	unexplained := slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(outsiders, name) })
+	// Below level 5 the folders may be of a release that noted no outsiders.
+	unexplained := n.State.Level() >= record.Level5 && slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(outsiders, name) })
 	if unexplained || 2*(voters/2+1) < voters+len(silent)+absentReplicas {
 		return silent
 	}

@@ -75,8 +75,11 @@ func wholePages(offset, length int64) (int64, int64) {
 
 // DropStalePages compares before it drops, so that a scrub of a sound drive costs readers none of their cache.
 func (f osFile) DropStalePages(offset, length int64) {
+	if length <= 0 {
+		return
+	}
 	_ = withDescriptor(f.File, "drop cached pages of", func(fd int) error { // the read that follows meets any trouble
-		if cached, err := anyCached(fd, offset, length); length == 0 || err == nil && !cached {
+		if cached, err := anyCached(fd, offset, length); err == nil && !cached {
 			return nil
 		}
 		switch stale, known := f.differsFromDrive(fd, offset, length); {

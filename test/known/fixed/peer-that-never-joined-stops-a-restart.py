@@ -1,6 +1,6 @@
 """Under 0.5.0, files are made for v4, which never runs. v5 is made and added instead, so its configuration lists v4. The cluster is upgraded, and later loses power.
 Every voter comes back with its disk intact, so writes must resume.
---control: no files are made for v4. --old: no upgrade."""
+--control: no files are made for v4. --old: no upgrade. --at-once: the new release first runs after the power cut."""
 import cluster as library
 from lab import *
 
@@ -15,7 +15,9 @@ c.must("validator", "add", "v5", f"127.0.0.1:{v5.port + 2}")
 c.append(v5)
 need(c.whole(), "v5 got no vote")
 
-if "--old" not in sys.argv:
+if "--at-once" in sys.argv:
+    library.WEIR = WEIR
+elif "--old" not in sys.argv:
     library.WEIR = WEIR
     for v in c:
         v.stop(signal.SIGTERM)
