@@ -44,6 +44,13 @@ func (t *Transport[M]) answerVouch(ctx context.Context, c *conn, from string) er
 	if from != t.options.Name {
 		return fmt.Errorf("validator %q cannot vouch for this one", from)
 	}
+	own, err := t.tls.GetCertificate(nil)
+	if err != nil {
+		return err
+	}
+	if !own.Leaf.Equal(c.tls.ConnectionState().PeerCertificates[0]) { // an earlier one may be void
+		return errors.New("a vouch came with another certificate than this validator's present one")
+	}
 	var vouch wire.Vouch
 	if err := (&frameReader{from: c}).read(&vouch); err != nil {
 		return err

@@ -587,11 +587,12 @@ type Pulse struct {
 	LastIndex       uint64 `protobuf:"varint,16,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm        uint64 `protobuf:"varint,17,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied         *Mark  `protobuf:"bytes,18,opt,name=applied,proto3" json:"applied,omitempty"`
-	Fetched         *Mark  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"` // the last entry in its state, while a peer's checkpoint keeps that ahead of its log, or for a removed receiver
-	Indexed         *Mark  `protobuf:"bytes,164,opt,name=indexed,proto3" json:"indexed,omitempty"` // while its IDs are ahead of applied: their last position, and the entry that its folder had for that
-	Base            *Mark  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`        // its log holds the entries after this
-	Trim            *Mark  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`        // the newest committed trim that it knows
-	Horizon         uint64 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"` // likewise, the position through which IDs may be forgotten
+	Fetched         *Mark  `protobuf:"bytes,111,opt,name=fetched,proto3" json:"fetched,omitempty"`   // the last entry in its state, while a peer's checkpoint keeps that ahead of its log, or for a removed receiver
+	Archived        *Mark  `protobuf:"bytes,165,opt,name=archived,proto3" json:"archived,omitempty"` // the end of its archive, if it has read that since it last had a leader
+	Indexed         *Mark  `protobuf:"bytes,164,opt,name=indexed,proto3" json:"indexed,omitempty"`   // while its IDs are ahead of applied: their last position, and the entry that its folder had for that
+	Base            *Mark  `protobuf:"bytes,19,opt,name=base,proto3" json:"base,omitempty"`          // its log holds the entries after this
+	Trim            *Mark  `protobuf:"bytes,20,opt,name=trim,proto3" json:"trim,omitempty"`          // the newest committed trim that it knows
+	Horizon         uint64 `protobuf:"varint,62,opt,name=horizon,proto3" json:"horizon,omitempty"`   // likewise, the position through which IDs may be forgotten
 	SyncDelayMicros int64  `protobuf:"varint,21,opt,name=sync_delay_micros,json=syncDelayMicros,proto3" json:"sync_delay_micros,omitempty"`
 	ShortOfSpace    bool   `protobuf:"varint,22,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	MembersUnsaved  bool   `protobuf:"varint,26,opt,name=members_unsaved,json=membersUnsaved,proto3" json:"members_unsaved,omitempty"` // a restart could take it back to members among whom it has no vote
@@ -841,6 +842,13 @@ func (x *Pulse) GetApplied() *Mark {
 func (x *Pulse) GetFetched() *Mark {
 	if x != nil {
 		return x.Fetched
+	}
+	return nil
+}
+
+func (x *Pulse) GetArchived() *Mark {
+	if x != nil {
+		return x.Archived
 	}
 	return nil
 }
@@ -3203,7 +3211,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
 	"\apadding\x18o \x01(\fR\apadding\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\x87\x10\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xb5\x10\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3235,7 +3243,8 @@ const file_peer_proto_rawDesc = "" +
 	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12)\n" +
 	"\aapplied\x18\x12 \x01(\v2\x0f.weir.wire.MarkR\aapplied\x12)\n" +
-	"\afetched\x18o \x01(\v2\x0f.weir.wire.MarkR\afetched\x12*\n" +
+	"\afetched\x18o \x01(\v2\x0f.weir.wire.MarkR\afetched\x12,\n" +
+	"\barchived\x18\xa5\x01 \x01(\v2\x0f.weir.wire.MarkR\barchived\x12*\n" +
 	"\aindexed\x18\xa4\x01 \x01(\v2\x0f.weir.wire.MarkR\aindexed\x12#\n" +
 	"\x04base\x18\x13 \x01(\v2\x0f.weir.wire.MarkR\x04base\x12#\n" +
 	"\x04trim\x18\x14 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12\x18\n" +
@@ -3557,44 +3566,45 @@ var file_peer_proto_depIdxs = []int32{
 	32, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
 	33, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
 	33, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	33, // 23: weir.wire.Pulse.indexed:type_name -> weir.wire.Mark
-	33, // 24: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	33, // 25: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	9,  // 26: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	34, // 27: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	34, // 28: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	34, // 29: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
-	7,  // 30: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	33, // 31: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
-	29, // 32: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
-	28, // 33: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
-	35, // 34: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	15, // 35: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	14, // 36: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 37: weir.wire.Forward.breaks:type_name -> weir.wire.Break
-	18, // 38: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	15, // 39: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	15, // 40: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	17, // 41: weir.wire.Grant.charges:type_name -> weir.wire.Charges
-	15, // 42: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 43: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	20, // 44: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	36, // 45: weir.wire.Run.entries:type_name -> raftpb.Entry
-	20, // 46: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	31, // 47: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	36, // 48: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 49: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	37, // 50: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	33, // 51: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	33, // 52: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	38, // 53: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	36, // 54: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	39, // 55: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	33, // 23: weir.wire.Pulse.archived:type_name -> weir.wire.Mark
+	33, // 24: weir.wire.Pulse.indexed:type_name -> weir.wire.Mark
+	33, // 25: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	33, // 26: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	9,  // 27: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	34, // 28: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	34, // 29: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	34, // 30: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	7,  // 31: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
+	33, // 32: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
+	29, // 33: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
+	28, // 34: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
+	35, // 35: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	15, // 36: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	14, // 37: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 38: weir.wire.Forward.breaks:type_name -> weir.wire.Break
+	18, // 39: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	15, // 40: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	15, // 41: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	17, // 42: weir.wire.Grant.charges:type_name -> weir.wire.Charges
+	15, // 43: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 44: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	20, // 45: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	36, // 46: weir.wire.Run.entries:type_name -> raftpb.Entry
+	20, // 47: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	31, // 48: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	36, // 49: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 50: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	37, // 51: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	33, // 52: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	33, // 53: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	38, // 54: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	36, // 55: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	39, // 56: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

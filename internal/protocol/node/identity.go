@@ -170,7 +170,7 @@ func (n *Node) tendIdentity(now time.Time) {
 		}
 		n.writer.Flush()
 	}
-	if n.running() && !n.peers.Self.Start.Admitted() && n.spared(now) &&
+	if n.running() && !n.peers.Self.Start.Admitted() && n.othersAreAMajority(now) &&
 		slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return leads(p) && p.Pulse.Start == nil }) {
 		n.retire("its disk is unproved, and a leader of release 0.4.0 can admit it only under a new ID")
 		return

@@ -14,6 +14,8 @@ const (
 	pulseEvery = 50 * time.Millisecond
 	// Two followers of one leader need little of each other, so they send only one pulse in so many.
 	followersPulsePart = 3
+	// A link with a void certificate is made anew after recheckCertificate, in case that has been renewed.
+	recheckCertificate = 5 * time.Second
 )
 
 // pulseSummary is what peers should hear of at once when it changes.
@@ -54,6 +56,8 @@ func (n *Node) sendPulse(now time.Time, p *peers.Peer) {
 	switch {
 	case n.hidesEpochFrom(p):
 		n.peers.KeepAlive(now, p)
+	case now.Sub(p.LinkedAt) > recheckCertificate && n.mayBeFormer(p.Name) != "":
+		n.options.Host.Drop(p.Name)
 	case n.isVoid(p.Name):
 		n.peers.Dismiss(now, p, &wire.Pulse{Fetched: cmp.Or(n.fetched(), wire.MarkOf(n.applied)), PassWanted: state.NewestPass(n.State.Cluster())})
 	default:
@@ -98,6 +102,9 @@ func (n *Node) pulse() *wire.Pulse {
 	}
 	if !pulse.TakesWrites {
 		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.silentStrangers()
+		if end := n.archiveEnd.mark; end.Index != 0 {
+			pulse.Archived = wire.MarkOf(end)
+		}
 		pulse.Outsiders, pulse.Disputed = n.outsiders.saved, n.lineage.disputed
 	}
 	pulse.LastIndex, pulse.LastTerm = last.Index, last.Term

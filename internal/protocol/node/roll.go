@@ -32,14 +32,16 @@ type attendance struct {
 	sole bool
 	// longest is the end of the best log among those present.
 	longest record.Mark
-	census  consensus.Census
+	// archived is the latest end that any of them has found in its archive.
+	archived record.Mark
+	census   consensus.Census
 }
 
 // takeAttendance goes by the members that have been applied, as Raft does. Raft must be running.
 func (n *Node) takeAttendance(now time.Time) attendance {
 	cluster := n.State.Cluster()
 	counted := state.Counted(cluster, cluster.Roster, nil)
-	a := attendance{conf: [2][]uint64{cluster.Conf.GetVoters(), cluster.Conf.GetVotersOutgoing()}, sole: counted == 1}
+	a := attendance{conf: [2][]uint64{cluster.Conf.GetVoters(), cluster.Conf.GetVotersOutgoing()}, sole: counted == 1, archived: n.archiveEnd.mark}
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
 	own := &wire.Pulse{
 		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),
@@ -60,6 +62,9 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		}
 		if wire.CompareEnds(pulse.GetLostCommit().Value(), n.raft.Last()) > 0 {
 			a.bereft = m.Name
+		}
+		if end := pulse.GetArchived().Value(); wire.CompareEnds(end, a.archived) > 0 {
+			a.archived = end
 		}
 		a.census.Note(0, pulse.GetApplied().Value(), pulse.GetFetched().Value(), pulse.GetLostCommit().Value())
 		strangers, outsiders = append(strangers, pulse.GetStrangers()...), append(outsiders, pulse.GetOutsiders()...)
@@ -126,6 +131,8 @@ func (a *attendance) isQuorum(ids []uint64) bool {
 	return isMajority(ids, a.conf[0]) && (len(a.conf[1]) == 0 || isMajority(ids, a.conf[1]))
 }
 
+func (a *attendance) archiveHoldsMore() bool { return wire.CompareEnds(a.archived, a.longest) > 0 }
+
 // needsAll reports whether the proved voters are too few for an ordinary election.
 func (a *attendance) needsAll() bool { return !a.isQuorum(a.proved) }
 
@@ -157,6 +164,10 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 		return &consensus.Roll{Starts: a.present}
 	}
 	if v := m.vouchedWithout(now, a.missing); v != nil && m.State.Level() >= record.Level4 {
+		// The validator that took the vouch may not know of this archive.
+		if !v.DropArchived && (m.vouchAwaitsArchive(now) || a.archiveHoldsMore()) {
+			return nil
+		}
 		return &consensus.Roll{Starts: a.present, NewEpoch: v.Rights}
 	}
 	return nil

@@ -111,7 +111,7 @@ func (n *Node) vouchAdvice(now time.Time, a *attendance) string {
 	}
 	members, _ := n.membersToVouchFor(now)
 	command := "weir vouch --members " + strings.Join(members, ",")
-	if wire.CompareEnds(n.archiveEnd.mark, a.longest) > 0 && len(a.missing) == 0 { // the status has then said what is lost
+	if a.archiveHoldsMore() && len(a.missing) == 0 { // the status has then said what is lost
 		command += " --drop-archived"
 	}
 	if len(a.missing) > 0 {
@@ -142,9 +142,9 @@ func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {
 		return n.obstacle(now)
 	case !covers(request, a.missing):
 		return "the cluster waits for " + strings.Join(a.missing, ", ") + "; start each, or name it with --without"
-	case wire.CompareEnds(n.archiveEnd.mark, a.longest) > 0 && !request.DropArchived:
+	case a.archiveHoldsMore() && !request.DropArchived:
 		return fmt.Sprintf("the archive holds entries that no voter in reach does: it ends at entry %d, with position %d. "+
-			"Bring back the newest folders, or restore the archive; to give those entries up, add --drop-archived", n.archiveEnd.mark.Index, n.archiveEnd.mark.Position)
+			"Bring back the newest folders, or restore the archive; to give those entries up, add --drop-archived", a.archived.Index, a.archived.Position)
 	case n.State.Level() < record.Level4 && (a.sole || len(a.missing) > 0 || a.bereft != ""):
 		return "no epoch can begin until the upgrade is complete; if these disks are surely no snapshots, run `weir vouch --newest` on each host"
 	}
