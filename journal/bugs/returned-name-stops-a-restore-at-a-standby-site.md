@@ -12,7 +12,7 @@ The restored cluster took no writes, since its validators ignored the one that h
 
 ## Fix
 
-A restore keeps the date only for a member whose address stays, and never voids its own validator's certificate. A link with a void certificate is made anew every five seconds, so that a renewal needs no restart.
+A restore keeps the date only for a member whose address stays. A link with a void certificate is made anew every five seconds, so that a renewal needs no restart.
 
 ## Test
 
@@ -20,4 +20,4 @@ A restore keeps the date only for a member whose address stays, and never voids 
 
 ## Cost
 
-A restore at new addresses under the same CA makes such a name's older certificates good again.
+A restore at new addresses under the same CA makes such a name's older certificates good again. A standby site with the very same addresses still needs `weir certs renew` for that name.

@@ -16,7 +16,7 @@ The candidate reads its archive too before it stands, and tells the others where
 
 ## Test
 
-`test/known/fixed/vouch-at-a-lagging-voter-drops-archived-records.py`.
+`TestAVouchGivesUpNothingThatTheArchiveHolds` and `test/known/fixed/vouch-at-a-lagging-voter-drops-archived-records.py`.
 
 ## Cost
 

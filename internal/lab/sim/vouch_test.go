@@ -146,15 +146,22 @@ func TestAFolderShowsAnEpochThatNoCheckpointHoldsYet(t *testing.T) {
 }
 
 func TestAVouchGivesUpNothingThatTheArchiveHolds(t *testing.T) {
+	for reader := range 2 {
+		vouchBesideAnArchive(t, reader)
+	}
+}
+
+func vouchBesideAnArchive(t *testing.T, reader int) {
 	schedule(t, 3, func(w *world, holder *machine, followers []*machine) {
 		old, missed := followers[0], followers[1]
 		w.insist(&api.Command{SetArchive: &api.SetArchive{Location: "file:///archive"}})
 		w.await("the archive is set", w.operator.busy)
 		w.pass(2 * time.Second)
-		old.backUp()
 		w.stopForWork([]*machine{missed})
+		w.write(holder, 1)
+		old.backUp()
 		w.write(holder, 2)
-		missed.archived = w.ledger.applied()
+		followers[reader].archived = w.ledger.applied()
 		old.rollBack()
 		w.isolate(old, missed)
 		w.pass(time.Second)

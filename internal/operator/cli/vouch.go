@@ -106,7 +106,7 @@ func printVouched(out io.Writer, answer *wire.VouchAnswer, rights *wire.Rights) 
 	if !rights.KeysConfirmed {
 		steps += keysSuspended
 	}
-	_, err := fmt.Fprintf(out, "The cluster goes on in epoch %d, unchanged through position %d. If any of its disks was an old snapshot, later writes may have been lost.\n%s",
+	_, err := fmt.Fprintf(out, "The cluster goes on in epoch %d, unchanged at least through position %d. If any of its disks was an old snapshot, later writes may have been lost.\n%s",
 		answer.Epoch, answer.KeptThrough, steps)
 	return err
 }

@@ -35,7 +35,10 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	noteRemoved(cluster, s.Checkpoint.Cluster.Roster.Members)
 	cluster.Conf = &raftpb.ConfState{}
 	for _, m := range f.Members {
-		m.CertifiedFrom = s.Checkpoint.Cluster.Roster.Member(m.Name).GetCertifiedFrom()
+		m.CertifiedFrom = 0 // another site has certificates of its own, which may be older
+		if was := s.Checkpoint.Cluster.Roster.Member(m.Name); was.GetAddress() == m.Address {
+			m.CertifiedFrom = was.GetCertifiedFrom()
+		}
 		if m.Recovered = !m.Replica; m.Voter != 0 {
 			cluster.Conf.Voters = append(cluster.Conf.Voters, m.Voter)
 		}
