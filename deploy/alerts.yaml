@@ -246,12 +246,14 @@ groups:
       # A restore sets the position to 0, and retention then waits for a new backup.
       # Positions of two epochs cannot be compared, but a backup of an epoch under 26 hours old is new enough.
       # A validator with no log open reports zeros, which say nothing of the log.
+      # A log with an archive needs no backup, unless retention waits for one.
       - alert: WeirBackupStopped
         expr: |
           max by (job) (weir_backed_up_position)
           < max by (job) (weir_last_position)
           < last_over_time((max by (job) (weir_last_position) > 0)[2w:15m] offset 26h)
           and (max by (job) (weir_retention_waits_for_backup) == 1 or max by (job) (max_over_time(weir_backed_up_position[2w])) > 0)
+          unless (max by (job) (weir_archive_set) == 1 and max by (job) (weir_retention_waits_for_backup) == 0)
           unless (max by (job) (weir_backed_up_position) > 0
             and max by (job) (weir_epoch) != last_over_time((max by (job) (weir_epoch) > 0)[2w:15m] offset 26h))
         for: 10m

@@ -112,6 +112,7 @@ func newArchiveListCommand() *cobra.Command {
 				}
 			}
 			if newest != nil && len(newest.Earlier) > 0 {
+				err = cmp.Or(err, newest.FindLateUploads(cmd.Context(), b))
 				fmt.Fprintln(table, "\nEARLIER EPOCH\tKEPT THROUGH\tUNDONE\tMANIFEST")
 				for _, e := range newest.Earlier {
 					fmt.Fprintf(table, "%d\t%d\t%s\t%s\n", e.Epoch, e.KeptThrough, cli.Count(e.Last-e.KeptThrough, "record"), cli.Printable(e.Manifest))
@@ -169,7 +170,7 @@ func (s *archiveSource) restorer(ctx context.Context, location string) (restorer
 	}
 	a, err := s.open(ctx, location)
 	if err == nil && s.manifest == "" {
-		if e, hides := a.Hides(); hides {
+		if e, hides := a.Hides(ctx); hides {
 			return nil, fmt.Errorf("the archive's newest epoch, %d, has no record of its own, and undid records through position %d, so it may be a restore that was given up. "+
 				"Give --manifest %s to keep those records, or --manifest %s to do without them", a.Epoch, e.Last, e.Manifest, a.Name)
 		}

@@ -60,6 +60,9 @@ Retention follows one backup: the log's first, or the last that was given --rely
 			if options.Repair || result.Repaired > 0 {
 				text += fmt.Sprintf("; files repaired: %d", result.Repaired)
 			}
+			if result.HoldsArchived {
+				text += "; retention waits for its next run, so if none will follow, run `weir retention --only-backed-up=false`"
+			}
 			if !result.Relied {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Retention follows %s, and not this one. If this one replaces it, run again with --rely.\n", cli.Printable(result.Follows))
 			}

@@ -86,6 +86,9 @@ func (o *offline) withData(use func(disk.FS, folder.Founder) error) error {
 	if err != nil {
 		return err
 	}
+	if err := cli.CheckOwner(cfg.Data); err != nil {
+		return err
+	}
 	dir, err := cli.OpenFolder(cfg.Data)
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 			if err != nil {
 				return advise(err)
 			}
-			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery, o.token)
+			return cli.PrintNextSteps(cmd.OutOrStdout(), recovery, "")
 		},
 	}
 	o.epochFlags(cmd)
@@ -86,12 +86,15 @@ func restore(cmd *cobra.Command, fill restorer, o *offline, options folder.Resto
 	if err != nil {
 		return nil, err
 	}
+	if err := cli.CheckOwner(cfg.Data); err != nil {
+		return nil, err
+	}
 	dir, err := cli.MakeFolder(cfg.Data)
 	if err != nil {
 		return nil, err
 	}
 	defer dir.Close()
-	options.Founder = founder
+	options.Founder, options.Copied = founder, func() error { return cli.PrintToken(cmd.OutOrStdout(), o.token) }
 	recovery, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (*folder.Recovery, error) {
 		return fill(cmd.Context(), dir, options, progress)
 	})

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"io"
+
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 func newTrimCommand() *cobra.Command {
@@ -33,10 +36,35 @@ down to a batch. A late retry of one is never written again, but may get too_old
 					return err
 				}
 			}
-			return a.do(cmd, api.Command{Trim: &through})
+			return trimInSteps(cmd, &a, through)
 		},
 	})
 	cmd.Flags().Uint64Var(&through.Position, "through", 0, "the last `position` to delete")
 	confirm.Flags(cmd.Flags())
 	return cmd
+}
+
+// trimInSteps trims each part as soon as the archive has been read again for it, so that none relies on an old reading.
+func trimInSteps(cmd *cobra.Command, a *admin, through api.Through) error {
+	plain, err := a.connection.Config()
+	if err != nil {
+		return err
+	}
+	stepping, asked := plain, uint64(0)
+	stepping.OnFailure = func(err error) {
+		reached := state.Reread(err)
+		if reached <= asked || reached >= through.Position {
+			return
+		}
+		asked = reached
+		// Whatever fails a step fails the whole trim too, which reports it.
+		if step, err := cli.Command(cmd.Context(), plain, api.Command{Trim: &api.Through{Position: reached}}, io.Discard); err == nil {
+			cmd.PrintErrln(cli.Printable(step.Message))
+		}
+	}
+	result, err := cli.Command(cmd.Context(), stepping, api.Command{Trim: &through}, cmd.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	return a.print(cmd, result, result.Message)
 }

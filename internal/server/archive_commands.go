@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
@@ -24,7 +23,8 @@ func (v *validator) awaitArchived(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveWait)
 	defer cancel()
 	for ; ok; ok = pause.For(ctx, lookAtArchiveEvery/10) {
-		if cluster := v.node.State.Cluster(); cluster.Archive == nil || state.Archived(cluster).GetIndex() >= commanded {
+		if cluster := v.node.State.Cluster(); cluster.Archive == nil || state.Archived(cluster).GetIndex() >= commanded &&
+			cluster.Archive.Problem.GetReason() != string(api.ArchiveNotShared) {
 			return nil
 		}
 	}
@@ -44,6 +44,5 @@ func (v *validator) awaitChecked(ctx context.Context, position uint64) error {
 			return nil
 		}
 	}
-	return hint.Errorf(api.CatchingUp, hint.Election,
-		"the records are first read again from the archive, which has reached position %d; repeat the trim at once, and it goes on from there", state.Checked(v.node.State.Cluster()))
+	return state.ErrRereading(state.Checked(v.node.State.Cluster()))
 }

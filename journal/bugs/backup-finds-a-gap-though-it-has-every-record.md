@@ -1,19 +1,23 @@
-# A backup that holds every trimmed record ends with a false gap, if retention does not wait for it (open)
+# A backup with every trimmed record found a gap
 
-Found by a black-box test by a model that had not written the code.
+It was found by a black-box test by a model that had not written the code.
 
-Back up positions 1 to 10. Set `--max-age` with `--only-backed-up=false`, and let the quiet log expire through 10. Write position 11, and back up again.
+## How it showed
 
-Expected: the run copies position 11.
+With `--only-backed-up=false`, a quiet log expired through the backup's last position. The next run said that it could not go on.
 
-Came: exit code 1, "this backup ends at position 10, and cannot go on without a gap: ... hold records only from position 11". The history must go on in a new folder.
+## Cause
 
-It showed 2 times in 2. In the control the retention waits for the backup, and the run goes on.
+The trim took the commands after that record too, which the backup had yet to copy.
 
-Cause: the trimmed file ends in commands that followed the backup's end, such as its own report. `Keeper.Due` in internal/protocol/retention/retention.go stops short of those only for the backup that it waits for, and `copyAll` in internal/operator/backup/backup.go compares entries, not positions. By reading, a second backup, and an archive that is off for a while, meet the same.
+## Fix
 
-Fix: end every trim at its last batch, as `weir trim` does, and keep a file whose later entries are untrimmed.
+A trim at the reported backup's last position ends at that batch, whether or not retention waits for it. A second backup, of which the log knows nothing, can still meet this.
 
 ## Test
 
-`test/known/bugs/backup-finds-a-gap-though-it-has-every-record.py` shows it.
+The script, which showed the bug before the fix.
+
+## Cost
+
+That one file stays on the disks until the next trim.

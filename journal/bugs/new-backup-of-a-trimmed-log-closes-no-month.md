@@ -1,19 +1,23 @@
-# A backup that was begun after a trim fails every range by the IDs' time, though it was never pruned (open)
+# A backup that was begun after a trim closed no month
 
-Found by a black-box test by a model that had not written the code.
+It was found by a black-box test by a model that had not written the code.
 
-Trim a log, and then begin a backup, as the runbook asks after every restore. Write on, back up again, and run month-end.md's `weir read --backup DIR --created-since T`, with a time well after the backup's start.
+## How it showed
 
-Expected: the same ten records that the cluster gives.
+`weir read --backup DIR --created-since T` gave `trimmed`, for a time well after the backup's start.
 
-Came: exit code 6, `trimmed`, although the backup holds more than the cluster serves.
+## Cause
 
-It showed in the script, and many times in random histories. In the control the backup is begun before the trim.
+The backup began before the trim point, so the checkpoint's summary of trimmed times did not fit exactly, and every ID's time counted as possible.
 
-Cause: a backup starts at the validator's oldest file, which is usually before the trim point. `timesThrough` in internal/operator/backup/source.go uses the checkpoint's summary only if that ends exactly there. Otherwise it stores `timeindex.Unknown`, which covers every ID's time, for good.
+## Fix
 
-Fix: use the checkpoint's summary whenever it reaches at least so far, since it then covers too much and never too little, and mark only its counts as unknown. Or start a new backup at the trim point.
+It takes the IDs' times from that summary, which covers too much and never too little. That does not help if a trimmed ID had no time, since those cannot be counted, nor a backup that was begun already.
 
 ## Test
 
-`test/known/bugs/new-backup-of-a-trimmed-log-closes-no-month.py` shows it.
+The script, which showed the bug before the fix.
+
+## Cost
+
+None.

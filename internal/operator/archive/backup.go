@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/bucket"
@@ -34,6 +35,33 @@ type Backup struct {
 
 // Run checks a part of the backup, and then brings it up to the source's end.
 func (b *Backup) Run(ctx context.Context, source Source) error {
+	if before, ok := b.beforeVouch(ctx, source); ok {
+		if err := b.run(ctx, before); err != nil {
+			return err
+		}
+	}
+	return b.run(ctx, source)
+}
+
+// beforeVouch is the source as far as a backup of an earlier epoch holds it, if that can be pruned.
+// In the new epoch it is a draft until it has caught up, and may lack the room for that.
+func (b *Backup) beforeVouch(ctx context.Context, source Source) (before Source, ok bool) {
+	if !b.Prune || b.Last == "" {
+		return source, false
+	}
+	a, err := Open(ctx, b.Bucket, nil, b.Last)
+	if err != nil || a.Epoch == source.State.Checkpoint.Cluster.Epoch { // the run itself meets any damage
+		return source, false
+	}
+	last, err := a.StateAtEnd(ctx)
+	if err != nil {
+		return source, false
+	}
+	source.State, source.Applied, source.Commanded, source.AsOf = last.Snapshot(), record.Mark(a.End), a.End.Index, time.Time{}
+	return source, true
+}
+
+func (b *Backup) run(ctx context.Context, source Source) error {
 	r := &round{
 		Uploader: &Uploader{Name: "the cluster", Sizes: b.Sizes, OnMend: func(error) { b.Repaired++ }}, Source: source, store: store{b.Bucket},
 		cluster: source.State.Checkpoint.Cluster, setting: &wire.Archive{Progress: &wire.ArchiveProgress{Manifest: b.Last}}, isBackup: true,

@@ -20,24 +20,19 @@ import (
 // together is tiny, but for the transfers that overlap.
 var together = archive.Sizes{ObjectBytes: 600, AtOnce: 8, Round: 8, Loose: 2, List: 3}
 
-// receipts gives a receipt for every upload, and knows which objects were read.
-type receipts struct {
+// readNoting knows which objects were read.
+type readNoting struct {
 	*memory
-	matches bool
-	read    *sync.Map
+	read *sync.Map
 }
 
-func (b receipts) PutWithReceipt(ctx context.Context, name string, data []byte) (bool, error) {
-	return b.matches, b.Put(ctx, name, data)
-}
-
-func (b receipts) Get(ctx context.Context, name string, w io.Writer) error {
+func (b readNoting) Get(ctx context.Context, name string, w io.Writer) error {
 	b.read.Store(name, true)
 	return b.memory.Get(ctx, name, w)
 }
 
 // unread returns the objects of records that the log relies on, and that no uploader has read.
-func (w *world) unread(b receipts) (refs []archive.Ref) {
+func (w *world) unread(b readNoting) (refs []archive.Ref) {
 	for part := range w.openArchive(w.cluster().Archive.Progress.Manifest).Read(w.t.Context(), everything) {
 		if _, read := b.read.Load(part.Name); !read {
 			refs = append(refs, part.Ref)
@@ -46,18 +41,15 @@ func (w *world) unread(b receipts) (refs []archive.Ref) {
 	return refs
 }
 
-// stepOnReceipts does a round, after which the log must refuse to trim any entry of an unread object.
-func (w *world) stepOnReceipts(b receipts) {
+// stepWatched does a round, after which the log must rely on no unread object.
+func (w *world) stepWatched(b readNoting) {
 	w.t.Helper()
 	report, _ := (&archive.Uploader{Name: "v1", Sizes: together}).Step(w.t.Context(), b, w.busy())
 	if w.report(report); report.Problem != nil {
 		w.t.Fatal(report.Problem)
 	}
-	for _, ref := range w.unread(b) {
-		first, err := w.log.MarkAt(ref.After.Index + 1)
-		if err != nil || api.ReasonOf(w.send(&wire.Command{Trim: wire.MarkOf(first)})) != api.Rejected {
-			w.t.Fatalf("a trim relies on the object of %s, which was never read", ref.Positions())
-		}
+	if unread := w.unread(b); len(unread) > 0 {
+		w.t.Fatalf("the log relies on the object of %s, which was never read", unread[0].Positions())
 	}
 }
 
@@ -68,33 +60,20 @@ func (w *world) busy() archive.Source {
 	return source
 }
 
-func onReceipts(t *testing.T, seed uint64) (*world, receipts) {
+func newWatched(t *testing.T, seed uint64) (*world, readNoting) {
 	w := newWorld(t, seed)
 	w.must(w.command(api.Command{SetArchive: &api.SetArchive{Location: "s3://vault", NoEncryption: true}}))
-	b := receipts{w.bucket, true, &sync.Map{}}
-	w.stepOnReceipts(b)
+	b := readNoting{w.bucket, &sync.Map{}}
+	w.stepWatched(b)
 	return w, b
 }
 
-func TestOnlyAMatchingReceiptSparesReadingBack(t *testing.T) {
-	w, b := onReceipts(t, 0)
-	for _, b.matches = range []bool{false, true} {
-		w.write(12)
-		if w.stepOnReceipts(b); len(w.unread(b)) > 0 != b.matches {
-			t.Fatalf("with matches %v, %d objects were not read back", b.matches, len(w.unread(b)))
-		}
-	}
-}
-
-func TestNoTrimReliesOnAReceipt(t *testing.T) {
+func TestEveryUploadIsReadBack(t *testing.T) {
 	for seed := range uint64(4) {
-		w, b := onReceipts(t, seed)
+		w, b := newWatched(t, seed)
 		for range 12 {
 			w.write(w.random.IntN(30))
-			w.stepOnReceipts(b)
-			for _, ref := range w.unread(b) {
-				delete(b.objects, ref.Name)
-			}
+			w.stepWatched(b)
 			w.trim()
 		}
 		w.trimAll()
@@ -102,10 +81,10 @@ func TestNoTrimReliesOnAReceipt(t *testing.T) {
 	}
 }
 
-func TestNoImportReliesOnAReceipt(t *testing.T) {
+func TestAnImportReadsEveryUploadBack(t *testing.T) {
 	w := newWorld(t, 0)
 	w.write(30)
-	b := receipts{w.bucket, true, &sync.Map{}}
+	b := readNoting{w.bucket, &sync.Map{}}
 	_, err := (&archive.Uploader{Name: "import", Sizes: together}).Import(t.Context(), b, w.source(), nil, func(uint64) {})
 	w.must(err)
 	objects := b.below("records/")
@@ -120,20 +99,20 @@ func TestNoImportReliesOnAReceipt(t *testing.T) {
 }
 
 func TestAnUploaderThatLosesARaceDoesNotReplaceObjectsThatWereRead(t *testing.T) {
-	w, b := onReceipts(t, 0)
+	w, b := newWatched(t, 0)
 	before, late := maps.Clone(b.objects), w.busy()
 	w.write(12)
-	w.stepOnReceipts(b)
-	w.stepOnReceipts(b)
+	w.stepWatched(b)
+	w.stepWatched(b)
 
 	// The other goes on from what it had read before, and reaches further.
 	late.Applied = w.log.Last()
-	seen := receipts{&memory{objects: before}, true, b.read}
+	seen := readNoting{&memory{objects: before}, b.read}
 	report, _ := (&archive.Uploader{Name: "v1", Sizes: together}).Step(t.Context(), seen, late)
 	if maps.Copy(b.objects, seen.objects); report.Progress.GetManifest() != b.below("manifests/")[0] {
 		t.Fatalf("the late manifest is not the newest: %v", report)
 	}
-	w.stepOnReceipts(b)
+	w.stepWatched(b)
 	w.trimAll()
 }
 
@@ -199,9 +178,9 @@ func (slow) wait(name string) {
 }
 
 func TestUploadsDoNotWaitForTheReadsBeforeATrim(t *testing.T) {
-	w, b := onReceipts(t, 0)
+	w, b := newWatched(t, 0)
 	w.write(12)
-	w.stepOnReceipts(b)
+	w.stepWatched(b)
 	due := w.last()
 	w.write(12)
 	var report *wire.ArchiveReport

@@ -100,7 +100,8 @@ func (c *keptCopy) checkHarm(name string, harm func(*memdisk.Disk, string) error
 	}
 	verdict, err := folder.VerifyArchive(c.t.Context(), c.newest(), &folder.Progress{})
 	trimmed := held.Name != "" && held.After.Index < c.log.Base().Index
-	if reported := c.update(); err != nil || reported && !trimmed || verdict.ProblemCount > 0 != reported {
+	beyondMending := trimmed && held.Through.Index <= c.log.Base().Index
+	if reported := c.update(); err != nil || reported && !trimmed || beyondMending && !reported || verdict.ProblemCount > 0 != reported {
 		c.t.Errorf("%s is trimmed: %t, and reported: %t, and a check gives %q, %v", name, trimmed, reported, verdict.Problems, err)
 	}
 }

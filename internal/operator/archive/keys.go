@@ -76,15 +76,19 @@ func fingerprint(recipients []string) string {
 	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(recipients, "\n"))))
 }
 
+func sizeOf(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
+}
+
 // encrypt only joins the parts if there are no recipients.
 func encrypt(recipients []age.Recipient, parts [][]byte) ([]byte, error) {
 	if len(recipients) == 0 {
 		return slices.Concat(parts...), nil
 	}
-	size := 0
-	for _, part := range parts {
-		size += len(part)
-	}
+	size := sizeOf(parts)
 	sealed := bytes.NewBuffer(make([]byte, 0, size+size>>11+2048*len(recipients))) // with room for age's tags and header
 	w, err := age.Encrypt(sealed, recipients...)
 	if err != nil {

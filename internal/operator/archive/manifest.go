@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/bucket"
 )
 
 const (
@@ -118,7 +119,38 @@ func (m *Manifest) folder() string {
 	if !m.Restorable() {
 		return draftsFolder
 	}
-	return fmt.Sprintf("%s/%08x", manifestsFolder, ^uint32(len(m.Earlier)))
+	return folderAfter(len(m.Earlier))
+}
+
+func folderAfter(earlierEpochs int) string {
+	return fmt.Sprintf("%s/%08x", manifestsFolder, ^uint32(earlierEpochs))
+}
+
+// FindLateUploads adds to Earlier what each epoch uploaded during the first round of the next, which could not see that.
+func (m *Manifest) FindLateUploads(ctx context.Context, b bucket.Bucket) (err error) {
+	for i := 0; i < len(m.Earlier) && err == nil && !m.isBackup(); i++ {
+		m.Earlier[i], err = store{b}.lastOf(ctx, m.Earlier[i], i)
+	}
+	return err
+}
+
+// lastOf does so for the epoch at one place in that list.
+func (s store) lastOf(ctx context.Context, e EarlierEpoch, place int) (EarlierEpoch, error) {
+	names, err := s.First(ctx, folderAfter(place), tried)
+	if err != nil {
+		return e, fmt.Errorf("listing the archive: %w", err)
+	}
+	for _, name := range names {
+		if name >= e.Manifest {
+			break
+		}
+		if m, err := s.getManifest(ctx, name); err == nil && m.Epoch == e.Epoch {
+			return EarlierEpoch{e.Epoch, name, e.KeptThrough, m.End.Position}, nil
+		} else if err != nil && !isDamage(err) {
+			return e, err
+		}
+	}
+	return e, nil
 }
 
 // putManifest counts its names down, so that a listing begins with the newest.

@@ -80,6 +80,12 @@ func (r *round) saveFront(ctx context.Context, ref Ref, base Mark) (*Ref, error)
 			return nil, err
 		}
 	}
+	// A new epoch cuts an object at its last batch, though the log may keep the commands after that.
+	for ref.Cut && whole.through.Position == ref.Through.Position && whole.through.Index < r.Applied.Index && sizeOf(whole.encode(ref.RowsTwice)) < ref.Bytes {
+		if err := r.readOn(&whole, whole.through.Index+1, readBytes); err != nil {
+			return nil, err
+		}
+	}
 	if !isIntact(ref.Name, slices.Concat(whole.encode(ref.RowsTwice)...)) {
 		return nil, nil
 	}

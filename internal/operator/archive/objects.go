@@ -83,21 +83,6 @@ func (s store) putRanked(ctx context.Context, folder string, index uint64, rank 
 	return o, nil
 }
 
-// putOnReceipt is put, but takes a receipt in place of reading back. It is only for objects that will be read before a trim relies on them.
-func (s store) putOnReceipt(ctx context.Context, folder string, index uint64, data []byte) (Object, error) {
-	giver, gives := s.Bucket.(bucket.ReceiptGiver)
-	if !gives {
-		return s.put(ctx, folder, index, data)
-	}
-	o := newObject(folder, index, rand.Uint32(), data)
-	if matches, err := giver.PutWithReceipt(ctx, o.Name, data); err != nil {
-		return o, fmt.Errorf("uploading to %s: %w", folder, err)
-	} else if matches {
-		return o, nil
-	}
-	return o, s.readBack(ctx, o.Name)
-}
-
 func newObject(folder string, index uint64, rank uint32, data []byte) Object {
 	return Object{fmt.Sprintf("%s/%s-%08x-%x", folder, spread(index), rank, sha256.Sum256(data)), len(data)}
 }

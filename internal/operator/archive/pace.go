@@ -9,6 +9,7 @@ const (
 	// After a slowRound the next ones have less on its way at once, and after a quickRound more again.
 	slowRound, quickRound = 10 * time.Second, 7 * time.Second
 	mostHalvings          = 6
+	waryBytes             = 512 << 10
 )
 
 // pace is how often an uploader has halved its transfers.
@@ -20,6 +21,13 @@ func (p *pace) note(took time.Duration) {
 	}
 	for ; took > slowRound; took /= 2 {
 		*p = min(*p+1, mostHalvings)
+	}
+}
+
+// beWary is for a round after a problem or a takeover, whose link may be slow, and shared with other uploaders.
+func (p *pace) beWary(objectBytes int) {
+	for p.of(objectBytes) > waryBytes {
+		*p++
 	}
 }
 

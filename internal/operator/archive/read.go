@@ -79,7 +79,7 @@ func Open(ctx context.Context, b bucket.Bucket, identities []age.Identity, name 
 	if a.AsOf == nil && !a.cameFromCluster(ctx) { // release 0.5.0 dated an import as if it were current
 		a.AsOf = new(time.Time)
 	}
-	return a, nil
+	return a, a.FindLateUploads(ctx, b)
 }
 
 // cameFromCluster reports whether the saved state is that of a log which was archived here.

@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"context"
 	"slices"
 
 	"filippo.io/age"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -42,10 +45,10 @@ func recipientsOf(identities []age.Identity) (recipients []string) {
 }
 
 // Hides returns the last epoch that had records of its own, if this one undid some and has none. It may then be a restore that was given up.
-func (a *Archive) Hides() (earlier EarlierEpoch, hides bool) {
+func (a *Archive) Hides(ctx context.Context) (earlier EarlierEpoch, hides bool) {
 	cluster := a.Snapshot.Checkpoint.Cluster
 	end := a.End.Position
-	if n := len(a.Earlier); n > 0 && (cluster.KeysSuspended || state.AwaitsRejoins(cluster)) { // so it has taken no write
+	if n := len(a.Earlier); n > 0 && (cluster.KeysSuspended || state.AwaitsRejoins(cluster) || a.endsWithBatchOf(ctx, a.Earlier[n-1])) { // so it has taken no write
 		end = min(end, a.Earlier[n-1].KeptThrough)
 	}
 	for i, e := range slices.Backward(a.Earlier) {
@@ -56,4 +59,28 @@ func (a *Archive) Hides() (earlier EarlierEpoch, hides bool) {
 		}
 	}
 	return earlier, false
+}
+
+// endsWithBatchOf reports whether the last record is seen to be an earlier epoch's, as a salvage keeps them past its first loss.
+func (a *Archive) endsWithBatchOf(ctx context.Context, e EarlierEpoch) bool {
+	last := a.End.Position
+	if last <= e.KeptThrough || last > e.Last {
+		return false
+	}
+	earlier, err := a.OpenEarlier(ctx, e)
+	if err != nil {
+		return false
+	}
+	own := a.batchAt(ctx, last)
+	return own != nil && proto.Equal(own, earlier.batchAt(ctx, last))
+}
+
+// batchAt is nil if that cannot be read.
+func (a *Archive) batchAt(ctx context.Context, position uint64) *raftpb.Entry {
+	for part := range a.Read(ctx, func(r *Ref) bool { return r.After.Position < position && position <= r.Through.Position }) {
+		if i, _ := slices.BinarySearch(part.ends, position); i < len(part.Entries) {
+			return part.Entries[i]
+		}
+	}
+	return nil
 }

@@ -72,7 +72,7 @@ func TestARestoreThatWasGivenUpHidesTheLastEpochThatHadRecords(t *testing.T) {
 	want := second.openArchive("").Name
 	for range 2 {
 		first.restore(early, false).wantProblem("")
-		if e, hides := first.openArchive("").Hides(); !hides || e.Manifest != want {
+		if e, hides := first.openArchive("").Hides(t.Context()); !hides || e.Manifest != want {
 			t.Fatalf("want %s, got %+v", want, e)
 		}
 	}

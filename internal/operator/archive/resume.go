@@ -33,7 +33,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	}
 	// The listing may be stale, or lead with another branch. The log knows a manifest that its trims have not passed.
 	known := newest
-	if name := r.setting.Progress.GetManifest(); name != "" && len(ownerFiles) == 0 && !r.isBackup {
+	if name := r.reliedOn(); name != "" && len(ownerFiles) == 0 && !r.isBackup {
 		return nil, errEmptied
 	} else if name != "" && (newest == nil || name != newest.Name) {
 		if known, err = r.ownManifest(ctx, name); ReasonOf(err) == api.ArchiveDamaged && newest != nil && r.shared(newest) >= r.Start.Position {
@@ -63,12 +63,17 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 		}
 	}
 	// Another branch may have left this one's line before the trim point, but it names that line's last manifest.
-	for _, e := range slices.Backward(earlier) {
-		if _, descends := state.InfoOf(r.cluster).KeptSince(e.Epoch); descends && r.shared(known) < r.Start.Position {
-			if known, err = r.ownManifest(ctx, e.Manifest); err != nil {
-				return nil, err
-			}
-			break
+	for i, e := range slices.Backward(earlier) {
+		if _, descends := state.InfoOf(r.cluster).KeptSince(e.Epoch); !descends || r.shared(known) >= r.Start.Position {
+			continue
+		}
+		if e, err = r.lastOf(ctx, e, i); err != nil {
+			return nil, err
+		}
+		if last, err := r.ownManifest(ctx, e.Manifest); err != nil {
+			return nil, err
+		} else if r.shared(last) > r.shared(known) {
+			known = last
 		}
 	}
 	m, err := r.continuing(known)
@@ -76,6 +81,15 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 		m.Earlier = earlier
 	}
 	return m, err
+}
+
+// reliedOn names the manifest that the log knows of, unless no majority has ever found it and no trim needs it.
+func (r *round) reliedOn() string {
+	progress := r.setting.Progress
+	if r.setting.Problem.GetReason() == string(api.ArchiveNotShared) && progress.GetAfter() == r.Start.Position {
+		return ""
+	}
+	return progress.GetManifest()
 }
 
 func (r *round) newest(ctx context.Context) (*Manifest, error) {

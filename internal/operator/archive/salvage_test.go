@@ -195,3 +195,25 @@ func TestASalvageGoesThroughBadSectorsOnce(t *testing.T) {
 		t.Fatalf("the salvage gave up %d records, and met the bad sector in %d reads", lost, objects.reads.Load())
 	}
 }
+
+func TestASalvageHidesItsLossesUntilItHasARecordOfItsOwn(t *testing.T) {
+	w := newWorld(t, 0)
+	w.setPlainArchive("s3://vault")
+	w.keeps = true
+	w.write(20)
+	w.wantProblem("")
+	clear(w.bucket.objects[w.bucket.below("records/")[2]])
+	dir := memdisk.New()
+	_, err := folder.RestoreArchive(t.Context(), w.openArchive(""), dir, folder.RestoreOptions{Salvage: true, Founder: w.founder()}, &folder.Progress{})
+	w.must(err)
+	snapshot, err := state.Load(dir)
+	w.must(err)
+	w.open(dir, snapshot)
+	for _, want := range []bool{true, false} {
+		w.wantProblem("")
+		if _, hides := w.openArchive("").Hides(t.Context()); hides != want {
+			t.Fatalf("want %t, got %t", want, hides)
+		}
+		w.write(1)
+	}
+}

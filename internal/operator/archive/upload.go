@@ -90,6 +90,7 @@ type Uploader struct {
 	// surveyed says that it has read all of the state, and the lists that the manifest names.
 	surveyed bool
 	pace     pace
+	stall    stall
 }
 
 // round takes the archive from one manifest to the next.
@@ -103,8 +104,6 @@ type round struct {
 	manifest   *Manifest
 	// With changed, the manifest must be stored even if it gains no entry.
 	more, changed, isBackup, surveys bool
-	// readBeforeTrim says that a later round reads the records again, while the source still holds them.
-	readBeforeTrim bool
 	// stopAt is zero if nobody would take over.
 	stopAt time.Time
 	// listedFirst is the manifest that a restore would have taken as the round began.
@@ -117,7 +116,7 @@ type round struct {
 // Step does one round, and returns what the log is to be told. With more, the next should follow at once.
 func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (report *wire.ArchiveReport, more bool) {
 	cluster := source.State.Checkpoint.Cluster
-	r := &round{Uploader: u, Source: source, store: store{b}, cluster: cluster, setting: cluster.Archive, readBeforeTrim: true}
+	r := &round{Uploader: u, Source: source, store: store{b}, cluster: cluster, setting: cluster.Archive}
 	r.checked, r.scrubbed, r.scrubbedOthers = state.Checked(cluster), r.setting.Progress.GetScrubbed(), r.setting.Progress.GetScrubbedOthers()
 	if err := r.open(ctx); err != nil {
 		return Failure(cluster, err), false
@@ -125,7 +124,10 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 	if r.CheckExpired { // The next round reads, so that every validator sees the position move.
 		r.checked, r.more, r.TrimDue = r.Trim.Position, r.TrimDue > r.Trim.Position, 0
 	}
-	damage := r.scrub(ctx) // which keeps no new record out
+	damage := r.scrubBriefly(ctx) // which keeps no new record out
+	if last := r.setting.Progress; r.setting.Problem != nil && damage == nil || last != nil && last.Uploader != u.Name {
+		u.pace.beWary(r.ObjectBytes)
+	}
 
 	// Together these fill both directions of the link.
 	var due reread
@@ -309,8 +311,6 @@ func (r *round) putEntries(ctx context.Context, after Mark, through uint64, enou
 	return refs, err
 }
 
-// putStretch spares a fast log's link one of two reads. A later round's readDue comes before any trim
-// of new records. That is not so for a mend, or for commands that follow a record which has been read again.
 func (r *round) putStretch(ctx context.Context, s *stretch) (ref Ref, err error) {
 	ref = Ref{After: s.after, Through: s.through, RowsTwice: true, Commands: new(countCommands(s.entries))}
 	if ref.Times, err = timesOf(s.entries); err != nil {
@@ -320,12 +320,7 @@ func (r *round) putStretch(ctx context.Context, s *stretch) (ref Ref, err error)
 	if err != nil {
 		return ref, err
 	}
-	put := r.put
-	isNew, beginsWithRecord := s.after.Index >= r.manifest.End.Index, s.ends[0] > s.after.Position
-	if r.readBeforeTrim && isNew && beginsWithRecord && s.bytes >= r.ObjectBytes {
-		put = r.putOnReceipt
-	}
-	ref.Object, err = put(ctx, recordsFolder, s.after.Index+1, data)
+	ref.Object, err = r.put(ctx, recordsFolder, s.after.Index+1, data)
 	return ref, err
 }
 

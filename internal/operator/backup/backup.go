@@ -65,6 +65,8 @@ type Result struct {
 	// Relied is set if retention follows this backup. If not, Follows describes the one that it does.
 	Relied  bool   `json:"relied"`
 	Follows string `json:"follows,omitempty"`
+	// HoldsArchived is set if retention waits for this backup, although the log has an archive.
+	HoldsArchived bool `json:"-"`
 }
 
 type run struct {

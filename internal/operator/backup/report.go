@@ -85,6 +85,7 @@ func (r *run) report(ctx context.Context) error {
 		r.result.Follows = fmt.Sprintf("%s, which reaches position %d", state.NameBackup(cluster), cluster.BackedUp)
 		return nil
 	}
+	r.result.HoldsArchived = cluster.Archive != nil && !cluster.TrimPastBackup
 	return r.send(ctx, api.Command{ReportBackup: report})
 }
 

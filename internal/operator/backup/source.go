@@ -100,7 +100,7 @@ func (r *run) fetchSnapshot(ctx context.Context) (applied record.Mark, err error
 	return applied, nil
 }
 
-// timesThrough summarizes the records before a log's start. Unless the state does just that, only their latest time is known.
+// timesThrough summarizes the records before a log's start. Unless the state does just that, it gives only bounds.
 func timesThrough(position uint64, log *archive.FetchedLog, snapshot state.Snapshot) []byte {
 	checkpoint := snapshot.Checkpoint
 	if checkpoint.TrimmedTimes.GetThrough() == position {
@@ -122,7 +122,11 @@ func timesThrough(position uint64, log *archive.FetchedLog, snapshot state.Snaps
 			break
 		}
 	}
-	return new(timeindex.Unknown(max(latest, checkpoint.DateDisorder.GetHighest()))).Append(nil)
+	times := timeindex.Unknown(max(latest, checkpoint.DateDisorder.GetHighest()))
+	if trimmed, err := timeindex.ParseSummary(checkpoint.TrimmedTimes.GetSummary()); err == nil && checkpoint.TrimmedTimes.Through > position {
+		times.Within(&trimmed)
+	}
+	return times.Append(nil)
 }
 
 // clusterIDs is an archive.Index over the network, for the length of one run.

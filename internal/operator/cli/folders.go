@@ -156,6 +156,14 @@ const (
 	keysSuspended = "No gateway can write until you run `weir gateway confirm` with the present list of keys.\n"
 )
 
+// PrintToken prints a new epoch's admin token, if there is one.
+func PrintToken(w io.Writer, token string) (err error) {
+	if token != "" {
+		_, err = fmt.Fprintf(w, "%-11s %s\n", "Token", token)
+	}
+	return err
+}
+
 // PrintNextSteps tells the operator how to grow a cluster from the recovered folder. The token is empty if the operator has it.
 func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 	if err := PrintEpoch(w, r); err != nil {
@@ -170,10 +178,10 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 			others = append(others, m.Name)
 		}
 	}
-	var text strings.Builder
-	if token != "" {
-		fmt.Fprintf(&text, "%-11s %s\n", "Token", token)
+	if err := PrintToken(w, token); err != nil {
+		return err
 	}
+	var text strings.Builder
 	text.WriteString("\n" + tokensDropped)
 	fmt.Fprintf(&text, "Start %s.\n", name)
 	if len(others) > 0 {

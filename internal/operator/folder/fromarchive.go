@@ -63,7 +63,7 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 	if c := r.Cluster; o.Location != "" && !o.Unarchived && state.CheckArchive(c.Level()) == nil {
 		c.Archive = a.SettingAt(o.Location, c.Archive)
 	}
-	return r, r.restoreInto(ctx, dir, what, progress)
+	return r, r.restoreInto(ctx, dir, what, o, progress)
 }
 
 // chooseIDs returns those after which a restore copies the records. Of those that a salvage finds damaged, some are lost, or else all can be remade.

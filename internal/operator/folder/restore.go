@@ -29,6 +29,8 @@ type RestoreOptions struct {
 	Salvage bool
 	// AcceptDoubles salvages in spite of ErrLostIDs.
 	AcceptDoubles bool
+	// Copied, unless nil, is the last step after which the restore can still be repeated.
+	Copied func() error
 }
 
 // ErrDamaged fails a restore that is no salvage.
@@ -66,10 +68,10 @@ func Restore(ctx context.Context, backupDir, dir disk.FS, o RestoreOptions, prog
 	if err != nil {
 		return nil, err
 	}
-	return r, r.restoreInto(ctx, dir, what, progress)
+	return r, r.restoreInto(ctx, dir, what, o, progress)
 }
 
-func (r *Recovery) restoreInto(ctx context.Context, dir disk.FS, what restoring, progress *Progress) (err error) {
+func (r *Recovery) restoreInto(ctx context.Context, dir disk.FS, what restoring, o RestoreOptions, progress *Progress) (err error) {
 	r.dir = dir
 	if r.label, err = labelFolder(dir, r.label); err != nil {
 		return err
@@ -84,6 +86,11 @@ func (r *Recovery) restoreInto(ctx context.Context, dir disk.FS, what restoring,
 	}
 	if err := errors.Join(f.copyFrom(ctx, what, r, progress), f.Close()); err != nil {
 		return err
+	}
+	if o.Copied != nil {
+		if err := o.Copied(); err != nil {
+			return err
+		}
 	}
 	return r.Carry(ctx)
 }

@@ -66,7 +66,7 @@ func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, erro
 	if v.note(f.noState); f.Label.Kind == Backup {
 		v.note(errors.Join(f.LostStart(), f.lostFile(), f.checkCopies(), f.Log.CheckFiles()))
 	} else {
-		v.note(f.Lost())
+		v.note(errors.Join(f.Lost(), f.Log.CheckFiles()))
 	}
 
 	progress.Set("checking IDs", 0, 0)

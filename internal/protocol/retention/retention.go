@@ -87,13 +87,13 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 	cluster := k.State.Cluster()
 	limits := upkeep.Limits{MaxBytes: cluster.RetainBytes, Expired: k.expired(now), Needed: k.needed(cluster)}
 	through = limits.TrimPoint(k.Log.Segments(), applied)
-	if through.Position == limits.Needed && through.Position > cluster.Trim.GetPosition() {
+	if end := through.Position; (end == limits.Needed || end == cluster.BackedUp) && end > cluster.Trim.GetPosition() {
 		// The file may end in later entries with no records, which the backup has yet to copy.
-		if through = k.backupEnd; through.Position != limits.Needed {
-			if k.seekBackupEnd(limits.Needed); !k.seekFailed {
+		if through = k.backupEnd; through.Position != end {
+			if k.seekBackupEnd(end); !k.seekFailed {
 				return through, false
 			}
-			limits.Needed--
+			limits.Needed = end - 1
 			through = limits.TrimPoint(k.Log.Segments(), applied)
 		}
 	}

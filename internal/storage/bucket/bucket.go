@@ -26,12 +26,6 @@ type Syncer interface {
 	Sync(ctx context.Context) error
 }
 
-// ReceiptGiver is a Bucket whose store may answer an upload with the hash of what it has stored.
-type ReceiptGiver interface {
-	// PutWithReceipt is Put, and reports whether the answer held the hash of data.
-	PutWithReceipt(ctx context.Context, name string, data []byte) (matches bool, err error)
-}
-
 // Open makes no request.
 func Open(location string) (Bucket, error) {
 	l, err := Parse(location)

@@ -201,21 +201,3 @@ func TestOnlyTheStoresOwnWordMakesAnObjectMissing(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyTheMD5OfTheBytesIsAReceipt(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "archivist")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	t.Setenv("AWS_SESSION_TOKEN", "")
-	const ofABC, ofNothing = `"900150983cd24fb0d6963f7d28e17f72"`, `"d41d8cd98f00b204e9800998ecf8427e"`
-	for etag, want := range map[string]bool{ofABC: true, ofNothing: false, "": false} {
-		store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("ETag", etag) }))
-		t.Cleanup(store.Close)
-		b, err := Open("s3://vault?region=r&endpoint=" + store.URL)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if matches, err := b.(ReceiptGiver).PutWithReceipt(t.Context(), "a/b", []byte("abc")); err != nil || matches != want {
-			t.Errorf("the ETag %s gives %v, %v", etag, matches, err)
-		}
-	}
-}

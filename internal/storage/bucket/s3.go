@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/md5" // buckets with Object Lock demand it, and no trim relies on it
 	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -35,7 +34,13 @@ var errUnordered = errors.New("the store does not list names in order, so the ne
 var errBareNotFound = errors.New("the endpoint answered 404 without an S3 error, as a proxy with no route to the store does")
 
 // transport is shared, so that a bucket can be opened anew for fresh credentials and keep its connections.
-var transport = sync.OnceValues(func() (*http.Transport, error) { return minio.DefaultTransport(true) })
+var transport = sync.OnceValues(func() (*http.Transport, error) {
+	t, err := minio.DefaultTransport(true)
+	if err == nil {
+		t.ResponseHeaderTimeout = 0 // it runs while an upload still waits in buffers, and a watch ends any stall
+	}
+	return t, err
+})
 
 type s3 struct {
 	client         *minio.Core
@@ -76,19 +81,13 @@ func openS3(l Location) (Bucket, error) {
 	return &s3{client: client, bucket: l.bucket, prefix: strings.TrimLeft(l.path+"/", "/"), sessionToken: found.SessionToken}, err
 }
 
-func (s *s3) Put(ctx context.Context, name string, data []byte) error {
-	_, err := s.PutWithReceipt(ctx, name, data)
-	return err
-}
-
-// PutWithReceipt compares the ETag. That is no MD5 in some stores, or where S3 encrypts with a key in KMS.
-func (s *s3) PutWithReceipt(ctx context.Context, name string, data []byte) (matches bool, err error) {
+func (s *s3) Put(ctx context.Context, name string, data []byte) (err error) {
 	ctx, moving := newWatch(ctx, requestStall)
 	defer moving.end(&err)
 	sum := md5.Sum(data)
-	stored, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
+	_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
 		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true, Progress: moving})
-	return err == nil && strings.EqualFold(stored.ETag, hex.EncodeToString(sum[:])), s.hide(err)
+	return s.hide(err)
 }
 
 func (s *s3) Get(ctx context.Context, name string, w io.Writer) (err error) {

@@ -4,8 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 )
+
+// ErrStalled reports a request that has stopped moving.
+var ErrStalled = errors.New("the location has not answered")
+
+// GetWhileMoving is Get for a caller with less patience than the bucket's own.
+func GetWhileMoving(ctx context.Context, b Bucket, name string, w io.Writer, limit time.Duration) (err error) {
+	ctx, moving := newWatch(ctx, limit)
+	defer moving.end(&err)
+	return b.Get(ctx, name, io.MultiWriter(moving, w))
+}
 
 // A watch gives a request up once it has stopped moving, however long it has taken so far.
 type watch struct {
@@ -17,7 +28,7 @@ type watch struct {
 
 func newWatch(ctx context.Context, limit time.Duration) (context.Context, *watch) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(limit, func() { cancel(fmt.Errorf("the location has not answered for %s", limit)) })
+	timer := time.AfterFunc(limit, func() { cancel(fmt.Errorf("%w for %s", ErrStalled, limit)) })
 	return ctx, &watch{timer, limit, cancel, func() error { return context.Cause(ctx) }}
 }
 

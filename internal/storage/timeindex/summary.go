@@ -28,6 +28,13 @@ func Unknown(latestUnixMilli int64) Summary {
 	return Summary{cover{intervals: []interval{{0, min(latestUnixMilli, allTime.last)}}}, cover{[]interval{allTime}, 1, ^uint64(0)}}
 }
 
+// Within narrows the times in the IDs to those of a summary of more records. If that counts IDs with no time, it cannot tell how many are here.
+func (s *Summary) Within(more *Summary) {
+	if more.created.undated == 0 {
+		s.created = more.created
+	}
+}
+
 // PartlyUnknown reports whether some records are Unknown, and so are not in the count of those with no time.
 // Only they have an interval that starts at zero, which is no record's time.
 func (s *Summary) PartlyUnknown() bool {

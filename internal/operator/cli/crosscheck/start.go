@@ -29,8 +29,12 @@ func (v *validator) servesBefore(ctx context.Context, position uint64) (first ui
 	for first = v.first; first < position; {
 		page, err := v.client.Read(ctx, client.Query{From: first, Epoch: v.client.Epoch(), Limit: 1})
 		trimmed, refused := errors.AsType[*api.Error](err)
+		if err == nil && len(page.Records) > 0 { // perhaps from the archive, but its status is now current
+			status, err := v.client.Status(ctx)
+			return status.FirstPosition, err == nil && status.FirstPosition < position
+		}
 		if !refused || trimmed.Reason != api.Trimmed || trimmed.FirstPosition <= first {
-			return first, err == nil && len(page.Records) > 0
+			return first, false
 		}
 		first = trimmed.FirstPosition
 	}

@@ -1,0 +1,100 @@
+package archive_test
+
+import (
+	"context"
+	"io"
+	"maps"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/storage/bucket"
+)
+
+func TestARestoredClusterTakesItsArchiveBackFromItsAncestor(t *testing.T) {
+	old := newWorld(t, 0)
+	old.setArchive(key)
+	old.write(5)
+	old.wantProblem("")
+	restored := old.restore("", false)
+	restored.write(10)
+	restored.wantProblem("")
+	restored.trim()
+	for _, w := range []*world{old, restored} {
+		w.setArchive(key)
+		w.wantProblem("")
+		w.checkHolds(w.openArchive(""), 0, w.last())
+	}
+}
+
+func TestUploadsDuringATakeoverAreNotForgotten(t *testing.T) {
+	old := newWorld(t, 0)
+	old.setArchive(key)
+	old.write(5)
+	old.wantProblem("")
+	restored := old.restore("", false)
+	restored.bucket = &memory{objects: maps.Clone(old.bucket.objects)} // its uploads arrive late
+	restored.wantProblem("")
+	old.write(10)
+	old.wantProblem("")
+	old.trim()
+	maps.Copy(old.bucket.objects, restored.bucket.objects)
+	if e := old.openArchive("").Earlier[0]; e.Last != old.last() {
+		t.Errorf("the old epoch archived through %d, and is listed as %+v", old.last(), e)
+	}
+	old.setArchive(key)
+	old.wantProblem("")
+	old.checkHolds(old.openArchive(""), 0, old.last())
+}
+
+func TestAnArchiveThatWasNeverSharedBeginsAnewOnASharedVolume(t *testing.T) {
+	w := newWorld(t, 0, "v2", "v3")
+	w.setArchive(key)
+	w.write(5)
+	witness := func() {
+		w.report(archive.Witness(t.Context(), func(string) (bucket.Bucket, error) { return w.bucket, nil }, w.cluster(), "v2"))
+	}
+	w.uploadTo(newMemory())
+	if witness(); w.upload() != api.ArchiveNotShared {
+		t.Fatal(w.cluster().Archive.Problem)
+	}
+	witness()
+	w.wantProblem("")
+	w.checkHolds(w.openArchive(""), 0, w.last())
+}
+
+// stalls never answers a read of one object.
+type stalls struct {
+	*memory
+	name string
+}
+
+func (b stalls) Get(ctx context.Context, name string, w io.Writer) error {
+	if name != b.name {
+		return b.memory.Get(ctx, name, w)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAnOldObjectThatStallsHoldsFewUploadsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, u := newWorld(t, 0), &archive.Uploader{Name: "v1", Sizes: archive.DefaultSizes}
+		w.setArchive(key)
+		w.write(5)
+		w.keeps = true
+		w.stepBy(u, w.source())
+		b, began := stalls{w.bucket, w.bucket.below("records/")[0]}, time.Now()
+		for range 5 {
+			w.write(1)
+			report, _ := u.Step(t.Context(), b, w.source())
+			if w.report(report); report.Progress.GetPosition() != w.last() || report.Problem == nil || time.Since(began) > 30*time.Second {
+				t.Fatalf("after %v, a round gave %v", time.Since(began), report)
+			}
+		}
+	})
+}
