@@ -1,19 +1,23 @@
-# A log that 0.3.0 restored from a pruned backup with `--all-history` cannot be archived (open)
+# A log that 0.3.0 restored could not be archived
 
-Found by a black-box test by a model that had not written the code.
+It was found by a black-box test by a model that had not written the code.
 
-Restore a pruned backup with 0.3.0 and `--all-history`. Upgrade by way of 0.4.0, with no trim since. Set an archive.
+## How it showed
 
-Expected: it begins at the log's first record.
+After a restore of a pruned backup with `--all-history`, the archive stayed `unavailable`, and held every trim.
 
-Came: it stays `unavailable`, with "reading the log of v2: entry 1: trimmed from the log". Every trim is rejected for that problem, though by the code one trim would cure it.
+## Cause
 
-It showed 2 times in 2. The control restores with no `--all-history`, and passes. So does the same restore by 0.4.0.
+Such a log starts past its trim point, and the archive began at the trim point.
 
-Cause: such a log starts past its trim point, as internal/protocol/transfer/start.go allows. `keepArchive` in internal/server/archive.go takes `Start` from `Keeper.TrimPoint`, which then gives zero. By reading, `Snapshot.Force` can leave the same state in this release, when it calls `MoveTrimBack(cluster, nil, 0)`.
+## Fix
 
-Fix: have a leader commit a trim to its log's start, once a majority is known to hold nothing earlier.
+It begins at the log's start, once a majority is known to hold nothing earlier.
 
 ## Test
 
-`test/known/bugs/log-that-0.3.0-restored-cannot-be-archived.py` shows it.
+The script, which showed the bug before the fix.
+
+## Cost
+
+None.

@@ -33,6 +33,9 @@ func (n *Node) ArchiveView() *ArchiveView {
 	if view.Trim, _ = n.retention.TrimPoint(); view.Trim.Index > n.applied.Index {
 		return nil
 	}
+	if base := n.log.Base(); base.Index > view.Trim.Index && !n.transfers.MayLackStart() { // a restore has left every log starting there
+		view.Trim = base
+	}
 	view.TrimDue = n.retention.WaitingAnywhere()
 	inPhase, now := map[api.Phase][]string{}, n.options.Now()
 	n.retention.NoteCheck(now, n.applied.Term, false) // the next round may begin before the next tick
