@@ -6,7 +6,11 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 - A marker that 0.5.0 wrote names no folder, so a stale one should still condemn a current folder.
 - A full follower learns a new horizon only with a newer trim. Hung reads stop upkeep, and so a trim's answer.
-- `weir validator set --region ""` is refused, although its help offers it. `weir init --add` refuses a removed name at a new host, and `weir certs renew` issues keys for removed hosts.
+- Two more bytes in a validator's saved identity made `TestOnEquallySlowDisksTheLeaderStays` blame a healthy disk in its first seed, though 120 seeds pass without them. `TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt` exceeds its 7 s in some further seeds.
+- No election waits for replicas, so snapshots from before two of them got votes should pass for the whole cluster.
+- A restore at the same addresses, with a certificate from before its name's return, should stall with no word of that certificate.
+- A forked validator with only its `log-*` files deleted may keep its sealed IDs. Lookups have no end while reads hang. `weir validator add` takes more than 15 voters.
+- Saved reports of outboxes name no epoch, so after a recovery they might hide undone transfers.
 
 ## Archives and backups
 

@@ -20,7 +20,7 @@ storage = lambda v: wait(v.status, 10)["storage"]
 commits = lambda: c[0].write()["outcome"] == "committed"
 
 rush = Rush(c, [dict(name="g", mode="obey", count=20, batch=250, size=8, window=3, to=400)])
-need_pace(wait(lambda: c[0].status().get("last_position", 0) > (1_200_000 if TRIM else 900_000), 300, 1), "the rush made too few IDs")
+need(wait(lambda: c[0].status().get("last_position", 0) > (1_200_000 if TRIM else 900_000), 300, 1), "the rush made too few IDs")
 if "--control" in sys.argv:
     rush.process.kill()
     need(wait(lambda: commits() and not flow().get("over_capacity"), 60), "the rush did not end")

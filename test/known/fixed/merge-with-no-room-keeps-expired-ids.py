@@ -38,10 +38,10 @@ def files_rest():
 
 rush = Rush(c, [dict(name="g", mode="obey", count=20, batch=1000, size=8, window=3, rate=10000, to=420)])
 written = lambda: c[0].status().get("last_position", 0)
-need_pace(wait(lambda: written() > 14 * SPAN, 380, 0.2), "too few writes committed")
+need(wait(lambda: written() > 14 * SPAN, 380, 0.2), "too few writes committed")
 if "--control" not in sys.argv:
     leave_free(FULL + 60, "other")
-need_pace(wait(lambda: written() > 16.5 * SPAN, 60, 0.2), "too few writes committed")
+need(wait(lambda: written() > 16.5 * SPAN, 60, 0.2), "too few writes committed")
 rush.process.kill()
 rush.polling = False
 need(wait(lambda: commits() and not flow().get("over_capacity"), 60), "the rush did not end")
