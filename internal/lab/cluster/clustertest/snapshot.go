@@ -59,7 +59,7 @@ func Fork(t testing.TB, c *cluster.Cluster, commit func()) {
 	must(t, c.Stop(ctx, 1, 0))
 	rollBack()
 	must(t, c.Restart(0, 2))
-	Vouch(t, c, 0, 1)
+	vouchWith(t, c, 0, []int{1}, "--drop-archived")
 	must(t, c.WaitReady(ctx, 0, 2))
 	commit()
 	must(t, c.Restart(1))
@@ -67,6 +67,11 @@ func Fork(t testing.TB, c *cluster.Cluster, commit func()) {
 
 // Vouch waits until a validator says that the cluster awaits some others, and has it go on without them, whatever is lost.
 func Vouch(t testing.TB, c *cluster.Cluster, at int, without ...int) {
+	t.Helper()
+	vouchWith(t, c, at, without)
+}
+
+func vouchWith(t testing.TB, c *cluster.Cluster, at int, without []int, flags ...string) {
 	t.Helper()
 	var names []string
 	for _, i := range without {
@@ -80,7 +85,8 @@ func Vouch(t testing.TB, c *cluster.Cluster, at int, without ...int) {
 			t.Fatalf("%s awaits %v, and not %v: %s %v", c.Name(at), status.Awaited, names, status.Waiting, err)
 		}
 	}
-	vouch := exec.CommandContext(t.Context(), Binary(t), c.KeepingRights("vouch", "--config", c.ConfigPath(at), "--without", strings.Join(names, ","), "--drop-archived", "--yes")...)
+	vouch := exec.CommandContext(t.Context(), Binary(t), c.KeepingRights("vouch", "--config", c.ConfigPath(at), "--without", strings.Join(names, ","), "--yes")...)
+	vouch.Args = append(vouch.Args, flags...)
 	if output, err := vouch.CombinedOutput(); err != nil {
 		t.Fatalf("weir vouch: %v\n%s", err, output)
 	}
