@@ -26,4 +26,4 @@ A file beside the configuration would outlast a reboot, but that folder is often
 
 ## Cost
 
-Going back on the same hosts takes a vouch.
+Going back on the same hosts takes a vouch, even with `trust_own_disk`. If the restored folders made more syncs than the old ones, it takes `weir recover`, as it did before.

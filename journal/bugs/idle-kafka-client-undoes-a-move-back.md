@@ -12,7 +12,9 @@ Such a client sends no heartbeats, so nothing showed that it was running.
 
 ## Fix
 
-A shard keeps the index of its move until a commit goes on from there. Until then a client that is no member is refused, unless its connection has fetched the offsets since. A new connection passes once any client has fetched them at that validator.
+A shard keeps the index of its move until a commit goes on from there. Until then a client that is no member is refused, if its connection last fetched or committed offsets before the move.
+
+This is partial. A new connection passes, which is the open bug `reconnected-kafka-client-undoes-a-move-back`.
 
 ## Test
 
@@ -20,8 +22,8 @@ A shard keeps the index of its move until a commit goes on from there. Until the
 
 ## What else was weighed or tried
 
-Refusing every new connection would refuse for good an honest client that reconnects before its first commit. So a stale client still passes if it reconnects after some other has fetched the offsets.
+Refusing a new connection until some client had fetched the offsets at that validator [stopped honest clients](old-move-stops-kafka-commits-after-a-restart.md), and was undone.
 
 ## Cost
 
-After a move, a client that only seeks by itself must fetch its offsets once before it can commit. Each commit from outside a group takes one more barrier.
+Each commit from outside a group takes one more barrier.

@@ -92,7 +92,7 @@ func (c *conn) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 	response, topics := r.ResponseKind().(*kmsg.OffsetFetchResponse), r.Topics
 	consumer, failure := c.awaitConsumer(r, c.token)
 	if failure == noError {
-		c.noteTold(r.Group, consumer)
+		c.told = toldOf(r.Group, consumer)
 	}
 	if topics == nil && consumer.Shards > 0 { // which asks for all
 		topics = []kmsg.OffsetFetchRequestTopic{{Topic: topicWith(consumer.Shards)}}

@@ -156,8 +156,8 @@ func TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt(t *testing.T) {
 		p.mu.Lock()
 		p.shards = slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(4), Moved: 77}}, 2)
 		p.mu.Unlock()
-		if got := [...]code{idle.commit(12), p.logIn().commit(12)}; got != [...]code{groupStopped, groupStopped} {
-			t.Errorf("commits on the old connection and a new one got the errors %v", got)
+		if got := [...]code{idle.commit(12), p.logIn().commit(5)}; got != [...]code{groupStopped, noError} {
+			t.Errorf("commits on the old connection, and from a client that has heard at another validator, got the errors %v", got)
 		}
 		if offset, _ := p.logIn().committed(); offset != 5 || idle.commit(12) != groupStopped {
 			t.Errorf("another client was given offset %d, or that let the old one commit", offset)

@@ -128,7 +128,7 @@ func (g *members) join(now time.Time, r *kmsg.JoinGroupRequest, answer chan<- km
 	m.dismiss(now, rebalanceInProgress)
 	m.protocols, m.joinBytes, m.joined = r.Protocols, cost, answer
 	m.session, m.rebalanceTime = timeoutsOf(r)
-	if r.MemberID == "" && !g.succeed(now, m) {
+	if r.MemberID == "" && (g.assigned() < subscribedShards(r) || !g.succeed(now, m)) {
 		g.all = append(g.all, m)
 		g.drop(now, fencedInstanceID, func(other *member) bool { return other != m && replaced(other) })
 	}
@@ -136,6 +136,17 @@ func (g *members) join(now time.Time, r *kmsg.JoinGroupRequest, answer chan<- km
 		g.rebalance(now)
 	}
 	return noError
+}
+
+// assigned counts the partitions that members have. In a cooperative hand-over, some have nobody until their old owner joins again.
+func (g *members) assigned() (partitions uint32) {
+	for _, m := range g.all {
+		var given kmsg.ConsumerMemberAssignment
+		if given.ReadFrom(m.assignment) == nil && len(given.Topics) == 1 {
+			partitions += uint32(len(given.Topics[0].Partitions))
+		}
+	}
+	return partitions
 }
 
 // succeed gives a static member that has restarted its old place in a stable group, and reports whether it could.

@@ -11,41 +11,28 @@ type toldOffsets struct {
 	move  uint64
 }
 
-func (c *conn) noteTold(group string, consumer api.ConsumerStatus) {
-	c.told = toldOffsets{group: group}
+func toldOf(group string, consumer api.ConsumerStatus) toldOffsets {
+	told := toldOffsets{group: group}
 	for _, shard := range consumer.Each {
-		c.told.move = max(c.told.move, shard.Moved)
+		told.move = max(told.move, shard.Moved)
 	}
-	if c.told.move == 0 {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.toldMoves) > 2*api.MaxConsumers { // so most have been removed
-		clear(c.toldMoves)
-	}
-	c.toldMoves[group] = max(c.toldMoves[group], c.told.move)
+	return told
 }
 
 // checkKnowsOfMove refuses a commit that would undo a move of which its client has not heard. The group must hold its leases.
-// A new connection may be that of any client, so it passes once one of them has heard.
+// A new connection passes, since a client that has heard does not fetch its offsets again when it reconnects.
 func (s *Server) checkKnowsOfMove(group string, c commit, told *toldOffsets) error {
 	consumer, err := s.consumer(group)
 	if err != nil {
 		return err
-	}
-	known := *told
-	if known.group != group {
-		s.mu.Lock()
-		known = toldOffsets{group, s.toldMoves[group]}
-		s.mu.Unlock()
+	} else if told.group != group {
+		*told = toldOf(group, consumer)
 	}
 	for i, shard := range consumer.Each {
 		// Even a commit that goes back would end the mark, and let the next one through.
-		if _, named := c.notes[uint32(i)]; named && shard.Moved > known.move {
+		if _, named := c.notes[uint32(i)]; named && shard.Moved > told.move {
 			return errMoved
 		}
 	}
-	*told = known
 	return nil
 }

@@ -61,13 +61,11 @@ type Server struct {
 
 	mu     sync.Mutex
 	groups map[string]*group
-	// toldMoves has, by group, the last move after which some client has fetched its offsets here.
-	toldMoves map[string]uint64
 }
 
 // New returns a Server that is yet to Serve.
 func New(svc Service, options Options) *Server {
-	s := &Server{svc: svc, options: options, groups: map[string]*group{}, toldMoves: map[string]uint64{}, warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	s := &Server{svc: svc, options: options, groups: map[string]*group{}, warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
 	s.failures.Interval = time.Second
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s

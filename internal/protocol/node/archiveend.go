@@ -57,7 +57,7 @@ func (n *Node) vouchAwaitsArchive(now time.Time) bool {
 
 // lostCommit is an entry that the marker or the archive shows to have committed, if the folder lacks it.
 func (n *Node) lostCommit() *wire.Mark {
-	if n.outlivedByRestore() {
+	if n.votes() && n.outlivedByRestore(n.State.Cluster()) { // one that is still joining has its state from the others
 		return &wire.Mark{Term: math.MaxUint64} // no log of this epoch holds that one's commits
 	}
 	known := n.archiveEnd.mark

@@ -46,10 +46,8 @@ func (n *Node) markPlace() {
 
 // outlivedByRestore reports whether another restore or recovery than the folder's own has since taken writes on this host.
 // The folder lacks all that committed there, and workers may have undone records for it, so only a new epoch may go on.
-// One that is still joining has its state from the others, and so is no old folder.
-func (n *Node) outlivedByRestore() bool {
-	cluster := n.State.Cluster()
-	return n.votes() && n.options.Marker.ServedOther(historyOf(cluster)) && n.State.Level() >= record.Level4 && !state.AwaitsRejoins(cluster)
+func (n *Node) outlivedByRestore(cluster *wire.Cluster) bool {
+	return n.options.Marker.ServedOther(historyOf(cluster)) && cluster.Level() >= record.Level4 && !state.AwaitsRejoins(cluster)
 }
 
 // supersedesMarker reports whether the folder is no earlier state of the one that the marker speaks for.

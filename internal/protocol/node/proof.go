@@ -26,7 +26,7 @@ func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery, saved *wi
 		marker.Clear()
 		self.Start = n.newStart(local.RaftId)
 	}
-	if last := n.log.Last(); n.trustsDisk() && (matched || rebooted) && !found.TailCut && !self.Start.ProvedBy(last) {
+	if last := n.log.Last(); n.trustsDisk() && !n.outlivedByRestore(saved) && (matched || rebooted) && !found.TailCut && !self.Start.ProvedBy(last) {
 		self.Start = self.Start.At(wire.MarkOf(last))
 	}
 	if n.identity.wentBack && !matched && local.RaftId != 0 {
