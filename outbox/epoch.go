@@ -26,7 +26,7 @@ func (s *sender) followEpoch(ctx context.Context) error {
 			return err
 		case held.LogID != info.LogID:
 			return s.store.do(func(t *tx) {
-				if t.LogID, t.Epoch = info.LogID, epoch; len(info.Recoveries) > 0 && s.mayHaveMissedRestore() {
+				if t.LogID, t.Epoch, t.HoldsVoids = info.LogID, epoch, len(info.Recoveries) > 0; t.HoldsVoids && s.mayHaveMissedRestore() {
 					t.yieldToVoids()
 				}
 			})
@@ -67,6 +67,7 @@ func (r *recovery) run(ctx context.Context) error {
 		if t.RecoverFrom == 0 {
 			t.yieldToVoids()
 		}
+		t.Upgrade.Unscreened = min(t.Upgrade.Unscreened, kept+1)
 		t.HoldsVoids, t.DoubtFrom = true, min(cmp.Or(t.DoubtFrom, kept+1), kept+1)
 		t.RecoverFrom, t.Lineage.From, t.Upgrade.CheckedAt = kept+1, min(t.Lineage.From, kept+1), min(t.Upgrade.CheckedAt, kept+1)
 	})

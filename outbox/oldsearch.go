@@ -56,7 +56,7 @@ type search struct {
 func (s *sender) eachStranger(ctx context.Context, q search, visit func(api.ID) (more bool, err error)) (all bool, err error) {
 	var own []span // which need no asking
 	for after, from := q.after, q.from; ; {
-		answer, err := s.gateway.FindLater(ctx, oldids.Question(after, q.tag, s.level.Load()), from)
+		answer, err := s.gateway.FindLater(ctx, oldids.Question(after, q.tag, s.level.Load()), from, oldids.Question(after, q.tag, voidLevel))
 		switch cause, _ := errors.AsType[*api.Error](err); {
 		case client.HasReason(err, api.NotFound), q.until != 0 && answer.Position >= q.until:
 			return true, nil

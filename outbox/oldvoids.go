@@ -3,38 +3,16 @@ package outbox
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
-// A name from before the upgrade from release 0.4.0 is turned down without a void in two cases.
-// The log may take none yet. Or an old ID may have paid it, and release 0.5.0 takes any void for a cancellation.
+// A name from before the upgrade from release 0.4.0 is turned down without a void
+// if an old ID may have paid it, since release 0.5.0 takes any void for a cancellation.
 
 // comparedOldPayments keeps a search short, since other voids wait behind it.
 const comparedOldPayments = 64
-
-// needsNoVoid reports that the log takes no voids, and shows no other folder that could send the name.
-func (s *sender) needsNoVoid(name Name) bool {
-	u := s.store.summary().Upgrade
-	return s.heardLevel.Load() && !s.takesVoids() && s.believesStopped() && u.Alone && u.bars(name)
-}
-
-// wasAlone looks for other folders' IDs among this one's last commits.
-func (s *sender) wasAlone(ctx context.Context, held *summary) (bool, error) {
-	if !held.Inherits || s.takesVoids() {
-		return false, nil
-	}
-	q := search{after: held.Upgrade.Since.Add(-s.cfg.MaxAge), passTrimmed: true}
-	err := s.store.do(func(t *tx) {
-		if own := t.latestSpans(); len(own) > searchedSpans {
-			q.from = own[searchedSpans].first
-		}
-	})
-	if err != nil {
-		return false, err
-	}
-	return s.noStranger(ctx, q)
-}
 
 // mayHaveOldIDs returns those of some rows for which a short search cannot rule out a payment under an old ID.
 func (s *sender) mayHaveOldIDs(ctx context.Context, rows ...row) ([]row, error) {
@@ -46,11 +24,15 @@ func (s *sender) mayHaveOldIDs(ctx context.Context, rows ...row) ([]row, error) 
 	defer giveUp()
 	first, paid := slices.MinFunc(rows, func(a, b row) int { return a.Created.Compare(b.Created) }), map[digest]bool{}
 	seen := 0
-	all, err := s.eachOldPayment(brief, search{after: first.Created.Add(-clocksDiffer)}, func(p oldPayment) (bool, error) {
+	visit := func(p oldPayment) (bool, error) {
 		paid[p.digest], paid[digest{}] = true, true // a row with no digest may be any
 		seen++
 		return seen < comparedOldPayments && slices.ContainsFunc(rows, func(r row) bool { return !paid[r.digest] }), nil
-	})
+	}
+	all, err := s.eachOldPayment(brief, search{after: first.Created.Add(-time.Millisecond)}, visit)
+	if all { // the old outboxes had stopped by then, so a new one may hold the name, and only a match spares its void
+		_, err = s.eachOldPayment(brief, search{after: first.Created.Add(-clocksDiffer)}, visit)
+	}
 	if err != nil && brief.Err() == nil {
 		return nil, err
 	}

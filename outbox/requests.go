@@ -102,12 +102,22 @@ func (o *Outbox) get(name Name, prepare func(*tx, row) row) (Transfer, error) {
 }
 
 // Wait is Get, once the transfer is known and not pending. If ctx ends first, it returns what Get does then.
+// Its TooOld is as final as that of Put, and so may call for a void.
 func (o *Outbox) Wait(ctx context.Context, name Name) (Transfer, error) {
+	return o.wait(ctx, name, func(name Name) (Transfer, error) { return o.get(name, o.beforeAnswer) })
+}
+
+// Watch is Wait for one who only looks. It never calls for a void, so its TooOld must not be acted on.
+func (o *Outbox) Watch(ctx context.Context, name Name) (Transfer, error) {
+	return o.wait(ctx, name, o.Get)
+}
+
+func (o *Outbox) wait(ctx context.Context, name Name, get func(Name) (Transfer, error)) (Transfer, error) {
 	settled, forget := o.watchers.watch(name.Reference)
 	defer forget()
 	for {
 		var again <-chan time.Time
-		transfer, err := o.get(name, o.beforeAnswer)
+		transfer, err := get(name)
 		switch {
 		case ctx.Err() != nil:
 			return transfer, err

@@ -42,6 +42,8 @@ func (s *sender) screen(ctx context.Context, b *batch) error {
 // screenOldOutboxes looks for what old outboxes have taken since they were said to have stopped.
 // If one still runs, the sender begins again, and does without that word.
 func (s *sender) screenOldOutboxes(ctx context.Context) error {
+	s.screening <- struct{}{}
+	defer func() { <-s.screening }()
 	u, last := s.store.summary().Upgrade, s.takesVoids()
 	if !s.believesStopped() || last && u.Unscreened == 0 {
 		return nil
@@ -65,10 +67,10 @@ func (s *sender) screenOldOutboxes(ctx context.Context) error {
 		return s.giveUp(ctx, func(r record) bool { return r.key().created().Before(paid[r.digest()].Add(clocksDiffer)) })
 	}
 	_, err = s.eachOldPayment(ctx, search{after: u.Since, from: u.Unscreened, until: end.Last + 1, passTrimmed: true}, func(p oldPayment) (bool, error) {
-		if paid[p.digest] = p.at; p.at.After(started.Add(clocksAgree)) {
+		if paid[p.digest], paid[digest{}] = p.at, p.at; p.at.After(started.Add(clocksAgree)) {
 			s.noteOldOutbox(p.id)
 		}
-		if len(paid) == oldPaymentsAtOnce {
+		if len(paid) >= oldPaymentsAtOnce {
 			return true, drop()
 		}
 		return s.believesStopped(), nil

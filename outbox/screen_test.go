@@ -80,27 +80,6 @@ func TestNoVoidIsSentForWhatAnOldIDHasPaid(t *testing.T) {
 	})
 }
 
-func TestASaleFromAnOutboxsUpgradeEndsAtOnceUnlessAnotherFolderMayHoldIt(t *testing.T) {
-	for want, alone := range map[outbox.State]bool{outbox.TooOld: true, outbox.Cancelling: false} {
-		t.Run(string(want), func(t *testing.T) {
-			onAnOldLog(t, func(s *shop, old *oldFolder) {
-				if old.take("own", outbox.Committed); !alone {
-					(&oldFolder{shop: s, tag: 2}).take("another's", outbox.Committed)
-				}
-				early, late := namedNow("put before it reached the log"), namedNow("put afterwards")
-				old.upgrade("")
-				s.pay(early)
-				s.wantPaid(s.log.Payloads()...)
-				for _, name := range []outbox.Name{early, late} {
-					if got, _ := s.Put(name, []byte(name.Reference)); got.State != want {
-						s.t.Errorf("it says %+v", got)
-					}
-				}
-			})
-		})
-	}
-}
-
 func TestABusyOldOutboxStrandsNoOtherTransfer(t *testing.T) {
 	besideAnOldOutbox(t, func(s *shop, old *oldFolder) {
 		replica := s.another()

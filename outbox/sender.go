@@ -39,12 +39,13 @@ type sender struct {
 	// revived means that a transfer waits again, which the pass may have gone by.
 	revived atomic.Bool
 	// level is the log's, as it was last heard.
-	level      atomic.Uint32
-	heardLevel atomic.Bool
+	level atomic.Uint32
 	// awaitsUpgrade means that no derived ID may be sent yet; see takeOver.
 	awaitsUpgrade atomic.Bool
 	// oldOutboxRuns means that the log has shown Config.OldOutboxesStopped to be wrong.
 	oldOutboxRuns atomic.Bool
+	// screening lets transfers and voids take turns at screenOldOutboxes.
+	screening chan struct{}
 	// These are only for screen. They are the folders whose old IDs it has seen, and nil until it has met a fast clock.
 	oldTags         [][3]byte
 	lastOldPayments map[digest]bool
@@ -58,7 +59,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, started: reading{store.now(), time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
-		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), startedEmpty: store.summary().Waiting == 0,
+		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), screening: make(chan struct{}, 1), startedEmpty: store.summary().Waiting == 0,
 	}
 	var err error
 	if s.client, err = client.New(cluster); err != nil {

@@ -25,7 +25,7 @@ func (o *Outbox) beforeAnswer(t *tx, old row) row {
 		return old
 	}
 	next := old
-	if next.turnedDown = old.final || o.sender.needsNoVoid(old.Name); !next.turnedDown {
+	if next.turnedDown = old.final; !next.turnedDown {
 		next = old.givenUp()
 		pause.Wake(o.sender.newVoid)
 	}
@@ -52,10 +52,6 @@ func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
 		next := t.newRow(name, Waiting).givenUp()
 		if next.unaccepted = !later; payload != nil {
 			next.digest = digestOf(payload) // if the void loses, the winner must be compared with this
-		}
-		if o.sender.needsNoVoid(name) {
-			next.unaccepted = true
-			next = next.judged(verdict{state: TooOld}, t.now)
 		}
 		return o.addVoid(t, next)
 	})

@@ -27,8 +27,6 @@ type upgrade struct {
 	Checked bool `json:"checked,omitempty"`
 	// CheckedAt is the log's next position at that check, if it was below voidLevel.
 	CheckedAt uint64 `json:"checked_at,omitempty"`
-	// Alone means that the log, if it was below voidLevel then, showed no other old folder at work beside this one.
-	Alone bool `json:"alone,omitempty"`
 	// Unscreened is the first position that screenOldOutboxes has yet to search. It is zero if there is no need.
 	Unscreened uint64 `json:"unscreened,omitempty"`
 	// TookOver is the log's api.Info.UpgradedAt, once the rows allow for what was paid until then.
@@ -142,11 +140,7 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	alone, err := s.wasAlone(ctx, held)
-	if err != nil {
-		return err
-	}
-	if err := s.store.do(func(t *tx) { t.Upgrade.Alone = alone; t.Upgrade.barThrough(barred) }); err != nil {
+	if err := s.store.do(func(t *tx) { t.Upgrade.barThrough(barred) }); err != nil {
 		return err
 	}
 	if barred = s.store.summary().Upgrade.Barred; held.Outdated || held.Lineage.LacksRenewals {
@@ -172,7 +166,7 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 		return err
 	}
 	return s.store.do(func(t *tx) {
-		if t.Upgrade.Since.Before(info.UpgradedAt.Time) {
+		if info.Level < voidLevel || t.Upgrade.Since.Before(info.UpgradedAt.Time) {
 			t.Upgrade.Unscreened = 1
 		}
 		t.Upgrade.Checked, t.Upgrade.CheckedAt, t.oldFacts = true, checkedAt, oldFacts{}
@@ -183,9 +177,6 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 func (s *sender) findOrGiveUp(ctx context.Context, r row) (row, error) {
 	v, err := s.lookUp(ctx, &r)
 	if v.position == 0 || v.state == Cancelled && !r.key.inherited() { // a void says nothing of an old ID
-		if s.needsNoVoid(r.Name) {
-			return r.with(verdict{state: TooOld, final: true}, time.Time{}), err
-		}
 		return r.givenUp(), err
 	}
 	return r.judged(v, s.store.now()), err

@@ -101,7 +101,7 @@ func TestAnUpgradedFolderDrainsUnderItsOldIDsAndVoidsItsCancellations(t *testing
 			s.pay(name)
 		}
 		s.wantPaid("paid", "unanswered", "renewed", "waiting", "new")
-		if s.restart(); s.Status().Cancelling != 2 || s.Status().TooOld != 1 || s.log.Records()[3].ID != old.rows[3].ID {
+		if s.restart(); s.Status().Cancelling != 3 || s.log.Records()[3].ID != old.rows[3].ID {
 			s.t.Fatalf("the status is %+v, and the log holds %+v", s.Status(), s.log.Records())
 		}
 		s.log.Upgrade()
@@ -278,7 +278,7 @@ func TestAPrunedReferenceOfACallerWhoseClockWasAheadIsNotPaidAgain(t *testing.T)
 		s.log.SetDown(false)
 		time.Sleep(2 * keep)
 		s.wantPruned(time.Now(), 1)
-		wantRefusal(s.t, api.TooOld)(s.Put(paid, []byte(paid.Reference))) // which must not hold its caller up until the log takes voids
+		s.pay(paid) // which must not hold its caller up until the log takes voids
 		s.wantPaid("paid")
 		s.log.Upgrade()
 		s.wantPaid("paid")

@@ -17,7 +17,6 @@ func (s *sender) takesVoids() bool { return s.level.Load() >= voidLevel }
 
 func (s *sender) noteLevel(info api.Info) {
 	s.level.Store(info.Level)
-	s.heardLevel.Store(true)
 	if pause.Wake(s.voidsChanged); info.Level >= voidLevel && s.awaitsUpgrade.Load() {
 		pause.Wake(s.newEpoch) // which has the sender begin again
 	}
@@ -52,6 +51,11 @@ func (s *sender) sendVoids(ctx context.Context) error {
 	} else if len(takenRows) == 0 {
 		await(ctx, s.newVoid)
 		return nil
+	}
+	if before := s.cancellations.Load(); s.takesVoids() && s.believesStopped() && s.store.summary().Upgrade.Unscreened != 0 {
+		if err := s.screenOldOutboxes(ctx); err != nil || s.cancellations.Load() != before { // some may have been given up
+			return err
+		}
 	}
 	if takenRows, err = s.spareVoids(ctx, takenRows); err != nil || len(takenRows) == 0 {
 		return err

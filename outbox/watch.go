@@ -84,5 +84,8 @@ func (s *sender) report() (missing int64, oldest time.Duration) {
 	if oldest = held.oldestAge(); !held.stuckAt.IsZero() {
 		oldest = max(oldest, time.Since(held.stuckAt))
 	}
+	if s.stuck(held) > held.Lost+held.TooOld { // nobody can tell how old those are
+		oldest = max(oldest, time.Since(held.Upgrade.Since))
+	}
 	return held.Waiting - s.unstored.Load() + s.voiding.Load() + s.stuck(held), oldest
 }

@@ -1,27 +1,21 @@
-# A sale made during an outbox's upgrade from 0.4.0 got no final answer until level 4
+# A sale made during an outbox's upgrade from 0.4.0 gets 503 until the validators reach level 4, and holds up those behind it (open)
 
-Found by a black-box test by a model that had not written the code.
+Found by a black-box test by a model that had not written the code. New in 8832bf66: 0.5.0 pays it at once.
 
-## How it showed
+A gateway's only outbox is stopped and started on this release with `--old-outboxes-stopped`, ahead of the validators, as the changelog says. One sale is created while it is stopped, as at any busy merchant. The caller sends it and a later sale in one `POST`, and repeats after 503, as it must.
 
-A gateway's only outbox was upgraded ahead of the validators, as the changelog says. A sale that was created while it was stopped read `cancelling` until level 4, which may be days away. A caller that waits for each end stopped there.
+Every try gets 503 `unconfirmed`, neither sale is paid, and the outbox holds no row for them. A caller that puts in order is held likewise. By the code that lasts until level 4, which waits for every other gateway's outbox. The manual's "Its 410 waits for level 4" does not say that an obedient caller stops. By reading, any name older than `--max-age` does the same.
 
-## Cause
+It showed in 2 of 2 runs, and not with `--control` or `--old`.
 
-Since 8832bf66 such a name is barred, and a 410 needed a void, which the log could not yet take.
+Cause: `checkUpgrade` now always bars through `Since`, and `turnDown` needs a void.
 
-## Fix
-
-The void only guards against another folder that holds the name. At its first start an upgraded folder now asks whether the log shows another old folder beside it. If not, and `--old-outboxes-stopped` is given, a barred name gets 410 at once.
+Fix: below level 4, store such a name as given up and answer 202, so that later ones pass and the status shows it. Or answer 410, since replicas may be added only at level 4. Let the operator say that this is the only old folder, so that these sales are paid.
 
 ## Test
 
-`TestASaleFromAnOutboxsUpgradeEndsAtOnceUnlessAnotherFolderMayHoldIt`. The script is `test/known/fixed/sale-from-an-outboxs-upgrade-blocks-its-caller.py`.
+`test/known/bugs/sale-from-an-outboxs-upgrade-blocks-its-caller.py` shows it. Since `a8ca12fa` the sale reads `cancelling`, and later ones pass. It still gets no final answer below level 4, and is not paid.
 
-## What else was weighed or tried
+## What was tried
 
-Paying the sale, as 0.5.0 did, pays twice if it waits in an idle second folder. The 410 is safe even then, since the manual has the caller wait for that folder before it gives a new reference. Below level 4 nothing but the payment itself can take an ID, so a gateway with two working folders has no safe final answer.
-
-## Cost
-
-The sale needs a new reference. The first start asks up to 256 questions. With two old folders the name still reads `cancelling` until level 4: `test/known/bugs/sale-from-two-outboxes-upgrade-has-no-end.py`.
+A folder that the log showed to be the only old one answered 410 at once. A replica that had started earlier on an empty folder then paid the name too, so that was undone; see name-that-got-410-in-an-upgrade-is-paid-by-a-new-replica. Below level 4 only a payment can take an ID, and paying is unsafe if an idle old folder holds the sale.

@@ -240,12 +240,9 @@ func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) 
 	if err != nil {
 		return err
 	}
-	var transfer outbox.Transfer
-	if wait > 0 {
-		transfer, err = h.wait(r, name, wait)
-	} else {
-		transfer, err = h.box.Get(name)
-	}
+	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	transfer, err := h.box.Watch(ctx, name)
 	if err != nil {
 		return err
 	}

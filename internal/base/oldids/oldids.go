@@ -31,13 +31,6 @@ func Question(after time.Time, tag, level uint32) (id api.ID) {
 	return id
 }
 
-// Reword turns a question for release 0.4.0 into one for a later validator, and reports whether it was such a question.
-func Reword(question api.ID) (api.ID, bool) {
-	was := string(question[8:13]) == ofRelease040+magic
-	copy(question[8:], ofLater)
-	return question, was
-}
-
 // IsQuestion reports whether Question made an ID for a validator of this release.
 func IsQuestion(id api.ID) bool { return string(id[8:13]) == ofLater+magic }
 
