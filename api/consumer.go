@@ -195,6 +195,8 @@ type ShardStatus struct {
 	Passed uint64 `json:"-"`
 	// Moved, inside a validator, is the index of the entry in which an operator moved the shard, until a worker goes on from there.
 	Moved uint64 `json:"-"`
+	// Untouched, inside a validator, is set while a shard is where its Kafka group made it. Its client may have begun further back.
+	Untouched bool `json:"-"`
 	// Note, inside a validator, is the metadata of a Kafka group's last commit.
 	Note string `json:"-"`
 }

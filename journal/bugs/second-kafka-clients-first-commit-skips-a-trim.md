@@ -1,11 +1,27 @@
-# A new Kafka group skips a trim if another partition's client commits first (open)
+# A new Kafka group skipped a trim if another partition's client committed first
 
-Found by a black-box test by a model that had not written the code. 0.5.0 has it too.
+Found by a black-box test by a model that had not written the code.
 
-Two clients of a new group pick a partition each, and a trim overtakes one. The other commits first, which makes the consumer at the trim point. The slow one's commit is refused, which it only logs, and its next run goes on after the trim.
+## How it showed
 
-[The earlier fix](first-kafka-commit-after-a-trim-skips-it.md) covers only the commit that makes the consumer. A shard that has never had a commit could take one from behind the trim, and so become `trimmed`. That has not been tried.
+Two clients picked a partition each, and a trim overtook one. The other committed first. The slow one's next run went on after the trim, with no error.
+
+## Cause
+
+The first commit made the consumer at the trim point, and the slow client's was then refused, which it only logs.
+
+## Fix
+
+From level 5 on, a shard that is still where its group made it takes a commit from behind the trim, and so becomes `trimmed`.
 
 ## Test
 
-`test/known/bugs/second-kafka-clients-first-commit-skips-a-trim.py` shows it.
+The script of this name.
+
+## What else was weighed or tried
+
+Allowing that for any shard at its start would let a stale client stop a group again after `--skip-trimmed`.
+
+## Cost
+
+A flag in each shard.

@@ -26,6 +26,8 @@ type leases struct {
 	// These are by shard. One is stopped while its cursor is known to be at its next record.
 	saves   []api.Save
 	stopped []bool
+	// untouched is as in api.ShardStatus.
+	untouched []bool
 }
 
 // commit is the positions that a client has read through, by shard.
@@ -66,7 +68,7 @@ func (s *Server) takeLeases(g *group, token string) (*leases, error) {
 	for i, lease := range given {
 		save := lease.Save(lease.Cursor)
 		save.Passed, save.Note = consumer.Each[i].Passed, consumer.Each[i].Note // only this lease can change those, and it saves nothing once fenced
-		l.saves = append(l.saves, save)
+		l.saves, l.untouched = append(l.saves, save), append(l.untouched, consumer.Each[i].Untouched)
 	}
 	return l, nil
 }
@@ -146,7 +148,7 @@ func (l *leases) take(c commit, changed map[uint32]api.Save) error {
 		switch save := l.saves[shard]; {
 		case c.epoch != save.Epoch:
 			return errEpochUnsure
-		case position >= save.Cursor.Position-save.Passed:
+		case position >= save.Cursor.Position-save.Passed, l.untouched[shard]:
 		case unknown != nil:
 			return unknown
 		case position < beforeOldest:
@@ -157,7 +159,7 @@ func (l *leases) take(c commit, changed map[uint32]api.Save) error {
 		// A cursor that has only passed other shards' records since then stays where it is.
 		save := &l.saves[shard]
 		if position > save.Cursor.Position || position < save.Cursor.Position-save.Passed {
-			save.Cursor, save.Passed, l.stopped[shard] = save.Cursor.At(position), 0, false
+			save.Cursor, save.Passed, l.stopped[shard], l.untouched[shard] = save.Cursor.At(position), 0, false, false
 		}
 		save.Note = c.notes[shard]
 		changed[shard] = *save

@@ -1936,6 +1936,7 @@ type Shard struct {
 	GroupMayRun   bool   `protobuf:"varint,9,opt,name=group_may_run,json=groupMayRun,proto3" json:"group_may_run,omitempty"` // its last lease was a Kafka group's, and was cut short
 	Moved         uint64 `protobuf:"varint,10,opt,name=moved,proto3" json:"moved,omitempty"`                                 // see api.ShardStatus; from level 5 on
 	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                    // likewise
+	Untouched     bool   `protobuf:"varint,12,opt,name=untouched,proto3" json:"untouched,omitempty"`                         // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2045,6 +2046,13 @@ func (x *Shard) GetNote() []byte {
 		return x.Note
 	}
 	return nil
+}
+
+func (x *Shard) GetUntouched() bool {
+	if x != nil {
+		return x.Untouched
+	}
+	return false
 }
 
 // ShardUpdates change nothing in another epoch.
@@ -3325,7 +3333,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
 	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\x9b\x02\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xb9\x02\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
@@ -3338,7 +3346,8 @@ const file_stored_proto_rawDesc = "" +
 	"\rgroup_may_run\x18\t \x01(\bR\vgroupMayRun\x12\x14\n" +
 	"\x05moved\x18\n" +
 	" \x01(\x04R\x05moved\x12\x12\n" +
-	"\x04note\x18\v \x01(\fR\x04note\"V\n" +
+	"\x04note\x18\v \x01(\fR\x04note\x12\x1c\n" +
+	"\tuntouched\x18\f \x01(\bR\tuntouched\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xbc\x02\n" +

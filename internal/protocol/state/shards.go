@@ -164,6 +164,9 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 		if c := all.Named(u.Consumer); c == nil {
 			first, _ := storedStart(cluster, u) // which check has found to be known
 			c = newConsumer(cluster, u.Consumer, u.Claim.CreateShards, first)
+			for _, shard := range c.Shards {
+				shard.Untouched = cluster.Level() >= record.Level5
+			}
 			if token, counts := senderOf(cluster, u); counts {
 				c.Tokens = []string{token.Name}
 			}
@@ -184,14 +187,14 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
 	if u.Claim.GetOwnPosition() {
 		next.Position, next.Passed, next.Note = claimedPosition(old, u), u.Passed, nil
-	} else if u.Claim == nil && u.Position >= min(old.Position, served-1) {
-		// A save that comes late may take the cursor back, which only repeats records, but never to one that is not served.
+	} else if u.Claim == nil && (old.Untouched || u.Position >= min(old.Position, served-1)) {
+		// A save that comes late may take the cursor back, which only repeats records, but only a group's first commit to one that is not served.
 		if next.Position, next.Passed = u.Position, u.Passed; cluster.Level() >= record.Level5 {
 			next.Note = u.Note
 		}
 	}
 	if next.Position-next.Passed == old.Position-old.Passed {
-		next.Moved = old.Moved
+		next.Moved, next.Untouched = old.Moved, old.Untouched
 	}
 	if u.Claim != nil {
 		next.Fence, next.Worker, next.Nonce = index, u.Claim.Worker, u.Claim.Nonce
