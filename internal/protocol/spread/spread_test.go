@@ -80,6 +80,15 @@ func TestNeighboursWithNoFarLinksArePassedOver(t *testing.T) {
 	}
 }
 
+func TestAFarRegionWithNoLinksOfItsOwnIsFedFromOutside(t *testing.T) {
+	c := newCluster(t, "aabbbb", true)
+	c.lost = func(from, to *validator, _ *wire.Message) bool { return from.region == "b" && to.region == "b" }
+	c.run(6*time.Second, rushRate)
+	c.reset()
+	c.run(3*time.Second, rushRate)
+	c.atMost("p90 of commits", c.wait(0.9), 20)
+}
+
 // Each follower stalls in its turn, as virtual machines do.
 func TestAStalledRelayCostsNextToNothing(t *testing.T) {
 	for regions, usual := range map[string]float64{"aaaaaaaaa": 5, "aaabbbccc": 14, "aaaccc": 34 + 30} { // a far receipt takes a round trip

@@ -25,6 +25,8 @@ const (
 	// then, so it is blamed for longer only if it fails again in its next trialTurns.
 	leastBlame, mostBlame = calmAfter + 200*time.Millisecond, time.Minute
 	trialTurns            = 16
+	// A copy between regions costs so much that it takes a third failure in a row.
+	farBlame = 5 * 5 * leastBlame
 )
 
 // relay is what the leader knows of a validator as a sender of entries.
@@ -127,7 +129,11 @@ func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.R
 		first := t.headOf(region, unfit)
 		head := t.feederOf(first, candidates).feed(first)
 		for _, f := range region {
-			if f != first {
+			switch {
+			case f == first:
+			case head.keepsFailing(f) && head.blameLasts >= farBlame:
+				t.feederOf(f, candidates).feed(f)
+			default:
 				head.feed(f)
 			}
 		}
