@@ -332,7 +332,7 @@ func TestAlertsForAPeerThatNeverJoined(t *testing.T) {
 	}
 	check(t, s.Kill(0))
 	check(t, s.Restart(0))
-	s.hold(70*time.Minute, func(now, _ sample) bool { return now.sum("weir_strangers") == 1 })
+	s.hold(70*time.Minute, func(now, _ sample) bool { return now.sum("weir_strangers") == 3 })
 	s.fires("WeirPeerNeverJoined")
 }
 

@@ -139,6 +139,8 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [The weakened tests of 0.5.0, judged](weakened-tests-judged.md)
 - [What the fixes of 0.6.0 cost](cost-of-the-fixes-of-0.6.0.md)
 - [Leads that have no script yet](leads-of-0.6.0.md)
+- [The tests that changed in 0.6.0](changed-tests-of-0.6.0.md)
+- [The promises, checked during the fixes of 0.6.0](promises-of-0.6.0.md)
 - [Old and new outboxes take turns](old-and-new-outboxes.md)
 - [The peak's baseline: release 0.4.0](peak-baseline.md)
 - [The promises, checked against what clients saw](promises-checked-against-what-clients-saw.md)

@@ -12,8 +12,18 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A forked validator with only its `log-*` files deleted may keep its sealed IDs. Lookups have no end while reads hang. `weir validator add` takes more than 15 voters.
 - Saved reports of outboxes name no epoch, so after a recovery they might hide undone transfers.
 
+## Overload
+
+- With 35,000 known gateways, an urgent flood left the cluster idle for 17 s and 35 s, in two runs of eight. `advisedRate` divides by every gateway that has ever written.
+- In one run on five very slow disks, outboxes still had no final answers 55 s after the last fault. It ended before its record was checked.
+- A rush that is limited by cores, or that flickers, may get live readers paced as replays. The script for replays does not check that they make progress.
+- A cut gRPC message gets gRPC's own status. `hideLaterCommits` answers `unknown` with no hint.
+- Eight Go workers on one line of 128 kbit/s applied nothing in 100 s.
+
 ## Archives and backups
 
+- A trim that is sent through the API goes in one step, and so can rely on an old reading of the archive. `weir verify` passes over `times-*`. A second backup that retention does not follow can meet a false gap.
+- A trim of over 128 MiB of records that the index of times has not reached should still break ranges.
 - Damage that only a reader meets does not reach the status, and a backup remembers only one object that it cannot mend.
 - A volume that hangs in a sync reports no problem. After 64 abandoned calls, a remounted path may stay blocked until a restart.
 - With downloads of 2 s, a large trim started over in one run of three, and was unfinished after 275 s in the others.

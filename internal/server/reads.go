@@ -124,7 +124,9 @@ func (v *validator) bar(ctx context.Context, key record.Key) error {
 		return errLookupsBusy
 	}
 	defer v.finding.bars.Release(1)
-	if err, ok := ask(ctx, v.loop, func(answer func(error)) { v.node.Bar(key, answer) }); !ok || err != nil {
+	if err, ok := ask(ctx, v.loop, func(answer func(error)) { v.node.Bar(key, answer) }); api.ReasonOf(err) == api.LookupsBusy {
+		return err
+	} else if !ok || err != nil {
 		return leader.ErrNotBarred
 	}
 	return v.Await(ctx, 0)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,8 +146,9 @@ func TestGatewaysAndForgottenIDsPassBetweenReleases(t *testing.T) {
 		}
 		s.oldDoes("trim", "--through", fmt.Sprint(len(written)), "--yes")
 		s.await(1, "IDs to be forgotten", func(api.Status) bool {
-			_, err := s.client(1).Lookup(s.context(), till.Gateway, written[1].ID) // below level 4, only the old release forgets more
-			return client.HasReason(err, api.TooOld)
+			// Below level 4, only the old release forgets more. Under its leader, the new one cannot call that final.
+			_, err := s.Endpoint(1).Call(s.context(), fmt.Sprintf("%s?gateway=%s&id=%s", api.PathLookup, till.Gateway, written[1].ID), nil, new(api.Record))
+			return client.HasReason(err, api.TooOld) || client.HasReason(err, api.LookupsBusy) && strings.Contains(err.Error(), "a leader of an earlier release")
 		})
 		s.must(s.Wipe(0))
 		s.restartAs(0, programs[0])

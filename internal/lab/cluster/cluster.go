@@ -113,7 +113,7 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, m := range c.folder.Members() {
+	for _, m := range c.folder.EveryMember() {
 		if err := c.addNode(m); err != nil {
 			return err
 		}
@@ -163,7 +163,7 @@ func (c *Cluster) layOut() (resumed bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		old := c.folder.Members()
+		old := c.folder.EveryMember()
 		if c.folder.Plan().NoClientTLS == o.TLS || !slices.Equal(old, c.folder.Plan().Members) || old[0].Name != nameOf(0) || old[0].Host != ports.Host {
 			return false, fmt.Errorf("%s was laid out by `weir init`; start its validators with `weir serve`", o.Dir)
 		}

@@ -120,7 +120,7 @@ func (f *Folder) Renew(names []string, life time.Duration) ([]Member, error) {
 	f.noteMoves()
 	members := f.Members()
 	if len(names) > 0 { // which may be about to return
-		members = slices.DeleteFunc(f.everyMember(), func(m Member) bool { return !slices.Contains(names, m.Name) })
+		members = slices.DeleteFunc(f.EveryMember(), func(m Member) bool { return !slices.Contains(names, m.Name) })
 	}
 	for _, m := range members {
 		for _, files := range f.pairs() {

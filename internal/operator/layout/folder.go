@@ -181,7 +181,7 @@ func (f *Folder) Config(m Member) config.Validator {
 	if plan.NoClientTLS {
 		v.ClientTLS = config.ClientTLS{Off: true}
 	}
-	for _, peer := range f.Members() {
+	for _, peer := range withMember(f.Members(), m) {
 		v.Peers[peer.Name] = peer.PeerAddress()
 		if peer.Region != "" {
 			if v.Regions == nil {

@@ -17,10 +17,11 @@ import (
 
 // Members lists the present validators, each at its present host. The founders come first.
 func (f *Folder) Members() []Member {
-	return slices.DeleteFunc(f.everyMember(), func(m Member) bool { return slices.Contains(f.state.Removed, m.Name) })
+	return slices.DeleteFunc(f.EveryMember(), func(m Member) bool { return slices.Contains(f.state.Removed, m.Name) })
 }
 
-func (f *Folder) everyMember() []Member {
+// EveryMember is Members with those that were removed.
+func (f *Folder) EveryMember() []Member {
 	members := slices.Clone(f.state.Plan.Members)
 	for _, m := range f.state.Added {
 		members = withMember(members, m)
@@ -44,7 +45,7 @@ func (f *Folder) place(m Member) {
 
 // noteMoves reads the host that each validator names in its own file, which may have left this folder.
 func (f *Folder) noteMoves() {
-	for _, m := range f.everyMember() {
+	for _, m := range f.EveryMember() {
 		var own config.Validator
 		if config.IsLoopback(m.Host) || config.DecodeYAML(f.ConfigPath(m.Name), &own) != nil {
 			continue
@@ -109,7 +110,7 @@ func (f *Folder) Add(members ...Member) error {
 // discardFiles is for a name that returns. Its keys may have leaked, and its configuration is for its former place.
 func (f *Folder) discardFiles(m Member) error {
 	names := []string{peerPair.key, clientPair.key}
-	if !slices.Contains(f.everyMember(), m) {
+	if !slices.Contains(f.EveryMember(), m) {
 		names = append(names, ConfigFile)
 	}
 	for _, name := range names {
@@ -121,7 +122,7 @@ func (f *Folder) discardFiles(m Member) error {
 }
 
 // Has reports whether the validator is or was a member.
-func (f *Folder) Has(name string) bool { return slices.ContainsFunc(f.everyMember(), named(name)) }
+func (f *Folder) Has(name string) bool { return slices.ContainsFunc(f.EveryMember(), named(name)) }
 
 // Remove frees a validator's name and ports, takes it out of the others' peers, and issues it no more keys.
 func (f *Folder) Remove(name string) error {
@@ -145,7 +146,7 @@ func (f *Folder) Remove(name string) error {
 
 // Readmit undoes Remove, for a validator that returns at a peer address.
 func (f *Folder) Readmit(name, address string) error {
-	all := f.everyMember()
+	all := f.EveryMember()
 	i := slices.IndexFunc(all, named(name))
 	if i < 0 || !slices.Contains(f.state.Removed, name) {
 		return nil
