@@ -187,7 +187,9 @@ func TestATransferThatIsTooOldBecauseItWasPaidIsNotVoidedAfterARestore(t *testin
 		must(s.t, s.Close())
 		s.log.Trim(false)
 		other.open()
-		waitFor(s.t, "a row that no caller has heard of", func() bool { got, _ := other.Get(named("sale")); return got.State == outbox.TooOld })
+		if got, err := other.Watch(s.t.Context(), named("sale")); err != nil || got.State != outbox.TooOld {
+			s.t.Fatalf("it says %+v, %v", got, err)
+		}
 		other.restoreFrom(backup)
 		s.open()
 		s.wantPaid("sale")

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -45,7 +46,7 @@ func (s *sender) screenOldOutboxes(ctx context.Context) error {
 	s.screening <- struct{}{}
 	defer func() { <-s.screening }()
 	u, last := s.store.summary().Upgrade, s.takesVoids()
-	if !s.believesStopped() || last && u.Unscreened == 0 {
+	if !s.believesStopped() || last && u.Unscreened == 0 || time.Now().Before(s.screenAgainAt) {
 		return nil
 	}
 	end, err := s.gateway.CheckIn(ctx)
@@ -66,7 +67,14 @@ func (s *sender) screenOldOutboxes(ctx context.Context) error {
 		}
 		return s.giveUp(ctx, func(r record) bool { return r.key().created().Before(paid[r.digest()].Add(clocksDiffer)) })
 	}
-	_, err = s.eachOldPayment(ctx, search{after: u.Since, from: u.Unscreened, until: end.Last + 1, passTrimmed: true}, func(p oldPayment) (bool, error) {
+	// The operator's word stands if the log is too long or too busy to show anything against it soon.
+	searching, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	patience := time.AfterFunc(askLogFor, giveUp)
+	defer patience.Stop()
+	q := search{after: u.Since, from: cmp.Or(u.Unscreened, end.Last+1), until: end.Last + 1, passTrimmed: true}
+	_, err = s.eachOldPayment(searching, q, func(p oldPayment) (bool, error) {
+		patience.Stop()
 		if paid[p.digest], paid[digest{}] = p.at, p.at; p.at.After(started.Add(clocksAgree)) {
 			s.noteOldOutbox(p.id)
 		}
@@ -75,6 +83,9 @@ func (s *sender) screenOldOutboxes(ctx context.Context) error {
 		}
 		return s.believesStopped(), nil
 	})
+	if searching.Err() != nil && ctx.Err() == nil && len(paid) == 0 {
+		s.screenAgainAt, err = time.Now().Add(DefaultCheckEvery), nil
+	}
 	if err == nil && len(paid) > 0 {
 		err = drop()
 	}

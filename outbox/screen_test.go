@@ -1,12 +1,14 @@
 package outbox_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -97,4 +99,33 @@ func TestABusyOldOutboxStrandsNoOtherTransfer(t *testing.T) {
 		s.log.Upgrade()
 		replica.wantPaid(slices.Concat(s.log.Payloads()[:len(records)+1], []string{"new"})...)
 	})
+}
+
+// endlessSearch is a log that is too long to search from its start.
+type endlessSearch struct{ client.Transport }
+
+func (e endlessSearch) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	if request.LaterFrom == 1 {
+		return api.Record{}, 0, api.Errorf(api.LookupsBusy, "the ration is spent")
+	}
+	return e.Transport.LookupOwn(ctx, request)
+}
+
+func TestALongLogHoldsUpNoTransferBelowLevel4(t *testing.T) {
+	for cutOff, allowed := range map[time.Duration]time.Duration{0: time.Second, time.Minute: 10 * time.Second} {
+		t.Run(fmt.Sprint("cut off for ", cutOff), func(t *testing.T) {
+			onAnOldLog(t, func(s *shop, old *oldFolder) {
+				old.take("paid", outbox.Committed)
+				s.cfg.Cluster.Transports = []client.Transport{endlessSearch{s.cfg.Cluster.Transports[0]}}
+				s.log.SetDown(cutOff > 0)
+				replica := s.another()
+				time.Sleep(cutOff + time.Second)
+				s.log.SetDown(false)
+				replica.pay(namedNow("new"))
+				if time.Sleep(allowed); replica.Status().Committed != 1 {
+					s.t.Fatalf("the status is %+v", replica.Status())
+				}
+			})
+		})
+	}
 }

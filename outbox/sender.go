@@ -45,7 +45,8 @@ type sender struct {
 	// oldOutboxRuns means that the log has shown Config.OldOutboxesStopped to be wrong.
 	oldOutboxRuns atomic.Bool
 	// screening lets transfers and voids take turns at screenOldOutboxes.
-	screening chan struct{}
+	screening     chan struct{}
+	screenAgainAt time.Time
 	// These are only for screen. They are the folders whose old IDs it has seen, and nil until it has met a fast clock.
 	oldTags         [][3]byte
 	lastOldPayments map[digest]bool

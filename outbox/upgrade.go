@@ -166,7 +166,9 @@ func (s *sender) checkUpgrade(ctx context.Context) error {
 		return err
 	}
 	return s.store.do(func(t *tx) {
-		if info.Level < voidLevel || t.Upgrade.Since.Before(info.UpgradedAt.Time) {
+		if checkedAt > 0 && t.now.Sub(t.Upgrade.Since) < clocksAgree { // so the log before that needs no search
+			t.Upgrade.Unscreened = checkedAt
+		} else if checkedAt > 0 || t.Upgrade.Since.Before(info.UpgradedAt.Time) {
 			t.Upgrade.Unscreened = 1
 		}
 		t.Upgrade.Checked, t.Upgrade.CheckedAt, t.oldFacts = true, checkedAt, oldFacts{}

@@ -314,7 +314,9 @@ func TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne(t *testing.T) {
 		standby.upgrade("")
 		s.wantPaid("first", "waiting")
 		s.log.Upgrade()
-		s.wantPaid("first", "waiting")
+		if s.wantPaid("first", "waiting"); s.log.Searches.Load() > 0 {
+			s.t.Errorf("it searched the log %d times", s.log.Searches.Load())
+		}
 		wantRefusal(s.t, api.TooOld)(s.Put(waiting, []byte(waiting.Reference)))
 		if s.wantPaid("first", "waiting"); len(s.log.Records()) != 2 {
 			s.t.Errorf("the log holds a void for a paid transfer: %+v", s.log.Records())

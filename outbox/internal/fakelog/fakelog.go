@@ -25,6 +25,8 @@ type Log struct {
 	*servicetest.Fake
 	// ProxyLimit, if set, is the most bytes of payload that a proxy passes in one request.
 	ProxyLimit atomic.Int64
+	// Searches counts the requests for a later ID.
+	Searches atomic.Int64
 	// CheckedIn is the last report that came with no write.
 	CheckedIn atomic.Pointer[api.OutboxReport]
 
@@ -242,6 +244,7 @@ func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.R
 
 // search finds a later ID that bears the mark of an outbox of release 0.4.0, or any that has been trimmed.
 func (l *Log) search(request api.OwnLookup) (api.Record, error) {
+	l.Searches.Add(1)
 	records := l.Records()
 	for _, r := range records[min(request.LaterFrom-1, uint64(len(records))):] {
 		tag := string(request.ID[13:])
