@@ -37,9 +37,8 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A lookup prints `(trimmed)` whenever it meets a validator that lacks the archive's key.
 - A resting TLS connection took 34 KiB, where the manual says 10.
 - Plain text inside a UTF-16 file can pass `weir write` if it has bare line feeds.
-- `keepVoid` leaves a row that is already `too_old` unmarked, so its void may not be sent again after a restore. A given-up row that is still `cancelling` at a restore sends its void, which could beat a paid transfer's resend.
 - A fine time gets a final 400 at an upgraded outbox, while a replica of 0.5.0 can still pay it. A half-close inside the headers probably still gets 400.
-- `prune?lost=true` may drop a resent void that no backup holds. `DeriveID` cuts a fine time in silence.
+- `DeriveID` cuts a fine time in silence.
 
 ## Consumers and Kafka
 
@@ -51,7 +50,5 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 A model that had not written them read the changed tests, and found these looser than the fixes justify.
 
-- `outbox/model_test.go` excuses any unrequested void at or below a forgotten ID, even that of a paid transfer.
 - The archive's sweep of harms passes damage to a wholly trimmed object that nothing reports. It should excuse only an object that spans the trim point.
-- The test of an outbox's upgrade under load allows each till one `too_old`, and does not check that the old outbox never accepted that sale. The test of a late upgrade ignores every void. Neither sends times finer than a millisecond.
 - TypeScript has no unit test of a tail that resumes from the default start.
