@@ -12,7 +12,7 @@ The restore replaced the saved location by the copy's, and only then watched for
 
 ## Fix
 
-It watches the saved location, and gives the copy's only to the new epoch.
+It watches both locations. A first fix watched only the saved one, and caused `restore-by-another-path-ignores-the-live-archive`.
 
 ## Test
 

@@ -56,10 +56,11 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 	if c := current.Checkpoint.Cluster; c.Trim.GetIndex() < source.start.Index { // the entry of that trim came later
 		c.Trim = wire.MarkOf(source.start)
 	}
+	r.founder.restoredFrom = o.Location
 	if err := r.planEpoch(ctx, current, what, o); err != nil {
 		return nil, err
 	}
-	// Only the new epoch moves, since the old cluster is watched for where it uploaded. An import may be of a level with no archives.
+	// Only the new epoch moves, since the old cluster is also watched for where it uploaded. An import may be of a level with no archives.
 	if c := r.Cluster; o.Location != "" && !o.Unarchived && state.CheckArchive(c.Level()) == nil {
 		c.Archive = a.SettingAt(o.Location, c.Archive)
 	}

@@ -39,8 +39,10 @@ type Founder struct {
 	// AcceptTooOld begins the epoch in spite of ErrBarsUndone.
 	AcceptTooOld bool
 
-	Now       time.Time
-	Simulated Simulated
+	Now time.Time
+	// restoredFrom is the location of the archive that is restored, if any.
+	restoredFrom string
+	Simulated    Simulated
 	// SetMarker, unless nil, makes the host's marker match the new folder, so that its first start is proved.
 	SetMarker func(run, counter uint64) error
 }

@@ -41,11 +41,13 @@ func (s *Summary) PartlyUnknown() bool {
 	return len(s.time.intervals) > 0 && s.time.intervals[0].first == 0
 }
 
-// LatestIDBy is the latest time in an ID that is known not to pass a limit, or zero. With all, no ID has a later time.
+// LatestIDBy is the latest time up to a limit that an ID may have, or zero if nothing is known. With all, no ID has a later time.
 func (s *Summary) LatestIDBy(limitMilli int64) (unixMilli int64, all bool) {
 	for _, v := range s.created.intervals {
-		if v.last > limitMilli {
+		if v.first > limitMilli || v == allTime {
 			return unixMilli, false
+		} else if v.last > limitMilli {
+			return limitMilli, false
 		}
 		unixMilli = v.last
 	}
