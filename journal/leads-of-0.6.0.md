@@ -33,6 +33,8 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Clients and outboxes
 
+- A 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped. An untrue `--old-outboxes-stopped` can go unnoticed on a long or busy log. A void that is already being tried below level 4 is not checked against old payments.
+- A brief restart begins an outbox's turn for voids again, and a second restore makes resent payments yield to voids.
 - One balancer that leads to two live clusters may move a writer back to the old epoch. One dead address keeps a writer from following a restore that was given up.
 - A lookup prints `(trimmed)` whenever it meets a validator that lacks the archive's key.
 - A resting TLS connection took 34 KiB, where the manual says 10.
@@ -46,9 +48,10 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A TypeScript worker whose `apply` slows down suddenly can repeat records once.
 - A Kafka answer has one write deadline of 30 s, so a thin line may never get a backlog.
 
-## Tests that should be stricter
+## Tests
 
-A model that had not written them read the changed tests, and found these looser than the fixes justify.
+[The list of changed tests](changed-tests-of-0.6.0.md) names those that should be stricter. These came after it, and have had no second reading: the probe for forgotten IDs in `TestGatewaysAndForgottenIDsPassBetweenReleases`, and the count in `TestAlertsForAPeerThatNeverJoined`.
 
-- The archive's sweep of harms passes damage to a wholly trimmed object that nothing reports. It should excuse only an object that spans the trim point.
+- `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` failed once before `f07fbc55`, since the status counted 20 cancelled transfers against 8. Nothing was lost or doubled. The cause was not traced.
 - TypeScript has no unit test of a tail that resumes from the default start.
+- The samples in `test/formats` lack the newest fields of level 5, of a validator's identity and of an outbox's catalog.

@@ -96,3 +96,15 @@ These runs show no gain, so the check may fail again. It is unchanged.
 | The script of a follower without far links | Beside seven other rushes, it got 1,980 writes a second before its fault, and needs 3,000. | An open bug's script that lacks its rate now reports that, and does not fail. |
 
 The second run found [a fault of the new bound on TLS](bugs/tls-guard-resets-a-refused-request.md). In it, `TestUncommittedTailStaysBoundedAcrossElections` also gathered only 18 of its 20 terms in time, with the bound unbroken. It had run beside the heaviest jobs, and got 0 to 2 terms a round. Later in that run it got 4 or 5, and 0.5.0 got 4. We take crowded cores for the cause, but did not prove it. The test is unchanged, and CI now starts the fault tests last.
+
+## The first full run after the second set of fixes of 0.6.0
+
+Seven jobs failed at `15323bfe`, for five causes, and none by chance.
+
+| Failure | Cause |
+| --- | --- |
+| The linter and `outbox/export020` | That module lacked a new indirect dependency. |
+| `TestTheClientLinksNoServerCode`, and the same check in the test of installing | A fix had the client import a package of the server. |
+| `TestWritesSurviveAKillAndASecondRun` | `weir dev` took a folder that had noted a removal for one from `weir init`. |
+| `TestAlertsForAPeerThatNeverJoined` | Validators now read `peers` as they run, so all three report the stranger. The test counted on one. |
+| `TestGatewaysAndForgottenIDsPassBetweenReleases` | It waited for a lookup's `too_old` under an old leader, [which was a wrong answer](bugs/lookup-too-old-is-not-final-in-an-upgrade.md). It now takes the refusal as that sign. |

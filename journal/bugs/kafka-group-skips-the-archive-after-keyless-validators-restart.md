@@ -16,7 +16,7 @@ The log [lists the holders](absent-member-is-taken-for-a-key-holder.md). Below l
 
 ## Test
 
-`TestKafkasClientsAreSentOnlyToValidatorsWithTheArchivesKey`, and the script of this name, also with `--upgrade`.
+`TestKafkasClientsAreSentOnlyToValidatorsWithTheArchivesKey`, and the script of this name. With `--upgrade` the script does not pass: the groups skip nothing, but wait until the holder of the key is upgraded.
 
 ## What else was weighed or tried
 
