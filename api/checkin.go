@@ -50,6 +50,8 @@ type CheckInResult struct {
 	// LatestUS is the TimeUS of this outbox's latest report, which the next must exceed.
 	// It is above the check-in's own if that was overtaken, or the outbox's clock was set back.
 	LatestUS int64 `json:"latest_us"`
+	// Stopped is set while the validator refuses every write, as when the disks are full.
+	Stopped bool `json:"stopped,omitempty"`
 	// Epoch is the one in which the Go client got the answer.
 	Epoch uint64 `json:"-"`
 }

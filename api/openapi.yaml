@@ -921,6 +921,7 @@ components:
         time: {type: string, format: date-time, description: The validators' time of day.}
         last: {$ref: "#/components/schemas/Count"}
         latest_us: {type: integer, format: int64, description: "The time of this outbox's latest report, which the next must exceed."}
+        stopped: {type: boolean, description: "The validator refuses every write, as when the disks are full."}
     UnsettledPage:
       type: object
       properties:

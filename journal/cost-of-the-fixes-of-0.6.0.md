@@ -17,4 +17,16 @@ weir bench scenarios/loop-limit.yaml --max-procs 8 --dir /dev/shm
 
 `month-end` is unchanged. The median of `loop-limit` is 6.5% lower, and its worst run 4.1% below the old worst. The two slow runs also lost more time to the host, and the one even pair differs by 1.7%. We did not profile the difference. The write's path has gained a marker that is updated at each turn of the loop, a check for suspended keys, and charges at receipts.
 
-`month-end-edges` and `chaos` were not compared. Each bug's report gives what its fix cost in availability and formats.
+The same comparison was made with `b48c5e9c`, which has the later fixes. Every promise held again.
+
+| In the rush | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| `month-end`, writes a second | 44,352, 44,683, 44,610 | 44,736, 44,544, 44,682 |
+| Its p99, ms | 85, 84, 85 | 83, 86, 83 |
+| `loop-limit`, writes a second | 2,023,632, 1,120,880, 1,966,507 | 1,791,860, 1,525,140, 1,648,586 |
+| Its p99, ms | 39, 291, 133 | 129, 82, 79 |
+| Seconds for which the host withheld cores | 5, 1,041, 9 | 23, 43, 56 |
+
+`month-end` is still unchanged. **The median of `loop-limit` is 16% lower,** and its worst run is 22% below the old median. The host starved the second run of 0.5.0. Every run with the fixes is below both others, though each also lost more time to the host. We did not profile this either.
+
+`month-end-edges` and `chaos` are not in these comparisons. Each bug's report gives what its fix cost in availability and formats.

@@ -283,4 +283,4 @@ A first run of the unchanged rig stuck on the known peer-that-never-joined-stops
 | real1 | `-real ext4 -faults power,all-power,full,full,all-full,kill,reboot,term,cut,wipe,move -spares 0 -alone 0 -max-bytes 0 -max-age 4 -remember 3 -archive -rate 1200` | 55504 records; 0 rules broken |
 | real2 | `-real ext4 -faults power,all-power,full,full,all-full,kill,reboot,term,cut,wipe,move -spares 0 -alone 0 -max-bytes 0 -max-age 4 -remember 3 -archive -rate 1200` | 106841 records; 0 rules broken |
 | rush1 | `-faults= -rate 6000 -big 0 -mib 0.4 -sync 8ms -spares 0 -for 45s` | 70286 records; 0 rules broken |
-| up1 | `-old /tmp/scratch-t-core/prog/weir-0.5.0 -faults upgrade,upgrade,kill,power,all-power,wipe,cut,partial,move,rollback -voters 5 -spares 0 -alone 0 -span 256 -segment 32768 -max-bytes 150000 -consumers=false -mib 3 -rate 1200` | 78689 records; 1 rules broken |
+| up1 | `-old weir-0.5.0 -faults upgrade,upgrade,kill,power,all-power,wipe,cut,partial,move,rollback -voters 5 -spares 0 -alone 0 -span 256 -segment 32768 -max-bytes 150000 -consumers=false -mib 3 -rate 1200` | 78689 records; 1 rules broken |

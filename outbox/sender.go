@@ -54,6 +54,8 @@ type sender struct {
 	newTransfer, newVoid, voidsChanged, newEpoch chan struct{}
 	// reportDue calls for a report, which no write may be there to carry.
 	reportDue chan struct{}
+	// logStopped is whether the last check-in was told that every write is refused.
+	logStopped atomic.Bool
 }
 
 func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error) {

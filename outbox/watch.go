@@ -48,6 +48,7 @@ func (s *sender) watchLog(ctx context.Context) {
 // checkIn needs a validator that has a leader, so one that a recovery has left behind cannot answer it.
 func (s *sender) checkIn(ctx context.Context) error {
 	end, err := s.gateway.CheckIn(ctx)
+	s.logStopped.Store(end.Stopped)
 	if err == nil && !end.Time.IsZero() {
 		s.logTime.Store(&reading{end.Time.Time, time.Now()})
 		s.endStart()

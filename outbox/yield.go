@@ -53,7 +53,7 @@ func (s *sender) endYield(ctx context.Context) error {
 	return s.store.do(func(t *tx) { t.Yielding = rowKey{} })
 }
 
-// awaitTurn counts only the time in which the log is up and takes the gateway's key, since nothing can commit otherwise.
+// awaitTurn counts only the time in which the log takes writes and the gateway's key, since nothing can commit otherwise.
 func (s *sender) awaitTurn(ctx context.Context, turn time.Duration) error {
 	const steps = 8
 	for left, wasUp := steps, false; ; pause.For(ctx, turn/steps) {
@@ -61,10 +61,11 @@ func (s *sender) awaitTurn(ctx context.Context, turn time.Duration) error {
 		if endsEpoch(err) || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		if wasUp && err == nil {
+		isUp := err == nil && !s.logStopped.Load()
+		if wasUp && isUp {
 			left--
 		}
-		if wasUp = err == nil; left == 0 {
+		if wasUp = isUp; left == 0 {
 			return nil
 		}
 	}

@@ -20,10 +20,10 @@ func (x *CheckInRequest) API() *api.CheckIn {
 
 // FromCheckInResult builds an answer.
 func FromCheckInResult(r api.CheckInResult) *CheckInResponse {
-	return &CheckInResponse{TimeUnixMs: r.Time.Milliseconds(), Last: r.Last, LatestUs: r.LatestUS}
+	return &CheckInResponse{TimeUnixMs: r.Time.Milliseconds(), Last: r.Last, LatestUs: r.LatestUS, Stopped: r.Stopped}
 }
 
 // API converts x.
 func (x *CheckInResponse) API() api.CheckInResult {
-	return api.CheckInResult{Time: api.TimeOf(x.GetTimeUnixMs()), Last: x.GetLast(), LatestUS: x.GetLatestUs()}
+	return api.CheckInResult{Time: api.TimeOf(x.GetTimeUnixMs()), Last: x.GetLast(), LatestUS: x.GetLatestUs(), Stopped: x.GetStopped()}
 }

@@ -1404,7 +1404,9 @@ type CheckInResponse struct {
 	// The log's last position.
 	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// The time of this outbox's latest report, which the next must exceed.
-	LatestUs      int64 `protobuf:"varint,3,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
+	LatestUs int64 `protobuf:"varint,3,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
+	// The validator refuses every write, as when the disks are full.
+	Stopped       bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1460,13 @@ func (x *CheckInResponse) GetLatestUs() int64 {
 		return x.LatestUs
 	}
 	return 0
+}
+
+func (x *CheckInResponse) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 type TailRequest struct {
@@ -2591,12 +2600,13 @@ const file_weir_proto_rawDesc = "" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vkey_version\x18\a \x01(\rR\n" +
-	"keyVersion\"d\n" +
+	"keyVersion\"~\n" +
 	"\x0fCheckInResponse\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1b\n" +
-	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\"r\n" +
+	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\"r\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x16\n" +

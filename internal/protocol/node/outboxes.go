@@ -19,10 +19,13 @@ func (n *Node) tendOutboxes(now time.Time) {
 	n.outboxes.Inquiries.Finish(now)
 	n.copyReports(now)
 	if n.outboxes.Due(now) {
-		view := n.ingressView()
-		situation := outboxes.Situation{Taking: view.Ready && view.Flow.Stopped == "", OverCapacity: view.Flow.OverCapacity}
-		n.outboxes.Summarize(now, situation, n.gatewayName)
+		n.outboxes.Summarize(now, n.outboxesSituation(), n.gatewayName)
 	}
+}
+
+func (n *Node) outboxesSituation() outboxes.Situation {
+	view := n.ingressView()
+	return outboxes.Situation{Taking: view.Ready && view.Flow.Stopped == "", OverCapacity: view.Flow.OverCapacity}
 }
 
 func (n *Node) copyReports(now time.Time) {
@@ -85,7 +88,9 @@ func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) api.CheckInResul
 	n.hearIngress()
 	n.outboxes.Take(now, gateway, report)
 	last, _ := n.Reader.Applied()
-	return api.CheckInResult{Time: api.TimeOf(n.clock.best(now).UnixMilli()), Last: last, LatestUS: n.outboxes.LatestUS(gateway, report.Source)}
+	return api.CheckInResult{
+		Time: api.TimeOf(n.clock.best(now).UnixMilli()), Last: last, LatestUS: n.outboxes.LatestUS(gateway, report.Source), Stopped: !n.outboxesSituation().Taking,
+	}
 }
 
 // Reports returns the table of reports, and the time to use with it.
