@@ -50,7 +50,7 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Tests
 
-[The list of changed tests](changed-tests-of-0.6.0.md) names those that should be stricter. These came after it, and have had no second reading: the probe for forgotten IDs in `TestGatewaysAndForgottenIDsPassBetweenReleases`, and the count in `TestAlertsForAPeerThatNeverJoined`.
+[The list of changed tests](changed-tests-of-0.6.0.md) names those that should be stricter. By a later reading, also by a model that had not made the changes, the probe for forgotten IDs in `TestGatewaysAndForgottenIDsPassBetweenReleases` is slightly looser for a good reason, and `TestAlertsForAPeerThatNeverJoined` is stricter.
 
 - `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` failed once before `f07fbc55`, since the status counted 20 cancelled transfers against 8. Nothing was lost or doubled. The cause was not traced.
 - TypeScript has no unit test of a tail that resumes from the default start.

@@ -108,3 +108,5 @@ Seven jobs failed at `15323bfe`, for five causes, and none by chance.
 | `TestWritesSurviveAKillAndASecondRun` | `weir dev` took a folder that had noted a removal for one from `weir init`. |
 | `TestAlertsForAPeerThatNeverJoined` | Validators now read `peers` as they run, so all three report the stranger. The test counted on one. |
 | `TestGatewaysAndForgottenIDsPassBetweenReleases` | It waited for a lookup's `too_old` under an old leader, [which was a wrong answer](bugs/lookup-too-old-is-not-final-in-an-upgrade.md). It now takes the refusal as that sign. |
+
+Seed 71 of `TestSeeds` then failed at `b0794689`, for [a fix that was undone](bugs/curl-is-refused-for-a-write-in-the-validators-log.md).

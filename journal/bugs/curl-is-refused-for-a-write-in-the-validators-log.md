@@ -1,27 +1,11 @@
-# A validator answered `refused` for a write that it had just called `unknown`
+# A validator answers `refused` for a write that is pending in its own log (open)
 
-Found by a black-box test by a model that had not written the code.
+Found by a black-box test by a model that had not written the code. curl repeats a request by itself when its connection drops, and shows only the second answer. That is a refusal, though the first attempt then commits.
 
-## How it showed
+## What was tried
 
-curl sent a write again by itself after its connection broke. It showed only `refused` with `no_leader`, and the write then committed.
-
-## Cause
-
-A validator with no leader refused every write without a look at its ID.
-
-## Fix
-
-It keeps the IDs that its last session left in doubt until it has another, and answers `unknown` for those.
+A validator without a leader remembered the IDs that it had in doubt, and answered their repeats with `unknown`. It does so before any signature is checked, so in seed 71 of `TestSeeds` a forgery got that answer too, which tells a stranger of a gateway's write. The change was undone. A sound fix must check the signature first.
 
 ## Test
 
-`TestARepeatOfAWriteInDoubtIsNotCalledRefused`.
-
-## What else was weighed or tried
-
-A hidden resend that reaches another validator cannot be recognized, and one that is refused for lack of capacity is not. So the manual still warns of such libraries.
-
-## Cost
-
-16 bytes for each write in flight.
+`test/known/bugs/curl-is-refused-for-a-write-in-the-validators-log.py` shows it.

@@ -154,10 +154,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, s *scratch) bool {
 
 func (in *Ingress) refuseAll(s *scratch, reason api.Reason, scope api.Scope) {
 	s.keep(func(c *candidate) bool {
-		// An HTTP library may have sent it again by itself, and would show only this answer.
-		if in.refuse(c, reason, s); in.inDoubt[record.Key{Gateway: c.gateway, ID: s.Writes[c.at].ID}] {
-			s.Results[c.at].Outcome, s.Results[c.at].Reason, s.Results[c.at].Message = api.Unknown, api.LeaderLost, "an earlier attempt may yet commit"
-		}
+		in.refuse(c, reason, s)
 		s.Results[c.at].Scope = scope
 		return false
 	})
@@ -203,7 +200,7 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		f := in.openForward(allMaybeKnown || c.maybeKnown, level, now)
 		session.take(f,
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: c.keyVersion, Void: w.Void, Signature: w.Signature, Payload: w.Payload},
-			slot{request: r, at: c.at, gateway: c.gateway, id: w.ID, size: c.size, charge: c.charge, repeat: c.repeat, offer: c.offer})
+			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, repeat: c.repeat, offer: c.offer})
 		if s.Order != nil {
 			in.chain(f, s.Order, c.at)
 		}

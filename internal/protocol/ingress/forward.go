@@ -56,7 +56,6 @@ type slot struct {
 	request *request // nil once answered, which a timeout does without settling it
 	at      int32
 	gateway uint32
-	id      api.ID
 	size    int32
 	charge  float32
 	settled bool

@@ -70,8 +70,6 @@ type Ingress struct {
 	charged chargedPositions
 	// refusing is set while new writes are refused even though there is a session.
 	refusing bool
-	// inDoubt has the writes that the last session had sent, until there is another.
-	inDoubt map[record.Key]bool
 	// unresolved was held when the last session died. It counts until a leader
 	// says what is left of it.
 	unresolved  record.Amount

@@ -93,7 +93,7 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 	if in.session == nil && grant.Number == 1 && grant.Session == in.opening.id && from == in.opening.leader.Name {
 		in.session = &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now, gatheringSince: now}
-		in.opening, in.unresolved, in.inDoubt = opening{}, record.Amount{}, nil
+		in.opening, in.unresolved = opening{}, record.Amount{}
 		in.tally.sessions++
 	}
 	s := in.session
@@ -155,7 +155,7 @@ func (in *Ingress) end() {
 	s := in.session
 	s.close(&s.openMaybeKnown)
 	s.close(&s.open)
-	in.session, in.unresolved, in.inDoubt = nil, s.grant.Carried.Value(), map[record.Key]bool{}
+	in.session, in.unresolved = nil, s.grant.Carried.Value()
 	for nth, f := range slices.Concat(s.sent, s.closed) {
 		for i := range f.slots {
 			if w := &f.slots[i]; !w.settled {
@@ -170,7 +170,6 @@ func (in *Ingress) giveUp(w *slot, sent bool) {
 	var result api.Result
 	if sent {
 		in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))
-		in.inDoubt[record.Key{Gateway: w.gateway, ID: w.id}] = true
 		result = in.gate.Unknown(api.LeaderLost)
 	} else {
 		result = in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
