@@ -101,7 +101,10 @@ func TestAStalledFollowerJudgesNoClaim(t *testing.T) {
 	lease, err := s.client(stalled).Claim(s.context(), api.Claim{Consumer: "books", Worker: "first"})
 	s.must(err)
 	s.postJSON(stalled, api.PathLab, `{"disk_full": true}`)
-	s.write(batchWrites, leader)
+	s.await(stalled, "a stall", func(api.Status) bool {
+		s.write(batchWrites, leader)
+		return s.readOnce(stalled, 0) != nil
+	})
 	release := lease.Save(lease.Cursor)
 	release.Release = true
 	s.must(s.client(leader).Save(s.context(), release))
