@@ -24,7 +24,6 @@ type candidate struct {
 	weight, charge float32
 	offer          flow.Offer
 	maybeKnown     bool
-	repeat         bool // see repeats.go
 }
 
 // scratch is the working memory of one request.
@@ -106,13 +105,13 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 			s.room.Coming += in.checks.genuinePart() * float64(passed.all.Bytes)
 			passed, refused = ahead{}, candidate{}
 		}
-		if next = c.at + 1; c.account() == refused.account() {
+		if next = c.at + 1; c.gateway == refused.gateway {
 			c.offer, s.Results[c.at] = refused.offer, s.Results[refused.at]
 			in.countRefusal(c, s)
 			s.noteRefused(c)
 			return false
 		}
-		if c.account() != last {
+		if c.gateway != last {
 			passed.own = 0
 		}
 		if !in.admits(c, passed, s) {
@@ -121,7 +120,7 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 			}
 			return false
 		}
-		last, passed = c.account(), ahead{passed.all.Plus(record.OneWrite(int(c.size))), passed.own + float64(c.charge)}
+		last, passed = c.gateway, ahead{passed.all.Plus(record.OneWrite(int(c.size))), passed.own + float64(c.charge)}
 		return true
 	})
 }
@@ -131,9 +130,8 @@ func (in *Ingress) admits(c *candidate, passed ahead, s *scratch) bool {
 	session, size := in.session, int(c.size)
 	room := &s.room
 	session.measure(room, passed.all)
-	c.repeat = c.repeat && !in.gate.IsOverShare(c.gateway) // since it may be new after all
-	in.gate.SetWeight(c.account(), c.weight)
-	c.offer = in.gate.Judge(c.account(), passed.own, float64(c.charge), *room)
+	in.gate.SetWeight(c.gateway, c.weight)
+	c.offer = in.gate.Judge(c.gateway, passed.own, float64(c.charge), *room)
 	reason := api.OverCapacity
 	switch {
 	case c.offer.Verdict == flow.OverShare:
@@ -161,7 +159,7 @@ func (in *Ingress) refuseAll(s *scratch, reason api.Reason, scope api.Scope) {
 }
 
 func (in *Ingress) refuse(c *candidate, reason api.Reason, s *scratch) {
-	s.Results[c.at] = in.gate.Refuse(reason, c.account(), c.charge)
+	s.Results[c.at] = in.gate.Refuse(reason, c.gateway, c.charge)
 	in.countRefusal(c, s)
 }
 
@@ -196,11 +194,11 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		s.accepted++
 		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
-		in.gate.Hold(c.account(), c.charge)
+		in.gate.Hold(c.gateway, c.charge)
 		f := in.openForward(allMaybeKnown || c.maybeKnown, level, now)
 		session.take(f,
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: c.keyVersion, Void: w.Void, Signature: w.Signature, Payload: w.Payload},
-			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, repeat: c.repeat, offer: c.offer})
+			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer})
 		if s.Order != nil {
 			in.chain(f, s.Order, c.at)
 		}

@@ -59,7 +59,6 @@ type slot struct {
 	size    int32
 	charge  float32
 	settled bool
-	repeat  bool // as its candidate was
 	offer   flow.Offer
 }
 

@@ -54,7 +54,7 @@ type Options struct {
 // and one of its own, which calls the rest. They all wait for each other's steps, so the validator's loop calls none.
 type Ingress struct {
 	Options
-	packsLately, repeatsLately atomic.Bool
+	packsLately atomic.Bool
 
 	steps   serial.Steps // guards the rest
 	gate    *flow.Gate
@@ -76,7 +76,6 @@ type Ingress struct {
 	opening     opening
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
-	repeatedAt  time.Time
 	checks      checkLoad
 	tally       tally
 	finished    []*request    // to call once the step is over

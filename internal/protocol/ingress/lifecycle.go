@@ -114,7 +114,6 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 		in.settle(now, receipt)
 	}
 	in.forgetSettled()
-	in.repeatsLately.Store(now.Sub(in.repeatedAt) < repeatsMemory)
 	s.grant, s.heard = grant, now
 	s.waited = s.stageWait(now)
 	if grant.Stop == "" {
@@ -166,7 +165,7 @@ func (in *Ingress) end() {
 }
 
 func (in *Ingress) giveUp(w *slot, sent bool) {
-	in.gate.Release(w.account(), w.charge)
+	in.gate.Release(w.gateway, w.charge)
 	var result api.Result
 	if sent {
 		in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))

@@ -59,25 +59,6 @@ func (r *rig) replay(t *testing.T) (old []api.Write) {
 	return old
 }
 
-func TestReplaysLeaveAGatewayItsShare(t *testing.T) {
-	r := inRush(t)
-	old := r.replay(t)
-	want(t, &r.submit(Request{Writes: slices.Concat(old, r.genuine(1, 160))})[1], "", "")
-	for _, result := range r.submit(Request{Writes: slices.Concat(old, r.genuine(1, 160)), Order: &api.Order{}}) {
-		want(t, &result, "", "")
-	}
-	want(t, &r.submit(Request{Writes: slices.Concat(old, r.forged(1, 160)), Order: &api.Order{}})[0], api.Refused, api.OverShare)
-}
-
-func TestAGatewayOverItsShareGainsNothingByIDsThatMayBeKnown(t *testing.T) {
-	r := inRush(t)
-	r.repeatsLately.Store(true)
-	r.gate.Charge(1, 1<<20)
-	writes := r.genuine(1, 160)
-	r.logged = append(r.logged, writes[0].ID)
-	want(t, &r.submit(Request{Writes: writes})[0], api.Refused, api.OverShare)
-}
-
 func TestAnotherSendersForgeriesGetNoWriteRefused(t *testing.T) {
 	for _, count := range []int{1, 2} { // the second is refused itself
 		r := inRush(t)

@@ -87,7 +87,6 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 			}
 			in.findAfresh(s)
 		}
-		in.flagRepeats(g, s)
 		if !hasTurn { // it is alone, and may wait
 			s.place = in.sequences.enter(r.Order) // only now, so that nothing waits for its refresh
 		}
@@ -96,9 +95,6 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 	g.in, g.lists, g.settled = in, !hasTurn, settled
 	if in.steps.DoLast(g.screenFunc); g.screened > 0 {
 		in.verify(g, hasTurn)
-		if s := &g.requests[0]; s.Order != nil && len(s.candidates) < len(s.Writes) { // it has another last write now
-			in.flagRepeats(g, s)
-		}
 		in.flagMaybeKnown(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
 		in.steps.Do(g.concludeFunc)
