@@ -29,4 +29,11 @@ The same comparison was made with `b48c5e9c`, which has the later fixes. Every p
 
 `month-end` is still unchanged. **The median of `loop-limit` is 16% lower,** and its worst run is 22% below the old median. The host starved the second run of 0.5.0. Every run with the fixes is below both others, though each also lost more time to the host. We did not profile this either.
 
-`month-end-edges` and `chaos` are not in these comparisons. Each bug's report gives what its fix cost in availability and formats.
+A third comparison, with `b0794689`, was cut short before its last runs. In `month-end-edges` the rate after the rush was lowered to 1,000 a second. Every promise held.
+
+| Writes a second in the rush | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| `month-end-edges` | 44,467, 44,842, 44,723 | 44,824, 44,876 |
+| `chaos` | 36,138, 35,446 | 34,498, 34,903 |
+
+Each bug's report gives what its fix cost in availability and formats.

@@ -110,3 +110,11 @@ Seven jobs failed at `15323bfe`, for five causes, and none by chance.
 | `TestGatewaysAndForgottenIDsPassBetweenReleases` | It waited for a lookup's `too_old` under an old leader, [which was a wrong answer](bugs/lookup-too-old-is-not-final-in-an-upgrade.md). It now takes the refusal as that sign. |
 
 Seed 71 of `TestSeeds` then failed at `b0794689`, for [a fix that was undone](bugs/curl-is-refused-for-a-write-in-the-validators-log.md).
+
+The full run at `c7cd5b89` failed three checks.
+
+| Failure | Cause |
+| --- | --- |
+| The black box's shares | [A fix that was undone.](bugs/replays-use-up-a-gateways-share.md) |
+| `TestAStalledFollowerJudgesNoClaim` | By the code, the follower had not stalled yet, so it passed the claim on. The test now waits for the stall, and demands the same answer. |
+| The script of curl's open bug | Its write was never acknowledged, and need not commit. The script now reports that it missed the race. |

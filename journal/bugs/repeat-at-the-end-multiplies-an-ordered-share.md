@@ -12,7 +12,7 @@ A gateway that ended each ordered request with an old write got 6.8 shares in a 
 
 ## Fix
 
-An ordered request counts as a repeat only if none of its writes is surely new.
+The account for repeats is gone. A first mend counted an ordered request as a repeat only if none of its writes was surely new.
 
 ## Test
 
@@ -20,4 +20,4 @@ The script is `test/known/fixed/repeat-at-the-end-multiplies-an-ordered-share.py
 
 ## Cost
 
-While repeats arrive, the index in memory is asked about each write of an ordered request.
+None.

@@ -36,9 +36,6 @@ var fading = func() (left [512]float32) {
 
 func (g *Gate) bucket(gateway uint32) *bucket {
 	if int(gateway/pageBuckets) >= len(g.pages) {
-		if gateway&repeatsBit != 0 {
-			return g.repeatsBucket(gateway)
-		}
 		g.grow(gateway)
 	}
 	return &g.pages[gateway/pageBuckets][gateway%pageBuckets]

@@ -27,7 +27,6 @@ type Gate struct {
 	step    uint32 // of useStep
 	// pages hold the buckets, by gateway number.
 	pages   []*[pageBuckets]bucket
-	repeats map[uint32]*[pageBuckets]bucket
 	senders Senders
 	// weighed counts the buckets whose weight has been set, and so the gateways that have written.
 	weighed int
@@ -51,10 +50,7 @@ type Gate struct {
 
 // NewGate returns a gate that limits nobody.
 func NewGate(random *rand.Rand) *Gate {
-	return &Gate{
-		random: random, figures: Figures{Turnaround: DefaultTarget, WriteBytes: TypicalWrite}, turnaround: DefaultTarget.Seconds(),
-		repeats: map[uint32]*[pageBuckets]bucket{},
-	}
+	return &Gate{random: random, figures: Figures{Turnaround: DefaultTarget, WriteBytes: TypicalWrite}, turnaround: DefaultTarget.Seconds()}
 }
 
 // Set takes the leader's latest figures and credit.

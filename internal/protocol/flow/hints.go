@@ -61,7 +61,7 @@ func (g *Gate) Pace(gateway uint32, amount float32) float64 {
 	if amount == 0 {
 		return 0
 	}
-	round := float64(amount) * float64(max(len(g.senders[gateway&^repeatsBit]), 1))
+	round := float64(amount) * float64(max(len(g.senders[gateway]), 1))
 	return g.advisedRate(gateway, round) / round
 }
 

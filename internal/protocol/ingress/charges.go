@@ -102,3 +102,16 @@ func (in *Ingress) chargeForOthers(c *wire.Charges) {
 		}
 	}
 }
+
+// charge takes a write that has been settled.
+func (in *Ingress) charge(now time.Time, w *slot, verdict wire.Receipt_Verdict, position uint64) {
+	switch verdict {
+	case wire.Receipt_COMMITTED:
+		if in.behind || in.charged.addEarly(now, position) {
+			in.gate.Charge(w.gateway, w.charge)
+		}
+	case wire.Receipt_OUT_OF_ORDER: // it is so only because another was refused
+	default:
+		in.gate.Charge(w.gateway, w.charge)
+	}
+}

@@ -1,27 +1,11 @@
 package ingress
 
 import (
-	"time"
-
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
-
-// charge takes a write that has been settled.
-func (in *Ingress) charge(now time.Time, w *slot, verdict wire.Receipt_Verdict, position uint64) {
-	switch verdict {
-	case wire.Receipt_COMMITTED:
-		if in.behind || in.charged.addEarly(now, position) {
-			in.gate.Charge(w.gateway, w.charge)
-		}
-	case wire.Receipt_OUT_OF_ORDER: // it is so only because another was refused
-	default:
-		in.gate.Charge(w.gateway, w.charge)
-	}
-}
 
 // areSurelyNew returns the group's own memory.
 func (in *Ingress) areSurelyNew(g *group, s *scratch, candidates []candidate) []bool {
