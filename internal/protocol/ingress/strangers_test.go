@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -44,19 +43,6 @@ func inRush(t *testing.T) *rig {
 	r.grant.FairRate, r.grant.TurnaroundMicros = 2000, 100_000
 	r.give()
 	return r
-}
-
-// replay sends a record again until that is refused.
-func (r *rig) replay(t *testing.T) (old []api.Write) {
-	old = r.genuine(1, 160)
-	r.logged = append(r.logged, old[0].ID)
-	for r.submit(Request{Writes: old})[0].Reason != api.OverShare {
-		if r.advance(time.Millisecond); r.session.next > 1000 {
-			t.Fatal("replays have no limit")
-		}
-		r.give(&wire.Receipt{First: r.session.next - 1, Count: 1, Verdict: wire.Receipt_DUPLICATE, Position: 1})
-	}
-	return old
 }
 
 func TestAnotherSendersForgeriesGetNoWriteRefused(t *testing.T) {
