@@ -1,4 +1,4 @@
-# An outbox needed a whole request for each transfer that was cancelled at another
+# An outbox needed a whole request for each transfer that was cancelled at another (open)
 
 Found by a black-box test by a model that had not written the code.
 
@@ -16,7 +16,7 @@ After a conflict the outbox looks the next transfers up, 16 at a time, for as lo
 
 ## Test
 
-`TestTransfersThatWereCancelledElsewhereTakeNoRequestEach`. The script is `test/known/fixed/cancellations-at-one-replica-stall-the-other.py`.
+`TestTransfersThatWereCancelledElsewhereTakeNoRequestEach`. The script is `test/known/bugs/cancellations-at-one-replica-stall-the-other.py`.
 
 ## What else was weighed or tried
 
@@ -25,3 +25,7 @@ Validators could answer `conflict` for many writes of one ordered request. That 
 ## Cost
 
 A lone conflict costs 16 lookups. A long row of them goes at the pace of the gateway's lookups, not of its writes.
+
+## Why it is still open
+
+The fix is not enough on a busy machine. In one full run of three, `test/known/bugs/cancellations-at-one-replica-stall-the-other.py` still had 688 of 16,000 cancelled transfers ahead of a new one after 30 s.
