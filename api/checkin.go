@@ -13,13 +13,18 @@ type CheckIn struct {
 	OldestMS uint32 `json:"oldest_ms,omitempty"`
 	Source   uint32 `json:"source,omitempty"`
 	TimeUS   int64  `json:"time_us"`
+	// Moved withdraws the reports that Source made up to TimeUS, since their writes now wait under another source.
+	Moved bool `json:"moved,omitempty"`
 	// Signature covers the bytes that Signed returns.
 	Signature []byte `json:"signature"`
 	// KeyVersion names the key that signed, which must not be retired. Zero means 1.
 	KeyVersion uint32 `json:"key_version,omitempty"`
 }
 
-const checkInDomain = "weir-check-in-v1\x00"
+const (
+	checkInDomain = "weir-check-in-v1\x00"
+	movedDomain   = "weir-moved-v1\x00"
+)
 
 // NewCheckIn returns a check-in that has yet to be signed.
 func NewCheckIn(gateway string, r OutboxReport) CheckIn {
@@ -33,7 +38,11 @@ func (c *CheckIn) Report() OutboxReport {
 
 // Signed returns the bytes that the signature covers.
 func (c *CheckIn) Signed(log LogID) []byte {
-	signed := append([]byte(checkInDomain), log[:]...)
+	domain := checkInDomain
+	if c.Moved {
+		domain = movedDomain
+	}
+	signed := append([]byte(domain), log[:]...)
 	signed = append(append(signed, byte(len(c.Gateway))), c.Gateway...)
 	for _, n := range [...]uint32{c.Waiting, c.OldestMS, c.Source} {
 		signed = binary.BigEndian.AppendUint32(signed, n)

@@ -57,11 +57,26 @@ func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
 	return result, err
 }
 
-func (g *Gateway) checkInAt(ctx context.Context, t Transport, report api.OutboxReport) (api.CheckInResult, uint64, error) {
-	request := api.NewCheckIn(g.key.Gateway, report)
+// LastReportUS is the time of the last report that the gateway has made, or zero.
+func (g *Gateway) LastReportUS() int64 { return g.reportClock.last() }
+
+// WithdrawReports tells the cluster that what an outbox reported under a former source, up to
+// a LastReportUS of that time, is now counted under the present one. It needs level 5.
+func (g *Gateway) WithdrawReports(ctx context.Context, former uint32, untilUS int64) error {
+	_, _, err := read(ctx, g.client, g.client.Epoch(), func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
+		return t.CheckIn(ctx, g.signCheckIn(api.CheckIn{Gateway: g.key.Gateway, Source: former, TimeUS: untilUS, Moved: true}))
+	})
+	return err
+}
+
+func (g *Gateway) signCheckIn(request api.CheckIn) api.CheckIn {
 	signature := g.signer.Sign(request.Signed(g.client.log))
 	request.Signature, request.KeyVersion = signature[:], g.key.Version
-	result, epoch, err := t.CheckIn(ctx, request)
+	return request
+}
+
+func (g *Gateway) checkInAt(ctx context.Context, t Transport, report api.OutboxReport) (api.CheckInResult, uint64, error) {
+	result, epoch, err := t.CheckIn(ctx, g.signCheckIn(api.NewCheckIn(g.key.Gateway, report)))
 	if old, ok := t.(packing); ok && HasReason(err, api.Malformed) {
 		result, epoch, err = g.checkInPacked(ctx, old, report)
 	}

@@ -12,6 +12,8 @@ import (
 type reportClock struct {
 	mu     sync.Mutex
 	lastUS int64
+	// madeUS is the time of the last report. lastUS may be that of another process's.
+	madeUS int64
 	// told was the validators' time of day at toldAt.
 	told, toldAt time.Time
 	// held is the latest report that the cluster is known to have taken.
@@ -30,11 +32,17 @@ func (c *reportClock) date(measure func() api.OutboxReport) api.OutboxReport {
 	}
 	report := measure()
 	c.lastUS = max(c.lastUS+1, now.UnixMicro())
-	report.TimeUS = c.lastUS
+	report.TimeUS, c.madeUS = c.lastUS, c.lastUS
 	if report.Waiting == 0 {
 		c.emptyUS = c.lastUS
 	}
 	return report
+}
+
+func (c *reportClock) last() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.madeUS
 }
 
 func (c *reportClock) follow(answer api.CheckInResult) {

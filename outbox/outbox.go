@@ -143,6 +143,7 @@ func Open(cfg Config) (*Outbox, error) {
 	o.stop = stop
 	o.running.Go(func() { o.sender.run(ctx) })
 	o.running.Go(func() { o.sender.watchLog(ctx) })
+	o.running.Go(func() { o.sender.keepSources(ctx) })
 	o.running.Go(func() { o.tend(ctx) })
 	o.close = sync.OnceValue(func() error {
 		o.stop()
@@ -153,9 +154,10 @@ func Open(cfg Config) (*Outbox, error) {
 			ctx, giveUp := context.WithTimeout(context.Background(), lastReportWait)
 			defer giveUp()
 			_ = o.sender.checkIn(ctx) // the cluster's status keeps the last report that it has heard
+			o.sender.saveSources()
 		case <-o.store.stalled:
 		}
-		return cmp.Or(o.closeStore(), o.sender.client.Close())
+		return cmp.Or(o.closeStore(), o.sender.sources.file.Close(), o.sender.client.Close())
 	})
 	return o, nil
 }

@@ -52,6 +52,7 @@ type sender struct {
 	lastOldPayments map[digest]bool
 
 	newTransfer, newVoid, voidsChanged, newEpoch chan struct{}
+	sources                                      *sources
 	// reportDue calls for a report, which no write may be there to carry.
 	reportDue chan struct{}
 	// logStopped is whether the last check-in was told that every write is refused.
@@ -69,6 +70,10 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 		return nil, err
 	}
 	if s.gateway, err = s.client.Gateway(cfg.Key); err != nil {
+		_ = s.client.Close()
+		return nil, err
+	}
+	if s.sources, err = openSources(cfg.Dir, store.source(), store.summary().Taken); err != nil {
 		_ = s.client.Close()
 		return nil, err
 	}

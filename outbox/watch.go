@@ -23,7 +23,10 @@ func (s *sender) watchLog(ctx context.Context) {
 			s.health.noteContact(err)
 		}
 		if skipped++; founded && (skipped >= busyChecks || s.store.summary().Waiting == 0) {
-			skipped, err = 0, s.checkIn(ctx)
+			if skipped, err = 0, s.checkIn(ctx); err == nil {
+				s.noteLevel(info)
+				s.withdrawFormerReports(ctx)
+			}
 		}
 		if epoch := s.store.summary().Epoch; endsEpoch(err) || founded && epoch != 0 && epoch != info.Epoch {
 			pause.Wake(s.newEpoch)
@@ -81,6 +84,7 @@ func (s *sender) stuck(held *summary) int64 {
 
 // report counts every accepted transfer that may be missing from the log, since operators close a month by it.
 func (s *sender) report() (missing int64, oldest time.Duration) {
+	pause.Wake(s.sources.changed)
 	held := s.store.summary()
 	if oldest = held.oldestAge(); !held.stuckAt.IsZero() {
 		oldest = max(oldest, time.Since(held.stuckAt))

@@ -5,7 +5,7 @@ import "github.com/weirlog/weir/api"
 // FromCheckIn builds a request.
 func FromCheckIn(c *api.CheckIn) *CheckInRequest {
 	return &CheckInRequest{
-		Gateway: c.Gateway, Waiting: c.Waiting, OldestMs: c.OldestMS, Source: c.Source, TimeUs: c.TimeUS,
+		Gateway: c.Gateway, Waiting: c.Waiting, OldestMs: c.OldestMS, Source: c.Source, TimeUs: c.TimeUS, Moved: c.Moved,
 		Signature: c.Signature, KeyVersion: c.KeyVersion,
 	}
 }
@@ -13,7 +13,7 @@ func FromCheckIn(c *api.CheckIn) *CheckInRequest {
 // API converts x.
 func (x *CheckInRequest) API() *api.CheckIn {
 	return &api.CheckIn{
-		Gateway: x.GetGateway(), Waiting: x.GetWaiting(), OldestMS: x.GetOldestMs(), Source: x.GetSource(), TimeUS: x.GetTimeUs(),
+		Gateway: x.GetGateway(), Waiting: x.GetWaiting(), OldestMS: x.GetOldestMs(), Source: x.GetSource(), TimeUS: x.GetTimeUs(), Moved: x.GetMoved(),
 		Signature: x.GetSignature(), KeyVersion: x.GetKeyVersion(),
 	}
 }

@@ -1313,7 +1313,9 @@ type CheckInRequest struct {
 	// 64 bytes, over the bytes that docs/api.md gives for a check-in.
 	Signature []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Names the gateway key that signed, which must not be retired. Zero means 1.
-	KeyVersion    uint32 `protobuf:"varint,7,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	KeyVersion uint32 `protobuf:"varint,7,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	// Withdraws the reports that the source made up to that time, since their writes now wait under another.
+	Moved         bool `protobuf:"varint,8,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1395,6 +1397,13 @@ func (x *CheckInRequest) GetKeyVersion() uint32 {
 		return x.KeyVersion
 	}
 	return 0
+}
+
+func (x *CheckInRequest) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 type CheckInResponse struct {
@@ -2591,7 +2600,7 @@ const file_weir_proto_rawDesc = "" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x1d\n" +
 	"\n" +
-	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xd1\x01\n" +
+	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xe7\x01\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\rR\awaiting\x12\x1b\n" +
@@ -2600,7 +2609,8 @@ const file_weir_proto_rawDesc = "" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vkey_version\x18\a \x01(\rR\n" +
-	"keyVersion\"~\n" +
+	"keyVersion\x12\x14\n" +
+	"\x05moved\x18\b \x01(\bR\x05moved\"~\n" +
 	"\x0fCheckInResponse\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +

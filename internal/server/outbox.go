@@ -25,6 +25,11 @@ func (v *validator) CheckIn(ctx context.Context, request *api.CheckIn) (api.Chec
 	}
 	g := v.node.State.Gateways.ByName(request.Gateway)
 	report, refusal := request.Report(), v.checkProof(g, request.KeyVersion, request.Signed, request.Signature)
+	if request.Moved && refusal != nil {
+		return api.CheckInResult{}, refusal
+	} else if request.Moved {
+		return v.withdrawReports(ctx, request)
+	}
 	// What waits behind a retired key must show, though the key may be in anybody's hands.
 	if report.AtLeast = api.ReasonOf(refusal) == api.RetiredKey; refusal != nil && !report.AtLeast {
 		return api.CheckInResult{}, refusal
@@ -36,6 +41,15 @@ func (v *validator) CheckIn(ctx context.Context, request *api.CheckIn) (api.Chec
 		return api.CheckInResult{}, errStopping
 	}
 	return result, nil
+}
+
+// withdrawReports answers with this machine's time alone, since no report's clock follows that answer.
+func (v *validator) withdrawReports(ctx context.Context, request *api.CheckIn) (api.CheckInResult, error) {
+	_, err := v.withReports(ctx, request.Gateway, func(table *outboxes.Table, gateway uint32) error {
+		table.Withdraw(gateway, request.Source, request.TimeUS)
+		return nil
+	})
+	return api.CheckInResult{Time: api.TimeOf(time.Now().UnixMilli())}, err
 }
 
 func (v *validator) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {

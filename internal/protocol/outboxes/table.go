@@ -228,3 +228,12 @@ func (t *Table) Forget(gateway, source uint32) bool {
 	}
 	return r != nil
 }
+
+// Withdraw empties an outbox's latest report, unless that was made after a time. The report keeps its age,
+// since the caller may be a copy of an outbox that is cut off and has taken more.
+func (t *Table) Withdraw(gateway, source uint32, untilUS int64) {
+	if r := t.find(gateway, source); r != nil && source != 0 && r.madeUS <= untilUS && r.flags&forgotten == 0 {
+		t.set(gateway, r, row{madeUS: min(untilUS, api.MaxReportTimeUS) + 1, heard: r.heard, source: source})
+		t.queue(gateway)
+	}
+}

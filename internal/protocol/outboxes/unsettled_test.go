@@ -68,3 +68,22 @@ func TestEveryGatewayThatMayHoldATransferFromBeforeADeadlineIsListed(t *testing.
 		t.Errorf("%d are listed, from %v on; want %d, from %v on", len(got), got[:min(len(got), 8)], len(want), want[:8])
 	}
 }
+
+func TestAWithdrawalHidesNeitherALaterReportNorAnOutboxThatIsCutOff(t *testing.T) {
+	began := time.Date(2030, 2, 1, 0, 0, 0, 0, time.UTC)
+	table, now := tableAt(began), began.Add(time.Hour)
+	table.Take(began, 1, api.OutboxReport{Source: 7, Waiting: 5, TimeUS: 100})
+	wantWaiting := func(want int64) {
+		t.Helper()
+		page := table.Unsettled(now, began.Add(time.Minute), 0, 1, shopName)
+		if len(page.Gateways) != 1 || len(page.Gateways[0].Outboxes) != 1 || page.Gateways[0].Outboxes[0].Waiting != want {
+			t.Fatalf("the list is %+v, want one outbox with %d waiting", page.Gateways, want)
+		}
+	}
+	table.Withdraw(1, 7, 99)
+	wantWaiting(5)
+	table.Withdraw(1, 7, 100)
+	wantWaiting(0)
+	table.Take(began, 1, api.OutboxReport{Source: 7, Waiting: 6, TimeUS: 101})
+	wantWaiting(6)
+}

@@ -29,6 +29,8 @@ type Log struct {
 	Searches atomic.Int64
 	// CheckedIn is the last report that came with no write.
 	CheckedIn atomic.Pointer[api.OutboxReport]
+	// Withdrawn has the source and the time of the last withdrawal.
+	Withdrawn atomic.Pointer[api.OutboxReport]
 
 	mu      sync.Mutex
 	info    api.Info
@@ -48,7 +50,7 @@ type horizon struct {
 
 // New returns an empty log that commits every write.
 func New() *Log {
-	l := &Log{Fake: servicetest.New(), info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519, Level: 4}, reached: map[api.ID]uint32{}}
+	l := &Log{Fake: servicetest.New(), info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519, Level: 5}, reached: map[api.ID]uint32{}}
 	l.OncePerID, l.Date = true, func(uint64) api.Time { return api.Time{Time: time.Now().Add(l.ahead)} }
 	return l
 }
@@ -217,7 +219,11 @@ func (k link) Info(context.Context) (info api.Info, err error) {
 
 func (k link) CheckIn(_ context.Context, request api.CheckIn) (result api.CheckInResult, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) error {
-		l.CheckedIn.Store(new(request.Report()))
+		if request.Moved {
+			l.Withdrawn.Store(new(request.Report()))
+		} else {
+			l.CheckedIn.Store(new(request.Report()))
+		}
 		result = api.CheckInResult{Last: uint64(len(l.Records())), Time: api.Time{Time: time.Now().Add(l.ahead)}}
 		return nil
 	})
