@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 )
 
 func (s *shop) copyFolder() string {
@@ -42,16 +44,20 @@ func TestAFolderInANewPlaceWithdrawsJustTheReportsThatItMade(t *testing.T) {
 
 func TestACopyThatLacksReportedTransfersWithdrawsNothing(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		disk := memdisk.New()
+		s.cfg.Dir = s.t.TempDir()
+		must(s.t, s.cfg.On(disk).Create())
+		s.restartOn(disk)
 		s.commit("a")
 		time.Sleep(time.Minute)
-		older := s.copyFolder()
+		older, olderDisk := s.copyFolder(), disk.Copy()
 		s.commit("b")
 		must(s.t, s.Close())
 		newer, err := os.ReadFile(filepath.Join(s.cfg.Dir, "reported"))
 		must(s.t, err)
 		must(s.t, os.WriteFile(filepath.Join(older, "reported"), newer, 0o600))
 		s.cfg.Dir = older
-		s.restart()
+		s.restartOn(olderDisk)
 		if time.Sleep(time.Minute); s.log.Withdrawn.Load() != nil {
 			s.t.Fatalf("it withdrew %+v", s.log.Withdrawn.Load())
 		}
