@@ -153,6 +153,25 @@ type Save struct {
 	Token string `json:"-"`
 }
 
+// Heeded, inside a validator, is how far Kafka's clients have followed an operator's move of a shard.
+type Heeded uint32
+
+// Each step counts only after the one before.
+const (
+	HeededByNone Heeded = iota
+	HeededOffset        // a client has been given the shard's new offset
+	HeededFetch         // a client has begun to read there
+)
+
+// Heed, inside a validator, notes a step for one move. It needs no lease.
+type Heed struct {
+	Consumer string
+	Shard    uint32
+	// Move is a ShardStatus.Moved.
+	Move uint64
+	Step Heeded
+}
+
 // ShardState is what a shard is doing.
 type ShardState string
 
@@ -195,6 +214,8 @@ type ShardStatus struct {
 	Passed uint64 `json:"-"`
 	// Moved, inside a validator, is the index of the entry in which an operator moved the shard, until a worker goes on from there.
 	Moved uint64 `json:"-"`
+	// Heeded, inside a validator, is about that move.
+	Heeded Heeded `json:"-"`
 	// Untouched, inside a validator, is set while a shard is where its Kafka group made it. Its client may have begun further back.
 	Untouched bool `json:"-"`
 	// Note, inside a validator, is the metadata of a Kafka group's last commit.

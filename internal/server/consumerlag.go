@@ -114,7 +114,8 @@ func (v *validator) describeConsumers(all state.Consumers, end api.Cursor, each 
 func describeShard(shard *wire.Shard, end api.Cursor, trim uint64) api.ShardStatus {
 	status := api.ShardStatus{
 		State: api.ShardWorking, Worker: shard.Worker, Cursor: end.At(shard.Position),
-		Lag: end.Position - min(end.Position, shard.Position), Passed: shard.Passed, Moved: shard.Moved, Untouched: shard.Untouched, Note: string(shard.Note),
+		Lag: end.Position - min(end.Position, shard.Position), Passed: shard.Passed, Note: string(shard.Note),
+		Moved: shard.Moved, Heeded: api.Heeded(shard.Heeded), Untouched: shard.Untouched,
 	}
 	switch {
 	case shard.Stopped:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
@@ -48,6 +49,18 @@ func (v *validator) NoteKafkaReadFailed(ctx context.Context) {
 
 func (v *validator) MayWork(token, consumer string) error {
 	return state.MayWork(v.node.State.TokenOf(token), v.node.State.Consumers().Named(consumer))
+}
+
+func (v *validator) Heed(ctx context.Context, heeds ...api.Heed) error {
+	if len(heeds) == 0 {
+		return nil
+	}
+	updates := make([]*wire.ShardUpdate, len(heeds))
+	for i, h := range heeds {
+		updates[i] = &wire.ShardUpdate{Consumer: h.Consumer, Shard: h.Shard, Move: h.Move, Heeded: uint32(h.Step)}
+	}
+	_, err := v.updateShards(ctx, v.Info().Epoch, updates)
+	return err
 }
 
 func (v *validator) KafkaPorts(ctx context.Context) (map[string]node.KafkaPort, error) {

@@ -14,7 +14,7 @@ Such a client sends no heartbeats, so nothing showed that it was running.
 
 A shard keeps the index of its move until a commit goes on from there. Until then a client that is no member is refused, if its connection last fetched or committed offsets before the move.
 
-This is partial. A new connection passes, which is the open bug `reconnected-kafka-client-undoes-a-move-back`.
+A new connection passed until [a later fix](reconnected-kafka-client-undoes-a-move-back.md).
 
 ## Test
 

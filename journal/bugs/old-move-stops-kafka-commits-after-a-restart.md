@@ -24,4 +24,4 @@ Nothing else.
 
 ## Cost
 
-A stale client that reconnects can undo a move, as in 0.5.0.
+A stale client that reconnected could undo a move, until [a later fix](reconnected-kafka-client-undoes-a-move-back.md).

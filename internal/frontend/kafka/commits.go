@@ -153,6 +153,9 @@ func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api
 	} else if err == nil && slices.ContainsFunc(r.Topics, isOther) {
 		err = errOtherTopic(consumer.Shards)
 	}
+	if err == nil {
+		err = s.heedOffsets(r, consumer)
+	}
 	return consumer, s.codeOfGroup(r.Group, err)
 }
 

@@ -156,11 +156,27 @@ func TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt(t *testing.T) {
 		p.mu.Lock()
 		p.shards = slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(4), Moved: 77}}, 2)
 		p.mu.Unlock()
-		if got := [...]code{idle.commit(12), p.logIn().commit(5)}; got != [...]code{groupStopped, noError} {
-			t.Errorf("commits on the old connection, and from a client that has heard at another validator, got the errors %v", got)
+		if got := [...]code{idle.commit(12), p.logIn().commit(12), p.logIn().commit(5)}; got != [...]code{groupStopped, groupStopped, noError} {
+			t.Errorf("commits on the old connection, on a new one, and at the move's own offset got the errors %v", got)
+		}
+		readFrom := func(offset int64) {
+			fetch := fetchOf("weir-2", 2)
+			fetch.Topics[0].Partitions[busy].FetchOffset = offset
+			p.logIn().ask(fetch)
+		}
+		if readFrom(5); p.logIn().commit(12) != groupStopped {
+			t.Error("a reader that never asked for the group's offsets let a stale client commit")
 		}
 		if offset, _ := p.logIn().committed(); offset != 5 || idle.commit(12) != groupStopped {
 			t.Errorf("another client was given offset %d, or that let the old one commit", offset)
+		}
+		stale := p.logIn()
+		stale.committed()
+		if readFrom(11); stale.commit(12) != groupStopped {
+			t.Error("a client that asked for its offset, and read on from its own, could commit")
+		}
+		if readFrom(5); idle.commit(12) != groupStopped {
+			t.Error("once another client had read from the move, the old connection could commit")
 		}
 		p.commitLeadsTo(p.logIn(), 7, 7) // as the other does once it has reconnected
 	})

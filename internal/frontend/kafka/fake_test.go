@@ -112,11 +112,20 @@ func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
 		}
 		shard := &f.shards[s.Shard]
 		if shard.Cursor.Position != s.Cursor.Position {
-			shard.Moved = 0
+			shard.Moved, shard.Heeded = 0, api.HeededByNone
 		}
 		shard.Cursor, shard.Passed, shard.Note = s.Cursor, s.Passed, s.Note
 	}
 	return nil, nil
+}
+
+func (f *fake) Heed(_ context.Context, heeds ...api.Heed) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, h := range heeds {
+		f.shards[h.Shard].Heeded = h.Step
+	}
+	return nil
 }
 
 func (f *fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed error) (feed.Scanner, error) {

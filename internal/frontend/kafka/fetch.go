@@ -139,6 +139,8 @@ func (c *conn) open(parts []*fetching) {
 		}
 	}
 	c.keepOnly(kept)
+	var heeds []api.Heed
+	var heeding []*fetching
 	list := sync.OnceValues(func() ([]api.ConsumerStatus, error) { return c.svc.ListConsumers(c.running, "") })
 	for _, f := range parts {
 		if f.partition != nil {
@@ -151,6 +153,15 @@ func (c *conn) open(parts []*fetching) {
 		if consumers, f.err = list(); f.err == nil {
 			f.partition, f.err = c.openPartition(f.shard, f.asked.FetchOffset, consumers)
 		}
+		if f.err != nil {
+			continue
+		} else if own := c.heedsOf(f.partition, consumers); len(own) > 0 {
+			heeds, heeding = append(heeds, own...), append(heeding, f)
+		}
+	}
+	err := c.svc.Heed(c.running, heeds...) // before any record goes out, so that its commit finds this done
+	for _, f := range heeding {
+		f.err = err
 	}
 }
 

@@ -1,11 +1,18 @@
 package kafka
 
-import "github.com/weirlog/weir/api"
+// A client that picks its own partitions sends no heartbeats, so its consumer can be moved while it runs, and its
+// next commit would undo the move. That commit looks like any other, so the log notes whether a client has followed the move.
 
-var errMoved = api.Errorf(api.ConsumerStopped, "an operator has moved the consumer since this client fetched its offsets, so its commit is refused; restart the client")
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+)
+
+var errMoved = api.Errorf(api.ConsumerStopped, "an operator has moved the consumer, and this client has not read on from there, so its commit is refused; "+
+	"restart the client at the group's offsets, or if it keeps its own, remove the consumer and add it with --from")
 
 // toldOffsets is the group whose offsets a connection last fetched or committed, and that group's last move by then.
-// A client that picks its own partitions sends no heartbeats, so its consumer can be moved while it runs.
 type toldOffsets struct {
 	group string
 	move  uint64
@@ -19,8 +26,45 @@ func toldOf(group string, consumer api.ConsumerStatus) toldOffsets {
 	return told
 }
 
-// checkKnowsOfMove refuses a commit that would undo a move of which its client has not heard. The group must hold its leases.
-// A new connection passes, since a client that has heard does not fetch its offsets again when it reconnects.
+// standsAt reports whether a shard's cursor is as good as at a position.
+func standsAt(shard api.ShardStatus, position uint64) bool {
+	return shard.Cursor.Position-shard.Passed <= position && position <= shard.Cursor.Position
+}
+
+// heedOffsets is for the partitions that a request names. One that asks for all is a monitor's.
+func (s *Server) heedOffsets(r *kmsg.OffsetFetchRequest, consumer api.ConsumerStatus) error {
+	var heeds []api.Heed
+	seen := map[api.Shard]bool{}
+	for _, topic := range r.Topics {
+		for _, partition := range topic.Partitions {
+			shard, exists := shardOf(topic.Topic, partition)
+			if !exists || seen[shard] {
+				continue
+			}
+			seen[shard] = true
+			if saved := consumer.Each[shard.Index]; saved.Moved != 0 && saved.Heeded == api.HeededByNone {
+				heeds = append(heeds, api.Heed{Consumer: r.Group, Shard: shard.Index, Move: saved.Moved, Step: api.HeededOffset})
+			}
+		}
+	}
+	return s.svc.Heed(s.running, heeds...)
+}
+
+// heedsOf is for a partition that has just been opened. A fetch names no group, so it counts for each that awaits it.
+func (c *conn) heedsOf(p *partition, consumers []api.ConsumerStatus) (heeds []api.Heed) {
+	for _, consumer := range consumers {
+		if consumer.Shards != p.shard.Of {
+			continue
+		}
+		saved := consumer.Each[p.shard.Index]
+		if saved.Heeded == api.HeededOffset && standsAt(saved, p.openedAfter) && c.svc.MayWork(c.token, consumer.Name) == nil {
+			heeds = append(heeds, api.Heed{Consumer: consumer.Name, Shard: p.shard.Index, Move: saved.Moved, Step: api.HeededFetch})
+		}
+	}
+	return heeds
+}
+
+// checkKnowsOfMove refuses a commit that would undo a move which its client has not followed. The group must hold its leases.
 func (s *Server) checkKnowsOfMove(group string, c commit, told *toldOffsets) error {
 	consumer, err := s.consumer(group)
 	if err != nil {
@@ -29,8 +73,12 @@ func (s *Server) checkKnowsOfMove(group string, c commit, told *toldOffsets) err
 		*told = toldOf(group, consumer)
 	}
 	for i, shard := range consumer.Each {
+		if _, named := c.notes[uint32(i)]; !named || shard.Moved == 0 {
+			continue
+		}
 		// Even a commit that goes back would end the mark, and let the next one through.
-		if _, named := c.notes[uint32(i)]; named && shard.Moved > told.move {
+		position, placed := c.positions[uint32(i)]
+		if stays := placed && standsAt(shard, position); shard.Moved > told.move || shard.Heeded != api.HeededFetch && !stays {
 			return errMoved
 		}
 	}

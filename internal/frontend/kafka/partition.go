@@ -22,6 +22,8 @@ type partition struct {
 	// batches has what is yet to be sent, if anything. It answers a fetch at the offset from, and ends just before next.
 	batches    *[]byte
 	from, next int64
+	// openedAfter is the position that the client had read through then.
+	openedAfter uint64
 	// unsent is the position from which the batches were read.
 	unsent uint64
 	// While a piece is read, room is what the answer has left, and leftOut the first position that did not fit.
@@ -61,6 +63,7 @@ func (c *conn) openPartition(shard api.Shard, offset int64, consumers []api.Cons
 	case !ok:
 		return nil, errUndone
 	}
+	p.openedAfter = position
 	p.reader, err = feed.Open(c.running, c.svc, c.options.Budget, feed.Request{
 		Token: c.token, Filter: api.Filter{Shard: shard}, Encode: p.encode,
 		Start: service.Start{From: p.quietThrough(position, consumers) + 1, Epoch: info.Epoch, MinPosition: end.Position},

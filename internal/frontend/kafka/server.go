@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
@@ -33,6 +34,8 @@ type Service interface {
 	WouldStart(consumer string, shards uint32) (uint64, error)
 	// MayWork fails unless a token may move a consumer's cursors, as far as the validator has applied the log.
 	MayWork(token, consumer string) error
+	// Heed returns once the steps are in the log.
+	Heed(ctx context.Context, heeds ...api.Heed) error
 	// First and PassOthers are reader.Reader's.
 	First() uint64
 	PassOthers(positions []uint64, stopped []bool) (more bool)

@@ -1937,6 +1937,7 @@ type Shard struct {
 	Moved         uint64 `protobuf:"varint,10,opt,name=moved,proto3" json:"moved,omitempty"`                                 // see api.ShardStatus; from level 5 on
 	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                    // likewise
 	Untouched     bool   `protobuf:"varint,12,opt,name=untouched,proto3" json:"untouched,omitempty"`                         // likewise
+	Heeded        uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                               // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2055,6 +2056,13 @@ func (x *Shard) GetUntouched() bool {
 	return false
 }
 
+func (x *Shard) GetHeeded() uint32 {
+	if x != nil {
+		return x.Heeded
+	}
+	return 0
+}
+
 // ShardUpdates change nothing in another epoch.
 type ShardUpdates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2108,7 +2116,7 @@ func (x *ShardUpdates) GetUpdates() []*ShardUpdate {
 	return nil
 }
 
-// ShardUpdate is a claim, or else a save under a fence.
+// ShardUpdate is a claim, an api.Heed, or else a save under a fence.
 type ShardUpdate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
@@ -2123,6 +2131,8 @@ type ShardUpdate struct {
 	ReadsArchive  bool   `protobuf:"varint,9,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"` // so a save may go back there
 	CutShort      bool   `protobuf:"varint,10,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`            // with release: see api.Save
 	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                     // see api.Save
+	Move          uint64 `protobuf:"varint,12,opt,name=move,proto3" json:"move,omitempty"`                                    // see api.Heed
+	Heeded        uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                                // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2232,6 +2242,20 @@ func (x *ShardUpdate) GetNote() []byte {
 		return x.Note
 	}
 	return nil
+}
+
+func (x *ShardUpdate) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *ShardUpdate) GetHeeded() uint32 {
+	if x != nil {
+		return x.Heeded
+	}
+	return 0
 }
 
 // ShardClaim is the rest of an api.Claim.
@@ -3333,7 +3357,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
 	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xb9\x02\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xd1\x02\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
@@ -3347,10 +3371,11 @@ const file_stored_proto_rawDesc = "" +
 	"\x05moved\x18\n" +
 	" \x01(\x04R\x05moved\x12\x12\n" +
 	"\x04note\x18\v \x01(\fR\x04note\x12\x1c\n" +
-	"\tuntouched\x18\f \x01(\bR\tuntouched\"V\n" +
+	"\tuntouched\x18\f \x01(\bR\tuntouched\x12\x16\n" +
+	"\x06heeded\x18\r \x01(\rR\x06heeded\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
-	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xbc\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xe8\x02\n" +
 	"\vShardUpdate\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -3363,7 +3388,9 @@ const file_stored_proto_rawDesc = "" +
 	"\rreads_archive\x18\t \x01(\bR\freadsArchive\x12\x1b\n" +
 	"\tcut_short\x18\n" +
 	" \x01(\bR\bcutShort\x12\x12\n" +
-	"\x04note\x18\v \x01(\fR\x04note\"@\n" +
+	"\x04note\x18\v \x01(\fR\x04note\x12\x12\n" +
+	"\x04move\x18\f \x01(\x04R\x04move\x12\x16\n" +
+	"\x06heeded\x18\r \x01(\rR\x06heeded\"@\n" +
 	"\n" +
 	"KeyHolders\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +

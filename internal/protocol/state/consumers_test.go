@@ -240,3 +240,28 @@ func TestAPlainWorkersClaimVouchesForNoCursorOfAnotherSharding(t *testing.T) {
 		t.Errorf("the shard is now %v", shard)
 	}
 }
+
+func TestOnlyTheStepsOfAShardsLastMoveAreHeeded(t *testing.T) {
+	s := withBooks(t, record.Level5, 10)
+	move := func() uint64 {
+		if err := run(t, s, api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "books", From: 5}}); err != nil {
+			t.Fatal(err)
+		}
+		return s.Consumers().Shard("books", 0).Moved
+	}
+	heed := func(move uint64, step api.Heeded) api.Heeded {
+		return api.Heeded(updateBooks(t, s, &wire.ShardUpdate{Move: move, Heeded: uint32(step)}).Heeded)
+	}
+	first := move()
+	got := []api.Heeded{heed(first, api.HeededFetch), heed(first, api.HeededOffset)}
+	updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: "w"}})
+	got = append(got, heed(first, api.HeededFetch), heed(first, api.HeededOffset))
+	if shard := s.Consumers().Shard("books", 0); shard.Position != 4 || shard.Worker != "w" {
+		t.Errorf("the steps changed the shard to %v", shard)
+	}
+	move()
+	got = append(got, heed(first, api.HeededOffset))
+	if want := []api.Heeded{api.HeededByNone, api.HeededOffset, api.HeededFetch, api.HeededFetch, api.HeededByNone}; !slices.Equal(got, want) {
+		t.Errorf("the shard went through %v, and not %v", got, want)
+	}
+}

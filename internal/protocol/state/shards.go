@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -35,6 +37,10 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 	switch refusal := checkToken(cluster, c, u); {
 	case refusal != nil:
 		return refusal
+	case u.Move != 0 && (epoch != cluster.GetEpoch() || shard == nil):
+		return ErrFenced
+	case u.Move != 0:
+		return nil
 	case u.Claim == nil && (epoch != cluster.GetEpoch() || u.Fence == 0 || u.Fence != shard.GetFence()):
 		return ErrFenced
 	case u.Claim == nil:
@@ -148,7 +154,7 @@ func (s *State) ShardAfter(epoch uint64, u *wire.ShardUpdate) (*wire.Shard, erro
 // OnlyRenews reports whether a valid update leaves its shard as it is, and so needs no entry.
 func (all Consumers) OnlyRenews(u *wire.ShardUpdate) bool {
 	shard := all.Shard(u.Consumer, u.Shard)
-	return u.Claim == nil && !u.Release && u.Position == shard.GetPosition() && bytes.Equal(u.Note, shard.GetNote())
+	return u.Claim == nil && u.Move == 0 && !u.Release && u.Position == shard.GetPosition() && bytes.Equal(u.Note, shard.GetNote())
 }
 
 // ChangesHolder reports whether an update begins or ends a lease. A worker waits for those, so they are not held back to fill an entry.
@@ -183,6 +189,9 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 }
 
 func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index uint64) *wire.Shard {
+	if u.Move != 0 {
+		return heeded(old, u)
+	}
 	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First, Note: old.Note, Resharded: old.Resharded && !u.Claim.GetOwnPosition()}
 	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
 	if u.Claim.GetOwnPosition() {
@@ -194,7 +203,7 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 		}
 	}
 	if next.Position-next.Passed == old.Position-old.Passed {
-		next.Moved, next.Untouched = old.Moved, old.Untouched
+		next.Moved, next.Heeded, next.Untouched = old.Moved, old.Heeded, old.Untouched
 	}
 	if u.Claim != nil {
 		next.Fence, next.Worker, next.Nonce = index, u.Claim.Worker, u.Claim.Nonce
@@ -203,5 +212,15 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 	} else {
 		next.GroupMayRun = u.CutShort && cluster.Level() >= record.Level5 && heldByKafka(cluster, old)
 	}
+	return next
+}
+
+// heeded passes over a step that is out of turn, or for another move. No shard has a move below level 5.
+func heeded(old *wire.Shard, u *wire.ShardUpdate) *wire.Shard {
+	if u.Move != old.Moved || u.Heeded != old.Heeded+1 {
+		return old
+	}
+	next := proto.CloneOf(old)
+	next.Heeded = u.Heeded
 	return next
 }
