@@ -35,14 +35,14 @@ type Match struct {
 // Find looks a key up, reading runs and the log as needed. It knows every Add
 // that returned before the call. It fails if damage could be hiding the key.
 func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
-	return x.FindSigned(&record.Record{Key: key, Payload: payload}, false)
+	return x.find(&lookup{key: key, payload: payload})
 }
 
 // FindSigned is Find for a write whose signature has been verified. That covers
 // the gateway, the ID and the payload, so a record with the same signature is the
 // same write, and the rest of its entry need not be read.
 func (x *Index) FindSigned(r *record.Record, ordered bool) (Match, error) {
-	return x.find(&lookup{key: r.Key, payload: r.Payload, void: r.Void, signature: r.Signature, ordered: ordered})
+	return x.find(&lookup{key: r.Key, payload: r.Payload, void: r.Void, signature: r.Signature, isWrite: true, ordered: ordered})
 }
 
 // Locate is Find for a reader, behind whom no new write waits.
@@ -60,9 +60,7 @@ func (x *Index) find(l *lookup) (Match, error) {
 	for {
 		l.view, l.failures, l.ifAbsent, l.lacking = x.view.Load(), nil, Match{}, nil
 		match := l.search()
-		if match != (Match{}) && l.tookPriority {
-			x.suspendPriority(l.key.Gateway)
-		}
+		l.notePriority(match)
 		if match.Position == 0 && l.refused {
 			return Match{}, ErrDiskTaken
 		}
@@ -109,16 +107,16 @@ type lookup struct {
 	lacking   *run  // the oldest outline that may hold the key
 	filtered  bool  // a sharp filter says that the key is in the group being searched
 
-	onlyAsks, refused     bool
-	ordered, tookPriority bool
-	endReads              func() // set once the Source has allowed them
+	onlyAsks, refused              bool
+	isWrite, ordered, tookPriority bool
+	endReads                       func() // set once the Source has allowed them
 }
 
 // mayRead asks the Source once for all of a lookup's reads.
 func (l *lookup) mayRead(position uint64) bool {
 	if l.endReads == nil && !l.refused {
 		done, ok := l.log.TryRead(position)
-		if !ok && l.ordered && l.hasPriority(l.key.Gateway) {
+		if !ok && l.hasPriority() {
 			done, ok, l.tookPriority = func() {}, true, true
 		}
 		l.endReads, l.refused = done, !ok

@@ -125,6 +125,7 @@ func Open(fs disk.FS, log Source, o Options) (*Index, error) {
 	x.tableWrites = min(x.span, cmp.Or(o.maxTable, maxTable))
 	x.plan.Store(&Plan{})
 	x.tops = newTops(x.span)
+	x.priorities.unordered = make([]atomic.Uint64, len(x.tops))
 	x.fs, x.secret = fs, newSecret(o.Key)
 	v, err := x.readFolder()
 	if err == nil {
