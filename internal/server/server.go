@@ -111,6 +111,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 			return err
 		}
 	}
+	options.LastRush = readRush(dir)
 	if l.node, err = node.Open(options); err != nil {
 		return err
 	}
@@ -134,6 +135,7 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, dir disk.F
 	looping, endLooping := context.WithCancel(context.WithoutCancel(ctx))
 	var saving sync.WaitGroup
 	saving.Go(func() { v.keepReports(looping, dir, log) })
+	saving.Go(func() { v.keepRush(ctx, dir) })
 	ports, err := openClientPorts(cfg, room, v, log, cancel)
 	if err == nil {
 		log.Info("serving", "validator", cfg.Name, "http", cfg.Listen.HTTP, "grpc", cfg.Listen.GRPC, "peer", cfg.Listen.Peer)

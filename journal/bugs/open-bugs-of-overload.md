@@ -34,10 +34,6 @@ To show that a random ID is new, the leader needs a filter of every earlier ID, 
 
 We tried loading the filters before any other work of the index, with no pacing and in reads ten times as large. Writes were then refused for 7 and 6 s, against 10 and 9, where the script allows 2. What is left grows with the log, and unpaced reads would take the disk from a rush, so it was dropped.
 
-## flooder-gains-after-an-outage
-
-After every validator has restarted, nobody remembers the rush, and nobody is limited until a queue shows overload. In that moment each flooder got about 290 writes in, which is 145 s of its share. After that it got no more than the others. Limiting gateways before any sign of overload would refuse writes that fit after every restart, so that was not tried. Holding those writes against it afterwards cannot help either, since its whole share of the script's 20 s is 40 writes. With the rule for sudden gateways below, a flooder got 25 and 43 writes a second, against 51. A cure needs the rush's fair rate on disk.
-
 ## light-gateways-are-refused-after-a-lull
 
 Once a lull has outlasted the held pace, the rush's return is a new onset. It first passes for a burst, which is taken whole, and fills the queue to its hard limit before any cut applies. We tried cutting to a quarter of capacity once the queue is within one wait of that limit. In the model, light gateways then got 93% in, against 94%.

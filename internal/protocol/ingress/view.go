@@ -1,10 +1,12 @@
 package ingress
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
 // grantMemory is how long a grant still says something of the cluster's load.
@@ -44,8 +46,13 @@ func (in *Ingress) view() View {
 // Ready is that of the View.
 func (in *Ingress) Ready() bool { return in.View().Ready }
 
-// RecentGrant returns the last grant of any session, or nil if it is old. A new
-// leader starts its flow control from it, so a rush does not begin anew.
+// Inheritance is the grant from which a new leader starts its flow control, so that a rush
+// does not begin anew. No outage ends one. beforeStart stands in until there has been a grant.
+func (v *View) Inheritance(now time.Time, beforeStart *wire.Grant) *wire.Grant {
+	return cmp.Or(v.RecentGrant(now), flow.RushOf(cmp.Or(v.grant, beforeStart)))
+}
+
+// RecentGrant returns the last grant of any session, or nil if it is old.
 func (v *View) RecentGrant(now time.Time) *wire.Grant {
 	if now.Sub(v.grantedAt) > grantMemory {
 		return nil

@@ -51,7 +51,7 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 			span, agreed := n.clock.Read(now)
 			return span.Earliest, agreed
 		},
-		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.ingressView().RecentGrant(now),
+		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.ingressView().Inheritance(now, n.options.LastRush),
 		FirstDelay: firstDelay, Distances: &n.progress.trip, SyncGap: n.writer.Gap, ApplierWait: n.applierWait,
 		SyncDelay: n.syncDelayOf, Quota: n.writer.Quota, SyncsAreSlow: func() bool { return n.writer.Delay() > slowDisk },
 	})

@@ -70,6 +70,8 @@ type Options struct {
 	Mount uint64
 	// AskArchive has OnArchiveEnd called later with the last entry in a cluster's archive. It may be nil.
 	AskArchive func(*wire.Cluster)
+	// LastRush is flow.RushOf the last grant before this start. It may be nil.
+	LastRush *wire.Grant
 	// TrustOwnDisk is that of the configuration.
 	TrustOwnDisk bool
 	// Now measures durations, and never jumps. TimeOfDay is the machine's clock, which
