@@ -100,16 +100,18 @@ func TestAStalledFollowerJudgesNoClaim(t *testing.T) {
 	stalled := (leader + 1) % s.Size()
 	lease, err := s.client(stalled).Claim(s.context(), api.Claim{Consumer: "books", Worker: "first"})
 	s.must(err)
+	isBehind := func(err error) bool { return api.ReasonOf(err) == api.CatchingUp || api.ReasonOf(err) == api.NoLeader }
 	s.postJSON(stalled, api.PathLab, `{"disk_full": true}`)
 	s.await(stalled, "a stall", func(api.Status) bool {
 		s.write(batchWrites, leader)
-		return s.readOnce(stalled, 0) != nil
+		_, err := s.Endpoint(stalled).Call(s.context(), api.PathRecords+"?from=1&limit=1", nil, new(api.Page))
+		return isBehind(err)
 	})
 	release := lease.Save(lease.Cursor)
 	release.Release = true
 	s.must(s.client(leader).Save(s.context(), release))
 	_, err = s.Endpoint(stalled).Call(s.context(), api.PathClaim, api.Claim{Consumer: "books", Worker: "standby"}, new(api.Lease))
-	if reason := api.ReasonOf(err); reason != api.CatchingUp && reason != api.NoLeader {
+	if !isBehind(err) {
 		t.Fatalf("a claim of a free shard got %v", err)
 	}
 }

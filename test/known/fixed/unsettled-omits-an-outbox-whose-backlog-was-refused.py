@@ -46,7 +46,7 @@ rush.kill()
 time.sleep(5)
 missing = 31 - sum(record["gateway"] == "shop" for record in records(cluster))
 print("the reports:", list(filter(None, reports)))
-need_pace(missing > 0, "every transfer committed")
+need(missing > 0, "every transfer committed")
 said = " ".join(text for text in cluster.must("status", "--unsettled", deadline).splitlines() if not text.startswith("others-"))
 want("shop" in said, f"the log lacks {missing} transfers from before the deadline. The status names only the 200 others: {said} "
      + cluster.must("status", "--gateway", "shop"))
