@@ -15,6 +15,9 @@ type CheckIn struct {
 	TimeUS   int64  `json:"time_us"`
 	// Moved withdraws the reports that Source made up to TimeUS, since their writes now wait under another source.
 	Moved bool `json:"moved,omitempty"`
+	// Resending stands until the next check-in, but for ResendingMS at most. Releases before 0.6.0 refuse it.
+	Resending   Resending `json:"resending,omitempty"`
+	ResendingMS uint32    `json:"resending_ms,omitempty"`
 	// Signature covers the bytes that Signed returns.
 	Signature []byte `json:"signature"`
 	// KeyVersion names the key that signed, which must not be retired. Zero means 1.
@@ -47,7 +50,10 @@ func (c *CheckIn) Signed(log LogID) []byte {
 	for _, n := range [...]uint32{c.Waiting, c.OldestMS, c.Source} {
 		signed = binary.BigEndian.AppendUint32(signed, n)
 	}
-	return binary.BigEndian.AppendUint64(signed, uint64(c.TimeUS))
+	if signed = binary.BigEndian.AppendUint64(signed, uint64(c.TimeUS)); c.Resending != ResendingNothing {
+		signed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(signed, uint32(c.Resending)), c.ResendingMS)
+	}
+	return signed
 }
 
 // CheckInResult comes only from a validator that has confirmed that it is current.
@@ -61,6 +67,8 @@ type CheckInResult struct {
 	LatestUS int64 `json:"latest_us"`
 	// Stopped is set while the validator refuses every write, as when the disks are full.
 	Stopped bool `json:"stopped,omitempty"`
+	// OthersResending is the most that another outbox of the gateway says.
+	OthersResending Resending `json:"others_resending,omitempty"`
 	// Epoch is the one in which the Go client got the answer.
 	Epoch uint64 `json:"-"`
 }

@@ -915,6 +915,9 @@ components:
         time_us: {type: integer, format: int64, minimum: 1, description: "When the outbox counted, in microseconds since 1970."}
         signature: {type: string, format: byte}
         key_version: {type: integer, minimum: 0}
+        moved: {type: boolean, description: "Withdraws the reports that `source` made up to `time_us`, since their writes now wait under another source."}
+        resending: {type: integer, minimum: 0, maximum: 2, description: "What a restore has undone, and the outbox has yet to send again. 1 is voids, and 2 payments too."}
+        resending_ms: {type: integer, minimum: 0, description: "How long `resending` stands with no further check-in, up to two minutes."}
     CheckInResult:
       type: object
       properties:
@@ -922,6 +925,7 @@ components:
         last: {$ref: "#/components/schemas/Count"}
         latest_us: {type: integer, format: int64, description: "The time of this outbox's latest report, which the next must exceed."}
         stopped: {type: boolean, description: "The validator refuses every write, as when the disks are full."}
+        others_resending: {type: integer, description: The highest `resending` of the gateway's other outboxes.}
     UnsettledPage:
       type: object
       properties:

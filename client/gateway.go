@@ -18,14 +18,15 @@ import (
 // Gateway writes under one key. Hints pace a whole gateway, so a program should
 // make one and share it; it is safe for concurrent use.
 type Gateway struct {
-	client   *Client
-	key      Key
-	signer   api.Signer
-	throttle *throttle
-	calls    calls
-	measure  atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
-	source   atomic.Uint32                                 // see NameOutbox
-	asOld    atomic.Bool                                   // see SendAsOldOutbox
+	client    *Client
+	key       Key
+	signer    api.Signer
+	throttle  *throttle
+	calls     calls
+	measure   atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
+	source    atomic.Uint32                                 // see NameOutbox
+	resending atomic.Pointer[resendNotice]                  // see SayResending
+	asOld     atomic.Bool                                   // see SendAsOldOutbox
 
 	reportClock reportClock
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.

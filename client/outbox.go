@@ -22,6 +22,20 @@ func (g *Gateway) ReportOutbox(measure func() (uncommitted int64, oldest time.Du
 // other outboxes. It must not be zero, and must be the same at each start of this outbox.
 func (g *Gateway) NameOutbox(source uint32) { g.source.Store(source) }
 
+// SayResending has each check-in from now on tell the gateway's other outboxes what this one is sending again after a restore.
+// They stop waiting for it if no further check-in comes within the time given, or within two minutes.
+func (g *Gateway) SayResending(what api.Resending, lasts time.Duration) {
+	if what == api.ResendingNothing {
+		lasts = 0
+	}
+	g.resending.Store(&resendNotice{what, lasts})
+}
+
+type resendNotice struct {
+	what  api.Resending
+	lasts time.Duration
+}
+
 // Outbox returns a gateway's latest report of the writes that wait with it, or an
 // api.NotFound error if no gateway has that name.
 func (c *Client) Outbox(ctx context.Context, gateway string) (api.GatewayOutbox, error) {

@@ -92,7 +92,7 @@ func (r *recovery) run(ctx context.Context) error {
 	}
 	err = r.store.do(func(t *tx) {
 		t.Epoch, t.RecoverFrom, t.Ages.Expired = r.epoch, 0, min(t.Ages.Expired, kept)
-		t.Resent = resent{Watched: r.salvaged && !r.cfg.Unordered}
+		t.Resent, t.ResendThrough = resent{Watched: r.salvaged && !r.cfg.Unordered}, t.LastKey
 	})
 	if err != nil {
 		return err

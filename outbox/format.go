@@ -67,6 +67,8 @@ type facts struct {
 	Yielding rowKey `json:"yielding,omitzero"`
 	// HoldsVoids means that the voids of too old transfers wait for other outboxes' payments; see holdsVoid.
 	HoldsVoids bool `json:"holds_voids,omitempty"`
+	// ResendThrough is the last key at the latest recovery, until what that undid is back; see announceResends.
+	ResendThrough rowKey `json:"resend_through,omitzero"`
 	// FineUntil is when a release that took times finer than a millisecond left the folder. Its replicas may hold such transfers.
 	FineUntil time.Time `json:"fine_until,omitzero"`
 	oldFacts

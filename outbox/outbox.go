@@ -144,6 +144,7 @@ func Open(cfg Config) (*Outbox, error) {
 	o.running.Go(func() { o.sender.run(ctx) })
 	o.running.Go(func() { o.sender.watchLog(ctx) })
 	o.running.Go(func() { o.sender.keepSources(ctx) })
+	o.running.Go(func() { o.sender.announceResends(ctx) })
 	o.running.Go(func() { o.tend(ctx) })
 	o.close = sync.OnceValue(func() error {
 		o.stop()

@@ -164,3 +164,70 @@ func TestATooOldTransferThatIsPrunedKeepsItsVoidForARestore(t *testing.T) {
 		s.wantPruned(time.Now(), 1)
 	})
 }
+
+// refuseFor refuses every write under one name's ID for a while, as a rush does to an outbox with much before it.
+func (s *shop) refuseFor(d time.Duration, name outbox.Name, void bool) {
+	id, err := api.DeriveID(name.Reference, name.Created)
+	must(s.t, err)
+	end := time.Now().Add(d)
+	s.log.Judge(func(w api.Write) (result api.Result) {
+		if w.ID == id && w.Void == void && time.Now().Before(end) {
+			result = api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 500}
+		}
+		return result
+	})
+}
+
+func TestATransferWaitsForAsLongAsAnotherOutboxSendsVoidsAgain(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		other := s.holdElsewhere(named("sale"))
+		s.cancel("sale")
+		s.wantVoid("sale")
+		s.refuseFor(10*time.Minute, named("sale"), true)
+		s.undoAll()
+		other.open()
+		other.put("later")
+		time.Sleep(5 * time.Minute)
+		other.wantProblem("another outbox of this gateway is still sending")
+		s.restart()
+		time.Sleep(5 * time.Minute)
+		other.wantPaid("later")
+	})
+}
+
+func TestATransferDoesNotWaitForAnOutboxThatHasGone(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		other := s.holdElsewhere(named("sale"))
+		s.cancel("void")
+		s.wantVoid("void")
+		s.refuseFor(time.Hour, named("void"), true)
+		s.undoAll()
+		other.open()
+		time.Sleep(time.Minute)
+		must(s.t, s.Close())
+		time.Sleep(2 * time.Minute)
+		other.wantPaid("sale")
+	})
+}
+
+func TestATooOldNamesVoidWaitsForAsLongAsAnotherOutboxSendsPaymentsAgain(t *testing.T) {
+	for how, restores := range map[string]int{"after one restore": 1, "after two": 2} {
+		t.Run(how, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				backup, other := s.log.Copy(), s.holdElsewhere(named("sale"))
+				s.commit("sale")
+				s.log.Trim(false)
+				other.open()
+				other.await("sale", outbox.TooOld)
+				wantRefusal(s.t, api.TooOld)(other.Put(named("sale"), []byte("sale")))
+				s.refuseFor(10*time.Minute, named("sale"), false)
+				for range restores {
+					s.log.RestoreFrom(backup)
+					time.Sleep(time.Minute)
+				}
+				time.Sleep(10 * time.Minute)
+				s.wantPaid("sale")
+			})
+		})
+	}
+}

@@ -55,8 +55,8 @@ type sender struct {
 	sources                                      *sources
 	// reportDue calls for a report, which no write may be there to carry.
 	reportDue chan struct{}
-	// logStopped is whether the last check-in was told that every write is refused.
-	logStopped atomic.Bool
+	// awaitsOthers means that another outbox has just said that it is sending again what must go first.
+	awaitsOthers atomic.Bool
 }
 
 func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error) {

@@ -85,6 +85,9 @@ func (o *Outbox) Status() Status {
 	if o.sender.oldOutboxRuns.Load() {
 		report(errOldOutboxRuns)
 	}
+	if o.sender.awaitsOthers.Load() && held.Waiting+held.Cancelling > 0 {
+		report(errOthersResend)
+	}
 	report(o.sender.health.problem(held, attempts))
 	if status.AwaitsUpgrade = o.sender.awaitsUpgrade.Load(); status.AwaitsUpgrade {
 		report(errAwaitsUpgrade)

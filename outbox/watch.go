@@ -48,16 +48,20 @@ func (s *sender) watchLog(ctx context.Context) {
 	}
 }
 
-// checkIn needs a validator that has a leader, so one that a recovery has left behind cannot answer it.
 func (s *sender) checkIn(ctx context.Context) error {
+	_, err := s.hear(ctx)
+	return err
+}
+
+// hear checks in. That needs a validator that has a leader, so one that a recovery has left behind cannot answer it.
+func (s *sender) hear(ctx context.Context) (api.CheckInResult, error) {
 	end, err := s.gateway.CheckIn(ctx)
-	s.logStopped.Store(end.Stopped)
 	if err == nil && !end.Time.IsZero() {
 		s.logTime.Store(&reading{end.Time.Time, time.Now()})
 		s.endStart()
 		err = s.undoFastClock(end.Time.Time)
 	}
-	return err
+	return end, err
 }
 
 // reading is a time of day, and when it was heard by a clock that nobody can set.

@@ -3,15 +3,26 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
+// turnSteps is how often an outbox checks in during a turn.
+const turnSteps = 8
+
+var errOthersResend = errors.New("another outbox of this gateway is still sending again what a restore has undone, and the writes that could overtake it wait here")
+
+// turn is long enough for any outbox that runs to notice a restore, and to say what it must send again.
+func (s *sender) turn() time.Duration { return min(s.cfg.CheckEvery, DefaultCheckEvery) * 4 / 3 }
+
 // yieldToVoids is for the start of a recovery. A transfer that was waiting may have been cancelled at
-// another outbox, by a void that is now gone. So it waits on, until that outbox has had time to send the void again.
+// another outbox, by a void that is now gone. So it waits on, until that outbox has sent the void again.
 func (t *tx) yieldToVoids() {
-	for _, r := range t.inState(Waiting, rowKey{}, 1) {
+	unpaid := func(r record) bool { return r.state() == Waiting && (r.key().inherited() || !r.has(wasPaidBit)) }
+	for _, r := range t.search(rowKey{}, 1, func(c *chunk) bool { return c.Waiting > 0 }, unpaid) {
 		t.Yielding = r.key
 	}
 }
@@ -31,22 +42,22 @@ func (f *facts) holdsVoid(r record) bool {
 	return f.HoldsVoids && r.has(wasTooOldBit) && !r.has(wasCancelledBit)
 }
 
-// endYield lets the held voids go, and then the transfers that yield. Each turn lets every other outbox notice the restore.
+// endYield lets the held voids go, and then the transfers that yield.
 func (s *sender) endYield(ctx context.Context) error {
-	held, turn := s.store.summary(), min(s.cfg.CheckEvery, DefaultCheckEvery)*4/3
+	held := s.store.summary()
 	if held.Yielding != (rowKey{}) {
-		s.cfg.Log.Info("the transfers that were waiting at the restore let other outboxes' voids go first", "for", 2*turn)
+		s.cfg.Log.Info("the transfers that were waiting at the restore let other outboxes' voids go first", "for_at_least", 2*s.turn())
 	} else if !held.HoldsVoids {
 		return nil
 	}
-	if err := s.awaitTurn(ctx, turn); err != nil {
+	if err := s.awaitTurn(ctx, api.ResendingPayments); err != nil {
 		return err
 	}
 	err := s.store.do(func(t *tx) { t.HoldsVoids = false })
 	if pause.Wake(s.newVoid); err != nil || held.Yielding == (rowKey{}) {
 		return err
 	}
-	if err := s.awaitTurn(ctx, turn); err != nil {
+	if err := s.awaitTurn(ctx, api.ResendingVoids); err != nil {
 		return err
 	}
 	defer s.revive()
@@ -54,16 +65,20 @@ func (s *sender) endYield(ctx context.Context) error {
 }
 
 // awaitTurn counts only the time in which the log takes writes and the gateway's key, since nothing can commit otherwise.
-func (s *sender) awaitTurn(ctx context.Context, turn time.Duration) error {
-	const steps = 8
-	for left, wasUp := steps, false; ; pause.For(ctx, turn/steps) {
-		err := s.checkIn(ctx)
+// It outlasts another outbox's resends by half a turn, since a validator that has just started may not have heard of them.
+func (s *sender) awaitTurn(ctx context.Context, first api.Resending) error {
+	defer s.awaitsOthers.Store(false)
+	for left, wasUp := turnSteps, false; ; pause.For(ctx, s.turn()/turnSteps) {
+		end, err := s.hear(ctx)
 		if endsEpoch(err) || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		isUp := err == nil && !s.logStopped.Load()
+		isUp := err == nil && !end.Stopped
 		if wasUp && isUp {
 			left--
+		}
+		if s.awaitsOthers.Store(end.OthersResending >= first); end.OthersResending >= first {
+			left = max(left, turnSteps/2)
 		}
 		if wasUp = isUp; left == 0 {
 			return nil

@@ -1315,7 +1315,11 @@ type CheckInRequest struct {
 	// Names the gateway key that signed, which must not be retired. Zero means 1.
 	KeyVersion uint32 `protobuf:"varint,7,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
 	// Withdraws the reports that the source made up to that time, since their writes now wait under another.
-	Moved         bool `protobuf:"varint,8,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved bool `protobuf:"varint,8,opt,name=moved,proto3" json:"moved,omitempty"`
+	// What a restore has undone, and the outbox has yet to send again. 1 is voids, and 2 payments too.
+	Resending uint32 `protobuf:"varint,9,opt,name=resending,proto3" json:"resending,omitempty"`
+	// How long that stands with no further check-in, up to two minutes.
+	ResendingMs   uint32 `protobuf:"varint,10,opt,name=resending_ms,json=resendingMs,proto3" json:"resending_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1410,20 @@ func (x *CheckInRequest) GetMoved() bool {
 	return false
 }
 
+func (x *CheckInRequest) GetResending() uint32 {
+	if x != nil {
+		return x.Resending
+	}
+	return 0
+}
+
+func (x *CheckInRequest) GetResendingMs() uint32 {
+	if x != nil {
+		return x.ResendingMs
+	}
+	return 0
+}
+
 type CheckInResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The validators' time of day.
@@ -1415,9 +1433,11 @@ type CheckInResponse struct {
 	// The time of this outbox's latest report, which the next must exceed.
 	LatestUs int64 `protobuf:"varint,3,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`
 	// The validator refuses every write, as when the disks are full.
-	Stopped       bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stopped bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The highest resending of the gateway's other outboxes.
+	OthersResending uint32 `protobuf:"varint,5,opt,name=others_resending,json=othersResending,proto3" json:"others_resending,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckInResponse) Reset() {
@@ -1476,6 +1496,13 @@ func (x *CheckInResponse) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *CheckInResponse) GetOthersResending() uint32 {
+	if x != nil {
+		return x.OthersResending
+	}
+	return 0
 }
 
 type TailRequest struct {
@@ -2600,7 +2627,7 @@ const file_weir_proto_rawDesc = "" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x1d\n" +
 	"\n" +
-	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xe7\x01\n" +
+	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xa8\x02\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\rR\awaiting\x12\x1b\n" +
@@ -2610,13 +2637,17 @@ const file_weir_proto_rawDesc = "" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1f\n" +
 	"\vkey_version\x18\a \x01(\rR\n" +
 	"keyVersion\x12\x14\n" +
-	"\x05moved\x18\b \x01(\bR\x05moved\"~\n" +
+	"\x05moved\x18\b \x01(\bR\x05moved\x12\x1c\n" +
+	"\tresending\x18\t \x01(\rR\tresending\x12!\n" +
+	"\fresending_ms\x18\n" +
+	" \x01(\rR\vresendingMs\"\xa9\x01\n" +
 	"\x0fCheckInResponse\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1b\n" +
 	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\x12\x18\n" +
-	"\astopped\x18\x04 \x01(\bR\astopped\"r\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\x12)\n" +
+	"\x10others_resending\x18\x05 \x01(\rR\x0fothersResending\"r\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x16\n" +

@@ -16,6 +16,8 @@ func (v *validator) CheckIn(ctx context.Context, request *api.CheckIn) (api.Chec
 		return api.CheckInResult{}, &api.Error{Reason: api.Malformed, Field: "gateway", Message: "must be " + api.NameRule}
 	case request.TimeUS <= 0:
 		return api.CheckInResult{}, &api.Error{Reason: api.Malformed, Field: "time_us", Message: "must be when the outbox counted, in microseconds since 1970"}
+	case request.Resending > api.ResendingPayments:
+		return api.CheckInResult{}, &api.Error{Reason: api.Malformed, Field: "resending", Message: "must be 0, 1 or 2"}
 	case len(request.Signature) != api.SignatureBytes:
 		return api.CheckInResult{}, &api.Error{Reason: api.BadSignature, Field: "signature", Message: fmt.Sprintf("must be %d bytes", api.SignatureBytes)}
 	}
@@ -34,7 +36,13 @@ func (v *validator) CheckIn(ctx context.Context, request *api.CheckIn) (api.Chec
 	if report.AtLeast = api.ReasonOf(refusal) == api.RetiredKey; refusal != nil && !report.AtLeast {
 		return api.CheckInResult{}, refusal
 	}
-	result, ok := ask(ctx, v.loop, func(answer func(api.CheckInResult)) { answer(v.node.CheckIn(g.Number, report)) })
+	result, ok := ask(ctx, v.loop, func(answer func(api.CheckInResult)) {
+		result := v.node.CheckIn(g.Number, report)
+		if now, table := v.node.Reports(); refusal == nil { // a retired key must hold up nobody
+			result.OthersResending = table.Resends.CheckIn(now, g.Number, request)
+		}
+		answer(result)
+	})
 	if refusal != nil {
 		return api.CheckInResult{}, refusal
 	} else if !ok {

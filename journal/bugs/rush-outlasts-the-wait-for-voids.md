@@ -1,17 +1,27 @@
-# In a rush after a restore, voids outlast the wait for them, and a cancelled transfer is paid (open)
+# In a rush after a restore, voids outlasted the wait for them, and a cancelled transfer was paid
 
 Found by a black-box test by a model that had not written the code.
 
-One outbox had 15,001 voids to send again, at about 215 a second. The other's wait ended first, and it paid a transfer that had been answered `cancelled`. The first then names it in the notice `OVERTAKEN`. The wait has since doubled, so the script has twice the voids.
+## How it showed
 
-Cause: the wait is a fixed time (`outbox/yield.go`), while voids keep the gateway's pace. An outbox cannot see how far another has got.
+One outbox had 15,001 voids to send again, at about 215 a second. The other's wait ended first, and it paid a transfer that had been answered `cancelled`. Resent payments could lose to the voids of `too_old` names in the same way, and after a second restore they waited for those voids.
 
-Three cures were weighed, and none was built:
+## Cause
 
-- Leaving a rush out of the wait stops every outbox with a backlog for the whole rush, also where it is its gateway's only one.
-- An outbox could commit a marker in each turn until its voids are through. Readers would then see records that nobody asked for.
-- A report could say that its outbox is still sending voids again, and a check-in could answer whether another of the gateway says so. That seems right, but changes the signed report, both transports and the validators' gossip.
+The wait was a fixed time, while resends keep the gateway's pace. An outbox could not see how far another had got.
+
+## Fix
+
+An outbox says in its check-ins, which a rush does not hold up, whether it has payments or voids left to send again (`outbox/announce.go`). Validators pass that on, and answer each check-in with what the gateway's other outboxes say. A wait ends only once they have been through for half a turn. A payment that is sent again no longer yields after a second restore.
 
 ## Test
 
-`test/known/bugs/rush-outlasts-the-wait-for-voids.py` shows it.
+`TestATransferWaitsForAsLongAsAnotherOutboxSendsVoidsAgain` and `TestATooOldNamesVoidWaitsForAsLongAsAnotherOutboxSendsPaymentsAgain`. The script is `test/known/fixed/rush-outlasts-the-wait-for-voids.py`.
+
+## What else was weighed or tried
+
+Leaving a rush out of the wait stops a gateway's only outbox too. Markers in the log would keep the gateway's pace, and readers would see them. A restore loses the list of a gateway's outboxes, so the time in which they must speak up remains. Waiting without end for one that has fallen silent would stop a gateway that has lost a folder.
+
+## Cost
+
+A check-in every 5 s while an outbox resends. Its replicas' backlogs wait for as long, and 20 s more. Check-ins, the validators' gossip and the catalog have new optional fields.

@@ -348,11 +348,12 @@ type Outboxes struct {
 	// The reports that other validators took. Release 0.4.0, which cannot order them, passes them over.
 	Secondhand *Outboxes `protobuf:"bytes,67,opt,name=secondhand,proto3" json:"secondhand,omitempty"`
 	// A question asks for all reports about a gateway. Its answer repeats its number.
-	Question      uint64         `protobuf:"varint,68,opt,name=question,proto3" json:"question,omitempty"`
-	About         uint32         `protobuf:"varint,69,opt,name=about,proto3" json:"about,omitempty"`
-	Answers       uint64         `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
-	PageWanted    *Outboxes_Page `protobuf:"bytes,130,opt,name=page_wanted,json=pageWanted,proto3" json:"page_wanted,omitempty"`
-	Page          *Outboxes_Page `protobuf:"bytes,131,opt,name=page,proto3" json:"page,omitempty"`
+	Question      uint64             `protobuf:"varint,68,opt,name=question,proto3" json:"question,omitempty"`
+	About         uint32             `protobuf:"varint,69,opt,name=about,proto3" json:"about,omitempty"`
+	Answers       uint64             `protobuf:"varint,6,opt,name=answers,proto3" json:"answers,omitempty"`
+	PageWanted    *Outboxes_Page     `protobuf:"bytes,130,opt,name=page_wanted,json=pageWanted,proto3" json:"page_wanted,omitempty"`
+	Page          *Outboxes_Page     `protobuf:"bytes,131,opt,name=page,proto3" json:"page,omitempty"`
+	Notices       []*Outboxes_Notice `protobuf:"bytes,132,rep,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +475,13 @@ func (x *Outboxes) GetPageWanted() *Outboxes_Page {
 func (x *Outboxes) GetPage() *Outboxes_Page {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *Outboxes) GetNotices() []*Outboxes_Notice {
+	if x != nil {
+		return x.Notices
 	}
 	return nil
 }
@@ -3153,6 +3161,83 @@ func (x *Outboxes_Page) GetMemoryMs() int64 {
 	return 0
 }
 
+// Notice is an outbox's word on what it is sending again after a restore.
+type Outboxes_Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Source        uint32                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
+	Resending     uint32                 `protobuf:"varint,3,opt,name=resending,proto3" json:"resending,omitempty"` // an api.Resending
+	MadeUs        int64                  `protobuf:"varint,4,opt,name=made_us,json=madeUs,proto3" json:"made_us,omitempty"`
+	LastsMs       uint32                 `protobuf:"varint,5,opt,name=lasts_ms,json=lastsMs,proto3" json:"lasts_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outboxes_Notice) Reset() {
+	*x = Outboxes_Notice{}
+	mi := &file_peer_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outboxes_Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outboxes_Notice) ProtoMessage() {}
+
+func (x *Outboxes_Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outboxes_Notice.ProtoReflect.Descriptor instead.
+func (*Outboxes_Notice) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *Outboxes_Notice) GetGateway() uint32 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *Outboxes_Notice) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Outboxes_Notice) GetResending() uint32 {
+	if x != nil {
+		return x.Resending
+	}
+	return 0
+}
+
+func (x *Outboxes_Notice) GetMadeUs() int64 {
+	if x != nil {
+		return x.MadeUs
+	}
+	return 0
+}
+
+func (x *Outboxes_Notice) GetLastsMs() uint32 {
+	if x != nil {
+		return x.LastsMs
+	}
+	return 0
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -3181,7 +3266,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x03run\x18\x0f \x01(\v2\x0e.weir.wire.RunR\x03run\x12\x16\n" +
 	"\x06passed\x18x \x01(\x04R\x06passed\x12#\n" +
 	"\x04beat\x18\x1e \x01(\v2\x0f.weir.wire.BeatR\x04beat\x12/\n" +
-	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\x8a\x04\n" +
+	"\boutboxes\x18\x1f \x01(\v2\x13.weir.wire.OutboxesR\boutboxesJ\x04\b\x01\x10\x02\"\xd0\x05\n" +
 	"\bOutboxes\x12\x1a\n" +
 	"\bgateways\x18\x01 \x03(\rR\bgateways\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x1b\n" +
@@ -3198,12 +3283,19 @@ const file_peer_proto_rawDesc = "" +
 	"\aanswers\x18\x06 \x01(\x04R\aanswers\x12:\n" +
 	"\vpage_wanted\x18\x82\x01 \x01(\v2\x18.weir.wire.Outboxes.PageR\n" +
 	"pageWanted\x12-\n" +
-	"\x04page\x18\x83\x01 \x01(\v2\x18.weir.wire.Outboxes.PageR\x04page\x1a_\n" +
+	"\x04page\x18\x83\x01 \x01(\v2\x18.weir.wire.Outboxes.PageR\x04page\x125\n" +
+	"\anotices\x18\x84\x01 \x03(\v2\x1a.weir.wire.Outboxes.NoticeR\anotices\x1a_\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\rR\x04rows\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\rR\x04next\x12\x1b\n" +
-	"\tmemory_ms\x18\x04 \x01(\x03R\bmemoryMs\"\xaa\x01\n" +
+	"\tmemory_ms\x18\x04 \x01(\x03R\bmemoryMs\x1a\x8c\x01\n" +
+	"\x06Notice\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\rR\agateway\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\rR\x06source\x12\x1c\n" +
+	"\tresending\x18\x03 \x01(\rR\tresending\x12\x17\n" +
+	"\amade_us\x18\x04 \x01(\x03R\x06madeUs\x12\x19\n" +
+	"\blasts_ms\x18\x05 \x01(\rR\alastsMs\"\xaa\x01\n" +
 	"\x04Beat\x12!\n" +
 	"\fclock_micros\x18\x01 \x01(\x03R\vclockMicros\x12\x1f\n" +
 	"\vecho_micros\x18\x02 \x01(\x03R\n" +
@@ -3499,7 +3591,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_peer_proto_goTypes = []any{
 	(Receipt_Verdict)(0),    // 0: weir.wire.Receipt.Verdict
 	(Fetch_Piece)(0),        // 1: weir.wire.Fetch.Piece
@@ -3532,18 +3624,19 @@ var file_peer_proto_goTypes = []any{
 	(*KafkaPort)(nil),       // 28: weir.wire.KafkaPort
 	(*ClientPorts)(nil),     // 29: weir.wire.ClientPorts
 	(*Outboxes_Page)(nil),   // 30: weir.wire.Outboxes.Page
-	(*raftpb.Message)(nil),  // 31: raftpb.Message
-	(*Roster)(nil),          // 32: weir.wire.Roster
-	(*Mark)(nil),            // 33: weir.wire.Mark
-	(*Start)(nil),           // 34: weir.wire.Start
-	(*Rights)(nil),          // 35: weir.wire.Rights
-	(*raftpb.Entry)(nil),    // 36: raftpb.Entry
-	(*Checkpoint)(nil),      // 37: weir.wire.Checkpoint
-	(*GatewayPage)(nil),     // 38: weir.wire.GatewayPage
-	(*Command)(nil),         // 39: weir.wire.Command
+	(*Outboxes_Notice)(nil), // 31: weir.wire.Outboxes.Notice
+	(*raftpb.Message)(nil),  // 32: raftpb.Message
+	(*Roster)(nil),          // 33: weir.wire.Roster
+	(*Mark)(nil),            // 34: weir.wire.Mark
+	(*Start)(nil),           // 35: weir.wire.Start
+	(*Rights)(nil),          // 36: weir.wire.Rights
+	(*raftpb.Entry)(nil),    // 37: raftpb.Entry
+	(*Checkpoint)(nil),      // 38: weir.wire.Checkpoint
+	(*GatewayPage)(nil),     // 39: weir.wire.GatewayPage
+	(*Command)(nil),         // 40: weir.wire.Command
 }
 var file_peer_proto_depIdxs = []int32{
-	31, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
+	32, // 0: weir.wire.Message.raft:type_name -> raftpb.Message
 	5,  // 1: weir.wire.Message.pulse:type_name -> weir.wire.Pulse
 	10, // 2: weir.wire.Message.open:type_name -> weir.wire.Open
 	12, // 3: weir.wire.Message.forward:type_name -> weir.wire.Forward
@@ -3562,49 +3655,50 @@ var file_peer_proto_depIdxs = []int32{
 	3,  // 16: weir.wire.Outboxes.secondhand:type_name -> weir.wire.Outboxes
 	30, // 17: weir.wire.Outboxes.page_wanted:type_name -> weir.wire.Outboxes.Page
 	30, // 18: weir.wire.Outboxes.page:type_name -> weir.wire.Outboxes.Page
-	6,  // 19: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
-	32, // 20: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
-	33, // 21: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
-	33, // 22: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
-	33, // 23: weir.wire.Pulse.archived:type_name -> weir.wire.Mark
-	33, // 24: weir.wire.Pulse.indexed:type_name -> weir.wire.Mark
-	33, // 25: weir.wire.Pulse.base:type_name -> weir.wire.Mark
-	33, // 26: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
-	9,  // 27: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
-	34, // 28: weir.wire.Pulse.start:type_name -> weir.wire.Start
-	34, // 29: weir.wire.Pulse.admits:type_name -> weir.wire.Start
-	34, // 30: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
-	7,  // 31: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
-	33, // 32: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
-	29, // 33: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
-	28, // 34: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
-	35, // 35: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
-	15, // 36: weir.wire.Forward.held:type_name -> weir.wire.Amount
-	14, // 37: weir.wire.Forward.chains:type_name -> weir.wire.Chain
-	13, // 38: weir.wire.Forward.breaks:type_name -> weir.wire.Break
-	18, // 39: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
-	15, // 40: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
-	15, // 41: weir.wire.Grant.carried:type_name -> weir.wire.Amount
-	17, // 42: weir.wire.Grant.charges:type_name -> weir.wire.Charges
-	15, // 43: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
-	0,  // 44: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
-	20, // 45: weir.wire.Run.pass_to:type_name -> weir.wire.Route
-	36, // 46: weir.wire.Run.entries:type_name -> raftpb.Entry
-	20, // 47: weir.wire.Route.pass_to:type_name -> weir.wire.Route
-	31, // 48: weir.wire.ThinAppend.append:type_name -> raftpb.Message
-	36, // 49: weir.wire.Relayed.entry:type_name -> raftpb.Entry
-	1,  // 50: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
-	37, // 51: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
-	33, // 52: weir.wire.Fetched.base:type_name -> weir.wire.Mark
-	33, // 53: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
-	38, // 54: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
-	36, // 55: weir.wire.Fetched.entries:type_name -> raftpb.Entry
-	39, // 56: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	31, // 19: weir.wire.Outboxes.notices:type_name -> weir.wire.Outboxes.Notice
+	6,  // 20: weir.wire.Pulse.outdated:type_name -> weir.wire.OutdatedRequest
+	33, // 21: weir.wire.Pulse.roster:type_name -> weir.wire.Roster
+	34, // 22: weir.wire.Pulse.applied:type_name -> weir.wire.Mark
+	34, // 23: weir.wire.Pulse.fetched:type_name -> weir.wire.Mark
+	34, // 24: weir.wire.Pulse.archived:type_name -> weir.wire.Mark
+	34, // 25: weir.wire.Pulse.indexed:type_name -> weir.wire.Mark
+	34, // 26: weir.wire.Pulse.base:type_name -> weir.wire.Mark
+	34, // 27: weir.wire.Pulse.trim:type_name -> weir.wire.Mark
+	9,  // 28: weir.wire.Pulse.expired:type_name -> weir.wire.Expired
+	35, // 29: weir.wire.Pulse.start:type_name -> weir.wire.Start
+	35, // 30: weir.wire.Pulse.admits:type_name -> weir.wire.Start
+	35, // 31: weir.wire.Pulse.later_start:type_name -> weir.wire.Start
+	7,  // 32: weir.wire.Pulse.vouch:type_name -> weir.wire.Vouch
+	34, // 33: weir.wire.Pulse.lost_commit:type_name -> weir.wire.Mark
+	29, // 34: weir.wire.Pulse.client_ports:type_name -> weir.wire.ClientPorts
+	28, // 35: weir.wire.Pulse.kafka_ports:type_name -> weir.wire.KafkaPort
+	36, // 36: weir.wire.Vouch.rights:type_name -> weir.wire.Rights
+	15, // 37: weir.wire.Forward.held:type_name -> weir.wire.Amount
+	14, // 38: weir.wire.Forward.chains:type_name -> weir.wire.Chain
+	13, // 39: weir.wire.Forward.breaks:type_name -> weir.wire.Break
+	18, // 40: weir.wire.Grant.receipts:type_name -> weir.wire.Receipt
+	15, // 41: weir.wire.Grant.ceiling:type_name -> weir.wire.Amount
+	15, // 42: weir.wire.Grant.carried:type_name -> weir.wire.Amount
+	17, // 43: weir.wire.Grant.charges:type_name -> weir.wire.Charges
+	15, // 44: weir.wire.Grant.backlog:type_name -> weir.wire.Amount
+	0,  // 45: weir.wire.Receipt.verdict:type_name -> weir.wire.Receipt.Verdict
+	20, // 46: weir.wire.Run.pass_to:type_name -> weir.wire.Route
+	37, // 47: weir.wire.Run.entries:type_name -> raftpb.Entry
+	20, // 48: weir.wire.Route.pass_to:type_name -> weir.wire.Route
+	32, // 49: weir.wire.ThinAppend.append:type_name -> raftpb.Message
+	37, // 50: weir.wire.Relayed.entry:type_name -> raftpb.Entry
+	1,  // 51: weir.wire.Fetch.piece:type_name -> weir.wire.Fetch.Piece
+	38, // 52: weir.wire.Fetched.checkpoint:type_name -> weir.wire.Checkpoint
+	34, // 53: weir.wire.Fetched.base:type_name -> weir.wire.Mark
+	34, // 54: weir.wire.Fetched.applied:type_name -> weir.wire.Mark
+	39, // 55: weir.wire.Fetched.page:type_name -> weir.wire.GatewayPage
+	37, // 56: weir.wire.Fetched.entries:type_name -> raftpb.Entry
+	40, // 57: weir.wire.CommandRequest.command:type_name -> weir.wire.Command
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3620,7 +3714,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

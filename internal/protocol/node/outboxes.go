@@ -11,7 +11,10 @@ import (
 
 // tendOutboxes passes gateways' reports on to the peers, and adds them up.
 func (n *Node) tendOutboxes(now time.Time) {
-	if reports := n.outboxes.Outgoing(now); reports != nil {
+	for _, reports := range [...]*wire.Outboxes{n.outboxes.Outgoing(now), n.outboxes.Resends.Outgoing(now)} {
+		if reports == nil {
+			continue
+		}
 		for _, p := range n.peers.Members(now) {
 			n.peers.Send(p.Name, wire.Bulk, &wire.Message{Outboxes: reports})
 		}
@@ -49,6 +52,7 @@ func (n *Node) gatewayName(number uint32) string {
 func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {
 	n.hearIngress()
 	n.outboxes.OnPeerReports(now, m, n.State.Gateways.Count())
+	n.outboxes.Resends.OnPeerNotices(now, m)
 	switch {
 	case m.Question != 0:
 		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: n.outboxes.Answer(now, m, n.State.Gateways.Count())})

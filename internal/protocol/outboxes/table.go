@@ -55,6 +55,7 @@ func (r *row) compare(other *row) int {
 // Table is driven by the validator's loop. It takes 40 bytes for each gateway that reports.
 type Table struct {
 	Inquiries Inquiries
+	Resends   Resends
 
 	origin    time.Time
 	timeOfDay func(now time.Time) time.Time

@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
+	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
 // Key is a gateway's, for tests that need any.
@@ -37,6 +38,7 @@ type Log struct {
 	reached map[api.ID]uint32 // by ordered sequence
 	down    bool
 	lookups int
+	resends outboxes.Resends
 	ahead   time.Duration
 	horizon
 }
@@ -225,6 +227,7 @@ func (k link) CheckIn(_ context.Context, request api.CheckIn) (result api.CheckI
 			l.CheckedIn.Store(new(request.Report()))
 		}
 		result = api.CheckInResult{Last: uint64(len(l.Records())), Time: api.Time{Time: time.Now().Add(l.ahead)}}
+		result.OthersResending = l.resends.CheckIn(time.Now(), 1, &request)
 		return nil
 	})
 	return result, epoch, err

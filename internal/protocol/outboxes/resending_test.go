@@ -1,0 +1,44 @@
+package outboxes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/api"
+)
+
+func TestAnOutboxHearsAtAnyValidatorWhatTheOthersSendAgain(t *testing.T) {
+	var here, there Resends
+	now := time.Unix(1e9, 0)
+	checkIn := func(at *Resends, gateway, source uint32, age time.Duration, what api.Resending) api.Resending {
+		now = now.Add(sendEvery)
+		others := at.CheckIn(now, gateway, &api.CheckIn{Source: source, TimeUS: now.Add(-age).UnixMicro(), Resending: what, ResendingMS: 60_000})
+		if m := here.Outgoing(now); m != nil {
+			there.OnPeerNotices(now, m)
+		}
+		return others
+	}
+	want := func(when string, gateway, source uint32, want api.Resending) {
+		t.Helper()
+		for _, at := range []*Resends{&here, &there} {
+			if got := checkIn(at, gateway, source, 0, api.ResendingNothing); got != want {
+				t.Fatalf("%s, outbox %d of gateway %d hears %d, want %d", when, source, gateway, got, want)
+			}
+		}
+	}
+	if own := checkIn(&here, 1, 7, 0, api.ResendingPayments); own != api.ResendingNothing {
+		t.Fatal("an outbox would wait for itself")
+	}
+	checkIn(&here, 1, 8, 0, api.ResendingVoids)
+	want("at first", 1, 9, api.ResendingPayments)
+	want("at first", 2, 9, api.ResendingNothing)
+	checkIn(&here, 1, 7, time.Minute, api.ResendingNothing)
+	want("after a check-in that was held up", 1, 9, api.ResendingPayments)
+	checkIn(&here, 1, 7, 0, api.ResendingNothing)
+	want("after the payments", 1, 9, api.ResendingVoids)
+	now = now.Add(time.Minute)
+	want("once the other has gone away", 1, 9, api.ResendingNothing)
+	if here.Outgoing(now.Add(2 * longestNotice)); here.count+len(here.notices) > 0 {
+		t.Errorf("it still holds %v", here.notices)
+	}
+}
