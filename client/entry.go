@@ -42,6 +42,9 @@ type Entry struct {
 	// committed, which may be long before the call returns. It must not block, and
 	// may run on several goroutines at once.
 	OnCommit func(*Entry)
+	// OnConflict is like OnCommit, for an entry whose ID another write has taken. In an ordered call
+	// it also tells of those behind the first failure, whose Result then becomes api.OutOfOrder.
+	OnConflict func(*Entry)
 	// OnRefusal is like OnCommit, for each attempt of Write or TryWrite that is refused.
 	// It does not wait for the other writes of the request.
 	OnRefusal func(*Entry)

@@ -40,7 +40,9 @@ func (o *outgoing) take(result api.Result, epoch uint64) {
 			o.OnCommit(o.Entry)
 		}
 	} else if result.Reason == api.Conflict {
-		o.Epoch = epoch
+		if o.Epoch = epoch; o.OnConflict != nil {
+			o.OnConflict(o.Entry)
+		}
 	} else if wait, alone := pace.Alone(&result, o.attempts); alone {
 		o.due = time.Now().Add(wait)
 	}

@@ -21,7 +21,7 @@ const (
 	batchBytes   = 4 << 20
 	batchSeconds = 2
 	// An ordered call ends at its first invalid write, which may be one of many, and wastes the
-	// rest. So the next has only fewWrites, and widening times as many after each that succeeds.
+	// rest. So the next has only fewWrites for each conflict that it met, and widening times as many after each that succeeds.
 	fewWrites = 64
 	widening  = 8
 	noLimit   = 1 << 24
@@ -125,6 +125,7 @@ func (p *pass) takeRows(t *tx, after rowKey, b *batch) rowKey {
 		if payload := t.payload(r); payload != nil {
 			c := &takenRow{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
 			c.OnCommit = func(*client.Entry) { p.note(c.verdict()); c.noted.Store(true) }
+			c.OnConflict = c.OnCommit
 			b.takenRows, t.Binding.Disowned = append(b.takenRows, c), false
 		}
 		if after, bytes = r.key, bytes+r.payloadBytes; bytes >= batchBytes {
@@ -146,7 +147,7 @@ func (p *pass) send(ctx context.Context) error {
 			}
 			err := p.write(ctx, b, limit)
 			if limit = min(widening*limit, noLimit); err != nil {
-				limit = fewWrites
+				limit = fewWrites * max(b.conflicts(), 1)
 			}
 			if err := p.conclude(ctx, b.takenRows, err); err != nil {
 				return err
@@ -220,7 +221,17 @@ func (p *pass) write(ctx context.Context, b *batch, limit int) error {
 	}
 }
 
-// join also forgets the transfers that have committed.
+// conflicts counts those that the last call has met. The log tells of all in one request, though the first ends the call.
+func (b *batch) conflicts() (n int) {
+	for _, c := range b.takenRows {
+		if c.noted.Load() && !c.Committed() {
+			n++
+		}
+	}
+	return n
+}
+
+// join also forgets the first transfers, if they are settled.
 func (b *batch) join(next *batch) {
 	for len(b.takenRows) > 0 && b.takenRows[0].noted.Load() {
 		b.takenRows[0], b.takenRows = nil, b.takenRows[1:]
@@ -260,17 +271,15 @@ func (p *pass) conclude(ctx context.Context, takenRows []*takenRow, err error) e
 		return err
 	}
 	for _, c := range takenRows {
-		if v := c.verdict(); v.state != "" {
-			if c.dropped = true; !c.Committed() {
-				p.note(v)
-			}
+		if c.noted.Load() {
+			c.dropped = true
+		} else if v := c.verdict(); v.state != "" {
+			c.dropped = true
+			p.note(v)
 		}
 	}
 	switch {
-	case client.HasReason(err, api.Conflict):
-		p.lookAhead(ctx, takenRows)
-		return nil
-	case errors.Is(err, context.Canceled), client.HasReason(err, api.TooOld):
+	case errors.Is(err, context.Canceled), client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):
 		return nil
 	case client.HasReason(err, client.ProxyLimit):
 		c := takenRows[slices.IndexFunc(takenRows, func(c *takenRow) bool { return !c.Committed() })]

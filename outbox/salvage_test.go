@@ -89,6 +89,8 @@ func TestTransfersThatWereCancelledElsewhereTakeNoRequestEach(t *testing.T) {
 		}
 		other.drain()
 		s.openFarAway()
-		s.wantPaid(paid...)
+		if s.wantPaid(paid...); s.log.Lookups() > 10 { // a few see to old payloads
+			s.t.Errorf("it made %d lookups, which validators ration", s.log.Lookups())
+		}
 	})
 }

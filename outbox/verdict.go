@@ -40,9 +40,7 @@ type takenRow struct {
 	row row
 	// dropped means that it needs no further attempt.
 	dropped bool
-	// asked means that lookAhead has been past it.
-	asked bool
-	// noted means that its commit is on the way to the store.
+	// noted means that its verdict is on the way to the store.
 	noted atomic.Bool
 }
 

@@ -1,4 +1,4 @@
-# An outbox needed a whole request for each transfer that was cancelled at another (open)
+# An outbox needed a whole request for each transfer that was cancelled at another
 
 Found by a black-box test by a model that had not written the code.
 
@@ -8,24 +8,20 @@ An outbox came back with 16,000 transfers that had been cancelled at its replica
 
 ## Cause
 
-An ordered request ends at its first `conflict`.
+An ordered request ends at its first `conflict`. The leader checks all of a request's IDs together and tells of every conflict, but the client called the later ones `out_of_order`, as its manual promises.
 
 ## Fix
 
-After a conflict the outbox looks the next transfers up, 16 at a time, for as long as it finds more (`outbox/lookahead.go`).
+The client passes each conflict to `Entry.OnConflict`, and the outbox settles them all. Its next call grows with their number.
 
 ## Test
 
-`TestTransfersThatWereCancelledElsewhereTakeNoRequestEach`. The script is `test/known/bugs/cancellations-at-one-replica-stall-the-other.py`.
+`TestTransfersThatWereCancelledElsewhereTakeNoRequestEach`. The script is `test/known/fixed/cancellations-at-one-replica-stall-the-other.py`.
 
 ## What else was weighed or tried
 
-Validators could answer `conflict` for many writes of one ordered request. That is faster, but changes the protocol and both clients.
+The first fix looked the next transfers up, 16 at a time. Validators ration lookups, so on a busy machine 688 were still left after 30 s.
 
 ## Cost
 
-A lone conflict costs 16 lookups. A long row of them goes at the pace of the gateway's lookups, not of its writes.
-
-## Why it is still open
-
-The fix is not enough on a busy machine. In one full run of three, `test/known/bugs/cancellations-at-one-replica-stall-the-other.py` still had 688 of 16,000 cancelled transfers ahead of a new one after 30 s.
+None.

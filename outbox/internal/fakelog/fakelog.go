@@ -313,10 +313,25 @@ func (k link) WriteOrdered(_ context.Context, order api.Order, writes []api.Writ
 			if order.Epoch == l.info.Epoch && l.reached[order.Sequence] == order.Offset+uint32(i) {
 				if results[i] = l.take(writes[i]); results[i].Outcome == api.Committed {
 					l.reached[order.Sequence]++
+					continue
 				}
+				l.tellConflicts(writes[i+1:], results[i+1:])
 			}
 		}
 		return nil
 	})
 	return results, epoch, err
+}
+
+// tellConflicts is for the writes behind a failure, whose IDs a leader has checked together with its own.
+func (l *Log) tellConflicts(writes []api.Write, results []api.Result) {
+	held := map[api.ID]api.Record{}
+	for _, r := range l.Records() {
+		held[r.ID] = r
+	}
+	for i, w := range writes {
+		if r, ok := held[w.ID]; ok && !l.bars(w.ID) && (r.Void != w.Void || !bytes.Equal(r.Payload, w.Payload)) {
+			results[i] = api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: r.Position, Void: r.Void}
+		}
+	}
 }
