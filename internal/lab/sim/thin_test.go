@@ -30,8 +30,10 @@ func TestAMinorityOnThinLinksNeitherKeepsNorWinsTheLead(t *testing.T) {
 }
 
 // Any successor would have to send two copies over its slow link.
-func TestAHealthyLeaderStaysWhenItsFollowersLinksSlow(t *testing.T) {
-	scheduleSeeds(t, 1, (*world).found, 3, func(w *world, _ *machine, followers []*machine) {
+func TestAHealthyLeaderStaysWhenItsFollowersLinksSlow(t *testing.T) { slowTheFollowersLinks(t, 1) }
+
+func slowTheFollowersLinks(t *testing.T, seeds uint64) {
+	scheduleSeeds(t, seeds, (*world).found, 3, func(w *world, _ *machine, followers []*machine) {
 		until := w.now + 35*time.Second
 		w.startLoad(until)
 		for _, rate := range []int{64, 16, 8, 4} {

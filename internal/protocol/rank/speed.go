@@ -14,7 +14,8 @@ const (
 	// samples is how many a median is taken of. So no pause that the election timeout allows counts.
 	samples = 15
 
-	trialLasts = 10 * time.Second
+	// A trial that was passed is repeated sooner, since the links may narrow before the leader acts on it.
+	trialLasts, passLasts = 10 * time.Second, 2 * time.Second
 	// A trial sends each voter between these many bytes.
 	leastPadding, mostPadding = 2 << 10, 1 << 20
 	// leastWidth, in bytes a second, is asked of every link, since a stuck leader's load says little.
@@ -95,13 +96,14 @@ func (m *Meter) Advance(now time.Time, leader *peers.Peer, leadersDelay time.Dur
 	}
 	if now.Sub(m.sampledAt) >= sampleEvery {
 		m.sample(now)
-		if leader != nil && leadersDelay > leastDelay && (now.Sub(t.began) > trialLasts || t.took > 0 && leadersDelay > 2*t.against) {
+		outdated := t.took > 0 && (leadersDelay > 2*t.against || m.speed.Tried && now.Sub(t.began) > passLasts)
+		if leader != nil && leadersDelay > leastDelay && (now.Sub(t.began) > trialLasts || outdated) {
 			m.beginTrial(now, leader, leadersDelay)
 		}
 	}
-	if m.speed.Tried = false; t.took > 0 && now.Sub(t.began) <= trialLasts {
-		m.speed.Tried = t.took < t.allowed && leadersDelay <= 2*t.against
-	}
+	// A pass stands while it is being repeated.
+	passed := t.took == 0 && m.speed.Tried || t.took > 0 && t.took < t.allowed
+	m.speed.Tried = passed && now.Sub(t.began) <= trialLasts && leadersDelay <= 2*t.against
 	m.speed.Resting = now.Before(m.restUntil)
 }
 
