@@ -14,7 +14,6 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Overload
 
-- With 35,000 known gateways, an urgent flood left the cluster idle for 17 s and 35 s, in two runs of eight. `advisedRate` divides by every gateway that has ever written.
 - In one run on five very slow disks, outboxes still had no final answers 55 s after the last fault. It ended before its record was checked.
 - A rush that is limited by cores, or that flickers, may get live readers paced as replays. The script for replays does not check that they make progress.
 - A cut gRPC message gets gRPC's own status. `hideLaterCommits` answers `unknown` with no hint.

@@ -22,8 +22,8 @@ type bucket struct {
 
 	perByte float32 // the inverse of the weight, or zero until that is set
 	use     float32 // faded over useMemory
-	// These are steps. At aheadAt it last offered a write ahead of its pace.
-	fadedAt, aheadAt uint32
+	// These are steps. At aheadAt it last offered a write ahead of its pace. Until dueAt it has a place in forShare.
+	fadedAt, aheadAt, dueAt uint32
 }
 
 // fading is the part of a gateway's use that is left after so many steps. The last is zero.
@@ -75,9 +75,6 @@ func (g *Gate) SetWeight(gateway uint32, weight float32) {
 // reweigh lets a raised weight lighten the earlier writes too, or the
 // gateway would be refused until it had paid for them at the old one.
 func (g *Gate) reweigh(b *bucket, weight float32) {
-	if b.perByte == 0 {
-		g.weighed++
-	}
 	if 1/weight < b.perByte {
 		part := 1 / weight / b.perByte
 		lighten := func(at float64) float64 { return min(at, g.clock+float64(part)*(at-g.clock)) }

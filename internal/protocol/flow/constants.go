@@ -135,6 +135,7 @@ const (
 	foresight     = 5.0                    // times as long as limiting has lasted, that a hint trusts it to last
 	dippedRate    = 0.5                    // of the usual fair rate, under which a hint takes it to be in a dip
 	checkAfter    = 5.0                    // seconds, after which a gateway that greater weights have crowded out tries again
+	slowestPace   = 0.1                    // writes a second; the clients keep none that is slower
 	longestHint   = 60.0                   // seconds
 	returnRate    = 0.4                    // of capacity, for gateways told to come back for credit
 	outageSpacing = 500 * time.Microsecond // between those told to come back after an outage

@@ -28,8 +28,6 @@ type Gate struct {
 	// pages hold the buckets, by gateway number.
 	pages   []*[pageBuckets]bucket
 	senders Senders
-	// weighed counts the buckets whose weight has been set, and so the gateways that have written.
-	weighed int
 
 	// coreWait is in turnarounds. It was last short at coresClearAt.
 	coreWait     float64
@@ -44,8 +42,8 @@ type Gate struct {
 	// meanRank is that of the last turnaround's bytes that were accepted while no cut applied. Each counts for rankGain.
 	meanRank, rankGain float32
 
-	forCredit, forService returns
-	outageBegan           time.Time // zero while there is none
+	forShare, forCredit, forService returns
+	outageBegan                     time.Time // zero while there is none
 }
 
 // NewGate returns a gate that limits nobody.

@@ -58,23 +58,43 @@ func (g *Gate) Unknown(reason api.Reason) api.Result {
 
 // Pace is how many writes of this amount each of a gateway's senders may send in a second. Zero is no limit.
 func (g *Gate) Pace(gateway uint32, amount float32) float64 {
-	if amount == 0 {
+	if amount == 0 || g.figures.FairRate == 0 {
 		return 0
 	}
-	round := float64(amount) * float64(max(len(g.senders[gateway]), 1))
-	return g.advisedRate(gateway, round) / round
+	round := g.round(gateway, amount)
+	return max(g.advisedRate(gateway, round, round)/round, slowestPace)
+}
+
+// Favoured is a pace for a sender that has a Favour.
+func Favoured(pace, favour float64) float64 { return max(pace*(1+favour), min(pace, slowestPace)) }
+
+// round is the amount of one such write from each of a gateway's senders.
+func (g *Gate) round(gateway uint32, amount float32) float64 {
+	return float64(amount) * float64(max(len(g.senders[gateway]), 1))
 }
 
 // advisedRate is the rate at which a gateway is told to wait out an amount. Great weights can bring the fair
 // rate to nearly nothing, and only an answer can tell the others that they have finished. So those try again
-// after checkAfter, unless they are so many that their attempts would be more than the cluster commits.
-func (g *Gate) advisedRate(gateway uint32, amount float64) float64 {
+// after checkAfter, unless so many are waiting that their attempts, of a round each, would be more than commits.
+func (g *Gate) advisedRate(gateway uint32, amount, round float64) float64 {
 	fair := g.figures.FairRate
-	if fair == 0 || amount <= fair*checkAfter {
+	if amount <= fair*checkAfter {
 		return fair
 	}
-	even := g.figures.Window / max(g.turnaround, timerNoise) / float64(max(g.weighed, 1))
-	return max(fair, min(amount/checkAfter, even*float64(cmp.Or(g.bucket(gateway).perByte, 1))))
+	// The credit's rate is next to nothing where no gateway within its share writes.
+	b, rate := g.bucket(gateway), max(g.credit.Rate, g.figures.Window/max(g.turnaround, timerNoise)/mostAtOnce, 1)
+	work := round / float64(cmp.Or(b.perByte, 1)) / rate
+	// A gateway has one place of bounded length in the queue, or a flooder would lengthen everybody's wait.
+	joins, spacing := b.dueAt == 0 || int32(g.step-b.dueAt) >= 0, time.Duration(0)
+	if joins {
+		spacing = duration(min(work, checkAfter))
+	}
+	turn := g.forShare.lengthen(g.clockAt, spacing, duration(longestHint)).Seconds()
+	wait := min(max(checkAfter, work, turn), amount/fair)
+	if joins {
+		b.dueAt = g.step + uint32(min(wait, longestHint)/2/useStep.Seconds()) // jitter brings some back early
+	}
+	return amount / wait
 }
 
 // Senders has, by gateway and source, the outboxes that divide a pace, each with its part over an even one.
@@ -103,7 +123,7 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 			rate = max(rate, dippedRate*g.usualRate)
 		}
 		excess, step := max(g.fill(b)-g.depth(b)/2, 0), float64(amount)+g.usualWrite(b)
-		rate = max(rate, g.advisedRate(gateway, excess+step))
+		rate = max(rate, g.advisedRate(gateway, excess+step, g.round(gateway, amount)))
 		drain := min(excess/rate, trusted)
 		// The cut is low only while a queue is mended. A longer pause would idle the disks, or pass for a lull.
 		fade := min(useMemory*math.Ln2*((rankOf(float64(b.use))-g.credit.Cut)/ranksToDouble-1), g.turnaround, lullAfter)
@@ -154,11 +174,15 @@ type returns struct {
 
 // join returns the wait for a gateway's turn. The writes of one request share a turn.
 func (r *returns) join(now time.Time, gateway uint32, spacing time.Duration) time.Duration {
-	if !now.Equal(r.joinedAt) {
-		r.joinedAt, r.length = now, max(r.length-now.Sub(r.joinedAt), 0)
-	} else if gateway == r.lastGateway {
+	if now.Equal(r.joinedAt) && gateway == r.lastGateway {
 		return r.length
 	}
-	r.length, r.lastGateway = min(r.length+spacing, longestQueue), gateway
+	r.lastGateway = gateway
+	return r.lengthen(now, spacing, longestQueue)
+}
+
+// lengthen adds a turn, and returns the wait for it.
+func (r *returns) lengthen(now time.Time, spacing, longest time.Duration) time.Duration {
+	r.joinedAt, r.length = now, min(max(r.length-now.Sub(r.joinedAt), 0)+spacing, longest)
 	return r.length
 }

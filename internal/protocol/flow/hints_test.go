@@ -52,19 +52,39 @@ func TestADipInTheRateDoesNotSendLargeGatewaysAwayForLong(t *testing.T) {
 }
 
 func TestGatewaysThatAGreatWeightCrowdsOutTryAgainSoonUnlessTheyAreMany(t *testing.T) {
-	const write = 1000
-	silence := func(gateways uint32) float64 {
+	const write, known, commitsPerSecond = 1000, 100_000, 2000
+	// Gateway 0 is refused after the others, which are refused so many times each.
+	answer := func(others uint32, attempts int) api.Result {
 		g, now := NewGate(rand.New(rand.NewPCG(1, 2))), time.Unix(1_800_000_000, 0)
-		g.Set(now, Figures{FairRate: 3, Window: 200 * write, Turnaround: 100 * ms, WriteBytes: write}, Credit{})
-		g.Advance(now.Add(time.Minute))
-		for gateway := range gateways {
+		g.Set(now, Figures{FairRate: 3, Window: commitsPerSecond * write / 10, Turnaround: 100 * ms, WriteBytes: write}, Credit{Rate: commitsPerSecond * write})
+		now = now.Add(time.Minute)
+		g.Advance(now)
+		for gateway := range uint32(known) {
 			g.SetWeight(gateway, 1)
+			g.Charge(gateway, 10*write)
 		}
-		g.Charge(0, 10*write)
-		r := g.Refuse(api.OverShare, 0, write)
-		return max(float64(r.RetryAfterMS)/1000, 1/r.Pace)
+		for range attempts {
+			now = now.Add(10 * time.Microsecond)
+			g.Advance(now)
+			for gateway := range others {
+				g.Refuse(api.OverShare, 1+gateway, write)
+			}
+		}
+		return g.Refuse(api.OverShare, 0, write)
 	}
-	if few, many := silence(5), silence(100_000); few > 5.1 || many < 45 {
-		t.Errorf("a few gateways are silent for %.1f s, and many for %.1f s", few, many)
+	for name, r := range map[string]api.Result{"a few": answer(5, 1), "a few that flood": answer(5, known)} {
+		if r.RetryAfterMS > 5100 || r.Pace < 1/5.1 {
+			t.Errorf("beside %s, a gateway is told %+v", name, r)
+		}
+	}
+	// The clients would keep no slower pace, so the hint must do it.
+	if r := answer(known-1, 1); r.RetryAfterMS < 37_000 || r.Pace != 0.1 {
+		t.Errorf("beside many, a gateway is told %+v", r)
+	}
+}
+
+func TestNoFavourMakesAPaceSlowerThanTheClientsKeep(t *testing.T) {
+	if none, slow, usual := Favoured(0, -0.25), Favoured(0.11, -0.25), Favoured(8, -0.25); none != 0 || slow != 0.1 || usual != 6 {
+		t.Errorf("the paces are %v, %v and %v", none, slow, usual)
 	}
 }

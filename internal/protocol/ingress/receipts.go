@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -123,7 +124,7 @@ func (in *Ingress) answer(w *slot, result api.Result) {
 	if r == nil {
 		return
 	}
-	result.Pace *= 1 + r.favour
+	result.Pace = flow.Favoured(result.Pace, r.favour)
 	w.request, r.results[w.at] = nil, result
 	in.tally.count(&result)
 	if r.unanswered--; r.unanswered == 0 {
