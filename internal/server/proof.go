@@ -78,12 +78,12 @@ func (l *loop) watchPeers(ctx context.Context, file string) {
 
 // askArchive is node.Options.AskArchive.
 func (l *loop) askArchive(ctx context.Context, cluster *wire.Cluster, log *slog.Logger) {
-	end, err := archive.LastCommitted(ctx, cluster)
+	committed, furthest, err := archive.LastCommitted(ctx, cluster)
 	if err != nil {
 		log.Warn("the archive cannot say whether the voters' disks are old", "error", err)
 	}
 	ask(ctx, l, func(done func(struct{})) {
-		l.node.OnArchiveEnd(end, err)
+		l.node.OnArchiveEnd(committed, furthest, err)
 		done(struct{}{})
 	})
 }

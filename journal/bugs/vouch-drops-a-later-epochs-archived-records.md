@@ -1,17 +1,23 @@
-# A vouch for folders from before a restore gives up the archive's later records unasked (open)
+# A vouch for folders from before a restore gave up the archive's later records unasked
 
-Found by a black-box test by a model that had not written the code.
+It was found by a black-box test by a model that had not written the code.
 
-Rank 3. The code means it, but the help says otherwise. 0.5.0 has no such guard, and was not run.
+## How it showed
 
-**Promise.** `weir vouch --help`: "It is refused if the archive holds more than the voters in reach."
+A restored cluster committed and archived positions 101 to 108. The folders from before the restore were started, and the status advised a vouch. That passed with no `--drop-archived`, and the archive then followed the new epoch.
 
-**How it shows.** A restored cluster commits and archives positions 101 to 108. The folders from before the restore are started, and the status advises a vouch. That passes with no `--drop-archived`, and its output does not mention the eight records. The archive then follows the new epoch by itself.
+## Cause
 
-**Cause.** `LastCommitted` (internal/operator/archive/committed.go:17 and 48) does not count a restore's epoch. That suits an automatic start, but a vouch uses it too.
+The archive's end did not count a restore's epoch. That suits an automatic start, which leaves the archive alone, but a vouch and a forced recovery went by it too.
 
-**Control.** With `--control` the folders go back within one epoch, and the vouch is refused.
+## Fix
 
-**Also seen.** With three writes before the backup instead of 100, the old folders wait for `weir recover`, where docs/consumers.md says `weir vouch`.
+Both are now refused if any epoch that came later in the archive has records of its own, whatever its terms and positions. That includes a second restore of the same backup, and an ancestor that has taken the archive back. The status advises `--drop-archived` only where it also says that commits are lost.
 
-No fix has been tried yet. The script is `test/known/bugs/vouch-drops-a-later-epochs-archived-records.py`.
+## Test
+
+`TestTheRecordsOfAnotherEpochCountOnlyAgainstANewOne`, and `test/known/fixed/vouch-drops-a-later-epochs-archived-records.py`, which showed the bug before the fix.
+
+## Cost
+
+Whoever abandons a restore that archived writes must give `--drop-archived`.

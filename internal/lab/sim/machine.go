@@ -144,8 +144,10 @@ func (m *machine) start() {
 		Name: m.name, Seeds: seeds, Regions: regions, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
 		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, Mount: m.mount, TrustOwnDisk: m.plan.trustOwnDisk || m.knowsNoProofs,
-		AskArchive: func(*wire.Cluster) { p.after(ms, func() { p.onLoop(func() { p.node.OnArchiveEnd(m.archived, nil) }) }) },
-		PackBytes:  m.plan.packBytes, WorkerBytes: m.plan.workerBytes,
+		AskArchive: func(*wire.Cluster) {
+			p.after(ms, func() { p.onLoop(func() { p.node.OnArchiveEnd(m.archived, m.archived, nil) }) })
+		},
+		PackBytes: m.plan.packBytes, WorkerBytes: m.plan.workerBytes,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
 		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes,
 		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed, WatchClients: time.Second,

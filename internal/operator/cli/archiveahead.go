@@ -15,11 +15,16 @@ func CheckArchiveBeforeRecovery(ctx context.Context, out io.Writer, r *folder.Re
 	if r.Cluster.Archive == nil {
 		return nil
 	}
-	end, err := archive.LastCommitted(ctx, &wire.Cluster{Archive: r.Cluster.Archive, IndexKey: r.Cluster.IndexKey, Epoch: r.Before.Epoch})
+	before := &wire.Cluster{Archive: r.Cluster.Archive, IndexKey: r.Cluster.IndexKey, Epoch: r.Before.Epoch, Recoveries: r.Cluster.Recoveries}
+	committed, furthest, err := archive.LastCommitted(ctx, before)
 	if err != nil {
 		return sayArchiveUnread(out, err.Error())
 	}
-	if wire.CompareEnds(end, r.End) > 0 {
+	if furthest != committed {
+		return fmt.Errorf("the archive holds more than this folder: another epoch has records of its own there, through position %d. "+
+			"Use a folder of that epoch, or restore the archive; to give those records up, add --drop-archived", furthest.Position)
+	}
+	if end := committed; wire.CompareEnds(end, r.End) > 0 {
 		return fmt.Errorf("the archive holds more than this folder: it ends at term %d, entry %d, with position %d. "+
 			"Use a newer folder, or restore the archive; to give those entries up, add --drop-archived", end.Term, end.Index, end.Position)
 	}

@@ -22,7 +22,8 @@ type archiveEnd struct {
 	askedAt, usedAt time.Time
 	answered        bool
 	trouble         error
-	mark            record.Mark
+	// These are as archive.LastCommitted returns them.
+	committed, furthest record.Mark
 }
 
 // awaitsArchive asks the archive at its first call.
@@ -39,9 +40,9 @@ func (n *Node) awaitsArchive(now time.Time, wait time.Duration) bool {
 }
 
 // OnArchiveEnd takes the answer to Options.AskArchive.
-func (n *Node) OnArchiveEnd(mark record.Mark, err error) {
+func (n *Node) OnArchiveEnd(committed, furthest record.Mark, err error) {
 	if n.archiveEnd.answered, n.archiveEnd.trouble = true, err; err == nil {
-		n.archiveEnd.mark = mark
+		n.archiveEnd.committed, n.archiveEnd.furthest = committed, furthest
 	}
 }
 
@@ -60,7 +61,7 @@ func (n *Node) lostCommit() *wire.Mark {
 	if n.votes() && n.outlivedByRestore(n.State.Cluster()) { // one that is still joining has its state from the others
 		return &wire.Mark{Term: math.MaxUint64} // no log of this epoch holds that one's commits
 	}
-	known := n.archiveEnd.mark
+	known := n.archiveEnd.committed
 	if was := n.options.Marker.Place(); wire.CompareEnds(was.Commit, known) > 0 && was.History == historyOf(n.State.Cluster()) {
 		known = was.Commit
 	}

@@ -102,7 +102,7 @@ func (n *Node) pulse() *wire.Pulse {
 	}
 	if !pulse.TakesWrites {
 		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.silentStrangers()
-		if end := n.archiveEnd.mark; end.Index != 0 {
+		if end := n.archiveEnd.furthest; end.Index != 0 {
 			pulse.Archived = wire.MarkOf(end)
 		}
 		pulse.Outsiders, pulse.Disputed = n.outsiders.saved, n.lineage.disputed

@@ -41,7 +41,7 @@ type attendance struct {
 func (n *Node) takeAttendance(now time.Time) attendance {
 	cluster := n.State.Cluster()
 	counted := state.Counted(cluster, cluster.Roster, nil)
-	a := attendance{conf: [2][]uint64{cluster.Conf.GetVoters(), cluster.Conf.GetVotersOutgoing()}, sole: counted == 1, archived: n.archiveEnd.mark}
+	a := attendance{conf: [2][]uint64{cluster.Conf.GetVoters(), cluster.Conf.GetVotersOutgoing()}, sole: counted == 1, archived: n.archiveEnd.furthest}
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
 	own := &wire.Pulse{
 		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),

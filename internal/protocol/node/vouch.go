@@ -111,7 +111,7 @@ func (n *Node) vouchAdvice(now time.Time, a *attendance) string {
 	}
 	members, _ := n.membersToVouchFor(now)
 	command := "weir vouch --members " + strings.Join(members, ",")
-	if a.archiveHoldsMore() && len(a.missing) == 0 { // the status has then said what is lost
+	if a.archiveHoldsMore() && len(a.missing) == 0 && a.bereft != "" { // the status has then said what is lost
 		command += " --drop-archived"
 	}
 	if len(a.missing) > 0 {

@@ -1,5 +1,5 @@
 """A restored cluster commits and archives eight writes. Its folders are then lost, and those from before the restore are started. The archive holds more
-than they do, so `weir vouch` with no --drop-archived must be refused. It passes, and the archive then follows the new epoch.
+than they do, so `weir vouch` with no --drop-archived must be refused.
 
 With --control there is no restore: the folders go back within one epoch."""
 from lab import *
