@@ -1,8 +1,6 @@
 package main
 
 import (
-	"io"
-
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
@@ -44,25 +42,18 @@ down to a batch. A late retry of one is never written again, but may get too_old
 	return cmd
 }
 
-// trimInSteps trims each part as soon as the archive has been read again for it, so that none relies on an old reading.
+// trimInSteps prints each step of a trim that waits for the archive to be read again.
 func trimInSteps(cmd *cobra.Command, a *admin, through api.Through) error {
-	plain, err := a.connection.Config()
+	cfg, err := a.connection.Config()
 	if err != nil {
 		return err
 	}
-	stepping, asked := plain, uint64(0)
-	stepping.OnFailure = func(err error) {
-		reached := state.Reread(err)
-		if reached <= asked || reached >= through.Position {
-			return
-		}
-		asked = reached
-		// Whatever fails a step fails the whole trim too, which reports it.
-		if step, err := cli.Command(cmd.Context(), plain, api.Command{Trim: &api.Through{Position: reached}}, io.Discard); err == nil {
-			cmd.PrintErrln(cli.Printable(step.Message))
+	cfg.OnFailure = func(err error) {
+		if step, made := state.TrimStep(err); made {
+			cmd.PrintErrln(cli.Printable(step))
 		}
 	}
-	result, err := cli.Command(cmd.Context(), stepping, api.Command{Trim: &through}, cmd.ErrOrStderr())
+	result, err := cli.Command(cmd.Context(), cfg, api.Command{Trim: &through}, cmd.ErrOrStderr())
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,11 @@ func (v *validator) Admin(ctx context.Context, command *api.Command, caller serv
 	if err != nil {
 		return api.CommandResult{}, err
 	}
-	result, err := v.await(ctx, func(done commandDone) { v.node.Command(stored, done) })
+	run := v.command
+	if stored.Trim != nil && stored.Guard.Ticket != nil {
+		run = v.trim
+	}
+	result, err := run(ctx, stored)
 	if err == nil && state.Retires(command) != "" {
 		return result, v.awaitArchived(ctx)
 	}
@@ -83,10 +87,7 @@ func (v *validator) prepare(ctx context.Context, command *api.Command, caller se
 		return nil, api.Errorf(api.Rejected, "no backup can reach that far: the log ends at position %d", last)
 	case command.Trim != nil:
 		var err error
-		if trim, err = v.TrimMark(command.Trim.Position); err == nil {
-			err = v.awaitChecked(ctx, trim.Position)
-		}
-		if err != nil {
+		if trim, err = v.TrimMark(command.Trim.Position); err != nil {
 			return nil, err
 		}
 	}
@@ -111,6 +112,10 @@ func worksAlone(c *api.Command) bool {
 }
 
 type commandDone = func(api.CommandResult, error)
+
+func (v *validator) command(ctx context.Context, stored *wire.Command) (api.CommandResult, error) {
+	return v.await(ctx, func(done commandDone) { v.node.Command(stored, done) })
+}
 
 // await starts a command on the loop, and waits for its answer.
 func (v *validator) await(ctx context.Context, start func(commandDone)) (api.CommandResult, error) {

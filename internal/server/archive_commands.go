@@ -30,19 +30,3 @@ func (v *validator) awaitArchived(ctx context.Context) error {
 	}
 	return errNotArchived
 }
-
-// awaitChecked has the archive read again for an operator's trim, unless that would be rejected anyway.
-func (v *validator) awaitChecked(ctx context.Context, position uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveWait)
-	defer cancel()
-	for ok := true; ok; ok = pause.For(ctx, lookAtArchiveEvery/10) {
-		hold, _ := v.node.State.Consumers().Hold()
-		if cluster := v.node.State.Cluster(); cluster.Archive == nil || position > min(state.BackupLimit(cluster), hold) {
-			return nil
-		}
-		if checked, _ := ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.ExpectTrim(position)) }); position <= checked {
-			return nil
-		}
-	}
-	return state.ErrRereading(state.Checked(v.node.State.Cluster()))
-}

@@ -12,11 +12,13 @@ One trim followed the whole reading, however long that took.
 
 ## Fix
 
-`weir trim` trims each part as soon as it has been read, as retention does. The same loss was then 7 s old, and no rule can close those last seconds. We first had the validator make the steps, which failed, since a command needs its caller's ticket. So a program that sends the command itself still trims in one step.
+Each part is trimmed as soon as it has been read, as retention does. The same loss was then 7 s old, and no rule can close those last seconds.
+
+At first only `weir trim` made the steps, since a command needs its caller's ticket, and a program that sent the command itself still trimmed in one. Now the validator makes each step under the caller's ticket, and answers its repeat with the next ticket. It goes by the result that the state remembers, so a step whose answer was lost never passes for the whole trim.
 
 ## Test
 
-The script, which showed the bug before the fix.
+The script, which showed the bug before each fix. It sends the trim over HTTP, or with `--command` by `weir trim`.
 
 ## Cost
 

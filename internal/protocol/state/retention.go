@@ -71,5 +71,5 @@ func (s *State) trim(through *wire.Mark) (api.CommandResult, error) {
 		MoveHorizon(draft, s.Date())
 		s.cluster.Store(draft)
 	}
-	return done("records deleted: %d; the log starts at position %d", draft.Trim.GetPosition()-before, draft.Trim.GetPosition()+1)
+	return done(trimmedText, draft.Trim.GetPosition()-before, draft.Trim.GetPosition()+1)
 }
