@@ -1,9 +1,12 @@
 package archive_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 )
@@ -29,4 +32,25 @@ func TestAnArchiveIsDatedOnlyWhenItReachesAConfirmedEnd(t *testing.T) {
 	round(30, later, founding) // which is more than a round takes
 	u.Sizes = archive.DefaultSizes
 	round(0, later, later)
+}
+
+func TestARestoredClustersArchiveIsUndatedUntilItsKeysAreConfirmed(t *testing.T) {
+	w, u := newWorld(t, 0), &archive.Uploader{Name: "v1", Sizes: archive.DefaultSizes}
+	w.setPlainArchive("s3://vault")
+	w.write(3)
+	w.wantProblem("")
+	o := folder.RestoreOptions{Founder: w.founder()}
+	o.Rights = &wire.Rights{}
+	w = w.restoreBy("", o)
+	for _, dated := range []bool{false, true} {
+		source := w.source()
+		source.AsOf = founding
+		w.stepBy(u, source)
+		summary, printed := folder.SummaryOf(w.openArchive("")), &strings.Builder{}
+		w.must(summary.Print(printed))
+		if summary.Epoch != w.cluster().Epoch || summary.Finished.IsZero() == dated || strings.Contains(printed.String(), "Backup of") != dated {
+			t.Fatalf("with keys suspended: %v, the archive gives\n%s", w.cluster().KeysSuspended, printed)
+		}
+		w.must(w.command(api.Command{ConfirmKeys: true}))
+	}
 }

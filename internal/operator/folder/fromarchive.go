@@ -88,10 +88,14 @@ func chooseIDs(ctx context.Context, a *archive.Archive, o RestoreOptions) (saved
 // SummaryOf describes an archive, but for its size.
 func SummaryOf(a *archive.Archive) Summary {
 	cluster := a.Snapshot.Checkpoint.Cluster
-	return Summary{
-		LogID: a.LogID, Epoch: a.Epoch, Ancestors: ancestorsOf(cluster), Finished: a.CompleteAsOf(), First: a.Start.Position + 1, Last: a.End.Position,
+	s := Summary{
+		LogID: a.LogID, Epoch: a.Epoch, Ancestors: ancestorsOf(cluster), KeysSuspended: cluster.KeysSuspended, First: a.Start.Position + 1, Last: a.End.Position,
 		Committed: a.End.Position, Trimmed: max(a.Trimmed, cluster.Trim.GetPosition()), LastTerm: a.End.Term, LastEntry: a.End.Index,
 	}
+	if !s.KeysSuspended { // an operator confirms the keys by this date
+		s.Finished = a.CompleteAsOf()
+	}
+	return s
 }
 
 func readArchive(ctx context.Context, a *archive.Archive, saved *archive.SavedIDs, lost []ids.Gap) (s *fromArchive, stop func()) {

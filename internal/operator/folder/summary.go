@@ -27,6 +27,8 @@ type Summary struct {
 	// Validator last ran on the folder. A backup has Finished instead, and holds all that had committed by then.
 	Validator string    `json:"validator,omitempty"`
 	Finished  time.Time `json:"finished,omitzero"`
+	// KeysSuspended says that a backup's keys are still those of an earlier epoch's data, whose date it does not know.
+	KeysSuspended bool `json:"keys_suspended,omitempty"`
 
 	// First and Last are the positions of the records held.
 	First uint64 `json:"first_position"`
@@ -141,6 +143,8 @@ func (s Summary) Print(w io.Writer) error {
 	switch {
 	case s.Finished.IsZero() && s.Validator != "":
 		line("Folder of", "%q", s.Validator)
+	case s.KeysSuspended:
+		line("Undated", "its keys were not yet confirmed, so they may lack revocations from before its epoch began")
 	case s.Finished.IsZero():
 		line("Undated", "it is not known to have been complete at any time")
 	default:
