@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/internal/network/wire"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
@@ -43,6 +44,11 @@ func TestDamageBehindATrimIsGivenUpIfNoPeerCanMendIt(t *testing.T) {
 					if p := m.process; p.node.Status().Storage.Damaged != 0 || p.said.Unfit || p.said.Base.GetPosition() != 3 {
 						w.failf("%s offers its log after %v, with %+v", m, p.said.Base, p.node.Status().Storage)
 					}
+					m.process.node.Serve(&wire.Fetch{Piece: wire.Fetch_CHECKPOINT}, func(answer *wire.Fetched) {
+						if answer.Base.GetPosition() != 3 {
+							w.failf("%s offers a backup its log after %v", m, answer.Base)
+						}
+					})
 				}
 				then(w, leader, followers[0])
 			}, func(p *plan) { p.segmentBytes = 1 << 20 })

@@ -24,5 +24,5 @@ func (n *Node) Serve(request *wire.Fetch, done func(*wire.Fetched)) {
 }
 
 func (n *Node) holdings() transfer.Holdings {
-	return transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Applied: n.applied, Through: n.applied.Index}
+	return transfer.Holdings{State: n.State, Log: n.log, Index: n.index, Base: n.transfers.Base(), Applied: n.applied, Through: n.applied.Index}
 }

@@ -23,7 +23,9 @@ type Holdings struct {
 	State *state.State
 	Log   *logstore.Log
 	// Index is nil while the validator has no log.
-	Index   *ids.Index
+	Index *ids.Index
+	// Base is as Planner.Base gives it.
+	Base    record.Mark
 	Applied record.Mark
 	// Through is the last entry that the caller may have.
 	Through uint64
@@ -68,7 +70,7 @@ func (s *Server) piece(h Holdings, request *wire.Fetch, answer *wire.Fetched) (w
 		return nil, errors.New("it is busy")
 	case request.Piece == wire.Fetch_CHECKPOINT:
 		answer.Checkpoint = s.promise(h.State.Snapshot())
-		answer.Base, answer.Applied = wire.MarkOf(h.Log.Base()), wire.MarkOf(h.Applied)
+		answer.Base, answer.Applied = wire.MarkOf(h.Base), wire.MarkOf(h.Applied)
 		return nil, nil
 	case request.Piece == wire.Fetch_GATEWAY_PAGE:
 		page := s.page(h, request)
