@@ -8,16 +8,16 @@ Sixteen readers raised a validator's memory by 490 to 590 MiB, where the manual 
 
 ## Cause
 
-The bound was on live objects, and the collector lets the heap double.
+The bound was on live objects, and the collector lets the heap double. Each encrypted download also took its memory twice, and only one was counted.
 
 ## Fix
 
-The cache holds 128 MiB. The same readers raised the memory by 300 MiB, with their pages.
+A cache of 128 MiB was not enough, since the same readers still raised the memory by 300 to 360 MiB. An object is now decrypted in place, and the cache holds 108 MiB.
 
 ## Test
 
-The script, which showed the bug before the fix.
+The script, which demands the manual's 256 MiB.
 
 ## Cost
 
-Six objects are in memory at once, and not twelve.
+Five objects are in memory at once, and not twelve.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// cacheBytes holds six objects of the usual size. The collector lets the heap grow to twice that.
-	cacheBytes = 128 << 20
+	// cacheBytes holds five objects of the usual size and a manifest. The collector lets the heap grow to twice that, and the readers' pages take the rest of 256 MiB.
+	cacheBytes = 108 << 20
 	// An object that has not been read to its end stays for leastStay, so more readers
 	// than fit take turns, and none downloads an object for each page.
 	leastStay = time.Second

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -103,6 +104,7 @@ func encrypt(recipients []age.Recipient, parts [][]byte) ([]byte, error) {
 	return sealed.Bytes(), err
 }
 
+// decrypt overwrites sealed, so that an object takes its memory only once. The text never overtakes what has been read.
 func decrypt(identities []age.Identity, sealed []byte) ([]byte, error) {
 	if len(identities) == 0 {
 		return nil, problemf(api.ArchiveWrongKey, "the archive is encrypted; name the file with its secret key in --identity")
@@ -113,8 +115,8 @@ func decrypt(identities []age.Identity, sealed []byte) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	plain := bytes.NewBuffer(make([]byte, 0, len(sealed)+bytes.MinRead))
-	_, err = plain.ReadFrom(r)
+	plain := bytes.NewBuffer(sealed[:0])
+	_, err = io.Copy(struct{ io.Writer }{plain}, r) // a reader may scribble on all of the room that ReadFrom would give it
 	return plain.Bytes(), err
 }
 
