@@ -12,16 +12,14 @@ An election never waited for a configured peer that had been removed, though its
 
 ## Fix
 
-A name that is removed at level 5, also by a restore, counts like [any other peer that is no member](peer-that-never-joined-stops-a-restart.md). One that still runs, and knows of no later members, holds nobody up.
+A name that was removed, also by a restore, counts like [any other peer that is no member](peer-that-never-joined-stops-a-restart.md). One that still runs, and knows of no later members, holds nobody up.
 
-## What remains
-
-Names that were removed below level 5 are still excused. Earlier runbooks left them in `peers`, so waiting would stop sound clusters. `test/known/bugs/names-that-0.5.0-removed-are-not-waited-for.py` shows that.
+At first, names that were removed below level 5 were still excused, since earlier runbooks left them in `peers`. Their return forked the log in the same way, so that exception is gone.
 
 ## Test
 
-`TestFoldersFromBeforeTheReturnOfNamesWaitForThose` and `test/known/fixed/returned-names-are-not-waited-for.py`.
+`TestFoldersFromBeforeTheReturnOfNamesWaitForThose`, `test/known/fixed/returned-names-are-not-waited-for.py` and `test/known/fixed/names-that-0.5.0-removed-are-not-waited-for.py`.
 
 ## Cost
 
-Removed validators must be taken out of `peers`. Two that stay there hold the election after a power cut, until they are taken out. Such a snapshot cannot be told from a cluster that shrank for good, so the only other sound rule was to forbid the return of names, which a StatefulSet needs.
+Removed validators must be taken out of `peers`, even those that an earlier release removed. Two that stay there hold the election after a power cut, until they are taken out. Such a snapshot cannot be told from a cluster that shrank for good, so the only other sound rule was to forbid the return of names, which a StatefulSet needs.

@@ -81,6 +81,49 @@ func TestFoldersThatSawTwoPeersBeforeTheyJoinedWaitForThose(t *testing.T) {
 	}, listEveryPeer)
 }
 
+func TestFoldersThatListNewcomersWithNoVotesWaitForThose(t *testing.T) {
+	for _, replica := range []bool{false, true} {
+		schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+			founders, added := slices.Clone(w.machines), []*machine{w.addMachine(), w.addMachine()}
+			for _, m := range added {
+				w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: &replica}})
+				w.await("it is listed", w.operator.busy)
+			}
+			w.pass(time.Second)
+			leader.backUp()
+			followers[0].backUp()
+			w.stopForWork(followers[1:])
+			for _, m := range added {
+				m.start()
+				w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: new(false)}})
+				w.await("it may vote", w.operator.busy)
+				w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(m.name).GetVoter() == 0 })
+			}
+			w.write(leader, 2)
+			w.blackOut(never)
+			leader.rollBack()
+			followers[0].rollBack()
+			w.isolate(founders...)
+			w.expectNoCommit(leader)
+			w.expectAwaited(leader, added...)
+		}, listEveryPeer)
+	}
+}
+
+func TestOfTwoReplicasOneIsEnoughAfterAPowerCut(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
+		for range 2 {
+			m := w.addMachine()
+			m.start()
+			w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: new(true)}})
+			w.passWhile("it has not joined", func() bool { return !m.process.node.Current() })
+		}
+		w.blackOut(never)
+		w.isolate(w.machines[:4]...)
+		w.write(leader, 1)
+	}, listEveryPeer)
+}
+
 func TestANameThatReturnsVoidsItsOlderCertificates(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		back := followers[0]

@@ -23,7 +23,8 @@ type attendance struct {
 	// validators run under new ones, or say so.
 	proved, lost []uint64
 	// missing names the validators that are out of reach, or have yet to read their logs, and any voter's strangers.
-	missing []string
+	// voteless names the members of that kind that have no vote, whether or not they are waited for.
+	missing, voteless []string
 	// ahead names a validator whose state holds an entry which this one's log lacks.
 	ahead string
 	// bereft names a validator that knows, from its marker or the archive, of a commit which this one's log lacks.
@@ -49,7 +50,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		Term: n.raft.Term(), LastIndex: n.raft.Last().Index, LastTerm: n.raft.Last().Term,
 	}
 	var strangers []string
-	outsiders, absentReplicas := slices.Clone(n.outsiders.saved), 0
+	outsiders := slices.Clone(n.outsiders.saved)
 	for _, m := range cluster.Roster.Members {
 		pulse := own
 		if p := n.peers.Named(m.Name); n.peers.Reachable(now, p) && n.raft.Voided(p) == nil {
@@ -71,13 +72,13 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		// One that has yet to rejoin after a recovery may have done so, in a time that this disk has forgotten.
 		if state.Counted(cluster, cluster.Roster, m) < counted {
 			a.add(m, pulse)
-		} else if pulse == nil {
-			absentReplicas++
+		} else if pulse.GetPhase() == "" || pulse.Phase == string(api.PhaseRecovering) {
+			a.voteless = append(a.voteless, m.Name)
 		}
 	}
 	slices.Sort(strangers)
 	strangers = slices.DeleteFunc(slices.Compact(strangers), func(name string) bool { return !n.isStranger(name) || !n.isSilent(name) })
-	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, absentReplicas)...)
+	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, a.voteless)...)
 	return a
 }
 
@@ -205,6 +206,9 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 	case len(strangers) > 0:
 		return fmt.Sprintf("too few voters have proved their disks, and their folders may be from before %s joined, since a configuration lists that under `peers`; missing: %s. "+
 			"If it is no member, take it out of each `peers`. To go on without that, %s", strings.Join(strangers, ", "), strings.Join(a.missing, ", "), goOn), a.missing
+	case slices.ContainsFunc(a.voteless, func(name string) bool { return slices.Contains(a.missing, name) }):
+		return fmt.Sprintf("too few voters have proved their disks, and their folders may be from before %s got votes; missing: %s. Start those, even with empty folders. To go on without that, %s",
+			strings.Join(a.voteless, ", "), strings.Join(a.missing, ", "), goOn), a.missing
 	case len(a.missing) > 0:
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(a.proved), len(a.conf[0]), strings.Join(a.missing, ", "), goOn), a.missing

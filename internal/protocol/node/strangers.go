@@ -41,11 +41,9 @@ func (n *Node) strangers() (names []string) {
 	return names
 }
 
-// isStranger excuses those that were removed below level 5, when nobody was told to take them out of the configurations.
+// isStranger is true of a removed name too, since that can return.
 func (n *Node) isStranger(name string) bool {
-	cluster := n.State.Cluster()
-	return name != n.options.Name && cluster.GetRoster().Member(name) == nil &&
-		(!slices.Contains(cluster.GetRemoved(), name) || slices.Contains(cluster.GetRemovedLately(), name))
+	return name != n.options.Name && n.State.Cluster().GetRoster().Member(name) == nil
 }
 
 // silentStrangers names those that have not shown that they know of no later members.
@@ -59,14 +57,15 @@ func (n *Node) isSilent(stranger string) bool {
 	return p == nil || p.Pulse == nil && (p.Ignored == nil || p.Ignored.Epoch == n.peers.Epoch() && p.Ignored.RosterIndex > n.peers.Roster().GetIndex())
 }
 
-// awaitedAmong is all of the silent strangers, or none if nothing suggests that they have joined and no promise could be broken
-// if they had. A majority of the listed voters would have forgotten that, which is within the promise
-// only if those are a minority beside the strangers and the absent replicas.
-func (n *Node) awaitedAmong(silent, outsiders []string, absentReplicas int) []string {
-	voters := n.State.Cluster().Roster.Voters()
+// awaitedAmong takes the silent strangers, and the absent members that the folder lists with no vote. Any of them may have got one,
+// if a majority of the listed voters have forgotten that. It is within the promise only if those are a minority beside them.
+// Otherwise only a stranger is waited for, and only if something suggests that it has joined.
+func (n *Node) awaitedAmong(silent, outsiders, voteless []string) []string {
+	if voters := n.State.Cluster().Roster.Voters(); 2*(voters/2+1) < voters+len(silent)+len(voteless) {
+		return slices.Concat(silent, voteless)
+	}
 	// Below level 5 the folders may be of a release that noted no outsiders.
-	unexplained := n.State.Level() >= record.Level5 && slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(outsiders, name) })
-	if unexplained || 2*(voters/2+1) < voters+len(silent)+absentReplicas {
+	if n.State.Level() >= record.Level5 && slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(outsiders, name) }) {
 		return silent
 	}
 	return nil
