@@ -23,7 +23,9 @@ func (b borrower) withRoom(change func() error) error {
 
 func (b borrower) Create(name string) (f disk.File, err error) {
 	err = b.withRoom(func() error {
-		f, err = b.FS.Create(name)
+		if f, err = b.FS.Create(name); disk.IsFull(err) && b.reserve.becomes(name, b.keep) {
+			f, err = b.FS.Open(name)
+		}
 		return err
 	})
 	return b.wrap(f, err)

@@ -125,9 +125,31 @@ func (r *Reserve) release(keep int) bool {
 	if err := r.folder.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
+	r.dropLast()
+	return true
+}
+
+// becomes turns a piece into an empty file of another name, if more than keep are held and only inodes seem to be lacking.
+// Removing it would free none while some program has it open, and any program could take the one that it did free.
+func (r *Reserve) becomes(name string, keep int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if free, err := r.folder.Free(); err != nil || free < r.pieceBytes || r.held <= keep {
+		return false
+	}
+	piece := pieceName(r.held - 1)
+	empty := func(f disk.File, _ int64) error { return errors.Join(f.Truncate(0), f.Sync()) } // so that no crash leaves zeros under the name
+	if disk.WithFile(r.folder, piece, empty) != nil || r.folder.Rename(piece, name) != nil {
+		return false
+	}
+	r.short.Store(true)
+	r.dropLast()
+	return true
+}
+
+func (r *Reserve) dropLast() {
 	r.held--
 	r.sure = min(r.sure, r.held)
-	return true
 }
 
 func (r *Reserve) bytesBeyond(keep int) int64 {

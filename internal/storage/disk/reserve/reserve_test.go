@@ -2,6 +2,8 @@ package reserve
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -140,4 +142,40 @@ func TestAHardLinkDoesNotHoldTheReserve(t *testing.T) {
 	d.SetCapacity(d.Used())
 	_, err := write(r.Whole(), "index", testBytes)
 	check(t, err)
+}
+
+// inodeless is a folder that gets no inode back for a file, as when another program holds that open.
+type inodeless struct {
+	disk.FS
+	exhausted bool
+}
+
+func (l *inodeless) Create(name string) (disk.File, error) {
+	if l.exhausted {
+		return nil, syscall.ENOSPC
+	}
+	return l.FS.Create(name)
+}
+
+func TestWithNoInodeFreeAPieceBecomesTheNewFile(t *testing.T) {
+	d := &inodeless{FS: memdisk.New()}
+	r := refilled(t, d)
+	d.exhausted = true
+	for made, folder := range append(slices.Repeat([]disk.FS{r.Half()}, pieces/2), slices.Repeat([]disk.FS{r.Whole()}, pieces/2)...) {
+		name := fmt.Sprint("file-", made)
+		_, err := write(folder, name, 10)
+		check(t, err)
+		check(t, disk.WithFile(d, name, func(_ disk.File, size int64) error {
+			if size != 10 {
+				t.Errorf("%s has %d bytes", name, size)
+			}
+			return nil
+		}))
+		if made < pieces/2-1 {
+			continue
+		}
+		if _, err := write(r.Half(), "log", 1); !disk.IsFull(err) {
+			t.Fatalf("the log took more than its half: %v", err)
+		}
+	}
 }
