@@ -14,16 +14,14 @@ Removing a file of the reserve frees nothing while it has another name.
 
 The file is emptied before it is removed.
 
-**A snapshot that the file system makes by sharing blocks still holds them.** No call by the validator can free those, and on such a file system it cannot overwrite its own blocks either, so no fix is possible there. The runbook says what to do.
+A snapshot of Btrfs shares the blocks instead, and no call can free those. That was first taken to have no fix. But Btrfs drops files that have no names from each new snapshot, so there each piece has a twin of half its size, which is kept open and has no name.
 
 ## Test
 
-`TestAHardLinkDoesNotHoldTheReserve`, which failed before the fix. `test/known/bugs/snapshot-holds-the-reserve.py` shows what is left, on Btrfs: in four runs of four, and in none of four without the snapshot.
-
-## What was tried
-
-Nothing else.
+`TestAHardLinkDoesNotHoldTheReserve` and `TestASnapshotHoldsNoneOfTheTwins`. `test/known/fixed/snapshot-holds-the-reserve.py` runs on Btrfs, and showed the bug in four runs of four before the twins.
 
 ## Cost
 
 The snapshot's copy of that file, which holds nothing, becomes empty.
+
+On Btrfs, 32 MiB of the margin is held in 16 open files. They end with the process, and a trim frees none of the records that a snapshot holds.

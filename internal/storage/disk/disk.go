@@ -39,6 +39,12 @@ type FS interface {
 	Pause(time.Duration)
 }
 
+// Snapshotter is an FS that can tell what its file system's snapshots keep.
+type Snapshotter interface {
+	// SnapshotsNamedBlocks reports whether a snapshot keeps the allocated blocks of each file with a name, and of no other.
+	SnapshotsNamedBlocks() bool
+}
+
 // File is an open file. It stays readable after its name is removed.
 type File interface {
 	io.ReaderAt

@@ -36,3 +36,10 @@ func (f osFile) Born() (time.Time, error) {
 func availableBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
 
 func stopReadAhead(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }
+
+// SnapshotsNamedBlocks implements Snapshotter. Btrfs drops the open files that have no names from each new snapshot.
+func (d *Dir) SnapshotsNamedBlocks() bool {
+	var stat unix.Statfs_t
+	err := withDescriptor(d.folder, "statfs", func(fd int) error { return unix.Fstatfs(fd, &stat) })
+	return err == nil && uint32(stat.Type) == unix.BTRFS_SUPER_MAGIC
+}

@@ -19,7 +19,8 @@ import (
 
 const (
 	// Prefix starts the names of the reserve's files.
-	Prefix = "reserve-"
+	Prefix   = "reserve-"
+	twinName = Prefix + "twin"
 	// pieces is how many there are. Removing a whole file gives its space back on
 	// every file system, and an inode too, which cutting one short does not.
 	pieces = 16
@@ -35,6 +36,9 @@ type Reserve struct {
 	// The first held pieces exist. Those after the first sure are from an earlier
 	// run, and a crash or a copy may have left them without their space.
 	held, sure int
+	// Where a snapshot would keep the pieces' space, each that is sure has a twin: an open file with no name, of twinBytes.
+	twins     []disk.File
+	twinBytes int64
 }
 
 // Open finds what is left of a reserve of so many bytes. It changes nothing.
@@ -44,6 +48,9 @@ func Open(folder disk.FS, bytes int64) (*Reserve, error) {
 		return nil, err
 	}
 	r := &Reserve{folder: folder, pieceBytes: bytes / pieces}
+	if s, tells := folder.(disk.Snapshotter); tells && s.SnapshotsNamedBlocks() {
+		r.twinBytes = r.pieceBytes / 2
+	}
 	for piece := range pieces {
 		if slices.Contains(names, pieceName(piece)) {
 			r.held = piece + 1
@@ -73,7 +80,8 @@ func (r *Reserve) Free() (int64, error) {
 
 func (r *Reserve) free() (int64, error) {
 	free, err := r.folder.Free()
-	return max(free-int64(pieces-r.held)*r.pieceBytes, 0), err
+	// The twins are part of the margin that writes leave anyway.
+	return max(free-int64(pieces-r.held)*r.pieceBytes+int64(len(r.twins))*r.twinBytes, 0), err
 }
 
 // Refill makes the reserve whole, if that leaves as much again free.
@@ -99,6 +107,9 @@ func (r *Reserve) Refill() error {
 
 func (r *Reserve) allocateNext() error {
 	name := pieceName(r.sure)
+	if err := r.allocateTwin(); err != nil {
+		return err
+	}
 	f, err := r.folder.Create(name)
 	if err != nil {
 		return err
@@ -108,6 +119,24 @@ func (r *Reserve) allocateNext() error {
 	}
 	r.sure++
 	r.held = max(r.held, r.sure)
+	return nil
+}
+
+func (r *Reserve) allocateTwin() error {
+	if r.twinBytes == 0 || len(r.twins) > r.sure {
+		return nil
+	}
+	f, err := r.folder.Create(twinName)
+	if err != nil {
+		return err
+	}
+	if err = r.folder.Remove(twinName); err == nil {
+		err = f.Allocate(r.twinBytes)
+	}
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	r.twins = append(r.twins, f)
 	return nil
 }
 
@@ -150,6 +179,9 @@ func (r *Reserve) becomes(name string, keep int) bool {
 func (r *Reserve) dropLast() {
 	r.held--
 	r.sure = min(r.sure, r.held)
+	for ; len(r.twins) > r.held; r.twins = r.twins[:len(r.twins)-1] {
+		_ = r.twins[len(r.twins)-1].Close() // which frees its space even if it fails
+	}
 }
 
 func (r *Reserve) bytesBeyond(keep int) int64 {

@@ -179,3 +179,44 @@ func TestWithNoInodeFreeAPieceBecomesTheNewFile(t *testing.T) {
 		}
 	}
 }
+
+// snapshotted is a folder whose snapshot keeps every piece's space. A removed file keeps its own until it is closed.
+type snapshotted struct {
+	*memdisk.Disk
+	twins int
+}
+
+func (*snapshotted) SnapshotsNamedBlocks() bool { return true }
+
+func (s *snapshotted) Open(string) (disk.File, error) { return nil, syscall.EIO } // so no piece is emptied
+
+func (s *snapshotted) Remove(name string) error {
+	if name == twinName {
+		return s.Rename(name, fmt.Sprint("twin-", s.twins))
+	}
+	return s.Rename(name, "snapshot-"+name)
+}
+
+func (s *snapshotted) Create(name string) (disk.File, error) {
+	f, err := s.Disk.Create(name)
+	if err != nil || name != twinName {
+		return f, err
+	}
+	s.twins++
+	return emptiedByClose{f}, nil
+}
+
+type emptiedByClose struct{ disk.File }
+
+func (f emptiedByClose) Close() error { return errors.Join(f.Truncate(0), f.File.Close()) }
+
+func TestASnapshotHoldsNoneOfTheTwins(t *testing.T) {
+	d := &snapshotted{Disk: memdisk.New()}
+	r := refilled(t, d)
+	d.SetCapacity(d.Used())
+	if written, err := write(r.Half(), "log", testBytes); !disk.IsFull(err) || written != testBytes/4 {
+		t.Fatalf("the log wrote %d bytes, and then got %v", written, err)
+	}
+	_, err := write(r.Whole(), "index", testBytes/4)
+	check(t, err)
+}
