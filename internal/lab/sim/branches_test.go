@@ -32,7 +32,19 @@ func newBranches(w *world) *branches {
 }
 
 // An operator vouches at every chance, on any side of a cut, while voters go back to snapshots.
-func TestOnlyALaterVouchUndoesAWrite(t *testing.T) {
+func TestOnlyALaterVouchUndoesAWrite(t *testing.T) { vouchAtEveryChance(t, func(*world) {}) }
+
+func TestBesideAPoorDiskOnlyALaterVouchUndoesAWrite(t *testing.T) {
+	vouchAtEveryChance(t, func(w *world) {
+		if poor := pick(w.random, w.machines...); w.chance(0.5) {
+			poor.drive.slowUntil, poor.drive.slowBy = w.now+w.plan.storm, w.between(500*ms, 3*time.Second)
+		} else {
+			poor.nearlyFill()
+		}
+	})
+}
+
+func vouchAtEveryChance(t *testing.T, first func(*world)) {
 	eachSeed(t, nil, func(w *world) {
 		b := newBranches(w)
 		w.plan.faults = slices.Repeat([]fault{{"outage with a cut", b.blackOutAndCut}, {"rollback", b.rollBack}}, 3)
@@ -41,6 +53,7 @@ func TestOnlyALaterVouchUndoesAWrite(t *testing.T) {
 		}
 		w.plan.storm, w.plan.faultGap = 30*time.Second, 4*w.plan.faultGap
 		w.plan.ambushes /= 4
+		first(w)
 		b.watch()
 		w.storm()
 		b.heal()
