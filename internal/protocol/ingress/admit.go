@@ -24,6 +24,7 @@ type candidate struct {
 	weight, charge float32
 	offer          flow.Offer
 	maybeKnown     bool
+	digest         uint64 // once it has proved genuine
 }
 
 // scratch is the working memory of one request.
@@ -195,10 +196,11 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
 		in.gate.Hold(c.gateway, c.charge)
+		in.attempts.add(attemptKeyOf(w), c.digest)
 		f := in.openForward(allMaybeKnown || c.maybeKnown, level, now)
 		session.take(f,
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: c.keyVersion, Void: w.Void, Signature: w.Signature, Payload: w.Payload},
-			slot{request: r, at: c.at, gateway: c.gateway, size: c.size, charge: c.charge, offer: c.offer})
+			slot{request: r, at: c.at, gateway: c.gateway, attempt: attemptKeyOf(w), size: c.size, charge: c.charge, offer: c.offer})
 		if s.Order != nil {
 			in.chain(f, s.Order, c.at)
 		}

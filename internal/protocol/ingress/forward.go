@@ -54,6 +54,7 @@ type forward struct {
 // slot is an accepted write.
 type slot struct {
 	request *request // nil once answered, which a timeout does without settling it
+	attempt attemptKey
 	at      int32
 	gateway uint32
 	size    int32

@@ -73,6 +73,7 @@ type Ingress struct {
 	// unresolved was held when the last session died. It counts until a leader
 	// says what is left of it.
 	unresolved  record.Amount
+	attempts    attempts
 	opening     opening
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
@@ -104,7 +105,7 @@ func New(o Options) *Ingress {
 	o.PackBytes = cmp.Or(o.PackBytes, defaultPackBytes)
 	return &Ingress{
 		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
-		sendsOtherIDs: map[uint32][]uint32{},
+		sendsOtherIDs: map[uint32][]uint32{}, attempts: newAttempts(),
 	}
 }
 

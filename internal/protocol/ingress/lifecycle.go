@@ -51,6 +51,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) {
 	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
 	in.tally.refused.age(now)
+	in.attempts.age(now, in.session)
 	in.gate.SetSenders(situation.Senders)
 
 	s := in.session
@@ -114,6 +115,9 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 		in.settle(now, receipt)
 	}
 	in.forgetSettled()
+	if grant.Carried.GetWrites() == 0 {
+		in.attempts.inDoubt = nil
+	}
 	s.grant, s.heard = grant, now
 	s.waited = s.stageWait(now)
 	if grant.Stop == "" {
@@ -174,7 +178,7 @@ func (in *Ingress) giveUp(w *slot, sent bool) {
 		result = in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
 	}
 	result.Scope = in.refusalScope
-	in.answer(w, result)
+	in.finish(w, result)
 }
 
 // Close answers what is waiting, when the validator stops.

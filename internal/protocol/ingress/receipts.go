@@ -44,7 +44,19 @@ func (in *Ingress) settleWrite(now time.Time, w *slot, verdict wire.Receipt_Verd
 	if in.isNoDemand(verdict) {
 		s.demand.Withdraw(w.offer, int(w.size)) // or it would lower the pace of new writes
 	}
-	in.answer(w, in.result(verdict, position, w))
+	in.finish(w, in.result(verdict, position, w))
+}
+
+// finish takes the last that this validator will learn of a write, which may have been answered already.
+func (in *Ingress) finish(w *slot, result api.Result) {
+	if result.Outcome == api.Unknown {
+		in.attempts.doubt(w.attempt)
+	} else if result.Outcome != api.Committed || result.Duplicate {
+		if others := in.attempts.withdraw(w.attempt); others && onlyAsksForARetry(&result) {
+			doubtRefusal(&result)
+		}
+	}
+	in.answer(w, result)
 }
 
 func (in *Ingress) forgetSettled() {

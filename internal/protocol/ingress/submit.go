@@ -180,4 +180,5 @@ func (in *Ingress) afterCheck(s *scratch, now time.Time) {
 	in.noteBreak(s)
 	in.reportRefused(s, genuine)
 	in.tally.countFailures(s.Results)
+	in.attempts.keepInDoubt(s)
 }

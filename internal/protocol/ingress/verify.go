@@ -60,6 +60,8 @@ func (in *Ingress) verify(g *group, hasTurn bool) {
 				s.Results[c.at], unchecked.Message = unchecked, "" // only the first has it, to keep the answer small
 			case !g.each[at].Genuine:
 				s.Results[c.at] = notGenuine(&s.Writes[c.at], s.gateways.Brief(c.gateway))
+			default:
+				c.digest = digestOf(&s.Writes[c.at])
 			}
 			return g.each[at].Genuine
 		})
