@@ -24,6 +24,7 @@ type candidate struct {
 	weight, charge float32
 	offer          flow.Offer
 	maybeKnown     bool
+	novelty        novelty
 	digest         uint64 // once it has proved genuine
 }
 
@@ -106,7 +107,7 @@ func (in *Ingress) screen(s *scratch, now time.Time) {
 			s.room.Coming += in.checks.genuinePart() * float64(passed.all.Bytes)
 			passed, refused = ahead{}, candidate{}
 		}
-		if next = c.at + 1; c.gateway == refused.gateway {
+		if next = c.at + 1; c.gateway == refused.gateway && c.novelty == refused.novelty {
 			c.offer, s.Results[c.at] = refused.offer, s.Results[refused.at]
 			in.countRefusal(c, s)
 			s.noteRefused(c)
@@ -132,7 +133,7 @@ func (in *Ingress) admits(c *candidate, passed ahead, s *scratch) bool {
 	room := &s.room
 	session.measure(room, passed.all)
 	in.gate.SetWeight(c.gateway, c.weight)
-	c.offer = in.gate.Judge(c.gateway, passed.own, float64(c.charge), *room)
+	c.offer = in.account(c.novelty).Judge(c.gateway, passed.own, float64(c.charge), *room)
 	reason := api.OverCapacity
 	switch {
 	case c.offer.Verdict == flow.OverShare:
@@ -195,12 +196,12 @@ func (in *Ingress) accept(s *scratch, level record.Level, now time.Time) {
 		s.accepted++
 		r.holdOutboxReport(s, c)
 		session.demand.Accept(c.offer, int(c.size))
-		in.gate.Hold(c.gateway, c.charge)
+		in.account(c.novelty).Hold(c.gateway, c.charge)
 		in.attempts.add(attemptKeyOf(w), c.digest)
 		f := in.openForward(allMaybeKnown || c.maybeKnown, level, now)
 		session.take(f,
 			&record.Record{Key: record.Key{Gateway: c.gateway, ID: w.ID}, KeyVersion: c.keyVersion, Void: w.Void, Signature: w.Signature, Payload: w.Payload},
-			slot{request: r, at: c.at, gateway: c.gateway, attempt: attemptKeyOf(w), size: c.size, charge: c.charge, offer: c.offer})
+			slot{request: r, at: c.at, gateway: c.gateway, attempt: attemptKeyOf(w), size: c.size, charge: c.charge, novelty: c.novelty, offer: c.offer})
 		if s.Order != nil {
 			in.chain(f, s.Order, c.at)
 		}

@@ -111,7 +111,9 @@ func (in *Ingress) charge(now time.Time, w *slot, verdict wire.Receipt_Verdict, 
 			in.gate.Charge(w.gateway, w.charge)
 		}
 	case wire.Receipt_OUT_OF_ORDER: // it is so only because another was refused
+	case wire.Receipt_NO_ROOM, wire.Receipt_NOT_PROPOSED, wire.Receipt_NOT_CHECKED:
+		in.account(w.novelty).Charge(w.gateway, w.charge)
 	default:
-		in.gate.Charge(w.gateway, w.charge)
+		in.chargeRepeat(now, w)
 	}
 }

@@ -60,6 +60,7 @@ type slot struct {
 	size    int32
 	charge  float32
 	settled bool
+	novelty novelty
 	offer   flow.Offer
 }
 

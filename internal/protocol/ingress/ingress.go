@@ -55,9 +55,11 @@ type Options struct {
 type Ingress struct {
 	Options
 	packsLately atomic.Bool
+	repeaters   repeaters
 
 	steps   serial.Steps // guards the rest
 	gate    *flow.Gate
+	repeats flow.Repeats
 	session *session // nil while there is none
 	// refusalReason is why writes are refused while there is no session.
 	refusalReason api.Reason
@@ -103,8 +105,9 @@ type request struct {
 // New returns an Ingress that refuses everything until it has a session.
 func New(o Options) *Ingress {
 	o.PackBytes = cmp.Or(o.PackBytes, defaultPackBytes)
+	gate := flow.NewGate(o.Random)
 	return &Ingress{
-		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
+		Options: o, gate: gate, repeats: flow.NewRepeats(gate), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
 		sendsOtherIDs: map[uint32][]uint32{}, attempts: newAttempts(),
 	}
 }

@@ -169,7 +169,7 @@ func (in *Ingress) end() {
 }
 
 func (in *Ingress) giveUp(w *slot, sent bool) {
-	in.gate.Release(w.gateway, w.charge)
+	in.account(w.novelty).Release(w.gateway, w.charge)
 	var result api.Result
 	if sent {
 		in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))

@@ -39,7 +39,7 @@ func (in *Ingress) settle(now time.Time, receipt *wire.Receipt) {
 func (in *Ingress) settleWrite(now time.Time, w *slot, verdict wire.Receipt_Verdict, position uint64) {
 	s := in.session
 	w.settled, s.held = true, s.held.Minus(record.OneWrite(int(w.size)))
-	in.gate.Release(w.gateway, w.charge)
+	in.account(w.novelty).Release(w.gateway, w.charge)
 	in.charge(now, w, verdict, position)
 	if in.isNoDemand(verdict) {
 		s.demand.Withdraw(w.offer, int(w.size)) // or it would lower the pace of new writes

@@ -87,6 +87,7 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 			}
 			in.findAfresh(s)
 		}
+		in.flagRepeats(g, s, began)
 		if !hasTurn { // it is alone, and may wait
 			s.place = in.sequences.enter(r.Order) // only now, so that nothing waits for its refresh
 		}
@@ -95,6 +96,11 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 	g.in, g.lists, g.settled = in, !hasTurn, settled
 	if in.steps.DoLast(g.screenFunc); g.screened > 0 {
 		in.verify(g, hasTurn)
+		for i := range g.requests {
+			if s := &g.requests[i]; len(s.candidates) < s.screened { // its new write may have been forged
+				in.flagRepeats(g, s, began)
+			}
+		}
 		in.flagMaybeKnown(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
 		in.steps.Do(g.concludeFunc)
