@@ -45,6 +45,7 @@ func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *valid
 	measures.Stages = &core.stages
 	measures.Certificates = func() map[string]time.Time { return pki.Expiries(cfg) }
 	budget.CapConnections(room.Clients, room.Visitors)
+	budget.YieldReadsTo(core.intake.Read)
 	var served service.Service = core
 	if cfg.Drill {
 		served = drill{core}

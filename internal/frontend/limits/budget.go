@@ -83,6 +83,11 @@ func (b *Budget) CapConnections(admitted, surplus int) {
 	b.Connections.limit, b.maxSurplus = min(b.Connections.limit, int64(admitted)), surplus
 }
 
+// YieldReadsTo has readers call yield after each millisecond of their work. It must come before any read.
+func (b *Budget) YieldReadsTo(yield func()) {
+	b.Live.yield, b.History.yield, b.Search.yield = yield, yield, yield
+}
+
 // CapGRPC lowers the limits on Links and Calls, for a server whose limit on connections counts on HTTP ones that rest.
 func (b *Budget) CapGRPC(most int) {
 	b.Links.limit, b.Calls.limit = min(b.Links.limit, int64(most)), min(b.Calls.limit, int64(most))

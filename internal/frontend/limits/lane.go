@@ -9,6 +9,9 @@ import (
 const (
 	// shortestRest keeps rests long enough for a timer to honour.
 	shortestRest = time.Millisecond
+	// longestRun is how long a slot works before it yields. Readers that hand it on never let a core run
+	// out of work, and only then does the runtime look at the network, where the peers' messages wait.
+	longestRun = time.Millisecond
 	// quietAfter is how long the log must stand still before nobody rests.
 	quietAfter = 100 * time.Millisecond
 
@@ -25,9 +28,11 @@ const (
 // Lane bounds how many readers use a core at once. They take turns in the
 // order of their arrival, and Budget.Readers bounds how many wait.
 type Lane struct {
-	// slots holds, for each free slot, the rest that it is owed.
-	slots chan time.Duration
+	// slots holds the free ones.
+	slots chan slot
 	rest  time.Duration
+	// yield returns once the rest of the process has had the chance to run.
+	yield func()
 	// brisk, if set, is the longest that a turn takes unless it waits for the disk. No
 	// client slows a search, so one that overruns must leave the disk to writes by itself.
 	brisk time.Duration
@@ -39,13 +44,18 @@ type Lane struct {
 	due     uint64    // the records that its readers must pass to gain on the log
 }
 
+type slot struct {
+	// owed is rest, and worked is since it last yielded.
+	owed, worked time.Duration
+}
+
 // newLane returns a lane of n slots. While writes are coming in and readers
 // compete, each slot idles for rest times as long as it works. A lone reader,
 // any number on an idle log, and those that would not gain on the log run at full speed.
 func newLane(n, rest int) *Lane {
-	l := &Lane{slots: make(chan time.Duration, n), rest: time.Duration(rest)}
+	l := &Lane{slots: make(chan slot, n), rest: time.Duration(rest), yield: func() {}}
 	for range n {
-		l.slots <- 0
+		l.slots <- slot{}
 	}
 	return l
 }
@@ -60,22 +70,27 @@ func (l *Lane) Run(ctx context.Context, last uint64, work func() (passed uint64)
 	case <-ctx.Done():
 		l.leave(0)
 		return ctx.Err()
-	case owed := <-l.slots:
+	case s := <-l.slots:
+		if s.worked >= longestRun {
+			l.yield()
+			s.worked = 0
+		}
 		start := time.Now()
 		passed := work()
 		took := time.Since(start)
+		s.worked += took
 		mayRest, grew := l.leave(passed)
 		if mayRest && time.Since(grew) < quietAfter {
-			owed += l.rest * took
+			s.owed += l.rest * took
 		}
 		// The lane hears of no write while a slow turn lasts, so it goes by what it knew before.
 		if l.brisk > 0 && took > l.brisk && joined.Sub(grew) < quietAfter {
-			owed += min(slowRest*(took-l.brisk), longestRest)
+			s.owed += min(slowRest*(took-l.brisk), longestRest)
 		}
-		if owed < shortestRest {
-			l.slots <- owed
+		if s.owed < shortestRest {
+			l.slots <- s
 		} else {
-			time.AfterFunc(owed, func() { l.slots <- 0 })
+			time.AfterFunc(s.owed, func() { l.slots <- slot{} })
 		}
 		return nil
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/weirlog/weir/internal/config"
 )
 
 // taking is a turn that passes many records.
@@ -46,6 +48,21 @@ func TestASearchRestsAfterATurnThatOutlastsTheQuietTime(t *testing.T) {
 		start := time.Now()
 		if _ = lane.Run(t.Context(), 2, taking(0)); time.Since(start) != longestRest {
 			t.Errorf("it rested for %v of simulated time", time.Since(start))
+		}
+	})
+}
+
+func TestReadersYieldAfterEachMillisecondOfWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, yields := NewFor(1, config.Limits{}), 0
+		budget.YieldReadsTo(func() { yields++ })
+		for _, lane := range []*Lane{budget.Live, budget.History, budget.Search} {
+			for range 41 {
+				_ = lane.Run(t.Context(), 0, taking(longestRun/4))
+			}
+		}
+		if yields != 30 {
+			t.Errorf("in 30 ms of work, they yielded %d times", yields)
 		}
 	})
 }

@@ -21,7 +21,7 @@ const (
 // Each connection has one request at a time, so the limit on connections bounds
 // its queue.
 type Intake struct {
-	turns *turns
+	turns, reads *turns
 	// polls is for Yield.
 	polls *pollWaiter
 	// alone is of requests that have a goroutine, and inRounds of those that do not. unaccepted is of connections.
@@ -58,7 +58,13 @@ func NewIntake() (*Intake, error) {
 		polls.close()
 		return nil, err
 	}
-	return &Intake{turns: turns, polls: polls}, nil
+	reads, err := newTurns(max(2, threads.Most()/2))
+	if err != nil {
+		polls.close()
+		turns.close()
+		return nil, err
+	}
+	return &Intake{turns: turns, reads: reads, polls: polls}, nil
 }
 
 // Enter waits for a request's turn.
@@ -67,6 +73,9 @@ func (d *Intake) Enter() {
 	d.turns.take(1)
 	d.alone.set(time.Since(arrived))
 }
+
+// Read waits for a turn of a millisecond's reading. Its wait says nothing of writes.
+func (d *Intake) Read() { d.reads.take(1) }
 
 // Yield is the turn of the one goroutine that serves requests in rounds.
 func (d *Intake) Yield() { _ = d.polls.await() } // without turns, work is merely unordered
@@ -94,5 +103,6 @@ func (d *Intake) Wait() time.Duration {
 // Close lets every request in without a turn.
 func (d *Intake) Close() {
 	d.turns.close()
+	d.reads.close()
 	d.polls.close()
 }
