@@ -17,11 +17,14 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster"
 )
 
+// nobody is the number of a user, and of its group.
+const nobody = 65534
+
 // dialAsNobody makes a socket that belongs to another user.
 func dialAsNobody(_ context.Context, network, address string) (net.Conn, error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if err := unix.Setfsuid(65534); err != nil {
+	if err := unix.Setfsuid(nobody); err != nil {
 		return nil, err
 	}
 	conn, err := net.Dial(network, address)
@@ -54,12 +57,24 @@ func TestATokenThatAnotherUserHasHeardIsOfNoUseToThem(t *testing.T) {
 		t.Errorf("the status is %+v", status)
 	}
 
-	// Either way of sharing the token lets others in.
-	m.kill()
-	m.start("--token-file", token)
+	restart := func(mode os.FileMode, owner, group int, flags ...string) {
+		t.Helper()
+		m.kill()
+		must(t, errors.Join(os.Chmod(token, mode), os.Chown(token, owner, group)))
+		m.start(append(flags, "--token-file", token)...)
+	}
+	restart(0o600, 0, nobody)
+	want(http.StatusUnauthorized, http.MethodPut, "/v1/outbox/a")
+	restart(0o640, 0, 0, "--allow-user", "1")
+	want(http.StatusUnauthorized, http.MethodPut, "/v1/outbox/a")
+
+	// Each way of sharing the token lets that user in.
+	restart(0o640, 0, nobody)
 	want(http.StatusOK, http.MethodPut, "/v1/outbox/b?wait=60s")
-	m.kill()
-	must(t, os.Chmod(token, 0o640))
-	m.start()
+	restart(0o600, nobody, 0)
 	want(http.StatusOK, http.MethodPut, "/v1/outbox/c?wait=60s")
+	for _, name := range []string{"65534", "nobody", "any"} {
+		restart(0o600, 0, 0, "--allow-user", name)
+		want(http.StatusOK, http.MethodPut, "/v1/outbox/"+name+"?wait=60s")
+	}
 }

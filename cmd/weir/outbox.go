@@ -8,7 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/user"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -29,6 +32,7 @@ type outboxFlags struct {
 	keep, maxAge cli.Age
 	listen       string
 	tokenFile    string
+	allowUsers   []string
 	allowRemote  bool
 	ordered      bool
 }
@@ -65,6 +69,7 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket")
 	flags.BoolVar(&o.allowRemote, "allow-remote", false, "listen beyond loopback, although the token and payloads travel in plain text")
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
+	flags.StringSliceVar(&o.allowUsers, "allow-user", nil, "a local `user`, by name or number, who may use the token although its file's owner and group do not say so; or any")
 	flags.BoolVar(&o.ordered, "ordered", true, "commit transfers in the order in which they were accepted; without that, later ones pass one that is too large for a proxy")
 	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
 	flags.Lookup("max-size").DefValue = humanize.IBytes(outbox.DefaultMaxBytes)
@@ -139,16 +144,41 @@ func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return cli.Usage(err)
 	}
+	users, err := o.users(tokenFile)
+	if err != nil {
+		return cli.Usage(err)
+	}
 	listener, err := listenAfterCrash(address)
 	if err != nil {
 		return err
 	}
 	cfg.Log.Info("the outbox is listening", "address", listener.Addr(), "token_file", tokenFile,
 		"gateway", cfg.Key.Gateway, "waiting", box.Status().Waiting)
-	if file, err := os.Stat(tokenFile); o.tokenFile == "" && err == nil && file.Mode().Perm()&0o040 == 0 {
-		return outboxhttp.ServeOwnUser(cmd.Context(), listener, box, token)
+	if slices.Contains(o.allowUsers, anyUser) {
+		return outboxhttp.Serve(cmd.Context(), listener, box, token)
 	}
-	return outboxhttp.Serve(cmd.Context(), listener, box, token)
+	return outboxhttp.ServeUsers(cmd.Context(), listener, box, token, users)
+}
+
+const anyUser = "any"
+
+// users returns those who may use the token.
+func (o *outboxFlags) users(tokenFile string) (outboxhttp.Users, error) {
+	users, err := outboxhttp.ReadersOf(tokenFile)
+	if err != nil || slices.Contains(o.allowUsers, anyUser) {
+		return users, err
+	}
+	for _, name := range o.allowUsers {
+		if found, err := user.Lookup(name); err == nil {
+			name = found.Uid
+		}
+		id, err := strconv.ParseUint(name, 10, 32)
+		if err != nil {
+			return users, fmt.Errorf("--allow-user: this machine lists no user %q; give the user's number", name)
+		}
+		users.IDs = append(users.IDs, int(id))
+	}
+	return users, nil
 }
 
 func (o *outboxFlags) address() (net.Addr, error) {

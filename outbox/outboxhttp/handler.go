@@ -47,8 +47,7 @@ type handler struct {
 	box    *outbox.Outbox
 	token  []byte
 	budget *limits.Budget
-	// ownUser means that the token counts only from this process's user and from root.
-	ownUser bool
+	users  *Users // nil if any caller may use the token
 	// routes holds the methods of each path. A ServeMux would clean a reference such
 	// as "a//b" into another transfer's.
 	routes map[string]map[string]route
@@ -107,8 +106,8 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := checkToken(r, h.token); err != nil && !route.open {
 		return err
 	}
-	if h.ownUser && !route.open && path != "/metrics" { // which a scraper with a copy of the token may read
-		if err := r.Context().Value(callerKey{}).(caller).checkUser(); err != nil {
+	if h.users != nil && !route.open && path != "/metrics" { // which a scraper with a copy of the token may read
+		if err := r.Context().Value(callerKey{}).(caller).checkUser(h.users); err != nil {
 			return err
 		}
 	}

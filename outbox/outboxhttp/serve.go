@@ -29,14 +29,19 @@ func Serve(ctx context.Context, listener net.Listener, box *outbox.Outbox, token
 	return serve(ctx, listener, newHandler(box, token))
 }
 
-// ServeOwnUser is Serve for a token that no other user is meant to have. While an outbox is down, any user can
-// listen on its port and hear the token. So on Linux, at a loopback address, the token counts only
-// from this process's user and from root, except for /metrics.
+// ServeOwnUser is ServeUsers for a token that no other user is meant to have.
 func ServeOwnUser(ctx context.Context, listener net.Listener, box *outbox.Outbox, token string) error {
+	return ServeUsers(ctx, listener, box, token, Users{})
+}
+
+// ServeUsers is Serve for some users only. While an outbox is down, any user can listen on its port and hear the
+// token. So on Linux, at a loopback address, the token counts only from those who are meant to have it, except for /metrics.
+func ServeUsers(ctx context.Context, listener net.Listener, box *outbox.Outbox, token string, users Users) error {
 	h := newHandler(box, token)
 	if address, ok := listener.Addr().(*net.TCPAddr); ok && address.IP.IsLoopback() {
-		err := checkOwnersAreKnown(address.AddrPort())
-		if h.ownUser = err == nil; err != nil {
+		if err := checkOwnersAreKnown(address.AddrPort()); err == nil {
+			h.users = &users
+		} else {
 			slog.Warn("this system does not say which user calls, so any who learns the token can use it; a unix socket is safer", "error", err)
 		}
 	}
