@@ -1,4 +1,4 @@
-# A stopped outbox leaks its token (mended for the default token)
+# A stopped outbox leaked its token
 
 **Found by:** A black-box test by a model that had not written the code.
 
@@ -6,10 +6,12 @@
 
 **Cause:** A bearer token proves the caller, and nothing proves the listener. Any user may bind a free port on loopback.
 
-**Fix:** The manual gives the folder's own token to the outbox's user alone. So on Linux the outbox asks the kernel who holds the other end of each loopback connection, and takes that token only from its own user and root. A socket that has been closed counts as nobody's. A black-box test then showed that one which was bound to the loopback device did too, so the question names that device.
+**Fix:** On Linux the outbox asks the kernel who holds the other end of each loopback connection. It takes the token only from its own user, root, the owner of the token's file, and the members of the file's group if that may read it. A socket that has been closed counts as nobody's. A black-box test then showed that one which was bound to the loopback device did too, so the question names that device.
 
-**What stays open:** The outbox cannot apply that to a `--token-file`: a socket names its user but not that process's groups, and containers share a file through groups that no user database lists. Nor can a process that is down keep an impostor from answering 202. That takes a change to every caller, such as `--listen unix:PATH`. A new token at each start would break callers that read it once.
+A first fix covered only the folder's own token, since a socket names its user but not that process's groups. The groups now come from the system's database of users. Whoever that does not cover, such as a container's user or a local proxy, is named with `--allow-user`. Guessing the groups from `/proc` was weighed, and dropped: the shipped unit hides other users' processes, so the guess would have had to let everybody in.
 
-**Test:** `TestATokenThatAnotherUserHasHeardIsOfNoUseToThem` failed without it. `test/known/bugs/stopped-outbox-leaks-its-token.py` shows what stays, and passes with `--own-token`.
+**What stays open:** A process that is down cannot keep an impostor from hearing a transfer, or from answering 202. `test/known/bugs/impostor-answers-for-a-stopped-outbox.py` shows that. Only the caller can check the listener, as `--listen unix:PATH` in a private folder does for it, and a default of that kind would break every caller. Off Linux, and with `--allow-remote` on another address, the user is not checked.
 
-**Cost:** One question to the kernel for each connection. A caller of another user that was handed a copy of the folder's token needs `--token-file`.
+**Test:** `TestATokenThatAnotherUserHasHeardIsOfNoUseToThem` failed without it. The script is `test/known/fixed/stopped-outbox-leaks-its-token.py`, also with `--own-token`.
+
+**Cost:** One question to the kernel for each connection, and for another user a look at the database of users. A caller of another user that was handed a copy of the token gets 401 until it is named.
