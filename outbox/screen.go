@@ -34,26 +34,61 @@ func (s *sender) screen(ctx context.Context, b *batch) error {
 	if !slices.ContainsFunc(b.takenRows, func(c *takenRow) bool { return !c.row.key.inherited() }) {
 		return nil
 	}
-	if err := s.screenOldOutboxes(ctx); err != nil {
+	if err := s.screenOldOutboxes(ctx, b.takenRows); err != nil {
 		return err
 	}
 	return s.screenFastClocks(ctx, b)
 }
 
-// screenOldOutboxes looks for what old outboxes have taken since they were said to have stopped.
+// screenOldOutboxes looks for what old outboxes have taken since they were said to have stopped, before some rows leave.
 // If one still runs, the sender begins again, and does without that word.
-func (s *sender) screenOldOutboxes(ctx context.Context) error {
+func (s *sender) screenOldOutboxes(ctx context.Context, rows []*takenRow) error {
 	s.screening <- struct{}{}
 	defer func() { <-s.screening }()
-	u, last := s.store.summary().Upgrade, s.takesVoids()
-	if !s.believesStopped() || last && u.Unscreened == 0 || time.Now().Before(s.screenAgainAt) {
+	if !s.believesStopped() {
 		return nil
 	}
+	late, last := earliestLate(rows), s.takesVoids()
+	if (!last || s.store.summary().Upgrade.Unscreened != 0) && !(late.IsZero() && time.Now().Before(s.screenAgainAt)) {
+		if err := s.screenNewRecords(ctx, last); err != nil {
+			return err
+		}
+	}
+	return s.searchSkipped(ctx, late)
+}
+
+// screenNewRecords lets the operator's word stand if the log is too long or too busy to show anything against it soon.
+func (s *sender) screenNewRecords(ctx context.Context, last bool) error {
 	end, err := s.gateway.CheckIn(ctx)
 	if err != nil {
 		return err
 	}
-	started := end.Time.Add(-time.Since(s.started.at)) // by the log's clock
+	searching, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	patience := time.AfterFunc(askLogFor, giveUp)
+	defer patience.Stop()
+	u := s.store.summary().Upgrade
+	q := search{after: u.Since, from: cmp.Or(u.Unscreened, end.Last+1), until: end.Last + 1, passTrimmed: true}
+	err = s.heedOldPayments(ctx, searching, q, end.Time.Time, func() { patience.Stop() })
+	gaveUp := err != nil && !endsEpoch(err) && searching.Err() != nil && ctx.Err() == nil
+	if gaveUp {
+		s.screenAgainAt = time.Now().Add(DefaultCheckEvery)
+	} else if err != nil {
+		return err
+	}
+	return s.store.do(func(t *tx) {
+		if gaveUp {
+			t.Upgrade.Skipped.add(q, end.Time.Time)
+		}
+		if t.Upgrade.Unscreened = end.Last + 1; last {
+			t.Upgrade.Unscreened = 0
+		}
+	})
+}
+
+// heedOldPayments bars the names up to the last payment that a search finds, and gives up the rows with their payloads.
+func (s *sender) heedOldPayments(ctx, searching context.Context, q search, logTime time.Time, found func()) error {
+	started := logTime.Add(-time.Since(s.started.at))
 	paid := map[digest]time.Time{}
 	drop := func() error {
 		defer clear(paid)
@@ -67,14 +102,8 @@ func (s *sender) screenOldOutboxes(ctx context.Context) error {
 		}
 		return s.giveUp(ctx, func(r record) bool { return r.key().created().Before(paid[r.digest()].Add(clocksDiffer)) })
 	}
-	// The operator's word stands if the log is too long or too busy to show anything against it soon.
-	searching, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	patience := time.AfterFunc(askLogFor, giveUp)
-	defer patience.Stop()
-	q := search{after: u.Since, from: cmp.Or(u.Unscreened, end.Last+1), until: end.Last + 1, passTrimmed: true}
-	_, err = s.eachOldPayment(searching, q, func(p oldPayment) (bool, error) {
-		patience.Stop()
+	_, err := s.eachOldPayment(searching, q, func(p oldPayment) (bool, error) {
+		found()
 		if paid[p.digest], paid[digest{}] = p.at, p.at; p.at.After(started.Add(clocksAgree)) {
 			s.noteOldOutbox(p.id)
 		}
@@ -83,33 +112,23 @@ func (s *sender) screenOldOutboxes(ctx context.Context) error {
 		}
 		return s.believesStopped(), nil
 	})
-	if searching.Err() != nil && ctx.Err() == nil && len(paid) == 0 {
-		s.screenAgainAt, err = time.Now().Add(DefaultCheckEvery), nil
-	}
 	if err == nil && len(paid) > 0 {
 		err = drop()
 	}
 	if !s.believesStopped() {
 		return errNewEpoch
-	} else if err != nil {
-		return err
 	}
-	return s.store.do(func(t *tx) {
-		if t.Upgrade.Unscreened = end.Last + 1; last {
-			t.Upgrade.Unscreened = 0
-		}
-	})
+	return err
 }
 
 // noteOldOutbox takes two IDs of one folder as proof, since a random ID can look like an old one.
 func (s *sender) noteOldOutbox(id api.ID) {
-	tag := [3]byte(id[13:])
-	if slices.Contains(s.oldTags, tag) {
+	if slices.ContainsFunc(s.oldIDs, func(other api.ID) bool { return other != id && [3]byte(other[13:]) == [3]byte(id[13:]) }) {
 		s.oldOutboxRuns.Store(true)
 		s.cfg.Log.Error(errOldOutboxRuns.Error())
 	}
 	const most = 256
-	s.oldTags = append(s.oldTags[max(len(s.oldTags)-most, 0):], tag)
+	s.oldIDs = append(s.oldIDs[max(len(s.oldIDs)-most, 0):], id)
 }
 
 // screenFastClocks acts once a transfer has come before its time. Its caller may

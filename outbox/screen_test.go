@@ -129,3 +129,51 @@ func TestALongLogHoldsUpNoTransferBelowLevel4(t *testing.T) {
 		})
 	}
 }
+
+// busySearch is a log that has no time for searches until a given moment.
+type busySearch struct {
+	client.Transport
+	until time.Time
+}
+
+func (b busySearch) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	if request.LaterFrom != 0 && time.Now().Before(b.until) {
+		return api.Record{}, 0, api.Errorf(api.LookupsBusy, "the ration is spent")
+	}
+	return b.Transport.LookupOwn(ctx, request)
+}
+
+func TestALateRepeatWaitsForTheSearchThatABusyLogHasPutOff(t *testing.T) {
+	for how, busyFor := range map[string]time.Duration{"the log is calm again": 20 * time.Second, "it is still busy": 70 * time.Second} {
+		t.Run(how, func(t *testing.T) {
+			onAnOldLog(t, func(s *shop, old *oldFolder) {
+				s.cfg.Cluster.Transports = []client.Transport{busySearch{s.cfg.Cluster.Transports[0], time.Now().Add(busyFor)}}
+				replica := s.another()
+				time.Sleep(time.Second)
+				paid := old.take("paid", outbox.Committed)
+				replica.pay(namedNow("new"))
+				time.Sleep(25 * time.Second)
+				replica.restart()
+				replica.pay(paid)
+				replica.wantPaid("paid", "new")
+			})
+		})
+	}
+}
+
+func TestAVoidThatWaitedForLevel4DoesNotCancelWhatAnOldIDHasPaid(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		replica := s.another()
+		time.Sleep(time.Second)
+		name := old.take("paid", outbox.Waiting)
+		_, err := replica.Cancel(name)
+		must(s.t, err)
+		time.Sleep(10 * time.Second)
+		old.send(7)
+		s.log.Upgrade()
+		replica.wantPaid("paid")
+		if got, err := replica.Get(name); err != nil || got.State != outbox.TooOld {
+			s.t.Fatalf("it says %+v, %v", got, err)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 )
@@ -47,8 +48,11 @@ type sender struct {
 	// screening lets transfers and voids take turns at screenOldOutboxes.
 	screening     chan struct{}
 	screenAgainAt time.Time
-	// These are only for screen. They are the folders whose old IDs it has seen, and nil until it has met a fast clock.
-	oldTags         [][3]byte
+	// searched is what searchSkipped has last been through, and searchesSkipped means that it is taking long.
+	searched        search
+	searchesSkipped atomic.Bool
+	// These are only for screen. They are the last old IDs that it has seen, and nil until it has met a fast clock.
+	oldIDs          []api.ID
 	lastOldPayments map[digest]bool
 
 	newTransfer, newVoid, voidsChanged, newEpoch chan struct{}

@@ -85,6 +85,9 @@ func (o *Outbox) Status() Status {
 	if o.sender.oldOutboxRuns.Load() {
 		report(errOldOutboxRuns)
 	}
+	if o.sender.searchesSkipped.Load() {
+		report(errSearchesSkipped)
+	}
 	if o.sender.awaitsOthers.Load() && held.Waiting+held.Cancelling > 0 {
 		report(errOthersResend)
 	}

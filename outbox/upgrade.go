@@ -29,6 +29,8 @@ type upgrade struct {
 	CheckedAt uint64 `json:"checked_at,omitempty"`
 	// Unscreened is the first position that screenOldOutboxes has yet to search. It is zero if there is no need.
 	Unscreened uint64 `json:"unscreened,omitempty"`
+	// Skipped is what it has passed over.
+	Skipped skipped `json:"skipped,omitzero"`
 	// TookOver is the log's api.Info.UpgradedAt, once the rows allow for what was paid until then.
 	TookOver time.Time `json:"took_over,omitzero"`
 	// The unnamed rows through Withheld were accepted before the log's upgrade.

@@ -22,6 +22,16 @@ func (s *sender) noteLevel(info api.Info) {
 	}
 }
 
+// askForLevel rests if the log still takes no voids.
+func (s *sender) askForLevel(ctx context.Context) error {
+	if info, err := s.client.Info(ctx); err == nil && info.Level >= voidLevel && info.Epoch == s.store.summary().Epoch {
+		s.noteLevel(info)
+	} else { // watchLog deals with an error
+		pause.For(ctx, retryAfterError)
+	}
+	return ctx.Err()
+}
+
 // writeVoids has each void count in the outbox's reports until it has committed or the call has ended.
 func (s *sender) writeVoids(ctx context.Context, voids ...*takenRow) error {
 	s.voiding.Add(int64(len(voids)))
@@ -52,13 +62,17 @@ func (s *sender) sendVoids(ctx context.Context) error {
 		await(ctx, s.newVoid)
 		return nil
 	}
-	if before := s.cancellations.Load(); s.takesVoids() && s.believesStopped() && s.store.summary().Upgrade.Unscreened != 0 {
-		if err := s.screenOldOutboxes(ctx); err != nil || s.cancellations.Load() != before { // some may have been given up
+	screened := s.takesVoids()
+	if before := s.cancellations.Load(); screened {
+		if err := s.screenOldOutboxes(ctx, takenRows); err != nil || s.cancellations.Load() != before { // some may have been given up
 			return err
 		}
 	}
 	if takenRows, err = s.spareVoids(ctx, takenRows); err != nil || len(takenRows) == 0 {
 		return err
+	}
+	if !screened { // an old ID could yet pay one of them, and then its void would commit unchecked
+		return s.askForLevel(ctx)
 	}
 	switch err = s.writeVoids(ctx, takenRows...); {
 	case endsEpoch(err):

@@ -31,6 +31,11 @@ func Question(after time.Time, tag, level uint32) (id api.ID) {
 	return id
 }
 
+// After returns the time in a question.
+func After(question api.ID) time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(question[:]) >> 16))
+}
+
 // IsQuestion reports whether Question made an ID for a validator of this release.
 func IsQuestion(id api.ID) bool { return string(id[8:13]) == ofLater+magic }
 

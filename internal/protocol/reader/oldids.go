@@ -31,8 +31,9 @@ func (r *Reader) FindOldID(g *state.Gateway, question api.ID, from uint64) (foun
 	}
 	// Old IDs come in rows, and a search is charged for its time, so it looks at the nearest records first.
 	page := api.Page{Next: from, Last: from}
+	filter := api.Filter{Gateway: g.Name, CreatedSince: oldids.After(question), IncludeUndated: true} // as a renewed ID is
 	for limit := 1; limit <= searchedRecords && err == nil && found.Position == 0 && page.Next <= page.Last; limit *= 32 {
-		page, err = r.Scan(page.Next, limit, api.Filter{Gateway: g.Name}, func(stored *api.Record) {
+		page, err = r.Scan(page.Next, limit, filter, func(stored *api.Record) {
 			if found.Position == 0 && oldids.Answers(question, stored.ID) {
 				found = api.Record{Position: stored.Position, Time: stored.Time, Gateway: g.Name, ID: stored.ID, Payload: []byte{}, Signature: []byte{}}
 			}
