@@ -158,8 +158,12 @@ func setUsed(path string, used bool) error {
 	return errors.Join(err, dir.SyncDir(), dir.Close())
 }
 
-func removeFiles(folder disk.FS, unwanted func(name string) bool) error {
+// removeFiles looks for the holder after the listing, so that has none of a successor's files.
+func removeFiles(folder *folder, unwanted func(name string) bool) error {
 	names, err := folder.List()
+	if err == nil {
+		err = folder.holder.check()
+	}
 	for _, name := range names {
 		if err == nil && unwanted(name) {
 			err = folder.Remove(name)

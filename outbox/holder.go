@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,7 +19,7 @@ import (
 
 // A network file system may keep a lock to the host that took it, and still report success. So an outbox on one
 // also keeps rewriting a file of its own. Another that starts takes the folder only if that file lies still, and then
-// deletes it. An outbox whose file is gone stops before its next answer, in case it was only paused.
+// deletes it. An outbox whose file is gone stops before its next answer or removal, in case it was only paused.
 
 const (
 	holderPrefix = "holder-"
@@ -109,6 +110,19 @@ func (h *holder) check() error {
 		return fmt.Errorf("an outbox on another host may have taken the folder: %w", err)
 	}
 	return f.Close()
+}
+
+// reserve makes a file that must not exist yet. An outbox that was paused would otherwise empty its successor's.
+func (h *holder) reserve(name string) error {
+	if h == nil {
+		return nil
+	}
+	f, err := os.OpenFile(filepath.Join(filepath.Dir(h.path), name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return cmp.Or(h.check(), err)
+	}
+	// Whoever takes the folder from now on finds the file, and gives its own a higher number.
+	return errors.Join(f.Close(), h.check())
 }
 
 func (h *holder) release() error {
