@@ -23,6 +23,7 @@ func (n *Node) tendOutboxes(now time.Time) {
 	n.copyReports(now)
 	if n.outboxes.Due(now) {
 		n.outboxes.Summarize(now, n.outboxesSituation(), n.gatewayName)
+		n.upkeep.SpareBacklogs(n.outboxes.Backlogs())
 	}
 }
 

@@ -44,6 +44,7 @@ type summary struct {
 	// The last times, since the origin, at which no gateway could send, and at which some had to pause.
 	stoppedAt, pausedAt time.Duration
 	all, withoutLargest trend
+	backlogs            *map[uint32]int64
 }
 
 // pass is one walk over the counted gateways, which may take many steps.
@@ -54,6 +55,7 @@ type pass struct {
 	// silent is as largest, for the gateways that the totals leave out.
 	silent         []sum
 	silentGateways int
+	backlogs       map[uint32]int64
 }
 
 // trend is a total's recent values, oldest first.
@@ -86,7 +88,11 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 		}
 		gateway, last := t.counted[p.next], len(t.counted)-1
 		sending, stopped := sum{gateway: gateway}, sum{gateway: gateway}
+		several := len(t.others[gateway]) > 0
 		for r := range t.rows(gateway) {
+			if several {
+				p.noteBacklog(gateway, r, present)
+			}
 			if s.isSilent(r, at) {
 				r.flags |= silent
 				stopped.add(r, present)
@@ -113,6 +119,9 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 		}
 	}
 	s.follow(at, &status)
+	if s.backlogs = nil; p.backlogs != nil {
+		s.backlogs = new(p.backlogs)
+	}
 	s.status, s.pass, s.due = status, pass{}, now.Add(summarizeEvery)
 }
 

@@ -30,6 +30,9 @@ const (
 	trimPatience, quietPatience = 30 * time.Second, time.Second
 )
 
+// SpareBacklogs takes the next ids.Plan.Backlogs.
+func (u *Upkeep) SpareBacklogs(backlogs *map[uint32]int64) { u.indexing.backlogs = backlogs }
+
 // planSealing has the index prepare for a retention's trims, from records that are still in
 // memory. Tombstones cost next to nothing. Whole IDs wait for the end of a rush if they can.
 func (u *Upkeep) planSealing(now time.Time, s *Situation) {
@@ -43,6 +46,9 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		Hold:       now.Sub(u.rushedAt) < holdAfterRush,
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
+	}
+	if !s.ShortOfSpace {
+		plan.Backlogs = x.backlogs
 	}
 	if s.Horizon > cluster.GetHorizon().GetPosition() { // a peer has told of it
 		plan.HorizonMilli = u.options.State.Date().UnixMilli

@@ -163,13 +163,13 @@ func (x *Index) installUsable() (installed bool, err error) {
 	return installed, err
 }
 
-// installStaged puts a staged run to use. One that is damaged or misdated is made again from the log.
+// installStaged puts a staged run to use. One that is damaged or has too high a limit is made again from the log.
 func (x *Index) installStaged(at int) error {
 	a := &x.worker.ahead
 	s := a.staged[at]
 	a.staged = slices.Delete(a.staged, at, at+1)
 	r, err := x.readRunNamed(s, s.stagedName())
-	if err == nil && !x.misdated(r) {
+	if err == nil && !x.misdated(r) && !x.passesBacklog(r) {
 		r.name = s.fileName()
 		if err = x.publish(s.stagedName(), r.name); err == nil {
 			x.install(r)

@@ -7,6 +7,9 @@ type Plan struct {
 	// by HorizonMilli. No record up to there may be readable.
 	Horizon      uint64
 	HorizonMilli int64
+	// Backlogs, unless nil, has a time for some gateways, in Unix milliseconds. Their IDs
+	// from then on are kept whole, so that no limit passes a write that still waits.
+	Backlogs *map[uint32]int64
 	// RunBytes, unless zero, has Work make a primary run of about every so many bytes of
 	// records before Seal asks for it. The log must hold all that the index covers.
 	RunBytes int
@@ -26,6 +29,15 @@ func (p *Plan) kindAhead() kind {
 		return tombstone
 	}
 	return sealed
+}
+
+// spares reports whether a key must be kept for its gateway's backlog.
+func (p *Plan) spares(k sortKey) bool {
+	if p.Backlogs == nil {
+		return false
+	}
+	since, ok := (*p.Backlogs)[k.gateway]
+	return ok && int64(k.high>>16) >= since
 }
 
 // SetPlan replaces the plan.

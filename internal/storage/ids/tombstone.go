@@ -3,6 +3,7 @@ package ids
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -81,6 +82,25 @@ func (x *Index) misdated(r *run) bool {
 	return datedAfter(r.highest, max(x.plan.Load().HorizonMilli, 0)-clockSlackMillis)
 }
 
+// passesBacklog reports that a tombstone was made ahead, and has a limit over a write that still waits.
+func (x *Index) passesBacklog(r *run) bool {
+	plan := x.plan.Load()
+	if r.kind != tombstone || plan.Backlogs == nil {
+		return false
+	}
+	c := x.newCursor(piece{run: r, extent: r.extent}, 1)
+	defer c.release()
+	for _, gateway := range slices.Sorted(maps.Keys(*plan.Backlogs)) {
+		if !plan.spares(sortKey{high: r.highest, gateway: gateway}) {
+			continue
+		}
+		if l := c.limit(gateway); plan.spares(sortKey{l.high, l.low, gateway}) {
+			return true
+		}
+	}
+	return false
+}
+
 // tombstoneCollector needs the payloads only of the records that it keeps.
 type tombstoneCollector struct {
 	*secret
@@ -116,7 +136,7 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 		if position <= plan.Horizon { // whose date may be the present, which no limit may pass
 			unixMilli = min(unixMilli, plan.HorizonMilli-clockSlackMillis)
 		}
-		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) {
+		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) || position <= plan.Horizon && plan.spares(k) {
 			keep = append(keep, position)
 		} else if forget = append(forget, k); len(forget) == batchKeys {
 			c.raise(forget)
@@ -155,6 +175,7 @@ type forgetter struct {
 	stream
 	*secret
 	unixMilli int64
+	plan      *Plan
 	// These are of the gateway that is passing. Its limit may yet rise above the voids.
 	gateway uint32
 	limit   limit
@@ -168,7 +189,7 @@ type forgetter struct {
 const maxHeldVoids = 1 << 16
 
 func (x *Index) newForgetter(sources tiling, unixMilli int64) *forgetter {
-	return &forgetter{stream: x.newMerger(sources, sortKey{}), secret: &x.secret, unixMilli: unixMilli}
+	return &forgetter{stream: x.newMerger(sources, sortKey{}), secret: &x.secret, unixMilli: unixMilli, plan: x.plan.Load()}
 }
 
 func (f *forgetter) next() (e *entry, wanted, ok bool) {
@@ -190,10 +211,10 @@ func (f *forgetter) next() (e *entry, wanted, ok bool) {
 
 func (f *forgetter) take(e entry) {
 	switch f.gateway = e.gateway; {
-	case e.isLimit() || forgettable(e.sortKey, f.unixMilli) && !f.isVoid(e.sortKey, e.digest):
+	case e.isLimit() || forgettable(e.sortKey, f.unixMilli) && !f.isVoid(e.sortKey, e.digest) && !f.plan.spares(e.sortKey):
 		f.limit = f.limit.raisedTo(e.highest())
 		f.voids = slices.DeleteFunc(f.voids, func(void entry) bool { return f.limit.holds(void.sortKey) })
-	case forgettable(e.sortKey, f.unixMilli) && len(f.voids) < maxHeldVoids:
+	case forgettable(e.sortKey, f.unixMilli) && f.isVoid(e.sortKey, e.digest) && len(f.voids) < maxHeldVoids:
 		f.voids = append(f.voids, e)
 	default:
 		f.ready, f.voids = append(append(f.ready, f.voids...), e), f.voids[:0]

@@ -198,3 +198,31 @@ func TestNoLimitFromTheLogPassesTheHorizonsDate(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLimitPassesAGatewaysBacklog(t *testing.T) {
+	for _, from := range []string{"the log", "a tombstone made ahead", "a sealed run"} {
+		n := newNode(t, newHistory(), Options{Span: 64})
+		for range 20 {
+			n.history.commitNow(1, -60_000)
+			n.history.commitNow(2, -60_000)
+			n.history.commitNow(3, -60_000)
+		}
+		since := dateAt(30) - 60_000
+		plan := Plan{Backlogs: &map[uint32]int64{1: since + 60_000, 3: since}, Tombstones: from != "a sealed run"}
+		if from == "a sealed run" {
+			n.sealAndTrim(60)
+		} else if from == "a tombstone made ahead" {
+			n.SetPlan(Plan{RunBytes: 1, Tombstones: true})
+			n.settle(Idle)
+		}
+		n.history.horizon = 60
+		n.learnHorizon(plan)
+		n.sealAndTrim(60)
+		n.settle(Idle)
+		waiting := func(gateway uint32) record.Key { return record.Key{Gateway: gateway, ID: timedID(uint64(since), 0, 0)} }
+		if n.open(); n.isUndecided(waiting(3)) || !n.isUndecided(waiting(2)) || !n.isUndecided(n.history.key(3)) {
+			t.Errorf("from %s, the limits are wrong", from)
+		}
+		n.checkEvery(1)
+	}
+}
