@@ -8,7 +8,7 @@ A model that had not written the changes judged them. It read each change to an 
 | --- | --- | --- |
 | The fixed scripts `outage-uses-up-the-wait-for-voids`, `unsettled-omits-an-outbox-whose-backlog-was-refused` and `new-outbox-voids-a-paid-transfer-after-a-restore` | With `need_pace`, a run that misses its fault counts as fixed. That call was meant for open bugs, so there is no good reason. | Stage the race, and use `need`. |
 | `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` | It forbade any search of the log. The fix needs one, but that is no reason to have no bound. It gained a check that the paid name has no void. | Count the searches again, and bound them. |
-| `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` | A sale that got 410 no longer needs a void, since the outbox sends none when its search cannot tell. Its other changes are stricter. | Demand the void whenever the search can tell. `TestNoVoidIsSentForWhatAnOldIDHasPaid` does so on a fake log. |
+| `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` | A sale that got 410 no longer needs a void, since the outbox sends none when its search cannot tell. Its other changes are stricter. | Done: it demands the void again. |
 | `TestATransferThatIsTooOldBecauseItWasPaidIsNotVoidedAfterARestore` | It looks with `Get`, not `Wait`. Its old form failed at `aaf12b2c`, so the change hid [a new bug](bugs/get-that-waits-voids-a-paid-transfer.md). That is fixed for `GET`. Go's `Wait` may still call for the void, and says so. | Look with `Watch`. |
 | `TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt` | A stale commit on a new connection need not be refused. Its old form failed at `77a9d298`, which undid half of a fix. | Fix [the open bug](bugs/reconnected-kafka-client-undoes-a-move-back.md), and restore the case. |
 

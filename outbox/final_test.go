@@ -232,3 +232,17 @@ func TestANewOutboxCallsNoTransferCancelledThatAnOldIDHasPaid(t *testing.T) {
 		}
 	})
 }
+
+func TestANameThatIsTurnedDownDoesNotCountAsCancelled(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cancel("cancelled")
+		s.drain()
+		wantRefusal(s.t, api.TooOld)(s.Put(outbox.Name{Reference: "aged", Created: time.Unix(1, 0)}, []byte("aged")))
+		for range 2 {
+			if got := s.Status(); got.Cancelled != 1 || len(got.Problems) > 0 {
+				s.t.Fatalf("the status is %+v", got)
+			}
+			s.restart()
+		}
+	})
+}

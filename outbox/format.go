@@ -84,6 +84,8 @@ type tally struct {
 	Lost       int64 `json:"lost,omitempty"`
 	TooOld     int64 `json:"too_old,omitempty"`
 	Bytes      int64 `json:"bytes,omitempty"`
+	// Unaccepted counts those of Cancelled that callers see as TooOld.
+	Unaccepted int64 `json:"unaccepted,omitempty"`
 }
 
 func (t *tally) of(state State) *int64 {
@@ -108,6 +110,9 @@ func (t *tally) count(r record, sign int64) {
 	if state := r.state(); state != "" {
 		*t.of(state) += sign
 		t.Bytes += sign * rowSize(len(r.reference()), r.payloadBytes())
+		if state == Cancelled && !r.key().inherited() && r.has(unacceptedBit) {
+			t.Unaccepted += sign
+		}
 	}
 }
 
@@ -115,7 +120,7 @@ func (t *tally) subtract(part tally) {
 	for _, state := range codedStates[1:] {
 		*t.of(state) -= *part.of(state)
 	}
-	t.Bytes -= part.Bytes
+	t.Bytes, t.Unaccepted = t.Bytes-part.Bytes, t.Unaccepted-part.Unaccepted
 }
 
 func (t *tally) rows() int64 {

@@ -167,7 +167,7 @@ func TestAPutIsTurnedDownOnlyIfItIsKnownToBeTooOld(t *testing.T) {
 		if got, err := put(other, "paid", nearly); err != nil || got.State != outbox.Committed {
 			s.t.Errorf("the repeat of a paid transfer got %+v, %v", got, err)
 		}
-		if wantRefusal(s.t, api.TooOld)(put(other, "unpaid", nearly)); other.Status().Cancelled != 1 || len(s.log.Payloads()) != 1 {
+		if wantRefusal(s.t, api.TooOld)(put(other, "unpaid", nearly)); other.Status().Cancelled != 0 || len(s.log.Records()) != 2 || len(s.log.Payloads()) != 1 {
 			s.t.Errorf("the status is %+v", other.Status())
 		}
 

@@ -172,7 +172,8 @@ func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
 		err := p.store.do(func(t *tx) {
 			open = t.search(rowKey{}, 1, func(c *chunk) bool { return c.Cancelling > 0 && len(c.Payloads) > 0 && !later(c.First, b.through) },
 				func(r record) bool {
-					return r.state() == Cancelling && r.payloadBytes() > 0 && !later(r.key(), b.through) && !t.holdsVoid(r)
+					return r.state() == Cancelling && r.payloadBytes() > 0 && !later(r.key(), b.through) && !t.holdsVoid(r) &&
+						(!p.slowSearch.stands.Load() || !t.needsSearch(r))
 				})
 		})
 		if err != nil || len(open) == 0 {

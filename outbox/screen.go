@@ -49,7 +49,7 @@ func (s *sender) screenOldOutboxes(ctx context.Context, rows []*takenRow) error 
 		return nil
 	}
 	late, last := earliestLate(rows), s.takesVoids()
-	if (!last || s.store.summary().Upgrade.Unscreened != 0) && !(late.IsZero() && time.Now().Before(s.screenAgainAt)) {
+	if due := !late.IsZero() || !time.Now().Before(s.screenAgainAt); due && (!last || s.store.summary().Upgrade.Unscreened != 0) {
 		if err := s.screenNewRecords(ctx, last); err != nil {
 			return err
 		}

@@ -177,3 +177,47 @@ func TestAVoidThatWaitedForLevel4DoesNotCancelWhatAnOldIDHasPaid(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyLogLeavesNoNameTooOldWithoutItsVoid(t *testing.T) {
+	for how, busyFor := range map[string]time.Duration{"below level 4": 10 * time.Minute, "at level 4": 13 * time.Minute} {
+		t.Run(how, func(t *testing.T) {
+			onAnOldLog(t, func(s *shop, _ *oldFolder) {
+				name := namedNow("sale")
+				s.cfg.Cluster.Transports = []client.Transport{busySearch{s.cfg.Cluster.Transports[0], time.Now().Add(busyFor)}}
+				replica := s.another()
+				time.Sleep(time.Second)
+				replica.pay(name)
+				if time.Sleep(10 * time.Minute); replica.Status().Cancelling != 1 {
+					s.t.Fatalf("the status is %+v", replica.Status())
+				}
+				s.log.Upgrade()
+				time.Sleep(5 * time.Minute)
+				if wantRefusal(s.t, api.TooOld)(replica.Put(name, []byte("sale"))); len(s.log.Records()) != 1 {
+					s.t.Fatalf("the log holds %+v", s.log.Records())
+				}
+			})
+		})
+	}
+}
+
+func TestASearchThatNeverEndsHoldsUpOnlyItsOwnNameAndOnlyUntilLevel5(t *testing.T) {
+	onAnOldLog(t, func(s *shop, _ *oldFolder) {
+		name := namedNow("sale")
+		s.cfg.Cluster.Transports = []client.Transport{endlessSearch{s.cfg.Cluster.Transports[0]}}
+		s.log.Upgrade()
+		time.Sleep(time.Second)
+		replica := s.holdElsewhere(name)
+		replica.open()
+		replica.pay(namedNow("later"))
+		replica.wantPaid("later")
+		if got, err := replica.Put(name, []byte("sale")); err != nil || got.State != outbox.Cancelling {
+			s.t.Fatalf("it says %+v, %v", got, err)
+		}
+		replica.wantProblem("no final answer yet")
+		s.log.Raise()
+		time.Sleep(2 * time.Minute)
+		if wantRefusal(s.t, api.TooOld)(replica.Put(name, []byte("sale"))); len(s.log.Records()) != 2 {
+			s.t.Fatalf("the log holds %+v", s.log.Records())
+		}
+	})
+}

@@ -51,6 +51,7 @@ type sender struct {
 	// searched is what searchSkipped has last been through, and searchesSkipped means that it is taking long.
 	searched        search
 	searchesSkipped atomic.Bool
+	slowSearch      slowSearch
 	// These are only for screen. They are the last old IDs that it has seen, and nil until it has met a fast clock.
 	oldIDs          []api.ID
 	lastOldPayments map[digest]bool

@@ -20,7 +20,7 @@ type Status struct {
 	LogID api.LogID `json:"log_id,omitzero"`
 	Epoch uint64    `json:"epoch,omitempty"`
 
-	// These count the references that it remembers, by their state.
+	// These count the references that it remembers, by their state. A name that was turned down as it came is in none.
 	Waiting    int64 `json:"waiting"`
 	Committed  int64 `json:"committed"`
 	Cancelling int64 `json:"cancelling"`
@@ -55,7 +55,7 @@ func (o *Outbox) Status() Status {
 	held, attempts := o.store.summary(), o.sender.gateway.Stats()
 	status := Status{
 		Gateway: held.Gateway, Source: o.store.source(), LogID: held.LogID, Epoch: held.Epoch,
-		Waiting: held.Waiting, Committed: held.Committed, Cancelling: held.Cancelling, Cancelled: held.Cancelled,
+		Waiting: held.Waiting, Committed: held.Committed, Cancelling: held.Cancelling, Cancelled: held.Cancelled - held.Unaccepted,
 		Conflict: held.Conflict, Lost: held.Lost, TooOld: held.TooOld,
 		OldestWaitingMS: held.oldestAge().Milliseconds(),
 		Bytes:           held.Bytes, MaxBytes: o.cfg.MaxBytes, Pace: attempts.Pace,
@@ -84,6 +84,9 @@ func (o *Outbox) Status() Status {
 	}
 	if o.sender.oldOutboxRuns.Load() {
 		report(errOldOutboxRuns)
+	}
+	if o.sender.slowSearch.stands.Load() && held.Cancelling > 0 {
+		report(errSearchIsSlow)
 	}
 	if o.sender.searchesSkipped.Load() {
 		report(errSearchesSkipped)

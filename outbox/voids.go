@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -22,14 +23,22 @@ func (s *sender) noteLevel(info api.Info) {
 	}
 }
 
-// askForLevel rests if the log still takes no voids.
-func (s *sender) askForLevel(ctx context.Context) error {
-	if info, err := s.client.Info(ctx); err == nil && info.Level >= voidLevel && info.Epoch == s.store.summary().Epoch {
-		s.noteLevel(info)
-	} else { // watchLog deals with an error
-		pause.For(ctx, retryAfterError)
+// awaitVoidLevel returns once the log takes voids, or there is a new one to look at.
+func (s *sender) awaitVoidLevel(ctx context.Context) error {
+	for !s.takesVoids() {
+		select {
+		case <-s.newVoid:
+			pause.For(ctx, askLogEvery)
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryAfterError):
+		}
+		if info, err := s.client.Info(ctx); err == nil && info.Epoch == s.store.summary().Epoch { // watchLog deals with any other
+			s.noteLevel(info)
+		}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // writeVoids has each void count in the outbox's reports until it has committed or the call has ended.
@@ -50,8 +59,11 @@ func (s *sender) sendVoids(ctx context.Context) error {
 		return ctx.Err()
 	}
 	var takenRows []*takenRow
+	putOff := time.Until(s.slowSearch.againAt)
 	err := s.store.do(func(t *tx) {
-		due := func(r record) bool { return r.state() == Cancelling && !t.holdsVoid(r) }
+		due := func(r record) bool {
+			return r.state() == Cancelling && !t.holdsVoid(r) && (putOff <= 0 || !t.needsSearch(r))
+		}
 		for _, r := range t.search(rowKey{}, min(s.takeLimit(), stepRows), func(c *chunk) bool { return c.Cancelling > 0 }, due) {
 			takenRows, t.Binding.Disowned = append(takenRows, &takenRow{row: r, Entry: client.Entry{ID: r.logID(), Void: true}}), false
 		}
@@ -59,7 +71,15 @@ func (s *sender) sendVoids(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if len(takenRows) == 0 {
-		await(ctx, s.newVoid)
+		var again <-chan time.Time
+		if putOff > 0 {
+			again = time.After(putOff)
+		}
+		select {
+		case <-s.newVoid:
+		case <-again:
+		case <-ctx.Done():
+		}
 		return nil
 	}
 	screened := s.takesVoids()
@@ -68,11 +88,12 @@ func (s *sender) sendVoids(ctx context.Context) error {
 			return err
 		}
 	}
-	if takenRows, err = s.spareVoids(ctx, takenRows); err != nil || len(takenRows) == 0 {
+	taken := len(takenRows)
+	if takenRows, err = s.spareVoids(ctx, takenRows); err != nil || len(takenRows) == 0 || !screened && len(takenRows) < taken {
 		return err
 	}
 	if !screened { // an old ID could yet pay one of them, and then its void would commit unchecked
-		return s.askForLevel(ctx)
+		return s.awaitVoidLevel(ctx)
 	}
 	switch err = s.writeVoids(ctx, takenRows...); {
 	case endsEpoch(err):

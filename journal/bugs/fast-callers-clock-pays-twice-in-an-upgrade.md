@@ -25,3 +25,7 @@ A repeat that arrives after its own date looks exactly like a new sale with an e
 ## Cost
 
 A gateway with a wrong clock waits up to 20 s once, and for a day a new sale with an old payload is `too_old`.
+
+## Why the late repeat stays open
+
+A new replica sees the same requests and the same log in two cases: a repeat from a fast clock, and a new sale from a right clock with an earlier sale's payload. An old ID says nothing of its reference, and an old row nothing of its caller's time, so no folder can bar the derived ID either. Turning both down would make a caller who keeps the manual's rule find that payload in the log, and drop an unpaid sale. The promise assumes that a transfer is dated before the upgrade that follows it.

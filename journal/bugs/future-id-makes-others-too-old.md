@@ -25,3 +25,7 @@ A sealed ID has no date of commit, so one whose date lies between its commit and
 ## Cost
 
 Such an ID is kept until a later merge.
+
+## Why the sealed ID stays open
+
+An honest write of the same date would raise the limit as far, and the answer is safe. Without a date in each sealed ID, the only rule left is to keep every ID that is dated after the previous horizon, which is nearly all of them. Backlogs of gateways with several outboxes are now [spared](horizon-passes-a-reported-backlog.md).

@@ -19,3 +19,7 @@ Fix: below level 4, store such a name as given up and answer 202, so that later 
 ## What was tried
 
 A folder that the log showed to be the only old one answered 410 at once. A replica that had started earlier on an empty folder then paid the name too, so that was undone; see name-that-got-410-in-an-upgrade-is-paid-by-a-new-replica. Below level 4 only a payment can take an ID, and paying is unsafe if an idle old folder holds the sale.
+
+## Why no answer is safe
+
+Below level 4 a folder cannot tell three cases apart. It is the only one. Or the sale waits in another old folder, which will pay it under an old ID. Or it waits in a new replica that started earlier and is cut off. Paying is wrong in the second case, and 410 in the third, and validators of 0.4.0 have nothing that could bar an ID. Only the operator's word could end the wait, so it stays.

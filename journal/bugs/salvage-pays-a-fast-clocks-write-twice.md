@@ -23,3 +23,7 @@ The manifest's summaries of times outlive the records, so the limit now reaches 
 ## Cost
 
 The summaries name no gateway. So one lost ID that is dated ahead makes every gateway's unsent or undone IDs up to that time `too_old`.
+
+## Why a range would not do
+
+Once its date has come, the retry of a lost ID looks like any gateway's new write. For a clock that was a day fast, the range is the whole next day, and barring it stops every gateway for that day. Barring it only while its IDs are ahead would make `too_old` untrue later. A fix needs the backup to keep such IDs twice, or to name their gateways, which is a new format and cannot help backups that exist.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -168,6 +169,7 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 			paidAt[string(r.Payload)] = r.Position
 		}
 	}
+	voided := maps.Clone(voids)
 	// Only a name from before the upgrade that is not paid may have a void under its derived ID.
 	excuseVoid := func(name outbox.Name) {
 		if id, _ := api.DeriveID(name.Reference, name.Created); !name.Created.After(upgraded) && paidAt[name.Reference] == 0 {
@@ -187,6 +189,9 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 			if at == 0 && early && first != 0 && !missed && o.insist(http.MethodPut, name) == http.StatusGone {
 				if missed = true; first == http.StatusAccepted {
 					tooOld++
+				}
+				if id, _ := api.DeriveID(name.Reference, name.Created); !voided[id] {
+					t.Errorf("%s got 410, and has no void", name.Reference)
 				}
 				excuseVoid(name)
 			} else if at == 0 && (status == http.StatusOK || status == http.StatusAccepted) {

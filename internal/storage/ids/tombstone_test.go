@@ -209,9 +209,10 @@ func TestNoLimitPassesAGatewaysBacklog(t *testing.T) {
 		}
 		since := dateAt(30) - 60_000
 		plan := Plan{Backlogs: &map[uint32]int64{1: since + 60_000, 3: since}, Tombstones: from != "a sealed run"}
-		if from == "a sealed run" {
+		switch from {
+		case "a sealed run":
 			n.sealAndTrim(60)
-		} else if from == "a tombstone made ahead" {
+		case "a tombstone made ahead":
 			n.SetPlan(Plan{RunBytes: 1, Tombstones: true})
 			n.settle(Idle)
 		}

@@ -155,6 +155,13 @@ func (l *Log) Upgrade() {
 	l.info.Level, l.info.UpgradedAt = 4, api.Time{Time: time.Now()}
 }
 
+// Raise follows Upgrade, and makes it a log of this release.
+func (l *Log) Raise() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.info.Level = 5
+}
+
 // Epoch returns the present one.
 func (l *Log) Epoch() uint64 {
 	l.mu.Lock()
