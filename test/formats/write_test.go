@@ -36,6 +36,7 @@ func TestWriteSamples(t *testing.T) {
 	writeArchive(t, set)
 	writeOutlines(t, set)
 	writeSplitBatch(t, set)
+	writeFields(t, set)
 }
 
 // writeFolders saves a data folder and a backup, and leaves the validator stopped.
