@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
@@ -51,7 +53,7 @@ func (s *sender) mayHaveOldIDs(ctx context.Context, rows []row) (_ []row, timedO
 	if all { // the old outboxes had stopped by then, so a new one may hold the name, and only a match spares its void
 		_, err = s.eachOldPayment(brief, search{after: first.Created.Add(-clocksDiffer)}, visit)
 	}
-	if err != nil && brief.Err() == nil {
+	if err != nil && brief.Err() == nil && !client.HasReason(err, api.LookupsBusy) {
 		return nil, false, err
 	}
 	timedOut = !all && err != nil

@@ -54,6 +54,8 @@ func sampleValue(field protoreflect.FieldDescriptor, zero protoreflect.Value) pr
 		return protoreflect.ValueOf([]byte{0xff})
 	case protoreflect.EnumNumber:
 		return protoreflect.ValueOfEnum(1)
+	case float64:
+		return protoreflect.ValueOf(0.5)
 	case int32:
 		return protoreflect.ValueOf(int32(n))
 	case uint32:
