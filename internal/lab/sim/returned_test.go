@@ -110,6 +110,34 @@ func TestFoldersThatListNewcomersWithNoVotesWaitForThose(t *testing.T) {
 	}
 }
 
+func TestALongTailOfAnOldTermOutweighsNoNewerMembers(t *testing.T) {
+	schedule(t, 3, func(w *world, deposed *machine, others []*machine) {
+		founders := slices.Clone(w.machines)
+		for _, m := range others {
+			m.backUp()
+		}
+		w.separate([]*machine{deposed}, never)
+		for range 40 {
+			w.submit(deposed.process, w.newWrite(w.load.gateways[0]).attempt())
+			w.pass(2 * ms)
+		}
+		w.pass(time.Second)
+		tail := deposed.process.said.LastIndex
+		w.stopForWork([]*machine{deposed})
+		added := w.grow(2)
+		if w.write(others[0], 1); tail < w.ledger.roster().Index {
+			w.failf("the schedule missed its mark: the tail ends at %d, before the growth at %d", tail, w.ledger.roster().Index)
+		}
+		w.blackOut(never)
+		for _, m := range others {
+			m.rollBack()
+		}
+		w.mend(w.machines)
+		w.cut(added, added, never, wire.Control, wire.Bulk)
+		w.expectNoCommit(founders[0])
+	}, listEveryPeer, func(p *plan) { p.bound.MaxBacklog = 3000 })
+}
+
 func TestOfTwoReplicasOneIsEnoughAfterAPowerCut(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, _ []*machine) {
 		for range 2 {

@@ -58,7 +58,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		} else if m.Name != n.options.Name {
 			pulse = nil
 		}
-		if wire.CompareEnds(pulse.GetApplied().Value(), n.raft.Last()) > 0 || wire.CompareEnds(pulse.GetFetched().Value(), n.raft.Last()) > 0 {
+		if n.lacksStateOf(pulse) {
 			a.ahead = m.Name
 		}
 		if wire.CompareEnds(pulse.GetLostCommit().Value(), n.raft.Last()) > 0 {
@@ -76,10 +76,21 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 			a.voteless = append(a.voteless, m.Name)
 		}
 	}
+	// The index of newer members says too little, since a tail of an old term may reach past it.
+	for _, p := range n.peers.Members(now) {
+		if n.isStranger(p.Name) && n.lacksStateOf(p.Pulse) {
+			a.ahead = p.Name
+		}
+	}
 	slices.Sort(strangers)
 	strangers = slices.DeleteFunc(slices.Compact(strangers), func(name string) bool { return !n.isStranger(name) || !n.isSilent(name) })
 	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, a.voteless)...)
 	return a
+}
+
+// lacksStateOf reports whether a peer's state holds an entry which this validator's log lacks.
+func (n *Node) lacksStateOf(pulse *wire.Pulse) bool {
+	return wire.CompareEnds(pulse.GetApplied().Value(), n.raft.Last()) > 0 || wire.CompareEnds(pulse.GetFetched().Value(), n.raft.Last()) > 0
 }
 
 func (n *Node) everListed(name string) bool {

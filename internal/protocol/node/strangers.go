@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -47,13 +48,16 @@ func (n *Node) isStranger(name string) bool {
 }
 
 // silentStrangers names those that have not shown that they know of no later members.
-// One that is believed brings its newer roster, which stops the election.
+// One that is believed brings its newer roster and state, which stop the election.
 func (n *Node) silentStrangers() []string {
 	return slices.DeleteFunc(n.strangers(), func(name string) bool { return !n.isSilent(name) })
 }
 
 func (n *Node) isSilent(stranger string) bool {
 	p := n.peers.Named(stranger)
+	if p != nil && p.In(api.PhaseRecovering) && n.peers.Roster().Member(stranger) != nil { // it has joined, and has yet to show how far it came
+		return true
+	}
 	return p == nil || p.Pulse == nil && (p.Ignored == nil || p.Ignored.Epoch == n.peers.Epoch() && p.Ignored.RosterIndex > n.peers.Roster().GetIndex())
 }
 
