@@ -118,7 +118,9 @@ func (r *round) further(a, b *Manifest) bool {
 	if a.Epoch == b.Epoch {
 		return a.End.Index > b.End.Index
 	}
-	return b.Epoch != r.cluster.Epoch && (a.Epoch == r.cluster.Epoch || r.shared(a) > r.shared(b))
+	// An epoch that was restored with all its history may have begun the archive earlier.
+	startsEarlier := a.Start.Position < b.Start.Position && r.shared(a) >= r.Start.Position
+	return b.Epoch != r.cluster.Epoch && (a.Epoch == r.cluster.Epoch || r.shared(a) > r.shared(b) || startsEarlier)
 }
 
 // shareChecked reports whether two manifests list the same objects as far as a trim may go.
