@@ -1,13 +1,17 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -31,34 +35,66 @@ type Backup struct {
 	// Stored hears of each new manifest, and whether it has pruned. Only then may it delete what that does not list.
 	Stored func(m *Manifest, pruned bool) error
 	Check
+
+	checked bool // in this Run
 }
 
 // Run checks a part of the backup, and then brings it up to the source's end.
 func (b *Backup) Run(ctx context.Context, source Source) error {
-	if before, ok := b.beforeVouch(ctx, source); ok {
-		if err := b.run(ctx, before); err != nil {
-			return err
-		}
+	b.checked = false
+	if err := b.followEpochs(ctx, source); err != nil {
+		return err
 	}
 	return b.run(ctx, source)
 }
 
-// beforeVouch is the source as far as a backup of an earlier epoch holds it, if that can be pruned.
-// In the new epoch it is a draft until it has caught up, and may lack the room for that.
-func (b *Backup) beforeVouch(ctx context.Context, source Source) (before Source, ok bool) {
-	if !b.Prune || b.Last == "" {
-		return source, false
+// followEpochs brings a backup of an earlier epoch as far as the entry that began the source's. It goes in stages, each with the state
+// at its end. Otherwise it would be a draft until it had caught up, and a draft can neither be pruned nor let retention make room.
+func (b *Backup) followEpochs(ctx context.Context, source Source) error {
+	epoch := source.State.Checkpoint.Cluster.Epoch
+	s, end := b.stateBefore(ctx, epoch)
+	if s == nil {
+		return nil
+	}
+	reached := stretch{through: end}
+	stage := func() error {
+		part := source
+		part.State, part.Applied, part.Commanded, part.AsOf = s.Snapshot(), record.Mark(reached.through), reached.through.Index, time.Time{}
+		reached = stretch{through: reached.through}
+		return b.run(ctx, part)
+	}
+	err := stage() // which checks that the log continues the backup, and prunes
+	for err == nil && s.Cluster().Epoch != epoch && s.Index() < source.Applied.Index {
+		var entries []*raftpb.Entry
+		if entries, err = source.Log.Entries(s.Index()+1, s.Index()+2, 0); err != nil {
+			return err
+		}
+		e := entries[0]
+		begins := state.EpochIn(e) != nil
+		if begins || reached.bytes >= b.Sizes.Round*b.Sizes.ObjectBytes {
+			err = stage()
+		}
+		if err == nil {
+			_, err = s.Apply(e)
+		}
+		if err = cmp.Or(err, reached.add(e)); err == nil && begins {
+			err = stage()
+		}
+	}
+	return err
+}
+
+// stateBefore is nil unless the backup ends in an earlier epoch. The run itself meets any damage.
+func (b *Backup) stateBefore(ctx context.Context, epoch uint64) (s *state.State, end Mark) {
+	if newest, err := Manifests(ctx, b.Bucket, 1); err != nil || newest[0] != b.Last { // an interrupted run may have left one of the next epoch
+		return nil, end
 	}
 	a, err := Open(ctx, b.Bucket, nil, b.Last)
-	if err != nil || a.Epoch == source.State.Checkpoint.Cluster.Epoch { // the run itself meets any damage
-		return source, false
+	if err != nil || a.Epoch == epoch {
+		return nil, end
 	}
-	last, err := a.StateAtEnd(ctx)
-	if err != nil {
-		return source, false
-	}
-	source.State, source.Applied, source.Commanded, source.AsOf = last.Snapshot(), record.Mark(a.End), a.End.Index, time.Time{}
-	return source, true
+	s, _ = a.StateAtEnd(ctx)
+	return s, a.End
 }
 
 func (b *Backup) run(ctx context.Context, source Source) error {
@@ -66,11 +102,11 @@ func (b *Backup) run(ctx context.Context, source Source) error {
 		Uploader: &Uploader{Name: "the cluster", Sizes: b.Sizes, OnMend: func(error) { b.Repaired++ }}, Source: source, store: store{b.Bucket},
 		cluster: source.State.Checkpoint.Cluster, setting: &wire.Archive{Progress: &wire.ArchiveProgress{Manifest: b.Last}}, isBackup: true,
 	}
-	var checked, pruned bool
+	var pruned bool
 	var savedBefore *SavedIDs
 	return r.catchUp(ctx, func() (err error) {
-		if r.Sizes = b.Sizes; !checked {
-			checked, err = true, b.check(ctx, r)
+		if r.Sizes = b.Sizes; !b.checked {
+			b.checked, err = true, b.check(ctx, r)
 			b.InDoubt = b.InDoubt || err != nil && ctx.Err() == nil
 		}
 		if err == nil && b.Prune {

@@ -133,6 +133,9 @@ func (r *run) catchUp(ctx context.Context) error {
 	if err := r.holdRetention(ctx); err != nil {
 		return err
 	}
+	if r.held != nil && r.held.Epoch != r.cluster.epoch {
+		r.label.Draft = "" // it has promised nothing, and may take the room that a prune needs
+	}
 	b := &archive.Backup{
 		Bucket: r.Objects, Sizes: r.Sizes, Last: cmp.Or(r.label.Draft, r.label.Manifest), Prune: r.Prune, Room: r.room,
 		Check: archive.Check{Laps: r.label.Checks, Bytes: max(checkFactor*r.label.Added, cmp.Or(r.LeastCheckBytes, leastCheckBytes))},
