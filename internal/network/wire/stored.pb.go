@@ -677,8 +677,7 @@ type Cluster struct {
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
 	Removed []string `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
-	// These three are from level 5 on.
-	RemovedLately []string        `protobuf:"bytes,160,rep,name=removed_lately,json=removedLately,proto3" json:"removed_lately,omitempty"` // those of the removed that left at that level
+	// These two are from level 5 on.
 	Passes        []*Pass         `protobuf:"bytes,161,rep,name=passes,proto3" json:"passes,omitempty"`                                    // the latest, oldest first
 	PassIsNew     bool            `protobuf:"varint,162,opt,name=pass_is_new,json=passIsNew,proto3" json:"pass_is_new,omitempty"`          // no validator has been removed since the last was made
 	Starts        []*Start        `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                     // the last that was admitted under each Raft ID; from level 4 on
@@ -925,13 +924,6 @@ func (x *Cluster) GetArchive() *Archive {
 func (x *Cluster) GetRemoved() []string {
 	if x != nil {
 		return x.Removed
-	}
-	return nil
-}
-
-func (x *Cluster) GetRemovedLately() []string {
-	if x != nil {
-		return x.RemovedLately
 	}
 	return nil
 }
@@ -3232,7 +3224,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xd1\v\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xa9\v\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -3272,8 +3264,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12%\n" +
 	"\x0ekeys_suspended\x18K \x01(\bR\rkeysSuspended\x12,\n" +
 	"\aarchive\x18J \x01(\v2\x12.weir.wire.ArchiveR\aarchive\x12\x18\n" +
-	"\aremoved\x18  \x03(\tR\aremoved\x12&\n" +
-	"\x0eremoved_lately\x18\xa0\x01 \x03(\tR\rremovedLately\x12(\n" +
+	"\aremoved\x18  \x03(\tR\aremoved\x12(\n" +
 	"\x06passes\x18\xa1\x01 \x03(\v2\x0f.weir.wire.PassR\x06passes\x12\x1f\n" +
 	"\vpass_is_new\x18\xa2\x01 \x01(\bR\tpassIsNew\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x122\n" +

@@ -103,9 +103,7 @@ func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 	for _, m := range earlier {
 		if draft.Roster.Member(m.Name) == nil {
 			draft.Removed = append(slices.DeleteFunc(draft.Removed, func(name string) bool { return name == m.Name }), m.Name)
-			if draft.PassIsNew = false; draft.Level() >= record.Level5 && !slices.Contains(draft.RemovedLately, m.Name) {
-				draft.RemovedLately = append(draft.RemovedLately, m.Name)
-			}
+			draft.PassIsNew = false
 		}
 	}
 	draft.Removed = slices.DeleteFunc(draft.Removed, func(name string) bool {
@@ -113,7 +111,6 @@ func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 		return m.GetVoter() != 0 || m.GetLearner() != 0
 	})
 	draft.Removed = draft.Removed[max(0, len(draft.Removed)-maxRemoved):]
-	draft.RemovedLately = slices.DeleteFunc(draft.RemovedLately, func(name string) bool { return !slices.Contains(draft.Removed, name) })
 }
 
 // Returning reports whether a member's name was once removed, and has not joined since.
