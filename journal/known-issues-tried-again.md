@@ -34,3 +34,15 @@ All four bugs remain.
 ## Security
 
 None of the three has a small, whole fix. [The token](bugs/stopped-outbox-leaks-its-token.md) needs every caller to check its listener, [the order](bugs/proxy-can-reorder-an-ordered-request.md) needs a new stored record, and only a check tells [a forgery](bugs/open-bugs-of-overload.md#forgeries-stop-commits-on-few-cores) from a genuine write on the same connection.
+
+## The removed rows, tried once more
+
+All three were tried again at `dc498687`, on one quiet machine of 32 cores, in three runs that alternated with release 0.5.0. None showed in either release, and every run was valid and broke no promise.
+
+| Issue | Recipe | Result for 0.6.0 |
+| --- | --- | --- |
+| Timeouts at 30,000 requests each | Three validators with four cores each, Ed25519 and the machine's disk, were offered 90,000 single writes a second for 15 s. | They committed 75,817 to 78,556 a second and refused the rest. No write timed out, and the worst p99 was 150 ms. |
+| Refusals after a registration | Nine validators, three proxies and the load shared two cores, for 3 s after 35,000 gateways were registered. | None came in 24 runs, nor in 24 of 0.5.0. At the first report's rate, chance would give 24 clean runs about one time in a hundred. |
+| Some 150 gRPC timeouts | Eight gateways flooded nine validators at 11 MiB/s for 30 s. | None came in 4.1 million commits. |
+
+The first and the last were reported from separate machines, which were not available.
