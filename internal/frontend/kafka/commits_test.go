@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"bytes"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/protocol/node"
 )
 
@@ -210,6 +213,41 @@ func TestOnlyAGroupThatIsInUseIsCutShort(t *testing.T) {
 		})
 		if !ended.released.Release || ended.released.CutShort != cutShort {
 			t.Errorf("a group that was idle for %v ended with %+v", idle, ended.released)
+		}
+	}
+}
+
+func TestACommitOfAnySizeIsAnswered(t *testing.T) {
+	withPort(t, 9, func(p *port) {
+		c := p.logIn()
+		for length, want := range map[int]code{maxNoteBytes: noError, 4096: offsetMetadataTooLarge} {
+			topic := kmsg.OffsetCommitRequestTopic{Topic: topicWith(api.MaxShards)}
+			for i := range int32(api.MaxShards) {
+				topic.Partitions = append(topic.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: i, Offset: 4, Metadata: new(strings.Repeat("x", length))})
+			}
+			r, _ := c.ask(&kmsg.OffsetCommitRequest{Version: 2, Group: "fraud", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{topic}}).(*kmsg.OffsetCommitResponse)
+			if r == nil || len(r.Topics[0].Partitions) != api.MaxShards || r.Topics[0].Partitions[api.MaxShards-1].ErrorCode != want {
+				t.Fatalf("a commit with %d bytes for each partition did not get error %d", length, want)
+			}
+		}
+	})
+}
+
+func TestACommitIsReadAsKmsgReadsIt(t *testing.T) {
+	sent := kmsg.OffsetCommitRequest{Group: "fraud", Generation: 3, MemberID: "m", InstanceID: new("host"), RetentionTimeMillis: -1}
+	sent.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "weir", Partitions: []kmsg.OffsetCommitRequestTopicPartition{
+		{Partition: 1, Offset: 1 << 50, LeaderEpoch: 5, Metadata: new("note")}, {Partition: 2, Offset: 7},
+	}}}
+	budget := limits.New(smallLimits)
+	for span := versions[kmsg.OffsetCommit]; span[0] <= span[1]; span[0]++ {
+		sent.Version = span[0]
+		whole := sent.AppendTo(nil)
+		for size := range len(whole) + 1 {
+			c := &conn{Server: &Server{options: Options{Budget: budget}}, memory: budget.Bytes.Lease()}
+			r, err := c.readCommit(header{Version: sent.Version}, &io.LimitedReader{R: bytes.NewReader(whole), N: int64(size)})
+			if (err == nil) != (size == len(whole)) || err == nil && !bytes.Equal(r.AppendTo(nil), whole) {
+				t.Errorf("%d of %d bytes in version %d gave %+v, %v", size, len(whole), sent.Version, r, err)
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -17,11 +18,13 @@ import (
 )
 
 const (
-	// maxRequestBytes fits a commit or an assignment of api.MaxShards.
+	// maxRequestBytes fits a fetch or an assignment of api.MaxShards. Produce and OffsetCommit are parsed as they arrive, and may be larger.
 	maxRequestBytes = 128 << 10
 	// maxLoginBytes is for a client that has shown no token yet. Those requests hold no lists.
 	maxLoginBytes = 1 << 10
 	loginTime     = 10 * time.Second
+	// sendPieceBytes is what a client must take within each limits.SendTimeout.
+	sendPieceBytes = 128 << 10
 
 	// For each byte of a request, kmsg may allocate parsingCost, since it believes a list's length
 	// up to the bytes that remain. A request that proves whole holds parsedCost, with its response.
@@ -128,12 +131,17 @@ func (c *conn) expect(patience time.Duration) {
 	_ = c.socket.SetDeadline(deadline) // a TLS handshake writes too
 }
 
+// send gives each piece its own time, so that a thin line gets a large answer too.
 func (c *conn) send(frame []byte) error {
-	err := c.socket.SetWriteDeadline(time.Now().Add(limits.SendTimeout))
-	if err == nil {
-		_, err = c.socket.Write(frame)
+	for piece := range slices.Chunk(frame, sendPieceBytes) {
+		if err := c.socket.SetWriteDeadline(time.Now().Add(limits.SendTimeout)); err != nil {
+			return err
+		}
+		if _, err := c.socket.Write(piece); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (c *conn) hold(bytes int) bool {
@@ -195,6 +203,9 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 }
 
 func (c *conn) readRequest(h header, frame *io.LimitedReader) (kmsg.Request, error) {
+	if h.Key == kmsg.OffsetCommit {
+		return c.readCommit(h, frame)
+	}
 	size := int(frame.N)
 	if size > maxRequestBytes {
 		return nil, errTooLarge

@@ -213,6 +213,23 @@ func TestClientsThatStopReadingLeaveHalfTheMemoryToWrites(t *testing.T) {
 	})
 }
 
+// thinLine takes 16 KiB a second.
+type thinLine struct{ net.Conn }
+
+func (l thinLine) Read(p []byte) (int, error) {
+	time.Sleep(time.Second)
+	return l.Conn.Read(p[:min(len(p), 16<<10)])
+}
+
+func TestAThinLineGetsALargeAnswer(t *testing.T) {
+	withPort(t, 2000, func(p *port) {
+		began := time.Now()
+		if r := (client{thinLine{p.logIn()}}).ask(fetchOf("weir-1", 1)); r == nil || time.Since(began) < 2*limits.SendTimeout {
+			t.Errorf("after %v, whether an answer had come was %v", time.Since(began), r != nil)
+		}
+	})
+}
+
 func TestAReplayIsWholeWhateverComesBetweenItsFetches(t *testing.T) {
 	const records = 3000
 	withPort(t, records, func(p *port) {

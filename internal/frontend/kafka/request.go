@@ -132,6 +132,7 @@ func (r *fieldReader) bytes(n int) []byte {
 
 func (r *fieldReader) int16() int16 { return int16(binary.BigEndian.Uint16(r.bytes(2))) }
 func (r *fieldReader) int32() int32 { return int32(binary.BigEndian.Uint32(r.bytes(4))) }
+func (r *fieldReader) int64() int64 { return int64(binary.BigEndian.Uint64(r.bytes(8))) }
 
 func (r *fieldReader) skip(n int) {
 	if r.err == nil && n > 0 {

@@ -21,4 +21,6 @@ offsets = {kafka.TopicPartition("weir-1024", p): kafka.OffsetAndMetadata(4, "" i
 commit = threading.Thread(target=client.commit, args=[offsets], daemon=True)
 commit.start(), commit.join(20)
 want(not commit.is_alive(), f"the commit has no answer after 20 s; the validators say {[v.last_words() for v in cluster]}")
-finish("the commit was answered")
+kept = client.committed(kafka.TopicPartition("weir-1024", 1023), metadata=True)
+want(kept == offsets[kafka.TopicPartition("weir-1024", 1023)], f"the last partition has {kept}")
+finish("the commit was kept")
