@@ -14,7 +14,7 @@ The earliest offset was 0, which always means the oldest record. Clients with a 
 
 A client whose name begins with `kafka-python`, as it does by default, is given the oldest record's true offset.
 
-This is partial. kafka-go, and kafka-python under another `client_id`, remain as the open bug `unrecognized-old-kafka-clients-keep-offset-zero`.
+Other clients needed [a later fix](unrecognized-old-kafka-clients-keep-offset-zero.md).
 
 ## Test
 

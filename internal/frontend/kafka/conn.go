@@ -49,6 +49,8 @@ type conn struct {
 	loginBy time.Time
 	token   string
 
+	// bareToken and askedForLatest tell which earliest offset its client can bear.
+	bareToken, askedForLatest bool
 	// told is what its client was last shown to know of its group's offsets.
 	told toldOffsets
 

@@ -92,6 +92,15 @@ func (p *port) logIn() client {
 	return c
 }
 
+func (p *port) logInBare() client {
+	c, bare := p.dial(), "\x00\x00"+servicetest.ReadToken
+	c.ask(&kmsg.SASLHandshakeRequest{Mechanism: mechanism})
+	if _, err := c.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(bare))), bare...)); err != nil || c.receive() == nil {
+		p.t.Fatal("the login with a bare token failed")
+	}
+	return c
+}
+
 func frameOf(r kmsg.Request) []byte { return new(kmsg.RequestFormatter).AppendRequest(nil, r, 1) }
 
 func (c client) receive() []byte {
@@ -133,10 +142,7 @@ func TestOnlyAValidTokenReads(t *testing.T) {
 		if r := c.ask(&kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00a\x00b")}).(*kmsg.SASLAuthenticateResponse); r.ErrorCode != saslAuthenticationFailed || c.ask(fetch) != nil {
 			t.Errorf("a wrong token got %+v", r)
 		}
-		c = p.dial()
-		c.ask(&kmsg.SASLHandshakeRequest{Mechanism: mechanism})
-		bare := "\x00\x00" + servicetest.ReadToken
-		if _, err := c.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(bare))), bare...)); err != nil || c.receive() == nil || c.ask(fetch) == nil {
+		if c = p.logInBare(); c.ask(fetch) == nil {
 			t.Error("the old form of login failed")
 		}
 		if p.Revoked.Store(true); c.ask(fetch) != nil {

@@ -19,8 +19,7 @@ const (
 )
 
 // listOffsets gives every partition the same answer, as an offset need not be one of its own records'.
-// A true start is only for a client that is known not to move a stored offset up to it, as kafka-go and sarama would.
-func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest, trueStart bool) kmsg.Response {
+func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest, kafkaPython bool) kmsg.Response {
 	ctx, cancel := context.WithTimeout(c.running, seekTime)
 	defer cancel()
 	response, found := r.ResponseKind().(*kmsg.ListOffsetsResponse), map[int64]kmsg.ListOffsetsResponseTopicPartition{}
@@ -31,7 +30,7 @@ func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest, trueStart bool) kmsg.Resp
 			if !known {
 				var err error
 				answer = kmsg.NewListOffsetsResponseTopicPartition()
-				answer.Offset, answer.Timestamp, err = c.offsetAt(ctx, p.Timestamp, trueStart)
+				answer.Offset, answer.Timestamp, err = c.offsetAt(ctx, p.Timestamp, kafkaPython)
 				answer.ErrorCode = c.codeOfRead(err)
 				found[p.Timestamp] = answer
 			}
@@ -46,20 +45,36 @@ func (c *conn) listOffsets(r *kmsg.ListOffsetsRequest, trueStart bool) kmsg.Resp
 	return response
 }
 
+// earliest is the oldest record's own offset where that is safe, since a client that gets no markers would keep oldestOffset
+// until its first record, and so pass a trim unwarned. But some clients compare a stored offset with it. sarama, which asks
+// for the latest first, calls a lower one out of range, even oldestOffset. kafka-go moves it up in silence, which skips
+// nothing only while the oldest record is the first. kafka-python does neither, and kafka-go never logs in with a bare token.
+func (c *conn) earliest(ctx context.Context, kafkaPython bool) (int64, error) {
+	if c.askedForLatest && !kafkaPython {
+		return oldestOffset, nil
+	}
+	if err := c.svc.Await(ctx, 0); err != nil {
+		return -1, err
+	}
+	before, unknown := c.beforeOldest()
+	if kafkaPython || c.bareToken || before == 0 && unknown == nil {
+		return numberingOf(c.svc.Info()).after(before), unknown
+	}
+	return oldestOffset, nil
+}
+
 // offsetAt finds the first record of a time or later. Either result is -1 if there is none.
-func (c *conn) offsetAt(ctx context.Context, unixMilli int64, trueStart bool) (offset, itsTime int64, err error) {
+func (c *conn) offsetAt(ctx context.Context, unixMilli int64, kafkaPython bool) (offset, itsTime int64, err error) {
 	offset, itsTime = -1, -1
-	if unixMilli <= timeOfStart && !trueStart {
-		return oldestOffset, itsTime, nil
+	if unixMilli <= timeOfStart {
+		offset, err = c.earliest(ctx, kafkaPython)
+		return offset, itsTime, err
 	}
 	if err = c.svc.Await(ctx, 0); err != nil {
 		return offset, itsTime, err
 	}
-	if unixMilli <= timeOfStart {
-		before, err := c.beforeOldest()
-		return numberingOf(c.svc.Info()).after(before), itsTime, err
-	}
 	if last, _ := c.svc.Applied(); unixMilli == timeOfEnd {
+		c.askedForLatest = true
 		// The next record's offset is above every undone one, which sarama would otherwise call out of range.
 		return numberingOf(c.svc.Info()).offset(last + 1), itsTime, nil
 	}

@@ -36,7 +36,7 @@ func (c *conn) handshake(r *kmsg.SASLHandshakeRequest) (kmsg.Response, error) {
 		response.ErrorCode = unsupportedSASLMechanism
 		return response, errNoLogin
 	case r.Version == 0:
-		c.login = awaitsBareToken
+		c.login, c.bareToken = awaitsBareToken, true
 	default:
 		c.login = awaitsToken
 	}

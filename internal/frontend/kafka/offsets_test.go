@@ -52,9 +52,8 @@ func TestEachNumberOfShardsHasOneTopic(t *testing.T) {
 func TestTheLatestOffsetIsAboveUndoneOnesAndEveryPartitionReachesIt(t *testing.T) {
 	withPort(t, 20, func(p *port) {
 		p.restored = true
-		c, r := p.logIn(), &kmsg.ListOffsetsRequest{Version: 1}
-		r.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: "weir-2", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timeOfEnd}}}}
-		latest := c.ask(r).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0].Offset
+		c := p.logIn()
+		latest := c.listOffset(timeOfEnd)
 		if latest < leastGap {
 			t.Errorf("the latest offset is %d, which an undone record may have had", latest)
 		}
@@ -75,4 +74,27 @@ func TestAnEpochsFirstOffsetHoldsWhileAllBeforeItIsKept(t *testing.T) {
 			t.Errorf("with %d kept, it goes on after %d: %v", kept, position, ok)
 		}
 	}
+}
+
+func (c client) listOffset(time int64) int64 {
+	r := &kmsg.ListOffsetsRequest{Version: 1}
+	r.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: "weir-2", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: time}}}}
+	return c.ask(r).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0].Offset
+}
+
+func TestTheEarliestOffsetIsRealUnlessTheClientMayMoveAStoredOneUpToIt(t *testing.T) {
+	withPort(t, 30, func(p *port) {
+		earliest := func() [3]int64 {
+			likeSarama := p.logIn()
+			likeSarama.listOffset(timeOfEnd)
+			return [...]int64{p.logIn().listOffset(timeOfStart), likeSarama.listOffset(timeOfStart), p.logInBare().listOffset(timeOfStart)}
+		}
+		if got := earliest(); got != [...]int64{1, oldestOffset, 1} {
+			t.Errorf("with no trim, the earliest offsets were %v", got)
+		}
+		p.trim(20)
+		if got := earliest(); got != [...]int64{oldestOffset, oldestOffset, 21} {
+			t.Errorf("after a trim, the earliest offsets were %v", got)
+		}
+	})
 }

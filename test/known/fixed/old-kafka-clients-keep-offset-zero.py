@@ -2,7 +2,7 @@
 
 kafka-python 2.0, with no group, reads an empty partition from its beginning and stores its position. It starts again there
 after 30 records have committed and 20 are trimmed. --control gives it one record at first.
---renamed shows the part that is still open.
+--renamed gives it another `client_id`, and --trimmed starts it in a log that has been trimmed. --latest-first shows the part that is still open.
 """
 from lab import *
 import kafka
@@ -21,12 +21,16 @@ def read(offset):
                                  sasl_mechanism="PLAIN", sasl_plain_username="weir", sasl_plain_password=cluster.token,
                                  **{"client_id": "books"} if "--renamed" in sys.argv else {})
     client.assign([partition])
+    "--latest-first" in sys.argv and client.end_offsets([partition])
     client.seek_to_beginning() if offset is None else client.seek(partition, offset)
     return [message.offset for message in client], client.position(partition)
 
 
 if "--control" in sys.argv:
     cluster.fill(1)
+if "--trimmed" in sys.argv:
+    cluster.fill(5)
+    cluster.must("trim", "--through", 5, "--yes")
 _, stored = read(None)
 cluster.fill(30)
 cluster.must("trim", "--through", 20, "--yes")

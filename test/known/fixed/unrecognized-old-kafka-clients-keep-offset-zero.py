@@ -3,5 +3,5 @@ so a new connection skips a trim. Here it is kafka-python 2.0 with a `client_id`
 from lab import *
 import runpy
 
-sys.argv.append("--renamed")
+sys.argv += ["--renamed", "--trimmed"]
 runpy.run_path(str(pathlib.Path(__file__).parent.parent / "fixed" / "old-kafka-clients-keep-offset-zero.py"))
