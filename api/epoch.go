@@ -6,8 +6,18 @@ import (
 )
 
 // FirstEpoch is the one in which a log is founded. A write or a position that names no epoch
-// means this one. Every other epoch is a random number, so none is higher or later by its size.
+// means this one, but see IsBare. Every other epoch is a random number, so none is higher or later by its size.
 const FirstEpoch = 1
+
+// IsBare reports whether a read's positions depend on an epoch that it does not name. Once the log has left the first,
+// they may come from a restore that was given up, of which the log knows nothing. Position 1 follows no record.
+func IsBare(from, minPosition, epoch uint64) bool { return epoch == 0 && max(from, minPosition) > 1 }
+
+// ErrBare refuses such a read in a later epoch.
+func ErrBare(present uint64) *Error {
+	return FieldErrorf(Malformed, ParamEpoch, "is needed with a position, since the log has had more than one; "+
+		"resume from a cursor, or name the position's epoch, which is 1 for the first and %d for the present one", present)
+}
 
 // MaxRecoveries is how many of its ancestors an epoch remembers. An older one counts as unrelated.
 const MaxRecoveries = 1024

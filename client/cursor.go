@@ -33,6 +33,8 @@ func (q Query) epoch() uint64 {
 	return cmp.Or(q.Cursor.Epoch, q.Epoch, api.FirstEpoch)
 }
 
+func (q Query) isBare() bool { return q.Cursor.IsZero() && api.IsBare(q.From, q.MinPosition, q.Epoch) }
+
 // plain says the same without a cursor where it can, since a validator of release 0.4.0 knows none. It
 // names even the first epoch: until an upgrade is complete, a position with none is not checked.
 func (q Query) plain(log api.LogID) Query {
@@ -53,7 +55,9 @@ func (c *Client) stamp(page *api.Page, query Query, epoch uint64) error {
 	if page.Cursor.Log != c.log {
 		return strangerError{"the validator holds log " + page.Cursor.Log.String()}
 	}
-	page.Epoch = page.Cursor.Epoch
+	if page.Epoch = page.Cursor.Epoch; query.isBare() && page.Epoch != api.FirstEpoch { // the validator was told that it meant the first
+		return api.ErrBare(page.Epoch)
+	}
 	for i := range page.Records {
 		record := &page.Records[i]
 		record.Cursor, record.Epoch = page.Cursor.At(record.Position), page.Epoch

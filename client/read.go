@@ -15,7 +15,7 @@ type Query struct {
 	Cursor api.Cursor
 	// From is the first position wanted. Zero means the oldest still held.
 	From uint64
-	// Epoch is that of From and MinPosition, such as an Entry's. Zero means api.FirstEpoch.
+	// Epoch is that of From and MinPosition, such as an Entry's. It may be zero only while the log is in api.FirstEpoch.
 	Epoch uint64
 	// Limit is the most records wanted. Zero leaves it to the validator.
 	Limit int

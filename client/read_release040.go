@@ -15,8 +15,9 @@ var errUnchecked = errors.New("the answer is of another epoch than the position,
 // orWithoutEpoch makes a request, and again with no epoch if that is why it failed. Each page must
 // pass check, since behind a proxy a newer validator may get the second request.
 func orWithoutEpoch(ctx context.Context, query Query, request func(ctx context.Context, query Query, check func(*api.Page) error) error) error {
-	err := request(ctx, query, func(*api.Page) error { return nil })
-	if cause, ok := errors.AsType[*api.Error](err); !ok || cause.Reason != api.Malformed || cause.Field != api.ParamEpoch {
+	accepted := false
+	err := request(ctx, query, func(*api.Page) error { accepted = true; return nil })
+	if cause, ok := errors.AsType[*api.Error](err); accepted || !ok || cause.Reason != api.Malformed || cause.Field != api.ParamEpoch {
 		return err
 	}
 	epoch := query.Epoch

@@ -22,8 +22,8 @@ var (
 	errStopped = errors.New("the reader stopped")
 )
 
-// Tail is Follow, record by record, from a position of the first epoch. Position zero
-// means the oldest still held. To resume later, give Follow the last record's Cursor.
+// Tail is Follow, record by record, from a position. Zero means the oldest still held, and any
+// above 1 is refused once the log has left the first epoch. To resume later, give Follow the last record's Cursor.
 func (c *Client) Tail(ctx context.Context, from uint64) iter.Seq2[api.Record, error] {
 	return func(yield func(api.Record, error) bool) {
 		for page, err := range c.Follow(ctx, Query{From: from}) {
@@ -144,6 +144,9 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 		if info, err = c.meet(ctx, sources[0].Endpoint); err != nil {
 			return err
 		}
+	}
+	if query.isBare() && info.Epoch == api.FirstEpoch { // so that it outlasts a later epoch
+		query.Epoch = api.FirstEpoch
 	}
 	if err := c.fixStart(ctx, sources[0], query, info.Epoch, func() { quiet.Reset(c.timeout) }); err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -65,7 +65,7 @@ func readerAfterRecovery(f *fixture) {
 	for _, op := range readOps {
 		for _, s := range []session{s, f.open(request{}), f.newcomer()} {
 			s.wantNext(request{Op: op, Cursor: kept}, 6)
-			s.wantNext(request{Op: op, From: 6}, 6)
+			s.wantNext(request{Op: op, From: 6, Epoch: api.FirstEpoch}, 6)
 			s.wantNext(request{Op: op, From: 19, Epoch: f.epoch()}, 19)
 			for _, cursor := range lost {
 				s.wantRewind(request{Op: op, Cursor: cursor}, 5)
@@ -111,7 +111,10 @@ func abandonedRestore(f *fixture) {
 		for _, op := range readOps {
 			s.wantRewind(request{Op: op, Cursor: abandoned}, 0)
 			s.wantNext(request{Op: op, Cursor: original}, 4)
+			s.want(failure(api.Malformed), request{Op: op, From: 4, Limit: 1}) // which either reader may have stored
+			s.wantNext(request{Op: op, From: 1}, 1)
 		}
+		s.want(failure(api.Malformed), request{Op: opRead, MinPosition: 3})
 		for epoch, want := range map[uint64]uint64{original.Epoch: 6, abandoned.Epoch: 0} {
 			if kept := s.want(none, request{Op: opKeptThrough, Epoch: epoch}).Last; kept != want {
 				f.Errorf("epoch %d is said to be kept through position %d, want %d", epoch, kept, want)

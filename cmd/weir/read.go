@@ -29,7 +29,7 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	r.connection.GRPCFlag(flags)
 	r.format.Flags(flags)
 	flags.Uint64Var(&r.start.From, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
-	flags.Uint64Var(&r.start.Epoch, "epoch", 0, "the `epoch` that the positions belong to (default 1, the first)")
+	flags.Uint64Var(&r.start.Epoch, "epoch", 0, "the `epoch` that the positions belong to; needed once the log has had more than one")
 	flags.String("cursor", "", "go on after the record with this `cursor`, which --json prints")
 	flags.BoolVar(&r.rewind, "rewind", false, "if a new epoch has undone records that were read, go back to the first and do not stop, unless there is a filter")
 	flags.Uint64Var(&r.last, "last", 0, "start this `many` records before the end")

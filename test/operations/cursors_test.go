@@ -124,7 +124,8 @@ func TestAfterARestoreWhatNamesNoEpochMeansTheFirst(t *testing.T) {
 		{api.PathWrite, held, api.WrongEpoch},
 		{api.PathWrite, held, api.WrongEpoch}, // on a connection that the rounds now serve
 		{api.PathRecords, nil, ""},
-		{fmt.Sprint(api.PathRecords, "?from=", kept+1), nil, ""},
+		{fmt.Sprint(api.PathRecords, "?epoch=1&from=", kept+1), nil, ""},
+		{fmt.Sprint(api.PathRecords, "?from=", kept+1), nil, api.Malformed},
 		{fmt.Sprint(api.PathRecords, "?from=", kept+2), nil, api.WrongEpoch},
 		{fmt.Sprint(api.PathTail, "?from=", kept+2), nil, api.WrongEpoch},
 		{fmt.Sprint(api.PathRecords, "?min_position=", kept+1), nil, api.WrongEpoch},

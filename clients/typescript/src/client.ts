@@ -51,7 +51,7 @@ export interface Query extends Filter {
    * if a trimmed record may match, the read fails with "trimmed", whose firstPosition is where the rest begins.
    */
   from?: number;
-  /** The epoch of from and minPosition, such as an entry's. The default is the first. */
+  /** The epoch of from and minPosition, such as an entry's. It may be left out only while the log is in the first. */
   epoch?: number;
   /** The most records wanted. */
   limit?: number;
@@ -184,10 +184,10 @@ export class Client {
   }
 }
 
-function startOf({ cursor, from = 0, epoch = 0, minPosition }: Query): Start {
+function startOf({ cursor, from = 0, epoch = 0, minPosition = 0 }: Query): Start {
   checkWhole({ from, epoch });
   // Until an upgrade is complete, a validator does not check a position with no epoch.
-  if (cursor === undefined) return { cursor, from, epoch: epoch || (from > 1 || minPosition ? FIRST_EPOCH : 0) };
+  if (cursor === undefined) return { cursor, from, epoch: epoch || (from > 1 || minPosition ? FIRST_EPOCH : 0), bare: !epoch && Math.max(from, minPosition) > 1 };
   if (from || epoch) throw new TypeError("a cursor says where to read and in which epoch, so leave out from and epoch");
   return startAfter(cursor);
 }

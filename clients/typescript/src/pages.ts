@@ -14,6 +14,8 @@ export interface Start {
   from: number;
   /** Zero if the reader has named none. */
   epoch: number;
+  /** Set if the first epoch is only assumed. In any other, the position may come from a restore that was given up. */
+  bare?: boolean;
 }
 
 export function startAfter(cursor: string): Start {
@@ -31,6 +33,10 @@ export function toPage({ records, next, last, undated = 0, undated_unknown, curs
   if (!log) throw new Error("the answer has no cursor; reading needs validators of release 0.5.0 or later");
   if (log !== logId.replaceAll("-", "")) throw new StrangerError(`the validator holds log ${log}`);
   const epoch = Number(stated);
+  if (start.bare && epoch !== FIRST_EPOCH) {
+    const message = `is needed with a position, since the log has had more than one; resume from a cursor, or name the position's epoch, which is 1 for the first and ${epoch} for the present one`;
+    throw new ApiError(400, { reason: "malformed", field: "epoch", message });
+  }
   let due = start.from;
   const read = (records ?? []).map((json) => {
     const record = toRecord(json, epoch);

@@ -1,4 +1,4 @@
-import type { Page, PageJson, ReadRecord, RecordJson } from "./api.js";
+import { FIRST_EPOCH, type Page, type PageJson, type ReadRecord, type RecordJson } from "./api.js";
 import type { Cluster } from "./cluster.js";
 import type { Endpoint } from "./endpoint.js";
 import { EpochError, GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
@@ -68,6 +68,8 @@ export async function* tail(
       const request = begin(signal);
       try {
         if (fromOldest && start.from === 0) start = await oldestAt(cluster, endpoint, token, request.signal);
+        // A tail that begins in the first epoch outlasts a later one.
+        if (start.bare) start = { ...start, bare: (await cluster.meet(endpoint, request.signal)).epoch !== FIRST_EPOCH };
         for await (const page of follow(cluster, endpoint, start, filter, token, request.signal, heard)) {
           start = startAfter(page.cursor);
           served = true;

@@ -57,7 +57,7 @@ type Start struct {
 	Cursor      api.Cursor
 	From        uint64 // zero is the oldest record
 	MinPosition uint64 // zero makes the read linearizable
-	Epoch       uint64 // zero is api.FirstEpoch
+	Epoch       uint64 // zero is api.FirstEpoch, but see api.IsBare
 }
 
 // History is what a reader takes the log to hold. The zero History is held by any log.
@@ -89,7 +89,10 @@ func (s Start) History(ctx context.Context, svc Service) (h History, err error) 
 		}
 	}
 	h.known = h.known.At(max(h.known.Position, s.MinPosition))
-	return h, h.Check(ctx, svc)
+	if err = h.Check(ctx, svc); err == nil && h.unnamed && api.IsBare(s.From, s.MinPosition, s.Epoch) {
+		err = api.ErrBare(svc.Info().Epoch)
+	}
+	return h, err
 }
 
 // Check fails unless the validator's log continues the history. Only one that is current,

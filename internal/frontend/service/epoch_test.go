@@ -123,11 +123,8 @@ func growTree(t *testing.T, random *rand.Rand) (branches []*branch, readers []re
 		}
 		read := b.committed[:max(0, len(b.committed)-random.IntN(3))]
 		cursor := api.Cursor{Log: b.Info().LogID, Epoch: b.Info().Epoch, Term: b.term, Position: uint64(len(read))}
-		bare := service.Start{From: cursor.Position + 1, Epoch: cursor.Epoch}
-		if b == branches[0] {
-			bare.Epoch = 0
-		}
-		readers = append(readers, reader{service.Start{Cursor: cursor}, read, b}, reader{bare, read, b})
+		placed := service.Start{From: cursor.Position + 1, Epoch: cursor.Epoch}
+		readers = append(readers, reader{service.Start{Cursor: cursor}, read, b}, reader{placed, read, b})
 	}
 	return branches, readers
 }
@@ -165,6 +162,24 @@ func TestInATreeOfEpochsEveryCursorContinuesItsOwnHistoryOrFails(t *testing.T) {
 	t.Logf("%d went on, %d of them only by their term, and %d failed", continued, byTerm, failed)
 	if byTerm == 0 || failed == 0 {
 		t.Error("the trees are too tame")
+	}
+}
+
+func TestAPositionWithNoEpochGoesOnOnlyInTheFirst(t *testing.T) {
+	for seed := range uint64(30) {
+		branches, readers := growTree(t, rand.New(rand.NewPCG(seed, 0)))
+		for i, b := range branches {
+			for _, r := range readers {
+				if r.start.From <= 1 {
+					continue
+				}
+				_, err := service.Start{From: r.start.From}.History(t.Context(), b)
+				_, ofFirst := service.Start{From: r.start.From, Epoch: api.FirstEpoch}.History(t.Context(), b)
+				if want := api.ReasonOf(ofFirst); i > 0 && err == nil || i == 0 && err != nil || want != "" && api.ReasonOf(err) != want {
+					t.Fatalf("seed %d: position %d got %v in %+v", seed, r.start.From, err, b.Info())
+				}
+			}
+		}
 	}
 }
 

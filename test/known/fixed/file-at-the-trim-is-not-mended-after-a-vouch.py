@@ -31,7 +31,7 @@ file = next(f for f in (backup / "records").rglob("*") if f.is_file() and payloa
 data = bytearray(file.read_bytes())
 data[data.index(payload)] ^= 1
 file.write_bytes(data)
-need(records(cluster, "--from", 61)[0]["payload"] == payload, "the cluster lacks the damaged record")
+need(records(cluster, "--from", 61, "--epoch", 1)[0]["payload"] == payload, "the cluster lacks the damaged record")
 
 repair = cluster.weir("backup", backup, "--repair")
 want(repair.returncode == 0, f"only position 61 is damaged, and the cluster holds it, but the repair exits with {repair.returncode}: {repair.stderr}")
