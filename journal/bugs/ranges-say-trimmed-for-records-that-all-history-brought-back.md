@@ -1,19 +1,25 @@
-# After `weir restore --all-history` and a smaller trim, ranges over the records that came back fail with `trimmed` (open)
+# After `weir restore --all-history`, ranges over the records that came back failed with `trimmed`
 
 Found by a black-box test by a model that had not written the code.
 
-Trim through 80, back up, and restore with `--all-history`. Trim through 10. Read a range that holds positions 21 to 70, and begins 12 s after the last trimmed record.
+## How it showed
 
-Expected: 50 records.
+A log was trimmed through 80, restored with `--all-history`, and trimmed through 10. A range that held positions 21 to 70 exited with 6, both by `--since` and by `--created-since`.
 
-Came: exit code 6, "the log has been trimmed, and now starts at position 11", both by `--since` and by `--created-since`. A month that was brought back cannot be closed by the manual's command.
+## Cause
 
-It showed 2 times in 2. In the control the old cluster had trimmed nothing, and both ranges work.
+The restore moved the trim point back, but left the summary of trimmed times, which still covered positions 1 to 80.
 
-Cause: `planEpoch` in internal/operator/folder/restore.go moves the trim point back, but leaves the checkpoint's `TrimmedTimes`, which still summarizes positions 1 to 80. `cutDates` drops that only if it passes the log's end, and `trimmedTimesDue` never lowers it.
+## Fix
 
-Fix: when the trim point moves back, replace `TrimmedTimes` by the manifest's `TimesBefore`, or drop it if the log starts at 1.
+A restore now has that summary end where the restored log begins. It takes it from the archive's own summaries, narrowed by the old one.
+
+Reading the code showed a second way to a false `trimmed`. A trim of over 128 MiB of records that the index of times had not reached took them to be of any time, for good. They are now summarized in steps, between the other jobs, and no file is deleted before its step. A range that needs them meanwhile gets `repairing`.
 
 ## Test
 
-`test/known/bugs/ranges-say-trimmed-for-records-that-all-history-brought-back.py` shows it.
+`TestARestoredLogKnowsTheTimesOfJustWhatItLacks`, `TestATrimWaitsForTimesThatTakeManyStepsAndOtherJobsDoNot`, and the script of this name.
+
+## Cost
+
+Such a trim frees its space only as fast as its records can be read. A backup in the format of 0.4.0 that starts late keeps the old summary, and so the false error.

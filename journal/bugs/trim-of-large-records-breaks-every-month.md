@@ -20,7 +20,7 @@ The cut blocks at the two ends no longer count against that limit.
 
 ## What else was weighed or tried
 
-With no limit at all, a trim of a long unindexed log would hold every other job of the upkeep. So by the code, a trim still falls back if it passes 128 MiB of whole blocks that are not yet indexed, or if a read fails. That has not been reproduced. Its cure is to summarize in steps, and delete nothing until the last.
+With no limit at all, a trim of a long unindexed log would hold every other job of the upkeep. So a longer one is now [summarized in steps](ranges-say-trimmed-for-records-that-all-history-brought-back.md). A trim still falls back if a read fails.
 
 ## Cost
 

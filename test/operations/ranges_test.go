@@ -45,6 +45,56 @@ func TestAValidatorThatNeverHeldTheTrimmedRecordsKnowsTheirTimes(t *testing.T) {
 	}
 }
 
+// writeDated writes records whose IDs hold times, and which fill several files. It returns a time after them all.
+func (s *site) writeDated() time.Time {
+	s.t.Helper()
+	s.extend(nil, 400, client.NewID)
+	after := time.Now().Add(2 * time.Millisecond).Truncate(time.Millisecond)
+	time.Sleep(time.Until(after) + 2*time.Millisecond)
+	return after
+}
+
+func (s *site) wantRanges(node int, since time.Time, records int) {
+	s.t.Helper()
+	for _, filter := range []api.Filter{{CreatedSince: since}, {Since: since}} {
+		if page, err := s.client(node).Read(s.context(), client.Query{Filter: filter}); err != nil || len(page.Records) != records {
+			s.t.Errorf("%s gave %d records and %v for %+v", s.Name(node), len(page.Records), err, filter)
+		}
+	}
+}
+
+func TestAValidatorThatKeepsItsStateButNotItsLogLearnsTheTrimmedTimes(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	since := s.writeDated()
+	s.writeDated()
+	s.trim(100, 0, 1, 2) // which saves a state that is past all of these
+	s.must(s.Stop(s.context(), 2))
+	files, _ := filepath.Glob(filepath.Join(s.DataDir(2), "log-*"))
+	for _, file := range files {
+		s.must(os.Remove(file))
+	}
+	s.trim(400, 0, 1)
+	s.must(s.Restart(2))
+	s.awaitVoters(0, 1, 2)
+	s.wantRanges(2, since, 400)
+}
+
+func TestARestoredLogKnowsTheTimesOfJustWhatItLacks(t *testing.T) {
+	t.Parallel()
+	s, dir := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "backup")
+	since := s.writeDated()
+	s.trim(400, 0)
+	s.backUp(dir)
+	s.writeDated()
+	s.backUp(dir)
+	s.trim(800, 0)
+	s.backUp(dir)
+	s.weir("restore", dir, "--config", s.wiped(), "--all-history")
+	s.startAgain()
+	s.wantRanges(0, since, 400)
+}
+
 func TestAValidatorOfTheLastReleaseTakesCheckInsAndAnswersNoRange(t *testing.T) {
 	t.Parallel()
 	old := clustertest.StartProgram(t, release040.build(t), cluster.Options{Validators: 1, GRPC: true})

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"context"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/internal/storage/record"
@@ -29,4 +31,24 @@ func mergeTimes(refs []Ref) ([]byte, error) {
 		times.Merge(&part)
 	}
 	return times.Append(nil), nil
+}
+
+// TimesThrough summarizes all records through a position, and those after it in the same object. It returns the last that it covers.
+func (a *Archive) TimesThrough(ctx context.Context, position uint64) (times timeindex.Summary, through uint64, err error) {
+	var parts []Ref
+	if through = a.Start.Position; through > 0 {
+		parts = append(parts, Ref{Times: a.TimesBefore})
+	}
+	for refs := a.Records; len(refs) > 0 && through < position; {
+		if next := refs[0]; next.Height == 0 || next.Through.Position <= position {
+			parts, through, refs = append(parts, next), next.Through.Position, refs[1:]
+		} else if refs, err = a.store.children(ctx, next); err != nil {
+			return times, 0, err
+		}
+	}
+	merged, err := mergeTimes(parts)
+	if err == nil {
+		times, err = timeindex.ParseSummary(merged)
+	}
+	return times, through, err
 }

@@ -2,9 +2,11 @@ package reader
 
 import (
 	"cmp"
+	"errors"
 	"math"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -12,8 +14,10 @@ import (
 	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
-// What may be read of the log to learn the times of trimmed records, by a reader and before they are deleted.
+// What may be read of the log to learn the times of trimmed records, by a reader and in one step before they are deleted.
 const seekBytes, trimBytes = 16 << 20, 128 << 20
+
+var errTimesUnread = hint.Errorf(api.Repairing, hint.CatchUp, "this validator is still reading the times of records that were just trimmed; ask again")
 
 // Seek is service.Service's.
 func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) {
@@ -26,7 +30,10 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 // passTrimmed moves a scan on to the first position that may be read. Trimmed records are held to the
 // same rule as a block of the index: their summary must show what reading them would have given.
 func (r *Reader) passTrimmed(s *scan, first uint64) error {
-	trimmed := r.timesThrough(first-1, seekBytes)
+	trimmed, reached := r.timesThrough(first-1, seekBytes)
+	if reached < first-1 {
+		trimmed = r.unreadTimesThrough(first - 1)
+	}
 	undated, ok := trimmed.Skippable(&s.filter, s.only)
 	if r.archive && r.state.TrimmedTimes().GetThrough() >= first && (!ok || undated > 0) {
 		// The summary reaches past the start of this backup, whose first time then says more.
@@ -34,6 +41,8 @@ func (r *Reader) passTrimmed(s *scan, first uint64) error {
 	}
 	if passed, err := PassGone(&s.page, first, &trimmed, r.state.TrimmedTimes().GetThrough() < first, s.filter, s.only); passed {
 		return err
+	} else if reached < first-1 && !r.archive {
+		return errTimesUnread
 	}
 	return r.explain(logstore.ErrTrimmed)
 }
@@ -56,23 +65,24 @@ func PassGone(page *api.Page, first uint64, gone *timeindex.Summary, exact bool,
 }
 
 // TrimmedTimes returns what the state should remember of the records through a position,
-// before they are deleted. It may read the disk.
+// before they are deleted. It may read the disk, and ends earlier rather than read much.
 func (r *Reader) TrimmedTimes(through uint64) *wire.TrimmedTimes {
-	return &wire.TrimmedTimes{Through: through, Summary: new(r.timesThrough(through, trimBytes)).Append(nil)}
+	times, reached := r.timesThrough(through, trimBytes)
+	return &wire.TrimmedTimes{Through: reached, Summary: times.Append(nil)}
 }
 
 // TimesOfExactly returns an encoded summary of the records through a position, which counts no later one. It may read the disk.
 func (r *Reader) TimesOfExactly(through uint64) []byte {
-	times := r.timesThrough(through, trimBytes)
-	if r.state.TrimmedTimes().GetThrough() > through {
+	times, reached := r.timesThrough(through, trimBytes)
+	if reached < through || r.state.TrimmedTimes().GetThrough() > through {
 		times = r.unreadTimesThrough(through)
 	}
 	return times.Append(nil)
 }
 
-// timesThrough covers all records through a position, and perhaps later ones.
-func (r *Reader) timesThrough(through uint64, maxBytes int) timeindex.Summary {
-	var all, rest timeindex.Summary
+// timesThrough covers all records through a position, and perhaps later ones, unless maxBytes stops it at an earlier one.
+func (r *Reader) timesThrough(through uint64, maxBytes int) (all timeindex.Summary, reached uint64) {
+	var rest timeindex.Summary
 	var err error
 	known := r.state.TrimmedTimes()
 	if known != nil {
@@ -81,13 +91,15 @@ func (r *Reader) timesThrough(through uint64, maxBytes int) timeindex.Summary {
 	if err == nil {
 		rest, err = r.times.Summarize(known.GetThrough()+1, through, maxBytes)
 	}
-	if err != nil && r.state.TrimmedTimes() != known { // the records were noted, and deleted, meanwhile
+	if unfinished, ok := errors.AsType[timeindex.UnfinishedError](err); ok {
+		through = unfinished.Through
+	} else if err != nil && r.state.TrimmedTimes() != known { // the records were noted, and deleted, meanwhile
 		return r.timesThrough(through, maxBytes)
 	} else if err != nil {
-		return r.unreadTimesThrough(through)
+		return r.unreadTimesThrough(through), through
 	}
 	all.Merge(&rest)
-	return all
+	return all, through
 }
 
 // unreadTimesThrough covers records that cannot be read, such as those that an earlier release trimmed.

@@ -35,6 +35,7 @@ type Planner struct {
 	// unsealableThrough is the last position of any damaged entry that was found below the trim point.
 	unsealableThrough uint64
 	givenUp           record.Mark
+	times             lostTimes
 }
 
 // Situation is how the validator stands at a tick.
@@ -60,6 +61,7 @@ func (p *Planner) Advance(now time.Time, s Situation) {
 	p.Expire(now, p.Peers.RoundTrip())
 	p.watchStart(now, s)
 	p.giveUpTrimmed(now, s)
+	p.watchTimes()
 	if s.Busy || !p.TakeTurn(now) {
 		return
 	}
@@ -88,6 +90,8 @@ func (p *Planner) Advance(now time.Time, s Situation) {
 		if damaged := p.Log.Damaged(); len(damaged) > 0 {
 			// Damage that cannot be mended yet must not hold up the rest.
 			p.ask(now, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: damaged[p.Random.IntN(len(damaged))].Index}, p.repair)
+		} else if p.times.wanted {
+			p.askForTimes(now)
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (u *Upkeep) trimmable(s *Situation) (through uint64) {
 		past -= segment.Bytes
 		if last.Position > sealed || last.Index > u.Checkpointed() {
 			u.inspections.wantsTrim = last.Index
-		} else if !held && (last.Index <= u.SavedTrim() || s.ShortOfSpace) {
+		} else if !held && (last.Index <= u.SavedTrim() || s.ShortOfSpace) && u.timesAllowDeleting(last.Position) {
 			through = last.Index
 		}
 	}

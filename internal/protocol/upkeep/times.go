@@ -29,6 +29,7 @@ type timing struct {
 	newFrom              uint64
 	oldFrom, oldThrough  uint64
 	newStepAt, oldStepAt time.Time
+	trimmedStepAt        time.Time
 	oldStep              stepSize
 	passBegan            time.Time
 	warned               bool
@@ -40,12 +41,18 @@ func (u *Upkeep) keepsTimes(s *Situation) bool {
 
 func trimmedThrough(s *Situation) uint64 { return min(s.TrimPoint.Position, s.Applied.Position) }
 
-func (u *Upkeep) trimmedTimesDue(_ time.Time, s *Situation) bool {
-	return u.keepsTimes(s) && u.options.State.TrimmedTimes().GetThrough() < trimmedThrough(s)
+func (u *Upkeep) trimmedTimesDue(now time.Time, s *Situation) bool {
+	return u.keepsTimes(s) && u.options.State.TrimmedTimes().GetThrough() < trimmedThrough(s) && !now.Before(u.timing.trimmedStepAt)
+}
+
+// timesAllowDeleting reports whether the times of the records through a position are known.
+func (u *Upkeep) timesAllowDeleting(position uint64) bool {
+	return u.options.Times == nil || position <= u.options.State.TrimmedTimes().GetThrough()
 }
 
 // noteTrimmedTimes goes before all other jobs, so that the checkpoint which saves a trim holds its times.
-func (u *Upkeep) noteTrimmedTimes(_ time.Time, s *Situation) {
+// If that takes several steps, as where the index lacks the records, it leaves them half of the time.
+func (u *Upkeep) noteTrimmedTimes(now time.Time, s *Situation) {
 	var times *wire.TrimmedTimes
 	through, before := trimmedThrough(s), u.options.State.TrimmedTimes()
 	u.run("noting the times of trimmed records", func() error {
@@ -54,6 +61,9 @@ func (u *Upkeep) noteTrimmedTimes(_ time.Time, s *Situation) {
 	}, func(bool) {
 		if u.options.State.TrimmedTimes() == before { // or else a peer's checkpoint has brought its own
 			u.options.State.SetTrimmedTimes(times)
+		}
+		if ended := u.options.Now(); times.Through < through {
+			u.timing.trimmedStepAt = ended.Add(ended.Sub(now))
 		}
 	})
 }

@@ -66,9 +66,12 @@ func (x *Index) scan(into *Summary, from, through uint64) (bytes int, err error)
 	return bytes, err
 }
 
-var errTooMuchToRead = errors.New("the index lacks too many of those records")
+// UnfinishedError comes with a summary that ends at an earlier position than was asked for.
+type UnfinishedError struct{ Through uint64 }
 
-// Summarize covers exactly the records between two positions. It fails rather than read over maxBytes of whole blocks.
+func (UnfinishedError) Error() string { return "the index lacks too many of those records" }
+
+// Summarize covers exactly the records between two positions. It gives an UnfinishedError rather than read over maxBytes of whole blocks.
 // Those that it cuts, at each end, do not count, since no index could spare it those.
 func (x *Index) Summarize(from, through uint64, maxBytes int) (s Summary, err error) {
 	for from <= through {
@@ -80,7 +83,7 @@ func (x *Index) Summarize(from, through uint64, maxBytes int) (s Summary, err er
 		end, block := min(x.blockEnd(from), through), x.load(x.partOf(from)).blocks[x.blockOf(from)]
 		if whole := end+1-from == x.block; block == nil || !whole {
 			if block = new(Summary); whole && maxBytes <= 0 {
-				return Summary{}, errTooMuchToRead
+				return s, UnfinishedError{from - 1}
 			}
 			bytes, err := x.scan(block, from, end)
 			if err != nil {

@@ -2,7 +2,9 @@ package timeindex
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/weirlog/weir/api"
@@ -71,8 +73,9 @@ func TestASummaryReadsTheBlocksAtItsEndsWhateverTheirSize(t *testing.T) {
 	if _, err := x.Summarize(2, 6, 1); err != nil {
 		t.Error(err)
 	}
-	if _, err := x.Summarize(2, 14, 1); err == nil {
-		t.Error("two whole blocks were read, over the limit")
+	first, _ := x.Summarize(2, 8, 1)
+	if part, err := x.Summarize(2, 14, 1); !errors.Is(err, UnfinishedError{8}) || !slices.Equal(part.Append(nil), first.Append(nil)) {
+		t.Errorf("two whole blocks, which are over the limit, gave %v and %v", part, err)
 	}
 }
 

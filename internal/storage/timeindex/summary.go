@@ -5,6 +5,7 @@ package timeindex
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -28,10 +29,13 @@ func Unknown(latestUnixMilli int64) Summary {
 	return Summary{cover{intervals: []interval{{0, min(latestUnixMilli, allTime.last)}}}, cover{[]interval{allTime}, 1, ^uint64(0)}}
 }
 
-// Within narrows the times in the IDs to those of a summary of more records. If that counts IDs with no time, it cannot tell how many are here.
+// Within narrows what is Unknown by a summary of more records. If that counts some with no time, it cannot tell how many are here.
 func (s *Summary) Within(more *Summary) {
-	if more.created.undated == 0 {
+	if more.created.undated == 0 && slices.Contains(s.created.intervals, allTime) {
 		s.created = more.created
+	}
+	if s.PartlyUnknown() && more.time.undated == 0 && len(more.time.intervals) > 0 {
+		s.time.intervals[0].first = min(more.time.intervals[0].first, s.time.intervals[0].last)
 	}
 }
 

@@ -1,0 +1,33 @@
+package upkeep
+
+import (
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/timeindex"
+)
+
+// slowTimes notes half of what the log takes, as if the index of times lacked every record.
+type slowTimes struct{ *rig }
+
+func (s slowTimes) TimeIndex() *timeindex.Index { return s.reader.TimeIndex() }
+
+func (s slowTimes) TrimmedTimes(through uint64) *wire.TrimmedTimes {
+	noted := s.options.State.TrimmedTimes().GetThrough()
+	if base := s.log.Base().Position; noted < base {
+		s.t.Fatalf("the log was trimmed through %d, and its times were noted through %d", base, noted)
+	}
+	s.cost.busy += 10 * tick
+	return &wire.TrimmedTimes{Through: min(through, noted+80)}
+}
+
+func TestATrimWaitsForTimesThatTakeManyStepsAndOtherJobsDoNot(t *testing.T) {
+	r := newRig(t, referenceDisk, 2*segmentBytes)
+	r.reader.IndexTimes(r, timeindex.DefaultBlock)
+	r.options.Times, r.writesPerTick = slowTimes{r}, 8
+	r.run(time.Minute)
+	if behind := r.situation.Applied.Index - r.Checkpointed(); r.log.Base().Index == 0 || time.Duration(behind)*tick > 5*time.Second {
+		t.Errorf("the log starts after entry %d, and the checkpoint is %d entries behind", r.log.Base().Index, behind)
+	}
+}
