@@ -20,6 +20,7 @@ const TrustWarning = "trust_own_disk is on, so a start on a snapshot of this dis
 const (
 	checkMarkerEvery = 250 * time.Millisecond
 	checkPeersEvery  = time.Second
+	retryServedEvery = 10 * time.Second
 )
 
 var errUnproved = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has yet to prove that its disk is not an old snapshot; ask another")
@@ -27,14 +28,42 @@ var errUnproved = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has 
 // openMarker does without one on a host that has no place for it, which costs only time.
 func (l *loop) openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Marker, release func() error, err error) {
 	file, err := marker.Open(cfg)
-	if errors.Is(err, marker.ErrNoFolder) {
+	closeFile := func() error { return nil }
+	switch {
+	case errors.Is(err, marker.ErrNoFolder):
 		log.Warn("every restart will count as a reboot; set runtime_dir to a folder on tmpfs", "error", err)
-		return new(marker.Marker), func() error { return nil }, nil
-	} else if err != nil {
+		m = new(marker.Marker)
+	case err != nil:
 		return nil, nil, err
+	default:
+		m, closeFile = file.Marker, file.Close
+		go l.keepMarker(file, log)
 	}
-	go l.keepMarker(file, log)
-	return file.Marker, file.Close, nil
+	served, err := marker.OpenServed(cfg.Data, m)
+	if err != nil {
+		log.Warn("cannot tell whether a restore has taken writes on this host", "error", err)
+	}
+	go l.keepServed(m, served, log)
+	return m, func() error { return errors.Join(served.Save(m.Served()), closeFile()) }, nil
+}
+
+// keepServed writes off the loop, which must not wait for another disk.
+func (l *loop) keepServed(m *marker.Marker, file *marker.ServedFile, log *slog.Logger) {
+	for wait := checkMarkerEvery; ; {
+		select {
+		case <-l.stopped:
+			return
+		case <-time.After(wait):
+		}
+		served, _ := ask(context.Background(), l, func(answer func(marker.History)) { answer(m.Served()) })
+		err := file.Save(served)
+		if err != nil && wait != retryServedEvery {
+			log.Warn("after a reboot, this host will not know that this restore has taken writes; let the validator write that folder", "error", err)
+		}
+		if wait = checkMarkerEvery; err != nil {
+			wait = retryServedEvery
+		}
+	}
 }
 
 // keepMarker guards against cleaners of temporary files. It works on the loop, which alone changes the marker.

@@ -14,7 +14,7 @@ Shards stop only when an epoch begins, and going back began none.
 
 The marker remembers the last base epoch in which the log took writes on its host. A folder of another one lacks those commits, so it waits for a vouch, which begins an epoch. A restore that never took a write costs nothing.
 
-This is partial. A reboot clears the marker, and a restore on other hosts never touches it. That part is the open bug `abandoned-restore-goes-unnoticed-after-a-reboot`.
+This is partial. A reboot clears the marker, and a restore on other hosts never touches it. [A later fix](abandoned-restore-goes-unnoticed-after-a-reboot.md) covers the reboot.
 
 ## Test
 

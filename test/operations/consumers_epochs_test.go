@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/operator/cli"
+	"github.com/weirlog/weir/internal/storage/marker"
 )
 
 // The later backup lists a cursor past records that the worker has undone for the first restore.
@@ -60,6 +61,31 @@ func TestAConsumerMissesNothingAfterARestoreIsReplaced(t *testing.T) {
 
 func TestOldFoldersWaitForAVouchAfterARestoreThatTookWrites(t *testing.T) {
 	t.Parallel()
+	giveUpARestore(t, false)
+}
+
+func TestAHostRemembersARestoreThroughARebootUntilItIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	s := giveUpARestore(t, true)
+	s.awaitServedFiles(0)
+	s.must(s.Reboot(0, 1, 2))
+	s.must(s.Restart(0, 1, 2))
+	s.awaitVoters(0, 1, 2)
+}
+
+func (s *site) awaitServedFiles(restores uint64) {
+	s.t.Helper()
+	for i := range s.Size() {
+		s.await(i, "the host's file", func(api.Status) bool {
+			var m marker.Marker
+			_, err := marker.OpenServed(s.DataDir(i), &m)
+			return err == nil && m.Served().Log != 0 && m.Served().Restores == restores
+		})
+	}
+}
+
+// giveUpARestore goes back to the old folders, which must wait for a vouch that stops the shards.
+func giveUpARestore(t *testing.T, reboot bool) *site {
 	s, dir := start(t, cluster.Options{}), filepath.Join(t.TempDir(), "backup")
 	s.weir("consumer", "add", "fraud", "--shards", "1")
 	s.write(batchWrites)
@@ -75,7 +101,12 @@ func TestOldFoldersWaitForAVouchAfterARestoreThatTookWrites(t *testing.T) {
 	}
 	s.restore(dir, kept)
 	s.write(1)
-	s.must(s.Stop(s.context(), 0, 1, 2))
+	if reboot {
+		s.awaitServedFiles(1)
+		s.must(s.Reboot(0, 1, 2))
+	} else {
+		s.must(s.Stop(s.context(), 0, 1, 2))
+	}
 	for i := range s.Size() {
 		s.must(os.RemoveAll(s.DataDir(i)))
 		s.must(os.Rename(s.DataDir(i)+"-aside", s.DataDir(i)))
@@ -93,4 +124,5 @@ func TestOldFoldersWaitForAVouchAfterARestoreThatTookWrites(t *testing.T) {
 	s.await(0, "a stopped shard", func(status api.Status) bool {
 		return len(status.Consumers) == 1 && status.Consumers[0].States[api.ShardStopped] == 1
 	})
+	return s
 }

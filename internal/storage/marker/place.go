@@ -61,6 +61,11 @@ func (m *Marker) SetServed(h History) {
 	update(&m.servedLog, h.Log)
 }
 
+// Served is what SetServed was last given, or has no log.
+func (m *Marker) Served() History {
+	return History{m.servedLog.Load(), m.servedEpoch.Load(), m.servedRestores.Load()}
+}
+
 // ServedOther reports whether the log last took writes here in another base epoch, which is not an earlier one.
 func (m *Marker) ServedOther(h History) bool {
 	return h.Log != 0 && m.servedLog.Load() == h.Log && m.servedEpoch.Load() != h.Epoch && m.servedRestores.Load() >= h.Restores

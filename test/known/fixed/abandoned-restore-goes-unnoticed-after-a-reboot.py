@@ -1,5 +1,5 @@
 """A worker undoes two records for a restore, which is then given up. The hosts reboot before the old data folders are started again,
-so no marker tells of the restore. No shard stops, and the worker never gets those records back."""
+so no marker tells of the restore. The worker must get those records again, or its shard must stop."""
 from lab import *
 import runpy
 
