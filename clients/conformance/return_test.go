@@ -15,7 +15,7 @@ func TestAWriterFollowsARestoreThatIsGivenUpOverGRPC(t *testing.T) {
 	overGRPC(t, writerAfterAnAbandonedRestore)
 }
 
-// keepAside stops the validator and moves its folder away. It returns what starts it on that folder again, after a reboot.
+// keepAside stops the validator and moves its folder away. It returns what starts it on that folder again, on a host that knows of no restore.
 func (f *fixture) keepAside() (putBack func()) {
 	data := f.cluster.DataDir(0)
 	must(f.T, f.cluster.Stop(f.Context(), 0))
@@ -24,6 +24,7 @@ func (f *fixture) keepAside() (putBack func()) {
 	return func() {
 		must(f.T, f.cluster.Wipe(0))
 		must(f.T, f.cluster.Reboot(0))
+		must(f.T, os.RemoveAll(data+"-host"))
 		must(f.T, os.Remove(data))
 		must(f.T, os.Rename(data+".aside", data))
 		must(f.T, f.cluster.Restart(0))
