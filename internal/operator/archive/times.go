@@ -42,7 +42,7 @@ func (a *Archive) TimesThrough(ctx context.Context, position uint64) (times time
 	for refs := a.Records; len(refs) > 0 && through < position; {
 		if next := refs[0]; next.Height == 0 || next.Through.Position <= position {
 			parts, through, refs = append(parts, next), next.Through.Position, refs[1:]
-		} else if refs, err = a.store.children(ctx, next); err != nil {
+		} else if refs, err = a.children(ctx, next); err != nil {
 			return times, 0, err
 		}
 	}
