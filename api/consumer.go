@@ -85,7 +85,7 @@ type ResumeConsumer struct {
 	// Shard, if set, picks one.
 	Shard *uint32 `json:"shard,omitempty"`
 	// Cursor is that of the highest record whose work the shard's worker still holds. It ends a stop if the log
-	// has kept that record. The shard goes on after it, or after its saved cursor if that is lower.
+	// has kept that record. The shard goes on after it, or after its saved cursor if that is lower, or if the shard has no record between.
 	Cursor Cursor `json:"cursor,omitzero"`
 	// Position and Epoch, as in a Kafka record's headers, can stand for Cursor.
 	Position uint64 `json:"position,omitempty"`

@@ -92,12 +92,27 @@ func (v *validator) Save(ctx context.Context, saves ...api.Save) ([]api.Lease, e
 			return nil, err
 		}
 	}
-	for _, s := range saves {
+	for i, s := range saves {
 		if err := v.checkCursor(ctx, s.Cursor); err != nil {
 			return nil, err
+		} else if s.Token != "" { // a Kafka group's coordinator keeps its own count
+			updates[i].Passed = v.passedBy(updates[i])
 		}
 	}
 	return v.updateShards(ctx, epoch, updates)
+}
+
+// passedBy is api.ShardStatus.Passed for a worker's save. After a restore, it shows that a quiet shard's last record is as good as its cursor.
+func (v *validator) passedBy(u *wire.ShardUpdate) uint64 {
+	shards := v.node.State.Consumers().Named(u.Consumer).GetShards()
+	if int(u.Shard) >= len(shards) {
+		return 0
+	}
+	quietAfter := v.QuietAfter(api.Shard{Index: u.Shard, Of: uint32(len(shards))}, u.Position)
+	if old := shards[u.Shard]; quietAfter <= old.Position {
+		quietAfter = min(quietAfter, old.Position-old.Passed)
+	}
+	return u.Position - quietAfter
 }
 
 // mayLease passes a barrier, since a validator that is behind may know neither who holds a shard nor that a token is gone.

@@ -26,6 +26,7 @@ type Reader struct {
 	state   *state.State
 	index   atomic.Pointer[ids.Index]
 	times   *timeindex.Index
+	lasts   lastRecords
 
 	ration
 	applied atomic.Pointer[progress]
@@ -83,6 +84,7 @@ func (r *Reader) OpenNext(e *raftpb.Entry) (*record.Batch, error) {
 	if err == nil {
 		r.records.Add(uint64(batch.Count))
 		r.bytes.Add(uint64(batch.StoredBytes))
+		r.lasts.add(batch)
 	}
 	return batch, err
 }

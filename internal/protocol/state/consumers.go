@@ -79,11 +79,14 @@ func (all Consumers) fit(shards uint32, part int) bool {
 
 // stopped is for a new epoch. A restore takes the cursors back with the log, so they
 // look valid although their workers may have applied records that are now undone.
-func (all Consumers) stopped(keptThrough uint64) (next Consumers) {
+func (all Consumers) stopped(level record.Level, keptThrough uint64) (next Consumers) {
 	for _, c := range all {
 		c = copyOfConsumer(c)
 		for i, shard := range c.Shards {
 			c.Shards[i] = &wire.Shard{Position: min(shard.Position, keptThrough), Stopped: true, Resharded: shard.Resharded}
+			if level >= record.Level5 {
+				c.Shards[i].Passed = shard.Passed - min(shard.Passed, shard.Position-c.Shards[i].Position)
+			}
 			if shard.First != 0 {
 				c.Shards[i].First = min(shard.First-1, keptThrough) + 1
 			}

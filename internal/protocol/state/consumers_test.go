@@ -52,7 +52,7 @@ func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 		draft.Trim, draft.Archive = &wire.Mark{Position: trim}, &wire.Archive{Progress: &wire.ArchiveProgress{After: beforeArchive}}
 		descend(draft, &wire.Recovery{Epoch: present, KeptThrough: kept})
 		s.cluster.Store(draft)
-		s.setConsumers(Consumers{newConsumer(s.Cluster(), "books", 1, c.position+1)}.stopped(c.position))
+		s.setConsumers(Consumers{newConsumer(s.Cluster(), "books", 1, c.position+1)}.stopped(s.Level(), c.position))
 
 		_, _, err := resumeBooks(t, s, c.resume)
 		if shard := s.Consumers().Shard("books", 0); shard.Position != c.want || shard.Stopped != c.rejected || (err != nil) != c.rejected {
@@ -263,5 +263,24 @@ func TestOnlyTheStepsOfAShardsLastMoveAreHeeded(t *testing.T) {
 	got = append(got, heed(first, api.HeededOffset))
 	if want := []api.Heeded{api.HeededByNone, api.HeededOffset, api.HeededFetch, api.HeededFetch, api.HeededByNone}; !slices.Equal(got, want) {
 		t.Errorf("the shard went through %v, and not %v", got, want)
+	}
+}
+
+func TestAQuietShardsLastRecordIsAsGoodAsItsCursor(t *testing.T) {
+	for _, c := range []struct {
+		kept, named, want uint64
+		rejected          bool
+	}{{30, 5, 25, false}, {22, 5, 22, false}, {30, 4, 25, true}} {
+		s := withBooks(t, record.Level5, 25)
+		s.Consumers().Shard("books", 0).Passed, s.Cluster().Trim = 20, &wire.Mark{Position: 20}
+		for range 2 {
+			draft := s.draft()
+			descend(draft, &wire.Recovery{Epoch: NewEpoch(draft.Epoch), KeptThrough: c.kept})
+			s.cluster.Store(draft)
+			s.setConsumers(s.Consumers().stopped(s.Level(), c.kept))
+			if got, _, err := resumeBooks(t, s, api.ResumeConsumer{Position: c.named, Epoch: api.FirstEpoch}); got[0] != c.want || (err != nil) != c.rejected {
+				t.Errorf("%+v left the shard at %d, with %v", c, got[0], err)
+			}
+		}
 	}
 }

@@ -31,7 +31,7 @@ func BeginEpoch(random, committed uint64, last record.Mark) *wire.Command {
 func (s *State) beginEpoch(r *wire.Recovery, rights *wire.Rights) {
 	draft := s.draft()
 	descend(draft, r)
-	s.setConsumers(s.Consumers().stopped(math.MaxUint64)) // this log holds all that its own entries call read
+	s.setConsumers(s.Consumers().stopped(s.Level(), math.MaxUint64)) // this log holds all that its own entries call read
 	Grant(draft, rights)
 	for _, m := range draft.Roster.Members {
 		if kept := rights.GetMembers(); len(kept) > 0 && !slices.Contains(kept, m.Name) {

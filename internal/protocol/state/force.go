@@ -51,7 +51,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 		MoveTrimBack(cluster, nil, 0)
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
-	forced.Checkpoint.Consumers = Consumers(s.Checkpoint.Consumers).stopped(f.KeptThrough)
+	forced.Checkpoint.Consumers = Consumers(s.Checkpoint.Consumers).stopped(cluster.Level(), f.KeptThrough)
 	cutDates(forced.Checkpoint, s.Checkpoint, f.End)
 	for _, page := range s.Pages {
 		page = new(*page)

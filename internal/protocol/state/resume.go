@@ -84,18 +84,19 @@ func resumeEach(old *wire.Consumer, r *api.ResumeConsumer, change func(int, *wir
 
 // shard returns the same shard if it needs no change. The note is what its operator must know.
 func (r resumption) shard(old *wire.Shard) (next *wire.Shard, note string, err error) {
-	read := old.Position
+	read, held := old.Position, old.Position
 	switch {
 	case r.From != 0:
 		next, err = r.move(old)
 	case namesRecord(r.ResumeConsumer) && !old.Stopped:
 		err = errNotStopped
 	case namesRecord(r.ResumeConsumer):
-		var held uint64
-		if held, err = appliedThrough(r.ResumeConsumer, InfoOf(r.cluster), "highest"); err == nil {
+		if held, err = appliedThrough(r.ResumeConsumer, InfoOf(r.cluster), "highest"); err != nil {
+			break
+		} else if held < old.Position-old.Passed { // or else the shard has no record between the two
 			read = min(read, held)
-			next, err = r.goOn(old, read)
 		}
+		next, err = r.goOn(old, read)
 	case old.Stopped:
 		err = errNameRecord("highest")
 	default:
@@ -106,7 +107,7 @@ func (r resumption) shard(old *wire.Shard) (next *wire.Shard, note string, err e
 	}
 	var notes []string
 	if old.Stopped { // whatever record was named, since that may have been the last and not the highest
-		notes = append(notes, fmt.Sprintf("undo any work after position %d", min(next.Position, max(read, r.kept()))))
+		notes = append(notes, fmt.Sprintf("undo any work after position %d", min(next.Position, max(min(read, held), r.kept()))))
 	}
 	if next.Position > read {
 		notes = append(notes, fmt.Sprintf("positions %d to %d are given up", read+1, next.Position))
@@ -145,7 +146,7 @@ func (r resumption) goOn(old *wire.Shard, read uint64) (*wire.Shard, error) {
 	case read+1 >= r.oldest && !old.Stopped:
 		return old, nil
 	case read+1 >= r.oldest:
-		return &wire.Shard{Position: read, First: old.First}, nil
+		return &wire.Shard{Position: read, Passed: old.Passed - min(old.Passed, old.Position-read), First: old.First}, nil
 	case r.unknown != nil:
 		return nil, errors.New("is behind the trim point, and the archive has yet to report whether it holds those records; repeat this after `weir archive status --wait`")
 	case r.SkipTrimmed:
