@@ -63,6 +63,7 @@ spec:
             - --listen=:8443
             - --listen-grpc=:8444
             - --listen-metrics=:9400
+            - --max-connections=50000 # which fit in the memory below
           ports:
             - {name: https, containerPort: 8443}
             - {name: grpc, containerPort: 8444}

@@ -48,6 +48,16 @@ HAProxy decodes a session for each connection, which is about a second of one co
 - Quick checks that end no requests still opened the fallback's pool, and took 3.2 s.
 - Patient checks that end no requests left the writes at a paused validator waiting for 6 s, against 2.6 s.
 
+Offering fewer ciphers saves too little to matter. This is a proxy's CPU time for a request on a new connection to a validator, in two runs of 600 on a crowded machine. On a kept connection it was 70 to 101 µs.
+
+| Resumed handshake | nginx | HAProxy |
+| --- | --- | --- |
+| As shipped | 389, 306 µs | 634, 636 µs |
+| With two ciphers | 312, 295 µs | 572, 542 µs |
+| And two curves and signature schemes | 288, 287 µs | |
+
+So HAProxy's pool of 1,536 would still take 0.7 s of the core that the jump has just filled.
+
 ## Cost
 
 HAProxy leaves a paused validator after up to 3 s, where it took under one. Up to 512 writes wait for that. nginx's pool is for each worker, so it may open more connections. A command can meet a paused validator at a worker that has yet to learn of it. A client that resumes a TLS 1.2 session shows the same ticket each time.
