@@ -51,10 +51,6 @@ There are two causes. The queue fills before the leader can set a cut. And the r
 
 That made the bug smaller, and did not end it: the first write of each returning gateway at each validator still looks light, and together those can fill the queue. It also changed every rush. Over 80 unseen seeds of the model, mean goodput and p99 stayed within 1%, but in seed 7080 light first tries fell from 95% to 47%, in 7005 the p99 rose from 112 to 304 ms, and in 7065 an onset that fitted had 34 writes refused. So it was dropped. Release 0.5.0 [mends it](../room-for-light-gateways.md) from the other side.
 
-## slower-syncs-go-unnoticed
-
-A slower sync on a faster disk gives the same commits as before, so only a dip can tell them apart. Following within three seconds would need a dip that often, and each delays the writes of its second to about 160 ms. We tried one every 3 s. The script's commits then used 70% of the disks' rate, against 55%, where it asks for 72%, since it takes two dips. In the model, month-end's p99 rose from 80 to 92 ms, and its goodput fell by 0.7%. That was undone.
-
 ## refusals-under-capacity-on-rationed-syncs
 
 It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried. On four idle cores it did not show in six runs. [A larger jump](../known-issues-tried-again.md) shows it every time.

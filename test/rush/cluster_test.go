@@ -84,6 +84,7 @@ func (c *cluster) elect(term uint64, inherited *wire.Grant) {
 		ConfirmLeader: func(done func(bool)) { done(true) },
 		State:         &c.state, Index: newIndex{}, Propose: c.propose, Target: flow.DefaultTarget, Inherited: inherited,
 		FirstDelay: c.emptyDelay(), Distances: c.replicas, SyncGap: c.syncGap, SyncDelay: c.syncDelay, Quota: c.disks[0].spacing.Quota,
+		EmptySync: c.disks[0].spacing.EmptySync,
 		Go:        func(_ host.Worker, work, done func()) { work(); done() },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send: func(peer string, _ wire.Lane, m *wire.Message) {

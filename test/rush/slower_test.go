@@ -71,3 +71,19 @@ func TestLightGatewaysAreServedAsDisksSlowInARush(t *testing.T) {
 		})
 	}
 }
+
+// At the short wait both disks commit about as much, so capacity shows no change.
+func TestSlowerSyncsOnAFasterDiskAreNoticed(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const rate, diskRate = 1500, 1.5 * (1 << 20)
+			change := everyDisk(func(m *machine) { m.sync, m.rate = 15*time.Millisecond, diskRate })
+			f := run(t, scenario{
+				seed: seed, validators: 3, machine: machine{rate: 1 << 20}, merchants: 40, even: true, obeysHints: true, recordBytes: 1900,
+				phases: []phase{{length: 15 * second, rate: rate}, {length: 7 * second, rate: rate, change: change}, {length: 5 * second, rate: rate}},
+			})
+			figure.AtLeast(t, "bytes a second", f[2].byteRate(), 0.75*diskRate)
+		})
+	}
+}

@@ -41,6 +41,7 @@ type Spacing struct {
 	used float64
 	// sinceStall is the bytes since the last stall. quotaBytes passed between stalls in quotaSeconds, and both fade.
 	sinceStall, quotaBytes, quotaSeconds float64
+	cost                                 syncCost
 }
 
 // Start takes the time and the size of a sync.
@@ -56,6 +57,7 @@ func (s *Spacing) Finish(now time.Time) {
 	unexplained := lasted - time.Duration(s.bytes/s.bestRate*float64(time.Second))
 	hasStalled := s.lasted < max(leastStall/2, s.gap) && min(unexplained, lasted-s.lasted) >= leastStall
 	s.finished, s.lasted = now, lasted
+	s.cost.add(elapsed, s.bytes, lasted.Seconds())
 
 	halfLife := gapHalfLife
 	if inForce, _ := s.Gap(); lasted > s.gap {

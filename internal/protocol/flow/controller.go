@@ -222,6 +222,8 @@ type Situation struct {
 	SyncGap, SpacedSync time.Duration
 	// Quota is the stored bytes a second to which the leader's disk has been throttled, or zero.
 	Quota float64
+	// EmptySync is about the least that a sync of that disk takes, or zero.
+	EmptySync time.Duration
 	// Oldest is how long the oldest uncommitted entry has waited.
 	Oldest time.Duration
 	// Weight is that of all the gateways together.
@@ -244,6 +246,7 @@ func (c *Controller) Advance(now time.Time, s Situation) (stepped bool) {
 	}
 	elapsed := now.Sub(c.steppedAt).Seconds()
 	c.capacity.disks.hear(elapsed, c.usages, &c.capacity)
+	c.dip.own.hear(elapsed, s.EmptySync.Seconds())
 	c.writeRate = toward(c.writeRate, float64(c.writes)/elapsed, elapsed, statusMemory)
 	c.capacity.quota.learn(min(elapsed, 2*stepEvery.Seconds()), s.Quota, &c.capacity)
 	c.capacity.stage.learn(elapsed, float64(c.bytes), commonWait(c.usages), &c.capacity)

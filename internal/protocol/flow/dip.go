@@ -31,6 +31,9 @@ type dip struct {
 	repeatSoon bool
 	// trip is the round trip as the last dip ended.
 	trip float64
+	own  ownDisk
+	// testing is set if the last dip began for the sake of that.
+	testing bool
 }
 
 func (d *dip) running() bool { return d.limit > 0 }
@@ -67,9 +70,11 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 			return
 		}
 	}
-	if d.repeatSoon || changed || now.Sub(d.knownAt).Seconds() > every {
+	if slower := d.own.callsForDip(c); d.repeatSoon || changed || slower || now.Sub(d.knownAt).Seconds() > every {
 		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
-		d.quickest = math.Inf(1)
+		if d.quickest, d.testing = math.Inf(1), slower; slower {
+			d.own.onDip()
+		}
 		d.timing = dipDepth*c.recent.delay() > c.wait()+c.gap // a shorter queue would still be long
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}
@@ -126,6 +131,9 @@ func (d *dip) conclude(now time.Time, empty, margin float64, c *capacity) {
 	if tripRose {
 		d.found, d.repeatSoon = c.fixed, true
 		return
+	}
+	if d.testing { // the disk's own word stands for the other dip
+		c.fixed = max(c.fixed, min(dipChange*found, d.own.emptySync))
 	}
 	believed := *c
 	believed.fixed = max(c.fixed, found-margin)

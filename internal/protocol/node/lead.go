@@ -53,7 +53,7 @@ func (n *Node) newSequencer(now time.Time, firstDelay time.Duration) *sequencer.
 		},
 		LastPosition: n.applied.Position, Target: n.options.TargetDelay, Inherited: n.ingressView().Inheritance(now, n.options.LastRush),
 		FirstDelay: firstDelay, Distances: &n.progress.trip, SyncGap: n.writer.Gap, ApplierWait: n.applierWait,
-		SyncDelay: n.syncDelayOf, Quota: n.writer.Quota, SyncsAreSlow: func() bool { return n.writer.Delay() > slowDisk },
+		SyncDelay: n.syncDelayOf, Quota: n.writer.Quota, EmptySync: n.writer.EmptySync, SyncsAreSlow: func() bool { return n.writer.Delay() > slowDisk },
 	})
 }
 

@@ -65,9 +65,13 @@ func (s *Sequencer) grant(now time.Time, situation Situation) {
 	if s.Quota != nil && c.StepIsDue(now) {
 		quota = s.Quota()
 	}
+	var emptySync time.Duration
+	if s.EmptySync != nil && c.StepIsDue(now) {
+		emptySync = s.EmptySync()
+	}
 	stepped := c.Advance(now, flow.Situation{
 		Usages: c.usages, RoundTrip: s.Distances.RoundTrip(), Oldest: s.Stalled(now), Stopped: situation.Stop != "", Slack: situation.Slack,
-		SyncGap: syncGap, SpacedSync: sync, Quota: quota,
+		SyncGap: syncGap, SpacedSync: sync, Quota: quota, EmptySync: emptySync,
 		Weight: s.State.Gateways.View().TotalWeight(),
 	})
 	stopChanged := c.stop != string(situation.Stop)

@@ -58,8 +58,9 @@ type Options struct {
 	// SyncGap is how far apart the leader keeps its syncs, and how much of that each takes.
 	// Its followers' disks are taken to be like its own.
 	SyncGap func() (gap, sync time.Duration)
-	// Quota is the flow.Situation's, and SyncDelay that of a validator's flow.Usage. Either may be nil.
+	// Quota and EmptySync are the flow.Situation's, and SyncDelay that of a validator's flow.Usage. Each may be nil.
 	Quota     func() float64
+	EmptySync func() time.Duration
 	SyncDelay func(name string) time.Duration
 	// SyncsAreSlow reports whether reads may be waiting for the disk's syncs. It may be nil.
 	SyncsAreSlow func() bool
