@@ -33,6 +33,8 @@ type cluster struct {
 	events     map[time.Time][]func()
 	// lost says which paths lose a message in silence.
 	lost func(from, to *validator, m *wire.Message) bool
+	// tellsLinks has pulses name the peers that are out of reach.
+	tellsLinks bool
 
 	entries    []*raftpb.Entry
 	proposedAt []time.Time
@@ -149,10 +151,20 @@ func (v *validator) step() {
 		if at := v.now.UnixMilli(); at%150 == 0 || at%50 == 0 && (v == v.leader() || p.Name == v.leader().name) {
 			v.table.Pulse(v.now, p, &wire.Pulse{
 				Phase: string(api.PhaseFollower), Term: term, ReadsLevel: uint32(record.NewestLevel), LastIndex: v.last, Applied: &wire.Mark{Index: v.applied()},
+				NoLinkTo: v.outOfReach(),
 			})
 		}
 	}
 	v.layer.Advance(v.now)
+}
+
+func (v *validator) outOfReach() (names []string) {
+	for _, p := range v.table.Linked() {
+		if v.tellsLinks && !v.table.Reachable(v.now, p) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
 func (v *validator) applied() uint64 { return min(v.commit, v.durable) }

@@ -94,7 +94,7 @@ func (s *sender) advance(now time.Time) {
 			if f.link != p { // it may have lost all that it was sent
 				f.link, f.skipped = p, s.sent
 			}
-			f.peer, f.match, f.matching = p, match, matching
+			f.peer, f.match, f.matching, f.noLinkTo = p, match, matching, p.Pulse.NoLinkTo
 			f.noteProgress(now, match, s.commit)
 			f.noteDelay(s.links.BulkDelay(now, p)+p.Floor()-p.LeastTrip(), now.Sub(s.advancedAt))
 		}

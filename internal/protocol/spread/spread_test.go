@@ -89,6 +89,27 @@ func TestAFarRegionWithNoLinksOfItsOwnIsFedFromOutside(t *testing.T) {
 	c.atMost("p90 of commits", c.wait(0.9), 20)
 }
 
+func TestALinkThatPulsesCallCutNeedsNoTrial(t *testing.T) {
+	for name, cut := range map[string]func(a, b *validator) bool{
+		"inside the far region": func(a, b *validator) bool { return a.region == "b" && b.region == "b" },
+		"between the regions":   func(a, b *validator) bool { return a.region != b.region && a.name != "v0" && b.name != "v0" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "aabbbb", true)
+			c.tellsLinks, c.lost = true, func(from, to *validator, _ *wire.Message) bool { return cut(from, to) }
+			c.run(time.Second, rushRate/10) // so that the disks are left no backlog
+			c.reset()
+			c.run(5*time.Second, rushRate)
+			c.atMost("longest commit", c.wait(1), 25)
+			c.heal()
+			c.run(3*time.Second, rushRate)
+			c.reset()
+			c.run(time.Second, rushRate)
+			c.atMost("copies between regions once it is back", c.copies(c.crossedBytes), 1.05)
+		})
+	}
+}
+
 // Each follower stalls in its turn, as virtual machines do.
 func TestAStalledRelayCostsNextToNothing(t *testing.T) {
 	for regions, usual := range map[string]float64{"aaaaaaaaa": 5, "aaabbbccc": 14, "aaaccc": 34 + 30} { // a far receipt takes a round trip

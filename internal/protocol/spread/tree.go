@@ -35,6 +35,8 @@ type relay struct {
 	// load is the bytes that it has lately been given to send.
 	load  float64
 	delay time.Duration
+	// noLinkTo is from its last pulse.
+	noLinkTo []string
 	// failed is the followers that it has failed since failedAt, when it failed with an entry.
 	failed     []string
 	failedWith uint64
@@ -78,6 +80,11 @@ func (r *relay) noteFailure(now time.Time, follower string, at *batch) {
 
 func (r *relay) keepsFailing(f *follower) bool {
 	return r.blameLasts > leastBlame && slices.Contains(r.failed, f.name)
+}
+
+// cutFrom reports that either says so. Unlike a failure, which may be a moment's stall, that needs no trial.
+func (r *relay) cutFrom(f *follower) bool {
+	return slices.Contains(r.noLinkTo, f.name) || slices.Contains(f.noLinkTo, r.name)
 }
 
 // tree chooses the routes of each batch anew, so that the followers take turns. Each region has a head, which
@@ -131,7 +138,7 @@ func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.R
 		for _, f := range region {
 			switch {
 			case f == first:
-			case head.keepsFailing(f) && head.blameLasts >= farBlame:
+			case head.cutFrom(f), head.keepsFailing(f) && head.blameLasts >= farBlame:
 				t.feederOf(f, candidates).feed(f)
 			default:
 				head.feed(f)
@@ -166,7 +173,7 @@ func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *fol
 	for _, f := range region {
 		faults := len(f.failed)
 		for _, other := range region { // a broken path may be the fault of either end
-			if other.keepsFailing(f) {
+			if other.keepsFailing(f) || other.cutFrom(f) {
 				faults++
 			}
 		}
@@ -184,17 +191,17 @@ func (t *tree) headOf(region []*follower, unfit func(*follower) bool) (head *fol
 }
 
 // feederOf returns the first candidate that has room and has not failed a follower, or else the least loaded. That is never
-// one that keeps failing the follower, who would only ask the leader for the copy. The leader is always a candidate.
+// one that keeps failing the follower or is cut from it, since that would only ask the leader for the copy. The leader is always a candidate.
 func (t *tree) feederOf(f *follower, candidates []branch) branch {
 	load := func(b branch) float64 {
-		if b.keepsFailing(f) {
+		if b.keepsFailing(f) || b.cutFrom(f) {
 			return math.Inf(1)
 		}
 		return b.load
 	}
 	for _, copies := range [...]float64{easyCopies, fairCopies} {
 		for _, b := range candidates {
-			if b.load <= copies*t.load && !slices.Contains(b.failed, f.name) {
+			if load(b) <= copies*t.load && !slices.Contains(b.failed, f.name) {
 				return b
 			}
 		}
