@@ -33,7 +33,7 @@ func (c *syncCost) empty() time.Duration {
 	}
 	slope := max(c.products/c.count-bytes*seconds, 0) / spread
 	unexplained := max(c.secondsSquared/c.count-seconds*seconds-slope*slope*spread, 0)
-	if unexplained > math.Pow(roughestFit*seconds, 2) {
+	if math.Sqrt(unexplained) > roughestFit*seconds {
 		return 0
 	}
 	standardError := math.Sqrt(unexplained / c.count * (1 + bytes*bytes/spread))
