@@ -56,6 +56,9 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 		}
 	}
 	founder.SetMarker = func(run, counter uint64) error { return marker.Set(cfg, run, counter) }
+	if err := config.CheckRegions(cfg.Peers, cfg.Regions); err != nil && (o.newMembers || o.newAddresses) {
+		return nil, folder.Founder{}, cli.Usagef("%w", err)
+	}
 	if o.newMembers {
 		founder.Membership = folder.NewMembers
 	} else if o.newAddresses {

@@ -151,9 +151,6 @@ func (v *Validator) checkAddresses(lines keyLines) error {
 		taken[address] = name
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.Regions)) {
-		if _, listed := v.Peers[name]; !listed {
-			return lines.errorf("regions", "%q is not one of the peers; write each validator's name, and then its region", name)
-		}
 		if !api.ValidName(v.Regions[name]) {
 			return lines.errorf("regions."+name, "%q is not %s", v.Regions[name], api.NameRule)
 		}

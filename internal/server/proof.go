@@ -88,15 +88,22 @@ func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
 	}
 }
 
-// watchPeers keeps the node up to date with the peers in its configuration. It passes over a file that is being edited.
-func (l *loop) watchPeers(ctx context.Context, file string) {
+// watchPeers keeps the node up to date with the peers in its configuration. A file that is being edited may be wrong for a moment.
+func (l *loop) watchPeers(ctx context.Context, file string, log *slog.Logger) {
+	const editTakes = 5 // checks
+	failures := 0
 	for {
 		select {
 		case <-l.stopped:
 			return
 		case <-time.After(checkPeersEvery):
 		}
-		if cfg, err := config.Load(file); err == nil {
+		if cfg, err := config.Load(file); err != nil {
+			if failures++; failures == editTakes && file != "" {
+				log.Warn("the configuration no longer loads, so changes to it have no effect and the next start will fail", "error", err)
+			}
+		} else {
+			failures = 0
 			ask(ctx, l, func(done func(struct{})) {
 				l.node.OnConfiguredPeers(cfg.Peers)
 				done(struct{}{})

@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	v.rationQuestions()
 	v.readHistory(ctx, identities)
 	go l.watchFolder(watched)
-	go l.watchPeers(ctx, cfg.File)
+	go l.watchPeers(ctx, cfg.File, log)
 	return v.serve(ctx, cfg, dir, room, log)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -51,6 +52,9 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 		return nil, api.Errorf(api.Rejected, "a log is founded as a lab if, and only if, its validators are configured as one")
 	case n.changingFolder() || n.peers.Self.RaftID == 0:
 		return nil, hint.Errorf(api.CatchingUp, hint.Election, "this validator is still starting")
+	}
+	if err := config.CheckRegions(n.options.Seeds, n.options.Regions); err != nil {
+		return nil, api.Errorf(api.Rejected, "%v", err)
 	}
 	f := &state.Founding{Found: request, TokenSHA256: n.options.FoundingTokenSHA256, Level: n.options.Reads}
 	for _, name := range names {
