@@ -21,3 +21,7 @@ Every partition's latest offset is the whole log's end, and a fetch that found n
 ## Cost
 
 That of the markers.
+
+## What is left
+
+librdkafka [loses records by a marker that follows them](kafka-client-that-closes-commits-past-its-backlog.md), so it gets none there. That is the open bug `librdkafka-job-never-reaches-the-latest-offset`.

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -118,6 +119,25 @@ func TestAValidatorWhoseReadFailsLeadsNoPartition(t *testing.T) {
 			if partition.Leader != r.Brokers[1].NodeID {
 				t.Errorf("it still leads partition %d", partition.Partition)
 			}
+		}
+	})
+}
+
+func TestAClientThatMayBeLibrdkafkaGetsNoMarkerAfterARecord(t *testing.T) {
+	withPort(t, 3, func(p *port) {
+		connect := func() client {
+			c := p.logIn()
+			c.ask(&kmsg.ApiVersionsRequest{Version: 3})
+			return c
+		}
+		c, voids := connect(), servicetest.Writes(2, 0)
+		for i := range voids {
+			voids[i].ID[0], voids[i].Void = 0xff, true // which stand for the other partition's records
+		}
+		p.Commit(voids)
+		got := []fetched{p.fetch(c, newFetch, busy, 1), p.fetch(c, newFetch, busy, 4), p.fetch(connect(), newFetch, busy, 4), p.fetch(c, newFetch, quiet, 1)}
+		if want := []fetched{{records: 3, next: 4}, {next: 6}, {next: 6}, {markers: 1, next: 6}}; !slices.Equal(got, want) {
+			t.Errorf("got %+v, want %+v", got, want)
 		}
 	})
 }
