@@ -33,11 +33,23 @@ func TestHeadersThatStallGetNoFinalAnswer(t *testing.T) {
 	server := &http.Server{Handler: h, ReadHeaderTimeout: 200 * time.Millisecond}
 	go func() { _ = server.Serve(callers{h.budget.Listen(listener, 1)}) }()
 	defer server.Close()
-	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
-	must(t, err)
-	defer conn.Close()
-	_, _ = io.WriteString(conn, "PUT /v1/outbox/sale HTTP/1.1\r\nAuthoriz")
-	if answer, _ := io.ReadAll(conn); len(answer) > 0 {
-		t.Errorf("it got %q", answer)
+	send := func(request string, halfClose bool) string {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+		must(t, err)
+		defer conn.Close()
+		if _, _ = io.WriteString(conn, request); halfClose {
+			must(t, conn.(*net.TCPConn).CloseWrite())
+		}
+		answer, _ := io.ReadAll(conn)
+		return string(answer)
+	}
+	for _, halfClose := range []bool{false, true} {
+		if answer := send("PUT /v1/outbox/sale HTTP/1.1\r\nAuthoriz", halfClose); answer != "" {
+			t.Errorf("it got %q", answer)
+		}
+	}
+	whole := "PUT /v1/outbox/sale HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + token + "\r\n\r\n"
+	if answer := send(whole, true); !strings.HasPrefix(answer, "HTTP/1.1 400 ") {
+		t.Errorf("a whole request that is invalid got %q", answer)
 	}
 }

@@ -3,11 +3,9 @@ package outboxhttp
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -41,21 +39,22 @@ type caller struct {
 	*limits.Conn
 	// trusted is set once checkUser has passed.
 	trusted *atomic.Bool
-	// stalled is whether the last read ran out of time.
-	stalled *atomic.Bool
+	// cut is whether the last read ran out of time, or met the end.
+	cut *atomic.Bool
 }
 
 func (c caller) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.stalled.Store(errors.Is(err, os.ErrDeadlineExceeded))
+	c.cut.Store(err != nil)
 	return n, err
 }
 
 // Write gives up on a caller that does not read. The server's own timeout would count the wait for a commit too.
 func (c caller) Write(p []byte) (int, error) {
-	// net/http takes the half line before a stall for a bad header, and its 400 would end the caller's repeats.
-	if c.stalled.Load() && bytes.HasPrefix(p, []byte("HTTP/1.1 400 ")) {
-		return 0, os.ErrDeadlineExceeded
+	// net/http takes the half line before a cut for a bad header, and its 400 would end the caller's repeats.
+	// The handler's answers are JSON, and go to a caller that has closed its half too.
+	if c.cut.Load() && bytes.HasPrefix(p, []byte("HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain")) {
+		return 0, io.ErrUnexpectedEOF
 	}
 	_ = c.SetWriteDeadline(time.Now().Add(limits.SendTimeout)) // a closed connection fails below
 	return c.Conn.Write(p)
