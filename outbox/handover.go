@@ -3,9 +3,11 @@ package outbox
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // An outbox of release 0.4.0 may hold the same transfer as this one, under another ID. So unless Config.OldOutboxesStopped
@@ -16,6 +18,8 @@ const oldPaymentsAtOnce = 1 << 14
 
 var errAwaitsUpgrade = errors.New("new transfers wait until the log reaches level 4, since an outbox of release 0.4.0 could pay them too; " +
 	"if all of this gateway's old outboxes stopped before its first new one started, restart with --old-outboxes-stopped")
+
+var errComparesBacklog = errors.New("the log has reached level 4, and transfers wait while it is searched for their payment by an outbox of release 0.4.0")
 
 // takeOver settles which kind of ID may be sent. Nothing is being sent meanwhile.
 func (s *sender) takeOver(ctx context.Context) error {
@@ -79,15 +83,47 @@ func (s *sender) dropOldPayments(ctx context.Context, upgradedAt time.Time) erro
 		}
 		return err == nil && atRisk, err
 	}
+	searching, end := s.whileNeeded(ctx, early, upgradedAt)
+	defer end()
 	u := s.store.summary().Upgrade
-	all, err := s.eachOldPayment(ctx, search{after: u.Since.Add(-clocksDiffer), until: u.CheckedAt}, visit)
+	all, err := s.eachOldPayment(searching, search{after: u.Since.Add(-clocksDiffer), until: u.CheckedAt}, visit)
 	if all && u.CheckedAt > 0 { // no outbox's clock can hide from a search by position
-		all, err = s.eachOldPayment(ctx, search{from: u.CheckedAt}, visit)
+		all, err = s.eachOldPayment(searching, search{from: u.CheckedAt}, visit)
+	}
+	if searching.Err() != nil {
+		all, err = false, ctx.Err()
 	}
 	if err != nil || all && found == 0 {
 		return err
 	}
 	return drop(!all)
+}
+
+// whileNeeded cuts a long search short, unless some of the rows that it is for are here already. The bar answers for the rest.
+func (s *sender) whileNeeded(ctx context.Context, early func(record) bool, bar time.Time) (_ context.Context, end func()) {
+	searching, giveUp := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		if !pause.For(searching, askLogFor) {
+			return
+		}
+		var needed bool
+		err := s.store.do(func(t *tx) {
+			if needed = len(payable(early)(t, rowKey{})) > 0; !needed {
+				t.Upgrade.barEarliest(bar)
+			}
+		})
+		if err == nil && !needed {
+			giveUp()
+		} else {
+			s.comparesBacklog.Store(true)
+		}
+	})
+	return searching, func() {
+		giveUp()
+		watching.Wait()
+		s.comparesBacklog.Store(false)
+	}
 }
 
 func sendsOldID(r record) bool {

@@ -150,19 +150,21 @@ func (s *sender) screenFastClocks(ctx context.Context, b *batch) (err error) {
 
 // readLastOldPayments goes back in ever longer steps, since the last are the likeliest to be repeated.
 func (s *sender) readLastOldPayments(ctx context.Context, end time.Time) (map[digest]bool, error) {
-	paid, seen, began := map[digest]bool{}, map[api.ID]bool{}, time.Now()
+	brief, giveUp := context.WithTimeout(ctx, readLastFor)
+	defer giveUp()
+	paid, seen := map[digest]bool{}, map[api.ID]bool{}
 	for back, all := longestLead>>12, true; all && back <= longestLead; back <<= 2 {
 		var err error
 		q := search{after: end.Add(-back), passTrimmed: true, known: func(id api.ID) bool { return seen[id] }}
-		all, err = s.eachOldPayment(ctx, q, func(p oldPayment) (bool, error) {
+		all, err = s.eachOldPayment(brief, q, func(p oldPayment) (bool, error) {
 			paid[p.digest], seen[p.id] = true, true
-			return len(seen) < oldPaymentsAtOnce && time.Since(began) < readLastFor, nil
+			return len(seen) < oldPaymentsAtOnce, nil
 		})
-		if err != nil {
+		if err != nil && brief.Err() == nil {
 			return nil, err
 		}
 	}
-	return paid, nil
+	return paid, ctx.Err()
 }
 
 // payable is a source for revise, of some of the rows with derived IDs that may yet be paid or called cancelled.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -220,4 +221,46 @@ func TestASearchThatNeverEndsHoldsUpOnlyItsOwnNameAndOnlyUntilLevel5(t *testing.
 			s.t.Fatalf("the log holds %+v", s.log.Records())
 		}
 	})
+}
+
+func TestALongLogHoldsUpNoLaterTransferOnceTheFlagIsGone(t *testing.T) {
+	onAnOldLog(t, func(s *shop, _ *oldFolder) {
+		s.cfg.Cluster.Transports = []client.Transport{endlessSearch{s.cfg.Cluster.Transports[0]}}
+		replica := s.another()
+		time.Sleep(time.Second)
+		replica.pay(namedNow("first"))
+		replica.wantPaid("first")
+		early := namedNow("early")
+		s.log.Upgrade()
+		time.Sleep(time.Second)
+		replica.cfg.OldOutboxesStopped = false
+		replica.restart()
+		replica.pay(namedNow("new"))
+		replica.wantPaid("first", "new")
+		_, _ = replica.Put(early, []byte("early"))
+		replica.wantPaid("first", "new")
+	})
+}
+
+func TestAFastClockHoldsTransfersUpOnlyBrieflyOnALongLog(t *testing.T) {
+	onAnOldLog(t, func(s *shop, _ *oldFolder) {
+		s.cfg.Cluster.Transports = []client.Transport{slowSearch{s.cfg.Cluster.Transports[0]}}
+		s.log.Upgrade()
+		time.Sleep(time.Second)
+		replica := s.another()
+		replica.pay(outbox.Name{Reference: "fast", Created: namedNow("").Created.Add(time.Minute)})
+		if time.Sleep(21 * time.Second); replica.Status().Committed != 1 {
+			s.t.Fatalf("the status is %+v", replica.Status())
+		}
+	})
+}
+
+// slowSearch is a log that takes five seconds to search.
+type slowSearch struct{ client.Transport }
+
+func (s slowSearch) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	if request.LaterFrom != 0 && !pause.For(ctx, 5*time.Second) {
+		return api.Record{}, 0, ctx.Err()
+	}
+	return s.Transport.LookupOwn(ctx, request)
 }

@@ -43,6 +43,8 @@ type sender struct {
 	level atomic.Uint32
 	// awaitsUpgrade means that no derived ID may be sent yet; see takeOver.
 	awaitsUpgrade atomic.Bool
+	// comparesBacklog means that dropOldPayments is taking long.
+	comparesBacklog atomic.Bool
 	// oldOutboxRuns means that the log has shown Config.OldOutboxesStopped to be wrong.
 	oldOutboxRuns atomic.Bool
 	// screening lets transfers and voids take turns at screenOldOutboxes.

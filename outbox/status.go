@@ -95,7 +95,9 @@ func (o *Outbox) Status() Status {
 		report(errOthersResend)
 	}
 	report(o.sender.health.problem(held, attempts))
-	if status.AwaitsUpgrade = o.sender.awaitsUpgrade.Load(); status.AwaitsUpgrade {
+	if status.AwaitsUpgrade = o.sender.awaitsUpgrade.Load(); o.sender.comparesBacklog.Load() {
+		report(errComparesBacklog)
+	} else if status.AwaitsUpgrade {
 		report(errAwaitsUpgrade)
 	}
 	noRoom := o.checkRoom(held, min(api.MaxPayloadBytes, o.cfg.MaxBytes/16))

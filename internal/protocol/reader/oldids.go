@@ -9,9 +9,6 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// searchedRecords bounds the gateway's records that FindOldID reads in its last and longest scan.
-const searchedRecords = 1024
-
 // FindOldID answers an oldids.Question, by which an outbox that is upgraded after the validators learns whether its folder
 // was an old copy. NotFound has the position from which to go on, unless the search has reached the end of the log.
 func (r *Reader) FindOldID(g *state.Gateway, question api.ID, from uint64) (found api.Record, err error) {
@@ -29,16 +26,10 @@ func (r *Reader) FindOldID(g *state.Gateway, question api.ID, from uint64) (foun
 		none.FirstPosition = through + 1
 		return found, none
 	}
-	// Old IDs come in rows, and a search is charged for its time, so it looks at the nearest records first.
-	page := api.Page{Next: from, Last: from}
 	filter := api.Filter{Gateway: g.Name, CreatedSince: oldids.After(question), IncludeUndated: true} // as a renewed ID is
-	for limit := 1; limit <= searchedRecords && err == nil && found.Position == 0 && page.Next <= page.Last; limit *= 32 {
-		page, err = r.Scan(page.Next, limit, filter, func(stored *api.Record) {
-			if found.Position == 0 && oldids.Answers(question, stored.ID) {
-				found = api.Record{Position: stored.Position, Time: stored.Time, Gateway: g.Name, ID: stored.ID, Payload: []byte{}, Signature: []byte{}}
-			}
-		})
-	}
+	page, err := r.scanFrom(from, 1, filter, func(id api.ID) bool { return oldids.Answers(question, id) }, func(stored *api.Record) {
+		found = api.Record{Position: stored.Position, Time: stored.Time, Gateway: g.Name, ID: stored.ID, Payload: []byte{}, Signature: []byte{}}
+	})
 	switch {
 	case api.ReasonOf(err) == api.Trimmed: // just now
 		return found, r.explain(errors.New(err.Error()))

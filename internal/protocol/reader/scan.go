@@ -20,6 +20,8 @@ var ErrUnknownGateway = &api.Error{Reason: api.UnknownGateway, Field: "gateway",
 
 // scan is one call of Scan.
 type scan struct {
+	// wants, if it is set, picks among the IDs that pass the filter.
+	wants    func(api.ID) bool
 	gateways *state.Gateways
 	filter   api.Filter
 	only     uint32 // the number of the filter's gateway, or zero
@@ -35,20 +37,20 @@ type scan struct {
 // Scan is service.Service's.
 func (r *Reader) Scan(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
 	first := r.First()
-	page, err := r.scanFrom(from, limit, filter, visit)
+	page, err := r.scanFrom(from, limit, filter, nil, visit)
 	// A trim can overtake a range at any moment, and may have taken nothing of it.
 	for range mostOvertakings {
 		if !filter.HasRange() || api.ReasonOf(err) != api.Trimmed || first == r.First() {
 			break
 		}
 		first = r.First()
-		page, err = r.scanFrom(from, limit, filter, visit)
+		page, err = r.scanFrom(from, limit, filter, nil, visit)
 	}
 	return page, err
 }
 
 // scanFrom has visited nothing if it fails.
-func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, wants func(api.ID) bool, visit func(*api.Record)) (api.Page, error) {
 	if err := r.checkStart(from); err != nil {
 		return api.Page{}, err
 	}
@@ -61,7 +63,7 @@ func (r *Reader) scanFrom(from uint64, limit int, filter api.Filter, visit func(
 		return api.Page{}, err
 	}
 	s := scan{
-		gateways: &r.state.Gateways, filter: filter, only: only, through: last, visit: visit,
+		gateways: &r.state.Gateways, filter: filter, only: only, through: last, wants: wants, visit: visit,
 		page: api.Page{Next: from, Last: last}, recordsLeft: limit,
 	}
 	if from < first {
@@ -131,7 +133,7 @@ func (s *scan) takeRecords(batch *record.Batch, through uint64) (stoppedAt uint6
 	}
 	for position := s.page.Next; position <= through; position++ {
 		head := &batch.Heads[position-batch.First]
-		if s.only != 0 && head.Gateway != s.only || !state.InShard(head.Gateway, s.filter.Shard) {
+		if s.only != 0 && head.Gateway != s.only || !state.InShard(head.Gateway, s.filter.Shard) || s.wants != nil && !s.wants(head.ID) {
 			continue
 		}
 		if ranged {
