@@ -32,13 +32,13 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Clients and outboxes
 
-- A 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped. An untrue `--old-outboxes-stopped` can go unnoticed on a long or busy log. A void that is already being tried below level 4 is not checked against old payments.
-- A brief restart begins an outbox's turn for voids again, and a second restore makes resent payments yield to voids.
+- Below level 5, a 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped. An untrue `--old-outboxes-stopped` can still get a prompt repeat paid twice.
+- A brief restart begins an outbox's turn for voids again.
 - One balancer that leads to two live clusters may move a writer back to the old epoch. One dead address keeps a writer from following a restore that was given up.
 - A lookup prints `(trimmed)` whenever it meets a validator that lacks the archive's key.
 - A resting TLS connection took 34 KiB, where the manual says 10.
 - Plain text inside a UTF-16 file can pass `weir write` if it has bare line feeds.
-- A fine time gets a final 400 at an upgraded outbox, while a replica of 0.5.0 can still pay it. A half-close inside the headers probably still gets 400.
+- A fine time gets a final 400 at an upgraded outbox, while a replica of 0.5.0 can still pay it.
 - `DeriveID` cuts a fine time in silence.
 
 ## Consumers and Kafka
@@ -51,6 +51,4 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 [The list of changed tests](changed-tests-of-0.6.0.md) names those that should be stricter. By a later reading, also by a model that had not made the changes, the probe for forgotten IDs in `TestGatewaysAndForgottenIDsPassBetweenReleases` is slightly looser for a good reason, and `TestAlertsForAPeerThatNeverJoined` is stricter.
 
-- `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` failed once before `f07fbc55`, since the status counted 20 cancelled transfers against 8. Nothing was lost or doubled. The cause was not traced.
 - TypeScript has no unit test of a tail that resumes from the default start.
-- The samples in `test/formats` lack the newest fields of level 5, of a validator's identity and of an outbox's catalog.

@@ -56,8 +56,12 @@ func (s *sender) mayHaveOldIDs(ctx context.Context, rows []row) (_ []row, timedO
 	if err != nil && brief.Err() == nil && !client.HasReason(err, api.LookupsBusy) {
 		return nil, false, err
 	}
-	timedOut = !all && err != nil
-	return slices.DeleteFunc(rows, func(r row) bool { return (all || timedOut) && !paid[r.digest] }), timedOut, ctx.Err()
+	// A new outbox that ran beside the old ones may hold any name, so then too only a match spares a void.
+	timedOut, overlap := !all && err != nil, quick && !s.believesStopped()
+	if overlap {
+		delete(paid, digest{})
+	}
+	return slices.DeleteFunc(rows, func(r row) bool { return (all || timedOut || overlap) && !paid[r.digest] }), timedOut, ctx.Err()
 }
 
 // spareVoids ends those of the rows that were given up and must get no void. It returns those whose voids may leave.

@@ -264,3 +264,28 @@ func (s slowSearch) LookupOwn(ctx context.Context, request api.OwnLookup) (api.R
 	}
 	return s.Transport.LookupOwn(ctx, request)
 }
+
+func TestAReplicaThatRanBesideABusyOldOutboxDoesNotPayWhatAnotherHasTurnedDown(t *testing.T) {
+	besideAnOldOutbox(t, func(s *shop, old *oldFolder) {
+		earlier := s.another()
+		earlier.wantHeld(0)
+		put, cancelled := namedNow("put"), namedNow("cancelled")
+		earlier.pay(put)
+		earlier.pay(cancelled)
+		must(s.t, earlier.Close())
+		for i := range 70 {
+			old.take(fmt.Sprint(i), outbox.Committed)
+		}
+		paid := s.log.Payloads()
+		s.log.Upgrade()
+		s.log.Raise()
+		later := s.another()
+		later.wantPaid(paid...)
+		wantRefusal(s.t, api.TooOld)(later.Put(put, []byte("put")))
+		if got, err := later.Cancel(cancelled); err != nil || got.State != outbox.TooOld {
+			s.t.Fatalf("it says %+v, %v", got, err)
+		}
+		earlier.open()
+		earlier.wantPaid(paid...)
+	})
+}

@@ -20,7 +20,7 @@ Validators skip the records that are older than the name. A search that runs out
 
 ## What else was weighed or tried
 
-A void for every such name would make outboxes of 0.5.0 call paid transfers `cancelled`. So there is still none if old outboxes paid 64 transfers after the name's time. A new replica can hold such a name only if it ran beside them.
+A void for every such name would make outboxes of 0.5.0 call paid transfers `cancelled`. So there is still none if the search finds the payload.
 
 ## Cost
 
