@@ -66,7 +66,10 @@ func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, e
 			page, err = new(recordjson.Decoder).Page(text)
 			return err
 		})
-		return cmp.Or(err, check(&page))
+		if err != nil {
+			return err
+		}
+		return check(&page)
 	})
 	return page, epoch, t.unlessBlank(unlessOldRanges(err), page.Next)
 }
