@@ -33,3 +33,7 @@ Four more runs took 8.5 to 11.3 s, and a fifth 5.6. In the four, the leader blam
 ## A second attempt
 
 A trial build blamed the leader's disk once it had waited 1.5 s, and half as long again as the median. In four runs of six, `weir found` then gave up, with the lead changing hands on healthy disks. In a fifth, leaders began five handovers before any disk hung, and the real handover took 9.6 s. The sixth took 6.8 s. So even a limit that unseats healthy leaders does not reach 5 s, and it was not kept. Without it, four runs were all set up, and took 6.7 to 9.9 s.
+
+## A third look
+
+Eight takeovers took 5.7 to 7.3 s. The leader blamed its disk after 2.6 to 3.9 s, and the handover took another 2.4 to 3.4 s. Two ways to overlap those were weighed, and neither was built. The leader could stop proposing once one sync outlasts two usual ones, but in a rush that is under a second before it is blamed. The followers' delay would then fall too, and with it the limit that protects a healthy leader. The successor could campaign before it has stored the log, which saves one sync. By calculation the two together leave 4.5 to 5.5 s.
