@@ -110,6 +110,36 @@ func TestFoldersThatListNewcomersWithNoVotesWaitForThose(t *testing.T) {
 	}
 }
 
+func TestFoldersFromBeforeAReplacementWaitForTheNewcomer(t *testing.T) {
+	for name, harm := range map[string]func(removed *machine){"the removed one is empty": (*machine).wipe, "it went back too": (*machine).rollBack} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+				founders, missed, removed, added := slices.Clone(w.machines), followers[0], followers[1], w.addMachine()
+				w.insist(&api.Command{AddValidator: &api.AddValidator{Name: added.name, Address: added.address()}})
+				w.await("it is listed", w.operator.busy)
+				w.pass(time.Second)
+				leader.backUp()
+				removed.backUp()
+				w.stopForWork([]*machine{missed})
+				added.start()
+				w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(added.name).GetVoter() == 0 })
+				w.removeAndStop(removed)
+				w.write(leader, 2)
+				w.blackOut(never)
+				leader.rollBack()
+				harm(removed)
+				w.isolate(founders...)
+				for _, m := range founders {
+					m.process.node.OnConfiguredPeers(map[string]string{leader.name: "", missed.name: "", added.name: ""})
+				}
+				w.expectNoCommit(leader)
+				w.expectAwaited(leader, added)
+				removed.wipe()
+			}, listEveryPeer)
+		})
+	}
+}
+
 func TestALongTailOfAnOldTermOutweighsNoNewerMembers(t *testing.T) {
 	schedule(t, 3, func(w *world, deposed *machine, others []*machine) {
 		founders := slices.Clone(w.machines)

@@ -84,7 +84,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	}
 	slices.Sort(strangers)
 	strangers = slices.DeleteFunc(slices.Compact(strangers), func(name string) bool { return !n.isStranger(name) || !n.isSilent(name) })
-	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, a.voteless)...)
+	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, a.voteless, len(a.lost) > 0)...)
 	return a
 }
 

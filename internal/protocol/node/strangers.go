@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -63,10 +64,14 @@ func (n *Node) isSilent(stranger string) bool {
 
 // awaitedAmong takes the silent strangers, and the absent members that the folder lists with no vote. Any of them may have got one,
 // if a majority of the listed voters have forgotten that. It is within the promise only if those are a minority beside them.
+// That count assumes that no listed voter has left since, so any sign of that has them all awaited.
 // Otherwise only a stranger is waited for, and only if something suggests that it has joined.
-func (n *Node) awaitedAmong(silent, outsiders, voteless []string) []string {
-	if voters := n.State.Cluster().Roster.Voters(); 2*(voters/2+1) < voters+len(silent)+len(voteless) {
-		return slices.Concat(silent, voteless)
+func (n *Node) awaitedAmong(silent, outsiders, voteless []string, someLost bool) []string {
+	roster, absent := n.State.Cluster().Roster, slices.Concat(silent, voteless)
+	configured := func(name string) bool { return slices.Contains(n.outsiders.configured, name) }
+	replaced := slices.ContainsFunc(absent, configured) && slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.Voter != 0 && !configured(m.Name) })
+	if voters := roster.Voters(); someLost || replaced || 2*(voters/2+1) < voters+len(absent) {
+		return absent
 	}
 	// Below level 5 the folders may be of a release that noted no outsiders.
 	if n.State.Level() >= record.Level5 && slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(outsiders, name) }) {
