@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	// searchedObjects is few enough to stay in memory, so a lookup that runs out of time gets further when it is repeated.
 	searchedObjects  = 8
 	lookAtLinksEvery = 100 * time.Millisecond
 )

@@ -50,6 +50,7 @@ type History struct {
 	HistoryOptions
 	running   context.Context
 	cache     cache
+	searches  unfinished
 	downloads *semaphore.Weighted
 }
 

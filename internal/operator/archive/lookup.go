@@ -31,41 +31,47 @@ func Keep(r *api.Record) api.Record {
 
 // Search looks for a write in at most so many objects, before the position end. The time in a UUIDv7 says which may hold it.
 // A record with no position says that it is not there. The error is api.TooOld if it may lie where the search did not reach.
+// A search that runs out of time goes on from there when it is repeated.
 func (h *History) Search(ctx context.Context, gateway string, id api.ID, end uint64, objects int) (found api.Record, err error) {
 	filter := api.Filter{Gateway: gateway}
 	if created, dated := api.IDTime(id); dated {
 		filter.CreatedSince, filter.CreatedUntil = created, created.Add(time.Millisecond)
 	}
-	var start uint64 // of the records, unless that is the log's
-	var last *cached
-	for from := uint64(1); from < end && found.Position == 0; {
-		p, err := h.seek(ctx, from, filter, true)
+	cluster := h.State.Cluster()
+	key := searchKey{cluster.GetEpoch(), cluster.GetArchive().GetLocation(), gateway, id}
+	s := h.searches.take(key)
+	for s.from < end && found.Position == 0 {
+		p, err := h.seek(ctx, s.from, filter, true)
 		if gone, ok := errors.AsType[*api.Error](err); ok && gone.Reason == api.Trimmed {
-			from, start = gone.FirstPosition, gone.FirstPosition
+			s.from, s.start = gone.FirstPosition, gone.FirstPosition
 			continue
 		} else if err != nil {
+			h.searches.keep(key, s)
 			return found, err
 		}
-		if p.object != nil && p.object != last {
-			last, objects = p.object, objects-1
+		if p.object != nil && p.object.name != s.last {
+			s.last, s.objects = p.object.name, s.objects+1
 		}
-		if objects < 0 && p.page.Next < end {
+		if s.objects > objects && p.page.Next < end {
 			return found, &api.Error{Reason: api.TooOld, FirstPosition: end, Message: fmt.Sprintf("the log has forgotten this gateway's IDs of that age, and a lookup "+
-				"searches the archive only so far; a read of this gateway from position %d, with the ID's time as created_since and created_until, searches the rest", from)}
+				"searches the archive only so far; a read of this gateway from position %d, with the ID's time as created_since and created_until, searches the rest", s.from)}
 		}
-		page, err := p.Scan(from, api.MaxPageRecords, filter, func(r *api.Record) {
+		page, err := p.Scan(s.from, api.MaxPageRecords, filter, func(r *api.Record) {
 			if r.ID == id {
 				found = Keep(r)
 			}
 		})
-		if from = page.Next; err != nil {
+		if s.from = page.Next; err != nil {
 			return found, err
 		}
 	}
-	if found.Position != 0 || start == 0 {
+	if found.Position != 0 || s.start == 0 {
 		return found, nil
 	}
-	return h.searchFirstIDs(ctx, gateway, id, start, objects)
+	if found, err = h.searchFirstIDs(ctx, gateway, id, s.start, objects-s.objects); ctx.Err() != nil {
+		h.searches.keep(key, s)
+	}
+	return found, err
 }
 
 // searchFirstIDs looks among the IDs of the records before the position start.

@@ -1,7 +1,15 @@
 package archive_test
 
 import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/weirlog/weir/api"
 )
@@ -36,4 +44,38 @@ func TestALookupKnowsAllThatTheIDsBeforeTheFirstRecordDo(t *testing.T) {
 	if len(answers) != 3 {
 		t.Fatalf("the only answers were %v", answers)
 	}
+}
+
+// failsOnce refuses the first read of each object of records, and counts the others.
+type failsOnce struct {
+	*memory
+	reads map[string]int
+}
+
+func (b failsOnce) Get(ctx context.Context, name string, w io.Writer) error {
+	if !strings.HasPrefix(name, "records/") {
+		return b.memory.Get(ctx, name, w)
+	}
+	if b.reads[name]++; b.reads[name] == 1 {
+		return errFault
+	}
+	return b.memory.Get(ctx, name, w)
+}
+
+func TestARepeatedSearchNeedsNoEarlierObjectAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		w.setArchive(key)
+		w.grow(3)
+		b := failsOnce{w.bucket, map[string]int{}}
+		h := w.historyIn(b)
+		for err := errFault; err != nil; time.Sleep(2 * time.Minute) { // by when the memory holds no object
+			if _, err = h.Search(t.Context(), "shop", api.ID{1}, w.last()+1, 100); err != nil && !errors.Is(err, errFault) {
+				t.Fatal(err)
+			}
+		}
+		if counts := slices.Collect(maps.Values(b.reads)); len(counts) < 3 || slices.Max(counts) > 2 {
+			t.Fatalf("the objects were asked for %v times", counts)
+		}
+	})
 }
