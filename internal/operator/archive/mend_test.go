@@ -144,3 +144,25 @@ func TestOneWrongAnswerDropsNoIDs(t *testing.T) {
 		w.wantProblem("")
 	}
 }
+
+func TestAnUploaderThatMissesTheLogsManifestNeedsWitnessesAgain(t *testing.T) {
+	w := newWorld(t, 0, "v2", "v3")
+	witness := func() {
+		w.report(archive.Witness(t.Context(), func(string) (bucket.Bucket, error) { return w.bucket, nil }, w.cluster(), "v2"))
+	}
+	w.setArchive(key)
+	w.write(3)
+	w.upload()
+	witness()
+	stale := &memory{objects: maps.Clone(w.bucket.objects)}
+	w.write(3)
+	w.wantProblem("")
+	w.write(3)
+	if w.uploadTo(stale); state.BackupLimit(w.cluster()) > 0 {
+		t.Fatalf("a trim may rely on what only the uploader finds: %v", w.cluster().Archive)
+	}
+	witness()
+	w.wantProblem(api.ArchiveNotShared)
+	witness()
+	w.trimAll()
+}

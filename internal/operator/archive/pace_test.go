@@ -54,3 +54,32 @@ func TestOnASlowLinkAllRoundsButTheFirstEndBeforeOthersTakeOver(t *testing.T) {
 		}
 	})
 }
+
+// distant has any bandwidth, but is slow to acknowledge an upload.
+type distant struct{ *memory }
+
+func (b distant) Put(ctx context.Context, name string, data []byte) error {
+	time.Sleep(4 * time.Second)
+	return b.memory.Put(ctx, name, data)
+}
+
+func TestLatencyAloneDoesNotKeepObjectsSmall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, u := newWorld(t, 0), &archive.Uploader{Name: "v1", Sizes: archive.DefaultSizes}
+		u.ObjectBytes, w.keeps = 4<<10, true
+		w.setPlainArchive("s3://vault")
+		w.stepBy(u, w.source())
+		u = &archive.Uploader{Name: "v1", Sizes: u.Sizes} // which has measured nothing
+		w.write(6000)
+		moved := make([]uint64, 4)
+		for round := range moved {
+			before := state.Archived(w.cluster()).GetPosition()
+			report, _ := u.Step(t.Context(), distant{w.bucket}, w.source())
+			w.report(report)
+			moved[round] = report.Progress.GetPosition() - before
+		}
+		if moved[0] == 0 || moved[3] < moved[0]*3/4 {
+			t.Fatalf("the rounds moved %v records", moved)
+		}
+	})
+}

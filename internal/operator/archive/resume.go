@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -33,11 +34,12 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	}
 	// The listing may be stale, or lead with another branch. The log knows a manifest that its trims have not passed.
 	known := newest
+	r.lostTrack = r.reliedOn() != r.setting.Progress.GetManifest()
 	if name := r.reliedOn(); name != "" && len(ownerFiles) == 0 && !r.isBackup {
 		return nil, errEmptied
 	} else if name != "" && (newest == nil || name != newest.Name) {
 		if known, err = r.ownManifest(ctx, name); ReasonOf(err) == api.ArchiveDamaged && newest != nil && r.shared(newest) >= r.Start.Position {
-			known, r.checked = newest, r.Trim.Position // the cluster still holds all that only the lost one listed
+			known, r.checked, r.lostTrack = newest, r.Trim.Position, true // the cluster still holds all that only the lost one listed
 		} else if err != nil {
 			return nil, err
 		}
@@ -93,7 +95,9 @@ func (r *round) reliedOn() string {
 }
 
 func (r *round) newest(ctx context.Context) (*Manifest, error) {
+	began := time.Now()
 	names, err := r.First(ctx, manifestsFolder, tried)
+	r.latency.read = time.Since(began)
 	if err != nil {
 		return nil, fmt.Errorf("listing the archive: %w", err)
 	}

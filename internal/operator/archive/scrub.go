@@ -3,12 +3,14 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -27,14 +29,15 @@ type reread struct {
 // It changes nothing in the round, so it can run beside the uploads.
 func (r *round) readDue(ctx context.Context) reread {
 	from, due := r.checked, min(r.TrimDue, r.manifest.End.Position)
-	if from >= due {
+	if from >= due || r.restsFromStall() {
 		return reread{reached: from}
 	}
 	var parts []*Part
+	s := store{impatient{r.Bucket}}
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(r.pace.of(r.AtOnce))
 	reached, size := due, 0
-	for ref, err := range r.objects(ctx, r.manifest.Records, func(ref *Ref) bool {
+	for ref, err := range s.objects(ctx, r.manifest.Records, func(ref *Ref) bool {
 		// A trim may take the commands after its last record too.
 		return ref.Through.Index > r.Trim.Index && ref.Through.Position >= from && ref.After.Position <= due
 	}) {
@@ -42,10 +45,14 @@ func (r *round) readDue(ctx context.Context) reread {
 			reached = ref.After.Position - 1
 			break
 		}
+		if errors.Is(err, bucket.ErrStalled) { // a list, which its mend would wait for again
+			_ = reads.Wait()
+			return reread{err: err}
+		}
 		part := &Part{Ref: ref, Err: err}
 		if parts, size = append(parts, part), size+ref.Bytes; err == nil {
 			reads.Go(func() error {
-				if part.Err = r.read(reading, ref.Object, io.Discard); isDamage(part.Err) {
+				if part.Err = s.read(reading, ref.Object, io.Discard); isDamage(part.Err) {
 					return nil
 				}
 				return part.Err

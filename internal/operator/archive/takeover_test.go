@@ -98,3 +98,24 @@ func TestAnOldObjectThatStallsHoldsFewUploadsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnObjectThatStallsAtATrimHoldsFewUploadsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, u := newWorld(t, 0), &archive.Uploader{Name: "v1", Sizes: archive.DefaultSizes}
+		w.setArchive(key)
+		w.write(5)
+		w.keeps = true
+		w.stepBy(u, w.source())
+		w.keeps = false
+		b, began := stalls{w.bucket, w.bucket.below("records/")[0]}, time.Now()
+		for range 5 {
+			w.write(1)
+			source := w.source()
+			source.Busy = true // so the scrub does not meet it first
+			report, _ := u.Step(t.Context(), b, source)
+			if w.report(report); report.Progress.GetPosition() != w.last() || report.Progress.Checked > 0 || report.Problem == nil || time.Since(began) > 30*time.Second {
+				t.Fatalf("after %v, a round gave %v", time.Since(began), report)
+			}
+		}
+	})
+}

@@ -90,6 +90,7 @@ type Uploader struct {
 	// surveyed says that it has read all of the state, and the lists that the manifest names.
 	surveyed bool
 	pace     pace
+	latency  latency
 	stall    stall
 }
 
@@ -104,6 +105,8 @@ type round struct {
 	manifest   *Manifest
 	// With changed, the manifest must be stored even if it gains no entry.
 	more, changed, isBackup, surveys bool
+	// lostTrack is as in wire.ArchiveReport.
+	lostTrack bool
 	// stopAt is zero if nobody would take over.
 	stopAt time.Time
 	// listedFirst is the manifest that a restore would have taken as the round began.
@@ -140,10 +143,12 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 	transfers.Go(func() (err error) { added.ids, err = r.saveIDs(moving); return err })
 	transfers.Go(func() (err error) { added.records, err = r.putNews(moving); return err })
 	err := transfers.Wait()
-	if u.pace.note(time.Since(began)); err != nil {
+	waited := max(waves(len(added.records), r.AtOnce)*u.latency.upload, waves(len(due.parts), u.pace.of(r.AtOnce))*u.latency.read)
+	if u.pace.note(time.Since(began) - waited); err != nil {
 		return Failure(cluster, err), false
 	}
 
+	r.noteStall(due.err)
 	if err := r.clearForTrim(ctx, due); damage == nil && err != nil {
 		damage = err
 		r.scrubAtDamage(due)
@@ -155,6 +160,7 @@ func (u *Uploader) Step(ctx context.Context, b bucket.Bucket, source Source) (re
 		return Failure(cluster, err), false
 	}
 	report = Failure(cluster, damage)
+	report.LostTrack = r.lostTrack
 	report.Progress, u.behind, u.surveyed = r.progress(), r.more, u.surveyed || r.surveys && damage == nil
 	return report, r.more
 }
@@ -247,9 +253,11 @@ func (r *round) publish(ctx context.Context, added additions) error {
 		m.AsOf = new(r.AsOf.UTC().Truncate(time.Second))
 	}
 	m.Trimmed, m.Time = r.Trim.Position, time.Now().UTC().Truncate(time.Second)
+	began := time.Now()
 	if err := r.putManifest(ctx, m, r.cluster.IndexKey, r.listedFirst); err != nil {
 		return err
 	}
+	r.latency.note(time.Since(began) / time.Duration(len(copiesOf(m.Name))))
 	return r.confirm(ctx)
 }
 

@@ -130,7 +130,8 @@ func (s *State) reportArchive(r *wire.ArchiveReport) Applied {
 		a.Problem = r.Problem
 	}
 	if r.Progress != nil {
-		if Witnessed(draft) == nil && r.Progress.Manifest != a.Progress.GetManifest() {
+		lostTrack := r.LostTrack && draft.Level() >= record.Level5
+		if (Witnessed(draft) == nil || lostTrack) && r.Progress.Manifest != a.Progress.GetManifest() {
 			a.Witnesses = []string{r.Progress.Uploader}
 		}
 		a.Progress, a.Version = r.Progress, s.index
