@@ -1,6 +1,6 @@
 # After a power cut, a bare majority is slow to elect a leader
 
-**Found** by the project's fault tests, and shown by a black-box test by a model that had not written the code.
+**Found** by the project's fault tests, and shown by a black-box test by a model that had not written the code. It is only partly fixed, and is open.
 
 **How it showed.** One of the two validators that came back had been catching up, on a disk of 4 MiB/s. They had no leader for up to 8 s, where 5 s are promised.
 
@@ -12,8 +12,8 @@
 
 **What was left.** That left no margin at 4 MiB/s. At 2 MiB/s two runs took 7 and 8 s, and 3 s if no validator had been behind. At 1 MiB/s they took 8 and 9 s. A validator that is catching up could have 8 MiB that no frame proved synced, and had to read and write those.
 
-**The second fix.** Below 8 MiB/s, a catch-up syncs 1 MiB at a time in place of 4. It goes back to large syncs if the small ones lose over a fifth of the rate, as on a disk that is slow by its syncs. At 2 MiB/s, 18 runs then took 2 to 5 s. A start still reads up to about 6 MiB, so a narrower disk takes longer.
+**The second partial fix.** Below 8 MiB/s, a catch-up syncs 1 MiB at a time in place of 4. It goes back to large syncs if the small ones lose over a fifth of the rate, as on a disk that is slow by its syncs. At 2 MiB/s on a busy machine, 16 of 18 runs then took 2 to 5 s, and the others 6 and 7 s. Those two were not traced. A start still reads up to about 6 MiB, and other work on the disk can make small syncs look slow.
 
 **Cost.** Up to 0.6% more bytes in the log, and by calculation about 0.1% in a rush. An append waits for the sync before it once in 4 MiB, in place of once in 16.
 
-**Test.** `TestAStartReadsLittleOfAFullSizedSegment` fails without the closer waypoints. `TestACatchUpHasSmallSyncsOnlyWhereTheyCostLittle` covers the sizes. The script runs at 2 MiB/s. With `--faster` it runs as it first did.
+**Test.** `TestAStartReadsLittleOfAFullSizedSegment` fails without the closer waypoints. `TestACatchUpHasSmallSyncsOnlyWhereTheyCostLittle` covers the sizes. The script stays, at 2 MiB/s. With `--faster` it runs as it first did.
