@@ -10,8 +10,8 @@
 
 **What failed:** The limit was 5 s at first. A black-box test showed that disks with syncs of 2 s report up to 8 s, so a third of the refusals wrongly said `no_space`. A comparison with the median would not do, since the follower that holds entries back reports a long delay too.
 
-**Cost:** There is none while no disk is full. Writes still time out for the first 20 s. A longer stall beside a full disk now makes that follower catch up into its margin, as a restart of the stalled voter already did.
+**Cost:** There is none while no disk is full. Writes still time out for the first 5 s. A longer stall beside a full disk now makes that follower catch up into its margin, as a restart of the stalled voter already did.
 
 **Test:** `TestATrimCommitsOnANearlyFullFollowerBesideAHungOne`, which fails without either part, and `TestWhenCreditStops` for the limit.
 
-**What is left:** A third black-box test showed that a disk with syncs of 4 to 20 s still holds commands up, as it did before any fix. The limit of 5 s ended that, but brought the wrong refusals, so it stays at 20 s. `test/known/bugs/crawling-disk-holds-a-trim.py` is expected to fail.
+**A second fix:** A third black-box test showed that a disk with syncs of 4 to 20 s still held commands up. A delay of over 5 s now counts too, if it is ten times the leader's. The leader's disk holds nothing back, so disks that are all slow are not blamed. Asking that the delay last for 8 s was tried first, and in the simulation refused 376 writes wrongly when all syncs went to 2 s. Below 5 s a command still waits for the slow disk, as a write does. The tests are `TestATrimCommitsOnANearlyFullFollowerBesideACrawlingOne`, which failed before the fix, `TestSyncsOfTwoSecondsBesideAFullDiskAreNoLackOfSpace` and `test/known/fixed/crawling-disk-holds-a-trim.py`.

@@ -38,9 +38,30 @@ func TestATrimRestoresServiceWithNoByteFree(t *testing.T) {
 }
 
 func TestATrimCommitsOnANearlyFullFollowerBesideAHungOne(t *testing.T) {
+	trimBesideAPoorDisk(t, func(m *machine) { m.drive.hungUntil = never })
+}
+
+func TestATrimCommitsOnANearlyFullFollowerBesideACrawlingOne(t *testing.T) {
+	trimBesideAPoorDisk(t, func(m *machine) { m.crawl(12 * time.Second) })
+}
+
+func TestSyncsOfTwoSecondsBesideAFullDiskAreNoLackOfSpace(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
+		followers[0].nearlyFill()
+		w.pass(time.Second)
+		w.plan.syncDelay = 2 * time.Second
+		w.offerFor(2*slowCapacity, 40*time.Second)
+		if refused := w.report.Reached[string(api.NoSpace)]; refused > 0 {
+			w.failf("%d writes were refused for lack of space", refused)
+		}
+		w.plan.syncDelay = 10 * ms
+	}, slowDisks, func(p *plan) { p.evenSyncs, p.bound.MaxBacklogBytes = true, 1<<20 })
+}
+
+func trimBesideAPoorDisk(t *testing.T, harm func(*machine)) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
-		full, hung := followers[0], followers[1]
-		hung.drive.hungUntil = never
+		full, poor := followers[0], followers[1]
+		harm(poor)
 		w.write(leader, 100)
 		w.pass(21 * time.Second)
 		full.drive.disk.SetCapacity(full.drive.disk.Used() + spareBytes/4)
@@ -53,7 +74,7 @@ func TestATrimCommitsOnANearlyFullFollowerBesideAHungOne(t *testing.T) {
 		if w.pass(3 * time.Second); w.ledger.state.Cluster().GetTrim().GetPosition() == 0 {
 			w.failf("the trim has not committed\n%s", w.describe())
 		}
-		hung.drive.hungUntil = 0
+		poor.drive.hungUntil, poor.drive.slowUntil = 0, 0
 		w.write(leader, 1)
 	})
 }

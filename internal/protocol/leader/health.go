@@ -7,8 +7,11 @@ import (
 	"github.com/weirlog/weir/internal/protocol/rank"
 )
 
-// RoomUnusable is the delay beyond which the room on a disk does not count. One that works, with syncs of 2 s, can show 8 s.
-const RoomUnusable = 20 * time.Second
+// RoomUnusable reports whether a disk is too slow for its room to count. No write waits over 5 s, but a disk that works, with syncs
+// of 2 s, can show more in a rush. So up to 20 s it must also be far slower than the leader's, whose delay is zero if unknown.
+func RoomUnusable(delay, leaders time.Duration) bool {
+	return delay > 20*time.Second || leaders > 0 && delay > max(5*time.Second, 10*leaders)
+}
 
 // healthy reports whether commits can count on a validator. Being current is not enough: a disk
 // that is short of space still keeps up, and so does one that hangs while nothing is written.

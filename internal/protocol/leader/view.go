@@ -25,6 +25,8 @@ type View struct {
 
 	// The indexes of its newest entries: in memory, on its disk, and applied.
 	Last, Durable, Applied uint64
+	// SyncDelay is its own disk's, as its pulses give it.
+	SyncDelay time.Duration
 	// Base is the index after which its log starts.
 	Base uint64
 	// Reads is the highest level of the log that it reads.
@@ -106,8 +108,8 @@ func (v *View) stopReason() api.Reason {
 	if v.Votes && !v.ShortOfSpace {
 		withRoom++
 	}
-	// The room on a hung disk is of no more use than that on one out of reach.
-	hung := v.voters(func(p *Peer) bool { return hasRoom(p) && p.syncDelay() > RoomUnusable })
+	// The room on a disk that hangs or crawls is of no more use than that on one out of reach.
+	hung := v.voters(func(p *Peer) bool { return hasRoom(p) && RoomUnusable(p.syncDelay(), v.SyncDelay) })
 	switch copies := state.Copies(v.Cluster, v.Roster, nil); {
 	case state.AwaitsRejoins(v.Cluster), state.CommitsOnTooFew(v.Cluster) && inReach < copies:
 		return api.CatchingUp

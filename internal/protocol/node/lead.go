@@ -74,7 +74,7 @@ func (n *Node) leaderView(now time.Time) leader.View {
 		Last: n.raft.Last().Index, Durable: n.raft.Durable(), Applied: n.applied.Index, Base: n.log.Base().Index, Reads: n.options.Reads,
 		Votes: n.votes(), Stopping: !n.stopping.IsZero(), ShortOfSpace: n.shortOfSpace(), MembersUnsaved: n.membersUnsaved(),
 		Backlogged: n.raft.UnappliedBytes() > consensus.MaxUnappliedBytes, WantsSlack: n.progress.slack.Part(),
-		HoldsLevel: n.holdsLevel(), Links: n.progress.links, Health: n.health(now), Speed: n.meter.Speed(),
+		HoldsLevel: n.holdsLevel(), Links: n.progress.links, Health: n.health(now), SyncDelay: n.writer.Delay(), Speed: n.meter.Speed(),
 		HandedOver: n.raft.HandedOver(), Moved: n.raft.HandedOver() && n.movedInTerm+1 == n.raft.Term(),
 		KeyHolders: n.ArchiveKeys(ArchiveKeys{}).holders,
 	}

@@ -85,7 +85,7 @@ func (n *Node) commitsWithoutThisDisk(now time.Time) bool {
 // or each election would cost a full disk some of its spare.
 func (n *Node) acknowledges(p *peers.Peer) bool {
 	astray := n.takesWrites() && !p.Pulse.TakesWrites && n.progress.standstill() > n.peers.Timeout()
-	return p.Pulse.TakesPart() && !astray && p.SyncDelay() <= leader.RoomUnusable
+	return p.Pulse.TakesPart() && !astray && !leader.RoomUnusable(p.SyncDelay(), n.syncDelayOf(n.knownLeader().Name))
 }
 
 // shortOfSpace is true if the disk could not take the whole backlog and still
