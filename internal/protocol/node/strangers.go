@@ -69,8 +69,12 @@ func (n *Node) isSilent(stranger string) bool {
 func (n *Node) awaitedAmong(silent, outsiders, voteless []string, someLost bool) []string {
 	roster, absent := n.State.Cluster().Roster, slices.Concat(silent, voteless)
 	configured := func(name string) bool { return slices.Contains(n.outsiders.configured, name) }
-	replaced := slices.ContainsFunc(absent, configured) && slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.Voter != 0 && !configured(m.Name) })
-	if voters := roster.Voters(); someLost || replaced || 2*(voters/2+1) < voters+len(absent) {
+	someGone := slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.Voter != 0 && !configured(m.Name) })
+	// A removed name that was left in the configuration is no sign of a newcomer.
+	replaced := slices.ContainsFunc(absent, func(name string) bool {
+		return someGone && configured(name) || someLost && (roster.Member(name) != nil || !n.everListed(name))
+	})
+	if voters := roster.Voters(); replaced || 2*(voters/2+1) < voters+len(absent) {
 		return absent
 	}
 	// Below level 5 the folders may be of a release that noted no outsiders.
