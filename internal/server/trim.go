@@ -42,10 +42,14 @@ func (v *validator) awaitChecked(ctx context.Context, position uint64) (checked 
 	defer cancel()
 	for {
 		hold, _ := v.node.State.Consumers().Hold()
-		if cluster := v.node.State.Cluster(); cluster.Archive == nil || position > min(state.BackupLimit(cluster), hold) {
+		switch cluster := v.node.State.Cluster(); {
+		case state.Archived(cluster) != nil && state.Witnessed(cluster) == nil && cluster.Archive.Problem == nil: // the others are about to look
+			checked = cluster.Trim.GetPosition()
+		case cluster.Archive == nil || position > min(state.BackupLimit(cluster), hold):
 			return position
+		default:
+			checked, _ = ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.ExpectTrim(position)) })
 		}
-		checked, _ = ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.ExpectTrim(position)) })
 		if checked >= position || !pause.For(waiting, lookAtArchiveEvery/10) {
 			return checked
 		}
