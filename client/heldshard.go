@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/endpoint/partway"
 )
 
 const (
@@ -24,7 +25,7 @@ type heldShard struct {
 	worker *Worker
 
 	mu sync.Mutex
-	// lease has the cursor of the last page that was applied.
+	// lease has the cursor of the last page, or part of one, that was applied.
 	lease api.Lease
 	// renewed is when the last claim or save that succeeded was begun.
 	renewed time.Time
@@ -119,12 +120,15 @@ func (h *heldShard) apply(ctx context.Context, pages <-chan api.Page) error {
 		if err := context.Cause(ctx); err != nil {
 			return err
 		}
-		if err := h.worker.Apply(ctx, lease, page); err != nil {
+		reached := func(position uint64) {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.lease.Cursor = page.Cursor.At(position)
+		}
+		if err := h.worker.Apply(partway.With(ctx, reached), lease, page); err != nil {
 			return err
 		}
-		h.mu.Lock()
-		h.lease.Cursor = page.Cursor
-		h.mu.Unlock()
+		reached(page.Cursor.Position)
 	}
 	return nil
 }

@@ -45,16 +45,19 @@ func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli
 	}
 	notice := rate.Sometimes{Interval: time.Minute}
 	w.worker.OnStandby = func(err error) { notice.Do(func() { cmd.PrintErrln("standing by:", cli.Printable(err.Error())) }) }
+	var portions cli.Portions
 	w.worker.Apply = func(ctx context.Context, _ api.Lease, page api.Page) error {
-		for i := range page.Records {
-			if err := printer.Print(&page.Records[i]); err != nil {
+		return portions.Deliver(ctx, page.Records, func(records []api.Record) error {
+			for i := range records {
+				if err := printer.Print(&records[i]); err != nil {
+					return err
+				}
+			}
+			if err := printer.Flush(); err != nil {
 				return err
 			}
-		}
-		if err := printer.Flush(); err != nil {
-			return err
-		}
-		return cli.AwaitRead(ctx, cmd.OutOrStdout()) // before the cursor can be saved
+			return cli.AwaitRead(ctx, cmd.OutOrStdout()) // before the cursor can be saved
+		})
 	}
 	return c.Consume(cmd.Context(), w.worker)
 }

@@ -20,4 +20,4 @@ It also waits until a socket has nothing unread. A reader that closes early empt
 
 ## Cost
 
-Output to a socket goes one page at a time. Over TCP it shows only that the other host has received the records.
+Output to a socket waits for its reader. Over TCP it shows only that the other host has received the records.
