@@ -91,8 +91,8 @@ func (t *lagTimes) seconds(name shardName, position uint64) float64 {
 }
 
 func (v *validator) describeConsumers(all state.Consumers, end api.Cursor, each bool) []api.ConsumerStatus {
-	times, trim := cmp.Or(v.lagTimes.Load(), new(lagTimes)), uint64(0)
-	if oldest, unknown := state.OldestServed(v.node.State.Cluster(), v.archiveServed()); unknown == nil {
+	times, cluster, trim := cmp.Or(v.lagTimes.Load(), new(lagTimes)), v.node.State.Cluster(), uint64(0)
+	if oldest, unknown := state.OldestServed(cluster, v.archiveServed()); unknown == nil {
 		trim = oldest - 1
 	}
 	described := make([]api.ConsumerStatus, 0, len(all))
@@ -100,6 +100,9 @@ func (v *validator) describeConsumers(all state.Consumers, end api.Cursor, each 
 		sum := api.ConsumerStatus{Name: c.Name, Shards: uint32(len(c.Shards)), HoldRetention: c.HoldRetention, States: map[api.ShardState]int{}}
 		for i, shard := range c.Shards {
 			one := describeShard(shard, end, trim)
+			if state.LacksKey(cluster, shard) {
+				one = describeShard(shard, end, cluster.Trim.GetPosition())
+			}
 			one.LagSeconds = times.seconds(shardName{c.Name, i}, shard.Position)
 			sum.States[one.State]++
 			if sum.Lag, sum.LagSeconds = max(sum.Lag, one.Lag), max(sum.LagSeconds, one.LagSeconds); each {

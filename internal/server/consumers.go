@@ -56,7 +56,7 @@ func (v *validator) Claim(ctx context.Context, claims ...api.Claim) ([]api.Lease
 			refusal = cmp.Or(v.checkOwnCursor(ctx, u, c.Cursor), v.node.State.CheckFirstClaim(u), refusal, v.node.State.PlaceSelfMade(u))
 		}
 		if api.ReasonOf(refusal) == api.Trimmed && readsArchive && !u.Claim.ReadsArchive {
-			refusal = cmp.Or(v.checkKafkaStartKnown(), error(errNoBrokerHasKey))
+			refusal = cmp.Or(v.CheckBrokersRead(ctx, c.Consumer), v.checkKafkaStartKnown(), error(errNoBrokerHasKey))
 		}
 		if refusal == nil && i == 0 && v.node.State.Consumers().Named(c.Consumer) == nil {
 			refusal = v.checkKafkaStartKnown()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/weirlog/weir/api"
@@ -8,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 var errNoBrokerHasKey = api.Errorf(api.Trimmed, "the group's next records are in the archive, and no validator with a Kafka port has its key; "+
@@ -30,6 +32,26 @@ func (v *validator) WouldStart(consumer string, shards uint32) (uint64, error) {
 		return 0, err
 	}
 	return v.node.State.WouldStart(consumer, shards, v.brokersReadArchive())
+}
+
+func (v *validator) CheckBrokersRead(ctx context.Context, consumer string) error {
+	cluster, behind := v.node.State.Cluster(), false
+	var remarks []*wire.ShardUpdate
+	for i, shard := range v.node.State.Consumers().Named(consumer).GetShards() {
+		if shard.Position < cluster.Trim.GetPosition() {
+			if behind = true; !shard.LackedKey && shard.Fence == 0 && cluster.Level() >= record.Level5 {
+				remarks = append(remarks, &wire.ShardUpdate{Consumer: consumer, Shard: uint32(i), LackedKey: true})
+			}
+		}
+	}
+	if !behind || v.brokersReadArchive() || !v.archiveServed() {
+		return nil
+	}
+	err := v.checkKafkaStartKnown()
+	if err == nil && len(remarks) > 0 {
+		_, err = v.updateShards(ctx, cluster.Epoch, remarks)
+	}
+	return cmp.Or(err, error(errNoBrokerHasKey))
 }
 
 // checkKafkaStartKnown has a client wait while the oldest record served depends on a silent member.

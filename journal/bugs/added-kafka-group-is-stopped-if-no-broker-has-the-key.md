@@ -1,11 +1,27 @@
-# An added Kafka group is stopped if no broker has the archive's key (open)
+# An added Kafka group was refused, and listed as idle, if no broker had the archive's key
 
 Found by a black-box test by a model that had not written the code.
 
-Only a validator with no Kafka port has the key. `weir consumer add` starts the consumer in the archive, where no broker can read. Its group gets `GROUP_AUTHORIZATION_FAILED`, while the list says `idle`, and `--skip-trimmed` changes nothing.
+## How it showed
 
-The command cannot know that the consumer is for Kafka, and to let the group go on at the trim point would skip records in silence. So the group still stops, and the validator now logs the cause and both ways out. A fix needs brokers that read through the key's holder, which was not built.
+Only a validator with no Kafka port had the key. `weir consumer add` started the consumer in the archive, where no broker could read. Its group got `GROUP_AUTHORIZATION_FAILED`, while the list said `idle`, and `--skip-trimmed` changed nothing.
+
+## Cause
+
+The list and the command went by what any validator serves, and nothing said that this consumer was Kafka's.
+
+## Fix
+
+A broker that turns such a group away notes that in the log. While no broker has the key, its shards are `trimmed`, so the alert fires, and `--skip-trimmed` frees them and names what they give up. A broker that gets the key ends this, and so does any worker's claim.
 
 ## Test
 
-`test/known/bugs/added-kafka-group-is-stopped-if-no-broker-has-the-key.py` shows it.
+`TestAKafkaGroupCanGiveUpAnArchiveOnlyWhileNoBrokerHasItsKey`, and the script of this name.
+
+## What else was weighed or tried
+
+To let the group go on at the trim point would skip records in silence. Brokers that read through the key's holder would undo the operator's choice of which hosts can read the archive.
+
+## Cost
+
+The group still stops until an operator chooses. It needs level 5.

@@ -119,6 +119,8 @@ func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
 	return nil, nil
 }
 
+func (*fake) CheckBrokersRead(context.Context, string) error { return nil }
+
 func (f *fake) Heed(_ context.Context, heeds ...api.Heed) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -34,6 +34,8 @@ type Service interface {
 	WouldStart(consumer string, shards uint32) (uint64, error)
 	// MayWork fails unless a token may move a consumer's cursors, as far as the validator has applied the log.
 	MayWork(token, consumer string) error
+	// CheckBrokersRead fails if a consumer's next records are in an archive that only others can read, and has it listed as trimmed.
+	CheckBrokersRead(ctx context.Context, consumer string) error
 	// Heed returns once the steps are in the log.
 	Heed(ctx context.Context, heeds ...api.Heed) error
 	// First and PassOthers are reader.Reader's.

@@ -1932,12 +1932,14 @@ type Shard struct {
 	// a cursor begins here. It is zero if that was below level 5.
 	First uint64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	// Its consumer once had another number of shards, and no worker with its own cursor has had this one yet.
-	Resharded     bool   `protobuf:"varint,8,opt,name=resharded,proto3" json:"resharded,omitempty"`
-	GroupMayRun   bool   `protobuf:"varint,9,opt,name=group_may_run,json=groupMayRun,proto3" json:"group_may_run,omitempty"` // its last lease was a Kafka group's, and was cut short
-	Moved         uint64 `protobuf:"varint,10,opt,name=moved,proto3" json:"moved,omitempty"`                                 // see api.ShardStatus; from level 5 on
-	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                    // likewise
-	Untouched     bool   `protobuf:"varint,12,opt,name=untouched,proto3" json:"untouched,omitempty"`                         // likewise
-	Heeded        uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                               // likewise
+	Resharded   bool   `protobuf:"varint,8,opt,name=resharded,proto3" json:"resharded,omitempty"`
+	GroupMayRun bool   `protobuf:"varint,9,opt,name=group_may_run,json=groupMayRun,proto3" json:"group_may_run,omitempty"` // its last lease was a Kafka group's, and was cut short
+	Moved       uint64 `protobuf:"varint,10,opt,name=moved,proto3" json:"moved,omitempty"`                                 // see api.ShardStatus; from level 5 on
+	Note        []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                    // likewise
+	Untouched   bool   `protobuf:"varint,12,opt,name=untouched,proto3" json:"untouched,omitempty"`                         // likewise
+	Heeded      uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                               // likewise
+	// A Kafka client was turned away, since its next record is in an archive whose key no broker had. Any other change clears this.
+	LackedKey     bool `protobuf:"varint,14,opt,name=lacked_key,json=lackedKey,proto3" json:"lacked_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2063,6 +2065,13 @@ func (x *Shard) GetHeeded() uint32 {
 	return 0
 }
 
+func (x *Shard) GetLackedKey() bool {
+	if x != nil {
+		return x.LackedKey
+	}
+	return false
+}
+
 // ShardUpdates change nothing in another epoch.
 type ShardUpdates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2116,7 +2125,7 @@ func (x *ShardUpdates) GetUpdates() []*ShardUpdate {
 	return nil
 }
 
-// ShardUpdate is a claim, an api.Heed, or else a save under a fence.
+// ShardUpdate is a claim, an api.Heed, a note of lacked_key, or else a save under a fence.
 type ShardUpdate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
@@ -2133,6 +2142,7 @@ type ShardUpdate struct {
 	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                     // see api.Save
 	Move          uint64 `protobuf:"varint,12,opt,name=move,proto3" json:"move,omitempty"`                                    // see api.Heed
 	Heeded        uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                                // likewise
+	LackedKey     bool   `protobuf:"varint,14,opt,name=lacked_key,json=lackedKey,proto3" json:"lacked_key,omitempty"`         // see Shard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2266,13 @@ func (x *ShardUpdate) GetHeeded() uint32 {
 		return x.Heeded
 	}
 	return 0
+}
+
+func (x *ShardUpdate) GetLackedKey() bool {
+	if x != nil {
+		return x.LackedKey
+	}
+	return false
 }
 
 // ShardClaim is the rest of an api.Claim.
@@ -3358,7 +3375,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
 	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xd1\x02\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xf0\x02\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
@@ -3373,10 +3390,12 @@ const file_stored_proto_rawDesc = "" +
 	" \x01(\x04R\x05moved\x12\x12\n" +
 	"\x04note\x18\v \x01(\fR\x04note\x12\x1c\n" +
 	"\tuntouched\x18\f \x01(\bR\tuntouched\x12\x16\n" +
-	"\x06heeded\x18\r \x01(\rR\x06heeded\"V\n" +
+	"\x06heeded\x18\r \x01(\rR\x06heeded\x12\x1d\n" +
+	"\n" +
+	"lacked_key\x18\x0e \x01(\bR\tlackedKey\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
-	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\xe8\x02\n" +
+	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\x87\x03\n" +
 	"\vShardUpdate\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -3391,7 +3410,9 @@ const file_stored_proto_rawDesc = "" +
 	" \x01(\bR\bcutShort\x12\x12\n" +
 	"\x04note\x18\v \x01(\fR\x04note\x12\x12\n" +
 	"\x04move\x18\f \x01(\x04R\x04move\x12\x16\n" +
-	"\x06heeded\x18\r \x01(\rR\x06heeded\"@\n" +
+	"\x06heeded\x18\r \x01(\rR\x06heeded\x12\x1d\n" +
+	"\n" +
+	"lacked_key\x18\x0e \x01(\bR\tlackedKey\"@\n" +
 	"\n" +
 	"KeyHolders\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +

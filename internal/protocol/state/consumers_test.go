@@ -284,3 +284,26 @@ func TestAQuietShardsLastRecordIsAsGoodAsItsCursor(t *testing.T) {
 		}
 	}
 }
+
+func TestAKafkaGroupCanGiveUpAnArchiveOnlyWhileNoBrokerHasItsKey(t *testing.T) {
+	for _, c := range []struct {
+		turnedAway, claimed bool
+		brokers             []string
+		want                uint64
+	}{{false, false, nil, 0}, {true, false, nil, 15}, {true, false, []string{"a"}, 0}, {true, true, nil, 0}} {
+		s := withBooks(t, record.Level5, 0)
+		cluster := s.Cluster()
+		cluster.Trim, cluster.KeyHolders = &wire.Mark{Position: 15}, &wire.KeyHolders{Brokers: c.brokers}
+		cluster.Archive = &wire.Archive{Recipients: []string{"age1"}, Progress: new(wire.ArchiveProgress)}
+		if c.turnedAway {
+			updateBooks(t, s, &wire.ShardUpdate{LackedKey: true})
+		}
+		if c.claimed {
+			updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: "w", ReadsArchive: true}})
+		}
+		got, answer, err := resumeBooks(t, s, api.ResumeConsumer{SkipTrimmed: true})
+		if err != nil || got[0] != c.want || strings.Contains(answer, "positions 1 to 15 are given up") != (c.want > 0) {
+			t.Errorf("%+v left the shard at %d, and said %q, %v", c, got[0], answer, err)
+		}
+	}
+}

@@ -84,6 +84,9 @@ func resumeEach(old *wire.Consumer, r *api.ResumeConsumer, change func(int, *wir
 
 // shard returns the same shard if it needs no change. The note is what its operator must know.
 func (r resumption) shard(old *wire.Shard) (next *wire.Shard, note string, err error) {
+	if r.From == 0 && LacksKey(r.cluster, old) {
+		r.oldest, r.unknown = OldestServed(r.cluster, false)
+	}
 	read, held := old.Position, old.Position
 	switch {
 	case r.From != 0:

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -37,9 +35,9 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 	switch refusal := checkToken(cluster, c, u); {
 	case refusal != nil:
 		return refusal
-	case u.Move != 0 && (epoch != cluster.GetEpoch() || shard == nil):
+	case isRemark(u) && (epoch != cluster.GetEpoch() || shard == nil):
 		return ErrFenced
-	case u.Move != 0:
+	case isRemark(u):
 		return nil
 	case u.Claim == nil && (epoch != cluster.GetEpoch() || u.Fence == 0 || u.Fence != shard.GetFence()):
 		return ErrFenced
@@ -154,7 +152,7 @@ func (s *State) ShardAfter(epoch uint64, u *wire.ShardUpdate) (*wire.Shard, erro
 // OnlyRenews reports whether a valid update leaves its shard as it is, and so needs no entry.
 func (all Consumers) OnlyRenews(u *wire.ShardUpdate) bool {
 	shard := all.Shard(u.Consumer, u.Shard)
-	return u.Claim == nil && u.Move == 0 && !u.Release && u.Position == shard.GetPosition() && bytes.Equal(u.Note, shard.GetNote())
+	return u.Claim == nil && !isRemark(u) && !u.Release && u.Position == shard.GetPosition() && bytes.Equal(u.Note, shard.GetNote())
 }
 
 // ChangesHolder reports whether an update begins or ends a lease. A worker waits for those, so they are not held back to fill an entry.
@@ -189,8 +187,8 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 }
 
 func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index uint64) *wire.Shard {
-	if u.Move != 0 {
-		return heeded(old, u)
+	if isRemark(u) {
+		return remarked(old, u)
 	}
 	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First, Note: old.Note, Resharded: old.Resharded && !u.Claim.GetOwnPosition()}
 	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
@@ -212,15 +210,5 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 	} else {
 		next.GroupMayRun = u.CutShort && cluster.Level() >= record.Level5 && heldByKafka(cluster, old)
 	}
-	return next
-}
-
-// heeded passes over a step that is out of turn, or for another move. No shard has a move below level 5.
-func heeded(old *wire.Shard, u *wire.ShardUpdate) *wire.Shard {
-	if u.Move != old.Moved || u.Heeded != old.Heeded+1 {
-		return old
-	}
-	next := proto.CloneOf(old)
-	next.Heeded = u.Heeded
 	return next
 }

@@ -1,11 +1,11 @@
 """v1 and v2 have Kafka ports. Only v3, which has none, has `archive_identity`. The log holds positions 16 to 20.
 A group that is added with `weir consumer add` is refused, though it is listed as idle, and --skip-trimmed does not free it.
 
---control lets the group make its own consumer. --old runs release 0.5.0.
+--control lets the group make its own consumer. --assign has the client pick its partition. --old runs release 0.5.0.
 """
 from lab import *
 import cluster as rig
-from confluent_kafka import Consumer
+from confluent_kafka import Consumer, TopicPartition
 
 if "--old" in sys.argv:
     rig.WEIR = WEIR_0_5_0
@@ -27,7 +27,7 @@ if "--control" not in sys.argv:
     cluster.must("consumer", "add", "fraud", "--shards", 1)
 client = Consumer({"bootstrap.servers": ",".join(v.kafka for v in brokers), "group.id": "fraud", "security.protocol": "SASL_PLAINTEXT",
                    "sasl.mechanism": "PLAIN", "sasl.username": "weir", "sasl.password": cluster.token, "log_level": 0})
-client.subscribe(["weir-1"])
+client.assign([TopicPartition("weir-1", 0)]) if "--assign" in sys.argv else client.subscribe(["weir-1"])
 got, errors = [], set()
 
 
@@ -37,7 +37,8 @@ def poll():
     return 20 in got
 
 
-if not wait(poll, 20, 0):
-    print(cluster.must("consumer", "resume", "fraud", "--skip-trimmed"))
+if not wait(lambda: poll() or errors, 20, 0) or errors:
+    want("trimmed" in (listed := cluster.must("consumer", "list", "fraud")), f"the group got {sorted(errors)}, and is listed as {listed}")
+    want("positions 1 to 15 are given up" in (said := cluster.must("consumer", "resume", "fraud", "--skip-trimmed")), f"the resume said: {said}")
 want(wait(poll, 20, 0), f"a new group got no record, but {sorted(errors)}; it is listed as {cluster.must('consumer', 'list', 'fraud').splitlines()[-1]}")
 finish(f"the group got {got}")
