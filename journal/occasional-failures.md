@@ -126,3 +126,4 @@ The full run at `c7cd5b89` failed three checks.
 | `leader_lost` with no election, in the tenfold flood on crowded cores | A validator ends its session when it has had no grant for an election timeout, and answers so for what it had sent. A follower that was paused for 1.5 s gave 10 such answers, with no election and no promise broken. A starved process looks the same, so we take that for the cause. The answer `unknown` is true, and CI runs the flood on a quiet machine. |
 | Further seeds of `TestAHealthyLeaderStaysWhenItsFollowersLinksSlow` | Seed 18 showed [a fault of the product](bugs/old-trial-unseats-a-healthy-leader.md), which is fixed. CI now runs 24 seeds. |
 | Seed 101702 of the simulation, which took over 60 s to heal | It passes. Any change to the validators gives a seed another history, so that proves little. |
+| The settlement example's test, which timed out once | Its two tests of whole clusters passed 20 times each, on a machine with a load of about 100. The cause is still unknown. A timeout prints each shard's cursor and lease. |

@@ -1,4 +1,4 @@
-// Package atomicfile writes a small file so that it appears whole or not at all.
+// Package atomicfile writes a small file so that it appears whole or not at all, and outlasts a power cut.
 package atomicfile
 
 import (
@@ -34,5 +34,17 @@ func write(path string, contents []byte, mode fs.FileMode, place func(draft, pat
 	if err := cmp.Or(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	return place(draft.Name(), path)
+	if err := place(draft.Name(), path); err != nil {
+		return err
+	}
+	return SyncName(path)
+}
+
+// SyncName makes the creation or renaming of a file or a folder durable.
+func SyncName(path string) error {
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/atomicfile"
 	"github.com/weirlog/weir/internal/operator/layout"
 )
 
@@ -58,5 +59,5 @@ func ReplaceKey(path string, key client.Key) error {
 	if err := os.Rename(draft, path); err != nil {
 		return errors.Join(err, os.Remove(draft))
 	}
-	return nil
+	return atomicfile.SyncName(path)
 }

@@ -36,13 +36,8 @@ func (d directory) Put(ctx context.Context, name string, data []byte) error {
 	if err := atomicfile.Write(filepath.Join(d.path, name), data, d.mode&^0o111); err != nil {
 		return err
 	}
-	for name != "." {
-		name = path.Dir(name)
-		folder, err := root.Open(name)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(folder.Sync(), folder.Close()); err != nil {
+	for folder := path.Dir(name); folder != "."; folder = path.Dir(folder) {
+		if err := atomicfile.SyncName(filepath.Join(d.path, folder)); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/weirlog/weir/internal/base/atomicfile"
 )
 
 // Dir is a folder of the operating system. Only one Dir at a time, in any
@@ -65,15 +67,7 @@ func makeDurably(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncParent(path)
-}
-
-func syncParent(path string) error {
-	parent, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return atomicfile.SyncName(path)
 }
 
 // CheckName refuses a name that is not that of a file in a flat folder. Names

@@ -66,18 +66,10 @@ func (f *ServedFile) Save(served History) error {
 		err = atomicfile.Write(f.path, append(text, '\n'), 0o600)
 	}
 	if err == nil {
-		err = errors.Join(syncFolder(folder), syncFolder(filepath.Dir(folder)))
+		err = atomicfile.SyncName(folder)
 	}
 	if err == nil {
 		f.saved = served
 	}
 	return err
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
