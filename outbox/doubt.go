@@ -22,13 +22,14 @@ func (f *facts) doubts(r *row, epoch uint64) bool {
 
 // clearDoubts stops after about so many rows.
 func (r *recovery) clearDoubts(ctx context.Context, most int) error {
+	last := r.store.summary().LastKey // or it would chase a busy outbox's new commits for ever
 	return r.revise(ctx, func(t *tx, after rowKey) []row {
 		if t.DoubtFrom == 0 {
 			return nil
 		}
 		rows := t.committedPast(t.DoubtFrom-1, after, stepRows)
-		if len(rows) == 0 {
-			t.DoubtFrom = 0
+		if len(rows) == 0 || later(rows[0].key, last) {
+			t.DoubtFrom, rows = 0, nil
 		} else if most <= 0 {
 			return nil
 		}

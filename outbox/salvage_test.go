@@ -3,12 +3,14 @@ package outbox_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -92,5 +94,45 @@ func TestTransfersThatWereCancelledElsewhereTakeNoRequestEach(t *testing.T) {
 		if s.wantPaid(paid...); s.log.Lookups() > 10 { // a few see to old payloads
 			s.t.Errorf("it made %d lookups, which validators ration", s.log.Lookups())
 		}
+	})
+}
+
+// slowSyncs is a disk on which each takes a tenth of a second.
+type slowSyncs struct{ disk.FS }
+
+type slowFile struct{ disk.File }
+
+func (s slowSyncs) Create(name string) (disk.File, error) {
+	f, err := s.FS.Create(name)
+	return slowFile{f}, err
+}
+
+func (f slowFile) Sync() error {
+	time.Sleep(100 * time.Millisecond)
+	return f.File.Sync()
+}
+
+func TestABusyOutboxGetsThroughItsDoubts(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.putNumbers(3000)
+		time.Sleep(2 * keep)
+		must(s.t, s.Close())
+		s.log.RestoreFrom(s.log.Copy(), 1)
+		s.cfg = s.cfg.Through(func(fs disk.FS) disk.FS { return slowSyncs{fs} })
+		s.openFarAway()
+		for s.Status().Epoch == 1 {
+			time.Sleep(time.Second)
+		}
+		s.cfg.Cluster = s.log.Cluster()
+		s.restart()
+		var callers sync.WaitGroup
+		for i := range 3000 {
+			callers.Go(func() { _, _ = s.Put(named(fmt.Sprint("new-", i)), []byte("new")) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		if got := s.Status(); got.Lost != 1 || len(got.Problems) != 1 {
+			s.t.Errorf("the status is %+v", got)
+		}
+		callers.Wait()
 	})
 }
