@@ -66,7 +66,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 	}
 	// Another branch may have left this one's line before the trim point, but it names that line's last manifest.
 	for i, e := range slices.Backward(earlier) {
-		if _, descends := state.InfoOf(r.cluster).KeptSince(e.Epoch); !descends || r.shared(known) >= r.Start.Position {
+		if _, descends := state.InfoOf(r.cluster).KeptSince(e.Epoch); !descends || r.reachesStart(known) {
 			continue
 		}
 		if e, err = r.lastOf(ctx, e, i); err != nil {
@@ -74,7 +74,7 @@ func (r *round) resume(ctx context.Context) (*Manifest, error) {
 		}
 		if last, err := r.ownManifest(ctx, e.Manifest); err != nil {
 			return nil, err
-		} else if r.shared(last) > r.shared(known) {
+		} else if r.reachesStart(last) || r.shared(last) > r.shared(known) {
 			known = last
 		}
 	}
@@ -143,6 +143,20 @@ func (r *round) shareChecked(ctx context.Context, a, b *Manifest) bool {
 
 func (r *round) shared(m *Manifest) uint64 { return m.sharedWith(r.cluster) }
 
+// reachesStart reports whether a manifest lists all of this log's own entries through its start.
+// The position alone does not show that, since two branches may part among the commands after a record.
+func (r *round) reachesStart(m *Manifest) bool {
+	switch shared := r.shared(m); {
+	case shared < r.Start.Position || m.End.Index < r.Start.Index:
+		return false
+	case shared > r.Start.Position || m.Epoch == r.cluster.Epoch || r.Start.Index <= m.Start.Index:
+		return true
+	}
+	return slices.ContainsFunc(r.cluster.Recoveries, func(left *wire.Recovery) bool {
+		return left.FromEpoch == m.Epoch && (r.Start.Term <= left.LastTerm || left.LastTerm == 0) // which old releases did not note
+	})
+}
+
 // sharedWith is the position through which a manifest lists a log's own records.
 func (m *Manifest) sharedWith(cluster *wire.Cluster) uint64 {
 	info, at := state.InfoOf(cluster), api.Cursor{Epoch: m.Epoch, Term: m.End.Term, Position: m.End.Position}
@@ -180,7 +194,7 @@ func (r *round) continuing(old *Manifest) (*Manifest, error) {
 	switch {
 	case old.Epoch != m.Epoch && r.Start.Index < old.Start.Index: // the log holds more history than the archive
 		return m, nil
-	case shared < r.Start.Position || old.End.Index < r.Start.Index:
+	case !r.reachesStart(old):
 		return nil, problemf(api.ArchiveGap, "the archive holds this log only through position %d, and the log has been trimmed past that; set another location", shared)
 	case old.Epoch == m.Epoch:
 		return old, r.checkJoin(old)

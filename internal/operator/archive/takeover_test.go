@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/storage/bucket"
 )
@@ -118,4 +119,27 @@ func TestAnObjectThatStallsAtATrimHoldsFewUploadsBack(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnArchiveIsTakenBackAfterATrimBetweenTheForkAndTheNextRecord(t *testing.T) {
+	for _, batches := range []int{0, 10} {
+		old := newWorld(t, 0)
+		old.setArchive(key)
+		old.write(5)
+		old.wantProblem("")
+		restored := old.restore("", false)
+		for range 5 {
+			old.must(old.command(api.Command{SetRetention: &api.RetentionChange{MaxBytes: new(int64(1 << 40))}}))
+		}
+		commands := old.log.Last()
+		old.write(2)
+		old.wantProblem("")
+		old.must(old.send(&wire.Command{Trim: wire.MarkOf(commands)}))
+		old.state.SetTrimmedTimes(old.reader.TrimmedTimes(old.trimmed()))
+		restored.write(batches)
+		restored.wantProblem("")
+		old.setArchive(key)
+		old.wantProblem("")
+		old.checkHolds(old.openArchive(""), 0, old.last())
+	}
 }
