@@ -22,4 +22,4 @@ The manual gives both figures, and the manifest allows 50,000 connections, which
 
 ## Test
 
-None. The figures came from a one-off run.
+`TestAnEdgesConnectionsFitInItsMemory` fails on the old manifest. The figures came from a one-off run.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -64,4 +65,25 @@ func TestEachManifestFitsTheSchemasAndSelectsItsOwnPods(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnEdgesConnectionsFitInItsMemory(t *testing.T) {
+	const connectionBytes = 60 << 10 // the most that docs/edge.md gives for one at rest
+	for _, object := range decode(t, "edges.yaml") {
+		edges, ok := object.(*apps.Deployment)
+		if !ok {
+			continue
+		}
+		edge := edges.Spec.Template.Spec.Containers[0]
+		for _, arg := range edge.Args {
+			if text, ok := strings.CutPrefix(arg, "--max-connections="); ok {
+				limit, err := strconv.ParseInt(text, 10, 64)
+				if must(t, err); limit*connectionBytes > edge.Resources.Limits.Memory().Value() {
+					t.Errorf("%d connections do not fit in %v", limit, edge.Resources.Limits.Memory())
+				}
+				return
+			}
+		}
+	}
+	t.Error("the edges have no limit of their own on connections")
 }
