@@ -12,7 +12,7 @@ Forgetting an ID raised its gateway's limit, whatever the gateway had reported.
 
 ## Fix
 
-Where a gateway has several outboxes, a tombstone keeps its IDs whole from a minute before the oldest waiting transfer was accepted (`outboxes/backlogs.go`). A later merge forgets them. Each validator makes its own tombstones, so this needs no level.
+Where one of a gateway's outboxes lags behind another, a tombstone keeps its IDs whole from 5 s before the oldest waiting transfer was accepted (`outboxes/backlogs.go`). A later merge forgets them. Each validator makes its own tombstones, so this needs no level.
 
 ## Test
 
@@ -20,7 +20,7 @@ Where a gateway has several outboxes, a tombstone keeps its IDs whole from a min
 
 ## What else was weighed or tried
 
-Holding the whole horizon would let one gateway's word fill the disks with all the others' IDs. A report does not say when its transfers were created, so one that was put over a minute late can still be `too_old`, as the manual says of `--remember-ids 0`.
+The first version spared every gateway with several outboxes, and a minute more, so in a rush each tombstone was made twice. Holding the whole horizon would let one gateway's word fill the disks with all the others' IDs. A report does not say when its transfers were created, so one that was put later than that can still be `too_old`, as the manual says of `--remember-ids 0`.
 
 ## Cost
 

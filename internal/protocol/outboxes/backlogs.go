@@ -1,6 +1,10 @@
 package outboxes
 
-import "time"
+import (
+	"iter"
+	"math"
+	"time"
+)
 
 // Where a gateway has several outboxes, one may pay later transfers while earlier ones wait in another.
 // Those would be too old if the validators forgot the later IDs.
@@ -8,23 +12,35 @@ import "time"
 const (
 	// longestBacklog outlasts a month's end. It ends the cost of an outbox that is gone for good.
 	longestBacklog = 6 * time.Hour
-	maxBacklogs    = 1 << 16
+	// A transfer is taken to be put so soon after its creation.
+	putWithin   = 5 * time.Second
+	maxBacklogs = 1 << 16
 )
 
-// Backlogs returns, for such gateways, a time in Unix milliseconds before which no transfer that waits
+// Backlogs returns, for the gateways of which one outbox lags, a time in Unix milliseconds before which no transfer that waits
 // should have been created. It is as of the latest summary, and is never changed afterwards.
 func (t *Table) Backlogs() *map[uint32]int64 { return t.summary.backlogs }
 
-func (p *pass) noteBacklog(gateway uint32, r *row, now moment) {
-	waited := r.ageMS(now) + int64(r.oldestMS)
-	if r.waiting == 0 || r.source == 0 || waited > longestBacklog.Milliseconds() || len(p.backlogs) >= maxBacklogs {
+// noteBacklog passes over outboxes that keep abreast, as they do in a rush, since sparing those would keep every ID.
+func (p *pass) noteBacklog(gateway uint32, rows iter.Seq[*row], now moment) {
+	least, most := time.Duration(math.MaxInt64), time.Duration(0)
+	for r := range rows {
+		if r.source == 0 || r.flags&forgotten != 0 {
+			continue
+		}
+		var waited time.Duration
+		if r.waiting > 0 {
+			waited = time.Duration(r.ageMS(now)+int64(r.oldestMS)) * time.Millisecond
+		}
+		if waited <= longestBacklog {
+			least, most = min(least, waited), max(most, waited)
+		}
+	}
+	if most-least <= min(max(most/2, time.Second), catchUp) || len(p.backlogs) >= maxBacklogs {
 		return
 	}
-	since := now.unixMicro/1000 - waited - reportMargin.Milliseconds()
 	if p.backlogs == nil {
 		p.backlogs = map[uint32]int64{}
 	}
-	if other, ok := p.backlogs[gateway]; !ok || since < other {
-		p.backlogs[gateway] = since
-	}
+	p.backlogs[gateway] = now.unixMicro/1000 - (most + putWithin).Milliseconds()
 }

@@ -20,7 +20,9 @@ func TestOnlyARecentBacklogBesideAnotherOutboxIsSpared(t *testing.T) {
 	report(2, 7, 5, time.Hour)
 	report(3, 7, 5, longestBacklog)
 	report(3, 8, 0, 0)
-	want := map[uint32]int64{1: r.now.Add(-time.Hour - reportMargin).UnixMilli()}
+	report(4, 7, 5, time.Hour) // and these two keep abreast
+	report(4, 8, 5, time.Hour-10*time.Second)
+	want := map[uint32]int64{1: r.now.Add(-time.Hour - putWithin).UnixMilli()}
 	if r.run(time.Second, calm); r.tables[1].Backlogs() == nil || !maps.Equal(*r.tables[1].Backlogs(), want) {
 		t.Errorf("the backlogs are %v, want %v", r.tables[1].Backlogs(), want)
 	}

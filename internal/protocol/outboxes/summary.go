@@ -88,11 +88,10 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 		}
 		gateway, last := t.counted[p.next], len(t.counted)-1
 		sending, stopped := sum{gateway: gateway}, sum{gateway: gateway}
-		several := len(t.others[gateway]) > 0
+		if len(t.others[gateway]) > 0 {
+			p.noteBacklog(gateway, t.rows(gateway), present)
+		}
 		for r := range t.rows(gateway) {
-			if several {
-				p.noteBacklog(gateway, r, present)
-			}
 			if s.isSilent(r, at) {
 				r.flags |= silent
 				stopped.add(r, present)

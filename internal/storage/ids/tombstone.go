@@ -136,7 +136,7 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 		if position <= plan.Horizon { // whose date may be the present, which no limit may pass
 			unixMilli = min(unixMilli, plan.HorizonMilli-clockSlackMillis)
 		}
-		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) || position <= plan.Horizon && plan.spares(k) {
+		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) || plan.spares(k) {
 			keep = append(keep, position)
 		} else if forget = append(forget, k); len(forget) == batchKeys {
 			c.raise(forget)
