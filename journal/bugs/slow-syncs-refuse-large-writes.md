@@ -28,14 +28,29 @@ In the model, with ten writes a second of 16 to 220 kB:
 
 At first every dip ran its course before the empty entry. With syncs of 2 s that slowed the recovery of small writes, and `TestALightLoadIsTakenOnceSyncsHaveBecomeVerySlow` failed.
 
+## Syncs of a whole second
+
+With writes of 64 kB, a third to a half of the load was still refused a minute later, though the model took it all. There were two more causes.
+
+- **Upkeep took every other sync.** A checkpoint and its flush came every four seconds and need about six, so a write took 3 to 5 s. Each bit by which the leader's fixed delay exceeds 100 ms now puts the next checkpoint off 60 times as long.
+- **Dips held writes until they timed out,** and one that extrapolated halved the fixed delay. From a fixed delay of 0.5 s, a dip now times only an empty entry. It comes every five minutes at most, unless commits take longer than the wait.
+
+| Build | Taken, 22 to 42 s after the change |
+| --- | --- |
+| Before | About a third |
+| Rarer checkpoints, and no dips while nobody is limited | 89% and 100% |
+| Both changes | 100% in seven runs, 99% and 98% in two |
+
 ## Still open
 
-The script now has syncs of a whole second, and writes of 64 kB. On real processes a write then takes 2 to 4 s, and the two dips took 45 s. The fair rate had fallen to its floor by then, and rose slowly: 70 s after the change, half of the load was still refused.
+The recovery takes 10 to 23 s, where the manual promises about three. The two dips alone take eight syncs, and capacity has collapsed by then. The script, which wants over 99%, still shows that in about one run in nine.
 
 ## Test
 
-`TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow`, in the model.
+`TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow`, in the model. `TestSyncsOfASecondAreLeftToTheLog` and `TestNoDipHoldsWritesThatFitOnSyncsOfASecond` failed without the later changes.
 
 ## Cost
+
+On syncs of a second, a restart replays up to a minute of log, and at most 64 MiB.
 
 Such a dip holds new writes at the leader for about two more syncs. It does not happen where the dip's short queue commits within the wait, as at month-end. Of 20 unseen seeds of the model, 16 are unchanged. One lost 1% of its goodput, and another's p99 rose from 275 to 407 ms.

@@ -40,6 +40,19 @@ func TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow(t *testing.T) {
 	}
 }
 
+func TestNoDipHoldsWritesThatFitOnSyncsOfASecond(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const rate = 10
+			f := run(t, scenario{seed: seed, validators: 3, merchants: 250, even: true, recordBytes: 64_000, phases: []phase{
+				{length: 8 * second, rate: rate}, {length: 32 * second, rate: rate, change: syncsOf(second)}, {length: 120 * second, rate: rate},
+			}})
+			figure.AtMost(t, "the longest wait", f[2].wait(1), 2500*time.Millisecond)
+		})
+	}
+}
+
 func TestARushResumesSoonAfterVerySlowSyncsEnd(t *testing.T) {
 	for _, slowFor := range []time.Duration{20 * second, 60 * second} {
 		t.Run(slowFor.String(), func(t *testing.T) {

@@ -51,6 +51,7 @@ const (
 	dipSpacing = 5.0   // turnarounds, at least
 	dipEvery   = 50.0  // seconds, at most
 	dipRarely  = 300.0 // the same while none could shorten the wait, so that they delay under a thousandth of the writes
+	dearSync   = 0.5   // seconds of fixed delay, from which one is rare too, and times only an empty entry
 	dipCalm    = 1.5   // seconds of short delays, that make one needless where syncs are slow
 
 	// The trial.

@@ -55,6 +55,11 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 			d.knownRate = 0
 		}
 	}
+	// A dip would hold writes until they timed out. Once such syncs are over, quick commits show it.
+	dear := c.fixed > dearSync
+	if dear && !d.repeatSoon && c.recent.delay() < c.wait() && now.Sub(d.knownAt).Seconds() < dipRarely {
+		return
+	}
 	// A burst or an onset would bend the line, so the delay must have lasted.
 	if !c.steady && c.disks.quickest < dipSpacing*c.turnaround() || now.Sub(d.longSince).Seconds() < dipSpacing*c.turnaround() {
 		return
@@ -75,7 +80,7 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		if d.quickest, d.testing = math.Inf(1), slower; slower {
 			d.own.onDip()
 		}
-		d.timing = dipDepth*c.recent.delay() > c.wait()+c.gap // a shorter queue would still be long
+		d.timing = dear || dipDepth*c.recent.delay() > c.wait()+c.gap // a shorter queue would still be long
 		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 	}
 }
@@ -138,5 +143,5 @@ func (d *dip) conclude(now time.Time, empty, margin float64, c *capacity) {
 	believed := *c
 	believed.fixed = max(c.fixed, found-margin)
 	c.fixed = min(believed.fixed, max(d.found, c.fixed))
-	d.found, d.repeatSoon = believed.fixed, believed.wait() > c.wait()
+	d.found, d.repeatSoon = believed.fixed, believed.wait() > c.wait() && (c.fixed < dearSync || believed.fixed > dipChange*c.fixed)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -42,6 +43,7 @@ func (n *Node) keepUp(now time.Time) {
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(), IndexPastLog: n.indexPastLog(),
 		Applied: n.applied, NeededByPeers: n.applied.Index, HasLeader: n.knownLeader().Name != "", Electing: n.progress.electing(),
 	}
+	s.EmptySync = flow.FiguresOf(n.ingressView().RecentGrant(now)).Fixed
 	s.TrimPoint, s.Horizon = n.retention.TrimPoint()
 	inPlace := n.votes() || n.reportedPhase() == api.PhaseReplica
 	// Files that were set aside may take the room that it needs to catch up.

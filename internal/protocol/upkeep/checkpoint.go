@@ -14,6 +14,9 @@ const (
 
 	// fullReplayTime is how long Options.ReplayBytes of log may go unsaved. See replayLimit.
 	fullReplayTime = 750 * time.Millisecond
+	// A checkpoint and its flush take about six syncs, and the log waits for each. So every bit by
+	// which an empty sync outlasts dearSync puts the next off syncsBetweenCheckpoints times as long.
+	dearSync, syncsBetweenCheckpoints = 100 * time.Millisecond, 60
 	// A flush of the index covers at least this part of Options.ReplayBytes, so that an idle log makes few runs.
 	leastFlushPart = 128
 
@@ -94,6 +97,7 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 // A restart reads that log, and a disk reads about as fast as it writes. So the limit
 // falls steeply with time: at 11 MiB/s it is met in 1.5 s, and at a tenth of that in 3 s.
 func (u *Upkeep) replayLimit(age time.Duration, s *Situation) float64 {
+	age -= syncsBetweenCheckpoints * max(s.EmptySync-dearSync, 0)
 	overdue := max(age.Seconds()/s.outOfStep(fullReplayTime.Seconds()), 1)
 	return float64(u.options.ReplayBytes) / (overdue * overdue)
 }

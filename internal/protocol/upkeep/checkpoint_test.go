@@ -28,6 +28,20 @@ func TestARestartOnAVerySlowDiskReplaysAboutFiveSecondsOfLog(t *testing.T) {
 	wantReplayWithin(t, r, 5*time.Second)
 }
 
+func TestSyncsOfASecondAreLeftToTheLog(t *testing.T) {
+	r := newRig(t, referenceDisk, 0)
+	r.options.ReplayBytes *= 16
+	r.writesPerTick, r.situation.EmptySync = 5, time.Second
+	r.run(10 * time.Second) // the founding is saved
+	saved := r.Checkpointed()
+	if r.run(30 * time.Second); r.Checkpointed() != saved {
+		t.Errorf("a checkpoint at %d came within 40 s of the one at %d", r.Checkpointed(), saved)
+	}
+	if r.run(40 * time.Second); r.Checkpointed() == saved {
+		t.Error("no checkpoint came in 80 s")
+	}
+}
+
 // In a catch-up, each sync waits behind the log's. A checkpoint then takes so long that the next is due at once.
 func TestCheckpointsOnABusyDiskLeaveTheIndexItsTurn(t *testing.T) {
 	r := newRig(t, referenceDisk, 0)

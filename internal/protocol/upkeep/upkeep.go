@@ -78,8 +78,8 @@ type Situation struct {
 	Behind bool
 	// IndexPastLog is true while the ID index covers records that cannot be read yet.
 	IndexPastLog bool
-	// SyncDelay is how long the log's last sync took.
-	SyncDelay time.Duration
+	// SyncDelay is how long the log's last sync took. EmptySync is what the leader has found that one with no bytes takes.
+	SyncDelay, EmptySync time.Duration
 
 	Applied, TrimPoint record.Mark
 	// Horizon is the position through which IDs may be forgotten.
