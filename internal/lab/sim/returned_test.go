@@ -129,7 +129,7 @@ func TestFoldersFromBeforeAReplacementWaitForTheNewcomer(t *testing.T) {
 				leader.rollBack()
 				harm(removed)
 				w.isolate(founders...)
-				for _, m := range founders {
+				for _, m := range without(founders, removed) { // nobody edits the file of one that has left
 					m.process.node.OnConfiguredPeers(map[string]string{leader.name: "", missed.name: "", added.name: ""})
 				}
 				w.expectNoCommit(leader)

@@ -618,6 +618,7 @@ type Pulse struct {
 	LostCommit      *Mark        `protobuf:"bytes,150,opt,name=lost_commit,json=lostCommit,proto3" json:"lost_commit,omitempty"`                   // an entry that its marker or the archive shows to have committed, and that its folder lacks
 	Strangers       []string     `protobuf:"bytes,151,rep,name=strangers,proto3" json:"strangers,omitempty"`                                       // peers in its configuration that its folder does not list, and that have not answered
 	Outsiders       []string     `protobuf:"bytes,160,rep,name=outsiders,proto3" json:"outsiders,omitempty"`                                       // see Local
+	Successors      []string     `protobuf:"bytes,199,rep,name=successors,proto3" json:"successors,omitempty"`                                     // peers in its configuration with no vote in its folder, if that lists a voter which the configuration lacks
 	PassWanted      uint64       `protobuf:"varint,161,opt,name=pass_wanted,json=passWanted,proto3" json:"pass_wanted,omitempty"`                  // for a removed receiver: the index of the Pass with which it could show that it is back
 	Pass            []byte       `protobuf:"bytes,162,opt,name=pass,proto3" json:"pass,omitempty"`                                                 // that Pass's signature of the sender's name and the receiver's
 	Disputed        bool         `protobuf:"varint,163,opt,name=disputed,proto3" json:"disputed,omitempty"`                                        // it has met another epoch of its log since it last took writes
@@ -997,6 +998,13 @@ func (x *Pulse) GetStrangers() []string {
 func (x *Pulse) GetOutsiders() []string {
 	if x != nil {
 		return x.Outsiders
+	}
+	return nil
+}
+
+func (x *Pulse) GetSuccessors() []string {
+	if x != nil {
+		return x.Successors
 	}
 	return nil
 }
@@ -3303,7 +3311,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vheld_micros\x18n \x01(\x03R\n" +
 	"heldMicros\x12\x18\n" +
 	"\apadding\x18o \x01(\fR\apadding\x12#\n" +
-	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xb5\x10\n" +
+	"\rweighs_epochs\x18\x03 \x01(\bR\fweighsEpochs\"\xd6\x10\n" +
 	"\x05Pulse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -3360,7 +3368,10 @@ const file_peer_proto_rawDesc = "" +
 	"\vlost_commit\x18\x96\x01 \x01(\v2\x0f.weir.wire.MarkR\n" +
 	"lostCommit\x12\x1d\n" +
 	"\tstrangers\x18\x97\x01 \x03(\tR\tstrangers\x12\x1d\n" +
-	"\toutsiders\x18\xa0\x01 \x03(\tR\toutsiders\x12 \n" +
+	"\toutsiders\x18\xa0\x01 \x03(\tR\toutsiders\x12\x1f\n" +
+	"\n" +
+	"successors\x18\xc7\x01 \x03(\tR\n" +
+	"successors\x12 \n" +
 	"\vpass_wanted\x18\xa1\x01 \x01(\x04R\n" +
 	"passWanted\x12\x13\n" +
 	"\x04pass\x18\xa2\x01 \x01(\fR\x04pass\x12\x1b\n" +

@@ -101,7 +101,7 @@ func (n *Node) pulse() *wire.Pulse {
 		pulse.KafkaPorts = n.kafkaPortsInReach()
 	}
 	if !pulse.TakesWrites {
-		pulse.LostCommit, pulse.Strangers = n.lostCommit(), n.silentStrangers()
+		pulse.LostCommit, pulse.Strangers, pulse.Successors = n.lostCommit(), n.silentStrangers(), n.successors()
 		if end := n.archiveEnd.furthest; end.Index != 0 {
 			pulse.Archived = wire.MarkOf(end)
 		}

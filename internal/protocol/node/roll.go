@@ -46,10 +46,10 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	a.lost = slices.DeleteFunc(slices.Clone(a.conf[1]), func(id uint64) bool { return slices.Contains(a.conf[0], id) })
 	own := &wire.Pulse{
 		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),
-		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(),
+		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(), Successors: n.successors(),
 		Term: n.raft.Term(), LastIndex: n.raft.Last().Index, LastTerm: n.raft.Last().Term,
 	}
-	var strangers []string
+	var strangers, successors []string
 	outsiders := slices.Clone(n.outsiders.saved)
 	for _, m := range cluster.Roster.Members {
 		pulse := own
@@ -69,6 +69,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		}
 		a.census.Note(0, pulse.GetApplied().Value(), pulse.GetFetched().Value(), pulse.GetLostCommit().Value())
 		strangers, outsiders = append(strangers, pulse.GetStrangers()...), append(outsiders, pulse.GetOutsiders()...)
+		successors = append(successors, pulse.GetSuccessors()...)
 		// One that has yet to rejoin after a recovery may have done so, in a time that this disk has forgotten.
 		if state.Counted(cluster, cluster.Roster, m) < counted {
 			a.add(m, pulse)
@@ -84,7 +85,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 	}
 	slices.Sort(strangers)
 	strangers = slices.DeleteFunc(slices.Compact(strangers), func(name string) bool { return !n.isStranger(name) || !n.isSilent(name) })
-	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, a.voteless, len(a.lost) > 0)...)
+	a.missing = append(a.missing, n.awaitedAmong(strangers, outsiders, successors, &a)...)
 	return a
 }
 

@@ -62,17 +62,24 @@ func (n *Node) isSilent(stranger string) bool {
 	return p == nil || p.Pulse == nil && (p.Ignored == nil || p.Ignored.Epoch == n.peers.Epoch() && p.Ignored.RosterIndex > n.peers.Roster().GetIndex())
 }
 
+// successors names the configured peers that may have replaced a listed voter, since the configuration lacks that.
+func (n *Node) successors() []string {
+	roster, configured := n.State.Cluster().GetRoster(), n.outsiders.configured
+	if !slices.ContainsFunc(roster.GetMembers(), func(m *wire.Member) bool { return m.Voter != 0 && !slices.Contains(configured, m.Name) }) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(configured), func(name string) bool { return roster.Member(name).GetVoter() != 0 })
+}
+
 // awaitedAmong takes the silent strangers, and the absent members that the folder lists with no vote. Any of them may have got one,
 // if a majority of the listed voters have forgotten that. It is within the promise only if those are a minority beside them.
 // That count assumes that no listed voter has left since, so any sign of that has them all awaited.
 // Otherwise only a stranger is waited for, and only if something suggests that it has joined.
-func (n *Node) awaitedAmong(silent, outsiders, voteless []string, someLost bool) []string {
-	roster, absent := n.State.Cluster().Roster, slices.Concat(silent, voteless)
-	configured := func(name string) bool { return slices.Contains(n.outsiders.configured, name) }
-	someGone := slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.Voter != 0 && !configured(m.Name) })
+func (n *Node) awaitedAmong(silent, outsiders, successors []string, a *attendance) []string {
+	roster, absent := n.State.Cluster().Roster, slices.Concat(silent, a.voteless)
 	// A removed name that was left in the configuration is no sign of a newcomer.
 	replaced := slices.ContainsFunc(absent, func(name string) bool {
-		return someGone && configured(name) || someLost && (roster.Member(name) != nil || !n.everListed(name))
+		return slices.Contains(successors, name) || len(a.lost) > 0 && (roster.Member(name) != nil || !n.everListed(name))
 	})
 	if voters := roster.Voters(); replaced || 2*(voters/2+1) < voters+len(absent) {
 		return absent
