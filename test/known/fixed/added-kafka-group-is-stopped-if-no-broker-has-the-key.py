@@ -27,7 +27,8 @@ if "--control" not in sys.argv:
     cluster.must("consumer", "add", "fraud", "--shards", 1)
 client = Consumer({"bootstrap.servers": ",".join(v.kafka for v in brokers), "group.id": "fraud", "security.protocol": "SASL_PLAINTEXT",
                    "sasl.mechanism": "PLAIN", "sasl.username": "weir", "sasl.password": cluster.token, "log_level": 0})
-client.assign([TopicPartition("weir-1", 0)]) if "--assign" in sys.argv else client.subscribe(["weir-1"])
+assign = lambda: "--assign" in sys.argv and client.assign([TopicPartition("weir-1", 0)])
+assign() if "--assign" in sys.argv else client.subscribe(["weir-1"])
 got, errors = [], set()
 
 
@@ -40,5 +41,6 @@ def poll():
 if not wait(lambda: poll() or errors, 20, 0) or errors:
     want("trimmed" in (listed := cluster.must("consumer", "list", "fraud")), f"the group got {sorted(errors)}, and is listed as {listed}")
     want("positions 1 to 15 are given up" in (said := cluster.must("consumer", "resume", "fraud", "--skip-trimmed")), f"the resume said: {said}")
+    assign()  # which does not ask for its offsets again by itself
 want(wait(poll, 20, 0), f"a new group got no record, but {sorted(errors)}; it is listed as {cluster.must('consumer', 'list', 'fraud').splitlines()[-1]}")
 finish(f"the group got {got}")
