@@ -45,6 +45,7 @@ type history struct {
 
 type backup struct {
 	dir       string
+	epoch     uint64
 	transfers []transfer
 	archived  bool
 }
@@ -146,7 +147,7 @@ func (h *history) backUp() {
 	dir, copied := filepath.Join(h.dir, fmt.Sprint("backup-", h.epoch)), h.t.TempDir()
 	clustertest.Weir(h.t, h.Cluster, "backup", dir)
 	must(h.t, os.CopyFS(copied, os.DirFS(dir)))
-	h.backups = append(h.backups, backup{copied, slices.Clone(h.transfers), h.archived})
+	h.backups = append(h.backups, backup{copied, h.epoch, slices.Clone(h.transfers), h.archived})
 }
 
 func (h *history) trimSome() {
@@ -158,6 +159,11 @@ func (h *history) trimSome() {
 // restoreSome may pick the backup of a restore that was given up.
 func (h *history) restoreSome() {
 	from := h.backups[len(h.backups)-1-h.random.IntN(min(3, len(h.backups)))]
+	for _, r := range h.readers {
+		for _, b := range r.shards {
+			b.strayed = b.strayed || from.epoch != h.epoch
+		}
+	}
 	h.epoch, h.transfers, h.archived = clustertest.Restore(h.t, h.Cluster, from.dir), slices.Clone(from.transfers), from.archived
 	h.weir.AcceptEpoch(h.epoch)
 	h.addToken()

@@ -46,6 +46,8 @@ type books struct {
 	held map[uint64]work
 	// named has the payloads that an error or an answer has given up.
 	named map[string]bool
+	// strayed is set from when a restore is given up until the shard has been resumed.
+	strayed bool
 	// cursor is a worker's own, and offset that of a Kafka client which is still running.
 	cursor api.Cursor
 	offset int64
@@ -195,6 +197,9 @@ func (r *reader) move() {
 	}
 	b := r.shards[r.random.IntN(len(r.shards))]
 	was := r.listed()[b.index]
+	if was.State == api.ShardStopped && b.strayed { // the manual then has the operator go back further
+		return
+	}
 	request := api.ResumeConsumer{From: uint64(len(r.transfers) - r.random.IntN(min(10, len(r.transfers)))), SkipUnread: r.random.IntN(2) == 0}
 	if _, rejected := r.resume(b, request); rejected {
 		return
@@ -218,8 +223,8 @@ func (r *reader) mend() {
 				r.reached("skips a trim")
 			}
 		case shard.State == api.ShardStopped:
-			b.offset = 0
 			r.endStop(b)
+			b.offset, b.strayed = 0, false
 		}
 	}
 }

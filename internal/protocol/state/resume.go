@@ -112,6 +112,9 @@ func (r resumption) shard(old *wire.Shard) (next *wire.Shard, note string, err e
 	if old.Stopped { // whatever record was named, since that may have been the last and not the highest
 		notes = append(notes, fmt.Sprintf("undo any work after position %d", min(next.Position, max(min(read, held), r.kept()))))
 	}
+	if old.Stopped && r.From != 0 && next.Position+1 > r.oldest {
+		notes = append(notes, "move it further back if its worker has followed a restore that was given up")
+	}
 	if next.Position > read {
 		notes = append(notes, fmt.Sprintf("positions %d to %d are given up", read+1, next.Position))
 	} else if next.Position+1 < r.From {
