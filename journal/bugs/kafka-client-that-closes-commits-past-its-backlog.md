@@ -12,7 +12,7 @@ A confluent-kafka member with default settings had a backlog of 60 records. It h
 
 ## Fix
 
-A client that may be librdkafka gets an empty batch in place of a marker, unless it is sure to have had no record of that partition. That moves its next fetch on, and puts nothing in its queue. Any client that sends version 3 of ApiVersions counts, since programs that embed librdkafka rename it.
+A client that may be librdkafka gets no marker after a record, as in 0.5.0. On a new connection, that is so unless the log shows that its offset follows no record of the partition. Programs that embed librdkafka rename it, so any client counts that names its software, but for four known ones.
 
 ## Test
 
@@ -20,8 +20,8 @@ A client that may be librdkafka gets an empty batch in place of a marker, unless
 
 ## What else was weighed or tried
 
-A marker would be safe once the group had committed the records before it. But a fetch names no group, and a new one is unknown until its first commit. A commit at a marker cannot be refused, since a client that has handled everything makes the same.
+Empty batches in place of markers [stopped librdkafka](empty-batches-stop-librdkafka-with-message-too-large.md), and were undone. A marker would be safe once the group had committed the records before it. But a fetch names no group, and a new one is unknown until its first commit. A commit at a marker cannot be refused, since a client that has handled everything makes the same.
 
 ## Cost
 
-librdkafka's own position stays at a partition's last record, as in 0.5.0. So a job that waits for the latest offset is the open bug `librdkafka-job-never-reaches-the-latest-offset`. It can end by `enable.partition.eof`.
+librdkafka's own position stays at a partition's last record, as in 0.5.0. So a job that waits for the latest offset is the open bug `librdkafka-job-never-reaches-the-latest-offset`. It can end by `enable.partition.eof`. With no group, [a quiet partition is called trimmed](quiet-kafka-partition-is-called-trimmed.md) again.

@@ -251,3 +251,12 @@ func TestACommitIsReadAsKmsgReadsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatAsksForAllOffsetsCanFollowAMove(t *testing.T) {
+	withPort(t, 20, func(p *port) {
+		p.shards = slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(4), Moved: 77}}, 2)
+		c := p.logIn()
+		offset := c.ask(&kmsg.OffsetFetchRequest{Version: 5, Group: "fraud"}).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[busy].Offset
+		p.commitLeadsTo(c, p.fetch(c, newFetch, busy, offset).next, 21)
+	})
+}

@@ -51,8 +51,8 @@ type conn struct {
 
 	// bareToken and askedForLatest tell which earliest offset its client can bear.
 	bareToken, askedForLatest bool
-	// queuesMarkers is set if its client may be librdkafka.
-	queuesMarkers bool
+	// mayBeLibrdkafka limits its markers.
+	mayBeLibrdkafka bool
 	// told is what its client was last shown to know of its group's offsets.
 	told toldOffsets
 
@@ -160,9 +160,7 @@ func (c *conn) hold(bytes int) bool {
 func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) {
 	switch {
 	case h.Key == kmsg.ApiVersions:
-		c.queuesMarkers = c.queuesMarkers || h.Version >= queuesMarkersFrom
-		_, err := io.Copy(io.Discard, frame)
-		return listVersions(h), err
+		return listVersions(h), c.meetClient(h, frame)
 	case !h.served():
 		return nil, fmt.Errorf("%v is not served", h)
 	case c.login == loggedIn:

@@ -66,7 +66,7 @@ func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
 			continue
 		}
 		if f.answer.RecordBatches = f.fetched(); len(f.fetched()) == 0 && r.Version >= markersFrom {
-			f.answer.RecordBatches = f.markPlace(c.queuesMarkers)
+			f.answer.RecordBatches = c.markPlace(f)
 		}
 		// A client knows that it has caught up only if the end is its own next offset.
 		end := f.next

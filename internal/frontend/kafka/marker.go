@@ -1,15 +1,24 @@
 package kafka
 
-import "github.com/twmb/franz-go/pkg/kmsg"
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/api"
+)
 
 const (
 	// markersFrom is the first version of Fetch that gets markers. kafka-go and kafka-python 2.0,
 	// which use older ones, would hand a marker to the program as a record.
 	markersFrom = 11
 
-	// librdkafka's queue is ahead of its program. As it closes, it drops the records there, but commits the offset of a marker that
-	// follows them. Programs may change the name that it gives, so it is known only by using this version of ApiVersions or a later one.
-	queuesMarkersFrom = 3
+	// namesFrom is the first version of ApiVersions in which a client names its software. librdkafka always does.
+	namesFrom = 3
+	// sparseMarkersEvery leaves librdkafka answers with no marker, since only those show it a partition's end.
+	sparseMarkersEvery = 5 * time.Second
 
 	transactional, control = 1 << 4, 1 << 5
 )
@@ -29,11 +38,47 @@ func markerAt(offset int64) []byte {
 	return batch
 }
 
-// emptyBatchAt is what compaction leaves. It moves a client's next fetch on, but nothing that librdkafka would commit. It makes kafkajs spin.
-func emptyBatchAt(offset int64) []byte {
-	batch := make([]byte, recordsAt)
-	putHeader(batch, &kmsg.RecordBatch{
-		FirstOffset: offset, FirstTimestamp: noTime, MaxTimestamp: noTime, Magic: 2, PartitionLeaderEpoch: -1, ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,
+// notLibrdkafka has names of clients' software. Programs that embed librdkafka rename it, so any other may be that.
+var notLibrdkafka = []string{"apache-kafka-java", "kafka-python", "kgo", "sarama"}
+
+// meetClient takes the rest of an ApiVersions request.
+func (c *conn) meetClient(h header, frame io.Reader) error {
+	start, err := io.ReadAll(io.LimitReader(frame, maxLoginBytes))
+	if err == nil {
+		_, err = io.Copy(io.Discard, frame)
+	}
+	if h.Version >= namesFrom {
+		r := kmsg.ApiVersionsRequest{Version: namesFrom}
+		c.mayBeLibrdkafka = r.ReadFrom(afterTags(start)) != nil || !slices.Contains(notLibrdkafka, r.ClientSoftwareName)
+	}
+	return err
+}
+
+// markPlace returns a batch that takes a client as far as the reader has found no record, if that is any further.
+// With its true place, the client can tell any validator whether a trim has passed it.
+//
+// librdkafka gets none after a record. As it closes, it drops the records that it has fetched ahead, but commits a marker behind them.
+func (c *conn) markPlace(f *fetching) []byte {
+	place, atEnd := f.batcher.numbering.offset(f.reader.Next), f.reader.Next > f.end
+	if place <= f.next || c.mayBeLibrdkafka && (atEnd && time.Since(f.markedEnd) < sparseMarkersEvery || f.mayFollowRecord()) {
+		return []byte{}
+	}
+	if f.next = place; atEnd {
+		f.markedEnd = time.Now()
+	}
+	return markerAt(place - 1)
+}
+
+// mayHaveRecordAt reports whether a client that has read through a position may have come there by a record of its shard.
+func (c *conn) mayHaveRecordAt(shard api.Shard, position uint64) (may bool) {
+	if position == 0 {
+		return false
+	}
+	may = true
+	c.search(c.running, func() {
+		found := false
+		_, err := c.svc.Scan(position, 1, api.Filter{Shard: shard}, func(r *api.Record) { found = found || r.Position == position })
+		may = found || err != nil
 	})
-	return batch
+	return may
 }

@@ -4,6 +4,8 @@ package kafka
 // next commit would undo the move. That commit looks like any other, so the log notes whether a client has followed the move.
 
 import (
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/weirlog/weir/api"
@@ -31,20 +33,13 @@ func standsAt(shard api.ShardStatus, position uint64) bool {
 	return shard.Cursor.Position-shard.Passed <= position && position <= shard.Cursor.Position
 }
 
-// heedOffsets is for the partitions that a request names. One that asks for all is a monitor's.
+// heedOffsets is for the partitions that a request asks for.
 func (s *Server) heedOffsets(r *kmsg.OffsetFetchRequest, consumer api.ConsumerStatus) error {
 	var heeds []api.Heed
-	seen := map[api.Shard]bool{}
-	for _, topic := range r.Topics {
-		for _, partition := range topic.Partitions {
-			shard, exists := shardOf(topic.Topic, partition)
-			if !exists || seen[shard] {
-				continue
-			}
-			seen[shard] = true
-			if saved := consumer.Each[shard.Index]; saved.Moved != 0 && saved.Heeded == api.HeededByNone {
-				heeds = append(heeds, api.Heed{Consumer: r.Group, Shard: shard.Index, Move: saved.Moved, Step: api.HeededOffset})
-			}
+	for i, saved := range consumer.Each {
+		names := func(topic kmsg.OffsetFetchRequestTopic) bool { return slices.Contains(topic.Partitions, int32(i)) }
+		if saved.Moved != 0 && saved.Heeded == api.HeededByNone && (r.Topics == nil || slices.ContainsFunc(r.Topics, names)) {
+			heeds = append(heeds, api.Heed{Consumer: r.Group, Shard: uint32(i), Move: saved.Moved, Step: api.HeededOffset})
 		}
 	}
 	return s.svc.Heed(s.running, heeds...)

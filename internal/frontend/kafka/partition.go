@@ -2,6 +2,8 @@ package kafka
 
 import (
 	"cmp"
+	"sync"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/feed"
@@ -24,8 +26,10 @@ type partition struct {
 	from, next int64
 	// openedAfter is the position that the client had read through then.
 	openedAfter uint64
-	// mayFollowRecord is false while the client is sure to have had none, even on an earlier connection.
-	mayFollowRecord bool
+	// mayFollowRecord is false while the client is sure to have none in its queue, even on an earlier connection.
+	mayFollowRecord func() bool
+	// markedEnd is when a marker last took it to the log's end.
+	markedEnd time.Time
 	// unsent is the position from which the batches were read.
 	unsent uint64
 	// While a piece is read, room is what the answer has left, and leftOut the first position that did not fit.
@@ -65,7 +69,7 @@ func (c *conn) openPartition(shard api.Shard, offset int64, consumers []api.Cons
 	case !ok:
 		return nil, errUndone
 	}
-	p.openedAfter, p.mayFollowRecord = position, offset != oldestOffset && position != 0
+	p.openedAfter, p.mayFollowRecord = position, sync.OnceValue(func() bool { return offset != oldestOffset && c.mayHaveRecordAt(shard, position) })
 	p.reader, err = feed.Open(c.running, c.svc, c.options.Budget, feed.Request{
 		Token: c.token, Filter: api.Filter{Shard: shard}, Encode: p.encode,
 		Start: service.Start{From: p.quietThrough(position, consumers) + 1, Epoch: info.Epoch, MinPosition: end.Position},
@@ -127,21 +131,8 @@ func (c *conn) read(p *partition, left room) (bytes int, err error) {
 		p.recycle()
 		p.batches = larger
 	}
-	*p.batches, p.next, p.mayFollowRecord = append(*p.batches, *piece...), p.batcher.last+1, true
+	*p.batches, p.next, p.mayFollowRecord = append(*p.batches, *piece...), p.batcher.last+1, func() bool { return true }
 	return len(*piece), nil
-}
-
-// markPlace returns a batch that takes a client as far as the reader has found no record, if that is any further.
-// With its true place, the client can tell any validator whether a trim has passed it.
-func (p *partition) markPlace(queuesMarkers bool) []byte {
-	place := p.batcher.numbering.offset(p.reader.Next)
-	if place <= p.next {
-		return []byte{}
-	}
-	if p.next = place; queuesMarkers && p.mayFollowRecord {
-		return emptyBatchAt(place - 1)
-	}
-	return markerAt(place - 1)
 }
 
 // fetched is never nil, which some clients cannot parse.

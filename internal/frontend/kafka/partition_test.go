@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -123,21 +124,48 @@ func TestAValidatorWhoseReadFailsLeadsNoPartition(t *testing.T) {
 	})
 }
 
+func (p *port) logInWith(software string) client {
+	c := p.logIn()
+	c.ask(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "1"})
+	return c
+}
+
+// commitVoids stands in for another partition's records.
+func (p *port) commitVoids(count int) {
+	voids := servicetest.Writes(count, 0)
+	for i := range voids {
+		voids[i].ID[0], voids[i].ID[1], voids[i].Void = 0xff, byte(p.End().Position), true
+	}
+	p.Commit(voids)
+}
+
 func TestAClientThatMayBeLibrdkafkaGetsNoMarkerAfterARecord(t *testing.T) {
 	withPort(t, 3, func(p *port) {
-		connect := func() client {
-			c := p.logIn()
-			c.ask(&kmsg.ApiVersionsRequest{Version: 3})
-			return c
+		c := p.logInWith("librdkafka")
+		p.commitVoids(2)
+		got := []fetched{
+			p.fetch(c, newFetch, busy, 1), p.fetch(c, newFetch, busy, 4), p.fetch(p.logInWith("renamed"), newFetch, busy, 4),
+			p.fetch(p.logInWith("kgo"), newFetch, busy, 4), p.fetch(c, newFetch, quiet, 1), p.fetch(c, newFetch, quiet, 4),
 		}
-		c, voids := connect(), servicetest.Writes(2, 0)
-		for i := range voids {
-			voids[i].ID[0], voids[i].Void = 0xff, true // which stand for the other partition's records
-		}
-		p.Commit(voids)
-		got := []fetched{p.fetch(c, newFetch, busy, 1), p.fetch(c, newFetch, busy, 4), p.fetch(connect(), newFetch, busy, 4), p.fetch(c, newFetch, quiet, 1)}
-		if want := []fetched{{records: 3, next: 4}, {next: 6}, {next: 6}, {markers: 1, next: 6}}; !slices.Equal(got, want) {
+		marked := fetched{markers: 1, next: 6}
+		if want := []fetched{{records: 3, next: 4}, {next: 4}, {next: 4}, marked, marked, marked}; !slices.Equal(got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
+		}
+	})
+}
+
+func TestLibrdkafkaIsShownAQuietPartitionsEndWhileTheLogMoves(t *testing.T) {
+	withPort(t, 3, func(p *port) {
+		c, r := p.logInWith("librdkafka"), fetchOf("weir-2", 1)
+		asked := &r.Topics[0].Partitions[0]
+		asked.Partition, asked.FetchOffset = quiet, p.fetch(c, newFetch, quiet, oldestOffset).next
+		p.commitVoids(2)
+		if end := c.ask(r).(*kmsg.FetchResponse).Topics[0].Partitions[0].HighWatermark; asked.FetchOffset != 4 || end != 4 {
+			t.Errorf("a fetch at %d was told that the end is at %d", asked.FetchOffset, end)
+		}
+		time.Sleep(sparseMarkersEvery)
+		if got := p.fetch(c, newFetch, quiet, 4); got.next != 6 {
+			t.Errorf("a later one got %+v", got)
 		}
 	})
 }
