@@ -12,11 +12,11 @@ Only the marker, which is in memory, knew that the restore had taken writes.
 
 ## Fix
 
-That part of the marker is now also kept in a folder beside the data folder, which stays when the data is replaced. The systemd unit and the container's instructions provide it. A validator that cannot write it says so in its log. A file that it could not change is not believed, or a stale one would ask for a vouch after every reboot.
+That part of the marker is now also kept in a folder beside the data folder, which stays when the data is replaced. The systemd unit, the container and the Kubernetes manifests can write there already. A validator that cannot write it says so in its log. A file that it could not change is not believed, or a stale one would ask for a vouch after every reboot.
 
 ## What is left
 
-The open bug is `abandoned-restore-on-other-hosts-goes-unnoticed`. It also covers Kubernetes, where a pod keeps nothing but its data volume.
+The open bug is `abandoned-restore-on-other-hosts-goes-unnoticed`. It also covers a rebooted host whose whole volume is swapped, since that takes the folder with it.
 
 With no archive, no fix is possible there. The old folders, their hosts, and a worker with no cursor of its own hold the same bytes as after a plain outage, which must stop no shard. An archive that the restore took over could tell. That was not built, since it would make a live cluster wait for a vouch after a mistaken restore, and would miss an old cluster that was only cut off.
 
