@@ -67,7 +67,12 @@ func PassGone(page *api.Page, first uint64, gone *timeindex.Summary, exact bool,
 // TrimmedTimes returns what the state should remember of the records through a position,
 // before they are deleted. It may read the disk, and ends earlier rather than read much.
 func (r *Reader) TrimmedTimes(through uint64) *wire.TrimmedTimes {
-	times, reached := r.timesThrough(through, trimBytes)
+	return r.TrimmedTimesWithin(through, trimBytes)
+}
+
+// TrimmedTimesWithin is TrimmedTimes for a caller that may want to read less.
+func (r *Reader) TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes {
+	times, reached := r.timesThrough(through, min(maxBytes, trimBytes))
 	return &wire.TrimmedTimes{Through: reached, Summary: times.Append(nil)}
 }
 

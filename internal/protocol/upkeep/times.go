@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -13,6 +14,9 @@ import (
 const (
 	// New records are still in memory, so a step over them is short. It must keep up with any log.
 	newTimesStep = 128 << 20
+	// After a power cut the index lacks its newest blocks. In a rush each read of those waits behind a sync, so a
+	// long step would keep the worker from the ID index until that was full, and nothing more could be applied.
+	rushTimesStep = 512 << 10
 	// refillAfter is the least time between two passes over the log for blocks that the index lacks.
 	refillAfter = time.Minute
 )
@@ -20,7 +24,7 @@ const (
 // Times is what the index of times needs of a reader.Reader.
 type Times interface {
 	TimeIndex() *timeindex.Index
-	TrimmedTimes(through uint64) *wire.TrimmedTimes
+	TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes
 }
 
 // timing is the jobs that keep the index of times. One follows the end of the log. Another
@@ -55,8 +59,12 @@ func (u *Upkeep) timesAllowDeleting(position uint64) bool {
 func (u *Upkeep) noteTrimmedTimes(now time.Time, s *Situation) {
 	var times *wire.TrimmedTimes
 	through, before := trimmedThrough(s), u.options.State.TrimmedTimes()
+	maxBytes := math.MaxInt
+	if !u.calm(now) && !s.ShortOfSpace {
+		maxBytes = rushTimesStep
+	}
 	u.run("noting the times of trimmed records", func() error {
-		times = u.options.Times.TrimmedTimes(through)
+		times = u.options.Times.TrimmedTimesWithin(through, maxBytes)
 		return nil
 	}, func(bool) {
 		if u.options.State.TrimmedTimes() == before { // or else a peer's checkpoint has brought its own

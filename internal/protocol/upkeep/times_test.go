@@ -13,7 +13,7 @@ type slowTimes struct{ *rig }
 
 func (s slowTimes) TimeIndex() *timeindex.Index { return s.reader.TimeIndex() }
 
-func (s slowTimes) TrimmedTimes(through uint64) *wire.TrimmedTimes {
+func (s slowTimes) TrimmedTimesWithin(through uint64, _ int) *wire.TrimmedTimes {
 	noted := s.options.State.TrimmedTimes().GetThrough()
 	if base := s.log.Base().Position; noted < base {
 		s.t.Fatalf("the log was trimmed through %d, and its times were noted through %d", base, noted)
@@ -29,5 +29,31 @@ func TestATrimWaitsForTimesThatTakeManyStepsAndOtherJobsDoNot(t *testing.T) {
 	r.run(time.Minute)
 	if behind := r.situation.Applied.Index - r.Checkpointed(); r.log.Base().Index == 0 || time.Duration(behind)*tick > 5*time.Second {
 		t.Errorf("the log starts after entry %d, and the checkpoint is %d entries behind", r.log.Base().Index, behind)
+	}
+}
+
+// coldTimes reads the log at a fifth of its rate, as when each read waits behind a sync.
+type coldTimes struct{ slowTimes }
+
+func (c coldTimes) TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes {
+	const recordBytes, recordsPerTick = 250, rushLoad / 5
+	noted := c.options.State.TrimmedTimes().GetThrough()
+	records := min(through-noted, uint64(maxBytes/recordBytes))
+	c.cost.busy += time.Duration(records) * tick / recordsPerTick
+	return &wire.TrimmedTimes{Through: noted + records}
+}
+
+func TestTimesThatARushMustReadBackLeaveTheIDIndexItsTurns(t *testing.T) {
+	r := newRig(t, referenceDisk, 24<<20)
+	r.reader.IndexTimes(r, timeindex.DefaultBlock)
+	r.options.ReplayBytes = 16 * segmentBytes
+	r.options.Times, r.writesPerTick, r.situation.Rush = coldTimes{slowTimes{r}}, rushLoad, true
+	for range 16 {
+		if r.run(time.Second); r.index.Full() {
+			t.Fatalf("the ID index is full at position %d, so nothing more can be applied", r.situation.Applied.Position)
+		}
+	}
+	if r.options.State.TrimmedTimes().GetThrough() == 0 {
+		t.Error("no times were noted")
 	}
 }
