@@ -140,6 +140,33 @@ func TestFoldersFromBeforeAReplacementWaitForTheNewcomer(t *testing.T) {
 	}
 }
 
+func TestAVoterThatHoldsAPromotionUnappliedWaitsForTheNewcomer(t *testing.T) {
+	schedule(t, 4, func(w *world, leader *machine, followers []*machine) {
+		founders, honest, added := slices.Clone(w.machines), followers[1], w.addMachine()
+		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: added.name, Address: added.address()}})
+		w.await("it is listed", w.operator.busy)
+		w.pass(time.Second)
+		leader.backUp()
+		followers[0].backUp()
+		w.stopForWork(followers[2:])
+		added.start()
+		for leader.process.node.State.Cluster().Roster.Member(added.name).Voter == 0 {
+			w.pass(ms / 10)
+		}
+		w.stopForWork([]*machine{honest})
+		w.write(leader, 2)
+		w.blackOut(never)
+		leader.rollBack()
+		followers[0].rollBack()
+		w.isolate(founders...)
+		if w.pass(100 * ms); honest.process.node.State.Cluster().Roster.Voters() != 4 {
+			w.failf("the schedule missed its mark: %s knows of the commit", honest)
+		}
+		w.expectNoCommit(leader)
+		w.expectAwaited(honest, added)
+	}, listEveryPeer)
+}
+
 func TestALongTailOfAnOldTermOutweighsNoNewerMembers(t *testing.T) {
 	schedule(t, 3, func(w *world, deposed *machine, others []*machine) {
 		founders := slices.Clone(w.machines)

@@ -11,6 +11,8 @@ package consensus
 // Every clause here is needed. test/model finds the loss that follows from leaving one out.
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +31,8 @@ type proofs struct {
 	// matched is how far the leader of its term has said that this log holds its own.
 	matched record.Mark
 	forgot  bool
+	// promotion is the index of the last entry that gave a vote.
+	promotion uint64
 }
 
 // Proved reports whether this validator's disk is known to hold all that it ever acknowledged.
@@ -51,11 +55,25 @@ func (r *Raft) noteEntries(entries []*raftpb.Entry) {
 		r.last = record.Mark{Index: e.GetIndex(), Term: e.GetTerm()}
 		r.Meter.OnAppend(len(e.GetData()))
 		r.NoteStarts(state.StartsIn(e))
+		if promotes(e) {
+			r.proofs.promotion = e.GetIndex()
+		} else if e.GetIndex() <= r.proofs.promotion { // which has been overridden
+			r.proofs.promotion = 0
+		}
 		if began := state.EpochIn(e); began != nil && e.GetIndex() > r.StateIndex {
 			r.epochs.add(began)
 		}
 	}
 }
+
+func promotes(e *raftpb.Entry) bool {
+	var change raftpb.ConfChangeV2
+	return e.GetType() == raftpb.EntryConfChangeV2 && proto.Unmarshal(e.GetData(), &change) == nil &&
+		slices.ContainsFunc(change.Changes, func(c *raftpb.ConfChangeSingle) bool { return c.GetType() == raftpb.ConfChangeAddNode })
+}
+
+// PromotesAfter reports whether an entry after an index gives a vote, whether or not it has committed.
+func (r *Raft) PromotesAfter(index uint64) bool { return r.proofs.promotion > index }
 
 // Voided returns the later start that voids a peer's, if the log names one. The peer's marker is then a former
 // host's. That entry committed without it, so any majority that it could complete holds one that knows.

@@ -73,7 +73,7 @@ func (n *Node) successors() []string {
 
 // awaitedAmong takes the silent strangers, and the absent members that the folder lists with no vote. Any of them may have got one,
 // if a majority of the listed voters have forgotten that. It is within the promise only if those are a minority beside them.
-// That count assumes that no listed voter has left since, so any sign of that has them all awaited.
+// That count assumes that no listed voter has left since, or holds a promotion that it has not applied, so any sign of that has them all awaited.
 // Otherwise only a stranger is waited for, and only if something suggests that it has joined.
 func (n *Node) awaitedAmong(silent, outsiders, successors []string, a *attendance) []string {
 	roster, absent := n.State.Cluster().Roster, slices.Concat(silent, a.voteless)
@@ -81,7 +81,7 @@ func (n *Node) awaitedAmong(silent, outsiders, successors []string, a *attendanc
 	replaced := slices.ContainsFunc(absent, func(name string) bool {
 		return slices.Contains(successors, name) || len(a.lost) > 0 && (roster.Member(name) != nil || !n.everListed(name))
 	})
-	if voters := roster.Voters(); replaced || 2*(voters/2+1) < voters+len(absent) {
+	if voters := roster.Voters(); replaced || n.raft.PromotesAfter(n.State.Index()) || 2*(voters/2+1) < voters+len(absent) {
 		return absent
 	}
 	// Below level 5 the folders may be of a release that noted no outsiders.
