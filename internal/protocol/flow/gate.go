@@ -28,6 +28,8 @@ type Gate struct {
 	// pages hold the buckets, by gateway number.
 	pages   []*[pageBuckets]bucket
 	senders Senders
+	// ingresses is how many the cluster has.
+	ingresses int
 
 	// coreWait is in turnarounds. It was last short at coresClearAt.
 	coreWait     float64

@@ -82,7 +82,7 @@ func (g *Gate) advisedRate(gateway uint32, amount, round float64) float64 {
 		return fair
 	}
 	// The credit's rate is next to nothing where no gateway within its share writes.
-	b, rate := g.bucket(gateway), max(g.credit.Rate, g.figures.Window/max(g.turnaround, timerNoise)/mostAtOnce, 1)
+	b, rate := g.bucket(gateway), max(g.credit.Rate, g.figures.Window/max(g.turnaround, timerNoise)/float64(max(g.ingresses, 1)), 1)
 	work := round / float64(cmp.Or(b.perByte, 1)) / rate
 	// A gateway has one place of bounded length in the queue, or a flooder would lengthen everybody's wait.
 	joins, spacing := b.dueAt == 0 || int32(g.step-b.dueAt) >= 0, time.Duration(0)
@@ -96,6 +96,9 @@ func (g *Gate) advisedRate(gateway uint32, amount, round float64) float64 {
 	}
 	return amount / wait
 }
+
+// SetIngresses takes how many the cluster has.
+func (g *Gate) SetIngresses(count int) { g.ingresses = count }
 
 // Senders has, by gateway and source, the outboxes that divide a pace, each with its part over an even one.
 type Senders = map[uint32]map[uint32]float64

@@ -83,6 +83,24 @@ func TestGatewaysThatAGreatWeightCrowdsOutTryAgainSoonUnlessTheyAreMany(t *testi
 	}
 }
 
+// The urgent gateway writes elsewhere, so this ingress's credit has next to no rate.
+func TestAQuietIngressCountsOnItsEvenPartOfTheClusterForThoseCrowdedOut(t *testing.T) {
+	const write, commitsPerSecond, ingresses = 1000, 2000, 3
+	for crowd, want := range map[uint32]float64{3000: 5, 8000: 12} {
+		g, now := NewGate(rand.New(rand.NewPCG(1, 2))), time.Unix(1_800_000_000, 0)
+		g.Set(now, Figures{FairRate: 3, Window: commitsPerSecond * write / 10, Turnaround: 100 * ms, WriteBytes: write}, Credit{Rate: write})
+		g.SetIngresses(ingresses)
+		g.Advance(now.Add(time.Minute))
+		var longest float64
+		for gateway := range crowd {
+			longest = max(longest, float64(g.Refuse(api.OverShare, gateway, write).RetryAfterMS)/1000)
+		}
+		if longest < 0.9*want || longest > 1.02*want {
+			t.Errorf("%d gateways are told to wait up to %.1f s, want %v", crowd, longest, want)
+		}
+	}
+}
+
 func TestNoFavourMakesAPaceSlowerThanTheClientsKeep(t *testing.T) {
 	if none, slow, usual := Favoured(0, -0.25), Favoured(0.11, -0.25), Favoured(8, -0.25); none != 0 || slow != 0.1 || usual != 6 {
 		t.Errorf("the paces are %v, %v and %v", none, slow, usual)

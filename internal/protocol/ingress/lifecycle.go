@@ -53,6 +53,7 @@ func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) 
 	in.tally.refused.age(now)
 	in.attempts.age(now, in.session)
 	in.gate.SetSenders(situation.Senders)
+	in.gate.SetIngresses(len(in.State.Cluster().GetRoster().GetMembers()))
 
 	s := in.session
 	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout) {
