@@ -1,0 +1,13 @@
+# A trim stops a quiet librdkafka client that has a group, and assigns its own partition (open)
+
+Found by a black-box test by a model that had not written the code. 0.5.0 has it too.
+
+The client commits its partition's one record, and goes on polling. Other partitions' records are trimmed. Its shard is then `trimmed`, and after a restart it gets `TOPIC_AUTHORIZATION_FAILED`, although it has missed nothing.
+
+It gets [no marker after a record](quiet-kafka-partition-is-called-trimmed.md), so it has nothing new to commit, and it sends no heartbeats. Its coordinator leaves after ten seconds, and nothing then moves the quiet cursor on.
+
+No fix was tried. One would move an idle group's quiet cursors with no lease, before each trim.
+
+## Test
+
+`test/known/bugs/quiet-librdkafka-group-that-assigns-is-stopped-by-a-trim.py` shows it.
