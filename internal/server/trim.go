@@ -17,11 +17,8 @@ func (v *validator) trim(ctx context.Context, stored *wire.Command) (api.Command
 	whole, step := stored.Trim.Position, proto.CloneOf(stored)
 	repeat := state.Spent(v.node.State.Cluster(), stored.Guard.Ticket)
 	if !repeat {
-		if checked := v.awaitChecked(ctx, whole); checked < whole {
-			var err error
-			if step.Trim, err = v.TrimMark(checked); err != nil || step.Trim.GetPosition() <= v.node.State.Cluster().Trim.GetPosition() {
-				return api.CommandResult{}, state.ErrRereading(api.CommandResult{})
-			}
+		if step.Trim = v.awaitStep(ctx, stored.Trim); step.Trim == nil {
+			return api.CommandResult{}, state.ErrRereading(api.CommandResult{})
 		}
 	}
 	result, err := v.command(ctx, step)
@@ -36,22 +33,29 @@ func (v *validator) trim(ctx context.Context, stored *wire.Command) (api.Command
 	return api.CommandResult{}, state.ErrRereading(result)
 }
 
-// awaitChecked has the archive read again for a while, and returns how far a trim may then go. It reads nothing for one that would be rejected anyway.
-func (v *validator) awaitChecked(ctx context.Context, position uint64) (checked uint64) {
+// awaitStep has the archive read again, and returns how far a trim may go as soon as that is any further, or nil after a while.
+// A step that is ready must not wait, since any later command voids its ticket. It reads nothing for a trim that would be rejected anyway.
+func (v *validator) awaitStep(ctx context.Context, whole *wire.Mark) *wire.Mark {
 	waiting, cancel := context.WithTimeout(ctx, archiveWait)
 	defer cancel()
-	for {
+	for ok := true; ok; ok = pause.For(waiting, lookAtArchiveEvery/10) {
 		hold, _ := v.node.State.Consumers().Hold()
-		switch cluster := v.node.State.Cluster(); {
+		cluster := v.node.State.Cluster()
+		switch trimmed := cluster.Trim.GetPosition(); {
+		case cluster.Archive == nil || whole.Position <= trimmed:
+			return whole
 		case state.Archived(cluster) != nil && state.Witnessed(cluster) == nil && cluster.Archive.Problem == nil: // the others are about to look
-			checked = cluster.Trim.GetPosition()
-		case cluster.Archive == nil || position > min(state.BackupLimit(cluster), hold):
-			return position
+		case whole.Position > min(state.BackupLimit(cluster), hold):
+			return whole
 		default:
-			checked, _ = ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.ExpectTrim(position)) })
-		}
-		if checked >= position || !pause.For(waiting, lookAtArchiveEvery/10) {
-			return checked
+			checked, _ := ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.ExpectTrim(whole.Position)) })
+			if checked >= whole.Position {
+				return whole
+			}
+			if step, err := v.TrimMark(checked); err == nil && step.Position > trimmed {
+				return step
+			}
 		}
 	}
+	return nil
 }
