@@ -12,7 +12,7 @@ A unanimous election waited for the voters, and for configured peers that the fo
 
 ## Fix
 
-Absent members with no vote now count with [the peers that are no members](peer-that-never-joined-stops-a-restart.md). If there are so many that a majority of the listed voters would be a minority beside them, the election waits. One that has yet to read its log counts as absent.
+Absent members with no vote now count with [the peers that are no members](peer-that-never-joined-stops-a-restart.md). If there are so many that a majority of the listed voters would be a minority beside them, the election waits. One that has yet to read its log counts as absent, unless it is stuck at that and has lost its data. Without that exception, seed 903976 of `TestSeeds` waited for ever.
 
 ## Test
 

@@ -73,7 +73,7 @@ func (n *Node) takeAttendance(now time.Time) attendance {
 		// One that has yet to rejoin after a recovery may have done so, in a time that this disk has forgotten.
 		if state.Counted(cluster, cluster.Roster, m) < counted {
 			a.add(m, pulse)
-		} else if pulse.GetPhase() == "" || pulse.Phase == string(api.PhaseRecovering) {
+		} else if pulse.GetPhase() == "" || readsItsLog(pulse) {
 			a.voteless = append(a.voteless, m.Name)
 		}
 	}

@@ -56,10 +56,15 @@ func (n *Node) silentStrangers() []string {
 
 func (n *Node) isSilent(stranger string) bool {
 	p := n.peers.Named(stranger)
-	if p != nil && p.In(api.PhaseRecovering) && n.peers.Roster().Member(stranger) != nil { // it has joined, and has yet to show how far it came
+	if p != nil && readsItsLog(p.Pulse) && n.peers.Roster().Member(stranger) != nil { // it has joined, and has yet to show how far it came
 		return true
 	}
 	return p == nil || p.Pulse == nil && (p.Ignored == nil || p.Ignored.Epoch == n.peers.Epoch() && p.Ignored.RosterIndex > n.peers.Roster().GetIndex())
+}
+
+// readsItsLog is false of one that is stuck at that, and so has lost its data. Only a leader can help it.
+func readsItsLog(p *wire.Pulse) bool {
+	return p.GetPhase() == string(api.PhaseRecovering) && !p.LostData
 }
 
 // successors names the configured peers that may have replaced a listed voter, since the configuration lacks that.
