@@ -6,14 +6,14 @@
 
 **Cause.** That validator took over 6 s to open its folder. A start reads the log from its last waypoint, which was up to 16 MiB back, and writes again what is not known to be synced.
 
-**The first fix.** A waypoint is now written after each 4 MiB, if it takes at most 32 KiB. Those at the quarters of a segment are written as before, so a log of small entries loses none. The format is the same, and each release reads the other's files.
+**The partial fix.** A waypoint is now written after each 4 MiB, if it takes at most 32 KiB. Those at the quarters of a segment are written as before, so a log of small entries loses none. The format is the same, and each release reads the other's files.
 
 **Measured.** The first script, with the cut between 27 and 40 s into the rush, on a busy machine. Before, 4 runs of 10 took over 5 s, and the longest 8 s. After, none of 17 did, and the longest took 5 s.
 
-**What was left.** That left no margin at 4 MiB/s. At 2 MiB/s two runs took 7 and 8 s, and 3 s if no validator had been behind. At 1 MiB/s they took 8 and 9 s. A validator that is catching up could have 8 MiB that no frame proved synced, and had to read and write those.
+**What is left.** That leaves no margin at 4 MiB/s. At 2 MiB/s two runs took 7 and 8 s, and 3 s if no validator had been behind. At 1 MiB/s they took 8 and 9 s. A validator that is catching up can have 8 MiB that no frame proves synced, and must still read and write those.
 
-**The second partial fix.** Below 8 MiB/s, a catch-up syncs 1 MiB at a time in place of 4. It goes back to large syncs if the small ones lose over a fifth of the rate, as on a disk that is slow by its syncs. At 2 MiB/s on a busy machine, 16 of 18 runs then took 2 to 5 s, and the others 6 and 7 s. Those two were not traced. A start still reads up to about 6 MiB, and other work on the disk can make small syncs look slow.
+**A second attempt, which was undone.** Below 8 MiB/s, a catch-up synced 1 MiB at a time in place of 4, unless that lost over a fifth of the rate. At 2 MiB/s on a busy machine, 16 of 18 runs then took 2 to 5 s, and the others 6 and 7 s. It also [left a follower behind for good](one-slow-moment-shrinks-a-followers-syncs-for-good.md), which is worse than a late election.
 
 **Cost.** Up to 0.6% more bytes in the log, and by calculation about 0.1% in a rush. An append waits for the sync before it once in 4 MiB, in place of once in 16.
 
-**Test.** `TestAStartReadsLittleOfAFullSizedSegment` fails without the closer waypoints. `TestACatchUpHasSmallSyncsOnlyWhereTheyCostLittle` covers the sizes. The script stays, at 2 MiB/s. With `--faster` it runs as it first did.
+**Test.** `TestAStartReadsLittleOfAFullSizedSegment` fails without the closer waypoints. It bounds bytes, and not the 5 s, so the script stays, at 2 MiB/s. With `--faster` it runs as it first did.

@@ -13,8 +13,12 @@ import (
 	"github.com/weirlog/weir/internal/storage/logstore"
 )
 
-// DefaultAheadBytes is as much as takes longer to append than to wake a worker for it.
-const DefaultAheadBytes = 64 << 10
+const (
+	// A validator that is catching up still syncs, and so answers, regularly.
+	maxSyncBytes = 4 << 20
+	// To append less than DefaultAheadBytes takes no longer than to wake a worker for it.
+	DefaultAheadBytes = 64 << 10
+)
 
 // handoff holds the changes for the next sync, where the loop and both of the log's
 // workers can reach them. A disk that is the limit must never wait, so that sync's job is
@@ -44,14 +48,13 @@ type handoff struct {
 	unproved            int // synced, and waiting for a full disk to take the proof of that
 	syncQueued          bool
 	spacing             Spacing
-	size                syncSize
 }
 
 // add takes a change, unless the next sync is full.
 func (h *handoff) add(c *change) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.bytes >= h.size.limit() {
+	if h.bytes >= maxSyncBytes {
 		return false
 	}
 	h.changes, h.bytes = append(h.changes, c), h.bytes+size(c.entries)
@@ -129,7 +132,6 @@ func (h *handoff) sync() (changes int, err error) {
 		return 0, err
 	}
 	h.spacing.Finish(h.now())
-	h.size.note(int(h.spacing.bytes), h.spacing.lasted)
 	return changes, nil
 }
 
