@@ -12,7 +12,7 @@ Only memory held the rush's figures, and a new leader took none that were over 1
 
 ## Fix
 
-No outage ends a rush, so its figures no longer expire: a new leader starts from them unless a grant has shown that it is over. Each validator also keeps them in the file `rush`, which it looks at every 5 s. It writes that when the fair rate has halved or doubled, and removes it when the rush has ended. A flooder then got 2.9 writes a second, against 1.9.
+No outage ends a rush, so its fair rate no longer expires: a new leader starts from that unless a grant has shown that it is over. Each validator also keeps it in the file `rush`, which it looks at every 5 s. It writes that when the fair rate has halved or doubled, and removes it when the rush has ended. A flooder then got 2.4 to 5.8 writes a second. [Capacity is not kept.](remembered-rush-floods-disks-that-come-back-slower.md)
 
 ## What else was tried
 

@@ -97,8 +97,10 @@ func New(now time.Time, target, firstSync time.Duration, last Figures) *Controll
 			rate: last.FairRate, following: 1, hold: hold{rate: last.FairRate, demand: c.capacity.rate, left: longestHold},
 			heaviest: last.FairRate / mostFairRate, // they may be the last to return
 		}
-		c.load.wanted, c.capacity.usual, c.capacity.queuedFor = c.capacity.rate, c.capacity.rate, longestHold
-		c.capacity.trial.trustedFor = trialEvery
+		c.load.wanted = c.capacity.rate
+	}
+	if last.FairRate > 0 && last.Window > 0 { // a rush has tested that capacity
+		c.capacity.usual, c.capacity.queuedFor, c.capacity.trial.trustedFor = c.capacity.rate, longestHold, trialEvery
 	}
 	return c
 }
