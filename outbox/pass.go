@@ -119,8 +119,12 @@ func (p *pass) takeRows(t *tx, after rowKey, b *batch) rowKey {
 		return t.LastKey
 	}
 	for _, r := range rows {
-		if p.yielded = p.yielded || t.yields(r.key); p.yielded || !r.key.inherited() && p.awaitsUpgrade.Load() { // which holds for all after it too
+		p.yielded = p.yielded || t.yields(r.key)
+		if p.yielded && !p.cfg.Unordered || !r.key.inherited() && p.awaitsUpgrade.Load() { // which holds for all after it too
 			return t.LastKey
+		}
+		if after = r.key; p.yielded && !r.wasPaid { // a payment that passed it before the restore passes it again
+			continue
 		}
 		if payload := t.payload(r); payload != nil {
 			c := &takenRow{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
@@ -128,7 +132,7 @@ func (p *pass) takeRows(t *tx, after rowKey, b *batch) rowKey {
 			c.OnConflict = c.OnCommit
 			b.takenRows, t.Binding.Disowned = append(b.takenRows, c), false
 		}
-		if after, bytes = r.key, bytes+r.payloadBytes; bytes >= batchBytes {
+		if bytes += r.payloadBytes; bytes >= batchBytes {
 			break
 		}
 	}

@@ -231,3 +231,25 @@ func TestATooOldNamesVoidWaitsForAsLongAsAnotherOutboxSendsPaymentsAgain(t *test
 		})
 	}
 }
+
+func TestAPaymentThatPassedAnOversizedTransferGoesBeforeTheVoidOfItsRepeat(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cfg.Unordered = true
+		s.restart()
+		backup, other := s.log.Copy(), s.holdElsewhere(named("sale"))
+		s.log.ProxyLimit.Store(1000)
+		_, err := s.Put(named("large"), make([]byte, 2000))
+		must(s.t, err)
+		s.commit("sale")
+		s.log.Trim(false)
+		other.open()
+		other.await("sale", outbox.TooOld)
+		wantRefusal(s.t, api.TooOld)(other.Put(named("sale"), []byte("sale")))
+		s.refuseFor(2*time.Minute, named("sale"), false)
+		s.log.RestoreFrom(backup)
+		time.Sleep(3 * time.Minute)
+		other.wantPaid("sale")
+		s.log.ProxyLimit.Store(0)
+		s.await("large", outbox.Committed)
+	})
+}
