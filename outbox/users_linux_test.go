@@ -8,8 +8,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -73,6 +75,17 @@ func TestATokenThatAnotherUserHasHeardIsOfNoUseToThem(t *testing.T) {
 	want(http.StatusOK, http.MethodPut, "/v1/outbox/b?wait=60s")
 	restart(0o600, nobody, 0)
 	want(http.StatusOK, http.MethodPut, "/v1/outbox/c?wait=60s")
+
+	// A process may have a group that no database lists.
+	const given = 4242
+	service := exec.CommandContext(t.Context(), "sleep", "600")
+	service.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody, Groups: []uint32{given}}}
+	must(t, service.Start())
+	t.Cleanup(func() { _ = service.Wait() })
+	restart(0o640, 0, given+1)
+	want(http.StatusUnauthorized, http.MethodPut, "/v1/outbox/a")
+	restart(0o640, 0, given)
+	want(http.StatusOK, http.MethodPut, "/v1/outbox/d?wait=60s")
 	for _, name := range []string{"65534", "nobody", "any"} {
 		restart(0o600, 0, 0, "--allow-user", name)
 		want(http.StatusOK, http.MethodPut, "/v1/outbox/"+name+"?wait=60s")

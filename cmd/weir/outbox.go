@@ -168,6 +168,7 @@ func (o *outboxFlags) users(tokenFile string) (outboxhttp.Users, error) {
 	if err != nil || slices.Contains(o.allowUsers, anyUser) {
 		return users, err
 	}
+	users.Unseen = users.Unseen && len(o.allowUsers) == 0
 	for _, name := range o.allowUsers {
 		if found, err := user.Lookup(name); err == nil {
 			name = found.Uid

@@ -8,7 +8,7 @@
 
 **Fix:** On Linux the outbox asks the kernel who holds the other end of each loopback connection. It takes the token only from its own user, root, the owner of the token's file, and the members of the file's group if that may read it. A socket that has been closed counts as nobody's. A black-box test then showed that one which was bound to the loopback device did too, so the question names that device.
 
-A first fix covered only the folder's own token, since a socket names its user but not that process's groups. The groups now come from the system's database of users. Whoever that does not cover, such as a container's user or a local proxy, is named with `--allow-user`. Guessing the groups from `/proc` was weighed, and dropped: the shipped unit hides other users' processes, so the guess would have had to let everybody in.
+A first fix covered only the folder's own token, since a socket names its user but not that process's groups. The groups now come from the system's database of users. Whoever that does not cover, such as a container's user or a local proxy, is named with `--allow-user`. The groups of the user's processes were added later; see `token-is-refused-from-a-caller-that-its-group-lets-read-it`.
 
 **What stays open:** A process that is down cannot keep an impostor from hearing a transfer, or from answering 202. `test/known/bugs/impostor-answers-for-a-stopped-outbox.py` shows that. Only the caller can check the listener, as `--listen unix:PATH` in a private folder does for it, and a default of that kind would break every caller. Off Linux, and with `--allow-remote` on another address, the user is not checked.
 

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -48,6 +49,8 @@ type handler struct {
 	token  []byte
 	budget *limits.Budget
 	users  *Users // nil if any caller may use the token
+	// admitted holds the numbers of the users who have passed, since that may take a look at every process.
+	admitted sync.Map
 	// routes holds the methods of each path. A ServeMux would clean a reference such
 	// as "a//b" into another transfer's.
 	routes map[string]map[string]route
@@ -107,7 +110,7 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if h.users != nil && !route.open && path != "/metrics" { // which a scraper with a copy of the token may read
-		if err := r.Context().Value(callerKey{}).(caller).checkUser(h.users); err != nil {
+		if err := r.Context().Value(callerKey{}).(caller).checkUser(h.users, &h.admitted); err != nil {
 			return err
 		}
 	}

@@ -5,9 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/user"
 	"slices"
-	"strconv"
+	"sync"
 	"syscall"
 
 	"github.com/weirlog/weir/api"
@@ -18,8 +17,10 @@ var errNoOwner = errors.New("no process of this machine holds the caller's socke
 // Users is who may use a token, beside the outbox's own user and root.
 type Users struct {
 	IDs []int
-	// Groups admit their members, as the system's database of users lists them.
+	// Groups admit the users whom the system's database lists in one, or who run a process that has one.
 	Groups []int
+	// Unseen admits a user whose processes are hidden from this one, so that nothing tells their groups.
+	Unseen bool
 }
 
 // ReadersOf returns the users whom a file's owner and mode let read it.
@@ -31,7 +32,7 @@ func ReadersOf(path string) (Users, error) {
 	file := info.Sys().(*syscall.Stat_t)
 	users := Users{IDs: []int{int(file.Uid)}}
 	if info.Mode().Perm()&0o040 != 0 {
-		users.Groups = []int{int(file.Gid)}
+		users.Groups, users.Unseen = []int{int(file.Gid)}, true
 	}
 	return users, nil
 }
@@ -40,16 +41,19 @@ func (u *Users) has(id int) bool {
 	if id == 0 || id == os.Geteuid() || slices.Contains(u.IDs, id) {
 		return true
 	}
-	found, err := user.LookupId(strconv.Itoa(id))
-	if err != nil {
+	if len(u.Groups) == 0 {
 		return false
 	}
-	groups, _ := found.GroupIds() // if they cannot be listed, the refusal says what to do
-	return slices.ContainsFunc(u.Groups, func(group int) bool { return slices.Contains(groups, strconv.Itoa(group)) })
+	admitted := func(group int) bool { return slices.Contains(u.Groups, group) }
+	if slices.ContainsFunc(listedGroups(id), admitted) {
+		return true
+	}
+	groups := heldGroups(id)
+	return slices.ContainsFunc(groups, admitted) || u.Unseen && len(groups) == 0 && !seesAllProcesses()
 }
 
 // checkUser refuses a caller on loopback unless it runs as one of the users.
-func (c caller) checkUser(users *Users) error {
+func (c caller) checkUser(users *Users, admitted *sync.Map) error {
 	if c.trusted.Load() {
 		return nil
 	}
@@ -59,9 +63,11 @@ func (c caller) checkUser(users *Users) error {
 		return api.Errorf(api.Unauthorized, "%v, so its user is unknown; start the outbox with --allow-user any to serve any caller that has the token", err)
 	case err != nil:
 		return api.Errorf(api.OverCapacity, "the outbox cannot tell which user is calling: %v", err)
-	case !users.has(id):
+	}
+	if _, known := admitted.Load(id); !known && !users.has(id) {
 		return api.Errorf(api.Unauthorized, "this token is for the users who may read its file, and user %d is calling; start the outbox with --allow-user %[1]d to serve it", id)
 	}
+	admitted.Store(id, true)
 	c.trusted.Store(true)
 	return nil
 }
