@@ -53,7 +53,7 @@ func (n *Node) gatewayName(number uint32) string {
 func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {
 	n.hearIngress()
 	n.outboxes.OnPeerReports(now, m, n.State.Gateways.Count())
-	n.outboxes.Resends.OnPeerNotices(now, m)
+	n.outboxes.Resends.OnPeerNotices(now, m, n.leading != nil)
 	switch {
 	case m.Question != 0:
 		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: n.outboxes.Answer(now, m, n.State.Gateways.Count())})

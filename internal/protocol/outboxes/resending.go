@@ -111,9 +111,9 @@ func (r *Resends) sweep(now time.Time) {
 	}
 }
 
-// OnPeerNotices takes what a peer has heard.
-func (r *Resends) OnPeerNotices(now time.Time, m *wire.Outboxes) {
+// OnPeerNotices takes what a peer has heard. The leader passes it on, since a check-in proves only that its validator reaches the leader.
+func (r *Resends) OnPeerNotices(now time.Time, m *wire.Outboxes, leads bool) {
 	for _, n := range m.Notices {
-		r.take(n.Gateway, notice{source: n.Source, what: api.Resending(n.Resending), madeUS: n.MadeUs, heard: now, lastsMS: n.LastsMs})
+		r.take(n.Gateway, notice{source: n.Source, what: api.Resending(n.Resending), madeUS: n.MadeUs, heard: now, lastsMS: n.LastsMs, unsent: leads})
 	}
 }

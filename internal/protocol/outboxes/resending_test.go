@@ -14,7 +14,7 @@ func TestAnOutboxHearsAtAnyValidatorWhatTheOthersSendAgain(t *testing.T) {
 		now = now.Add(sendEvery)
 		others := at.CheckIn(now, gateway, &api.CheckIn{Source: source, TimeUS: now.Add(-age).UnixMicro(), Resending: what, ResendingMS: 60_000})
 		if m := here.Outgoing(now); m != nil {
-			there.OnPeerNotices(now, m)
+			there.OnPeerNotices(now, m, false)
 		}
 		return others
 	}
@@ -40,5 +40,23 @@ func TestAnOutboxHearsAtAnyValidatorWhatTheOthersSendAgain(t *testing.T) {
 	want("once the other has gone away", 1, 9, api.ResendingNothing)
 	if here.Outgoing(now.Add(2 * longestNotice)); here.count+len(here.notices) > 0 {
 		t.Errorf("it still holds %v", here.notices)
+	}
+}
+
+func TestTheLeaderPassesANoticeOnOnce(t *testing.T) {
+	var here, leader, there Resends
+	now := time.Unix(1e9, 0)
+	here.CheckIn(now, 1, &api.CheckIn{Source: 7, TimeUS: 1, Resending: api.ResendingVoids, ResendingMS: 60_000})
+	leader.OnPeerNotices(now, here.Outgoing(now), true)
+	m := leader.Outgoing(now)
+	if m == nil {
+		t.Fatal("the leader keeps it to itself")
+	}
+	there.OnPeerNotices(now, m, false)
+	if got := there.CheckIn(now, 1, &api.CheckIn{Source: 8, TimeUS: 1}); got != api.ResendingVoids {
+		t.Errorf("an outbox at the other follower hears %d", got)
+	}
+	if leader.OnPeerNotices(now, m, true); leader.Outgoing(now.Add(time.Second)) != nil || there.Outgoing(now) != nil {
+		t.Error("it is passed on again")
 	}
 }
