@@ -26,6 +26,7 @@ const (
 // keepReports carries the outboxes' reports over a restart of all validators. It saves them
 // for the last time when ctx ends, which must be after the loop has.
 func (v *validator) keepReports(ctx context.Context, folder disk.FS, log *slog.Logger) {
+	v.withTable(ctx, func(_ time.Time, table *outboxes.Table) { table.Recalling = true })
 	// The others' tables come first, so that a report which they have replaced never shows.
 	for ready := false; !ready; {
 		if !pause.For(ctx, mayRecallEvery) {
@@ -36,6 +37,7 @@ func (v *validator) keepReports(ctx context.Context, folder disk.FS, log *slog.L
 	}
 	header, failed := outboxes.SavedHeader(v.Info().LogID), false
 	last, err := v.recallReports(ctx, folder)
+	v.withTable(ctx, func(_ time.Time, table *outboxes.Table) { table.Recalling = false })
 	if errors.Is(err, fs.ErrNotExist) {
 		last = header
 	} else if err != nil {

@@ -45,6 +45,7 @@ func (n *Node) keepUp(now time.Time) {
 	}
 	s.EmptySync = flow.FiguresOf(n.ingressView().RecentGrant(now)).Fixed
 	s.TrimPoint, s.Horizon = n.retention.TrimPoint()
+	s.AwaitsBacklogs = !n.outboxes.KnowsBacklogs()
 	inPlace := n.votes() || n.reportedPhase() == api.PhaseReplica
 	// Files that were set aside may take the room that it needs to catch up.
 	s.MayDropAside = s.Running && (inPlace && n.raft.CaughtUp() || s.ShortOfSpace && n.othersAreAMajority(now))

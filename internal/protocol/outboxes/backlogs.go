@@ -17,13 +17,18 @@ const (
 	maxBacklogs = 1 << 16
 )
 
-// Backlogs returns, for the gateways of which one outbox lags, a time in Unix milliseconds before which no transfer that waits
-// should have been created. It is as of the latest summary, and is never changed afterwards.
-func (t *Table) Backlogs() *map[uint32]int64 { return t.summary.backlogs }
+// Backlogs returns, for such gateways, a time in Unix milliseconds before which no transfer that waits should have been created.
+// In those that are lagging, one outbox is far behind another. Both are as of the latest summary, and are never changed afterwards.
+func (t *Table) Backlogs() (all, lagging *map[uint32]int64) {
+	return t.summary.backlogs, t.summary.lagging
+}
 
-// noteBacklog passes over outboxes that keep abreast, as they do in a rush, since sparing those would keep every ID.
+// KnowsBacklogs reports whether that summary had all the reports, which it has not just after a start.
+func (t *Table) KnowsBacklogs() bool { return t.summary.knowsBacklogs }
+
+// noteBacklog leaves no margin for outboxes that keep abreast, as they do in a rush, since that could keep every ID.
 func (p *pass) noteBacklog(gateway uint32, rows iter.Seq[*row], now moment) {
-	least, most := time.Duration(math.MaxInt64), time.Duration(0)
+	outboxes, least, most := 0, time.Duration(math.MaxInt64), time.Duration(0)
 	for r := range rows {
 		if r.source == 0 || r.flags&forgotten != 0 {
 			continue
@@ -33,14 +38,19 @@ func (p *pass) noteBacklog(gateway uint32, rows iter.Seq[*row], now moment) {
 			waited = time.Duration(r.ageMS(now)+int64(r.oldestMS)) * time.Millisecond
 		}
 		if waited <= longestBacklog {
-			least, most = min(least, waited), max(most, waited)
+			outboxes, least, most = outboxes+1, min(least, waited), max(most, waited)
 		}
 	}
-	if most-least <= min(max(most/2, time.Second), catchUp) || len(p.backlogs) >= maxBacklogs {
+	if outboxes < 2 || most == 0 || len(p.backlogs) >= maxBacklogs {
 		return
 	}
 	if p.backlogs == nil {
-		p.backlogs = map[uint32]int64{}
+		p.backlogs, p.lagging = map[uint32]int64{}, map[uint32]int64{}
 	}
-	p.backlogs[gateway] = now.unixMicro/1000 - (most + putWithin).Milliseconds()
+	since := now.unixMicro/1000 - most.Milliseconds()
+	if most-least > min(max(most/2, time.Second), catchUp) {
+		since -= putWithin.Milliseconds()
+		p.lagging[gateway] = since
+	}
+	p.backlogs[gateway] = since
 }

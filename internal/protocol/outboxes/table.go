@@ -56,6 +56,8 @@ func (r *row) compare(other *row) int {
 type Table struct {
 	Inquiries Inquiries
 	Resends   Resends
+	// Recalling is set while saved reports are yet to come through Recall.
+	Recalling bool
 
 	origin    time.Time
 	timeOfDay func(now time.Time) time.Time

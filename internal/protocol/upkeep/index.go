@@ -35,7 +35,7 @@ const (
 
 // indexing is the job that writes the ID index.
 type indexing struct {
-	backlogs            *map[uint32]int64
+	backlogs, lagging   *map[uint32]int64
 	payoff, perRecord   float64 // bytes earned by each record: for what is owed, and on top of that
 	earned              float64 // bytes, since the last step
 	recordBytes         int     // applied since the last step

@@ -30,8 +30,10 @@ const (
 	trimPatience, quietPatience = 30 * time.Second, time.Second
 )
 
-// SpareBacklogs takes the next ids.Plan.Backlogs.
-func (u *Upkeep) SpareBacklogs(backlogs *map[uint32]int64) { u.indexing.backlogs = backlogs }
+// SpareBacklogs takes the next ids.Plan.Backlogs and ids.Plan.Lagging.
+func (u *Upkeep) SpareBacklogs(all, lagging *map[uint32]int64) {
+	u.indexing.backlogs, u.indexing.lagging = all, lagging
+}
 
 // planSealing has the index prepare for a retention's trims, from records that are still in
 // memory. Tombstones cost next to nothing. Whole IDs wait for the end of a rush if they can.
@@ -48,7 +50,7 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
 	}
 	if !s.ShortOfSpace {
-		plan.Backlogs = x.backlogs
+		plan.Backlogs, plan.Lagging, plan.AwaitsBacklogs = x.backlogs, x.lagging, s.AwaitsBacklogs
 	}
 	if s.Horizon > cluster.GetHorizon().GetPosition() { // a peer has told of it
 		plan.HorizonMilli = u.options.State.Date().UnixMilli

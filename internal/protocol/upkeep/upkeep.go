@@ -68,6 +68,8 @@ type Situation struct {
 	Running, MayDropAside bool
 	// Stalled is true while the log's writer is held up by the disk.
 	Stalled, ShortOfSpace bool
+	// AwaitsBacklogs is true while SpareBacklogs may not have been told of all.
+	AwaitsBacklogs bool
 	// HasLeader is false while an election may need the disk.
 	HasLeader bool
 	// Leads is true at the leader, whose disk's stalls set the pace of all.

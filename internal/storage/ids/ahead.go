@@ -80,7 +80,7 @@ func (a *ahead) survey(after uint64) (front shape, gap extent, end uint64) {
 
 // usable reports whether a primary run may follow the sealed ones now.
 func (x *Index) usable(s shape, v *view) bool {
-	return s.holds(v.sealed+1) && (s.kind == sealed || s.last <= x.plan.Load().Horizon)
+	return s.holds(v.sealed+1) && (s.kind == sealed || s.last <= x.plan.Load().forgetsThrough())
 }
 
 // gatherAhead collects the newest records. With trimWaits set, some are wanted at once.

@@ -136,7 +136,7 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 		if position <= plan.Horizon { // whose date may be the present, which no limit may pass
 			unixMilli = min(unixMilli, plan.HorizonMilli-clockSlackMillis)
 		}
-		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) || plan.spares(k) {
+		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) || plan.sparesAt(position, k) {
 			keep = append(keep, position)
 		} else if forget = append(forget, k); len(forget) == batchKeys {
 			c.raise(forget)
@@ -232,7 +232,7 @@ func (f *forgetter) endGateway() {
 // of one costs as much to read as the whole, so only a small one is taken in parts.
 func (x *Index) toForget(v *view) tiling {
 	p, plan := v.oldestSealed, x.plan.Load()
-	if p.run == nil || v.cramped.forgetting || p.first > plan.Horizon || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
+	if p.run == nil || v.cramped.forgetting || p.first > plan.forgetsThrough() || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
 		return nil
 	}
 	p.last = min(p.last, plan.Horizon)

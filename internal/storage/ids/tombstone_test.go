@@ -227,3 +227,23 @@ func TestNoLimitPassesAGatewaysBacklog(t *testing.T) {
 		n.checkEvery(1)
 	}
 }
+
+func TestNoIDIsForgottenUntilTheBacklogsAreKnown(t *testing.T) {
+	for _, ahead := range []int{0, 1} {
+		n := newNode(t, newHistory(), Options{Span: 64})
+		for range 60 {
+			n.history.commitNow(1, -60_000)
+		}
+		n.SetPlan(Plan{RunBytes: ahead, Tombstones: true})
+		n.settle(Idle)
+		n.history.horizon = 60
+		for _, awaits := range []bool{true, false} {
+			n.learnHorizon(Plan{Tombstones: true, AwaitsBacklogs: awaits})
+			n.sealAndTrim(60)
+			if n.settle(Idle); awaits != (n.Forgotten() == 0) {
+				t.Errorf("with AwaitsBacklogs %t and RunBytes %d, it has forgotten %d", awaits, ahead, n.Forgotten())
+			}
+			n.checkEvery(1)
+		}
+	}
+}
