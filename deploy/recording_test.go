@@ -117,6 +117,10 @@ func (r *recording) extend(minutes int, now, rise sample, over time.Duration) {
 		if strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_bucket") || strings.HasSuffix(name, "_age_seconds") {
 			step = rise[series] / over.Minutes()
 		}
+		// An age that runs on keeps time. On a busy machine, so short a window could be wrong by hours in three days.
+		if strings.HasSuffix(name, "_age_seconds") && rise[series] > over.Seconds()/2 {
+			step = time.Minute.Seconds()
+		}
 		values := r.series[series]
 		if len(values) > 0 && len(values) < r.minutes {
 			values = append(values, "stale")
