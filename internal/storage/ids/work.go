@@ -58,8 +58,11 @@ func (w *worker) close() error {
 func (x *Index) toSeal(v *view) (s shape, due bool) {
 	plan, front := x.plan.Load(), x.aheadStatus.Load().front
 	s = shape{sealed, extent{v.sealed + 1, min(x.boundary(v.sealed+1), x.Covered())}}
+	if s.first <= plan.Horizon {
+		s.last = min(s.last, plan.Horizon)
+	}
 	if s.first <= plan.forgetsThrough() {
-		s.kind, s.last = tombstone, min(s.last, plan.Horizon)
+		s.kind = tombstone
 	}
 	waits := plan.Patient && plan.Tombstones && front.holds(s.first) && !x.usable(front, v)
 	return s, !waits && s.first <= min(s.last, x.target.Load())
