@@ -33,7 +33,7 @@ At first every dip ran its course before the empty entry. With syncs of 2 s that
 With writes of 64 kB, a third to a half of the load was still refused a minute later, though the model took it all. There were two more causes.
 
 - **Upkeep took every other sync.** A checkpoint and its flush came every four seconds and need about six, so a write took 3 to 5 s. Each bit by which the leader's fixed delay exceeds 100 ms now puts the next checkpoint off 60 times as long.
-- **Dips held writes until they timed out,** and one that extrapolated halved the fixed delay. From a fixed delay of 0.5 s, a dip now times only an empty entry. It comes every five minutes at most, unless commits take longer than the wait.
+- **Dips held writes until they timed out,** and one that extrapolated halved the fixed delay. From a fixed delay of 0.5 s, a dip now times only an empty entry. While nobody is limited and commits take no longer than the wait, it comes every five minutes at most.
 
 | Build | Taken, 22 to 42 s after the change |
 | --- | --- |

@@ -53,6 +53,23 @@ func TestNoDipHoldsWritesThatFitOnSyncsOfASecond(t *testing.T) {
 	}
 }
 
+func TestWaitsShortenSoonAfterSyncsRecoverInSteps(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			const rate = 6000
+			f := run(t, scenario{
+				seed: seed, validators: 3, machine: machine{rate: 2 << 20, sync: 700 * time.Millisecond}, merchants: 100, even: true, obeysHints: true, recordBytes: 600,
+				phases: []phase{
+					{length: 20 * second, rate: rate}, {length: 15 * second, rate: rate, change: syncsOf(150 * time.Millisecond)},
+					{length: 9 * second, rate: rate, change: syncsOf(2 * time.Millisecond)}, {length: 8 * second, rate: rate},
+				},
+			})
+			figure.AtMost(t, "the median wait", f[3].wait(0.5), 200*time.Millisecond)
+		})
+	}
+}
+
 func TestARushResumesSoonAfterVerySlowSyncsEnd(t *testing.T) {
 	for _, slowFor := range []time.Duration{20 * second, 60 * second} {
 		t.Run(slowFor.String(), func(t *testing.T) {

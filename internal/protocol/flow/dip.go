@@ -55,9 +55,14 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 			d.knownRate = 0
 		}
 	}
-	// A dip would hold writes until they timed out. Once such syncs are over, quick commits show it.
+	if d.own.seemsFarQuicker(c) { // the usual wait for a steady queue would last as long as many of the slow syncs
+		d.own.onDip()
+		d.begin(now, c, false, true)
+		return
+	}
+	// A dip would hold writes until they timed out. Once such syncs are over, a load that fits shows it by itself.
 	dear := c.fixed > dearSync
-	if dear && !d.repeatSoon && c.recent.delay() < c.wait() && now.Sub(d.knownAt).Seconds() < dipRarely {
+	if dear && !c.limiting && !d.repeatSoon && c.recent.delay() < c.wait() && now.Sub(d.knownAt).Seconds() < dipRarely {
 		return
 	}
 	// A burst or an onset would bend the line, so the delay must have lasted.
@@ -76,13 +81,17 @@ func (d *dip) startIfDue(now time.Time, c *capacity) {
 		}
 	}
 	if slower := d.own.callsForDip(c); d.repeatSoon || changed || slower || now.Sub(d.knownAt).Seconds() > every {
-		d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
-		if d.quickest, d.testing = math.Inf(1), slower; slower {
+		if slower {
 			d.own.onDip()
 		}
-		d.timing = dear || dipDepth*c.recent.delay() > c.wait()+c.gap // a shorter queue would still be long
-		d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
+		d.begin(now, c, slower, dear || dipDepth*c.recent.delay() > c.wait()+c.gap) // a shorter queue would still be long
 	}
+}
+
+func (d *dip) begin(now time.Time, c *capacity, testing, timing bool) {
+	d.before, d.during, d.began, d.drained = c.recent, sample{}, now, false
+	d.quickest, d.testing, d.timing = math.Inf(1), testing, timing
+	d.limit = max(c.recent.bytes/c.recent.busy*c.trip+dipDepth*c.recent.atDisks(c.trip), 1)
 }
 
 // learn takes commits, of which the first was proposed at a time. Once the dip has
@@ -128,7 +137,9 @@ func (d *dip) conclude(now time.Time, empty, margin float64, c *capacity) {
 	// Each dip can halve the fixed delay, and is then repeated. One that meets other work on
 	// the disks finds too much, so it takes two to raise it, and only beyond their error.
 	if dipChange*found < c.fixed {
-		c.fixed = max(found, c.fixed/2)
+		if c.fixed = max(found, c.fixed/2); d.timing { // nothing was extrapolated
+			c.fixed = found
+		}
 		d.found, d.repeatSoon = c.fixed, found < c.fixed && c.wait() > waitOfTarget*c.target
 		return
 	}

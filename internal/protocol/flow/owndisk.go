@@ -20,6 +20,11 @@ func (o *ownDisk) callsForDip(c *capacity) bool {
 	return o.quietFor < 0 && slower.wait() > dipChange*c.wait()
 }
 
+// seemsFarQuicker is for the end of very slow syncs, which a rush hides by filling the queue that they were given.
+func (o *ownDisk) seemsFarQuicker(c *capacity) bool {
+	return o.quietFor < 0 && c.limiting && c.fixed > slowSyncWait && o.emptySync > 0 && 2*o.emptySync < c.fixed && c.recent.busy > 0
+}
+
 func (o *ownDisk) onDip() {
 	o.pause = clamp(2*o.pause, 1, dipRarely)
 	o.quietFor = o.pause
