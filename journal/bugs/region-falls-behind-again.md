@@ -19,7 +19,7 @@ In a rush such a step reads 512 KiB, unless the disk is short of space. At a thi
 
 ## Why it is still open
 
-The script shows the bug only while the disks limit the rush, and the shared machine had too few cores for that, with or without the change. The region also still reads back the gap from its catch-up.
+The script shows the bug only while the disks limit the rush, and the shared machine mostly had too few cores for that. In the one run that came near the disks' rate with the change, a voter was behind for one second, by 112,000 records, which the script allows. The region also still reads back the gap from its catch-up.
 
 ## What else was tried
 
