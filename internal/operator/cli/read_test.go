@@ -67,7 +67,7 @@ func TestAReaderIsStoppedByARecoveryOrRewinds(t *testing.T) {
 		u.fails(cli.ExitUsage, "--cursor", one("--cursor", "")...)
 		u.prints("6\t20", one("--cursor", resume)...)
 		u.prints("6\t20", one("--from", "6", "--epoch", "1")...)
-		u.fails(cli.ExitUsage, "epoch", one("--from", "6")...)
+		u.fails(cli.ExitRejected, "epoch: is needed", one("--from", "6")...)
 		u.prints("6\t20", one("--from", "19", "--epoch", "1", "--rewind")...)
 		u.prints("19\t20", one("--from", "19", "--epoch", now)...)
 	}
