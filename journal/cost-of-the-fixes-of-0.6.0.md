@@ -29,11 +29,15 @@ The same comparison was made with `b48c5e9c`, which has the later fixes. Every p
 
 `month-end` is still unchanged. **The median of `loop-limit` is 16% lower,** and its worst run is 22% below the old median. The host starved the second run of 0.5.0. Every run with the fixes is below both others, though each also lost more time to the host. We did not profile this either.
 
-A third comparison, with `b0794689`, was cut short before its last runs. In `month-end-edges` the rate after the rush was lowered to 1,000 a second. Every promise held.
+Two more scenarios were compared with `d66f185e`. In `month-end-edges` the rate after the rush was lowered to 1,000 a second. Every promise held.
 
-| Writes a second in the rush | 0.5.0 | With the fixes |
+| In the rush | 0.5.0 | With the fixes |
 | --- | --- | --- |
-| `month-end-edges` | 44,467, 44,842, 44,723 | 44,824, 44,876 |
-| `chaos` | 36,138, 35,446 | 34,498, 34,903 |
+| `month-end-edges`, writes a second | 44,499, 44,874, 44,856 | 44,859, 44,816, 44,650 |
+| Its p99, ms | 85, 85, 85 | 85, 84, 86 |
+| `chaos`, writes a second | 36,139, 34,916, 35,777 | 35,803, 34,939, 34,969 |
+| Its p99, ms | 158, 120, 160 | 168, 162, 299 |
+
+`month-end-edges` is unchanged. The median of `chaos` is 2.3% lower, which is within the old range, and its p99 is higher. Two earlier runs, of `b0794689`, gave 34,498 and 34,903.
 
 Each bug's report gives what its fix cost in availability and formats.

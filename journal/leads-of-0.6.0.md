@@ -7,49 +7,55 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A marker that 0.5.0 wrote names no folder, so a stale one should still condemn a current folder.
 - A full follower learns a new horizon only with a newer trim. Hung reads stop upkeep, and so a trim's answer.
 - Two more bytes in a validator's saved identity made `TestOnEquallySlowDisksTheLeaderStays` blame a healthy disk in its first seed, though 120 seeds pass without them. `TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt` exceeds its 7 s in some further seeds.
-- No election waits for replicas, so snapshots from before two of them got votes should pass for the whole cluster.
 - A restore at the same addresses, with a certificate from before its name's return, should stall with no word of that certificate.
 - A forked validator with only its `log-*` files deleted may keep its sealed IDs. Lookups have no end while reads hang. `weir validator add` takes more than 15 voters.
 - Saved reports of outboxes name no epoch, so after a recovery they might hide undone transfers.
+- Seed 916721 of `TestSeeds`, at `a67c1737`, elects no leader in 60 s, and loses nothing. A bare majority needs a voter that lacks its oldest records and stays `recovering`. Whether the code or the simulation is wrong was not traced.
+- A validator that starts during `weir certs renew` can exit on a key that does not match.
+- After a replacement that leaves `regions` unedited, a restore at new addresses should be refused.
+- The reserve can turn a file that has a hard link into live data.
 
 ## Overload
 
 - In one run on five very slow disks, outboxes still had no final answers 55 s after the last fault. It ended before its record was checked.
-- A rush that is limited by cores, or that flickers, may get live readers paced as replays. The script for replays does not check that they make progress.
+- A rush that is limited by cores, or that flickers, may get live readers paced as replays.
 - A cut gRPC message gets gRPC's own status. `hideLaterCommits` answers `unknown` with no hint.
 - Eight Go workers on one line of 128 kbit/s applied nothing in 100 s.
+- A flooder got 1.45 to 1.8 times the share of a test program's obedient gateways, where the manual says about 1.5. Gateways with writes of 16 KB once got 2.3 shares.
+- With syncs of 0.5 ms, the wait in one rush was 50 to 63 ms, where the manual says 30. A gRPC tail was once silent for 6.6 s after a power cut.
+- Replays at a lagging follower can still use up a gateway's share there. With `--remember-ids 0` and several outboxes for a gateway, a rush may remake more tombstones than before.
+- The file `rush` has no sample in `test/formats`.
 
 ## Archives and backups
 
-- A trim that is sent through the API goes in one step, and so can rely on an old reading of the archive. `weir verify` passes over `times-*`. A second backup that retention does not follow can meet a false gap.
-- A trim of over 128 MiB of records that the index of times has not reached should still break ranges.
+- `weir verify` passes over `times-*`. A second backup that retention does not follow can meet a false gap.
 - Damage that only a reader meets does not reach the status, and a backup remembers only one object that it cannot mend.
 - A volume that hangs in a sync reports no problem. After 64 abandoned calls, a remounted path may stay blocked until a restart.
 - With downloads of 2 s, a large trim started over in one run of three, and was unfinished after 275 s in the others.
-- A restored cluster with suspended keys dates its archive as current, which could mislead a second restore. A second restore from one backup once moved the archive's start from 1 to 1,552.
 - `--gone` cannot see an idle old cluster.
-- `5babafa9` mended a fault in the mend of an object that spans the trim point, and has had no independent test.
+- An old object that takes over 30 s to start should hold retention for good. A vouch at a lagging voter gives no warning if the winner cannot read the archive.
+- `weir backup --json` seems to give `finished` while the keys are suspended. A long trim may delay other commands by 2 s at each step.
 
 ## Clients and outboxes
 
 - Below level 5, a 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped. An untrue `--old-outboxes-stopped` can still get a prompt repeat paid twice.
-- A brief restart begins an outbox's turn for voids again. Payments behind a transfer that was skipped as too large, or revived, wait with it after a restore, so the void of a `too_old` name can overtake them.
+- A brief restart begins an outbox's turn for voids again. If a folder has paid out of order and is then started as ordered, its payments wait behind an unpaid transfer after a restore, and the void of a `too_old` name can overtake them.
 - An outbox that wakes on a folder without locks can remove a needless file that it had listed before, which stops its successor once.
 - One balancer that leads to two live clusters may move a writer back to the old epoch. One dead address keeps a writer from following a restore that was given up.
 - A lookup prints `(trimmed)` whenever it meets a validator that lacks the archive's key.
-- A resting TLS connection took 34 KiB, where the manual says 10.
 - Plain text inside a UTF-16 file can pass `weir write` if it has bare line feeds.
 - A fine time gets a final 400 at an upgraded outbox, while a replica of 0.5.0 can still pay it.
 - `DeriveID` cuts a fine time in silence.
+- Killing all validators just after an outbox had moved once brought its withdrawn backlog back into the status.
+- If the token's group may read it, and the outbox cannot see the caller's processes, it admits the caller as 0.5.0 did. No test covers that.
 
 ## Consumers and Kafka
 
 - A cursor of another sharding is refused only if the consumer was made again under the same name. A gateway that is registered again after a restore can change shards.
 - A TypeScript worker whose `apply` slows down suddenly can repeat records once.
-- A Kafka answer has one write deadline of 30 s, so a thin line may never get a backlog.
+- Giving up a restore from a backup that predates two earlier restores may go unnoticed, since hosts compare counts of restores.
+- A quiet shard's resume is still refused if the validator restarts before the next save. `weir tail` ignores the first SIGTERM while its pipe is full.
 
 ## Tests
 
 [The list of changed tests](changed-tests-of-0.6.0.md) names those that should be stricter. By a later reading, also by a model that had not made the changes, the probe for forgotten IDs in `TestGatewaysAndForgottenIDsPassBetweenReleases` is slightly looser for a good reason, and `TestAlertsForAPeerThatNeverJoined` is stricter.
-
-- TypeScript has no unit test of a tail that resumes from the default start.
