@@ -6,11 +6,7 @@ A model that had not written the changes judged them. It read each change to an 
 
 | Test | What it lost | What would make it strict |
 | --- | --- | --- |
-| The fixed scripts `outage-uses-up-the-wait-for-voids`, `unsettled-omits-an-outbox-whose-backlog-was-refused` and `new-outbox-voids-a-paid-transfer-after-a-restore` | With `need_pace`, a run that misses its fault counts as fixed. That call was meant for open bugs, so there is no good reason. | Stage the race, and use `need`. |
-| `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` | It forbade any search of the log. The fix needs one, but that is no reason to have no bound. It gained a check that the paid name has no void. | Count the searches again, and bound them. |
-| `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` | A sale that got 410 no longer needs a void, since the outbox sends none when its search cannot tell. Its other changes are stricter. | Done: it demands the void again. |
-| `TestATransferThatIsTooOldBecauseItWasPaidIsNotVoidedAfterARestore` | It looks with `Get`, not `Wait`. Its old form failed at `aaf12b2c`, so the change hid [a new bug](bugs/get-that-waits-voids-a-paid-transfer.md). That is fixed for `GET`. Go's `Wait` may still call for the void, and says so. | Look with `Watch`. |
-| `TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt` | A stale commit on a new connection need not be refused. Its old form failed at `77a9d298`, which undid half of a fix. | Fix [the open bug](bugs/reconnected-kafka-client-undoes-a-move-back.md), and restore the case. |
+| `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` | It forbade any search of the log. The fix needs one, but that is no reason to have no bound. It gained a check that the paid name has no void. | Bound the searches of the repeat. Those before it are forbidden again. |
 
 Two more were looser, and have been mended. Nine fixed scripts passed through `need_pace` if the cluster was slow, and now use `need`. `clustertest.Vouch` gave `--drop-archived` for every caller, and now only `Fork` does.
 
@@ -43,3 +39,47 @@ Two more were looser, and have been mended. Nine fixed scripts passed through `n
 | `TestThreeOutboxesPayEachTransferOnceThroughEveryFault` and the tests of late upgrades | Fewer voids are excused. |
 | `TestACutOffOutboxIsListedOrSaidToBeBeyondTheValidatorsMemory` | A saved report must survive a restart of all validators. |
 | Tests of strangers, returning names, vouches, old outboxes' sources, unsettled gateways, keyless brokers, replay at level 4 and a large write's pace | Each gained a fault, a case or more writes. |
+
+## From `a661bcde` on
+
+A model that had not written the changes read each one up to `1077cd6f`, and compared the new scripts with the forms in which their bugs were reported. It ran nothing. Four rows have left the first table, since their tests are strict again.
+
+### Looser
+
+| Test | What it lost | What would make it strict |
+| --- | --- | --- |
+| `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` | A paid name from before the upgrade may have a void if it was repeated at the second outbox. [A fix](bugs/old-outbox-beside-a-new-one-leaves-a-410-without-its-void.md) needs some such voids, but the test excuses all. It also accepts `cancelled` for a repeat, so nothing in it now catches a paid sale that is called so. | Forbid `cancelled` for a paid name. Excuse its void only behind 64 other old payments. |
+| `long-log-leaves-a-410-without-its-void` | It stages another case than the last form of its report: two new replicas that both start before level 4, with `--old-outboxes-stopped`. The report has an upgraded folder, and a replica that is added at level 4 without the flag. Its final demand is the same. No reason is given, and it may be a copy of an earlier draft. | Run both cases. |
+| `quiet-kafka-partition-is-called-trimmed` | It is unchanged, but open again, so it is expected to fail. The reason is good: its fix made librdkafka lose records. | Fix [the bug](bugs/quiet-kafka-partition-is-called-trimmed.md). |
+| `one-backup-beside-an-archive-stops-the-retention` | It rightly takes a notice for no fix, and is open again. But no test now demands that notice. | Check what `weir backup` prints in a test that passes. |
+| `rush-outlasts-the-wait-for-voids` | It has 6,000 voids and `--check-every 4s`, in place of 30,000 and the default, and waits twice as long for an end. That saves time, and is fair: a new Go test holds a void back for ten minutes. Its author reports that the short form shows the bug at `a661bcde`. | Run `--full` before a release. |
+| `TestGatewaysThatAGreatWeightCrowdsOutTryAgainSoonUnlessTheyAreMany` | Beside 100,000 gateways that wait, 37 s of silence pass, where it demanded 45 s. The reason is good: a pace no longer goes under 0.1, so the hint alone must do it, and a part of that is random. Its other cases are stricter. | Demand the whole turn of the mean of many hints. |
+| The recordings for alerts (`deploy/recording_test.go`) | An age that rises by over half a second a second is recorded as rising by exactly one, so a gauge in the wrong unit would pass. The reason is weak: one failure on a busy machine, whose cause was inferred. | Correct only rates near one, or measure for longer. |
+
+### As strict
+
+| Test | Change |
+| --- | --- |
+| The conformance tests `readerAfterRecovery` and `abandonedRestore`, `TestInATreeOfEpochsEveryCursorContinuesItsOwnHistoryOrFails`, `TestAfterARestoreWhatNamesNoEpochMeansTheFirst`, `TestAReaderIsStoppedByARecoveryOrRewinds`, `file-at-the-trim-is-not-mended-after-a-vouch` | After a restore, a position with no epoch is now refused by design. They name epoch 1 and must still go on, and new checks demand the refusal. |
+| Conformance's `keepAside`, `writers-hang-after-an-abandoned-restore`, `restored-cluster-cannot-take-its-archive-back` | They also delete what the host remembers of a restore, and so stand for other hosts. Their assertions are the same, and a new test has the same host. |
+| `TestAnOrderedWriteNeedsNoTurnUnlessItsGatewayHasJustResent` | A gateway's first plain resend must now be answered, by design. The old assertions follow it, and two new tests bound that right. |
+| `TestAPutIsTurnedDownOnlyIfItIsKnownToBeTooOld`, `TestOnlyARecentBacklogBesideAnotherOutboxIsSpared` | Each demanded a bug, and now demands the opposite. The first looks for the void in the log itself. |
+| `unrecognized-old-kafka-clients-keep-offset-zero` | Its client starts in a trimmed log. For the untrimmed one, a unit test checks the earliest offset. |
+| `stopped-tail-repeats-a-whole-page` | Its set-up needs 160 records handled, where the report needed all 200, which the fix rules out. It keeps its bound, and also fails on a skip. |
+| `abandoned-restore-makes-a-worker-skip`, `kafka-batch-job-never-reaches-the-end`, `old-kafka-clients-keep-offset-zero` | They have new flags, mostly for open bugs. Their default runs are the same. |
+| Rigs, fakes and the simulator | They have new hooks, signatures and shared functions. The fake log starts at level 5, and reports later conflicts in an ordered request. No checker lost a rule. |
+| The other scripts that were reported or moved to `fixed` | Their code is unchanged. One reported script was left out, since [its bug's code is gone](bugs/one-slow-moment-shrinks-a-followers-syncs-for-good.md). |
+
+### Stricter
+
+| Test | Change |
+| --- | --- |
+| `outage-uses-up-the-wait-for-voids`, `new-outbox-voids-a-paid-transfer-after-a-restore`, `curl-is-refused-for-a-write-in-the-validators-log` | They stage their races, and use `need`. The last forbids `refused` even if the write does not commit. |
+| `unsettled-omits-an-outbox-whose-backlog-was-refused`, `replays-use-up-a-gateways-share`, and three new scripts | `need_pace` became `need`. No fixed script uses it now. |
+| `TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt` | A stale commit on a new connection must be refused again, and so must three more. |
+| `TestATokenThatAnotherUserHasHeardIsOfNoUseToThem` | A shared token let any user in. Now only the file's owner, its group and `--allow-user` may pass. |
+| `long-trim-relies-on-an-old-reading` | The trim must end whole. It goes over HTTP, and `other-commands-void-the-steps-of-a-trim` makes the same demands of `weir trim`. |
+| `horizon-passes-a-reported-backlog` | The horizon must pass, and an outbox that refuses to start no longer counts as a fix. |
+| `archive-readers-take-twice-their-memory` | Its limit is 256 MiB, where it was 400. |
+| `added-kafka-group-is-stopped-if-no-broker-has-the-key`, `bare-position-passes-into-another-history`, `given-up-damage-stops-every-new-backup`, `large-kafka-commit-is-never-answered`, `replaying-readers-crowd-out-writes` | Each also checks an outcome: the listing, an old reader, a restore, the kept offset, or the readers' progress. |
+| Tests of a stalled follower's claims, stalled headers, partial summaries, damage behind a trim, transfers cancelled elsewhere, and folders from before a replacement | Each gained a check or a case, or has a harder set-up. |
