@@ -118,7 +118,7 @@ func (r *recording) extend(minutes int, now, rise sample, over time.Duration) {
 			step = rise[series] / over.Minutes()
 		}
 		// An age that runs on keeps time. On a busy machine, so short a window could be wrong by hours in three days.
-		if strings.HasSuffix(name, "_age_seconds") && rise[series] > over.Seconds()/2 {
+		if strings.HasSuffix(name, "_age_seconds") && rise[series] > over.Seconds()/2 && rise[series] < 2*over.Seconds() {
 			step = time.Minute.Seconds()
 		}
 		values := r.series[series]

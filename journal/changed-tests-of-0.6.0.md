@@ -56,6 +56,8 @@ A model that had not written the changes read each one up to `1077cd6f`, and com
 | `TestGatewaysThatAGreatWeightCrowdsOutTryAgainSoonUnlessTheyAreMany` | Beside 100,000 gateways that wait, 37 s of silence pass, where it demanded 45 s. The reason is good: a pace no longer goes under 0.1, so the hint alone must do it, and a part of that is random. Its other cases are stricter. | Demand the whole turn of the mean of many hints. |
 | The recordings for alerts (`deploy/recording_test.go`) | An age that rises by over half a second a second is recorded as rising by exactly one, so a gauge in the wrong unit would pass. The reason is weak: one failure on a busy machine, whose cause was inferred. | Correct only rates near one, or measure for longer. |
 
+Four of these gained checks after that reading. The upgrade test forbids `cancelled` for a paid name, though it still excuses the voids. The reported form of the long log has a script of its own, and the script of one backup demands the notice. The recordings correct only rates between a half and two.
+
 ### As strict
 
 | Test | Change |

@@ -80,7 +80,8 @@ func (o *oldOutbox) sell(ctx context.Context, till int, near, stopped *atomic.Bo
 }
 
 // repeatElsewhere puts the names to an empty outbox of this release, and waits for that to settle them.
-func (o *oldOutbox) repeatElsewhere(names []outbox.Name) {
+// It returns the references that were called cancelled.
+func (o *oldOutbox) repeatElsewhere(names []outbox.Name) (cancelled *sync.Map) {
 	s := o.site
 	box, err := outbox.Open(outbox.Config{Dir: s.t.TempDir(), Init: true, Key: o.config.Key, Cluster: s.config(), Log: slog.New(slog.DiscardHandler)})
 	s.must(err)
@@ -88,6 +89,7 @@ func (o *oldOutbox) repeatElsewhere(names []outbox.Name) {
 	takesVoids := s.status(0).Format != nil && s.status(0).Format.Level >= 4
 	callers, ctx := errgroup.WithContext(s.context())
 	callers.SetLimit(8)
+	cancelled = new(sync.Map)
 	for _, name := range names {
 		callers.Go(func() error {
 			transfer, err := box.Put(name, []byte(name.Reference))
@@ -101,11 +103,14 @@ func (o *oldOutbox) repeatElsewhere(names []outbox.Name) {
 			}
 			if transfer.State.Pending() || err != nil && !client.HasReason(err, api.TooOld) && !client.HasReason(err, outbox.WasCancelled) {
 				return fmt.Errorf("a repeat has ended as %+v: %w", transfer, err)
+			} else if transfer.State == outbox.Cancelled || client.HasReason(err, outbox.WasCancelled) {
+				cancelled.Store(name.Reference, true)
 			}
 			return nil
 		})
 	}
 	s.must(callers.Wait())
+	return cancelled
 }
 
 func (s *oldSite) upgradeValidators(current string) {
@@ -157,7 +162,7 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 	end := o.await("an empty outbox", func(status outbox.Status) bool { return status.Waiting+status.Cancelling == 0 })
 	t.Logf("its last %d drained in %v", left, time.Since(began))
 	repeated := slices.Concat(earliest, tills[0].names, tills[len(tills)-1].names)
-	o.repeatElsewhere(repeated)
+	cancelled := o.repeatElsewhere(repeated)
 
 	paidAt, voids := map[string]uint64{}, map[api.ID]bool{}
 	for line := range strings.Lines(s.weir("read", "--json", "--gateway", o.config.Key.Gateway)) {
@@ -174,6 +179,9 @@ func TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing(t *testin
 	for _, name := range repeated { // the other outbox has turned these down, and may not have found their payments among so many
 		if id, _ := api.DeriveID(name.Reference, name.Created); !name.Created.After(upgraded) && paidAt[name.Reference] != 0 {
 			delete(voids, id)
+		}
+		if _, said := cancelled.Load(name.Reference); said && paidAt[name.Reference] != 0 {
+			t.Errorf("%s is paid, and its repeat was called cancelled", name.Reference)
 		}
 	}
 	// Otherwise only a name from before the upgrade that is not paid may have a void under its derived ID.
