@@ -29,6 +29,18 @@ The same comparison was made with `b48c5e9c`, which has the later fixes. Every p
 
 `month-end` is still unchanged. **The median of `loop-limit` is 16% lower,** and its worst run is 22% below the old median. The host starved the second run of 0.5.0. Every run with the fixes is below both others, though each also lost more time to the host. We did not profile this either.
 
+It was made once more with `1077cd6f`. Every promise held.
+
+| In the rush | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| `month-end`, writes a second | 44,310, 44,551, 44,698 | 44,451, 44,594, 44,513 |
+| Its p99, ms | 84, 87, 83 | 86, 86, 84 |
+| `loop-limit`, writes a second | 1,753,730, 1,424,554, 1,765,757 | 1,202,821, 1,394,816, 795,459 |
+| Its p99, ms | 84, 106, 57 | 139, 128, 231 |
+| Seconds for which the host withheld cores | 32, 26, 57 | 26, 10, 5 |
+
+`month-end` is still unchanged. **The median of `loop-limit` is now 31% lower, and its worst run 55% below the old median.** The host does not explain that. We have not profiled it. The write's path has since gained a hash and a map entry for each write (`a7f78807`), and a look at a table for each request (`379ab38e`).
+
 Two more scenarios were compared with `d66f185e`. In `month-end-edges` the rate after the rush was lowered to 1,000 a second. Every promise held.
 
 | In the rush | 0.5.0 | With the fixes |

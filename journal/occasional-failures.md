@@ -127,3 +127,12 @@ The full run at `c7cd5b89` failed three checks.
 | Further seeds of `TestAHealthyLeaderStaysWhenItsFollowersLinksSlow` | Seed 18 showed [a fault of the product](bugs/old-trial-unseats-a-healthy-leader.md), which is fixed. CI now runs 24 seeds. |
 | Seed 101702 of the simulation, which took over 60 s to heal | It passes. Any change to the validators gives a seed another history, so that proves little. |
 | The settlement example's test, which timed out once | Its two tests of whole clusters passed 20 times each, on a machine with a load of about 100. The cause is still unknown. A timeout prints each shard's cursor and lease. |
+
+## The full run at `1077cd6f`
+
+Every job passed, except that two scripts could not be set up.
+
+| Script | Cause | Change |
+| --- | --- | --- |
+| `given-up-damage-stops-every-new-backup` | It read from a position after a restore, which now needs its epoch. | It names the epoch. |
+| `voter-that-stops-at-a-promotion-lets-snapshots-undo-it` | Its eight attempts were too short to have reached the race. So each must have ended early, because the lead had passed to the voter that was to stop. | It moves the lead first. Sixteen runs then staged the race within three attempts, and two runs showed the bug on the code before its fix. |

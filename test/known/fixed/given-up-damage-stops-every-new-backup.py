@@ -30,5 +30,5 @@ need(c.whole() and wait(lambda: v.status()["storage"]["damaged"] == 0, 30), "the
 backup = subprocess.run(["timeout", "40", WEIR, "backup", ROOT / "backup"], env=c.env, capture_output=True, text=True)
 want(backup.returncode == 0, f"the status shows no damage, but the backup failed, or had not ended in 40 s: {backup.stderr[-300:]}")
 restore(c, ROOT / "backup")
-want([r["payload"] for r in records(c, "--from", through + 1)] == payloads[through:], "the backup's restore lacks untrimmed records")
+want([r["payload"] for r in records(c, "--from", through + 1, "--epoch", c.epoch)] == payloads[through:], "the backup's restore lacks untrimmed records")
 finish("the backup works, and restores")

@@ -31,11 +31,9 @@ def attempt(name):
         snapshots.append(Snapshot(v.data))
         v.start()
         need(wait(lambda: v.ready() and v.status().get("phase") in ("follower", "leader"), 30), f"{v.name} did not come back")
-    honest, away = sorted(old[2:], key=lambda v: v.status().get("phase") != "leader", reverse=True)  # a leader would know of the commit
+    honest, away = old[2:]
+    need(wait(lambda: c.weir("leader", "move", old[0].name).returncode == 0, 30, 0.5), "v1 did not take the lead")  # a leader would know of the commit
     away.stop(signal.SIGTERM)
-    if c.leader() is honest:
-        [v.alive() and v.stop() for v in everyone]
-        return None
     v5.start()
     need(wait(lambda: v5.status().get("phase") in ("follower", "leader"), 30, 0.001), "v5 got no vote")
     control and time.sleep(1)
@@ -60,5 +58,5 @@ def attempt(name):
 
 for name in "abcdefgh":  # it is repeated if the voter stopped too late
     if ended := attempt(name):
-        finish(ended)
+        finish(f"in attempt {name}, {ended}")
 need(False, "the voter always learnt of the commit before it stopped")
