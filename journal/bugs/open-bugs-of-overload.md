@@ -1,4 +1,4 @@
-# Bugs of overload that are still open
+# Earlier attempts at three bugs of overload
 
 Each has a script in `test/known/bugs`, unless it says that it has been mended. None loses or doubles a write. The project's own checks of release 0.3.0 found them.
 
@@ -24,18 +24,6 @@ Refusing everything while the queue is stale left 0 genuine writes a second of 1
 
 No better way to tell forgeries would help. A trial build knew the script's forgers by name, and gave them a fixed answer without parsing their requests. It committed 25 and 34 genuine writes a second in two runs, against 50 in one run without it, on a shared machine. A fix must keep those requests from these cores.
 
-## resends-wait-after-a-power-cut
-
-In a rush the index of the newest records is held in memory, and after a power cut it must be read from the log again, on a disk that the rush still fills. We tried writing it at once, which [costs 6% of a JSON rush](../a-horizon-for-ids.md). Then 387 attempts a second got `lookups_busy`, against 962, and 99 resends were answered, against 4, at a p99 of 13.5 s. Each lookup still reads cold pages behind the log's syncs. That mends too little for its price, and was undone. Reading faster cannot meet the script either: what was held covers about 80 MB of log, which is 20 s of the whole disk.
-
-Nor could a whole index meet it. Each of the script's 80 resends a second needs at least one cold page of the log, which is 320 KiB/s. The manual promises that lookups take a thirty-second of a rush's disk, which here is 128 KiB/s.
-
-## random-ids-are-refused-after-a-power-cut
-
-To show that a random ID is new, the leader needs a filter of every earlier ID, or a read of each index file. After a power cut it has neither in memory. The script's index is about 12 MB on a disk of 1 MiB/s. Saved filters would be a few times smaller, but are a new stored format, and would still take seconds to read.
-
-We tried loading the filters before any other work of the index, with no pacing and in reads ten times as large. Writes were then refused for 7 and 6 s, against 10 and 9, where the script allows 2. What is left grows with the log, and unpaced reads would take the disk from a rush, so it was dropped.
-
 ## light-gateways-are-refused-after-a-lull
 
 Once a lull has outlasted the held pace, the rush's return is a new onset. It first passes for a burst, which is taken whole, and fills the queue to its hard limit before any cut applies. We tried cutting to a quarter of capacity once the queue is within one wait of that limit. In the model, light gateways then got 93% in, against 94%.
@@ -52,20 +40,6 @@ There are two causes. The queue fills before the leader can set a cut. And the r
 | Both, from a tenth | 97% to 100% in ten runs, and 91% and 94% in two |
 
 That made the bug smaller, and did not end it: the first write of each returning gateway at each validator still looks light, and together those can fill the queue. It also changed every rush. Over 80 unseen seeds of the model, mean goodput and p99 stayed within 1%, but in seed 7080 light first tries fell from 95% to 47%, in 7005 the p99 rose from 112 to 304 ms, and in 7065 an onset that fitted had 34 writes refused. So it was dropped. Release 0.5.0 [mends it](../room-for-light-gateways.md) from the other side.
-
-## refusals-under-capacity-on-rationed-syncs
-
-It still shows: in one run of three on a machine with cores to spare, and in most runs on a busy one, before and after this release's other fixes. The model refuses nothing in that jump while messages are prompt, and about 450 writes when each takes 8 ms more on average. So a delay of the host, on top of the syncs' spacing, passes for a queue at the disks. No fix was tried. On four idle cores it did not show in six runs. [A larger jump](../known-issues-tried-again.md) shows it every time.
-
-That larger jump shows two causes in the model. Commits have shown only 7.5 MB/s, so credit ends at 1.9 MB, which the new load fills before its first spaced sync. And syncs of 1 MiB then come faster than the ration and stall, which passes for overload. These are the writes refused, over three seeds:
-
-| Attempt | Prompt messages | 2 ms late | 5 ms late |
-| --- | --- | --- | --- |
-| As it was | 92 to 116 | 96 to 123 | 204 to 452 |
-| The standing queue shrinks as capacity rises | The same | The same | The same |
-| That, and eight gaps more room for a burst | 0 | 9 to 44 | 136 to 335 |
-
-On real processes the last still refused about 1,900, on a machine so busy that the control refused more. It would also double the queue with which a rush begins on every capped disk. So it was dropped.
 
 ## Its test today
 

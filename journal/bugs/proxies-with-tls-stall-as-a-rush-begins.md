@@ -1,4 +1,4 @@
-# The shipped proxies stalled on TLS handshakes as a rush began
+# The shipped proxies stall on TLS handshakes as a rush begins (open)
 
 Found by [the check of a release](../release-check.md#handshakes-at-the-proxies) on separate machines, and then shown on one.
 

@@ -1,4 +1,4 @@
-# A proxy can change the order of an ordered request
+# A proxy can change the order of an ordered request (open)
 
 Known from the design. The script of this name shows it.
 

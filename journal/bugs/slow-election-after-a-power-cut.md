@@ -1,4 +1,4 @@
-# After a power cut, a bare majority is slow to elect a leader
+# After a power cut, a bare majority is slow to elect a leader (open)
 
 **Found** by the project's fault tests, and shown by a black-box test by a model that had not written the code. It is only partly fixed, and is open.
 

@@ -1,4 +1,4 @@
-# Slow syncs refused a light load of large writes
+# Slow syncs refuse a light load of large writes (open)
 
 Found by a black-box test by a model that had not written the code, as a form of [an earlier bug](slower-syncs-trap-capacity-at-its-floor.md).
 

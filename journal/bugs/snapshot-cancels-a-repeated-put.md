@@ -1,4 +1,4 @@
-# A snapshot in an outage cancels a repeated PUT of a paid reference (open)
+# A snapshot in an outage cancelled a repeated PUT of a paid reference
 
 **Found by:** A black-box test by a model that had not written the code.
 

@@ -1,4 +1,4 @@
-# With every link at 0.5 Mbit/s, nine validators commit almost nothing
+# With every link at 0.5 Mbit/s, nine validators commit almost nothing (open)
 
 **Found** while [a leader on a thin link](../a-leader-on-a-thin-link.md) was mended, and shown by a black-box test by a model that had not written the code. It is open.
 
