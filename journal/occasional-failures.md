@@ -136,3 +136,9 @@ Every job passed, except that two scripts could not be set up.
 | --- | --- | --- |
 | `given-up-damage-stops-every-new-backup` | It read from a position after a restore, which now needs its epoch. | It names the epoch. |
 | `voter-that-stops-at-a-promotion-lets-snapshots-undo-it` | Its eight attempts were too short to have reached the race. So each must have ended early, because the lead had passed to the voter that was to stop. | It moves the lead first. Sixteen runs then staged the race within three attempts, and two runs showed the bug on the code before its fix. |
+
+## An outbox's upgrade under load, at `de769394`
+
+`TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` failed once, when a `Put` of a name from before the upgrade answered `unconfirmed`. Three copies of the test on two cores failed so in three runs of three.
+
+The cause was [in the outbox](bugs/name-behind-a-search-gets-503.md). That `Put` waited three seconds for work that took up to 1.7 s on a quiet machine. The test is unchanged.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -223,6 +224,29 @@ func TestASearchThatNeverEndsHoldsUpOnlyItsOwnNameAndOnlyUntilLevel5(t *testing.
 	})
 }
 
+func TestANameThatWaitsBehindAnothersSearchIsCancelling(t *testing.T) {
+	onAnOldLog(t, func(s *shop, _ *oldFolder) {
+		names := []outbox.Name{namedNow("first"), namedNow("second")}
+		s.cfg.Cluster.Transports = []client.Transport{slowSearch{s.cfg.Cluster.Transports[0], 1200 * time.Millisecond}}
+		s.log.Upgrade()
+		s.log.Raise()
+		time.Sleep(time.Second)
+		replica := s.another()
+		replica.wantPaid()
+		var first sync.WaitGroup
+		defer first.Wait()
+		first.Go(func() { _, _ = replica.Put(names[0], []byte("first")) })
+		time.Sleep(500 * time.Millisecond)
+		if got, err := replica.Put(names[1], []byte("second")); err != nil || got.State != outbox.Cancelling {
+			s.t.Fatalf("it says %+v, %v", got, err)
+		}
+		time.Sleep(time.Minute)
+		if wantRefusal(s.t, api.TooOld)(replica.Put(names[1], []byte("second"))); len(s.log.Records()) != 2 {
+			s.t.Fatalf("the log holds %+v", s.log.Records())
+		}
+	})
+}
+
 func TestALongLogHoldsUpNoLaterTransferOnceTheFlagIsGone(t *testing.T) {
 	onAnOldLog(t, func(s *shop, _ *oldFolder) {
 		s.cfg.Cluster.Transports = []client.Transport{endlessSearch{s.cfg.Cluster.Transports[0]}}
@@ -244,7 +268,7 @@ func TestALongLogHoldsUpNoLaterTransferOnceTheFlagIsGone(t *testing.T) {
 
 func TestAFastClockHoldsTransfersUpOnlyBrieflyOnALongLog(t *testing.T) {
 	onAnOldLog(t, func(s *shop, _ *oldFolder) {
-		s.cfg.Cluster.Transports = []client.Transport{slowSearch{s.cfg.Cluster.Transports[0]}}
+		s.cfg.Cluster.Transports = []client.Transport{slowSearch{s.cfg.Cluster.Transports[0], 5 * time.Second}}
 		s.log.Upgrade()
 		time.Sleep(time.Second)
 		replica := s.another()
@@ -255,11 +279,14 @@ func TestAFastClockHoldsTransfersUpOnlyBrieflyOnALongLog(t *testing.T) {
 	})
 }
 
-// slowSearch is a log that takes five seconds to search.
-type slowSearch struct{ client.Transport }
+// slowSearch is a log that takes a while to search.
+type slowSearch struct {
+	client.Transport
+	takes time.Duration
+}
 
 func (s slowSearch) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
-	if request.LaterFrom != 0 && !pause.For(ctx, 5*time.Second) {
+	if request.LaterFrom != 0 && !pause.For(ctx, s.takes) {
 		return api.Record{}, 0, ctx.Err()
 	}
 	return s.Transport.LookupOwn(ctx, request)

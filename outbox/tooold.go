@@ -61,8 +61,10 @@ func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
 	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
 	defer giveUp()
 	switch transfer, err = o.Wait(ctx, name); {
-	case err != nil || transfer.State == TooOld, transfer.State.Pending() && o.sender.slowSearch.stands.Load():
+	case err != nil || transfer.State == TooOld:
 		return transfer, err
+	case transfer.State.Pending() && (o.store.summary().Upgrade.bars(name) || o.sender.slowSearch.stands.Load()):
+		return transfer, nil // its void is behind searches for old IDs, which can take longer than this on a healthy log
 	case transfer.State.Pending():
 		return transfer, api.Errorf(Unconfirmed, "reference %q is too old for this outbox to send, but another could until the log has taken its void", name.Reference)
 	}
