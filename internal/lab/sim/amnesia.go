@@ -24,6 +24,8 @@ type life struct {
 	// spoiled is set once its data has been destroyed, and traceless if the folder
 	// alone may not show that.
 	spoiled, traceless bool
+	// lostThrough is the last entry of its oldest files, if it was proved without them. A proof does not bring them back.
+	lostThrough uint64
 	// retiring is a process that has begun to give the ID up, which its folder may not yet show.
 	retiring *process
 }
@@ -91,6 +93,9 @@ func (p *process) checkProof(pulse *wire.Pulse) {
 			p.failf("%s is proved with a log that ends at %v, and it once held %v", p, endOf(pulse), forgotten.log)
 		}
 		p.reach(madeUpFor)
+	}
+	if p.past.lostFile {
+		p.life.lostThrough = pulse.Base.GetIndex()
 	}
 	p.life.spoiled, p.life.forgotten, p.life.promised = false, nil, promises{}
 }

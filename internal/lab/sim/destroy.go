@@ -79,6 +79,9 @@ func (m *machine) identity() (id, commit uint64) {
 	if life == nil || life.spoiled || life.forgotten != nil || life.retiring != nil && life.retiring == m.process {
 		return 0, 0
 	}
+	if life.lostThrough > m.ledger.state.Cluster().GetTrim().GetIndex() {
+		return 0, 0
+	}
 	if life.traceless && onDisk.Counter < life.promised.counter {
 		return 0, 0 // a start has cut off a flipped byte as a torn tail, and no pulse has shown that yet
 	}

@@ -76,6 +76,23 @@ func TestTwoVotersThatLackTheStartFetchItInTurn(t *testing.T) {
 	})
 }
 
+// The simulation must go on counting it among those that have lost data, or it would destroy more than a minority.
+func TestAProofDoesNotMakeUpForALostOldestFile(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.write(leader, 100)
+		w.pass(6 * time.Second)
+		victim, absent := followers[0], followers[1]
+		absent.kill() // so that the victim cannot be spared, and keeps its Raft ID
+		victim.loseOldest("log-first-")
+		victim.spoil(true)
+		victim.start()
+		w.pass(2 * time.Second)
+		if !victim.proved || w.canSpare(absent) {
+			w.failf("%s is proved: %t, and %s may lose its data too: %t", victim, victim.proved, absent, w.canSpare(absent))
+		}
+	})
+}
+
 func TestALostOldestFileIsNoTrimWhileNoPeerIsHeard(t *testing.T) {
 	for _, also := range [][]string{nil, {"log-first-"}} {
 		t.Run(fmt.Sprint(also), func(t *testing.T) {
