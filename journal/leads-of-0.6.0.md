@@ -10,8 +10,6 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A restore at the same addresses, with a certificate from before its name's return, should stall with no word of that certificate.
 - A forked validator with only its `log-*` files deleted may keep its sealed IDs. Lookups have no end while reads hang. `weir validator add` takes more than 15 voters.
 - Saved reports of outboxes name no epoch, so after a recovery they might hide undone transfers.
-- Seed 916721 of `TestSeeds`, at `a67c1737`, elects no leader in 60 s, and loses nothing. A bare majority needs a voter that lacks its oldest records and stays `recovering`. Whether the code or the simulation is wrong was not traced.
-- A validator that starts during `weir certs renew` can exit on a key that does not match.
 - After a replacement that leaves `regions` unedited, a restore at new addresses should be refused.
 - The reserve can turn a file that has a hard link into live data.
 

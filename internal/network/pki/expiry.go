@@ -25,7 +25,7 @@ func Expiries(v *config.Validator) map[string]time.Time {
 		return pair.value.Leaf.NotAfter
 	}
 	expiries := map[string]time.Time{"peer": expiry(v.PeerTLS.Cert, v.PeerTLS.Key)}
-	if _, err := PeerConfig(v.Name, v.PeerTLS); err != nil && time.Now().Before(expiries["peer"]) {
+	if _, err := peerConfigNow(v.Name, v.PeerTLS); err != nil && time.Now().Before(expiries["peer"]) {
 		expiries["peer"] = time.Time{}
 	}
 	if v.ClientTLS.Cert != "" {

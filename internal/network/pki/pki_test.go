@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/weirlog/weir/internal/config"
@@ -60,6 +61,28 @@ func TestCheckNamesWhatIsWrong(t *testing.T) {
 			t.Errorf("got %v, want %q", err, test.want)
 		}
 	}
+}
+
+func TestAStartWaitsForARenewalsSecondFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca := must(NewAuthority())
+		old, renewed := must(ca.IssuePeer("v1", time.Hour)), must(ca.IssuePeer("v1", time.Hour))
+		v, client := validator(t, ca.Cert, Pair{old.Cert, renewed.Key}), validator(t, ca.Cert, Pair{renewed.Cert, old.Key}).PeerTLS
+		v.ClientTLS.Cert, v.ClientTLS.Key = client.Cert, client.Key
+		began := time.Now()
+		if expires := Expiries(v)["peer"]; !expires.IsZero() || time.Since(began) > 0 {
+			t.Errorf("the metrics got the expiry %v after %v", expires, time.Since(began))
+		}
+		checked := make(chan error, 1)
+		go func() { checked <- Check(v) }()
+		time.Sleep(time.Second + time.Millisecond)
+		put(t, v.PeerTLS.Cert, renewed.Cert)
+		time.Sleep(time.Second)
+		put(t, client.Key, renewed.Key)
+		if err := <-checked; err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestUnusableFilesLeaveTheLastGoodPairInUse(t *testing.T) {

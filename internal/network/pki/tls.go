@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/weirlog/weir/internal/config"
 )
@@ -26,7 +27,7 @@ func Check(v *config.Validator) error {
 // ServerConfig secures a client port. Each handshake uses the files as they
 // are then, so a certificate is renewed with no restart.
 func ServerConfig(certFile, keyFile string) (*tls.Config, error) {
-	pair, err := watch(parsePair, certFile, keyFile)
+	pair, err := awaitPair(func() (*watched[*tls.Certificate], error) { return watch(parsePair, certFile, keyFile) })
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +51,10 @@ func ServerConfig(certFile, keyFile string) (*tls.Config, error) {
 // peer certificate signed by a CA in the bundle; PeerName says whose it is.
 // Each handshake uses the files as they are then.
 func PeerConfig(name string, files config.PeerTLS) (*tls.Config, error) {
+	return awaitPair(func() (*tls.Config, error) { return peerConfigNow(name, files) })
+}
+
+func peerConfigNow(name string, files config.PeerTLS) (*tls.Config, error) {
 	roots, err := watch(parseBundle, files.CA)
 	if err != nil {
 		return nil, err
@@ -87,7 +92,24 @@ func LoadBundle(path string) (*x509.CertPool, error) {
 
 func parsePair(contents [][]byte) (*tls.Certificate, error) {
 	pair, err := tls.X509KeyPair(contents[0], contents[1])
-	return &pair, err
+	if err != nil {
+		return nil, unpairedError{err}
+	}
+	return &pair, nil
+}
+
+// unpairedError is for a certificate and a key that make no pair.
+type unpairedError struct{ error }
+
+// awaitPair gives a renewal time to replace the second of its two files, since a start has no earlier pair to go on with.
+func awaitPair[T any](load func() (T, error)) (T, error) {
+	const patience, every = 2 * time.Second, 20 * time.Millisecond
+	for end := time.Now().Add(patience); ; time.Sleep(every) {
+		loaded, err := load()
+		if !errors.As(err, new(unpairedError)) || time.Now().After(end) {
+			return loaded, err
+		}
+	}
 }
 
 func parsePeerPair(name string, contents [][]byte) (*tls.Certificate, error) {
