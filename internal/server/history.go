@@ -136,8 +136,10 @@ func (v *validator) explainKeyless(trimmed error) error {
 func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPosition uint64) (api.Record, error) {
 	found, err := v.lookupInLog(ctx, gateway, id, minPosition)
 	forgotten, _ := errors.AsType[*api.Error](err)
-	if !found.Trimmed && api.ReasonOf(err) != api.TooOld || !v.readsArchive() {
+	if !found.Trimmed && api.ReasonOf(err) != api.TooOld || !v.archiveServed() {
 		return found, err
+	} else if !v.readsArchive() {
+		return api.Record{}, errKeyElsewhere
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()

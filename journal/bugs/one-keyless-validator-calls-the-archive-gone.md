@@ -12,7 +12,7 @@ A validator answered for the cluster from its own settings.
 
 ## Fix
 
-Validators tell each other whether they have a key. One that has none answers `repairing` if a member may have, so clients of every release ask another. Claims, resumes and the status go by the same knowledge. A lookup there still gives what the live log knows.
+Validators tell each other whether they have a key. One that has none answers `repairing` if a member may have, so clients of every release ask another. Claims, resumes and the status go by the same knowledge. Lookups needed [a later fix](keyless-validator-calls-an-archived-payload-trimmed.md).
 
 ## Test
 
