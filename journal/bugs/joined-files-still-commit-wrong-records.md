@@ -20,7 +20,7 @@ A Ctrl-Z, or CRLF that is misread as UTF-16, is refused in any line.
 
 ## What else was weighed or tried
 
-Plain text with bare LF between two parts in UTF-16 decodes to Gurmukhi or Gujarati among other letters, so it can still pass.
+Plain text with bare LF between two parts in UTF-16 decodes to Gurmukhi or Gujarati among other letters, so it needed [a later fix](plain-lines-inside-utf-16-commit-wrong-records.md).
 
 ## Cost
 

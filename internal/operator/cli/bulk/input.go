@@ -137,10 +137,22 @@ func (f Format) items(r io.Reader, pipe bool) iter.Seq2[item, error] {
 // littleEndian is the mark of UTF-16 as Windows saves it.
 const littleEndian = "\xff\xfe"
 
-// looksAppended reports whether a line of such text has what plain text's CRLF decodes to, or its last LF.
+// looksAppended reports whether a line of such text has what the end of a plain line decodes to. A bare LF gives
+// a Gurmukhi or Gujarati letter, so it counts only at the file's end, or behind four bytes that could be plain text.
 func looksAppended(line []byte, unended bool) bool {
-	last, _ := utf8.DecodeLastRune(line)
-	return unended && last>>8 == '\n' || bytes.ContainsRune(line, '\n'<<8|'\r')
+	isText := func(b rune) bool { return b >= ' ' && b <= 0xff || b == '\t' }
+	var last rune
+	plainBytes := 0
+	for _, last = range string(line) {
+		first, second := last&0xff, last>>8
+		if second == '\n' && (first == '\r' || plainBytes >= 4) {
+			return true
+		}
+		if plainBytes += 2; !isText(second) || !isText(first) && first != '\n' {
+			plainBytes = 0
+		}
+	}
+	return unended && last>>8 == '\n'
 }
 
 // peekBOM returns the byte-order mark with which the input begins, or "". It waits for no byte

@@ -1,12 +1,14 @@
 package bulk
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"unicode/utf16"
 
 	"github.com/google/uuid"
 
@@ -47,6 +49,10 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 		{Lines, "a\x1a", "line 1: " + errCtrlZ.Error()},
 		{Lines, "\xff\xfea\x00\n\x00pay 20\r\npay 30", "1:a | line 2: " + errMixedUTF16.Error()},
 		{Lines, "\xff\xfea\x00\n\x00pay 2\n", "1:a | line 2: " + errMixedUTF16.Error()},
+		{Lines, "\xff\xfea\x00\n\x00pay 2\npay 3\nb\x00\n\x00", "1:a | line 2: " + errMixedUTF16.Error()},
+		{Lines, "\xff\xfepay 20\n30\nb\x00\n\x00", "line 1: " + errMixedUTF16.Error()},
+		{Lines, "\xff\xfe2 caf\xc3\xa9\n\n\x00", "line 1: " + errMixedUTF16.Error()},
+		{Lines, inUTF16("ਪੰਜਾਬ ₹ਪੰਜ\n“ગુજરાત”\n支付上海 ਪੰਜ\n"), "1:ਪੰਜਾਬ ₹ਪੰਜ | 2:“ગુજરાત” | 3:支付上海 ਪੰਜ"},
 		{Whole, "\ufeffa\r\n\r\n", "1:\ufeffa\r\n\r\n"},
 		{Whole, "", errEmpty.Error()},
 		{JSONLines, "{" + id + `, "payload": "", "void": true}` + "\n{" + id + `, "void": true}`, "1:(void) | 2:(void)"},
@@ -77,6 +83,11 @@ func TestInputsAsPeopleSaveThem(t *testing.T) {
 			t.Errorf("%.80q gives %q, want %q", input, got, want)
 		}
 	}
+}
+
+func inUTF16(text string) string {
+	encoded, _ := binary.Append([]byte(littleEndian), binary.LittleEndian, utf16.Encode([]rune(text)))
+	return string(encoded)
 }
 
 func TestBrokenUTF16IsNotChangedSilently(t *testing.T) {
