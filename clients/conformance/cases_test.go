@@ -55,6 +55,7 @@ var cases = []struct {
 	{name: "any endpoint will do", run: failover},
 	{name: "full requests spread over the validators", run: spread},
 	{name: "a tail from the oldest record skips no later trim", cluster: single, run: tailKeepsItsStart},
+	{name: "an open tail holds up no other call", cluster: single, run: tailHoldsUpNothing},
 	{name: "a tail resumes", run: tailResumes},
 	{name: "a tail leaves a validator that is cut off", cluster: cluster.Options{Lab: true}, run: tailCutOff},
 	{name: "a new epoch stops a gateway", cluster: single, run: newEpoch},

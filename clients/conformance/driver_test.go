@@ -52,6 +52,8 @@ type request struct {
 	LogID     api.LogID `json:"log_id,omitzero"`
 	Epoch     uint64    `json:"epoch,omitempty"`
 	TimeoutMS int64     `json:"timeout_ms,omitempty"`
+	// MaxConnections is for a client that has such a limit.
+	MaxConnections int `json:"-"`
 
 	Entries     []entry    `json:"entries,omitempty"`
 	Cursor      api.Cursor `json:"cursor,omitzero"`

@@ -135,7 +135,7 @@ func (d *goDriver) tail(ctx context.Context, r request, answer *response) error 
 
 func (d *goDriver) open(r request) error {
 	config := client.Config{
-		Endpoints: r.Endpoints, Token: r.Token, LogID: r.LogID, Epoch: r.Epoch,
+		Endpoints: r.Endpoints, Token: r.Token, LogID: r.LogID, Epoch: r.Epoch, MaxConnections: r.MaxConnections,
 		Timeout: time.Duration(r.TimeoutMS) * time.Millisecond,
 	}
 	if r.CAFile != "" {

@@ -37,6 +37,18 @@ func shortCallsFailOver(f *fixture) {
 	}
 }
 
+// A worker saves its cursor beside its tail in this way.
+func tailHoldsUpNothing(f *fixture) {
+	tap := f.tap(0, edits{})
+	way := tap.only()
+	way.MaxConnections, way.TimeoutMS = 1, 2*patience.Milliseconds() // so that no quiet tail gives its connection up
+	s := f.open(way)
+	s.want(none, request{Op: opTail, From: 1, Limit: 1, Background: true, DeadlineMS: way.TimeoutMS})
+	f.await("the tail has begun", tap.tailing)
+	written := s.write(transfers(1)...)
+	f.wantRecords(s.want(none, request{Op: opJoin}).Records, written)
+}
+
 // thinLine gives 160 KB a second.
 type thinLine struct{ io.ReadCloser }
 

@@ -16,7 +16,7 @@ A tail has a connection of its own, outside the limit. TypeScript has no such li
 
 ## Test
 
-The script of this name.
+The conformance case "an open tail holds up no other call", and the script of this name.
 
 ## What else was weighed or tried
 
