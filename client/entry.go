@@ -14,7 +14,8 @@ func NewID() api.ID { return uuid.Must(uuid.NewV7()) }
 
 // DeriveID returns the ID of the transfer with this reference, created at this time. Every program,
 // host and outbox derives the same, so none need store it. Another time makes another transfer.
-// The time may be zero if the reference is a UUIDv7 or a ULID, which has one of its own.
+// The time is cut to whole milliseconds. Cut it before you store it too, since a database may round it up.
+// It may be zero if the reference is a UUIDv7 or a ULID, which has one of its own.
 func DeriveID(reference string, created time.Time) (api.ID, error) {
 	return api.DeriveID(reference, created)
 }
