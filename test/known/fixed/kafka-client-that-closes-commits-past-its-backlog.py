@@ -2,9 +2,10 @@
 three seconds, and closes in good order. The group's next member must get the other 55. There is no fault, trim or restore.
 
 With --control the log's last record is of the same partition, so the validator sends no marker. --old runs release 0.5.0.
+With --restart the client assigns its partition, and the validator restarts while it works, so that its next fetch comes on a new connection.
 """
 from lab import *
-from confluent_kafka import Consumer, libversion
+from confluent_kafka import Consumer, TopicPartition, libversion
 
 if "--old" in sys.argv:
     sys.modules["cluster"].WEIR = WEIR_0_5_0
@@ -23,12 +24,17 @@ if "--control" not in sys.argv:
 
 def handle(count):
     client, got = Consumer(settings), []
-    client.subscribe(["weir-2"])
+    client.assign([TopicPartition("weir-2", 0)]) if "--restart" in sys.argv else client.subscribe(["weir-2"])
     while len(got) < count and (message := client.poll(12)):
         need(not message.error(), f"the client got {message.error()}")
         if message.partition() == 0:
             got.append(message.offset())
     time.sleep(3)
+    if "--restart" in sys.argv and count == 5:
+        cluster[0].stop(signal.SIGTERM), cluster[0].start()
+        need(wait(cluster[0].ready, 30), "the validator did not come back")
+        cluster.must("write", "--key", ROOT / "cafe.key", "of the other partition")
+        time.sleep(12)
     client.close()
     return got
 
