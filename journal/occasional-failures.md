@@ -142,3 +142,20 @@ Every job passed, except that two scripts could not be set up.
 `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` failed once, when a `Put` of a name from before the upgrade answered `unconfirmed`. Three copies of the test on two cores failed so in three runs of three.
 
 The cause was [in the outbox](bugs/name-behind-a-search-gets-503.md). That `Put` waited three seconds for work that took up to 1.7 s on a quiet machine. The test is unchanged.
+
+## Live memory in the tenfold flood
+
+A full run at `de769394` saw one validator's live memory grow by 5.6 MB, against a limit of 4.7. It kept no profile, so we profiled every validator at both of the test's moments.
+
+The flood's writes are too large for the rounds, so each connection kept a goroutine and 22 KB of buffers for the three minutes that it may lie idle. The load holds 2,000 connections, and moves them to whichever validator answers late. So a validator had from 1 to 10 MB of them, and any stall between the two moments shifted megabytes for good. Now a connection that has lain idle for two seconds after a single write [moves to the rounds](bugs/idle-connections-keep-their-buffers.md).
+
+| On a crowded host | Most growth | A validator's connections |
+| --- | --- | --- |
+| `a661bcde` | 3.0 MB | 2.8 to 10.7 MB |
+| `de769394`, two runs | 2.3 and 3.9 MB | 1.0 to 7.9 MB |
+| The same, with a follower paused four times for 0.6 s | 7.5 MB | From 3.6 to 8.7 MB there |
+| With the change, and the same pauses | 3.0 MB | From 1.2 to 1.7 MB there |
+
+We take this for the cause, since nothing else in the profiles moved as far. The ingress's table of attempts, which we suspected first, did not show in them. What remains is bounded: the links' buffers and a second workspace for the rounds, which a burst can take.
+
+One other step would fail the test. The third validator's first ID table ends at position 29,127, and the next table and the first filter then take 9 MB. The test's second moment begins near 23,000, and at 25,300 with those pauses. We forced that step by writing 7,700 more at the start, and left it alone, as it is the index's planned growth.

@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -14,9 +16,13 @@ import (
 	"github.com/weirlog/weir/internal/frontend/sockets"
 )
 
+// linger is how long a connection keeps fasthttp's buffers after a single write that the rounds do not serve.
+// One stall makes clients open hundreds of connections, which then lie idle for minutes.
+const linger = 2 * time.Second
+
 // client is one connection. It starts with fasthttp, which gives it a goroutine. It moves to
-// the rounds if it begins with a single write, or after a plain one, and it moves back for
-// any other request.
+// the rounds if it begins with a single write, after a plain one, or once it has lingered
+// after another. It moves back for any other request.
 type client struct {
 	*limits.Conn
 	socket *sockets.Socket // nil if it cannot move
@@ -24,6 +30,8 @@ type client struct {
 	unread []byte
 	// single is whether its last request was one for the rounds, and idle whether that has been answered.
 	single, idle bool
+	// lingers is whether its last request was any single write.
+	lingers bool
 	// broken is whether its last read failed, which fasthttp's errors do not always tell from bad syntax.
 	broken bool
 	// moving is set from when it tells fasthttp that it has ended until fasthttp has let go.
@@ -63,12 +71,20 @@ func (c *client) Read(p []byte) (int, error) {
 		c.moving.Store(true)
 		return 0, io.EOF
 	}
+	lingers := c.idle && c.lingers && c.socket != nil
+	if lingers {
+		_ = c.SetReadDeadline(time.Now().Add(linger)) // the read reports a closed connection
+	}
 	if c.idle && c.socket != nil { // fasthttp starts a request's time only at the end of its first TLS record
 		c.socket.LimitOnceHeard(headerTimeout)
 		defer c.socket.LimitOnceHeard(0)
 	}
 	first := !c.Heard()
 	n, err := c.Conn.Read(p)
+	if lingers && errors.Is(err, os.ErrDeadlineExceeded) && c.socket.Unheard() {
+		c.moving.Store(true)
+		return 0, io.EOF
+	}
 	c.broken = err != nil
 	if first && err == nil && c.socket != nil && !c.Surplus() && bytes.HasPrefix(p[:n], singleWrite) {
 		// In a rush connections come by the thousand, and each would hold its buffers until a commit.
@@ -98,7 +114,7 @@ func (s *Server) onState(nc net.Conn, state fasthttp.ConnState) {
 }
 
 func (s *Server) toRounds(c *client) {
-	c.single = false
+	c.single, c.lingers = false, false
 	switch {
 	case c.socket.Detach() == nil:
 		s.rounds[s.dealt.Add(1)%uint64(len(s.rounds))].add(c)

@@ -28,6 +28,9 @@ import (
 
 const healthCheck = "GET /healthz HTTP/1.1\r\nHost: weir\r\n\r\n"
 
+// largeWrite is a single write that the rounds leave to fasthttp.
+var largeWrite = rawWrite(goodWrite + strings.Repeat(" ", maxPlainBody))
+
 // caller is one connection of a client's.
 type caller struct {
 	net.Conn
@@ -245,6 +248,22 @@ func TestShutdownAnswersTheRoundsWritesAndClosesTheRest(t *testing.T) {
 		t.Errorf("the write got %d %v", a.status, a.header)
 	}
 	check(t, <-stopped)
+}
+
+func TestAConnectionThatLiesIdleAfterALargeWriteGivesUpItsBuffers(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d *testServer) {
+		t.Parallel()
+		c := d.call()
+		for range 2 {
+			if c.send(largeWrite); c.next().status != http.StatusOK {
+				t.Fatal("a large write was not taken")
+			}
+			servicetest.Eventually(t, "fasthttp to let go", func() bool { return d.http.GetCurrentConcurrency() == 0 })
+		}
+		if c.send(healthCheck); c.next().status != http.StatusOK {
+			t.Error("the idle connection was closed")
+		}
+	})
 }
 
 func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {

@@ -223,7 +223,7 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 		ctx.Response.Header.Set(fasthttp.HeaderCacheControl, "no-store")
 	}
 	r := s.find(ctx.Path())
-	conn(ctx).single = false
+	conn(ctx).single, conn(ctx).lingers = false, false
 	surplus := conn(ctx).Surplus()
 	if surplus {
 		ctx.SetConnectionClose()

@@ -57,7 +57,7 @@ func TestTheRoundsReadATLSRecordThatComesInParts(t *testing.T) {
 
 // Such a record yields no plain text, with which the time for a request would begin.
 func TestATLSRecordThatNeverEndsIsCutOffOnAUsedConnection(t *testing.T) {
-	for name, first := range map[string]string{"in the rounds": rawWrite(goodWrite), "with fasthttp": healthCheck} {
+	for name, first := range map[string]string{"in the rounds": rawWrite(goodWrite), "with fasthttp": healthCheck, "lingering": largeWrite} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := openSecured(t, config.Limits{})

@@ -98,7 +98,8 @@ func (w *workspace) receive(c *client) (text []byte, err error) {
 		text = text[:len(text)+n]
 	}
 	w.text = w.text[:len(w.text)+len(text)]
-	c.wasteful = c.wasteful || len(text) > earlier && c.socket.TurnBytes() > len(text)-earlier+mostFraming
+	// Once the text is full, TLS holds the rest of a large request, which is no waste.
+	c.wasteful = c.wasteful || len(text) > earlier && len(text) < maxHeaderBytes && c.socket.TurnBytes() > len(text)-earlier+mostFraming
 	return text, err
 }
 

@@ -60,6 +60,7 @@ func (s *Server) write(ctx *fasthttp.RequestCtx) error {
 	answerResult(ctx, &x.batch.Results[0])
 	c := conn(ctx)
 	s.learn(c, x.batch.Results)
+	c.lingers = true
 	c.single = isPlainWrite(&ctx.Request.Header) && (x.batch.Results[0].Outcome != api.Invalid || c.Standing.Suspect()) && // only the rounds pace those
 		len(ctx.Response.Header.Peek(api.HeaderOutboxError)) == 0
 	return nil

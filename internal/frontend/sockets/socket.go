@@ -134,11 +134,17 @@ func (s *Socket) TurnBytes() int { return s.turnBytes }
 // to some time after them. Zero undoes that.
 func (s *Socket) LimitOnceHeard(patience time.Duration) { s.patience = patience }
 
+// Unheard reports that no bytes have come since LimitOnceHeard set a limit.
+func (s *Socket) Unheard() bool { return s.patience > 0 }
+
 func (s *Socket) Read(p []byte) (int, error) {
 	if s.attached != nil {
 		n, err := s.attached.Read(p)
 		if n > 0 && err == nil && s.patience > 0 {
 			err, s.patience = s.attached.SetReadDeadline(time.Now().Add(s.patience)), 0
+		}
+		if s.Unheard() && errors.Is(err, os.ErrDeadlineExceeded) {
+			err = os.ErrDeadlineExceeded // TLS carries on after this, but not after the PathError that a file wraps it in
 		}
 		return n, err
 	}
