@@ -23,7 +23,7 @@ func (v *validator) awaitArchived(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveWait)
 	defer cancel()
 	for ; ok; ok = pause.For(ctx, lookAtArchiveEvery/10) {
-		if cluster := v.node.State.Cluster(); cluster.Archive == nil || state.Archived(cluster).GetIndex() >= commanded &&
+		if cluster := v.node.State.Cluster(); cluster.Archive == nil || state.Witnessed(cluster).GetIndex() >= commanded &&
 			cluster.Archive.Problem.GetReason() != string(api.ArchiveNotShared) {
 			return nil
 		}
