@@ -48,6 +48,8 @@ type content struct {
 	manifest *Manifest
 	list     []Ref
 	excerpt  *reader.Excerpt
+	idList   []idObject
+	idPieces [][]byte
 }
 
 // weight is about the memory that an object takes once it is opened.
@@ -98,7 +100,7 @@ func (c *cache) start(epoch uint64, ref Ref, ahead bool, load func() (content, e
 		loaded, err := load()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		o.content, o.err, o.spent, o.loadedAt = loaded, err, loaded.excerpt == nil, time.Now()
+		o.content, o.err, o.spent, o.loadedAt = loaded, err, loaded.excerpt == nil && loaded.idPieces == nil, time.Now()
 		if o.usedAt = o.loadedAt; err != nil {
 			c.objects = slices.DeleteFunc(c.objects, func(other *cached) bool { return other == o })
 		}

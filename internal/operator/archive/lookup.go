@@ -68,14 +68,14 @@ func (h *History) Search(ctx context.Context, gateway string, id api.ID, end uin
 	if found.Position != 0 || s.start == 0 {
 		return found, nil
 	}
-	if found, err = h.searchFirstIDs(ctx, gateway, id, s.start, objects-s.objects); ctx.Err() != nil {
+	if found, err = h.searchFirstIDs(ctx, gateway, id, s.start, objects-s.objects, &s.ids); ctx.Err() != nil {
 		h.searches.keep(key, s)
 	}
 	return found, err
 }
 
 // searchFirstIDs looks among the IDs of the records before the position start.
-func (h *History) searchFirstIDs(ctx context.Context, gateway string, id api.ID, start uint64, objects int) (found api.Record, err error) {
+func (h *History) searchFirstIDs(ctx context.Context, gateway string, id api.ID, start uint64, objects int, at *searchedIDs) (found api.Record, err error) {
 	cluster := h.State.Cluster()
 	number, err := reader.NumberOf(&h.State.Gateways, gateway)
 	if err != nil {
@@ -85,30 +85,51 @@ func (h *History) searchFirstIDs(ctx context.Context, gateway string, id api.ID,
 	if err != nil {
 		return found, err
 	}
-	b, err := h.Bucket()
-	if err != nil {
-		return found, err
-	}
-	a := &Archive{Manifest: m, store: store{b}, identities: h.Identities}
-	list, err := a.idObjects(ctx, m.FirstIDs)
-	if err != nil {
-		return found, err
-	}
 	unknown := &api.Error{Reason: api.TooOld, FirstPosition: start, Message: fmt.Sprintf(
 		"the archive or backup cannot tell whether this write has committed; if it has, it was before position %d, and may be in an older one", start)}
-	if m.FirstIDs == nil || len(list) > objects {
+	if m.FirstIDs == nil {
 		return found, unknown
 	}
+	list, err := h.cache.get(ctx, cluster.Epoch, Ref{Object: m.FirstIDs.List}, h.load(func(ctx context.Context, s store) (c content, err error) {
+		c.idList, err = s.idObjects(ctx, m.FirstIDs)
+		return c, err
+	}))
+	if err != nil {
+		return found, err
+	} else if len(list.idList) > objects {
+		return found, unknown
+	}
+	if at.list != list.name {
+		*at = searchedIDs{list: list.name}
+	}
 	search := ids.NewPieceSearch([32]byte(cluster.IndexKey), record.Key{Gateway: number, ID: id})
-	for _, o := range list {
-		if err := h.download(ctx, o.Object, func() error { return a.eachPiece(ctx, o.Object, search.Read) }); err != nil {
+	for _, o := range list.idList[at.passed:] {
+		object, err := h.cache.get(ctx, cluster.Epoch, Ref{Object: o.Object}, h.loadIDs(m, o.Object))
+		if err != nil {
 			return found, err
-		} else if search.Position != 0 {
+		}
+		for _, piece := range object.idPieces {
+			if err := search.Read(piece); err != nil {
+				return found, err
+			}
+		}
+		if search.Position != 0 {
 			return api.Record{Position: search.Position, Gateway: gateway, ID: id, Void: search.Void, Trimmed: true}, nil
 		}
+		at.passed, at.forgotten = at.passed+1, at.forgotten || search.Forgotten != 0
 	}
-	if search.Forgotten != 0 {
+	if at.forgotten {
 		return found, unknown
 	}
 	return found, nil
+}
+
+func (h *History) loadIDs(m *Manifest, o Object) func() (content, error) {
+	return h.load(func(ctx context.Context, s store) (c content, err error) {
+		a := &Archive{Manifest: m, store: s, identities: h.Identities}
+		err = h.download(ctx, o, func() error {
+			return a.eachPiece(ctx, o, func(piece []byte) error { c.idPieces = append(c.idPieces, piece); return nil })
+		})
+		return c, err
+	})
 }

@@ -7,11 +7,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 func TestALookupKnowsAllThatTheIDsBeforeTheFirstRecordDo(t *testing.T) {
@@ -78,4 +80,49 @@ func TestARepeatedSearchNeedsNoEarlierObjectAgain(t *testing.T) {
 			t.Fatalf("the objects were asked for %v times", counts)
 		}
 	})
+}
+
+// slowIDs takes four seconds for each object of IDs, and counts them.
+type slowIDs struct {
+	*memory
+	reads *atomic.Int64
+}
+
+func (b slowIDs) Get(ctx context.Context, name string, w io.Writer) error {
+	if strings.HasPrefix(name, "ids/") {
+		if b.reads.Add(1); !pause.For(ctx, 4*time.Second) {
+			return ctx.Err()
+		}
+	}
+	return b.memory.Get(ctx, name, w)
+}
+
+func TestARepeatedSearchGetsThroughTheIDsBeforeTheFirstRecord(t *testing.T) {
+	for seed := range uint64(2) { // of which one forgets IDs
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, seed)
+			for range 4 {
+				w.write(8)
+				w.trim()
+			}
+			w.setArchive(key)
+			w.grow(1)
+			for _, r := range []int{0, int(w.trimmed()) - 1} {
+				id, b := w.history[r].ID, slowIDs{w.bucket, new(atomic.Int64)}
+				want, wantErr := w.historyIn(b).Search(t.Context(), "shop", id, w.last()+1, 100)
+				h, objects := w.historyIn(b), b.reads.Swap(0)
+				found, err := api.Record{}, context.DeadlineExceeded
+				for tries := 2 * objects; tries > 0 && errors.Is(err, context.DeadlineExceeded); tries-- {
+					ctx, cancel := context.WithTimeout(t.Context(), 2700*time.Millisecond)
+					found, err = h.Search(ctx, "shop", id, w.last()+1, 100)
+					cancel()
+					time.Sleep(20 * time.Second) // so the memory keeps only the last object
+				}
+				if found.Position != want.Position || api.ReasonOf(err) != api.ReasonOf(wantErr) || errors.Is(err, context.DeadlineExceeded) || b.reads.Load() != objects {
+					t.Errorf("got position %d and %v in %d reads, want %d and %v in %d", found.Position, err, b.reads.Load(), want.Position, wantErr, objects)
+				}
+			}
+			time.Sleep(time.Minute) // for the cache to empty
+		})
+	}
 }

@@ -22,6 +22,14 @@ type searched struct {
 	// It has opened so many objects, and last is the name of the latest.
 	objects int
 	last    string
+	ids     searchedIDs
+}
+
+// searchedIDs is how many objects of a list of IDs a search has passed, and whether a limit in them covers its ID.
+type searchedIDs struct {
+	list      string
+	passed    int
+	forgotten bool
 }
 
 // unfinished keeps the searches that were cut short, so that a repeat needs none of their objects again. The zero value is ready.
