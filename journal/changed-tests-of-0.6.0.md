@@ -6,7 +6,7 @@ A model that had not written the changes judged them. It read each change to an 
 
 | Test | What it lost | What would make it strict |
 | --- | --- | --- |
-| `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` | It forbade any search of the log. The fix needs one, but that is no reason to have no bound. It gained a check that the paid name has no void. | Bound the searches of the repeat. Those before it are forbidden again. |
+| `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` | It forbade any search of the log. The fix needs one, but that is no reason to have no bound. It gained a check that the paid name has no void. | It is mended. The repeat may search twice, and searches before it are forbidden again. |
 
 Two more were looser, and have been mended. Nine fixed scripts passed through `need_pace` if the cluster was slow, and now use `need`. `clustertest.Vouch` gave `--drop-archived` for every caller, and now only `Fork` does.
 

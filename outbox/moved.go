@@ -76,7 +76,8 @@ func (r *reported) encode() []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-// keepSources saves the time of each report, without holding that report up.
+// keepSources saves the time of each report, without holding that report up. It can skip none,
+// since a withdrawal has no effect if a later report was made, and a kill may follow any.
 func (s *sender) keepSources(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {

@@ -321,6 +321,9 @@ func TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne(t *testing.T) {
 		if s.wantPaid("first", "waiting"); len(s.log.Records()) != 2 {
 			s.t.Errorf("the log holds a void for a paid transfer: %+v", s.log.Records())
 		}
+		if searches := s.log.Searches.Load(); searches > 2 { // the last screening for old outboxes, and the search for its payment
+			s.t.Errorf("the repeat searched the log %d times", searches)
+		}
 	})
 }
 

@@ -23,15 +23,14 @@ func (s *sender) watchLog(ctx context.Context) {
 			s.health.noteContact(err)
 		}
 		if skipped++; founded && (skipped >= busyChecks || s.store.summary().Waiting == 0) {
-			if skipped, err = 0, s.checkIn(ctx); err == nil {
-				s.noteLevel(info)
-				s.withdrawFormerReports(ctx)
-			}
+			skipped, err = 0, s.checkIn(ctx)
 		}
 		if epoch := s.store.summary().Epoch; endsEpoch(err) || founded && epoch != 0 && epoch != info.Epoch {
 			pause.Wake(s.newEpoch)
 		} else if founded {
-			s.noteLevel(info)
+			if s.noteLevel(info); skipped == 0 && err == nil { // it has just reported
+				s.withdrawFormerReports(ctx)
+			}
 			old.run(ctx, info.Epoch)
 		}
 		every := s.cfg.CheckEvery
