@@ -36,7 +36,7 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Clients and outboxes
 
-- Below level 5, a 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped. An untrue `--old-outboxes-stopped` can still get a prompt repeat paid twice.
+- Below level 5, a 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped.
 - A brief restart begins an outbox's turn for voids again. If a folder has paid out of order and is then started as ordered, its payments wait behind an unpaid transfer after a restore, and the void of a `too_old` name can overtake them.
 - An outbox that wakes on a folder without locks can remove a needless file that it had listed before, which stops its successor once.
 - One balancer that leads to two live clusters may move a writer back to the old epoch. One dead address keeps a writer from following a restore that was given up.

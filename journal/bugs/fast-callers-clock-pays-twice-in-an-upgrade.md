@@ -20,12 +20,8 @@ A transfer that arrives over 10 s before its time shows the wrong clock. The out
 
 ## What else was weighed or tried
 
-A repeat that arrives after its own date looks exactly like a new sale with an equal payload. Comparing every name would strand such sales, and delay every gateway, in upgrades where no clock is wrong. So that form stays open: `test/known/bugs/late-repeat-from-a-fast-clock-pays-twice.py`. Refusing times that are ahead would stop callers that work today.
+A repeat that arrives after its own date looks exactly like a new sale with an equal payload. Comparing every name would strand such sales, and delay every gateway, in upgrades where no clock is wrong. So [that form stays open](late-repeat-from-a-fast-clock-pays-twice.md). Refusing times that are ahead would stop callers that work today.
 
 ## Cost
 
 A gateway with a wrong clock waits up to 20 s once, and for a day a new sale with an old payload is `too_old`.
-
-## Why the late repeat stays open
-
-A new replica sees the same requests and the same log in two cases: a repeat from a fast clock, and a new sale from a right clock with an earlier sale's payload. An old ID says nothing of its reference, and an old row nothing of its caller's time, so no folder can bar the derived ID either. Turning both down would make a caller who keeps the manual's rule find that payload in the log, and drop an unpaid sale. The promise assumes that a transfer is dated before the upgrade that follows it.

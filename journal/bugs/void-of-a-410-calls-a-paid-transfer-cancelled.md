@@ -26,8 +26,4 @@ The search cannot tell if the records are trimmed, if it passes 64 payments or 3
 
 ## Cost
 
-One search for each such name. In the cases above, the 410 has no record behind it. A replica of 0.5.0 can still say `cancelled` of a transfer that waited in a third folder during the search, and is paid under its old ID afterwards: `test/known/bugs/old-backlog-is-paid-after-its-void.py`.
-
-## Why the old backlog stays open
-
-The void is all that keeps an earlier replica from paying after the 410, and a stopped folder cannot be asked what it holds. That folder does not know the name's time, so it cannot see the void. Only validators could correct 0.5.0, by answering `too_old` to its lookup of such a void. But its lookup is the same as that of any program which has cancelled a write, and those are promised the void.
+One search for each such name. In the cases above, the 410 has no record behind it. A replica of 0.5.0 can still say `cancelled` of a transfer that waited in a third folder during the search, and is paid under its old ID afterwards. [That stays open.](old-backlog-is-paid-after-its-void.md)
