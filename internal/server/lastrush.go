@@ -22,8 +22,8 @@ const (
 	rushChange = 2
 )
 
-// readRush returns nil unless the validator stopped in a rush. The figures are only a first guess, so damage is no error.
-func readRush(folder disk.FS) *wire.Grant {
+// ReadRush returns nil unless the validator stopped in a rush. The figures are only a first guess, so damage is no error.
+func ReadRush(folder disk.FS) *wire.Grant {
 	var grant wire.Grant
 	if data, err := disk.ReadChecked(folder, rushFile); err != nil || proto.Unmarshal(data, &grant) != nil {
 		return nil

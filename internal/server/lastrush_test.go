@@ -23,17 +23,17 @@ func TestTheFolderHoldsARushsFiguresUntilItEnds(t *testing.T) {
 		{"a lull", &wire.Grant{FairRate: 90_000, Lull: true}, 500},
 		{"its end", &wire.Grant{}, 0},
 	} {
-		if keeper.follow(step.grant); readRush(folder).GetFairRate() != step.want {
-			t.Fatalf("after %s the folder holds %v, want a fair rate of %v", step.name, readRush(folder), step.want)
+		if keeper.follow(step.grant); ReadRush(folder).GetFairRate() != step.want {
+			t.Fatalf("after %s the folder holds %v, want a fair rate of %v", step.name, ReadRush(folder), step.want)
 		}
 	}
 
 	keeper.follow(&wire.Grant{FairRate: 500})
 	restarted := rushKeeper{folder: folder}
-	if restarted.follow(&wire.Grant{}); readRush(folder) != nil {
+	if restarted.follow(&wire.Grant{}); ReadRush(folder) != nil {
 		t.Error("a rush that ended while the validator was down is still in its folder")
 	}
-	if err := disk.WriteChecked(folder, rushFile, []byte{0xff}); err != nil || readRush(folder) != nil {
-		t.Errorf("rubbish gave %v and %v", readRush(folder), err)
+	if err := disk.WriteChecked(folder, rushFile, []byte{0xff}); err != nil || ReadRush(folder) != nil {
+		t.Errorf("rubbish gave %v and %v", ReadRush(folder), err)
 	}
 }

@@ -111,7 +111,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 			return err
 		}
 	}
-	options.LastRush = readRush(dir)
+	options.LastRush = ReadRush(dir)
 	if l.node, err = node.Open(options); err != nil {
 		return err
 	}

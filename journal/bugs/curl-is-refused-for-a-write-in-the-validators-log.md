@@ -30,4 +30,4 @@ A hidden resend that reaches another validator, or one that has restarted, looks
 
 ## Cost
 
-A hash and a map entry for each accepted write, and two looks at a map for each refusal. The maps hold about 130,000 writes at most, beside the backlog. A gateway's own quick retry can now get `unknown` where it got a refusal.
+A hash and a map entry for each accepted write, and two looks at a map for each refusal. In a profile of `loop-limit` on a crowded host, the maps took 8% of the validators' CPU, nearly all in cache misses under the ingress's lock. The maps hold about 130,000 writes at most, beside the backlog. A gateway's own quick retry can now get `unknown` where it got a refusal.
