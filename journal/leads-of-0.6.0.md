@@ -8,10 +8,11 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A full follower learns a new horizon only with a newer trim. Hung reads stop upkeep, and so a trim's answer.
 - Two more bytes in a validator's saved identity made `TestOnEquallySlowDisksTheLeaderStays` blame a healthy disk in its first seed, though 120 seeds pass without them. `TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt` exceeds its 7 s in some further seeds.
 - A restore at the same addresses, with a certificate from before its name's return, should stall with no word of that certificate.
-- A forked validator with only its `log-*` files deleted may keep its sealed IDs. Lookups have no end while reads hang. `weir validator add` takes more than 15 voters.
+- A forked validator with only its `log-*` files deleted may keep its sealed IDs. Lookups have no end while reads hang.
 - Saved reports of outboxes name no epoch, so after a recovery they might hide undone transfers.
 - After a replacement that leaves `regions` unedited, a restore at new addresses should be refused.
 - The reserve can turn a file that has a hard link into live data.
+- Nothing enforces the README's 15 validators, and the real limit is 32 members. That showed no harm: 18 voters went on without eight of them, and then had equal logs.
 
 ## Overload
 

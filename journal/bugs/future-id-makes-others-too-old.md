@@ -20,12 +20,8 @@ No limit passes the horizon's date. A tombstone that was made ahead with such a 
 
 ## What else was weighed or tried
 
-A sealed ID has no date of commit, so one whose date lies between its commit and its trim still raises the limit. That hits only an ID that has waited for longer than `--remember-ids`. Telling them apart needs a new format for sealed IDs, in backups and archives too, and was not tried: `test/known/bugs/sealed-future-id-makes-a-backlog-too-old.py`.
+A sealed ID has no date of commit, so one whose date lies between its commit and its trim still raises the limit. That hits only an ID that has waited for longer than `--remember-ids`. [That part is open](sealed-future-id-makes-a-backlog-too-old.md).
 
 ## Cost
 
 Such an ID is kept until a later merge.
-
-## Why the sealed ID stays open
-
-An honest write of the same date would raise the limit as far, and the answer is safe. Without a date in each sealed ID, the only rule left is to keep every ID that is dated after the previous horizon, which is nearly all of them. Backlogs of gateways with several outboxes are now [spared](horizon-passes-a-reported-backlog.md).

@@ -14,7 +14,7 @@ The limit for lost IDs came from the date of the next intact batch, and so cover
 
 The manifest's summaries of times outlive the records, so the limit now reaches the latest time in a lost ID. For a backup of the old format the watermarks do the same. The salvage prints that time.
 
-**A part remains,** in `salvage-cannot-bar-an-id-of-the-future`. A limit bars every lower ID too, so one for an ID of next year would stop all gateways until then. No limit goes over ten minutes past the salvage. If an ID is dated later, or the times are unknown, the salvage needs `--accept-doubles`, and says that some could commit twice. A full fix needs a tombstone that bars a range, which is a new stored format that we did not try.
+**[A part remains](salvage-cannot-bar-an-id-of-the-future.md).** A limit bars every lower ID too, so one for an ID of next year would stop all gateways until then. No limit goes over ten minutes past the salvage. If an ID is dated later, or the times are unknown, the salvage needs `--accept-doubles`, and says that some could commit twice.
 
 ## Test
 
@@ -23,7 +23,3 @@ The manifest's summaries of times outlive the records, so the limit now reaches 
 ## Cost
 
 The summaries name no gateway. So one lost ID that is dated ahead makes every gateway's unsent or undone IDs up to that time `too_old`.
-
-## Why a range would not do
-
-Once its date has come, the retry of a lost ID looks like any gateway's new write. For a clock that was a day fast, the range is the whole next day, and barring it stops every gateway for that day. Barring it only while its IDs are ahead would make `too_old` untrue later. A fix needs the backup to keep such IDs twice, or to name their gateways, which is a new format and cannot help backups that exist.
