@@ -180,6 +180,18 @@ func TestADeadSessionLeavesOnlyForwardedWritesInDoubt(t *testing.T) {
 	}
 }
 
+func TestOnlyARemovalEndsWhatIsUnresolvedWithoutALeader(t *testing.T) {
+	r := newRig(t, 10)
+	r.write(nil)
+	r.advance(0)
+	if r.Advance(r.now, Situation{}); r.Status().Unresolved != 1 {
+		t.Errorf("with no leader, got %+v", r.Status())
+	}
+	if r.Advance(r.now, Situation{Removed: true}); r.Status().Unresolved != 0 {
+		t.Errorf("once removed, got %+v", r.Status())
+	}
+}
+
 func TestWhatAnEarlierSessionLeftCountsAgainstTheCeiling(t *testing.T) {
 	r := newRig(t, 5)
 	r.grant.Carried = &wire.Amount{Writes: 5}

@@ -26,6 +26,8 @@ type Situation struct {
 	Behind bool
 	// Refusing stops new writes, though the session goes on.
 	Refusing bool
+	// Removed is set once the cluster no longer lists the validator.
+	Removed bool
 	// Timeout is the election timeout, which suits the nearest majority. RoundTrip is the
 	// distance to the leader, which may be far greater.
 	Timeout, RoundTrip time.Duration
@@ -61,6 +63,9 @@ func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) 
 		s = nil
 	}
 	if s == nil {
+		if situation.Removed { // no leader will ever say what is left, and the others have its part of the bound
+			in.unresolved = record.Amount{}
+		}
 		in.askForSession(now, situation)
 		return time.Time{}
 	}

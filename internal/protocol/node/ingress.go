@@ -29,7 +29,7 @@ func (n *Node) situation() ingress.Situation {
 	situation := ingress.Situation{
 		Leader: leader, Reason: api.NoLeader, Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTripTo(leader.Name),
 		Behind: n.progress.behind(n.applied.Index), Refusing: !n.stopping.IsZero() || n.congestion.Congested(),
-		Scope: n.scope, Senders: n.outboxes.Senders(n.tickedAt),
+		Scope: n.scope, Senders: n.outboxes.Senders(n.tickedAt), Removed: n.Removed(),
 	}
 	if !n.running() || n.Unproved() || n.identity.wantsIn || n.congestion.Congested() {
 		situation.Reason = api.CatchingUp
