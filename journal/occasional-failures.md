@@ -159,3 +159,9 @@ The flood's writes are too large for the rounds, so each connection kept a gorou
 We take this for the cause, since nothing else in the profiles moved as far. The ingress's table of attempts, which we suspected first, did not show in them. What remains is bounded: the links' buffers and a second workspace for the rounds, which a burst can take.
 
 One other step would fail the test. The third validator's first ID table ends at position 29,127, and the next table and the first filter then take 9 MB. The test's second moment begins near 23,000, and at 25,300 with those pauses. We forced that step by writing 7,700 more at the start, and left it alone, as it is the index's planned growth.
+
+## A repeat at a validator that is cut off
+
+One quick black-box run broke "a validator out of service says so". A gateway had retried a write at the cut-off validator that still held it, in the fault's last second, and got `unknown` within a millisecond. That is [the documented answer](bugs/curl-is-refused-for-a-write-in-the-validators-log.md), and the check was older than it. The check now takes that answer only if it comes at once, names the validator as the scope, and follows an attempt that this validator may hold. Three planted violations cover it.
+
+The same run, on a host with four times as much work as cores, also missed the shares (2.01 times, against 2) and served 97% of the light gateways.

@@ -14,11 +14,20 @@ func checkOut(f *facts, v *verdict) {
 			v.expect(ready.HTTP == http.StatusServiceUnavailable, func() string { return fmt.Sprintf("/readyz (%v) during %q", ready, fault.Name) })
 			for _, t := range f.tries {
 				if t.req.Node == ready.Node && late.holds(t.req.Start) && t.Flaw == "" && t.req.HTTP != 0 && !t.needNotNameOutage() {
-					v.expect(t.Outcome == refused && t.Scope == "validator", func() string { return fmt.Sprintf("%v during %q", t, fault.Name) })
+					turnedAway := t.Outcome == refused || f.turnedAwayInDoubt(t)
+					v.expect(turnedAway && t.Scope == "validator", func() string { return fmt.Sprintf("%v during %q", t, fault.Name) })
 				}
 			}
 		}
 	}
+}
+
+// turnedAwayInDoubt reports an unknown outcome that stands for a refusal. It comes at once, from
+// a validator that may still hold an earlier attempt at the same write.
+func (f *facts) turnedAwayInDoubt(t try) bool {
+	return t.Outcome == unknown && t.Reason == "timed_out" && t.req.length() <= promptProbe && slices.ContainsFunc(f.byKey[t.key], func(earlier try) bool {
+		return earlier.req.Start < t.req.Start && earlier.live() && (earlier.req.Node == t.req.Node || f.proxied(earlier.req.call))
+	})
 }
 
 // checkStrays allows another reason from a validator that has no log yet, and so no epoch.

@@ -26,6 +26,7 @@ const (
 	reqFollowing
 	reqOtherEpoch
 	reqOut
+	reqInDoubt
 	reqDated
 	reqTooOld
 	reqBehind
@@ -97,6 +98,7 @@ func soundHistory() *history {
 			reqFollowing:  inOrder(order{Sequence: "s", Offset: 1}, sent(answered(9101, 9110, 200), classOrdered, "j", 112, result{Outcome: committed, Position: 7})),
 			reqOtherEpoch: inOrder(order{Epoch: 2}, sent(answered(9200, 9201, 200), classOrdered, "k", 113, result{Outcome: refused, Reason: "wrong_epoch", RetryAfterMS: 50})),
 			reqOut:        sent(answered(3500, 3501, 503), classLight, "l", 114, result{Outcome: refused, Reason: "no_leader", RetryAfterMS: 50, Scope: "validator"}),
+			reqInDoubt:    sent(answered(3510, 3511, 504), classLight, "f", 106, result{Outcome: unknown, Reason: "timed_out", RetryAfterMS: 50, Scope: "validator"}),
 
 			reqDated:  sent(answered(50, 60, 504), classMischief, laterID, 116, result{Outcome: unknown, Reason: "leader_lost"}),
 			reqTooOld: sent(answered(9950, 9960, 410), classMischief, earlierID, 117, result{Outcome: invalid, Reason: tooOld, Position: 1}),
@@ -305,6 +307,9 @@ var alsoPlanted = []struct {
 	{"answers carry their status and hint", "out of order with nothing before it", func(h *history) { h.refuseAsOutOfOrder(reqRefused, 0) }},
 	{"answers carry their status and hint", "an ordered refusal with no hint", func(h *history) { h.answer(reqOtherEpoch).RetryAfterMS = 0 }},
 	{"a validator out of service says so", "it blames the order", func(h *history) { h.refuseAsOutOfOrder(reqOut, 1) }},
+	{"a validator out of service says so", "a first attempt is left unknown", func(h *history) { h.answer(reqOut).result = h.answer(reqInDoubt).result }},
+	{"a validator out of service says so", "a repeat is kept waiting", func(h *history) { h.Requests[reqInDoubt].End = ms(3900) }},
+	{"a validator out of service says so", "a repeat is not told where the trouble is", func(h *history) { h.answer(reqInDoubt).Scope = "" }},
 	{"a request for another log is refused", "so is one for this log", func(h *history) { h.answer(reqOut).Reason = "wrong_log" }},
 	{"a command takes effect once, and in turn", "the repeat gets another answer", func(h *history) { h.Replays[0].Repeat.HTTP = 428 }},
 	{"a command takes effect once, and in turn", "the held one runs", func(h *history) { h.Replays[0].Held.HTTP = 200 }},
