@@ -47,6 +47,7 @@ type member struct {
 	protocols              []kmsg.JoinGroupRequestProtocol
 	session, rebalanceTime time.Duration
 	heard                  time.Time
+	arrived                time.Time // when its first join did
 	assignment             []byte
 	joinBytes              int
 	// joined or synced is set while a request waits. Each has room for the answer.
@@ -104,13 +105,16 @@ func (g *members) hear(now time.Time, id string, instance *string, generation in
 }
 
 // join answers on the channel once the rebalance has every member, unless it returns an error.
-func (g *members) join(now time.Time, r *kmsg.JoinGroupRequest, answer chan<- kmsg.JoinGroupResponse) code {
-	m := &member{id: rand.Text(), instance: r.InstanceID}
+// Joins that have waited for the group come in any order, so a static member is replaced only by one that arrived later.
+func (g *members) join(now, arrived time.Time, r *kmsg.JoinGroupRequest, answer chan<- kmsg.JoinGroupResponse) code {
+	m := &member{id: rand.Text(), instance: r.InstanceID, arrived: arrived}
 	if r.MemberID != "" {
 		var failure code
 		if m, failure = g.find(r.MemberID, r.InstanceID); m == nil {
 			return failure
 		}
+	} else if slices.ContainsFunc(g.all, func(other *member) bool { return other.isInstance(m.instance) && other.arrived.After(arrived) }) {
+		return fencedInstanceID
 	} else if len(g.all) >= maxMembers {
 		return groupMaxSizeReached
 	}

@@ -45,7 +45,7 @@ func (j *joiner) step(g *members, now time.Time) {
 	if failure != noError {
 		j.assignment, j.synced, j.joined = "", nil, make(chan kmsg.JoinGroupResponse, 1)
 		r := &kmsg.JoinGroupRequest{MemberID: j.id, InstanceID: j.instance, SessionTimeoutMillis: 5000, Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
-		if failure = g.join(now, r, j.joined); failure != noError {
+		if failure = g.join(now, now, r, j.joined); failure != noError {
 			j.joined <- kmsg.JoinGroupResponse{ErrorCode: failure}
 		}
 	}
@@ -114,5 +114,18 @@ func TestAStaticMemberRestartsWithNoRebalance(t *testing.T) {
 		if next.assignment == "" || next.assignment != old.assignment || next.generation != old.generation || old.mayCommit(g, now) {
 			t.Errorf("%+v came back as %+v", old, next)
 		}
+	}
+}
+
+func TestAJoinThatHasWaitedLongerReplacesNoSuccessor(t *testing.T) {
+	g, now := &members{charge: func(int) bool { return true }}, time.Unix(0, 0)
+	live := &joiner{instance: new("host")}
+	live.step(g, now)
+	late := &kmsg.JoinGroupRequest{InstanceID: live.instance, SessionTimeoutMillis: 5000, Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
+	if failure := g.join(now, now.Add(-time.Second), late, make(chan kmsg.JoinGroupResponse, 1)); failure != fencedInstanceID {
+		t.Errorf("the dead member's join got %d", failure)
+	}
+	if live.step(g, now); !live.mayCommit(g, now) {
+		t.Error("its successor is no longer a member")
 	}
 }

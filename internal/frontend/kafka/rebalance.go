@@ -45,7 +45,7 @@ func (s *Server) joinGroup(r *kmsg.JoinGroupRequest, token string) kmsg.Response
 }
 
 func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg.JoinGroupResponse) code {
-	shards := subscribedShards(r)
+	arrived, shards := time.Now(), subscribedShards(r)
 	if session, _ := timeoutsOf(r); session < shortestSession || session > longestSession {
 		return invalidSessionTimeout
 	} else if shards == 0 {
@@ -60,7 +60,7 @@ func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg
 	if g == nil {
 		return failure
 	}
-	return g.with(func(m *members, now time.Time) code { return m.join(now, r, answer) })
+	return g.with(func(m *members, now time.Time) code { return m.join(now, arrived, r, answer) })
 }
 
 func (s *Server) syncGroup(r *kmsg.SyncGroupRequest) kmsg.Response {
