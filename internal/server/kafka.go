@@ -39,7 +39,7 @@ func (v *validator) CheckBrokersRead(ctx context.Context, consumer string) error
 	var remarks []*wire.ShardUpdate
 	for i, shard := range v.node.State.Consumers().Named(consumer).GetShards() {
 		if shard.Position < cluster.Trim.GetPosition() {
-			if behind = true; !shard.LackedKey && shard.Fence == 0 && cluster.Level() >= record.Level5 {
+			if behind = true; !shard.LackedKey && (shard.Fence == 0 || state.HeldByKafka(cluster, shard)) && cluster.Level() >= record.Level5 {
 				remarks = append(remarks, &wire.ShardUpdate{Consumer: consumer, Shard: uint32(i), LackedKey: true})
 			}
 		}

@@ -21,6 +21,8 @@ type fake struct {
 	first        uint64
 	archive      *servicetest.Fake
 	downloadTime time.Duration
+	// keyElsewhere says that no broker can read the archive, though another validator can.
+	keyElsewhere bool
 	// restored begins an epoch at the log's end, in which no consumer can make itself.
 	restored bool
 	// barred is why no token may work the consumer.
@@ -131,7 +133,9 @@ func (f *fake) Heed(_ context.Context, heeds ...api.Heed) error {
 }
 
 func (f *fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed error) (feed.Scanner, error) {
-	if f.archive == nil {
+	if f.keyElsewhere {
+		return nil, api.Errorf(api.Repairing, "ask a validator that has the key")
+	} else if f.archive == nil {
 		return nil, trimmed
 	} else if err := f.archive.Failure.Load(); err != nil {
 		return nil, err

@@ -96,7 +96,7 @@ func (p *partition) quietThrough(position uint64, consumers []api.ConsumerStatus
 
 // nextPiece reports a trim only if that may have taken a record of the shard.
 func (c *conn) nextPiece(p *partition) (*[]byte, error) {
-	piece, failure := p.reader.Piece(c.running)
+	piece, failure := c.servedPiece(p)
 	if api.ReasonOf(failure) != api.Trimmed {
 		return piece, failure
 	}
@@ -105,7 +105,18 @@ func (c *conn) nextPiece(p *partition) (*[]byte, error) {
 		return nil, err
 	}
 	p.reader.Next = p.quietThrough(p.reader.Next-1, consumers) + 1
-	return p.reader.Piece(c.running)
+	return c.servedPiece(p)
+}
+
+// servedPiece sends no client to look for records that only a validator with no Kafka port can read.
+func (c *conn) servedPiece(p *partition) (*[]byte, error) {
+	piece, err := p.reader.Piece(c.running)
+	if api.ReasonOf(err) == api.Repairing {
+		if oldest, unknown := c.svc.OldestServed(); unknown == nil && p.reader.Next < oldest {
+			return nil, api.Errorf(api.Trimmed, "no validator with a Kafka port can read the records before position %d; if the archive has them, give one an archive_identity", oldest)
+		}
+	}
+	return piece, err
 }
 
 // read adds the next piece to the batches, and returns its size.

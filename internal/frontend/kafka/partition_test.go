@@ -124,6 +124,16 @@ func TestAValidatorWhoseReadFailsLeadsNoPartition(t *testing.T) {
 	})
 }
 
+func TestRecordsThatNoBrokerCanReadAreCalledTrimmed(t *testing.T) {
+	withPort(t, 10, func(p *port) {
+		p.keyElsewhere = true
+		p.trim(5)
+		if got := p.fetch(p.logIn(), newFetch, busy, 1); got.failure != offsetLost || p.ports["v1"].Failing {
+			t.Errorf("got %+v from %+v", got, p.ports["v1"])
+		}
+	})
+}
+
 func (p *port) logInWith(software string) client {
 	c := p.logIn()
 	c.ask(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "1"})

@@ -34,6 +34,7 @@ func (l *leases) startPass() <-chan pass {
 			more = false
 			l.search(ctx, func() { more = l.svc.PassOthers(p.to, p.stopped) })
 		}
+		_ = l.svc.CheckBrokersRead(ctx, l.group.name) // for the list, since a member learns it from its fetch
 		done <- p
 	})
 	return done

@@ -131,7 +131,7 @@ func (r resumption) kept() uint64 {
 
 func (r resumption) move(old *wire.Shard) (*wire.Shard, error) {
 	switch forward := r.From > old.Position+1; {
-	case heldByKafka(r.cluster, old): // a member would keep its own place, and commit that again
+	case HeldByKafka(r.cluster, old): // a member would keep its own place, and commit that again
 		return nil, errors.New("is being read by a Kafka group; stop all of its clients, and repeat this once `weir consumer list` shows the shard idle")
 	case old.GroupMayRun:
 		return nil, errors.New("belongs to a Kafka group that lost its coordinator, and may still run; let a client join it, and then stop them all, " +
@@ -175,7 +175,8 @@ func KafkaWorker(validator string) string {
 	return validator
 }
 
-func heldByKafka(cluster *wire.Cluster, shard *wire.Shard) bool {
+// HeldByKafka reports whether a validator holds the shard for a group.
+func HeldByKafka(cluster *wire.Cluster, shard *wire.Shard) bool {
 	return slices.ContainsFunc(cluster.Roster.Members, func(m *wire.Member) bool { return shard.Worker == KafkaWorker(m.Name) })
 }
 

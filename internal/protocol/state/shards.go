@@ -208,7 +208,7 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 	} else if !u.Release {
 		next.Fence, next.Worker, next.Nonce = old.Fence, old.Worker, old.Nonce
 	} else {
-		next.GroupMayRun = u.CutShort && cluster.Level() >= record.Level5 && heldByKafka(cluster, old)
+		next.GroupMayRun = u.CutShort && cluster.Level() >= record.Level5 && HeldByKafka(cluster, old)
 	}
 	return next
 }
