@@ -153,9 +153,6 @@ func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api
 	} else if err == nil && slices.ContainsFunc(r.Topics, isOther) {
 		err = errOtherTopic(consumer.Shards)
 	}
-	if err == nil && r.Topics != nil { // or else it is a monitor's
-		err = s.svc.CheckBrokersRead(s.running, r.Group)
-	}
 	if err == nil {
 		err = s.heedOffsets(r, consumer)
 	}

@@ -32,6 +32,8 @@ type fake struct {
 	shards []api.ShardStatus
 	// released is the last save that ended a lease.
 	released api.Save
+	// lackedKey is whether the consumer has been listed as trimmed for want of the key.
+	lackedKey bool
 }
 
 var errNoConsumer = api.Errorf(api.NotFound, "no consumer has that name")
@@ -121,7 +123,12 @@ func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
 	return nil, nil
 }
 
-func (*fake) CheckBrokersRead(context.Context, string) error { return nil }
+func (f *fake) CheckBrokersRead(context.Context, string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.lackedKey = f.keyElsewhere
+	return nil
+}
 
 func (f *fake) Heed(_ context.Context, heeds ...api.Heed) error {
 	f.mu.Lock()

@@ -48,11 +48,10 @@ func (s *Server) heedOffsets(r *kmsg.OffsetFetchRequest, consumer api.ConsumerSt
 // heedsOf is for a partition that has just been opened. A fetch names no group, so it counts for each that awaits it.
 func (c *conn) heedsOf(p *partition, consumers []api.ConsumerStatus) (heeds []api.Heed) {
 	for _, consumer := range consumers {
-		if consumer.Shards != p.shard.Of {
+		if !c.mayReadFor(consumer, p.shard, p.openedAfter) {
 			continue
 		}
-		saved := consumer.Each[p.shard.Index]
-		if saved.Heeded == api.HeededOffset && standsAt(saved, p.openedAfter) && c.svc.MayWork(c.token, consumer.Name) == nil {
+		if saved := consumer.Each[p.shard.Index]; saved.Heeded == api.HeededOffset {
 			heeds = append(heeds, api.Heed{Consumer: consumer.Name, Shard: p.shard.Index, Move: saved.Moved, Step: api.HeededFetch})
 		}
 	}

@@ -105,7 +105,19 @@ func (c *conn) nextPiece(p *partition) (*[]byte, error) {
 		return nil, err
 	}
 	p.reader.Next = p.quietThrough(p.reader.Next-1, consumers) + 1
-	return c.servedPiece(p)
+	if piece, failure = c.servedPiece(p); api.ReasonOf(failure) == api.Trimmed {
+		for _, consumer := range consumers {
+			if c.mayReadFor(consumer, p.shard, p.reader.Next-1) {
+				_ = c.svc.CheckBrokersRead(c.running, consumer.Name) // for the list, since the client is told anyway
+			}
+		}
+	}
+	return piece, failure
+}
+
+// mayReadFor reports whether a fetch that goes on after a position could be a consumer's. It names no group.
+func (c *conn) mayReadFor(consumer api.ConsumerStatus, shard api.Shard, position uint64) bool {
+	return consumer.Shards == shard.Of && standsAt(consumer.Each[shard.Index], position) && c.svc.MayWork(c.token, consumer.Name) == nil
 }
 
 // servedPiece sends no client to look for records that only a validator with no Kafka port can read.

@@ -134,6 +134,21 @@ func TestRecordsThatNoBrokerCanReadAreCalledTrimmed(t *testing.T) {
 	})
 }
 
+func TestOnlyAFetchAtItsCursorShowsThatAConsumerLacksTheKey(t *testing.T) {
+	withPort(t, 10, func(p *port) {
+		p.keyElsewhere, p.shards = true, slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(2)}}, 2)
+		p.trim(5)
+		c := p.logIn()
+		c.ask(&kmsg.OffsetFetchRequest{Version: 5, Group: "fraud", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "weir-2", Partitions: []int32{busy}}}})
+		if p.fetch(c, newFetch, busy, 1); p.lackedKey {
+			t.Error("a monitor or another reader had it listed as trimmed")
+		}
+		if p.fetch(c, newFetch, busy, 3); !p.lackedKey {
+			t.Error("its own reader did not have it listed as trimmed")
+		}
+	})
+}
+
 func (p *port) logInWith(software string) client {
 	c := p.logIn()
 	c.ask(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "1"})
