@@ -31,11 +31,15 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string, told *toldOff
 	if len(r.Topics) != 1 || shardsOf(r.Topics[0].Topic) == 0 {
 		return unknownTopicOrPartition
 	}
-	g, topic := s.group(r.Group), r.Topics[0]
+	var g *group
+	topic := r.Topics[0]
 	if r.Generation < 0 { // from a client that picks its own partitions
-		if g, failure = s.openGroup(r.Group, shardsOf(topic.Topic), s.firstUnread(topic), token); g == nil {
-			return failure
-		}
+		g, failure = s.openGroup(r.Group, shardsOf(topic.Topic), s.firstUnread(topic), token)
+	} else {
+		g, failure = s.groupOfMember(r.Group)
+	}
+	if g == nil {
+		return failure
 	}
 	// This also waits for what the client may have read at a validator that is further on.
 	if err := s.mayWork(token, r.Group); err != nil {

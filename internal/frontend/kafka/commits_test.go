@@ -95,6 +95,42 @@ func TestARequestForOffsetsOutlastsAShortCut(t *testing.T) {
 	})
 }
 
+func TestAMemberKeepsItsIDUnlessItsCoordinatorHasLostTheLeases(t *testing.T) {
+	requests := map[string]func(client) code{
+		"heartbeat": func(c client) code {
+			return c.ask(&kmsg.HeartbeatRequest{Group: "fraud", MemberID: "m"}).(*kmsg.HeartbeatResponse).ErrorCode
+		},
+		"sync": func(c client) code {
+			return c.ask(&kmsg.SyncGroupRequest{Group: "fraud", MemberID: "m"}).(*kmsg.SyncGroupResponse).ErrorCode
+		},
+		"commit": func(c client) code {
+			r := &kmsg.OffsetCommitRequest{Version: 2, Group: "fraud", MemberID: "m", Generation: 1}
+			r.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "weir-2", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 1}}}}
+			return c.ask(r).(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
+		},
+	}
+	for name, ask := range requests {
+		for returns, want := range map[bool]code{true: notCoordinator, false: unknownMemberID} {
+			withPort(t, 0, func(p *port) {
+				p.shards = slices.Repeat([]api.ShardStatus{{Worker: "kafka-v2"}}, 2)
+				time.AfterFunc(3*time.Second, func() {
+					p.fake.mu.Lock()
+					defer p.fake.mu.Unlock()
+					if returns {
+						p.ports["v2"] = node.KafkaPort{Address: "127.0.0.2:7404"}
+					} else {
+						p.shards = make([]api.ShardStatus, 2)
+					}
+				})
+				began := time.Now()
+				if got := ask(p.logIn()); got != want || time.Since(began).Round(time.Second) != 3*time.Second {
+					t.Errorf("a %s got error %d after %v, want %d", name, got, time.Since(began), want)
+				}
+			})
+		}
+	}
+}
+
 func TestATokenThatMayNotWorkAGroupMovesNoCursor(t *testing.T) {
 	withPort(t, 9, func(p *port) {
 		c := p.logIn()

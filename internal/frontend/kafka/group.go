@@ -8,6 +8,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (
@@ -43,11 +44,52 @@ type group struct {
 	used time.Time
 }
 
-// group returns nil unless that one is open.
+// group returns nil unless that one is open, or waits for its leases.
 func (s *Server) group(name string) *group {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.groups[name]
+}
+
+// groupOfMember is group for a client that has an ID. Told that this is unknown, it would join under a new one, and a coordinator
+// that was only cut off would hold up the rebalance for the old. So it waits until that one is back, or has lost the leases.
+func (s *Server) groupOfMember(name string) (*group, code) {
+	for began := time.Now(); api.ValidName(name); {
+		if g := s.group(name); g != nil && g.isOpen() {
+			return g, noError
+		}
+		coordinator, consumer, err := s.coordinatorOf(name)
+		if err != nil || consumer.Shards == 0 {
+			break
+		}
+		holder := consumer.Each[0].Worker
+		if holder == "" || holder == state.KafkaWorker(s.svc.Info().Validator) {
+			break
+		} else if holder == state.KafkaWorker(coordinator.name) {
+			return nil, notCoordinator
+		} else if time.Since(began) > takeoverTime || !pause.For(s.running, expireEvery) {
+			break
+		}
+	}
+	return nil, unknownMemberID
+}
+
+func (g *group) isOpen() bool {
+	select {
+	case <-g.opened:
+		return true
+	default:
+		return false
+	}
+}
+
+// withMember is with, for a request that only a member makes.
+func (s *Server) withMember(group string, use func(*members, time.Time) code) code {
+	g, failure := s.groupOfMember(group)
+	if g == nil {
+		return failure
+	}
+	return g.with(use)
 }
 
 // with lends the members. A group that is nil, or has ended, knows none.

@@ -52,9 +52,10 @@ func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg
 		s.warn("a Kafka group's member must subscribe to one topic: weir, or weir-N for another number of shards", "group", r.Group)
 		return inconsistentGroupProtocol
 	}
-	// A member of a group that has ended here must first learn that its partitions are lost.
-	if r.MemberID != "" && s.group(r.Group) == nil {
-		return unknownMemberID
+	if r.MemberID != "" { // if its group has ended, it must first learn that its partitions are lost
+		if g, failure := s.groupOfMember(r.Group); g == nil {
+			return failure
+		}
 	}
 	g, failure := s.openGroup(r.Group, shards, 0, token)
 	if g == nil {
@@ -65,7 +66,7 @@ func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg
 
 func (s *Server) syncGroup(r *kmsg.SyncGroupRequest) kmsg.Response {
 	answer := make(chan kmsg.SyncGroupResponse, 1)
-	response := kmsg.SyncGroupResponse{ErrorCode: s.group(r.Group).with(func(m *members, now time.Time) code { return m.sync(now, r, answer) })}
+	response := kmsg.SyncGroupResponse{ErrorCode: s.withMember(r.Group, func(m *members, now time.Time) code { return m.sync(now, r, answer) })}
 	if response.ErrorCode == noError {
 		response = <-answer
 	}
@@ -75,7 +76,7 @@ func (s *Server) syncGroup(r *kmsg.SyncGroupRequest) kmsg.Response {
 
 func (s *Server) heartbeat(r *kmsg.HeartbeatRequest, token string) kmsg.Response {
 	refusal := s.codeOfGroup(r.Group, s.svc.MayWork(token, r.Group))
-	return &kmsg.HeartbeatResponse{Version: r.Version, ErrorCode: s.group(r.Group).with(func(m *members, now time.Time) code {
+	return &kmsg.HeartbeatResponse{Version: r.Version, ErrorCode: s.withMember(r.Group, func(m *members, now time.Time) code {
 		if refusal != noError { // it can commit nothing, so its partitions must go to others
 			m.leave(now, r.MemberID, nil)
 			return refusal
