@@ -114,8 +114,8 @@ func TestAMemberKeepsItsIDUnlessItsCoordinatorHasLostTheLeases(t *testing.T) {
 			withPort(t, 0, func(p *port) {
 				p.shards = slices.Repeat([]api.ShardStatus{{Worker: "kafka-v2"}}, 2)
 				time.AfterFunc(3*time.Second, func() {
-					p.fake.mu.Lock()
-					defer p.fake.mu.Unlock()
+					p.mu.Lock()
+					defer p.mu.Unlock()
 					if returns {
 						p.ports["v2"] = node.KafkaPort{Address: "127.0.0.2:7404"}
 					} else {
