@@ -23,7 +23,6 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A flooder got 1.45 to 1.8 times the share of a test program's obedient gateways, where the manual says about 1.5. Gateways with writes of 16 KB once got 2.3 shares.
 - With syncs of 0.5 ms, the wait in one rush was 50 to 63 ms, where the manual says 30. A gRPC tail was once silent for 6.6 s after a power cut.
 - Replays at a lagging follower can still use up a gateway's share there. With `--remember-ids 0` and several outboxes for a gateway, a rush may remake more tombstones than before.
-- The file `rush` has no sample in `test/formats`.
 
 ## Archives and backups
 

@@ -28,6 +28,7 @@ func (s *sender) followEpoch(ctx context.Context) error {
 			return s.store.do(func(t *tx) {
 				if t.LogID, t.Epoch, t.HoldsVoids = info.LogID, epoch, len(info.Recoveries) > 0; t.HoldsVoids && s.mayHaveMissedRestore() {
 					t.yieldToVoids()
+					t.ResendThrough = t.LastKey
 				}
 			})
 		case held.Epoch == epoch:

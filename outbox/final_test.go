@@ -165,6 +165,73 @@ func TestVoidsGoFirstAfterARestore(t *testing.T) {
 	})
 }
 
+func TestAPendingCancellationLetsAPaymentGoFirstAfterARestore(t *testing.T) {
+	for _, how := range []string{"it is only cancelled", "it waited there", "it is put again", "the folder is new"} {
+		t.Run(how, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				s.commit("sale")
+				must(s.t, s.Close())
+				s.log.SetDown(how == "the folder is new")
+				other := s.another()
+				time.Sleep(time.Second)
+				if s.log.SetDown(true); how == "it waited there" {
+					other.put("sale")
+				}
+				other.cancel("sale")
+				time.Sleep(5 * time.Second)
+				s.log.Restore(0)
+				s.log.SetDown(false)
+				waitFor(s.t, "the new epoch", func() bool { return other.Status().Epoch == s.log.Epoch() })
+				if how == "it is put again" {
+					other.put("sale")
+					other.restart()
+				}
+				time.Sleep(s.cfg.CheckEvery / 2)
+				s.open()
+				if s.wantPaid("sale"); other.Status().Cancelling > 0 {
+					s.t.Fatalf("the status is %+v", other.Status())
+				}
+			})
+		})
+	}
+}
+
+// emptied is a validator that holds no log once its flag is set.
+type emptied struct {
+	client.Transport
+	empty *atomic.Bool
+}
+
+func (e emptied) Info(ctx context.Context) (api.Info, error) {
+	if e.empty.Load() {
+		return api.Info{}, nil
+	}
+	return e.Transport.Info(ctx)
+}
+
+func (e emptied) CheckIn(ctx context.Context, request api.CheckIn) (api.CheckInResult, uint64, error) {
+	if e.empty.Load() {
+		return api.CheckInResult{}, 0, api.Errorf(api.CatchingUp, "it has no log yet")
+	}
+	return e.Transport.CheckIn(ctx, request)
+}
+
+func TestAnIdleOutboxLeavesAnEmptyValidatorAndNoticesARestore(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		whole := s.log.Cluster().Transports[0]
+		empty := new(atomic.Bool)
+		s.cfg.Cluster.Transports = []client.Transport{emptied{whole, empty}, whole}
+		s.restart()
+		s.commit("sale")
+		time.Sleep(time.Minute)
+		empty.Store(true)
+		s.log.SetDown(true)
+		time.Sleep(time.Minute) // in which only the empty one answers
+		s.log.Restore(0)
+		s.wantPaid("sale")
+	})
+}
+
 func TestACancellationThatIsOvertakenIsAProblem(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		s.cancel("sale")

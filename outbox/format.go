@@ -65,7 +65,7 @@ type facts struct {
 	Resent    resent `json:"resent,omitzero"`
 	// The transfers from Yielding on, unless that is zero, wait for other outboxes' voids; see yieldToVoids.
 	Yielding rowKey `json:"yielding,omitzero"`
-	// HoldsVoids means that the voids of too old transfers wait for other outboxes' payments; see holdsVoid.
+	// HoldsVoids means that some voids wait for other outboxes' payments; see holdsVoid.
 	HoldsVoids bool `json:"holds_voids,omitempty"`
 	// ResendThrough is the last key at the latest recovery, until what that undid is back; see announceResends.
 	ResendThrough rowKey `json:"resend_through,omitzero"`

@@ -153,6 +153,9 @@ func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
 	case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
 		next = t.newRow(name, Cancelling)
 		next.wasTooOld, next.wasCancelled, next.turnedDown = old.wasTooOld, old.wasCancelled, old.turnedDown
+		if !later(old.key, t.ResendThrough) { // its void keeps its turn after a restore
+			t.ResendThrough = next.key
+		}
 	case old.State == Cancelling && old.payloadBytes == 0 && !old.key.inherited():
 		next = old
 	case old.State != Lost && !old.uncompared:

@@ -19,6 +19,9 @@ func (s *sender) watchLog(ctx context.Context) {
 	for ctx.Err() == nil {
 		info, err := s.client.Info(ctx)
 		founded := err == nil && info.LogID != (api.LogID{})
+		if err == nil && !founded && s.store.summary().Epoch != 0 { // unlike Info, a check-in leaves an empty validator for another
+			err = s.checkIn(ctx)
+		}
 		if ctx.Err() == nil && !endsEpoch(err) {
 			s.health.noteContact(err)
 		}

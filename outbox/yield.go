@@ -36,10 +36,11 @@ func (s *sender) mayHaveMissedRestore() bool {
 
 func (f *facts) yields(key rowKey) bool { return f.Yielding != rowKey{} && !later(f.Yielding, key) }
 
-// holdsVoid reports whether a row's void must wait. A transfer may be too old because it was
-// paid, and then the outbox that paid it needs time to send it again.
+// holdsVoid reports whether a row's void must wait. A transfer that is too old, or whose cancellation the log
+// had not answered before the restore, may have been paid. The outbox that paid it needs time to send it again.
 func (f *facts) holdsVoid(r record) bool {
-	return f.HoldsVoids && r.has(wasTooOldBit) && !r.has(wasCancelledBit)
+	unanswered := !r.key().inherited() && !r.has(wasPaidBit) && !later(r.key(), f.ResendThrough)
+	return f.HoldsVoids && (r.has(wasTooOldBit) || unanswered) && !r.has(wasCancelledBit)
 }
 
 // endYield lets the held voids go, and then the transfers that yield.
