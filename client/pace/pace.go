@@ -132,7 +132,7 @@ func (p *Pacer) room() int {
 // connection is a Result with the outcome api.Unknown and nothing else.
 func (p *Pacer) Answer(now time.Duration, result *api.Result, random float64) {
 	switch outcome := result.Outcome; {
-	case outcome == api.Committed:
+	case outcome == api.Committed, result.Reason == api.Conflict, result.Reason == api.TooOld: // the leader has judged its ID
 		p.setPace(result.Pace)
 		p.advance()
 	case result.Scope == api.ScopeValidator && p.detour():

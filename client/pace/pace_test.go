@@ -49,6 +49,19 @@ func TestAPaceOnAnAcknowledgementDoesNotSlowAFreeGateway(t *testing.T) {
 	wantTake(t, &p, ms, outbox)
 }
 
+func TestTheLeadersVerdictOnAnIDEndsAProbeAndRenewsThePace(t *testing.T) {
+	for _, reason := range []api.Reason{api.Conflict, api.TooOld} {
+		p := refused(100, 10)
+		wantTake(t, p, 100*ms, 1)
+		if p.Answer(101*ms, &api.Result{Outcome: api.Invalid, Reason: reason, Pace: 20}, 0.5); p.Pace() != 20 {
+			t.Fatalf("after %s the pace is %v", reason, p.Pace())
+		}
+		wantTake(t, p, time.Second, 1)
+		p.Answer(time.Second, &api.Result{Outcome: api.Invalid, Reason: reason}, 0.5)
+		wantTake(t, p, time.Second, 3)
+	}
+}
+
 func TestConcurrentRefusalsDoNotAddUp(t *testing.T) {
 	var p Pacer
 	for range p.Take(0, 50, 0.5) {

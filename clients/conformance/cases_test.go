@@ -47,6 +47,7 @@ var cases = []struct {
 	{name: "a refusal pauses the gateway", cluster: narrow, run: refusals},
 	{name: "a large outbox is not sent at once", run: ramp},
 	{name: "a pace is kept", run: pacing},
+	{name: "conflicts end a probe and lift a pace", cluster: single, run: conflictsAfterAPace},
 	{name: "a large write's pace is not charged for its whole group", cluster: single, run: paceOfALargeWrite},
 	{name: "a busy lookup holds back only its write", cluster: single, run: busyLookup},
 	{name: "a lost answer is retried under its ID", run: lostAnswer},

@@ -33,3 +33,19 @@ func paceOfALargeWrite(f *fixture) {
 		f.Fatalf("it took %v, with %d writes in groups whose pace then fell", took, slowed.Load())
 	}
 }
+
+// The first request is refused with a pace of one write at a time. Every later answer is a conflict that names no pace.
+func conflictsAfterAPace(f *fixture) {
+	tap := f.tap(0, edits{results: func(n int, results []api.Result) error {
+		for i := range results {
+			if results[i] = (api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: 1}); n == 0 {
+				results[i] = api.Result{Outcome: api.Refused, Reason: api.OverShare, RetryAfterMS: 100, Pace: 50}
+			}
+		}
+		return nil
+	}})
+	f.open(tap.only()).want(uncommitted, request{Op: opWrite, Entries: transfers(fullRequest)})
+	if requests := len(tap.seen()); requests < 2 || requests > fullRequest {
+		f.Fatalf("it took %d requests for %d writes", requests, fullRequest)
+	}
+}

@@ -124,12 +124,14 @@ export class Pacer {
   /** Takes the result of one write in flight, or none if its caller gave up. */
   answer(now: number, result: Result | undefined, random: number): void {
     const detoured = result?.scope === "validator" && this.#detour();
-    if (result && result.outcome !== "invalid" && !detoured) {
+    // The leader has judged the ID of these.
+    const judged = result?.outcome === "committed" || result?.reason === "conflict" || result?.reason === "too_old";
+    if (result && (judged || result.outcome !== "invalid") && !detoured) {
       const { outcome, pace = 0, retryAfterMs = 0 } = result;
       if (pace > 0) this.#pace = Math.max(pace, SLOWEST_PACE);
       // A pace that no answer renews may be far too high, and puts no limit on writes in flight.
       else if (outcome !== "unknown" || this.#phase === "probing") this.#pace = 0;
-      if (outcome === "committed") this.#advance();
+      if (judged) this.#advance();
       else this.#pause(now, retryAfterMs, random);
     }
     this.#inFlight--;

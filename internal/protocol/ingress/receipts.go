@@ -87,15 +87,15 @@ func (in *Ingress) result(verdict wire.Receipt_Verdict, position uint64, w *slot
 		return api.Result{Outcome: api.Committed, Position: position, Duplicate: verdict == wire.Receipt_DUPLICATE, Pace: in.gate.Pace(w.gateway, w.charge)}
 	case wire.Receipt_CONFLICT:
 		result := invalid(api.Conflict, "id", "this gateway has committed another payload under the same ID")
-		result.Position = position
+		result.Position, result.Pace = position, in.gate.Pace(w.gateway, w.charge)
 		return result
 	case wire.Receipt_VOIDED:
 		result := invalid(api.Conflict, "id", "this gateway has cancelled the write, by committing a void under the same ID")
-		result.Position, result.Void = position, true
+		result.Position, result.Void, result.Pace = position, true, in.gate.Pace(w.gateway, w.charge)
 		return result
 	case wire.Receipt_TOO_OLD:
 		result := invalid(api.TooOld, "id", "the log has forgotten this gateway's IDs of that age, so the write may have committed long ago and be in the backup; if not, it never will")
-		result.Position = position
+		result.Position, result.Pace = position, in.gate.Pace(w.gateway, w.charge)
 		return result
 	case wire.Receipt_NO_UUID:
 		return invalid(api.Malformed, "id", "lacks a UUID's version and variant; derive it from a reference and a time, or give a hash those of a UUIDv8")
