@@ -1,9 +1,11 @@
 package outbox
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -52,16 +54,31 @@ func (n *notice) read() error {
 }
 
 // postNotice says that damage has taken transfers.
-func (t *tx) postNotice(format string, args ...any) { t.post(t.store.notice, format, args...) }
+func (t *tx) postNotice(format string, args ...any) {
+	t.draft(t.store.notice, format, args...)
+	t.postDrafts()
+}
 
-// post adds a line to a notice, durably.
-func (t *tx) post(n *notice, format string, args ...any) {
-	line := fmt.Sprintf(format, args...) + "\n"
-	if text := string(*n.text.Load()); t.err == nil && !strings.Contains(text, line) {
-		t.fail(mirror.Replace(n.folder, n.name, []byte(text+line)))
-		t.fail(n.read())
-		n.log.Error("the outbox needs attention", "error", n.problem())
+// draft holds a line for postDrafts, since posting writes a notice's whole file.
+func (t *tx) draft(n *notice, format string, args ...any) {
+	if t.drafts == nil {
+		t.drafts = map[*notice][]byte{}
 	}
+	if line := fmt.Appendf(nil, format+"\n", args...); !bytes.Contains(*n.text.Load(), line) {
+		t.drafts[n] = append(t.drafts[n], line...)
+	}
+}
+
+// postDrafts adds the lines to their notices, durably.
+func (t *tx) postDrafts() {
+	for n, lines := range t.drafts {
+		if t.err == nil {
+			t.fail(mirror.Replace(n.folder, n.name, slices.Concat(*n.text.Load(), lines)))
+			t.fail(n.read())
+			n.log.Error("the outbox needs attention", "error", n.problem())
+		}
+	}
+	t.drafts = nil
 }
 
 // problem returns nil unless the notice stands.

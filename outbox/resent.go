@@ -16,7 +16,7 @@ func (t *tx) noteResent(r row, position uint64) {
 	}
 	if position < t.Resent.Position && later(r.key, t.Resent.Key) {
 		if _, earlier := t.locate(t.Resent.Key); earlier != nil {
-			t.post(t.store.reversed, "Reference %q, and any just before it that the salvage lost too, is now out of order, behind %q.", earlier.reference(), r.Reference)
+			t.draft(t.store.reversed, "Reference %q, and any just before it that the salvage lost too, is now out of order, behind %q.", earlier.reference(), r.Reference)
 		}
 	}
 	t.Resent.Key, t.Resent.Position = r.key, position

@@ -21,6 +21,8 @@ type tx struct {
 	settled []string
 	// reads counts the chunks that it has read from the disk.
 	reads int
+	// drafts are lines that notices have yet to get.
+	drafts map[*notice][]byte
 }
 
 func (t *tx) fail(err error) { t.err = cmp.Or(t.err, err) }

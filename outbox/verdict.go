@@ -132,6 +132,7 @@ func (s *sender) settle(verdicts []verdict) error {
 				t.settle(stored.row(), v)
 			}
 		}
+		t.postDrafts()
 	})
 	if err != nil {
 		return err
@@ -143,13 +144,13 @@ func (s *sender) settle(verdicts []verdict) error {
 func (t *tx) settle(r row, v verdict) {
 	switch paid := v.state == Committed || v.state == Conflict; {
 	case paid && r.wasCancelled:
-		t.post(t.store.overtaken, "Reference %q is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
+		t.draft(t.store.overtaken, "Reference %q is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
 	case paid && r.turnedDown:
-		t.post(t.store.reversed, "Reference %q was too old, and is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
+		t.draft(t.store.reversed, "Reference %q was too old, and is paid at position %d in epoch %d.", r.Reference, v.position, v.epoch)
 	case v.state == Committed && r.wasPaid:
 		t.noteResent(r, v.position)
 	case v.state == Cancelled && r.wasPaid && r.State == Waiting:
-		t.post(t.store.reversed, "Reference %q was paid, and is cancelled at position %d in epoch %d.", r.Reference, v.position, v.epoch)
+		t.draft(t.store.reversed, "Reference %q was paid, and is cancelled at position %d in epoch %d.", r.Reference, v.position, v.epoch)
 	}
 	t.replace(r, r.judged(v, t.now))
 	t.Binding.Fixed = true
