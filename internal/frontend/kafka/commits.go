@@ -61,7 +61,7 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string, told *toldOff
 			return offsetMetadataTooLarge
 		} else if position, ok := numbering.readThrough(p.Offset, last); ok {
 			c.positions[shard.Index] = position
-		} else if p.Offset == oldestOffset {
+		} else if p.Offset == oldestOffset || p.Offset == timeOfStart { // kafkajs seeks by a commit
 			c.atOldest = append(c.atOldest, shard.Index)
 		} else if p.Offset > oldestOffset {
 			s.warn("refused a Kafka group's commit", "group", r.Group, "cause", errUndone)
