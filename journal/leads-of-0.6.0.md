@@ -39,20 +39,16 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - Below level 5, a 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped.
 - A brief restart begins an outbox's turn for voids again. If a folder has paid out of order and is then started as ordered, its payments wait behind an unpaid transfer after a restore, and the void of a `too_old` name can overtake them.
 - An outbox that wakes on a folder without locks can remove a needless file that it had listed before, which stops its successor once.
-- One balancer that leads to two live clusters may move a writer back to the old epoch. One dead address keeps a writer from following a restore that was given up.
-- A lookup prints `(trimmed)` whenever it meets a validator that lacks the archive's key.
-- Plain text inside a UTF-16 file can pass `weir write` if it has bare line feeds.
+- One dead address keeps a writer from following a restore that was given up.
 - A fine time gets a final 400 at an upgraded outbox, while a replica of 0.5.0 can still pay it.
-- `DeriveID` cuts a fine time in silence.
 - Killing all validators just after an outbox had moved once brought its withdrawn backlog back into the status.
 - If the token's group may read it, and the outbox cannot see the caller's processes, it admits the caller as 0.5.0 did. No test covers that.
 
 ## Consumers and Kafka
 
-- A cursor of another sharding is refused only if the consumer was made again under the same name. A gateway that is registered again after a restore can change shards.
-- A TypeScript worker whose `apply` slows down suddenly can repeat records once.
+- A gateway that is registered again after a restore can change shards.
 - Giving up a restore from a backup that predates two earlier restores may go unnoticed, since hosts compare counts of restores.
-- A quiet shard's resume is still refused if the validator restarts before the next save. `weir tail` ignores the first SIGTERM while its pipe is full.
+- A quiet shard's resume is still refused if the validator restarts before the next save.
 
 ## Tests
 

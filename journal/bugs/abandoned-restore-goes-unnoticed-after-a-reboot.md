@@ -16,9 +16,7 @@ That part of the marker is now also kept in a folder beside the data folder, whi
 
 ## What is left
 
-The open bug is `abandoned-restore-on-other-hosts-goes-unnoticed`. It also covers a rebooted host whose whole volume is swapped, since that takes the folder with it.
-
-With no archive, no fix is possible there. The old folders, their hosts, and a worker with no cursor of its own hold the same bytes as after a plain outage, which must stop no shard. An archive that the restore took over could tell. That was not built, since it would make a live cluster wait for a vouch after a mistaken restore, and would miss an old cluster that was only cut off.
+[Other hosts know nothing of the restore.](abandoned-restore-on-other-hosts-goes-unnoticed.md)
 
 ## Test
 

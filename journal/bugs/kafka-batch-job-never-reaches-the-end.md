@@ -24,4 +24,4 @@ That of the markers.
 
 ## What is left
 
-librdkafka [loses records by a marker that follows them](kafka-client-that-closes-commits-past-its-backlog.md), so it gets none there. That is the open bug `librdkafka-job-never-reaches-the-latest-offset`.
+[librdkafka gets no marker after a record.](librdkafka-job-never-reaches-the-latest-offset.md)

@@ -14,7 +14,18 @@ Only the connection's reader knew how far the quiet partition had come. A new co
 
 [Markers](kafka-offset-zero-skips-a-trim.md) move the client itself. A program that stores only the offsets of records, and not its client's position, still gets the error once those are trimmed, since no validator can then tell that it has missed nothing.
 
-That is undone for librdkafka after a record, since [it lost records by such markers](kafka-client-that-closes-commits-past-its-backlog.md). With no group it gets the error again, as in 0.5.0. An empty batch moved it on, but [ten of them stop it](empty-batches-stop-librdkafka-with-message-too-large.md). An empty batch that is flagged as a marker might not, and was not tried.
+That is undone for librdkafka after a record, since [it lost records by such markers](kafka-client-that-closes-commits-past-its-backlog.md). With no group it gets the error again, as in 0.5.0. An empty batch moved it on, but [ten of them stop it](empty-batches-stop-librdkafka-with-message-too-large.md).
+
+## What else was tried
+
+An empty batch that is flagged as a marker moves librdkafka's next fetch, gives it nothing to commit, and does not stop it. It was built in two forms, and run with librdkafka 2.0.2. Each cured this bug's script, and neither was kept.
+
+| Form | What it broke |
+| --- | --- |
+| Empty markers after a record, and real ones elsewhere | The client's offset then follows no record, so a new connection takes it for one with nothing queued, and sends a real marker. A client that closed lost 55 of 60 records. `kafka-client-that-closes-commits-past-its-backlog.py --restart` shows that. |
+| Real markers only for a client that begins at the oldest record | A program that stores its position in an empty partition got no further after its first restart. It stayed at 6 while the log reached 35, and after a trim it got this bug's error, which it does not get today. |
+
+The two clients that these forms confuse send the same fetch: one has records queued, and the other has none.
 
 ## Test
 

@@ -6,7 +6,7 @@ The client commits its partition's one record, and goes on polling. Other partit
 
 It gets [no marker after a record](quiet-kafka-partition-is-called-trimmed.md), so it has nothing new to commit, and it sends no heartbeats. Its coordinator leaves after ten seconds, and nothing then moves the quiet cursor on.
 
-No fix was tried. One would move an idle group's quiet cursors with no lease, before each trim.
+The second form of [empty markers](quiet-kafka-partition-is-called-trimmed.md#what-else-was-tried) let the running client read on, but broke another case. A fix that was not tried would move an idle group's quiet cursors with no lease, before each trim.
 
 ## Test
 

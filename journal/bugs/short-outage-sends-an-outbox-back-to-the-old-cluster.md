@@ -20,7 +20,7 @@ The conformance case "a writer goes back to no epoch while its own may return". 
 
 ## What else was weighed or tried
 
-Going back after some minutes of silence would only need a longer outage. A client cannot see behind a balancer, so one that leads to both clusters can still move it back.
+Going back after some minutes of silence would only need a longer outage. A client cannot see behind a balancer, so one that leads to both clusters can [still move it back](balancer-to-two-clusters-moves-a-writer-back.md).
 
 ## Cost
 

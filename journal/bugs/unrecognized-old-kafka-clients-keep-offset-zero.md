@@ -16,11 +16,7 @@ Any client gets the real one while the oldest record served is the first, since 
 
 ## What is left
 
-The open bug is `kafka-clients-that-compare-offsets-keep-zero`. It needs a version of Fetch below 11, no group, no record since the client started at the beginning, and a new connection after a trim. The client is kafka-go in a log that was trimmed already, or one that asks for the latest offset first.
-
-No fix is possible for kafka-go, short of refusing it. Its reader asks for the earliest offset on every connection, raises its own to that, and fetches. So a new reader and one with any lower offset send the same bytes. If the earliest is real, every reader that a trim has passed skips in silence. If it is 0, only those skip that have had no record. An offset moves only with a record, and kafka-go hands a marker to the program as one.
-
-A batch with one record below the fetched offset, and a last offset far above it, might move such clients without giving them anything. It was not built, since a batch spans at most 2³¹ offsets, which is a day's records.
+[Clients that compare offsets still get 0.](kafka-clients-that-compare-offsets-keep-zero.md)
 
 ## Test
 

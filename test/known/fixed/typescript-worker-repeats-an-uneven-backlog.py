@@ -2,10 +2,13 @@
 
 The worker is alone, and nothing fails. It passes over 100 notes, and takes 25 ms for each of the 500 payments that follow.
 --control puts no notes first, so that every record costs the same. --await-first does too, but has `apply` await something before its synchronous work.
+--sudden puts 20,000 notes first, which is the part that is still open.
 """
 from lab import *
 
 NOTES, PAYMENTS = 0 if {"--control", "--await-first"} & set(sys.argv) else 100, 500
+if sudden := "--sudden" in sys.argv:
+    NOTES = 20_000
 subprocess.run("test -x node_modules/.bin/tsc || npm ci --prefer-offline", shell=True, cwd="clients/typescript", capture_output=True)
 tool("clients/typescript/node_modules/.bin/tsc", "-p", "clients/typescript", "--outDir", ROOT / "client")
 (ROOT / "package.json").write_text('{"type": "module"}')
@@ -25,7 +28,7 @@ await new Client({ endpoints, logId, token }).consume({ consumer: "books", shard
 """)
 cluster = Cluster().found()
 cluster.must("consumer", "add", "books", "--shards", 1)
-cluster.must("write", "--new-job", input="".join(f"note {i}\n" for i in range(NOTES)) + "".join(f"pay {i}\n" for i in range(PAYMENTS)))
+cluster.must("write", "--new-job", *["--ordered"] * sudden, input="".join(f"note {i}\n" for i in range(NOTES)) + "".join(f"pay {i}\n" for i in range(PAYMENTS)))
 mode = "await" if "--await-first" in sys.argv else "plain"
 worker = spawn("node", ROOT / "worker.js", mode, cluster.log_id, cluster.token, *(v.url for v in cluster), stdout=open(ROOT / "applied", "w"))
 time.sleep(50)
