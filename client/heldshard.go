@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -29,12 +30,17 @@ type heldShard struct {
 	lease api.Lease
 	// renewed is when the last claim or save that succeeded was begun.
 	renewed time.Time
+	// spell is Apply's context. The timer ends it once no save has been answered for a lease's time,
+	// since a worker that is cut off never hears of its successor. The next answer begins another.
+	spell   context.Context
+	silence *time.Timer
 }
 
 // work returns why it has ended.
 func (c *Client) work(caller context.Context, w *Worker, lease api.Lease, claimed time.Time) error {
-	h := &heldShard{client: c, worker: w, lease: lease, renewed: claimed}
+	h := &heldShard{client: c, worker: w, lease: lease}
 	ctx, end := context.WithCancelCause(caller)
+	h.renew(ctx, claimed)
 	pages := make(chan api.Page, pagesAhead)
 	var helpers sync.WaitGroup
 	var readErr error
@@ -49,6 +55,7 @@ func (c *Client) work(caller context.Context, w *Worker, lease api.Lease, claime
 	}
 	end(err)
 	helpers.Wait()
+	h.silence.Stop()
 
 	last := h.lease.Save(h.lease.Cursor)
 	last.Release = true
@@ -58,20 +65,39 @@ func (c *Client) work(caller context.Context, w *Worker, lease api.Lease, claime
 	return context.Cause(ctx)
 }
 
-func (h *heldShard) current() (lease api.Lease, valid bool) {
+// renew takes the answer to a claim or a save that was begun at a time.
+func (h *heldShard) renew(ctx context.Context, began time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.lease, time.Since(h.renewed) < api.LeaseTime
+	if h.renewed = began; h.silence != nil && h.silence.Stop() {
+		h.silence.Reset(api.LeaseTime)
+		return
+	}
+	spell, end := context.WithCancelCause(ctx)
+	h.spell, h.silence = spell, time.AfterFunc(api.LeaseTime, func() { end(ErrFenced) })
+}
+
+func (h *heldShard) current() (lease api.Lease, spell context.Context, valid bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.lease, h.spell, time.Since(h.renewed) < api.LeaseTime
+}
+
+// awaitValid has a worker that was paused or cut off hear that the shard is still its own.
+func (h *heldShard) awaitValid(ctx context.Context) (api.Lease, context.Context, error) {
+	lease, spell, valid := h.current()
+	for !valid && pause.For(ctx, saveEvery/10) {
+		lease, spell, valid = h.current()
+	}
+	return lease, spell, context.Cause(ctx)
 }
 
 func (h *heldShard) keepSaving(ctx context.Context) error {
 	for began := time.Now(); pause.For(ctx, saveEvery-time.Since(began)); {
 		began = time.Now()
-		lease, _ := h.current()
+		lease, _, _ := h.current()
 		if err := h.client.Save(ctx, lease.Save(lease.Cursor)); err == nil {
-			h.mu.Lock()
-			h.renewed = began
-			h.mu.Unlock()
+			h.renew(ctx, began)
 		} else if permanent(err) {
 			return fencedByEpoch(err)
 		}
@@ -112,12 +138,8 @@ func (h *heldShard) apply(ctx context.Context, pages <-chan api.Page) error {
 			page = <-pages
 			page.Records = append(earlier, page.Records...)
 		}
-		// A worker that was paused or cut off must hear that the shard is still its own.
-		lease, valid := h.current()
-		for !valid && pause.For(ctx, saveEvery/10) {
-			lease, valid = h.current()
-		}
-		if err := context.Cause(ctx); err != nil {
+		lease, spell, err := h.awaitValid(ctx)
+		if err != nil {
 			return err
 		}
 		reached := func(position uint64) {
@@ -125,8 +147,13 @@ func (h *heldShard) apply(ctx context.Context, pages <-chan api.Page) error {
 			defer h.mu.Unlock()
 			h.lease.Cursor = page.Cursor.At(position)
 		}
-		if err := h.worker.Apply(partway.With(ctx, reached), lease, page); err != nil {
-			return err
+		if err := h.worker.Apply(partway.With(spell, reached), lease, page); err != nil {
+			if spell.Err() == nil {
+				return err
+			}
+			// After a mere outage the cursor can still be saved, so that only this page comes again.
+			_, _, err = h.awaitValid(ctx)
+			return cmp.Or(err, error(ErrFenced))
 		}
 		reached(page.Cursor.Position)
 	}

@@ -3,8 +3,13 @@
 package conformance
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -16,7 +21,7 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
-// The Go client's worker has its tests in test/operations.
+// The Go client's worker has its other tests in test/operations.
 func TestATypeScriptWorkerTakesOverAndUndoesWhatARestoreHas(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
@@ -71,4 +76,64 @@ func TestATypeScriptWorkerTakesOverAndUndoesWhatARestoreHas(t *testing.T) {
 	weir.AcceptEpoch(clustertest.Restore(t, f.cluster, backup))
 	log = log[:kept]
 	writeAndCompare()
+}
+
+// Each worker prints the positions that it gets. At the first one it waits to be told to stop, says so, and fails.
+func TestAWorkerThatHearsNothingIsToldToStopAndLaterGoesOn(t *testing.T) {
+	t.Parallel()
+	for name, work := range map[string]func(context.Context, *cluster.Cluster, *client.Client, io.Writer) error{
+		"Go": func(ctx context.Context, _ *cluster.Cluster, weir *client.Client, out io.Writer) error {
+			stopped := false
+			return weir.Consume(ctx, client.Worker{Consumer: "books", Apply: func(ctx context.Context, _ api.Lease, page api.Page) error {
+				for _, record := range page.Records {
+					if fmt.Fprintln(out, record.Position); !stopped {
+						<-ctx.Done()
+						stopped = true
+						fmt.Fprintln(out, "stopped")
+						return errors.New("the transaction was rolled back")
+					}
+				}
+				return nil
+			}})
+		},
+		"TypeScript": func(ctx context.Context, c *cluster.Cluster, _ *client.Client, out io.Writer) error {
+			node := exec.CommandContext(ctx, "node", append([]string{"../typescript/dist/test/stalled-worker.js", c.LogID().String(), c.Token()}, c.URLs()...)...)
+			node.Stdout, node.Stderr = out, out
+			return node.Run()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+			defer cancel()
+			f := newFixture(t, nil, cluster.Options{}, client.GenerateKey())
+			weir, err := client.New(client.Config{Endpoints: f.cluster.URLs(), LogID: f.cluster.LogID(), Token: f.cluster.Token()})
+			must(t, err)
+			defer weir.Close()
+			gateway, err := weir.Gateway(f.key)
+			must(t, err)
+			clustertest.Weir(t, f.cluster, "consumer", "add", "books")
+			must(t, gateway.Write(ctx, &client.Entry{ID: client.NewID()}))
+
+			printed, out := io.Pipe()
+			defer printed.Close()
+			go func() { out.CloseWithError(work(ctx, f.cluster, weir, out)) }()
+			lines := bufio.NewScanner(printed)
+			wantLine := func(want string) {
+				t.Helper()
+				if !lines.Scan() || lines.Text() != want || ctx.Err() != nil {
+					t.Fatalf("the worker printed %q, want %q: %v", lines.Text(), want, cmp.Or(ctx.Err(), lines.Err()))
+				}
+			}
+			var all []int
+			for i := range f.cluster.Size() {
+				all = append(all, i)
+			}
+			wantLine("1")
+			must(t, f.cluster.Pause(all...))
+			wantLine("stopped")
+			must(t, f.cluster.Resume(ctx, all...))
+			wantLine("1")
+		})
+	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,7 +57,12 @@ func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli
 			if err := printer.Flush(); err != nil {
 				return err
 			}
-			return cli.AwaitRead(ctx, cmd.OutOrStdout()) // before the cursor can be saved
+			err := cli.AwaitRead(ctx, cmd.OutOrStdout()) // before the cursor can be saved
+			if err != nil && errors.Is(context.Cause(ctx), client.ErrFenced) {
+				// The reader gets what was printed all the same, so a mere outage need not repeat it.
+				return cli.AwaitRead(cmd.Context(), cmd.OutOrStdout())
+			}
+			return err
 		})
 	}
 	return c.Consume(cmd.Context(), w.worker)

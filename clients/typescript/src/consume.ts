@@ -16,6 +16,7 @@ const CLAIM_EVERY_MS = 500;
 const LOOK_EVERY_MS = 5;
 /** How long a worker that leaves tries to spare the next one the rest of its lease. */
 const RELEASE_MS = 2000;
+const SILENCE_TICK_MS = 250;
 
 /** A worker's hold on a shard. Within an epoch, a later lease has a higher fence. */
 export interface Lease {
@@ -38,7 +39,10 @@ export interface Worker {
   shard: number;
   /** Shows in `weir consumer list`, and is by default random. Two running workers must not share one. */
   name?: string;
-  /** Takes the next records, of which there may be none. The signal aborts when the lease ends. */
+  /**
+   * Takes the next records, of which there may be none. The signal aborts when the lease ends, or
+   * once no save has been answered for five seconds. If it then throws, the shard is claimed anew.
+   */
   apply(page: Page, lease: Lease, signal: AbortSignal): void | Promise<void>;
   /**
    * Is for a worker that stores page.cursor in one transaction with its work, and so applies each record exactly once.
@@ -104,7 +108,7 @@ export class Consumption {
       return;
     }
     this.#from = positionOf(lease.cursor);
-    return this.#work({ lease, renewed: asked, blocked }, signal);
+    return this.#work({ lease, renewed: asked, blocked, silentMs: 0, spell: new AbortController() }, signal);
   }
 
   async #work(held: Held, caller: AbortSignal | undefined): Promise<void> {
@@ -112,23 +116,40 @@ export class Consumption {
     const { signal } = ended;
     const forget = onAbort(caller, () => ended.abort(caller?.reason));
     const saving = this.#keepSaving(held, signal).catch((error) => ended.abort(fencedByEpoch(error)));
+    onAbort(signal, () => held.spell.abort(signal.reason));
+    // It counts ticks, since no answer can be heard while the event loop is held.
+    const silence = setInterval(() => {
+      if ((held.silentMs += SILENCE_TICK_MS) >= LEASE_MS) held.spell.abort(new FencedError());
+    }, SILENCE_TICK_MS);
     try {
       caller?.throwIfAborted();
       for await (const page of this.#read(held.lease, signal)) {
         for (const portion of this.#portions.of(page)) {
-          while (needsSave(held)) await sleep(LOOK_EVERY_MS, signal);
-          signal.throwIfAborted();
-          await this.#portions.run(portion, () => this.worker.apply(portion, held.lease, signal));
-          held.lease = { ...held.lease, cursor: portion.cursor };
+          await this.#apply(portion, held, signal);
         }
       }
     } catch (error) {
       ended.abort(error);
     }
+    clearInterval(silence);
     forget();
     await saving;
     await this.#save(held.lease, true, AbortSignal.timeout(RELEASE_MS)).catch(() => {}); // the lease then runs out
     throw signal.reason;
+  }
+
+  async #apply(portion: Page, held: Held, signal: AbortSignal): Promise<void> {
+    await awaitSave(held, signal);
+    const spell = held.spell.signal;
+    try {
+      await this.#portions.run(portion, () => this.worker.apply(portion, held.lease, spell));
+    } catch (error) {
+      if (!spell.aborted) throw error;
+      // After a mere outage the cursor can still be saved, so that only this portion comes again.
+      await awaitSave(held, signal);
+      throw new FencedError();
+    }
+    held.lease = { ...held.lease, cursor: portion.cursor };
   }
 
   async *#read({ cursor, shard, shards, epoch }: Lease, signal: AbortSignal): AsyncGenerator<Page, void> {
@@ -151,6 +172,8 @@ export class Consumption {
         await this.#save(held.lease, false, signal);
         held.renewed = began;
         held.blocked = blocked;
+        held.silentMs = 0;
+        if (held.spell.signal.aborted) held.spell = new AbortController();
       } catch (error) {
         if (permanent(error)) throw error;
       }
@@ -184,10 +207,19 @@ interface Held {
   renewed: number;
   /** What blockedMs gave then. */
   blocked: number;
+  /** How long ago it was answered. */
+  silentMs: number;
+  /** Has the signal for apply. A lease's time of silence aborts it, since a worker that is cut off never hears of its successor. */
+  spell: AbortController;
 }
 
 /**
  * A worker that was paused or cut off must hear that the shard is still its own.
  * Workers that hold the event loop must give way, since a save takes several of its turns.
  */
-const needsSave = (held: Held) => performance.now() - held.renewed >= LEASE_MS || blockedMs() - held.blocked >= SAVE_EVERY_MS;
+async function awaitSave(held: Held, signal: AbortSignal): Promise<void> {
+  while (held.spell.signal.aborted || performance.now() - held.renewed >= LEASE_MS || blockedMs() - held.blocked >= SAVE_EVERY_MS) {
+    await sleep(LOOK_EVERY_MS, signal);
+  }
+  signal.throwIfAborted();
+}
