@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -45,12 +44,11 @@ const (
 )
 
 type handler struct {
-	box    *outbox.Outbox
-	token  []byte
-	budget *limits.Budget
-	users  *Users // nil if any caller may use the token
-	// admitted holds the numbers of the users who have passed, since that may take a look at every process.
-	admitted sync.Map
+	box      *outbox.Outbox
+	token    []byte
+	budget   *limits.Budget
+	users    *Users // nil if any caller may use the token
+	admitted admissions
 	// routes holds the methods of each path. A ServeMux would clean a reference such
 	// as "a//b" into another transfer's.
 	routes map[string]map[string]route

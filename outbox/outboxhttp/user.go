@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/weirlog/weir/api"
 )
@@ -52,8 +53,25 @@ func (u *Users) has(id int) bool {
 	return slices.ContainsFunc(groups, admitted) || u.Unseen && len(groups) == 0 && !seesAllProcesses()
 }
 
+// admissionLasts is how long a user's new connections go unchecked, since a check may take a look at every process.
+const admissionLasts = 3 * time.Second
+
+// admissions has the time at which each user last passed.
+type admissions struct{ passedAt sync.Map }
+
+func (a *admissions) admit(now time.Time, id int, passes func(id int) bool) bool {
+	if at, known := a.passedAt.Load(id); known && now.Sub(at.(time.Time)) < admissionLasts {
+		return true
+	}
+	if !passes(id) {
+		return false
+	}
+	a.passedAt.Store(id, now)
+	return true
+}
+
 // checkUser refuses a caller on loopback unless it runs as one of the users.
-func (c caller) checkUser(users *Users, admitted *sync.Map) error {
+func (c caller) checkUser(users *Users, admitted *admissions) error {
 	if c.trusted.Load() {
 		return nil
 	}
@@ -64,10 +82,9 @@ func (c caller) checkUser(users *Users, admitted *sync.Map) error {
 	case err != nil:
 		return api.Errorf(api.OverCapacity, "the outbox cannot tell which user is calling: %v", err)
 	}
-	if _, known := admitted.Load(id); !known && !users.has(id) {
+	if !admitted.admit(time.Now(), id, users.has) {
 		return api.Errorf(api.Unauthorized, "this token is for the users who may read its file, and user %d is calling; start the outbox with --allow-user %[1]d to serve it", id)
 	}
-	admitted.Store(id, true)
 	c.trusted.Store(true)
 	return nil
 }
