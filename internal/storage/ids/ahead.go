@@ -122,7 +122,7 @@ func (x *Index) newAheadJob(e extent) *job {
 	plan := x.plan.Load()
 	// Each run costs syncs of its own, so they grow while any wait for the disk.
 	j := x.newScanJob(shape{plan.kindAhead(), e}, plan.RunBytes*(1+len(x.worker.ahead.gathered)))
-	j.temp = "ahead-" + strconv.FormatUint(e.first, 10)
+	j.temp, j.ahead = "ahead-"+strconv.FormatUint(e.first, 10), true
 	return j
 }
 

@@ -13,7 +13,8 @@ const fastScanGain = 16
 // A job makes one run, in steps.
 type job struct {
 	shape
-	temp string
+	temp  string
+	ahead bool // it was begun before a trim needed it
 	// gather, if set, is called once a step until it has set entries.
 	gather  func(maxBytes int) (read int, err error)
 	next    uint64 // the first position that gather has yet to read
@@ -50,7 +51,8 @@ func (x *Index) advance(slot **job, b Budget) (Spent, error) {
 
 // finish puts a job's run to use, or has it wait if it was made ahead.
 func (x *Index) finish(j *job) error {
-	early := !x.usable(j.shape, x.view.Load()) || x.misdated(j.writer.run)
+	mayPassBacklog := j.ahead && j.kind == tombstone && x.plan.Load().Backlogs != nil // which installStaged checks
+	early := !x.usable(j.shape, x.view.Load()) || x.misdated(j.writer.run) || mayPassBacklog
 	if early && j.kind.primary() && j.sources == nil && j.repairs == nil {
 		err := j.writer.commit(j.stagedName())
 		if err == nil {

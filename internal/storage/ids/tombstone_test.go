@@ -200,7 +200,7 @@ func TestNoLimitFromTheLogPassesTheHorizonsDate(t *testing.T) {
 }
 
 func TestNoLimitPassesAGatewaysBacklog(t *testing.T) {
-	for _, from := range []string{"the log", "a tombstone made ahead", "a sealed run"} {
+	for _, from := range []string{"the log", "a tombstone made ahead", "one gathered ahead", "a sealed run"} {
 		n := newNode(t, newHistory(), Options{Span: 64})
 		for range 20 {
 			n.history.commitNow(1, -60_000)
@@ -209,12 +209,25 @@ func TestNoLimitPassesAGatewaysBacklog(t *testing.T) {
 		}
 		since := dateAt(30) - 60_000
 		plan := Plan{Backlogs: &map[uint32]int64{1: since + 60_000, 3: since}, Tombstones: from != "a sealed run"}
+		ahead := Plan{RunBytes: 1, Tombstones: true, Rate: 100} // at which all the records are fresh
 		switch from {
 		case "a sealed run":
 			n.sealAndTrim(60)
 		case "a tombstone made ahead":
-			n.SetPlan(Plan{RunBytes: 1, Tombstones: true})
-			n.settle(Idle)
+			n.SetPlan(ahead)
+			if n.settle(Idle); len(n.files(stagedPrefix)) == 0 {
+				t.Fatal("no tombstone was made ahead")
+			}
+		case "one gathered ahead": // and written once the horizon has passed it
+			n.SetPlan(ahead)
+			n.apply()
+			for range 60 {
+				_, err := n.Step(Budget{ReadNew: 1 << 20})
+				must(t, err)
+			}
+			if n.Gathered() == 0 || len(n.files(stagedPrefix)) > 0 {
+				t.Fatalf("%d entries wait for the disk, and %v are written", n.Gathered(), n.files(stagedPrefix))
+			}
 		}
 		n.history.horizon = 60
 		n.learnHorizon(plan)
