@@ -166,12 +166,12 @@ func TestVoidsGoFirstAfterARestore(t *testing.T) {
 }
 
 func TestAPendingCancellationLetsAPaymentGoFirstAfterARestore(t *testing.T) {
-	for _, how := range []string{"it is only cancelled", "it waited there", "it is put again", "the folder is new"} {
+	for _, how := range []string{"it is only cancelled", "it waited there", "it is put again", "the folder is new", "a new one restarts"} {
 		t.Run(how, func(t *testing.T) {
 			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 				s.commit("sale")
 				must(s.t, s.Close())
-				s.log.SetDown(how == "the folder is new")
+				s.log.SetDown(strings.Contains(how, "new"))
 				other := s.another()
 				time.Sleep(time.Second)
 				if s.log.SetDown(true); how == "it waited there" {
@@ -179,8 +179,13 @@ func TestAPendingCancellationLetsAPaymentGoFirstAfterARestore(t *testing.T) {
 				}
 				other.cancel("sale")
 				time.Sleep(5 * time.Second)
+				if how == "a new one restarts" {
+					must(s.t, other.Close())
+				}
 				s.log.Restore(0)
-				s.log.SetDown(false)
+				if s.log.SetDown(false); how == "a new one restarts" {
+					other.open()
+				}
 				waitFor(s.t, "the new epoch", func() bool { return other.Status().Epoch == s.log.Epoch() })
 				if how == "it is put again" {
 					other.put("sale")

@@ -26,7 +26,7 @@ type sender struct {
 	logTime atomic.Pointer[reading]
 	// started is this machine's own time at the start.
 	started reading
-	// startedEmpty means that no transfer waited then.
+	// startedEmpty means that no transfer or void waited then.
 	startedEmpty bool
 	// starting ends once a validator has told the time, or soon after the start.
 	starting context.Context
@@ -67,10 +67,11 @@ type sender struct {
 }
 
 func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error) {
+	held := store.summary()
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, started: reading{store.now(), time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
-		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), screening: make(chan struct{}, 1), startedEmpty: store.summary().Waiting == 0,
+		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), screening: make(chan struct{}, 1), startedEmpty: held.Waiting+held.Cancelling == 0,
 	}
 	var err error
 	if s.client, err = client.New(cluster); err != nil {
@@ -80,7 +81,7 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 		_ = s.client.Close()
 		return nil, err
 	}
-	if s.sources, err = openSources(cfg.Dir, store.source(), store.summary().Taken); err != nil {
+	if s.sources, err = openSources(cfg.Dir, store.source(), held.Taken); err != nil {
 		_ = s.client.Close()
 		return nil, err
 	}
