@@ -15,3 +15,7 @@ The leader aims at a mean wait of two fixed delays and a little more, and the sl
 We capped the wait, and the delay from which capacity falls, at 1.6 fixed delays where they exceed 2 s. In one run each, the light gateways' timeouts fell from 52% to 29%, and the script wants under 10%. With no queue at all a write already waits for 1.5 syncs, so a lower cap would take any load for overload. We did not keep the change.
 
 A fix probably needs a timeout that follows the syncs, which the clients, edges and proxies would have to follow too.
+
+## Test
+
+`test/known/bugs/rush-on-very-slow-syncs-times-out-unrefused.py` shows it on real processes.
