@@ -14,16 +14,17 @@ const archiveWait = 3 * time.Second
 
 var errNotArchived = state.ErrUnarchived("the archive does not hold it yet, so a restore would not know of it; see `weir archive status`")
 
-// awaitArchived returns once the archive, if there is one, holds every command that has committed.
+// awaitArchived returns once the archive, if there is one, holds every change of keys that has committed.
+// It does not wait for the entry of a repeat, which on a slow bucket would always be too new.
 func (v *validator) awaitArchived(ctx context.Context) error {
 	if !v.barrier(ctx, readWait) {
 		return state.ErrUnarchived("this validator cannot tell whether an archive has yet to get it")
 	}
-	commanded, ok := ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.State.Commanded()) })
+	rekeyed, ok := ask(ctx, v.loop, func(answer func(uint64)) { answer(v.node.State.Rekeyed()) })
 	ctx, cancel := context.WithTimeout(ctx, archiveWait)
 	defer cancel()
 	for ; ok; ok = pause.For(ctx, lookAtArchiveEvery/10) {
-		if cluster := v.node.State.Cluster(); cluster.Archive == nil || state.Witnessed(cluster).GetIndex() >= commanded &&
+		if cluster := v.node.State.Cluster(); cluster.Archive == nil || state.Witnessed(cluster).GetIndex() >= max(rekeyed, 1) &&
 			cluster.Archive.Problem.GetReason() != string(api.ArchiveNotShared) {
 			return nil
 		}

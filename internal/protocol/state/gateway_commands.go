@@ -51,6 +51,9 @@ func (s *State) changeGateway(name string, change func(*Gateway) (api.CommandRes
 	if err != nil {
 		return result, err
 	}
+	if changed.Retired != current.Retired || changed.Versions() != current.Versions() {
+		s.rekeyed = s.index
+	}
 	s.Gateways.put(s.index, changed)
 	return result, nil
 }

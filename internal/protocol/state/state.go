@@ -26,6 +26,7 @@ type State struct {
 	term         uint64
 	changed      uint64
 	commanded    uint64
+	rekeyed      uint64
 	date         atomic.Int64
 	disorder     atomic.Pointer[wire.DateDisorder]
 	trimmedTimes atomic.Pointer[wire.TrimmedTimes]
@@ -46,6 +47,9 @@ func (s *State) Changed() uint64 { return s.changed }
 
 // Commanded is the last entry that may have changed the gateways, the tokens or a setting.
 func (s *State) Commanded() uint64 { return s.commanded }
+
+// Rekeyed is the last entry that may have changed a registered gateway's keys. A command's repeat does not move it.
+func (s *State) Rekeyed() uint64 { return s.rekeyed }
 
 // Cluster returns a value that never changes, or nil if there is no log yet.
 func (s *State) Cluster() *wire.Cluster { return s.cluster.Load() }
@@ -93,7 +97,7 @@ func (s *State) Snapshot() Snapshot {
 // Restore replaces the state.
 func (s *State) Restore(snapshot Snapshot) {
 	s.index, s.term = snapshot.Checkpoint.Index, snapshot.Checkpoint.Term
-	s.commanded = s.index // a checkpoint does not say
+	s.commanded, s.rekeyed = s.index, s.index // a checkpoint does not say
 	s.Gateways.restore(snapshot.Pages)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
 	s.setConsumers(snapshot.Checkpoint.Consumers)

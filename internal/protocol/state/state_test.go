@@ -99,6 +99,27 @@ func TestRepeatingARotationAddsNoKey(t *testing.T) {
 	}
 }
 
+func TestOnlyAChangeOfKeysIsOneToArchive(t *testing.T) {
+	s, shop := founded(t), &api.Named{Name: "shop"}
+	mustRun(t, s, add("shop"))
+	for i, c := range []api.Command{
+		{RotateGateway: &api.RotateGateway{Name: "shop", PublicKey: key(8), KeepOld: true}},
+		{RetireKeys: shop},
+		{RotateGateway: &api.RotateGateway{Name: "shop", PublicKey: key(9)}},
+		{RevokeGateway: shop},
+	} {
+		mustRun(t, s, c)
+		first := s.Index()
+		if mustRun(t, s, c); s.Rekeyed() != first {
+			t.Errorf("command %d ran at entry %d and again at %d, and the keys changed at %d", i, first, s.Index(), s.Rekeyed())
+		}
+	}
+	var loaded State
+	if loaded.Restore(s.Snapshot()); loaded.Rekeyed() < s.Rekeyed() {
+		t.Errorf("after a restart the keys changed at entry %d, and not %d", loaded.Rekeyed(), s.Rekeyed())
+	}
+}
+
 func TestASavedSnapshotIgnoresLaterChanges(t *testing.T) {
 	s, folder := founded(t), memdisk.New()
 	var names []string
