@@ -147,10 +147,10 @@ func (h *heldShard) apply(ctx context.Context, pages <-chan api.Page) error {
 			defer h.mu.Unlock()
 			h.lease.Cursor = page.Cursor.At(position)
 		}
-		if err := h.worker.Apply(partway.With(spell, reached), lease, page); err != nil {
-			if spell.Err() == nil {
-				return err
-			}
+		err = h.worker.Apply(partway.With(spell, reached), lease, page)
+		if err != nil && spell.Err() == nil {
+			return err
+		} else if err != nil || errors.Is(context.Cause(spell), ErrFenced) { // told to stop, it may have left records out
 			// After a mere outage the cursor can still be saved, so that only this page comes again.
 			_, _, err = h.awaitValid(ctx)
 			return cmp.Or(err, error(ErrFenced))

@@ -79,18 +79,20 @@ func TestATypeScriptWorkerTakesOverAndUndoesWhatARestoreHas(t *testing.T) {
 }
 
 // Each worker prints the positions that it gets. At the first one it waits to be told to stop, says so, and fails.
+// When that record comes again it does the same, but returns as if all were well.
 func TestAWorkerThatHearsNothingIsToldToStopAndLaterGoesOn(t *testing.T) {
 	t.Parallel()
 	for name, work := range map[string]func(context.Context, *cluster.Cluster, *client.Client, io.Writer) error{
 		"Go": func(ctx context.Context, _ *cluster.Cluster, weir *client.Client, out io.Writer) error {
-			stopped := false
+			stops := []error{errors.New("the transaction was rolled back"), nil}
 			return weir.Consume(ctx, client.Worker{Consumer: "books", Apply: func(ctx context.Context, _ api.Lease, page api.Page) error {
 				for _, record := range page.Records {
-					if fmt.Fprintln(out, record.Position); !stopped {
+					if fmt.Fprintln(out, record.Position); len(stops) > 0 {
 						<-ctx.Done()
-						stopped = true
+						err := stops[0]
+						stops = stops[1:]
 						fmt.Fprintln(out, "stopped")
-						return errors.New("the transaction was rolled back")
+						return err
 					}
 				}
 				return nil
@@ -130,10 +132,12 @@ func TestAWorkerThatHearsNothingIsToldToStopAndLaterGoesOn(t *testing.T) {
 				all = append(all, i)
 			}
 			wantLine("1")
-			must(t, f.cluster.Pause(all...))
-			wantLine("stopped")
-			must(t, f.cluster.Resume(ctx, all...))
-			wantLine("1")
+			for range 2 {
+				must(t, f.cluster.Pause(all...))
+				wantLine("stopped")
+				must(t, f.cluster.Resume(ctx, all...))
+				wantLine("1")
+			}
 		})
 	}
 }

@@ -12,13 +12,13 @@ Found by a black-box test by a model that had not written the code. Release 0.5.
 
 ## Fix
 
-In both clients, that context now also ends once no save has been answered for five seconds. If `Apply` finishes all the same, nothing changes. If it fails, the worker waits to hear from the cluster, saves its cursor if the shard is still its own, and claims anew. `weir tail` stops after the portion that it has printed.
+In both clients, that context now also ends once no save has been answered for five seconds. [Whatever `Apply` then returns](worker-that-stops-when-told-skips-records-after-an-outage.md), the worker waits to hear from the cluster, saves its cursor if the shard is still its own, and claims anew. `weir tail` stops after the portion that it has printed.
 
 The time counts from the last answer, and not from when that save began. With syncs of two seconds a save takes up to four, so the stricter rule would keep aborting a worker that has its lease. A successor can therefore overlap by about one save's delay. In TypeScript, time in which the event loop is held does not count.
 
 ## Cost
 
-An outage of over five seconds now aborts an `Apply` that obeys its context, and that page comes again.
+An outage of over five seconds now aborts an `Apply` that is under way, and that page comes again.
 
 ## Tests
 

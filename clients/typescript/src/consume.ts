@@ -41,7 +41,7 @@ export interface Worker {
   name?: string;
   /**
    * Takes the next records, of which there may be none. The signal aborts when the lease ends, or
-   * once no save has been answered for five seconds. If it then throws, the shard is claimed anew.
+   * once no save has been answered for five seconds. The page then does not count, and the shard is claimed anew.
    */
   apply(page: Page, lease: Lease, signal: AbortSignal): void | Promise<void>;
   /**
@@ -143,6 +143,7 @@ export class Consumption {
     const spell = held.spell.signal;
     try {
       await this.#portions.run(portion, () => this.worker.apply(portion, held.lease, spell));
+      if (isFenced(spell.reason)) throw spell.reason; // told to stop, it may have left records out
     } catch (error) {
       if (!spell.aborted) throw error;
       // After a mere outage the cursor can still be saved, so that only this portion comes again.
