@@ -56,17 +56,27 @@ func (u *Users) has(id int) bool {
 // admissionLasts is how long a user's new connections go unchecked, since a check may take a look at every process.
 const admissionLasts = 3 * time.Second
 
-// admissions has the time at which each user last passed.
-type admissions struct{ passedAt sync.Map }
+// admissions has an *admission for each user who has called.
+type admissions struct{ of sync.Map }
 
-func (a *admissions) admit(now time.Time, id int, passes func(id int) bool) bool {
-	if at, known := a.passedAt.Load(id); known && now.Sub(at.(time.Time)) < admissionLasts {
+type admission struct {
+	// turn lets one of the user's connections make the check for all that wait.
+	turn     chan struct{}
+	passedAt time.Time
+}
+
+func (a *admissions) admit(id int, passes func(id int) bool) bool {
+	stored, _ := a.of.LoadOrStore(id, &admission{turn: make(chan struct{}, 1)})
+	user := stored.(*admission)
+	user.turn <- struct{}{}
+	defer func() { <-user.turn }()
+	if time.Since(user.passedAt) < admissionLasts {
 		return true
 	}
 	if !passes(id) {
 		return false
 	}
-	a.passedAt.Store(id, now)
+	user.passedAt = time.Now()
 	return true
 }
 
@@ -82,7 +92,7 @@ func (c caller) checkUser(users *Users, admitted *admissions) error {
 	case err != nil:
 		return api.Errorf(api.OverCapacity, "the outbox cannot tell which user is calling: %v", err)
 	}
-	if !admitted.admit(time.Now(), id, users.has) {
+	if !admitted.admit(id, users.has) {
 		return api.Errorf(api.Unauthorized, "this token is for the users who may read its file, and user %d is calling; start the outbox with --allow-user %[1]d to serve it", id)
 	}
 	c.trusted.Store(true)
