@@ -141,7 +141,7 @@ Every job passed, except that two scripts could not be set up.
 
 `TestAnOutboxThatIsUpgradedFirstAndUnderLoadLosesAndDoublesNothing` failed once, when a `Put` of a name from before the upgrade answered `unconfirmed`. Three copies of the test on two cores failed so in three runs of three.
 
-The cause was [in the outbox](bugs/name-behind-a-search-gets-503.md). That `Put` waited three seconds for work that took up to 1.7 s on a quiet machine. The test is unchanged.
+The cause was [in the outbox](bugs/name-behind-a-search-gets-503.md). That `Put` waited three seconds for work that took up to 1.7 s without that pressure. The test is unchanged. It then passed 12 runs of 12 with three copies on two cores, and 21 of 21 on a whole machine that was busy. Six runs that shared four cores while the load was about 200 all ran out of the test's minute, half of them before the repeats.
 
 ## Live memory in the tenfold flood
 
