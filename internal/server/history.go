@@ -139,6 +139,9 @@ func (v *validator) Lookup(ctx context.Context, gateway string, id api.ID, minPo
 	if !found.Trimmed && api.ReasonOf(err) != api.TooOld || !v.archiveServed() {
 		return found, err
 	} else if !v.readsArchive() {
+		if oldest, unknown := state.OldestServed(v.node.State.Cluster(), true); found.Trimmed && unknown == nil && found.Position < oldest {
+			return found, nil // no key would give more
+		}
 		return api.Record{}, errKeyElsewhere
 	}
 	ctx, cancel := context.WithTimeout(ctx, readWait)
