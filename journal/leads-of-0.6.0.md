@@ -13,6 +13,7 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - After a replacement that leaves `regions` unedited, a restore at new addresses should be refused.
 - The reserve can turn a file that has a hard link into live data.
 - Nothing enforces the README's 15 validators, and the real limit is 32 members. That showed no harm: 18 voters went on without eight of them, and then had equal logs.
+- Seed 78005627 of `TestSeeds`, at `9a2bc0cc`, elects no leader in 60 s, and loses nothing. Both voters have rebooted, and their `peers` still list three removed validators, so they wait as [the guarantees](../docs/guarantees.md#lost-and-old-disks) say, and name the cure. The simulation's operator never edits `peers` after a removal. Once it did so in that seed, commits resumed in 0.2 s. The simulation has yet to learn that step.
 
 ## Overload
 
