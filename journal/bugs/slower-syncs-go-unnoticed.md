@@ -12,7 +12,7 @@ At the short wait both disks commit about as much. Only a dip can tell them apar
 
 ## Fix
 
-Syncs differ in size, so each validator fits a line through the sizes and lengths of its last second's syncs. If the leader's line says that an empty sync is slow enough to be worth a longer wait, it makes a dip. The lesser of the two measures is then the fixed delay. The script's change is followed in about 2 s.
+Syncs differ in size, so each validator fits a line through the sizes and lengths of its last second's syncs. If the leader's line says that an empty sync is slow enough to be worth a longer wait, it makes a dip. The dip's measure is then the fixed delay, but at most 1.3 times the line's. The script's change is followed in about 2 s.
 
 ## What else was tried
 
@@ -20,6 +20,7 @@ Syncs differ in size, so each validator fits a line through the sizes and length
 | --- | --- |
 | A dip every 3 s | 70% of the rate, and in the model month-end's p99 rose from 80 to 92 ms |
 | The line calls for a dip, and two dips must agree as usual | Five seeds of six stayed at 57%, since a dip's margin of error is most of what it finds. |
+| The lesser of the two measures | The line errs low on purpose, and 10.7 ms for syncs of 15 called for no further dip. In 24 runs the script got 70% to 86%, with a median of 77%, and wants over 72%. Twenty runs now gave 77% to 85%, with a median of 82%. |
 | Any line counts | On throttled disks it called for needless dips, and a flooder got 1.59 shares. Syncs that stray far from the line now show nothing. |
 
 ## What remains
@@ -32,4 +33,4 @@ A leader whose disk alone has slow syncs makes up to eight more dips in a rush's
 
 ## Tests
 
-`TestSlowerSyncsOnAFasterDiskAreNoticed` fails in the model without the fix. `TestOnlySyncsThatFollowALineShowWhatAnEmptyOneTakes` covers the line. The script of this name shows it on real processes.
+`TestSlowerSyncsOnAFasterDiskAreNoticed` fails in the model without the fix. `TestOnlySyncsThatFollowALineShowWhatAnEmptyOneTakes` covers the line, and `TestADipMendsALowWordFromTheLeadersDiskButNotMuch` its use. The script of this name shows it on real processes.

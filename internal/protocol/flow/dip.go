@@ -149,7 +149,8 @@ func (d *dip) conclude(now time.Time, empty, margin float64, c *capacity) {
 		return
 	}
 	if d.testing { // the disk's own word stands for the other dip
-		c.fixed = max(c.fixed, min(dipChange*found, d.own.emptySync))
+		// That word errs low, and within dipChange of the truth it would never call for another.
+		c.fixed = max(c.fixed, min(dipChange*found, clamp(found, d.own.emptySync, dipChange*d.own.emptySync)))
 	}
 	believed := *c
 	believed.fixed = max(c.fixed, found-margin)

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -18,5 +19,16 @@ func TestDipsAreRareUnlessOneCouldShortenTheWait(t *testing.T) {
 			}
 		}
 		between(s, "the dips in 400 s, with syncs of "+sync.String(), dips, want[0], want[1])
+	}
+}
+
+func TestADipMendsALowWordFromTheLeadersDiskButNotMuch(t *testing.T) {
+	const own = 0.010
+	for found, want := range map[float64]float64{0.009: own, 0.012: 0.012, 0.030: dipChange * own} {
+		c := capacity{target: DefaultTarget.Seconds(), fixed: 0.002}
+		d := dip{testing: true, own: ownDisk{emptySync: own}}
+		if d.conclude(time.Unix(1e9, 0), found, found, &c); math.Abs(c.fixed-want) > 1e-9 {
+			t.Errorf("a dip that found %v left a fixed delay of %v, want %v", found, c.fixed, want)
+		}
 	}
 }
