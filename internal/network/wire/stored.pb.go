@@ -1938,7 +1938,7 @@ type Shard struct {
 	Note        []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                    // likewise
 	Untouched   bool   `protobuf:"varint,12,opt,name=untouched,proto3" json:"untouched,omitempty"`                         // likewise
 	Heeded      uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                               // likewise
-	// A Kafka client was turned away, since its next record is in an archive whose key no broker had. Any other change clears this.
+	// A Kafka client was turned away, since its next record is in an archive whose key no broker had. A claim or a resume clears this.
 	LackedKey     bool `protobuf:"varint,14,opt,name=lacked_key,json=lackedKey,proto3" json:"lacked_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

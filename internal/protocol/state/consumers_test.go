@@ -307,3 +307,14 @@ func TestAKafkaGroupCanGiveUpAnArchiveOnlyWhileNoBrokerHasItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAKafkaGroupStillLacksTheKeyOnceItsCoordinatorHasLeft(t *testing.T) {
+	for worker, lacks := range map[string]bool{KafkaWorker("a"): true, "native": false} {
+		s := withBooks(t, record.Level5, 5)
+		updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: worker}})
+		updateBooks(t, s, &wire.ShardUpdate{LackedKey: true})
+		if shard := updateBooks(t, s, &wire.ShardUpdate{Position: 5, Release: true}); shard.Fence != 0 || shard.LackedKey != lacks {
+			t.Errorf("%s left the shard as %v", worker, shard)
+		}
+	}
+}

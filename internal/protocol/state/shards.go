@@ -203,6 +203,7 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 	if next.Position-next.Passed == old.Position-old.Passed {
 		next.Moved, next.Heeded, next.Untouched = old.Moved, old.Heeded, old.Untouched
 	}
+	next.LackedKey = old.LackedKey && u.Claim == nil && HeldByKafka(cluster, old)
 	if u.Claim != nil {
 		next.Fence, next.Worker, next.Nonce = index, u.Claim.Worker, u.Claim.Nonce
 	} else if !u.Release {
