@@ -141,6 +141,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [Leads that have no script yet](leads-of-0.6.0.md)
 - [The tests that changed in 0.6.0](changed-tests-of-0.6.0.md)
 - [The promises, checked during the fixes of 0.6.0](promises-of-0.6.0.md)
+- [Where the manual of 0.6.0 says less than that of 0.5.0](where-the-manual-is-narrower.md)
 - [The promises of the core, checked again](promises-of-the-core-0.6.0.md)
 - [Old and new outboxes take turns](old-and-new-outboxes.md)
 - [The peak's baseline: release 0.4.0](peak-baseline.md)
