@@ -37,6 +37,7 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Clients and outboxes
 
+- In one run under random faults, 152 callers had no final answer 40 s after the load. That was a slow drain and no stall: about 14,000 records were owed, and they committed at 190 to 790 a second, ending some 45 s after the load. Two things in it are untraced. Almost nothing committed for the first seven seconds or more. And in the rush's last 20 s the two outboxes added only seven records, while the other gateways averaged about 160 each. Their share may have gone on duplicates and conflicts.
 - Below level 5, a 410 for a name from before an upgrade can lack its void, if the records are trimmed, or old and new outboxes overlapped.
 - A brief restart begins an outbox's turn for voids again. If a folder has paid out of order and is then started as ordered, its payments wait behind an unpaid transfer after a restore, and the void of a `too_old` name can overtake them.
 - An outbox that wakes on a folder without locks can remove a needless file that it had listed before, which stops its successor once.
