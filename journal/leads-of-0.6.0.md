@@ -14,6 +14,7 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - The reserve can turn a file that has a hard link into live data.
 - Nothing enforces the README's 15 validators, and the real limit is 32 members. That showed no harm: 18 voters went on without eight of them, and then had equal logs.
 - Seed 78005627 of `TestSeeds`, at `9a2bc0cc`, elects no leader in 60 s, and loses nothing. Both voters have rebooted, and their `peers` still list three removed validators, so they wait as [the guarantees](../docs/guarantees.md#lost-and-old-disks) say, and name the cure. The simulation's operator never edits `peers` after a removal. Once it did so in that seed, commits resumed in 0.2 s. The simulation has yet to learn that step.
+- Seed 79001362, at `07d1706d`, commits nothing for 60 s, through a fault of the simulation. Its check of reads by time scans the log many times in one instant, which there queues 54 to 65 s of cold reads on every simulated drive, ahead of the next sync. The check should not be charged to the drives.
 
 ## Overload
 
