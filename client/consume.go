@@ -27,8 +27,8 @@ type Worker struct {
 	Name string
 
 	// Apply takes the records after lease.Cursor, through page.Cursor. There may be none.
-	// Once it has returned nil, the page counts as done. But its context ends with the lease, or once no
-	// save has been answered for five seconds, and then the page does not count, and the shard is claimed anew.
+	// The page counts as done if it returns nil before its own context has ended, and otherwise comes again. That context
+	// ends with the lease, once no save has been answered for five seconds, or a second after Consume's.
 	Apply func(ctx context.Context, lease api.Lease, page api.Page) error
 
 	// Cursor is for a worker that stores page.Cursor in one transaction with its work, and so applies each record exactly

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	saveEvery = time.Second
+	// finishTime lets a page finish and count once its caller has cancelled, as one that stops its own worker must.
+	finishTime = time.Second
+	saveEvery  = time.Second
 	// releaseWait is how long a worker that leaves tries to spare the next one the rest of its lease.
 	releaseWait = 2 * time.Second
 	// pagesAhead is how many pages are read while one is applied.
@@ -34,13 +36,23 @@ type heldShard struct {
 	// since a worker that is cut off never hears of its successor. The next answer begins another.
 	spell   context.Context
 	silence *time.Timer
+	// working is every spell's parent.
+	working context.Context
 }
 
 // work returns why it has ended.
 func (c *Client) work(caller context.Context, w *Worker, lease api.Lease, claimed time.Time) error {
-	h := &heldShard{client: c, worker: w, lease: lease}
 	ctx, end := context.WithCancelCause(caller)
-	h.renew(ctx, claimed)
+	working, stopWork := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stopWork(nil)
+	context.AfterFunc(ctx, func() {
+		if caller.Err() != nil {
+			pause.For(working, finishTime)
+		}
+		stopWork(context.Cause(ctx))
+	})
+	h := &heldShard{client: c, worker: w, lease: lease, working: working}
+	h.renew(claimed)
 	pages := make(chan api.Page, pagesAhead)
 	var helpers sync.WaitGroup
 	var readErr error
@@ -66,14 +78,14 @@ func (c *Client) work(caller context.Context, w *Worker, lease api.Lease, claime
 }
 
 // renew takes the answer to a claim or a save that was begun at a time.
-func (h *heldShard) renew(ctx context.Context, began time.Time) {
+func (h *heldShard) renew(began time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.renewed = began; h.silence != nil && h.silence.Stop() {
 		h.silence.Reset(api.LeaseTime)
 		return
 	}
-	spell, end := context.WithCancelCause(ctx)
+	spell, end := context.WithCancelCause(h.working)
 	h.spell, h.silence = spell, time.AfterFunc(api.LeaseTime, func() { end(ErrFenced) })
 }
 
@@ -97,7 +109,7 @@ func (h *heldShard) keepSaving(ctx context.Context) error {
 		began = time.Now()
 		lease, _, _ := h.current()
 		if err := h.client.Save(ctx, lease.Save(lease.Cursor)); err == nil {
-			h.renew(ctx, began)
+			h.renew(began)
 		} else if permanent(err) {
 			return fencedByEpoch(err)
 		}
@@ -148,12 +160,12 @@ func (h *heldShard) apply(ctx context.Context, pages <-chan api.Page) error {
 			h.lease.Cursor = page.Cursor.At(position)
 		}
 		err = h.worker.Apply(partway.With(spell, reached), lease, page)
-		if err != nil && spell.Err() == nil {
-			return err
-		} else if err != nil || errors.Is(context.Cause(spell), ErrFenced) { // told to stop, it may have left records out
+		if spell.Err() != nil { // told to stop, it may have left records out
 			// After a mere outage the cursor can still be saved, so that only this page comes again.
 			_, _, err = h.awaitValid(ctx)
 			return cmp.Or(err, error(ErrFenced))
+		} else if err != nil {
+			return err
 		}
 		reached(page.Cursor.Position)
 	}

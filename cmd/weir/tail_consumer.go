@@ -48,6 +48,10 @@ func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli
 	w.worker.OnStandby = func(err error) { notice.Do(func() { cmd.PrintErrln("standing by:", cli.Printable(err.Error())) }) }
 	var portions cli.Portions
 	w.worker.Apply = func(ctx context.Context, _ api.Lease, page api.Page) error {
+		// Each portion counts by itself, so a signal need not wait for the page.
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		defer context.AfterFunc(cmd.Context(), stop)()
 		return portions.Deliver(ctx, page.Records, func(records []api.Record) error {
 			for i := range records {
 				if err := printer.Print(&records[i]); err != nil {

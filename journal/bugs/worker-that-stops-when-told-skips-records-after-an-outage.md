@@ -12,7 +12,7 @@ Since [a fix](cut-off-worker-goes-on-beside-its-successor.md), the signal also a
 
 ## Fix
 
-In both clients, a page does not count if its call was told to stop for want of an answer, whatever it returns. A call that its own program cancels counts as it did in 0.5.0.
+In both clients, a page does not count if its call was told to stop for want of an answer, whatever it returns. A call that its own program cancels needed [a later fix](worker-that-stops-when-told-skips-records-at-a-shutdown.md).
 
 ## Test
 

@@ -235,3 +235,24 @@ func TestAVouchStopsEveryConsumer(t *testing.T) {
 	s.weir("consumer", "resume", "fraud", "--cursor", applied.String())
 	s.consumesExactly(fraud, read+1, s.last())
 }
+
+func TestAPageComesAgainIfItsWorkerLeftItAtAShutdown(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.weir("consumer", "add", "books", "--shards", "1")
+	s.write(batchWrites)
+	ctx, stop := context.WithCancel(s.context())
+	defer stop()
+	err := s.client().Consume(ctx, client.Worker{Consumer: "books", Apply: func(ctx context.Context, _ api.Lease, page api.Page) error {
+		if len(page.Records) > 0 {
+			stop()
+			<-ctx.Done()
+		}
+		return nil
+	}})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	s.write(batchWrites)
+	s.consumesExactly(client.Worker{Consumer: "books"}, 1, s.last())
+}

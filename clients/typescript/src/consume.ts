@@ -17,6 +17,8 @@ const LOOK_EVERY_MS = 5;
 /** How long a worker that leaves tries to spare the next one the rest of its lease. */
 const RELEASE_MS = 2000;
 const SILENCE_TICK_MS = 250;
+/** Lets a page finish and count once its caller has aborted, as one that stops its own worker must. */
+const FINISH_MS = 1000;
 
 /** A worker's hold on a shard. Within an epoch, a later lease has a higher fence. */
 export interface Lease {
@@ -40,8 +42,8 @@ export interface Worker {
   /** Shows in `weir consumer list`, and is by default random. Two running workers must not share one. */
   name?: string;
   /**
-   * Takes the next records, of which there may be none. The signal aborts when the lease ends, or
-   * once no save has been answered for five seconds. The page then does not count, and the shard is claimed anew.
+   * Takes the next records, of which there may be none. The page counts as done if it returns before its own signal has aborted, and
+   * otherwise comes again. That signal aborts when the lease ends, once no save has been answered for five seconds, or a second after consume's.
    */
   apply(page: Page, lease: Lease, signal: AbortSignal): void | Promise<void>;
   /**
@@ -116,7 +118,12 @@ export class Consumption {
     const { signal } = ended;
     const forget = onAbort(caller, () => ended.abort(caller?.reason));
     const saving = this.#keepSaving(held, signal).catch((error) => ended.abort(fencedByEpoch(error)));
-    onAbort(signal, () => held.spell.abort(signal.reason));
+    const stopWork = () => held.spell.abort(signal.reason);
+    let finishing: NodeJS.Timeout | undefined;
+    onAbort(signal, () => {
+      if (caller?.aborted) finishing = setTimeout(stopWork, FINISH_MS);
+      else stopWork();
+    });
     // It counts ticks, since no answer can be heard while the event loop is held.
     const silence = setInterval(() => {
       if ((held.silentMs += SILENCE_TICK_MS) >= LEASE_MS) held.spell.abort(new FencedError());
@@ -132,6 +139,8 @@ export class Consumption {
       ended.abort(error);
     }
     clearInterval(silence);
+    clearTimeout(finishing);
+    stopWork();
     forget();
     await saving;
     await this.#save(held.lease, true, AbortSignal.timeout(RELEASE_MS)).catch(() => {}); // the lease then runs out
@@ -143,7 +152,7 @@ export class Consumption {
     const spell = held.spell.signal;
     try {
       await this.#portions.run(portion, () => this.worker.apply(portion, held.lease, spell));
-      if (isFenced(spell.reason)) throw spell.reason; // told to stop, it may have left records out
+      spell.throwIfAborted(); // told to stop, it may have left records out
     } catch (error) {
       if (!spell.aborted) throw error;
       // After a mere outage the cursor can still be saved, so that only this portion comes again.
