@@ -156,9 +156,11 @@ The flood's writes are too large for the rounds, so each connection kept a gorou
 | The same, with a follower paused four times for 0.6 s | 7.5 MB | From 3.6 to 8.7 MB there |
 | With the change, and the same pauses | 3.0 MB | From 1.2 to 1.7 MB there |
 
+With no pauses, seven floods after the change grew by 0 to 1.9 MB.
+
 We take this for the cause, since nothing else in the profiles moved as far. The ingress's table of attempts, which we suspected first, did not show in them. What remains is bounded: the links' buffers and a second workspace for the rounds, which a burst can take.
 
-One other step would fail the test. The third validator's first ID table ends at position 29,127, and the next table and the first filter then take 9 MB. The test's second moment begins near 23,000, and at 25,300 with those pauses. We forced that step by writing 7,700 more at the start, and left it alone, as it is the index's planned growth.
+One other step would fail the test. The third validator's first ID table ends at position 29,127, and the next table and the first filter then take 9 MB. The test's second moment begins at 22,000 on a quiet host, near 23,000 on a crowded one, and at 25,300 with those pauses. We forced that step by writing 7,700 more at the start, and left it alone, as it is the index's planned growth.
 
 ## A repeat at a validator that is cut off
 
