@@ -25,6 +25,8 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A flooder got 1.45 to 1.8 times the share of a test program's obedient gateways, where the manual says about 1.5. Gateways with writes of 16 KB once got 2.3 shares.
 - With syncs of 0.5 ms, the wait in one rush was 50 to 63 ms, where the manual says 30. A gRPC tail was once silent for 6.6 s after a power cut.
 - Replays at a lagging follower can still use up a gateway's share there. With `--remember-ids 0` and several outboxes for a gateway, a rush may remake more tombstones than before.
+- With a quick leader and followers whose syncs take 250 ms, the rate sometimes fell to a third. Four refusals once took 1.6 s at a validator that was being removed.
+- A validator with no free descriptors should close a connection that has lingered for two seconds after a large write. Three answers of 400 at an edge, under pauses and a mix of TLS and plain validators, were not traced.
 
 ## Archives and backups
 
@@ -35,6 +37,8 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - `--gone` cannot see an idle old cluster.
 - An old object that takes over 30 s to start should hold retention for good. A vouch at a lagging voter gives no warning if the winner cannot read the archive.
 - `weir backup --json` seems to give `finished` while the keys are suspended. A long trim may delay other commands by 2 s at each step.
+- A stalled newest manifest once held uploads for over 99 s, while the status showed no problem. An uploader that stays on a former volume after a remount should keep its old witnesses.
+- At level 4, a private archive may still confirm a revocation. An edge's gRPC lookups do not seem to move on after `repairing`. `weir trim` exits with 3 after 15 s even while it makes steps.
 
 ## Clients and outboxes
 
@@ -46,12 +50,16 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - A fine time gets a final 400 at an upgraded outbox, while a replica of 0.5.0 can still pay it.
 - Killing all validators just after an outbox had moved once brought its withdrawn backlog back into the status.
 - If the token's group may read it, and the outbox cannot see the caller's processes, it admits the caller as 0.5.0 did. No test covers that.
+- An outbox that has run out of descriptors should take a caller's processes for hidden, and so admit any user who has a token that its group may read.
+- One row that has been `too_old` or `lost` for six hours should end the sparing of a backlog, for a gateway with two outboxes.
 
 ## Consumers and Kafka
 
 - A gateway that is registered again after a restore can change shards.
 - Giving up a restore from a backup that predates two earlier restores may go unnoticed, since hosts compare counts of restores.
 - A quiet shard's resume is still refused if the validator restarts before the next save.
+- With 100 replaying Kafka clients on one line of 20 Mbit/s, a group of 256 partitions waited 23 to over 40 s, against 5 s without them. Groups with full metadata on 1,024 partitions should add about 300 KB a second each to the log.
+- Tails that share one output file can tear each other's lines. A cut-off TypeScript worker that often holds its event loop may overlap its successor for over five seconds.
 
 ## Tests
 

@@ -16,7 +16,7 @@ The lines of one batch of verdicts are posted together, still before those verdi
 
 ## Test
 
-`TestANoticeIsNotWrittenAnewForEachOfManyTransfers` counted 200 writes for 200 lines without the fix. The run of 10,000 was not repeated.
+`TestANoticeIsNotWrittenAnewForEachOfManyTransfers` counted 200 writes for 200 lines without the fix. A model that had not written the fix repeated the run of 10,000. The outbox wrote 14.5 MB in place of 3.69 GB, and its slowest `PUT` took 73 ms in place of 4.5 s. With 60,000 it wrote 309 MB, so the cost still grows with the square of the count.
 
 ## Cost
 
