@@ -85,3 +85,40 @@ Four of these gained checks after that reading. The upgrade test forbids `cancel
 | `archive-readers-take-twice-their-memory` | Its limit is 256 MiB, where it was 400. |
 | `added-kafka-group-is-stopped-if-no-broker-has-the-key`, `bare-position-passes-into-another-history`, `given-up-damage-stops-every-new-backup`, `large-kafka-commit-is-never-answered`, `replaying-readers-crowd-out-writes` | Each also checks an outcome: the listing, an old reader, a restore, the kept offset, or the readers' progress. |
 | Tests of a stalled follower's claims, stalled headers, partial summaries, damage behind a trim, transfers cancelled elsewhere, and folders from before a replacement | Each gained a check or a case, or has a harder set-up. |
+
+## From `de769394` on
+
+A model that had not written the changes read each one up to `03328177`, and compared the new scripts with the forms in which their bugs were reported. The verdicts come from reading.
+
+### Looser
+
+| Test | What it lost | What would make it strict |
+| --- | --- | --- |
+| The black box's rule "a validator out of service says so" | It demanded `refused`. It now also takes a prompt `unknown` for a repeat, which [the manual](../docs/api.md) allows for a write that the validator still holds or has just committed. But any earlier attempt there, or through a proxy, excuses it, however long ago that committed. Three new planted violations guard the rest of the rule. | Excuse no repeat of a write that the validator had long known to be committed. |
+| `waits-stay-long-after-disks-recover-in-steps` | Its code and its limit are the same, but [its bug is open again](bugs/waits-stay-long-after-disks-recover-in-steps.md), so it can no longer fail a run. Only a test in the model guards the partial fix. | Fix the bug, and move the script back. |
+| The simulation's count of whole voters | A voter that was proved without its oldest files now counts as having lost data. So the simulation destroys and rolls back fewer disks beside it, and does not count it towards a healthy majority. No limit or seed changed. | Nothing is needed. [The old count went beyond the guarantees](bugs/simulation-forgets-a-lost-oldest-file.md), and a new test holds the new one. |
+
+### As strict
+
+| Test | Change |
+| --- | --- |
+| `cursor-of-another-sharding-skips-records`, `kafka-client-that-closes-commits-past-its-backlog`, `typescript-worker-repeats-an-uneven-backlog` | Each has a new flag, and two of those show open bugs. Their default runs are the same. |
+| `TestTheFolderHoldsARushsFiguresUntilItEnds`, `TestAFastClockHoldsTransfersUpOnlyBrieflyOnALongLog` | The first follows a new name. The second now states its search's delay, which is still five seconds. |
+| Kafka's fake log and members, and the conformance driver | They have new fields and signatures, which change nothing for the older tests. |
+| `short-cut-stalls-a-kafka-group-for-a-whole-session` | Unlike the reported form, it ends its threads before it exits. |
+| The other scripts that were reported | Their code is unchanged, except that three lost a flag that ran 0.5.0. The report of long waits has no script of its own, since the older one is open again. |
+
+### Stricter
+
+| Test | Change |
+| --- | --- |
+| `TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne` | Its repeat may search the log at most twice. |
+| `TestNoLimitPassesAGatewaysBacklog` | It has a new case. Its case of a tombstone that was made ahead had made none, and now must. |
+| `TestAValidatorWithoutTheArchivesKeySendsReadersOn` | A lookup must be sent on too. |
+| `TestACommitOfOffsetZeroGoesBackToTheOldestRecordAndNeverForward`, `TestInputsAsPeopleSaveThem`, `TestATLSRecordThatNeverEndsIsCutOffOnAUsedConnection` | Each gained cases, and lost none. |
+| `kafka-commit-of-the-earliest-offset-is-dropped` | The reported form also took an error. Now all five records must come again. |
+| `running-kafka-group-is-not-called-trimmed-if-no-broker-has-the-key` | Unlike the reported form, it demands the client's error. It gives the listing ten seconds to follow. |
+
+Four more changes came on that reader's advice, against failures by chance. The black box's rule does not time a repeat at a stalled process, as its other rules do not. Two scripts outlast a status that comes late, and one leaves kafkajs's own log out of the offsets that it compares.
+
+The same reading of `ad384793` and `de769394`, by another such model, found the four tightened tests stricter, and the two mended scripts as strict.

@@ -25,7 +25,8 @@ func checkOut(f *facts, v *verdict) {
 // turnedAwayInDoubt reports an unknown outcome that stands for a refusal. It comes at once, from
 // a validator that may still hold an earlier attempt at the same write.
 func (f *facts) turnedAwayInDoubt(t try) bool {
-	return t.Outcome == unknown && t.Reason == "timed_out" && t.req.length() <= promptProbe && slices.ContainsFunc(f.byKey[t.key], func(earlier try) bool {
+	atOnce := t.req.length() <= promptProbe || !f.prompt(t.req.call)
+	return t.Outcome == unknown && t.Reason == "timed_out" && atOnce && slices.ContainsFunc(f.byKey[t.key], func(earlier try) bool {
 		return earlier.req.Start < t.req.Start && earlier.live() && (earlier.req.Node == t.req.Node || f.proxied(earlier.req.call))
 	})
 }

@@ -75,9 +75,11 @@ func (e *epochs) partedFrom(p *wire.Pulse) bool {
 
 // RulesOut reports whether a peer has applied an entry that this log will never hold.
 func (r *Raft) RulesOut(p *wire.Pulse) bool {
-	differs := func(m record.Mark) bool {
-		return m.Index <= max(r.Applied.Index, r.epochs.lastEntry().Index) && r.Contradicts(m)
+	settled := r.Applied.Index
+	if began := r.epochs.lastEntry(); r.Holds(began) { // until then the disk may have a tail that this entry replaces
+		settled = max(settled, began.Index)
 	}
+	differs := func(m record.Mark) bool { return m.Index <= settled && r.Contradicts(m) }
 	return differs(p.Applied.Value()) || p.Fetched != nil && differs(p.Fetched.Value()) || r.epochs.undidStateOf(p)
 }
 

@@ -16,7 +16,7 @@ for name in names:
     cluster.must("gateway", "add", name, "--key", ROOT / f"{name}.key")
 floods = [spawn(WEIR, "write", "--new-job", "--wait", "5m", env=cluster.env | {"WEIR_KEY": str(ROOT / f"{name}.key")}, stdin=open(ROOT / "lines"),
                 stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for name in names]
-fair_rate = lambda: cluster.leader().status()["flow"]["fair_bytes_per_s"]
+fair_rate = lambda: cluster.leader().status().get("flow", {}).get("fair_bytes_per_s")
 need(wait(fair_rate, 20), "no rush began")
 time.sleep(3)
 

@@ -23,8 +23,8 @@ consumer.subscribe({ topic: "weir-1", fromBeginning: true }).then(() => consumer
     sought ||= message.offset === "5";
   },
 }));
-""", address, " " + cluster.token, "0" if "--control" in sys.argv else " -2", cwd="test/kafka/clients", stdout=(out := open(ROOT / "said", "w")), stderr=out)
-after = lambda: (ROOT / "said").read_text().partition("sought")[2].split()
+""", address, " " + cluster.token, "0" if "--control" in sys.argv else " -2", cwd="test/kafka/clients", stdout=open(ROOT / "said", "w"))
+after = lambda: [line for line in (ROOT / "said").read_text().partition("sought")[2].splitlines() if line.isdigit()]  # kafkajs logs there too
 need(wait(lambda: "sought" in (ROOT / "said").read_text(), 40), f"the member said {(ROOT / 'said').read_text()}")
 want(wait(lambda: after() == list("12345"), 30), f"after a seek to the beginning the member said only {after()}")
 finish(f"after its seek the member said {after()}")

@@ -8,7 +8,7 @@ c = Cluster(3).found()
 need(c.whole(), "the cluster did not become whole")
 vault, local = ROOT / "vault", ROOT / "local"
 vault.mkdir(), local.mkdir()
-archive = lambda: c.leader().status()["archive"]
+archive = lambda: c.leader().status().get("archive", {})
 leader = c.leader()
 odd, other = [v for v in c if v is not leader][::-1 if "--control" in sys.argv else 1]
 start_odd = lambda: odd.start("unshare", "--mount", "sh", "-c", f'mount --bind {local} {vault} && exec "$@"', "sh")
