@@ -39,7 +39,19 @@ It was made once more with `1077cd6f`. Every promise held.
 | Its p99, ms | 84, 106, 57 | 139, 128, 231 |
 | Seconds for which the host withheld cores | 32, 26, 57 | 26, 10, 5 |
 
-`month-end` is still unchanged. **The median of `loop-limit` is now 31% lower, and its worst run 55% below the old median.** The host does not explain that. We have not profiled it. The write's path has since gained a hash and a map entry for each write (`a7f78807`), and a look at a table for each request (`379ab38e`).
+`month-end` is still unchanged. **The median of `loop-limit` is now 31% lower, and its worst run 55% below the old median.** The host does not explain that. The write's path has since gained a hash and a map entry for each write (`a7f78807`), and a look at a table for each request (`379ab38e`).
+
+The last comparison was with `0249e6c1`, and every promise held.
+
+| In the rush | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| `month-end`, writes a second | 44,275, 44,481, 44,533 | 44,494, 44,510, 44,587 |
+| Its p99, ms | 84, 84, 84 | 86, 84, 84 |
+| `loop-limit`, writes a second | 1,598,882, 1,685,162, 1,745,038 | 942,507, 1,143,100, 1,200,194 |
+| Its p99, ms | 92, 64, 69 | 170, 139, 178 |
+| Seconds for which the host withheld cores | 214, 29, 15 | 91, 7, 4 |
+
+**The median of `loop-limit` is 32% lower, and its worst run 44% below the old median.** One profile, of a smaller run on a crowded host, gave the table of attempts from `a7f78807` 8% of the validators' time, and two fifths of the work under the ingress's one lock. That fits about half of the loss. We kept the fix, since without it a repeat can be refused while its write commits. The other half is untraced.
 
 Two more scenarios were compared with `d66f185e`. In `month-end-edges` the rate after the rush was lowered to 1,000 a second. Every promise held.
 
