@@ -64,4 +64,6 @@ Two more scenarios were compared with `d66f185e`. In `month-end-edges` the rate 
 
 `month-end-edges` is unchanged. The median of `chaos` is 2.3% lower, which is within the old range, and its p99 is higher. Two earlier runs, of `b0794689`, gave 34,498 and 34,903.
 
+`chaos` was compared once more, with `03328177`, and every promise held. Release 0.5.0 committed 34,502, 35,990 and 35,224 writes a second, at a p99 of 127, 131 and 128 ms. With the fixes it was 35,166, 35,893 and 35,395, at 184, 119 and 176 ms. So the rate is level, but two p99s of three are higher, and the median run used 27% more CPU time.
+
 Each bug's report gives what its fix cost in availability and formats.

@@ -4,7 +4,6 @@ package faults
 
 import (
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
@@ -124,8 +123,8 @@ func TestFollowerKeepsForwardingThroughFiveLeaderChanges(t *testing.T) {
 }
 
 // A limit that is keyed on the address refuses everyone behind a proxy, or no one.
+// It runs alone, since it allows no refusal, and a process that is kept from its core causes some.
 func TestGatewaysBehindSharedProxiesKeepTheirShares(t *testing.T) {
-	t.Parallel()
 	s, err := scenario.Parse(fmt.Appendf(nil, `
 name: proxies
 cluster: {validators: 9, disk: {sync: %[1]v, mib_per_s: %[2]v}}
@@ -142,7 +141,7 @@ phases:
 		t.Fatal(err)
 	}
 	result, err := bench.Run(t.Context(), bench.Options{
-		Scenario: s, Scale: 1, Progress: io.Discard, Cluster: cluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir()},
+		Scenario: s, Scale: 1, Progress: t.Output(), Cluster: cluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir()},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -154,6 +153,7 @@ phases:
 	if calm.Goodput == 0 || calm.Invalid > 0 {
 		t.Errorf("under capacity, %v writes a second committed, and others failed: %v", calm.Goodput, calm.Reasons)
 	}
+	t.Logf("under capacity, the writes that failed had %v", calm.Reasons)
 	figure.RealAtMost(t, "writes a second that fail under capacity", calm.Refused+calm.Unknown, 0)
 	groups := result.Phases["flood"].Groups
 	others, flooder := groups["merchants"], groups["flooder"]
