@@ -143,6 +143,7 @@ Each entry argues one decision as it stood then, with the options, their figures
 - [The promises, checked during the fixes of 0.6.0](promises-of-0.6.0.md)
 - [Where the manual of 0.6.0 says less than that of 0.5.0](where-the-manual-is-narrower.md)
 - [The promises of the core, checked again](promises-of-the-core-0.6.0.md)
+- [The promises, checked on the last code of 0.6.0](promises-at-the-end-of-0.6.0.md)
 - [Old and new outboxes take turns](old-and-new-outboxes.md)
 - [The peak's baseline: release 0.4.0](peak-baseline.md)
 - [The promises, checked against what clients saw](promises-checked-against-what-clients-saw.md)

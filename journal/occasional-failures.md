@@ -167,3 +167,16 @@ One other step would fail the test. The third validator's first ID table ends at
 One quick black-box run broke "a validator out of service says so". A gateway had retried a write at the cut-off validator that still held it, in the fault's last second, and got `unknown` within a millisecond. That is [the documented answer](bugs/curl-is-refused-for-a-write-in-the-validators-log.md), and the check was older than it. The check now takes that answer only if it comes at once, names the validator as the scope, and follows an attempt that this validator may hold. Three planted violations cover it.
 
 The same run, on a host with four times as much work as cores, also missed the shares (2.01 times, against 2) and served 97% of the light gateways.
+
+## The full run at `03328177`
+
+One check failed. `TestGatewaysBehindSharedProxiesKeepTheirShares` saw 70 writes fail in its ten seconds under capacity, and allows none. That run did not print their reasons, and the test now does.
+
+| Repeats | Failed |
+| --- | --- |
+| Four at a time, at a load of up to 90 | 7 of 12, all with `over_capacity`. In the one that we read, the refusals came in the second whose p99 rose to 400 ms. |
+| Side by side at a load of 60: 0.5.0, `a661bcde`, `de769394` and the newest code, three times each | One, of 0.5.0 |
+| On a calm machine, beside the ten other clusters with which it ran in CI | 0 of 3, with a median p99 of about 76 ms |
+| On a calm machine, alone | 0 of 3, with a median p99 of about 72 ms |
+
+So a pause of a few hundred milliseconds fills the short queue, in 0.5.0 too. We take such a pause for the cause, but did not prove it. The host had withheld a tenth of the machine's time that day. The test now runs alone, as most other timed tests do, and its load and limits are the same. That takes away one source of pauses, and not the host's, so it can fail again.
