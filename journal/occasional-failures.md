@@ -176,7 +176,7 @@ One check failed. `TestGatewaysBehindSharedProxiesKeepTheirShares` saw 70 writes
 | --- | --- |
 | Four at a time, at a load of up to 90 | 7 of 12, all with `over_capacity`. In the one that we read, the refusals came in the second whose p99 rose to 400 ms. |
 | Side by side at a load of 60: 0.5.0, `a661bcde`, `de769394` and the newest code, three times each | One, of 0.5.0 |
-| On a calm machine, beside the ten other clusters with which it ran in CI | 0 of 3, with a median p99 of about 76 ms |
+| On a calm machine, beside ten of the other clusters with which it ran in CI | 0 of 3, with a median p99 of about 76 ms |
 | On a calm machine, alone | 0 of 3, with a median p99 of about 72 ms |
 
-So a pause of a few hundred milliseconds fills the short queue, in 0.5.0 too. We take such a pause for the cause, but did not prove it. The host had withheld a tenth of the machine's time that day. The test now runs alone, as most other timed tests do, and its load and limits are the same. That takes away one source of pauses, and not the host's, so it can fail again.
+So a pause of a few hundred milliseconds fills the short queue, in 0.5.0 too. We take such a pause for the cause, but did not prove it. The host had withheld a tenth of the machine's time that day. [Flow control's first window](#the-last-two) is not ruled out either. We had the test run alone for a while. A model that had not made that change judged it looser, and we undid it. So the test is as it was, nothing is fixed, and it can fail again.

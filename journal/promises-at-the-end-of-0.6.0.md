@@ -1,6 +1,6 @@
 # Promises, evidence and results on the last code of 0.6.0
 
-These runs were made at `0b03fd26`. Only the journal has changed since. The load and its checker, called the rig here, are by a model that had not written the code, and the numbers are those of [the earlier table](promises-of-0.6.0.md).
+These runs were made at `0b03fd26`. The product has not changed since. The load and its checker, called the rig here, are by a model that had not written the code, and the numbers are those of [the earlier table](promises-of-0.6.0.md).
 
 The rig ran ten times on real processes, for 60 to 90 s each, with 3 to 9 voters and 1.26 million records. Its faults were kills, pauses, cuts, wipes, damage, full disks, power cuts on ext4, changes of members, restores, recoveries and vouches. **Every rule held. A rule covers only what its words say, which is often a part of its promise.**
 

@@ -24,4 +24,4 @@ The first script slowed only the returning disk, and passed. The others had by t
 
 ## Cost
 
-None. A peer that has applied what the epoch undid is still ruled out by its terms.
+A real fork below the epoch's entry can go unnoticed until that entry is synced. A peer that has applied what the epoch undid is still ruled out at once.

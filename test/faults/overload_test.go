@@ -123,8 +123,8 @@ func TestFollowerKeepsForwardingThroughFiveLeaderChanges(t *testing.T) {
 }
 
 // A limit that is keyed on the address refuses everyone behind a proxy, or no one.
-// It runs alone, since it allows no refusal, and a process that is kept from its core causes some.
 func TestGatewaysBehindSharedProxiesKeepTheirShares(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Parse(fmt.Appendf(nil, `
 name: proxies
 cluster: {validators: 9, disk: {sync: %[1]v, mib_per_s: %[2]v}}
