@@ -180,3 +180,5 @@ One check failed. `TestGatewaysBehindSharedProxiesKeepTheirShares` saw 70 writes
 | On a calm machine, alone | 0 of 3, with a median p99 of about 72 ms |
 
 So a pause of a few hundred milliseconds fills the short queue, in 0.5.0 too. We take such a pause for the cause, but did not prove it. The host had withheld a tenth of the machine's time that day. [Flow control's first window](#the-last-two) is not ruled out either. We had the test run alone for a while. A model that had not made that change judged it looser, and we undid it. So the test is as it was, nothing is fixed, and it can fail again.
+
+The next full run, at `3b9520c3`, failed the same test in its other phase. The flood cost the merchants 1.28% of their writes, and the limit is 1%. Its p99 under capacity was 137 to 258 ms, against about 76 on a calm machine, so the cores were probably short. We did not measure that, and have not ruled out the last changes to flow control (`91bd2c48`) or to idle connections (`0584ba28`). The test had passed in the full runs before those.
