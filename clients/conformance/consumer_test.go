@@ -21,19 +21,26 @@ import (
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
+// openBooks adds the consumer "books", and returns a client with its gateway.
+func openBooks(t *testing.T, f *fixture) (*client.Client, *client.Gateway) {
+	t.Helper()
+	weir, err := client.New(client.Config{Endpoints: f.cluster.URLs(), LogID: f.cluster.LogID(), Token: f.cluster.Token()})
+	must(t, err)
+	t.Cleanup(func() { weir.Close() })
+	gateway, err := weir.Gateway(f.key)
+	must(t, err)
+	clustertest.Weir(t, f.cluster, "consumer", "add", "books")
+	return weir, gateway
+}
+
 // The Go client's worker has its other tests in test/operations.
 func TestATypeScriptWorkerTakesOverAndUndoesWhatARestoreHas(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
 	f, backup := newFixture(t, nil, cluster.Options{}, client.GenerateKey()), filepath.Join(t.TempDir(), "backup")
-	weir, err := client.New(client.Config{Endpoints: f.cluster.URLs(), LogID: f.cluster.LogID(), Token: f.cluster.Token()})
-	must(t, err)
-	defer weir.Close()
-	gateway, err := weir.Gateway(f.key)
-	must(t, err)
-	clustertest.Weir(t, f.cluster, "consumer", "add", "books")
-	_, err = weir.Claim(ctx, api.Claim{Consumer: "books", Worker: "crashed"})
+	weir, gateway := openBooks(t, f)
+	_, err := weir.Claim(ctx, api.Claim{Consumer: "books", Worker: "crashed"})
 	must(t, err)
 
 	node := exec.CommandContext(ctx, "node", append([]string{"../typescript/dist/test/worker.js", f.cluster.LogID().String(), f.cluster.Token()}, f.cluster.URLs()...)...)
@@ -109,12 +116,7 @@ func TestAWorkerThatHearsNothingIsToldToStopAndLaterGoesOn(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 			defer cancel()
 			f := newFixture(t, nil, cluster.Options{}, client.GenerateKey())
-			weir, err := client.New(client.Config{Endpoints: f.cluster.URLs(), LogID: f.cluster.LogID(), Token: f.cluster.Token()})
-			must(t, err)
-			defer weir.Close()
-			gateway, err := weir.Gateway(f.key)
-			must(t, err)
-			clustertest.Weir(t, f.cluster, "consumer", "add", "books")
+			weir, gateway := openBooks(t, f)
 			must(t, gateway.Write(ctx, &client.Entry{ID: client.NewID()}))
 
 			printed, out := io.Pipe()
