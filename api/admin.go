@@ -14,6 +14,14 @@ type Command struct {
 	// RevokeGateway retires every key. A rotation lets the gateway back in.
 	RevokeGateway *Named     `json:"revoke_gateway,omitempty"`
 	SetWeight     *SetWeight `json:"set_weight,omitempty"`
+	// SetSpelling needs level 6.
+	SetSpelling *SetSpelling `json:"set_spelling,omitempty"`
+	// SetBundles needs level 6.
+	SetBundles *SetBundles `json:"set_bundles,omitempty"`
+	// SetDeadline needs level 6.
+	SetDeadline *SetDeadline `json:"set_deadline,omitempty"`
+	// Grow begins a lossless epoch, if the listed validators need one to get their votes.
+	Grow bool `json:"grow,omitempty"`
 	// ConfirmKeys ends the suspension with which an epoch begins.
 	ConfirmKeys bool `json:"confirm_keys,omitempty"`
 
@@ -42,7 +50,7 @@ type Command struct {
 	ResumeConsumer *ResumeConsumer `json:"resume_consumer,omitempty"`
 	RemoveConsumer *Named          `json:"remove_consumer,omitempty"`
 
-	// RaiseLevel takes the log to a level that every validator reads, although clients hold it back.
+	// RaiseLevel takes the log to a level that every validator reads, without waiting for them to have run for a minute.
 	RaiseLevel uint32 `json:"raise_level,omitempty"`
 }
 
@@ -92,6 +100,18 @@ type RotateGateway struct {
 type SetWeight struct {
 	Name   string  `json:"name"`
 	Weight float64 `json:"weight"`
+}
+
+// SetSpelling declares the one spelling that a gateway's outboxes take.
+type SetSpelling struct {
+	Name     string         `json:"name"`
+	Spelling StatedSpelling `json:"spelling"`
+}
+
+// SetBundles allows a gateway to sign bundles, or stops that.
+type SetBundles struct {
+	Name    string `json:"name"`
+	Allowed bool   `json:"allowed"`
 }
 
 // Role is what a token may do.
@@ -188,6 +208,12 @@ type Gateway struct {
 	Keys [][]byte `json:"keys"`
 	// Retired counts the keys, oldest first, that sign no new writes.
 	Retired uint32 `json:"retired"`
+	// Spelling is zero until one is declared.
+	Spelling StatedSpelling `json:"spelling,omitempty"`
+	// Bundles says that it is allowed them.
+	Bundles bool `json:"bundles,omitempty"`
+	// DeadlineMS is zero if it has none.
+	DeadlineMS uint32 `json:"deadline_ms,omitempty"`
 }
 
 // GatewayPage lists gateways in the order of their registration.
@@ -205,6 +231,7 @@ type Faults struct {
 	CapMiBPerSecond float64 `json:"cap_mib_per_s,omitempty"`
 	SyncBytes       int64   `json:"sync_bytes,omitempty"`
 	DiskFull        bool    `json:"disk_full,omitempty"`
+	StaysFull       bool    `json:"stays_full,omitempty"` // a full disk gains nothing from a file's removal
 	FailSyncs       bool    `json:"fail_syncs,omitempty"`
 	// DelayMicros holds back all that the validator sends to its peers.
 	DelayMicros int64 `json:"delay_micros,omitempty"`

@@ -59,7 +59,7 @@ type Info struct {
 	Version    string `json:"version"`
 	// Region is the validator's, if it has one.
 	Region string `json:"region,omitempty"`
-	// Level says which formats the log may hold. Voids need 4. A validator of release 0.4.0 gives none.
+	// Level says which formats the log may hold.
 	Level uint32 `json:"level,omitempty"`
 	// UpgradedAt is when a log that was founded below level 4 reached it. A transfer that was created
 	// before then may have been paid under an ID that was not derived from its reference.

@@ -107,6 +107,8 @@ type Claim struct {
 	// Cursor is the worker's own, if it stores one with its work. It replaces the saved one, and ends a stop.
 	// One at position zero stands for the shard's start: where it was added, or last moved by a ResumeConsumer.
 	Cursor Cursor `json:"cursor,omitzero"`
+	// Epoch is for a worker with no Cursor: that of the last restore or forced recovery, or a later one. Zero means FirstEpoch.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// CreateShards, inside a validator, makes the consumer with so many if it is new.
 	CreateShards uint32 `json:"-"`
 	// CreateFrom, unless zero, is the latest position at which such a consumer may start, even if that has been trimmed.
@@ -153,25 +155,6 @@ type Save struct {
 	Token string `json:"-"`
 }
 
-// Heeded, inside a validator, is how far Kafka's clients have followed an operator's move of a shard.
-type Heeded uint32
-
-// Each step counts only after the one before.
-const (
-	HeededByNone Heeded = iota
-	HeededOffset        // a client has been given the shard's new offset
-	HeededFetch         // a client has begun to read there
-)
-
-// Heed, inside a validator, notes a step for one move. It needs no lease.
-type Heed struct {
-	Consumer string
-	Shard    uint32
-	// Move is a ShardStatus.Moved.
-	Move uint64
-	Step Heeded
-}
-
 // ShardState is what a shard is doing.
 type ShardState string
 
@@ -212,10 +195,8 @@ type ShardStatus struct {
 	LagSeconds float64 `json:"lag_seconds"`
 	// Passed, inside a validator, is how many positions up to the cursor are known to hold no payload of the shard.
 	Passed uint64 `json:"-"`
-	// Moved, inside a validator, is the index of the entry in which an operator moved the shard, until a worker goes on from there.
+	// Moved, inside a validator, is the number of the last move of the shard by an operator. A later move has a higher one.
 	Moved uint64 `json:"-"`
-	// Heeded, inside a validator, is about that move.
-	Heeded Heeded `json:"-"`
 	// Untouched, inside a validator, is set while a shard is where its Kafka group made it. Its client may have begun further back.
 	Untouched bool `json:"-"`
 	// Note, inside a validator, is the metadata of a Kafka group's last commit.

@@ -25,6 +25,24 @@ type Cursor struct {
 	Term uint64
 	// Position is the last that has been read.
 	Position uint64
+	// Tag says which records it has passed over. See CheckFilter.
+	Tag FilterTag
+}
+
+// A tag shares the term's number in a cursor's text, so that programs which know of no tags carry it unharmed.
+// From the top, that number then has the bit tagged, the tag, and the term. A term that does not fit is left unknown.
+const (
+	tagged   = 1 << (tagBits + termBits)
+	termBits = 34
+)
+
+func (c Cursor) termAndTag() uint64 {
+	if c.Tag == 0 {
+		return c.Term
+	} else if c.Term >= 1<<termBits {
+		c.Term = 0
+	}
+	return tagged | uint64(c.Tag)<<termBits | c.Term
 }
 
 // IsZero reports whether the cursor names no place.
@@ -33,7 +51,7 @@ func (c Cursor) IsZero() bool { return c == Cursor{} }
 // At returns the cursor of another position in the same history.
 func (c Cursor) At(position uint64) Cursor {
 	if position > c.Position {
-		c.Term = 0 // it may yet commit in any
+		c.Term, c.Tag = 0, 0 // it may yet commit in any term, and no filter has read that far
 	}
 	c.Position = position
 	return c
@@ -44,7 +62,7 @@ func (c Cursor) AppendText(text []byte) ([]byte, error) {
 	if c.IsZero() {
 		return text, nil
 	}
-	for _, n := range [...]uint64{c.Position, c.Term, c.Epoch} {
+	for _, n := range [...]uint64{c.Position, c.termAndTag(), c.Epoch} {
 		text = append(strconv.AppendUint(text, n, 10), '.')
 	}
 	return hex.AppendEncode(text, c.Log[:]), nil
@@ -81,6 +99,9 @@ func ParseCursor(text string) (c Cursor, err error) {
 	}
 	if _, err := hex.Decode(c.Log[:], []byte(text)); err != nil {
 		return Cursor{}, ErrBadCursor
+	}
+	if c.Term >= tagged {
+		c.Tag, c.Term = FilterTag((c.Term-tagged)>>termBits), c.Term%(1<<termBits)
 	}
 	return c, nil
 }

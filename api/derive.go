@@ -14,7 +14,8 @@ const referenceDomain = "weir-reference-v1\x00"
 // DeriveID returns the ID of the transfer with this reference and time of creation, which is the
 // same wherever it is worked out. The time counts in whole milliseconds, and follows Created's rules.
 //
-// The ID is a UUIDv7 of that time, whose other bits are a hash of the reference alone.
+// The ID is a UUIDv7 of that time, whose other bits are a hash of the reference alone. It takes any
+// spelling, so check one that comes from a database with Spelling.Check.
 func DeriveID(reference string, created time.Time) (ID, error) {
 	created, err := Created(reference, created)
 	if err != nil {
@@ -56,22 +57,22 @@ func Created(reference string, given time.Time) (time.Time, error) {
 
 // ReferenceTime returns the time in a reference that is a UUIDv7, with its hyphens, or a ULID.
 func ReferenceTime(reference string) (time.Time, bool) {
-	const uuidLength, ulidLength = 36, 26
-	switch len(reference) {
-	case uuidLength:
+	const uuidLength = 36
+	if len(reference) == uuidLength {
 		if id, err := uuid.Parse(reference); err == nil {
 			return IDTime(id)
 		}
-	case ulidLength:
-		return ulidTime(reference)
 	}
-	return time.Time{}, false
+	return ulidTime(reference)
 }
 
 // ulidTime asks for a letter and a likely year, since a ULID has no version by which
 // to tell it from an order number of the same length.
 func ulidTime(reference string) (time.Time, bool) {
-	const alphabet, timeDigits = "0123456789ABCDEFGHJKMNPQRSTVWXYZ", 10
+	const alphabet, timeDigits, length = "0123456789ABCDEFGHJKMNPQRSTVWXYZ", 10, 26
+	if len(reference) != length {
+		return time.Time{}, false
+	}
 	millis, letters := int64(0), false
 	for i, c := range []byte(reference) {
 		if c >= 'a' && c <= 'z' {

@@ -27,3 +27,12 @@ func TestKeptSince(t *testing.T) {
 		}
 	}
 }
+
+func TestGrownSince(t *testing.T) {
+	info := api.Info{Epoch: 4, Recoveries: []api.Recovery{{Epoch: 2, FromEpoch: 1}, {Epoch: 3, FromEpoch: 2, Lossless: true}, {Epoch: 4, FromEpoch: 3}}}
+	for epoch, want := range map[uint64]bool{1: true, 2: true, 3: false, 4: false} {
+		if got := info.GrownSince(epoch); got != want {
+			t.Errorf("since epoch %d it says %v", epoch, got)
+		}
+	}
+}

@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-// Time is when a record was given its position, to the millisecond and in UTC. It goes
+// Time is when a record was given its position, which an outage can put long before its commit. It is in UTC, to the millisecond. It goes
 // back only where wrong clocks were put right. It is zero, and null in JSON, for a record of
-// release 0.1.0 and for one committed while the validators' clocks disagreed.
+// the first format, and for one that got its position while the validators' clocks disagreed.
 type Time struct{ time.Time }
 
 // TimeOf converts milliseconds since 1970, of which zero is no time.
@@ -186,8 +186,7 @@ func (f Filter) Params() map[string]string {
 		"since": FormatTime(f.Since), "until": FormatTime(f.Until), "gateway": f.Gateway, "shard": f.Shard.String(),
 		"created_since": FormatTime(f.CreatedSince), "created_until": FormatTime(f.CreatedUntil),
 	}
-	// Release 0.4.0 gives a range another meaning, so it must fail at this parameter. Hence a
-	// client always asks for a count at least, and then uses CheckCount.
+	// A client always asks for a count at least, and then uses CheckCount.
 	if f.HasRange() && f.IncludeUndated {
 		params["undated"] = UndatedInclude
 	} else if f.HasRange() {
@@ -231,6 +230,3 @@ func (f Filter) HasRange() bool { return !f.TimeRange().IsZero() || !f.CreatedRa
 
 // IsZero reports whether the filter picks every record.
 func (f Filter) IsZero() bool { return !f.HasRange() && f.Gateway == "" && f.Shard == Shard{} }
-
-// ErrOldRanges is a client's word for a validator of release 0.4.0 that was asked for a range or a shard.
-var ErrOldRanges = Errorf(UpgradeNeeded, "this validator must be upgraded to release 0.5.0 before this client can read from it by time or by shard")

@@ -7,6 +7,8 @@ const PathMembers = "/members"
 type Members struct {
 	LogID   LogID    `json:"log_id"`
 	Members []Member `json:"members"`
+	// Replicas are apart, since they are for readers.
+	Replicas []Member `json:"replicas,omitempty"`
 }
 
 // Member says where a validator's client ports are, each as host:port.
@@ -15,4 +17,6 @@ type Member struct {
 	HTTP string `json:"http"`
 	// GRPC is empty if the validator has no such port.
 	GRPC string `json:"grpc,omitempty"`
+	// Replica says which of the lists it belongs in.
+	Replica bool `json:"-"`
 }

@@ -6,6 +6,7 @@ info:
     A replicated write log that refuses what it cannot commit. Any validator takes any request.
     docs/api.md describes the bytes that a gateway signs.
 
+    A TLS handshake may take 24 KiB. Beyond 16,384 at once on a port, a new one ends the oldest.
     Every answer of a founded cluster has a Weir-Epoch header. An unknown route is answered with 404
     and a wrong method with 405, both with the reason malformed. An unknown or repeated field or query parameter is an error.
     A later release may add fields and reasons to answers, so a client must not reject those that it does not know.
@@ -41,7 +42,7 @@ paths:
     post:
       operationId: writeBatch
       summary: Submit many signed writes
-      description: The writes are not atomic. Any status but 200 carries one result, which holds for every write.
+      description: Only the writes of one bundle are atomic. Any status but 200 carries one result, which holds for every write.
       security: []
       requestBody:
         required: true
@@ -61,7 +62,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/log"}]
     get:
       operationId: read
-      summary: Read a stretch of the log (read token)
+      summary: Read a stretch of the log (read token, or a pass)
+      security: [{token: []}, {pass: []}]
       parameters:
         - {$ref: "#/components/parameters/epoch"}
         - {$ref: "#/components/parameters/epochInQuery"}
@@ -84,6 +86,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
+        "403": {$ref: "#/components/responses/Failed"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "410": {$ref: "#/components/responses/Trimmed"}
         "429": {$ref: "#/components/responses/Later"}
@@ -141,7 +144,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/log"}]
     get:
       operationId: tail
-      summary: Follow the log (read token)
+      summary: Follow the log (read token, or a pass)
+      security: [{token: []}, {pass: []}]
       parameters:
         - {$ref: "#/components/parameters/epoch"}
         - {$ref: "#/components/parameters/epochInQuery"}
@@ -180,6 +184,7 @@ paths:
                       undated_unknown: {type: boolean}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Failed"}
+        "403": {$ref: "#/components/responses/Failed"}
         "409": {$ref: "#/components/responses/WrongEpoch"}
         "410": {$ref: "#/components/responses/Trimmed"}
         "429": {$ref: "#/components/responses/Later"}
@@ -346,6 +351,7 @@ paths:
                 properties:
                   log_id: {type: string}
                   members: {type: array, items: {type: object, properties: {name: {type: string}, http: {type: string}, grpc: {type: string}}}}
+                  replicas: {type: array, items: {type: object}, description: "Like members, for those that never vote"}
         "400": {$ref: "#/components/responses/Malformed"}
         "503": {$ref: "#/components/responses/Later"}
   /healthz:
@@ -392,6 +398,8 @@ paths:
         A late attempt gets the command's first answer if that has run. It gets 409 rejected if a later command about the
         same gateway, token, validator or setting has run, and 401 if its token has been removed. After 256 later commands
         or a restore it gets 504 timed_out: it cannot take effect now, and the cluster no longer knows whether it once did.
+        A long trim of an archived log goes in steps, each under its own ticket, and some records are gone even if you give up.
+        set_retention deletes without asking, so try preview_retention first.
       parameters:
         - name: ticket
           in: query
@@ -485,6 +493,14 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "Each of the roles read, backup and admin includes those before it."}
+    pass:
+      type: http
+      scheme: bearer
+      bearerFormat: weir-pass.VERSION.EXPIRES.SIGNATURE.GATEWAY
+      description: |
+        Opens one gateway's records. VERSION is its key's, and EXPIRES is in seconds since 1970, within the next hour.
+        SIGNATURE is in base64url with no padding, and covers "weir-read-v1", a zero byte, the log's ID, the name's
+        length in one byte, the name, and EXPIRES in 8 big-endian bytes. At its expiry a tail ends with timed_out, field pass.
 
   parameters:
     log:
@@ -517,6 +533,7 @@ components:
         - oldest_ms: the age of the oldest unacknowledged write. Both figures are capped at 2^32 - 1.
         - source: a 32-bit number other than 0 that each of a gateway's outboxes keeps for good, so that their reports add up. Those with none share one report.
         - time_us: when it counted, in microseconds since 1970. It must rise, since only the latest report is kept. The default is the time of arrival.
+        - spelling: the one that the sender holds references to. It is 1, plus 1 for capital-uuids, 2 for bare-uuids, 4 for braced-uuids, 8 for small-ulids and 16 for any. Unless that is the gateway's, each write of the request is invalid, with the reason rejected.
 
         A report that cannot be read is ignored, and the answer's Weir-Outbox-Error header says why.
       schema: {type: string, example: "waiting=120, oldest_ms=3400, source=7, time_us=1893456000000000"}
@@ -528,7 +545,7 @@ components:
     since:
       name: since
       in: query
-      description: The first instant wanted, as a date or an RFC 3339 time. One with no zone is UTC. A record with no time is included if it may belong to the range.
+      description: The first instant wanted, as a date or an RFC 3339 time. One with no zone is UTC. It tests the record's `time`.
       schema: {type: string, example: "2030-01-01"}
     createdSince:
       name: created_since
@@ -548,7 +565,7 @@ components:
     undated:
       name: undated
       in: query
-      description: What a range does with a record that lacks the time which it tests. Without this, the read fails at such a record.
+      description: What a range does with a record that lacks the time which it tests. Without this, the read fails at such a record. One with no `time` counts only if the range meets the times of the records around it.
       schema: {type: string, enum: [count, include]}
     until:
       name: until
@@ -634,14 +651,25 @@ components:
     Write:
       type: object
       additionalProperties: false
-      required: [gateway, id, payload, signature]
+      required: [gateway, id, payload]
       properties:
         gateway: {$ref: "#/components/schemas/Name"}
         id: {$ref: "#/components/schemas/UUID"}
         payload: {type: string, format: byte, nullable: true, description: "At most 262,144 bytes. It may be empty."}
-        signature: {type: string, format: byte, description: 64 bytes.}
+        signature: {type: string, format: byte, description: "64 bytes. Every write needs one, except those that follow the first of a bundle."}
         key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
         void: {type: boolean, description: "Makes the write a cancellation, which takes the ID. Its payload is empty, and it is signed under its own prefix."}
+        bundle:
+          type: object
+          nullable: true
+          additionalProperties: false
+          required: [count, seed]
+          description: >-
+            Makes this write the first of a bundle, and its signature the bundle's. The rest follow it with the same gateway
+            and key version, and distinct IDs. They commit at consecutive positions, or not at all.
+          properties:
+            count: {type: integer, minimum: 1, maximum: 2730}
+            seed: {type: string, format: byte, description: 16 random bytes.}
     Batch:
       type: object
       additionalProperties: false
@@ -669,7 +697,7 @@ components:
         id: {$ref: "#/components/schemas/UUID"}
         signature: {type: string, format: byte, description: "64 bytes, over the bytes that docs/api.md gives for a lookup."}
         key_version: {type: integer, format: int64, minimum: 0, maximum: 4294967295, description: "Absent or 0 is 1, the first key."}
-        later_from: {type: integer, format: int64, minimum: 0, description: "Only for an outbox that is being upgraded from release 0.4.0. Any other use gets upgrade_needed.", deprecated: true}
+        later_from: {type: integer, format: int64, minimum: 0, description: "No longer served. Any value but zero gets upgrade_needed.", deprecated: true}
     GatewayMatch:
       type: object
       additionalProperties: false
@@ -684,14 +712,16 @@ components:
         position: {type: integer, format: int64, minimum: 1, description: "With a conflict, the position of the write that holds the ID. With too_old, the last position at which the write may have committed."}
         duplicate: {type: boolean, description: An earlier attempt had committed.}
         void: {type: boolean, description: "With a conflict, the write that holds the ID is a void."}
+        bundles: {type: boolean, description: "With a commit, the gateway is allowed bundles."}
+        slow: {type: boolean, description: "With a commit, the other validators of this one's region are answering sooner."}
         reason:
           type: string
           description: >-
             An open list, to which later releases add. Act on the outcome if the reason is new to you.
           x-extensible-enum: [over_capacity, over_share, lookups_busy, no_leader, no_space, catching_up, wrong_log, leader_lost, timed_out,
-            out_of_order, wrong_epoch, upgrade_needed, malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict, too_old]
+            out_of_order, unbundle, late, wrong_epoch, upgrade_needed, malformed, too_large, unknown_gateway, unknown_key, retired_key, bad_signature, conflict, too_old]
         retry_after_ms: {type: integer, format: int64, description: How long the whole gateway should send nothing.}
-        pace: {type: number, description: Writes a second that the gateway should keep to. Absent is no limit.}
+        pace: {type: number, description: "Writes a second that the gateway should keep to, if they are as large as this one. It is at least 0.1. Absent is no limit."}
         scope: &scope
           type: string
           description: With "validator", another validator may take the write at once. Otherwise the hints speak of the whole cluster.
@@ -722,7 +752,7 @@ components:
     Cursor:
       type: string
       maxLength: 96
-      description: How far a reader has read, and in which history. Store it whole. Pages and every line of a tail have one.
+      description: How far a reader has read, in which history and under which filter or shard. Store it whole. Pages and every line of a tail have one.
     Record:
       type: object
       required: [position, gateway, id, payload, signature]
@@ -732,13 +762,21 @@ components:
           type: string
           format: date-time
           nullable: true
-          description: When the record was given its position, in UTC with three decimals. It goes back only where wrong clocks were put right. It is null for a record that has none.
+          description: When the record was given its position, in UTC with three decimals. If a majority failed just then, it committed only after the outage. It goes back only where wrong clocks were put right. It is null for a record that has none.
         gateway: {$ref: "#/components/schemas/Name"}
         id: {$ref: "#/components/schemas/UUID"}
         key_version: {$ref: "#/components/schemas/Uint32"}
         payload: {$ref: "#/components/schemas/Bytes"}
         signature: {$ref: "#/components/schemas/Bytes"}
         void: {type: boolean, description: "A cancellation, which has no payload and moves no money."}
+        bundle:
+          type: object
+          required: [index, count, seed]
+          description: Present if the record is in a bundle, whose signature it then has.
+          properties:
+            index: {type: integer, minimum: 0, description: The bundle begins so many positions earlier.}
+            count: {type: integer, minimum: 1}
+            seed: {$ref: "#/components/schemas/Bytes"}
         trimmed: {type: boolean, description: "The write committed, but the log no longer holds its bytes."}
         backed_up: {type: integer, format: int64, description: "In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup."}
         cursor: {$ref: "#/components/schemas/Cursor"}
@@ -757,7 +795,21 @@ components:
       type: object
       required: [reason, message]
       properties:
-        reason: {type: string, example: not_found}
+        reason:
+          type: string
+          example: not_found
+          description: |
+            An open list. Each line gives the HTTP status, the gRPC code and what it means.
+            - malformed, too_large: 400, 413, INVALID_ARGUMENT. The request is wrong.
+            - unauthorized, unknown_gateway: 401, UNAUTHENTICATED. The token or the gateway is unknown.
+            - forbidden: 403. The token's role is too low.
+            - not_found: 404, NOT_FOUND. It does not exist so far.
+            - wrong_epoch: 409, FAILED_PRECONDITION. A new epoch may have undone a record that you have read.
+            - rejected: 409. The command does not fit the cluster's state.
+            - trimmed, too_old: 410, OUT_OF_RANGE. The record or the ID is gone.
+            - over_capacity, lookups_busy: 429, RESOURCE_EXHAUSTED. Wait for retry_after_ms.
+            - no_leader, catching_up, repairing, no_space, wrong_log: 503, UNAVAILABLE. Ask again later, or ask another validator.
+            - leader_lost, timed_out: 504. The command may have taken effect.
         field: {type: string}
         message: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
@@ -771,7 +823,7 @@ components:
       required: [log_id, epoch, signatures, validator, version]
       properties:
         log_id: {$ref: "#/components/schemas/UUID"}
-        epoch: {type: integer, format: int64, description: "Changes only when an operator does something that may lose writes. Compare it only for equality."}
+        epoch: {type: integer, format: int64, description: "Changes only at a growth, or when an operator does something that may lose writes. A writer moves only to one that descends from its own, or is dated later; see docs/epochs.md."}
         confirmed: {type: boolean, description: "After the question came, the validator made sure that it was current in a cluster that takes writes. Any other answer is its own view, which may be old."}
         behind: {type: boolean, description: "The validator has a leader but is not current, so a client does better at another."}
         leads: {type: boolean, description: "The validator is the leader, so a heavy tail does better at another."}
@@ -784,7 +836,7 @@ components:
         upgraded_at: {type: string, nullable: true, format: date-time, description: "When the log reached level 4, unless it was founded there. An earlier transfer may have been paid under an ID that was not derived."}
         recoveries:
           type: array
-          description: How this epoch and up to 1,023 of its ancestors began, oldest first. One made by release 0.1.0 is not listed.
+          description: How this epoch and up to 1,023 of its ancestors began, oldest first. One made at level 1 is not listed.
           items:
             type: object
             required: [epoch, from_epoch, kept_through]
@@ -795,7 +847,8 @@ components:
               cut: {type: boolean, description: "The log ended at kept_through, so it kept no later record."}
               last_term: {type: integer, format: int64, description: The last term of the Raft log that it kept whole.}
               last_position: {type: integer, format: int64, description: The last position of that log.}
-              in_log: {type: boolean, description: "The running cluster began it, to go on without a voter."}
+              in_log: {type: boolean, description: "The running cluster began it, to go on without a voter or to grow."}
+              lossless: {type: boolean, description: "It was begun for a growth, and undid nothing."}
 
     Status:
       allOf:
@@ -906,18 +959,20 @@ components:
               silent: {type: boolean, description: It had writes waiting and then stopped sending. The cluster's totals leave it out.}
     CheckIn:
       type: object
-      required: [gateway, waiting, time_us, signature]
+      required: [gateway, signature]
       properties:
         gateway: {$ref: "#/components/schemas/Name"}
         waiting: {$ref: "#/components/schemas/Count"}
         oldest_ms: {$ref: "#/components/schemas/Count"}
         source: {$ref: "#/components/schemas/Count"}
-        time_us: {type: integer, format: int64, minimum: 1, description: "When the outbox counted, in microseconds since 1970."}
+        time_us: {type: integer, format: int64, minimum: 0, description: "When the outbox counted, in microseconds since 1970. Only with `expire` may it be zero, and the check-in then reports nothing."}
         signature: {type: string, format: byte}
         key_version: {type: integer, minimum: 0}
         moved: {type: boolean, description: "Withdraws the reports that `source` made up to `time_us`, since their writes now wait under another source."}
         resending: {type: integer, minimum: 0, maximum: 2, description: "What a restore has undone, and the outbox has yet to send again. 1 is voids, and 2 payments too."}
         resending_ms: {type: integer, minimum: 0, description: "How long `resending` stands with no further check-in, up to two minutes."}
+        resending_from: {type: integer, format: int64, minimum: 0, description: "The position that the next payment to be sent again had before the restore. It is not signed. Give it only once an answer has had `resend_below`."}
+        expire: {type: array, maxItems: 4096, items: {type: string, format: uuid}, description: "IDs whose fates are wanted. Those that are past the gateway's deadline lose their chance."}
     CheckInResult:
       type: object
       properties:
@@ -925,7 +980,28 @@ components:
         last: {$ref: "#/components/schemas/Count"}
         latest_us: {type: integer, format: int64, description: "The time of this outbox's latest report, which the next must exceed."}
         stopped: {type: boolean, description: "The validator refuses every write, as when the disks are full."}
+        resend_below: {type: integer, format: int64, description: A payment that another outbox may have made is sent again only if its former position is lower.}
         others_resending: {type: integer, description: The highest `resending` of the gateway's other outboxes.}
+        turn: {type: integer, description: "What this outbox may send since a restore. 1 is what the log had answered, 2 also the payments that it had only found in the log, 3 also any void, and 4 everything."}
+        turn_ms: {type: integer, description: An outbox asks for the epoch at least so often.}
+        remember_id_seconds: {type: integer, description: "How long an ID is remembered after its record is trimmed, or -1 for ever."}
+        spelling: {$ref: "#/components/schemas/Spelling"}
+        spelled_at: {type: string, format: date-time, description: When the spelling was declared. A name that was created before then may have been paid in another.}
+        bundles: {type: boolean, description: The gateway is allowed them.}
+        deadline:
+          type: object
+          description: Absent if the gateway has none.
+          properties:
+            ms: {type: integer}
+            overdue_before: {type: string, format: date-time, description: A UUIDv7 with an earlier time is overdue.}
+        fates:
+          type: array
+          description: "One for each ID in `expire`. Only expired says that no payment with it has committed, or ever will. Take a new one for open."
+          items: {type: string, x-extensible-enum: [expired, held, too_old, exempt, open]}
+        fates_in: {type: integer, format: int64, description: The epoch in which the fates hold.}
+    Spelling:
+      type: string
+      description: "The spelling that is declared for a gateway's references: usual, any, or some of capital-uuids, bare-uuids, braced-uuids and small-ulids, with commas between. A gateway with none has the usual one."
     UnsettledPage:
       type: object
       properties:
@@ -944,15 +1020,6 @@ components:
         level: {type: integer, description: Says which stored formats the log may hold.}
         newest: {type: integer, description: The highest level that any validator in reach reads.}
         upgrade_complete: {type: boolean, description: The level is the newest.}
-        held_by:
-          type: array
-          description: Requests of the last day that the next level would refuse.
-          items:
-            type: object
-            properties:
-              what: {type: string, enum: [id_is_no_uuid, old_outbox, no_epoch]}
-              gateway: {type: string}
-              validator: {type: string}
         waits_for: {type: array, description: Validators that run an older release or are out of reach., items: {type: string}}
     FlowStatus:
       type: object
@@ -963,6 +1030,8 @@ components:
         fair_bytes_per_s: {type: number, description: The share of a gateway of weight 1; 0 is no limit.}
         commits_per_s: {type: number}
         commit_delay_ms: {type: number}
+        capacity_used: {type: number, description: The part of the narrowest measured limit that is committing. It is from 0 to 1.}
+        limit: {type: string, description: 'That limit: `disks`, `cores`, `leader` or `links`. It is left out while none is known.'}
         backlog: *integer
         backlog_bytes: *integer
         stopped: {type: string, description: Why every write is refused while no credit is given at all.}
@@ -1011,6 +1080,7 @@ components:
         region: {type: string}
         voter: {type: boolean}
         replica: {type: boolean}
+        leaving: {type: boolean, description: Its removal has been asked for.}
         reachable: {type: boolean}
         no_link_to: {type: array, items: {type: string}, description: The voters with which it has no link that works both ways.}
         phase: {$ref: "#/components/schemas/Phase"}
@@ -1021,7 +1091,8 @@ components:
         current: {type: boolean}
         sync_delay_ms: {type: number}
         round_trip_ms: {type: number}
-        why: {type: string, description: Why it is not current.}
+        why: {type: string, description: "Why it is not current, and whether its removal waits for an epoch."}
+        slow: {type: string, description: "Why it would make a slow leader, or has lately been one."}
 
     Command:
       type: object
@@ -1049,6 +1120,18 @@ components:
           type: object
           required: [name, weight]
           properties: {name: *name, weight: {type: number}}
+        set_spelling:
+          type: object
+          required: [name, spelling]
+          properties: {name: *name, spelling: {$ref: "#/components/schemas/Spelling"}}
+        set_bundles:
+          type: object
+          required: [name, allowed]
+          properties: {name: *name, allowed: {type: boolean}}
+        set_deadline:
+          type: object
+          required: [names, ms]
+          properties: {names: {type: array, minItems: 1, maxItems: 500, items: *name}, ms: {type: integer, minimum: 0, maximum: 86400000, description: "From 1,000 on, or 0 for no deadline."}}
         add_token:
           type: object
           required: [name, role, sha256]
@@ -1110,6 +1193,7 @@ components:
             folder: {type: string, minLength: 1, maxLength: 4096}
             position: {type: integer, format: int64, description: "It may be lower than the last time, and may not pass the log's end."}
             rely: {type: boolean, description: Makes this the backup that retention follows. The first of an epoch needs none.}
+        grow: {type: boolean, description: "Begins a lossless epoch, if the listed validators need one to get their votes."}
         confirm_keys: {type: boolean, description: Ends the suspension of all keys with which an epoch begins.}
         set_archive:
           type: object
@@ -1128,6 +1212,7 @@ components:
         shard: {$ref: "#/components/schemas/Uint32"}
         worker: {$ref: "#/components/schemas/Name"}
         cursor: {$ref: "#/components/schemas/Cursor"}
+        epoch: {type: integer, format: int64, description: "With no cursor, the epoch of the last restore or forced recovery, or a later one. The default is 1."}
     Lease:
       type: object
       required: [consumer, shard, shards, epoch, fence, cursor]
@@ -1213,7 +1298,7 @@ components:
           type: integer
           format: int64
           minimum: -1
-          description: How long an ID is remembered after its record is trimmed, or -1 for ever. If a command leaves it out, it stays as it is.
+          description: How long an ID is remembered after its record is trimmed, which outside a lab is at least 86400, or -1 for ever. If a command leaves it out, it stays as it is.
     GatewayPage:
       type: object
       required: [gateways]
@@ -1228,6 +1313,9 @@ components:
               weight: {type: number}
               keys: {type: array, items: *bytes, description: "Every key that it has had, version 1 first."}
               retired: {type: integer, description: "How many keys, oldest first, sign no new writes."}
+              spelling: {$ref: "#/components/schemas/Spelling"}
+              bundles: {type: boolean, description: It is allowed them.}
+              deadline_ms: {type: integer, description: Absent if it has no deadline.}
         next: {type: integer, format: int64, description: The after of the next page; absent at the end.}
     Faults:
       description: >-
@@ -1245,6 +1333,7 @@ components:
         cap_mib_per_s: {type: number, description: Rations the bytes written as syncs_per_s does syncs.}
         sync_bytes: {type: integer, format: int64, description: "Written by each sync, besides its file's bytes."}
         disk_full: {type: boolean}
+        stays_full: {type: boolean, description: A full disk gains no room when a file is removed.}
         fail_syncs: {type: boolean}
         delay_micros: *integer
         peer_delay_micros: {type: object, additionalProperties: *integer}

@@ -27,12 +27,15 @@ const (
 )
 
 // OutboxReport is a gateway's word on the writes that it has yet to send. It rides with
-// a write or a CheckIn, is not in the log, and has no bearing on admission. The zero
+// a write or a CheckIn, and is not in the log. Only its Spelling bears on admission. The zero
 // value is no report.
 type OutboxReport struct {
 	Given bool
 	// AtLeast is set by a validator for the word of a retired key, which may be in anybody's hands.
 	AtLeast bool
+	// Spelling is the one that the sender holds references to. A write that states another than its gateway's is Rejected.
+	// It needs no Given, and goes with every write, since an edge splits and joins requests.
+	Spelling StatedSpelling
 	// Waiting leaves out the writes of requests that are under way, this one included.
 	// It should not be zero while another request hangs.
 	Waiting uint32
@@ -61,6 +64,9 @@ func (r OutboxReport) AppendHeader(dst []byte) []byte {
 	if r.TimeUS > 0 {
 		dst = strconv.AppendInt(append(dst, ", time_us="...), r.TimeUS, 10)
 	}
+	if r.Spelling != 0 {
+		dst = strconv.AppendUint(append(dst, ", spelling="...), uint64(r.Spelling), 10)
+	}
 	return dst
 }
 
@@ -80,11 +86,13 @@ func ParseOutboxHeader(text []byte) (r OutboxReport, problem string) {
 			r.Source = number
 		case "time_us":
 			r.TimeUS = wide
+		case "spelling":
+			r.Spelling = StatedSpelling(min(wide, math.MaxUint8))
 		default:
 			continue
 		}
 		if !ok {
-			return OutboxReport{}, "waiting, oldest_ms, source and time_us must be whole numbers from 0, as in: waiting=120, oldest_ms=3400"
+			return OutboxReport{}, "waiting, oldest_ms, source, time_us and spelling must be whole numbers from 0, as in: waiting=120, oldest_ms=3400"
 		}
 	}
 	if !r.Given {

@@ -16,6 +16,7 @@ func TestOutboxHeader(t *testing.T) {
 
 		"oldest_ms=3400,waiting = 120 , later=x": good,
 		"waiting=99999999999999999999999":        {Given: true, Waiting: math.MaxUint32},
+		"waiting=1, spelling=2":                  {Given: true, Waiting: 1, Spelling: CapitalUUIDs.Stated()},
 		"waiting=-1":                             {},
 		"waiting=":                               {},
 		"waiting=1, oldest_ms=3.4":               {},

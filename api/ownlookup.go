@@ -11,7 +11,7 @@ type OwnLookup struct {
 	Signature []byte `json:"signature"`
 	// KeyVersion names the key that signed, which must not be retired. Zero means 1.
 	KeyVersion uint32 `json:"key_version,omitempty"`
-	// LaterFrom is only for an outbox that is being upgraded from release 0.4.0; any other use gets UpgradeNeeded.
+	// LaterFrom is no longer served; any value but zero gets UpgradeNeeded.
 	// It asks for the gateway's first write from that position on whose ID is an earlier outbox's, and above this one.
 	LaterFrom uint64 `json:"later_from,omitempty"`
 }

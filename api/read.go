@@ -17,6 +17,8 @@ type Record struct {
 	Signature  []byte `json:"signature"`
 	// Void marks a cancellation, which has no payload and moves no money.
 	Void bool `json:"void,omitempty"`
+	// Bundle is set if the record is in one. Its Signature is then the bundle's, which VerifyBundle checks.
+	Bundle BundlePlace `json:"bundle,omitzero"`
 	// Trimmed marks a lookup of a write whose bytes the log no longer holds.
 	Trimmed bool `json:"trimmed,omitempty"`
 	// BackedUp, in a gateway's own lookup, is the last position that the log's backup

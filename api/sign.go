@@ -47,17 +47,18 @@ func (w *Write) AppendSigned(dst []byte, log LogID) []byte {
 	return AppendSigned(dst, log, w.Gateway, w.ID, w.Payload)
 }
 
-// AppendSigned appends the bytes that r's signature covers, be it a void or not.
+// AppendSigned appends the bytes that r's signature covers, be it a void or not. A bundled record needs VerifyBundle.
 func (r *Record) AppendSigned(dst []byte, log LogID) []byte {
 	w := Write{Gateway: r.Gateway, ID: r.ID, Payload: r.Payload, Void: r.Void}
 	return w.AppendSigned(dst, log)
 }
 
 func appendWriteName(dst []byte, log LogID, gateway string, id ID) []byte {
-	dst = append(dst, log[:]...)
-	dst = append(dst, byte(len(gateway)))
-	dst = append(dst, gateway...)
-	return append(dst, id[:]...)
+	return append(appendWho(dst, log, gateway), id[:]...)
+}
+
+func appendWho(dst []byte, log LogID, gateway string) []byte {
+	return append(append(append(dst, log[:]...), byte(len(gateway))), gateway...)
 }
 
 // Signer signs with one gateway key.

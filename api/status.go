@@ -29,7 +29,7 @@ type Status struct {
 	FirstPosition uint64 `json:"first_position"` // the oldest record that can be read
 	LastPosition  uint64 `json:"last_position"`  // the newest that it has applied
 	BackedUp      uint64 `json:"backed_up"`
-	// ClockAgreed is true while a majority of the voters agree on the time of day. Records get a time only then.
+	// ClockAgreed is true while a majority of the voters agree on the time of day. That outlasts their being in reach. Records get a time only then.
 	ClockAgreed bool `json:"clock_agreed"`
 	Gateways    int  `json:"gateways"`
 	// Voters is how many votes the cluster has, counting those of validators that
@@ -89,11 +89,28 @@ type FlowStatus struct {
 	CommitDelayMS      float64 `json:"commit_delay_ms"`
 	Backlog            int64   `json:"backlog"`
 	BacklogBytes       int64   `json:"backlog_bytes"`
+	// CapacityUsed is the part of the narrowest measured Limit that is committing, from 0 to 1.
+	CapacityUsed float64 `json:"capacity_used"`
+	Limit        Limit   `json:"limit,omitempty"`
 	// StalledSeconds is how long the log has waited with no commit, once that is longer than a write waits.
 	StalledSeconds float64 `json:"stalled_s,omitempty"`
 	// Slack is true while the cluster holds back so that a validator catches up.
 	Slack bool `json:"slack,omitempty"`
 }
+
+// Limit is a stage that limits the cluster's rate. The disks are measured at any load, and the others only once a queue has formed there.
+type Limit string
+
+// The limits.
+const (
+	LimitDisks Limit = "disks"
+	// LimitCores is the reading and checking of requests.
+	LimitCores Limit = "cores"
+	// LimitLeader is the packing of writes, their way to the leader, and its work on them.
+	LimitLeader Limit = "leader"
+	// LimitLinks is the way of entries to the followers' disks, and back.
+	LimitLinks Limit = "links"
+)
 
 // IngressStatus counts the writes that entered through this validator.
 type IngressStatus struct {
@@ -147,6 +164,7 @@ type PeerStatus struct {
 	Region    string `json:"region,omitempty"`
 	Voter     bool   `json:"voter"` // under the Raft ID that it now runs with
 	Replica   bool   `json:"replica,omitempty"`
+	Leaving   bool   `json:"leaving,omitempty"`
 	Reachable bool   `json:"reachable"`
 	Phase     Phase  `json:"phase,omitempty"`
 	// Lag is how many writes it is behind the most advanced validator.
@@ -158,8 +176,10 @@ type PeerStatus struct {
 	CatchUpPerSecond float64 `json:"catch_up_per_second,omitempty"`
 	// CatchUpSeconds is how long it needs to be current. It is zero unless it gains.
 	CatchUpSeconds float64 `json:"catch_up_seconds,omitempty"`
-	// Why says in words why it is not current.
+	// Why says in words why it is not current, and whether its removal waits for an epoch.
 	Why string `json:"why,omitempty"`
+	// Slow says why it would make a slow leader, or has lately been one.
+	Slow string `json:"slow,omitempty"`
 	// NoLinkTo names the voters with which it has no link that works both ways.
 	NoLinkTo []string `json:"no_link_to,omitempty"`
 	// TrustsOwnDisk is set if it runs with trust_own_disk, so that a snapshot of its disk could erase writes.

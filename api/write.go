@@ -19,8 +19,12 @@ func IsRawHash(id ID) bool {
 	return !isUUID && !strings.Contains(string(id[:]), "\x00\x00\x00\x00")
 }
 
-// RememberIDs is how long a log remembers an ID after its record is trimmed, unless an operator sets otherwise.
-const RememberIDs = 7 * 24 * time.Hour
+const (
+	// RememberIDs is how long a log remembers an ID after its record is trimmed, unless an operator sets otherwise.
+	RememberIDs = 7 * 24 * time.Hour
+	// LeastRememberIDs is the shortest that an operator may set, outside a lab.
+	LeastRememberIDs = 24 * time.Hour
+)
 
 // LogID is the random identity that a log gets when it is founded.
 type LogID = uuid.UUID
@@ -30,12 +34,14 @@ type Write struct {
 	Gateway   string `json:"gateway"`
 	ID        ID     `json:"id"`
 	Payload   []byte `json:"payload"`
-	Signature []byte `json:"signature"`
+	Signature []byte `json:"signature,omitempty"`
 	// KeyVersion names the gateway key that signed. Zero means 1, the first.
 	KeyVersion uint32 `json:"key_version,omitempty"`
 	// Void makes the write a cancellation: it takes the ID, so that no payload can commit under it.
 	// A void has no payload, and its signature covers AppendSignedVoid.
 	Void bool `json:"void,omitempty"`
+	// Bundle is set in the first write of one, whose Signature then covers them all.
+	Bundle Bundle `json:"bundle,omitzero"`
 	// Outbox is optional. Over HTTP only a request's first write can have one, in HeaderOutbox.
 	Outbox OutboxReport `json:"-"`
 	// Epoch, inside a validator, is the one that the write's request names, or zero.
@@ -112,7 +118,7 @@ const (
 // HTTPStatus is the status code that carries r.
 func (r Reason) HTTPStatus() int {
 	switch r {
-	case OverCapacity, OverShare, LookupsBusy, OutOfOrder:
+	case OverCapacity, OverShare, LookupsBusy, OutOfOrder, Unbundle, Late:
 		return http.StatusTooManyRequests
 	case NoLeader, NoSpace, CatchingUp, WrongLog, WrongEpoch, UpgradeNeeded, Repairing:
 		return http.StatusServiceUnavailable
@@ -124,7 +130,7 @@ func (r Reason) HTTPStatus() int {
 		return http.StatusRequestEntityTooLarge
 	case UnknownGateway, UnknownKey, RetiredKey, BadSignature, Unauthorized:
 		return http.StatusUnauthorized
-	case Conflict, Rejected, ShardHeld, Fenced, ConsumerStopped:
+	case Conflict, Expired, Rejected, ShardHeld, Fenced, ConsumerStopped:
 		return http.StatusConflict
 	case NotFound:
 		return http.StatusNotFound
@@ -160,6 +166,10 @@ type Result struct {
 	Reason    Reason `json:"reason,omitempty"`
 	// Void, with a conflict, says that the write which holds the ID is a void. Otherwise that has a payload.
 	Void bool `json:"void,omitempty"`
+	// Bundles, with a commit, says that the gateway is allowed them.
+	Bundles bool `json:"bundles,omitempty"`
+	// Slow, with a commit, says that the other validators of this one's region are answering sooner.
+	Slow bool `json:"slow,omitempty"`
 	// RetryAfterMS is how long the whole gateway should send nothing.
 	RetryAfterMS int64 `json:"retry_after_ms,omitempty"`
 	// Pace is how many writes a second the gateway should send while it has

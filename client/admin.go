@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"strings"
 
 	"github.com/weirlog/weir/api"
 )
@@ -24,6 +26,10 @@ func (c *Client) Admin(ctx context.Context, command api.Command) (result api.Com
 		result, err = t.(*httpTransport).Command(ctx, command, &ticket)
 		return err
 	})
+	// This client has encoded the command, so only an older release can find an unknown field in it.
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Reason == api.Malformed && strings.Contains(refusal.Message, "unknown field") {
+		err = api.Errorf(api.Malformed, "the validator's release is too old for this command, so upgrade every validator first (%s)", refusal.Message)
+	}
 	return result, err
 }
 

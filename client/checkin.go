@@ -79,17 +79,12 @@ func (g *Gateway) signCheckIn(request api.CheckIn) api.CheckIn {
 func (g *Gateway) checkInAt(ctx context.Context, t Transport, report api.OutboxReport) (api.CheckInResult, uint64, error) {
 	request := api.NewCheckIn(g.key.Gateway, report)
 	if notice := g.resending.Load(); notice != nil {
-		request.Resending, request.ResendingMS = notice.what, uint32(min(notice.lasts.Milliseconds(), math.MaxUint32))
+		request.Resending, request.ResendingFrom, request.ResendingMS = notice.what, notice.from, uint32(min(notice.lasts.Milliseconds(), math.MaxUint32))
 	}
 	result, epoch, err := t.CheckIn(ctx, g.signCheckIn(request))
-	if request.Resending != api.ResendingNothing && (HasReason(err, api.Malformed) || HasReason(err, api.BadSignature)) { // as release 0.5.0 says
-		result, epoch, err = t.CheckIn(ctx, g.signCheckIn(api.NewCheckIn(g.key.Gateway, report)))
-	}
-	if old, ok := t.(packing); ok && HasReason(err, api.Malformed) {
-		result, epoch, err = g.checkInPacked(ctx, old, report)
-	}
 	if err == nil {
 		g.reportClock.follow(result)
+		g.deadlines.hear(result.Deadline)
 		g.reportClock.counted(report)
 	}
 	return result, epoch, err

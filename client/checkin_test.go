@@ -116,26 +116,3 @@ func TestAGatewayThatHasDrainedSaysSoIfItsReportsAreInDoubt(t *testing.T) {
 		})
 	}
 }
-
-// ofRelease050 refuses a check-in with a field that it does not know.
-type ofRelease050 struct {
-	*fake
-	reason api.Reason
-}
-
-func (v ofRelease050) CheckIn(ctx context.Context, request api.CheckIn) (api.CheckInResult, uint64, error) {
-	if request.Resending != api.ResendingNothing {
-		return api.CheckInResult{}, 0, api.Errorf(v.reason, "no")
-	}
-	return v.fake.CheckIn(ctx, request)
-}
-
-func TestAnOutboxThatResendsCanCheckInAtAValidatorOfRelease050(t *testing.T) {
-	for _, reason := range []api.Reason{api.Malformed, api.BadSignature} {
-		_, gateway := connect(t, client.Config{Transports: []client.Transport{ofRelease050{script(), reason}}})
-		gateway.SayResending(api.ResendingVoids, time.Minute)
-		if _, err := gateway.CheckIn(t.Context()); err != nil {
-			t.Error(err)
-		}
-	}
-}

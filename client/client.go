@@ -17,9 +17,11 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -33,10 +35,12 @@ const DefaultTimeout = 10 * time.Second
 type Config struct {
 	// Endpoints are the URLs of validators, or of proxies in front of them.
 	Endpoints []string
-	// Token admits reads and administration. Writes need none.
+	// Token admits reads and administration. Writes need none, nor does a Gateway that reads its own records.
 	Token string
 	// TLS is for https endpoints. Nil trusts the system's authorities.
 	TLS *tls.Config
+	// Dial, if set, makes the connections to the Endpoints, in place of a net.Dialer's DialContext.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Transports, if any, carry writes and reads in place of Endpoints; see
 	// package grpctransport. The Client closes them.
 	Transports []Transport

@@ -29,6 +29,7 @@ type Worker struct {
 	// Apply takes the records after lease.Cursor, through page.Cursor. There may be none.
 	// The page counts as done if it returns nil before its own context has ended, and otherwise comes again. That context
 	// ends with the lease, once no save has been answered for five seconds, or a second after Consume's.
+	// One that finishes records one by one calls Done after each, so that those do not come again with the rest.
 	Apply func(ctx context.Context, lease api.Lease, page api.Page) error
 
 	// Cursor is for a worker that stores page.Cursor in one transaction with its work, and so applies each record exactly
@@ -42,6 +43,10 @@ type Worker struct {
 	// Without it, Consume returns an *EpochError when an epoch has undone records that were applied.
 	Undo func(ctx context.Context, kept api.Cursor) error
 
+	// Epoch is for a worker with no Cursor, and is by default the first. After a restore or a forced recovery, set it to the
+	// new epoch before you undo any work. The worker then stops if the restore is given up, of which the old log may know nothing.
+	Epoch uint64
+
 	// OnStandby, if set, hears each time that another worker holds the shard.
 	OnStandby func(error)
 }
@@ -53,7 +58,7 @@ func (c *Client) Consume(ctx context.Context, w Worker) error {
 	if w.Apply == nil {
 		return errors.New("the worker has no Apply")
 	}
-	claim := api.Claim{Consumer: w.Consumer, Shard: w.Shard, Worker: cmp.Or(w.Name, randomWorkerName())}
+	claim := api.Claim{Consumer: w.Consumer, Shard: w.Shard, Epoch: w.Epoch, Worker: cmp.Or(w.Name, randomWorkerName())}
 	var lacked *uint64 // the position from which the last round found records missing
 	for {
 		if w.Cursor != nil {

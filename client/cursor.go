@@ -35,10 +35,9 @@ func (q Query) epoch() uint64 {
 
 func (q Query) isBare() bool { return q.Cursor.IsZero() && api.IsBare(q.From, q.MinPosition, q.Epoch) }
 
-// plain says the same without a cursor where it can, since a validator of release 0.4.0 knows none. It
-// names even the first epoch: until an upgrade is complete, a position with none is not checked.
+// plain says the same without a cursor where it can, and names even the first epoch.
 func (q Query) plain(log api.LogID) Query {
-	if q.Cursor.Term == 0 && q.Cursor.Log == log || q.Cursor.IsZero() {
+	if q.Cursor.Term == 0 && q.Cursor.Tag == 0 && q.Cursor.Log == log || q.Cursor.IsZero() {
 		q.Cursor, q.From, q.Epoch = api.Cursor{}, q.next(), q.epoch()
 	}
 	return q
@@ -46,7 +45,10 @@ func (q Query) plain(log api.LogID) Query {
 
 // stamp gives each record of a page its cursor. The page answers a query, in an epoch.
 func (c *Client) stamp(page *api.Page, query Query, epoch uint64) error {
-	if page.Cursor.IsZero() { // a validator of release 0.4.0 gives none, and checks none
+	if page.Cursor.IsZero() { // then nothing has been checked
+		if query.Filter.HasRange() || query.Filter.Shard.Of != 0 {
+			return api.Errorf(api.UpgradeNeeded, "the page has no cursor, so the validator is too old to read by time or by shard")
+		}
 		if known := query.epoch(); known != 0 && known != epoch {
 			return &EpochError{Known: known, Now: epoch}
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/google/uuid"
@@ -16,7 +17,12 @@ func NewID() api.ID { return uuid.Must(uuid.NewV7()) }
 // host and outbox derives the same, so none need store it. Another time makes another transfer.
 // The time is cut to whole milliseconds. Cut it before you store it too, since a database may round it up.
 // It may be zero if the reference is a UUIDv7 or a ULID, which has one of its own.
+//
+// It refuses a reference that lacks the usual api.Spelling. A gateway that has another calls api.DeriveID, which gives the same IDs.
 func DeriveID(reference string, created time.Time) (api.ID, error) {
+	if err := api.Spelling(0).Check(reference); err != nil {
+		return api.ID{}, fmt.Errorf("%w, or by calling api.DeriveID", err)
+	}
 	return api.DeriveID(reference, created)
 }
 
@@ -27,6 +33,10 @@ type Entry struct {
 	// its own crash derives the ID, or chooses it first and stores it with the payload.
 	ID      api.ID
 	Payload []byte
+	// Legs are further payloads, which commit together with Payload or not at all, at the positions after it. They go in
+	// one bundle, so the gateway must be allowed those, and all must fit in api.MaxBundleBytes. api.LegID gives their IDs.
+	// Every attempt under the ID must have the same. A Void gives all of them up.
+	Legs [][]byte
 	// Void sends a void in place of the Payload. That is the only way to give a write up: once
 	// the void has committed, no payload can under its ID. If one got there first, the void
 	// is an api.Conflict, with the payload's position.
@@ -39,6 +49,9 @@ type Entry struct {
 	// proxy will not take it even alone. Otherwise Write goes on trying it now and then.
 	// WriteOrdered ends at such an entry, since nothing may pass it.
 	SkipIfTooLarge bool
+	// NeverLate matters only after a restore, when the log takes overdue payments that may have been undone. It has such an
+	// entry end as invalid with api.Late, in place of being sent. Set it if the payment is not known to have committed before, and then send a void.
+	NeverLate bool
 	// OnCommit, if set, is called as soon as Result and Epoch say that the entry has
 	// committed, which may be long before the call returns. It must not block, and
 	// may run on several goroutines at once.
@@ -46,6 +59,8 @@ type Entry struct {
 	// OnConflict is like OnCommit, for an entry whose ID another write has taken. In an ordered call
 	// it also tells of those behind the first failure, whose Result then becomes api.OutOfOrder.
 	OnConflict func(*Entry)
+	// OnExpired is like OnCommit, for an entry that has ended as api.Expired.
+	OnExpired func(*Entry)
 	// OnRefusal is like OnCommit, for each attempt of Write or TryWrite that is refused.
 	// It does not wait for the other writes of the request.
 	OnRefusal func(*Entry)
@@ -54,7 +69,7 @@ type Entry struct {
 	// reads api.Unknown. Even api.Refused speaks only of the attempts that this client
 	// saw, and a proxy may have made others.
 	Result api.Result
-	// Epoch is the one in which the entry committed, or met its api.Conflict. Store it with the position.
+	// Epoch is the one in which the entry committed, expired, or met its api.Conflict. Store it with the position.
 	Epoch uint64
 	// InDoubt is true while an attempt, by this program or an earlier one, may have
 	// committed unseen.
@@ -107,7 +122,7 @@ func (e *Entry) record(result api.Result) {
 	case api.Committed:
 		e.InDoubt = false
 	case api.Invalid:
-		if result.Reason == api.Conflict { // the ID is another write's for good
+		if result.Reason == api.Conflict || result.Reason == api.Expired { // the ID is another write's for good, or nobody's
 			e.InDoubt = false
 		}
 	case api.Unknown:

@@ -52,22 +52,27 @@ func (c *Client) AcceptEpoch(epoch uint64) {
 	}
 }
 
-// hasEnded reports whether the newest epoch is known to descend from another.
+// hasEnded reports whether the newest epoch is known to be later than another.
 func (c *Client) hasEnded(epoch uint64) bool {
+	return epoch != c.newest && (api.EpochPrecedes(epoch, c.newest) || c.descendsFrom(epoch))
+}
+
+// descendsFrom reports whether an epoch is known to be the newest, or one of its ancestors.
+func (c *Client) descendsFrom(epoch uint64) bool {
 	_, descends := c.info.KeptSince(epoch)
-	return epoch != c.newest && (epoch == api.FirstEpoch || descends && c.info.Epoch == c.newest)
+	return descends && c.info.Epoch == c.newest
 }
 
 // KeptThrough returns the last position that still holds the record that it held in
 // another epoch, such as an EpochError's Known. A gateway sends again what committed past
-// it. It is zero if the log cannot tell, and math.MaxUint64 for the present epoch.
+// it. It is zero if the log cannot tell, as after a growth, and math.MaxUint64 for the present epoch.
 func (c *Client) KeptThrough(ctx context.Context, epoch uint64) (position uint64, err error) {
 	err = c.data.ask(ctx, func(ctx context.Context, t Transport) error {
-		info, err := c.meetForWriter(ctx, t)
-		if err == nil && info.Epoch != c.newestEpoch() {
-			err = otherEpoch(info.Epoch)
+		info, err := c.meet(ctx, t)
+		if newest := c.newestEpoch(); err == nil && info.Epoch != newest {
+			err = otherEpoch(info.Epoch, newest)
 		}
-		if err == nil {
+		if err == nil && !info.GrownSince(epoch) {
 			position, _ = info.KeptSince(epoch)
 		}
 		return err
@@ -75,8 +80,12 @@ func (c *Client) KeptThrough(ctx context.Context, epoch uint64) (position uint64
 	return position, err
 }
 
-func otherEpoch(epoch uint64) error {
-	return fmt.Errorf("the validator is in epoch %d, which %w", epoch, ErrEpochNotWorking)
+func otherEpoch(epoch, own uint64) error {
+	if api.EpochPrecedes(own, epoch) {
+		return fmt.Errorf("the validator is in epoch %d, which %w", epoch, ErrEpochNotWorking)
+	}
+	return fmt.Errorf("the validator is in epoch %d, which %w; writers never go back from epoch %d, "+
+		"so if that was given up, run `weir vouch --after %[3]d` on the cluster that is meant", epoch, ErrEpochNotWorking, own)
 }
 
 // answeredIn returns the epoch of an answer from t, given the one that was expected before
@@ -86,7 +95,7 @@ func (c *Client) answeredIn(ctx context.Context, t Transport, before, stated uin
 	if stated != 0 && stated == before {
 		return stated, nil
 	}
-	info, err := c.meetForWriter(ctx, t)
+	info, err := c.meet(ctx, t)
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("cannot tell the epoch of an answer: %w", err)
@@ -104,7 +113,7 @@ func (c *Client) checkEpoch(call, answer uint64) error {
 	case newest != call:
 		return &EpochError{Known: call, Now: newest}
 	case answer != 0 && answer != call:
-		return otherEpoch(answer)
+		return otherEpoch(answer, call)
 	}
 	return nil
 }

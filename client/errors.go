@@ -35,7 +35,7 @@ var (
 	ErrGap = errors.New("gap in the log")
 )
 
-// WriteError describes an entry that a call did not see commit. Only an api.Conflict shows
+// WriteError describes an entry that a call did not see commit. Only api.Conflict and api.Expired show
 // that it is not in the log and never will be; to give any other up, see [Entry.Void].
 type WriteError struct {
 	ID api.ID

@@ -1,9 +1,6 @@
 package client
 
 import (
-	"errors"
-	"slices"
-
 	"github.com/weirlog/weir/api"
 )
 
@@ -13,13 +10,3 @@ func withFilter(path string, filter api.Filter, pairs ...any) string {
 	}
 	return withQuery(path, pairs...)
 }
-
-// unlessOldRanges has a read go on to another validator during an upgrade.
-func unlessOldRanges(err error) error {
-	if cause, ok := errors.AsType[*api.Error](err); ok && cause.Reason == api.Malformed && slices.Contains(newFilterParams, cause.Field) {
-		return api.ErrOldRanges // the client has checked the filter
-	}
-	return err
-}
-
-var newFilterParams = []string{"created_since", "created_until", "undated", "shard"}

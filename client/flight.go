@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -20,21 +22,46 @@ const (
 	recallEvery = 20 * time.Millisecond
 )
 
-// outgoing is an entry within one call, which signs it only once.
+// outgoing is an entry within one call.
 type outgoing struct {
 	*Entry
-	signed   *signature
+	kept     *kept
 	attempts int
 	// due, if set, ends a wait that holds back this write alone.
 	due time.Time
+	// single means that it has been refused in a bundle.
+	single bool
+	// late means that a validator has called it so. insists means that it is sent although it is overdue, since the log will judge it.
+	late, insists bool
 	// call counts the entry until it settles.
 	call *call
 }
 
-func (o outgoing) size() int { return wireSize(o.payload()) }
+// kept is what an entry's attempts share. An ordered request that was given up may overlap the next.
+type kept struct {
+	signing, seeding sync.Once
+	seed             api.Seed
+	// signature is the entry's own, for the attempts in which it is in no bundle.
+	signature []byte
+	// held has the known positions of its legs, if it has several.
+	held []atomic.Uint64
+}
+
+func (o outgoing) size() int {
+	bytes := wireSize(o.payload())
+	for _, leg := range o.legs() {
+		bytes += wireSize(leg)
+	}
+	return bytes
+}
+
+func (o outgoing) unbundled() bool { return o.Result.Reason == api.Unbundle }
 
 // take gives the entry the result of an attempt in an epoch.
 func (o *outgoing) take(result api.Result, epoch uint64) {
+	if result.Reason == api.Unbundle && o.single && (len(o.legs()) > 0 || result.Message != "") {
+		result = neverWhole(result, len(o.legs()) > 0)
+	}
 	if o.record(result); o.Committed() {
 		if o.Epoch = epoch; o.OnCommit != nil {
 			o.OnCommit(o.Entry)
@@ -43,6 +70,12 @@ func (o *outgoing) take(result api.Result, epoch uint64) {
 		if o.Epoch = epoch; o.OnConflict != nil {
 			o.OnConflict(o.Entry)
 		}
+	} else if result.Reason == api.Expired {
+		if o.Epoch = epoch; o.OnExpired != nil {
+			o.OnExpired(o.Entry)
+		}
+	} else if result.Reason == api.Unbundle || result.Reason == api.Late { // which may be for another write of its bundle
+		o.single, o.late = o.single || result.Reason == api.Unbundle || len(o.legs()) == 0, result.Reason == api.Late
 	} else if wait, alone := pace.Alone(&result, o.attempts); alone {
 		o.due = time.Now().Add(wait)
 	}
@@ -62,6 +95,10 @@ type flight struct {
 	// aside holds those that must wait by themselves first. None is due before recall.
 	aside  []outgoing
 	recall time.Time
+	// overdue holds those that are too late to send. sweep looks at the rest from sweepAt on, and must be called by wakeAt.
+	overdue         []outgoing
+	sweepAt, wakeAt time.Time
+	sweptBy         context.Context // the outdated of the deadline that it went by
 
 	requests, writes, bytes int
 }
@@ -69,6 +106,8 @@ type flight struct {
 type landing struct {
 	group []outgoing
 	err   error // one that ends the call
+	// asked means that the group was asked about, and not sent.
+	asked bool
 }
 
 func newFlight(g *Gateway, epoch uint64) *flight {
@@ -88,23 +127,32 @@ func (f *flight) count(group []outgoing, sign int) {
 // launch sends a group that the throttle has let through.
 func (f *flight) launch(ctx context.Context, p pace.Permit, group []outgoing) {
 	f.count(group, 1)
-	go func() { f.landed <- landing{group, f.attempt(ctx, p, group)} }()
+	f.wakeAt = f.sweepAt
+	r := f.gateway.bundler.plan(group, nil)
+	go func() { f.landed <- landing{group: group, err: f.attempt(ctx, p, r)} }()
 }
 
 // land waits for one request.
 func (f *flight) land() error { return f.collect(<-f.landed) }
 
-// await waits for one request, or until writes that were set aside may be due.
+// await waits for one request, or until writes that were set aside may be due or overdue.
 func (f *flight) await(ctx context.Context) error {
-	if len(f.aside) == 0 {
+	d := f.gateway.deadlines.known.Load()
+	if len(f.aside)+len(f.overdue) == 0 && (d.MS == 0 || !f.full()) {
 		return f.land()
 	}
+	var recall <-chan time.Time
+	if len(f.aside) > 0 {
+		recall = time.After(time.Until(f.recall))
+	}
+	brief, stop := f.untilSweep(ctx, d)
+	defer stop()
 	select {
 	case l := <-f.landed:
 		return f.collect(l)
-	case <-time.After(time.Until(f.recall)):
+	case <-recall:
 		return nil
-	case <-ctx.Done():
+	case <-brief.Done():
 		return context.Cause(ctx)
 	}
 }
@@ -122,6 +170,18 @@ func (f *flight) recallDue() {
 		}
 		return !o.due.After(now)
 	})
+}
+
+// takeUnbundled returns the entries that have come back only for their bundle, and so have yet to have their attempt.
+func (f *flight) takeUnbundled() (unbundled []outgoing) {
+	f.again = slices.DeleteFunc(f.again, func(o outgoing) bool {
+		first := o.unbundled() && o.attempts == 1
+		if first {
+			unbundled = append(unbundled, o)
+		}
+		return first
+	})
+	return unbundled
 }
 
 // landReady takes the requests that are already answered.
@@ -145,10 +205,16 @@ func (f *flight) landAll() (err error) {
 }
 
 func (f *flight) collect(l landing) error {
-	f.count(l.group, -1)
+	if l.asked {
+		f.requests--
+	} else {
+		f.count(l.group, -1)
+	}
 	for _, o := range l.group {
 		switch {
 		case o.settled(), o.SkipIfTooLarge && o.Result.Reason == ProxyLimit && len(l.group) == 1:
+		case o.late, l.asked && !o.insists:
+			f.overdue, f.wakeAt = append(f.overdue, o), f.sweepAt
 		case o.due.After(time.Now()):
 			f.aside = append(f.aside, o)
 		default:
@@ -159,8 +225,8 @@ func (f *flight) collect(l landing) error {
 }
 
 // attempt makes one request, and gives its results to the entries and the throttle.
-func (f *flight) attempt(ctx context.Context, p pace.Permit, group []outgoing) error {
-	g, heard := f.gateway, make([]bool, len(group))
+func (f *flight) attempt(ctx context.Context, p pace.Permit, r request) error {
+	g, group, heard := f.gateway, r.group, make([]bool, len(r.group))
 	// hear returns the results that are news. A first part states no epoch, so only its refusals count.
 	hear := func(results []api.Result, epoch uint64, last bool) []api.Result {
 		news := make([]api.Result, 0, len(results))
@@ -169,15 +235,19 @@ func (f *flight) attempt(ctx context.Context, p pace.Permit, group []outgoing) e
 				if heard[i], news = true, append(news, result); result.Reason == Paused { // it never left, and keeps the result of its last attempt
 					continue
 				}
-				if o.take(result, epoch); result.Outcome == api.Refused && o.OnRefusal != nil {
+				if o.take(result, epoch); result.Outcome == api.Refused && result.Reason != api.Unbundle && o.OnRefusal != nil {
 					o.OnRefusal(o.Entry)
 				}
 			}
 		}
 		return news
 	}
-	early := endpoint.WithFirstPart(ctx, func(results []api.Result) { g.throttle.answer(hear(results, 0, false)) })
-	results, epoch, err := g.send(early, g.client.data.Round(ctx, len(group) >= pace.SpreadFrom), p, f.epoch, nil, g.signAll(group))
+	early := endpoint.WithFirstPart(ctx, func(results []api.Result) {
+		if r.writes == len(group) { // legs have one result, which needs all of theirs
+			g.throttle.answer(hear(results, 0, false))
+		}
+	})
+	results, epoch, err := g.send(early, g.client.data.Round(ctx, len(group) >= pace.SpreadFrom), p, f.epoch, nil, r, g.sign(r))
 	if results = hear(results, epoch, true); err == nil && ctx.Err() != nil && !allSettled(group) {
 		// One caller's giving up is no reason to pause the others.
 		clear(results)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,10 +22,12 @@ type Gateway struct {
 	signer    api.Signer
 	throttle  *throttle
 	calls     calls
+	bundler   bundler
+	deadlines deadlines
 	measure   atomic.Pointer[func() (int64, time.Duration)] // see ReportOutbox
 	source    atomic.Uint32                                 // see NameOutbox
-	resending atomic.Pointer[resendNotice]                  // see SayResending
-	asOld     atomic.Bool                                   // see SendAsOldOutbox
+	spelling  atomic.Uint32
+	resending atomic.Pointer[resendNotice] // see SayResending
 
 	reportClock reportClock
 	// orderEpoch is that of the writes which the next ordered call follows, or zero for none.
@@ -47,6 +48,7 @@ func (c *Client) Gateway(key Key) (*Gateway, error) {
 	key.Scheme = cmp.Or(key.Scheme, api.Ed25519)
 	g := &Gateway{client: c, key: key, signer: key.signer()}
 	g.throttle = newThrottle(c.timeout, g.checkInIfDue)
+	g.deadlines.hear(api.Deadline{})
 	g.calls.watch = func() { g.watch(0) }
 	return g, nil
 }
@@ -61,10 +63,14 @@ func (g *Gateway) Stats() Stats { return g.throttle.snapshot() }
 // out refusals and outages, and retries each entry under its own ID.
 //
 // Entries travel in as few requests as the pace allows, many at a time. They are
-// not atomic, and may commit in any order. Each has its own Result; the error is
+// not atomic, even where the gateway makes bundles of them; for that, see
+// [Entry.Legs]. They may commit in any order. Each has its own Result; the error is
 // a *WriteError for the first that is not committed. A call can be repeated with
 // the same entries: it skips those that have committed in the present epoch,
 // unless all have, since then the caller must be asking whether that still holds.
+//
+// If the gateway has a deadline, the call with the newest payments goes first. An entry that
+// is not ordered in time ends as api.Expired, which says that it has not committed and never will.
 //
 // A call keeps to the epoch in which it began. After a recovery it fails with an
 // *EpochError, even if another goroutine has accepted the new epoch meanwhile.
@@ -74,8 +80,9 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 	defer g.calls.begin(fresh)()
 	err := g.awaitLog(ctx, epoch, fresh)
 	flight := newFlight(g, epoch)
-	for err == nil && len(fresh)+len(flight.again)+len(flight.aside)+flight.requests > 0 {
+	for err == nil && len(fresh)+len(flight.again)+len(flight.aside)+len(flight.overdue)+flight.requests > 0 {
 		flight.recallDue()
+		fresh = flight.sweep(ctx, fresh)
 		source := &fresh
 		if len(flight.again) > 0 {
 			source = &flight.again
@@ -85,11 +92,11 @@ func (g *Gateway) Write(ctx context.Context, entries ...*Entry) error {
 			continue
 		}
 		var p pace.Permit
-		if p, err = g.throttle.wait(ctx, g.fit(*source), pace.AnyOrder); err == nil {
+		if p, err = flight.awaitTurn(ctx, g.fit(*source)); p.Writes > 0 {
 			flight.launch(ctx, p, (*source)[:p.Writes])
 			*source = (*source)[p.Writes:]
-			err = flight.landReady()
 		}
+		err = cmp.Or(err, flight.landReady())
 	}
 	return g.conclude(ctx, entries, epoch, cmp.Or(err, flight.landAll()))
 }
@@ -103,11 +110,12 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	defer g.calls.begin(fresh)()
 	err := g.checkLog(ctx, epoch, fresh)
 	flight := newFlight(g, epoch)
-	for err == nil && len(fresh) > 0 {
-		if ctx.Err() != nil {
+	for err == nil && len(fresh)+flight.requests > 0 {
+		if ctx.Err() != nil && len(fresh) > 0 {
 			err = context.Cause(ctx)
-		} else if flight.full() {
+		} else if flight.full() || len(fresh) == 0 {
 			err = flight.land()
+			fresh = append(fresh, flight.takeUnbundled()...)
 		} else if p := g.throttle.try(g.fit(fresh), pace.NowOrNever); p.Writes > 0 {
 			flight.launch(ctx, p, fresh[:p.Writes])
 			fresh = fresh[p.Writes:]
@@ -117,7 +125,7 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 		}
 	}
 	err = cmp.Or(err, flight.landAll())
-	g.hint(slices.Concat(flight.again, flight.aside, fresh))
+	g.hint(slices.Concat(flight.again, flight.aside, flight.overdue, fresh))
 	return g.conclude(ctx, entries, epoch, err)
 }
 
@@ -128,45 +136,26 @@ func (g *Gateway) conclude(ctx context.Context, entries []*Entry, epoch uint64, 
 	return firstFailure(entries, cmp.Or(g.client.checkEpoch(epoch, 0), cause))
 }
 
-// signature is made once, though an ordered request that was given up may overlap the next.
-type signature struct {
-	once  sync.Once
-	write api.Write
-}
-
-// signAll uses a core for each pace.SpreadFrom writes.
-func (g *Gateway) signAll(group []outgoing) []api.Write {
-	writes := make([]api.Write, len(group))
-	sign := func(from int) {
-		for i := from; i < min(from+pace.SpreadFrom, len(group)); i++ {
-			s, e := group[i].signed, group[i].Entry
-			s.once.Do(func() { s.write = g.key.sign(g.signer, g.client.log, e) })
-			writes[i] = s.write
-		}
-	}
-	var others sync.WaitGroup
-	for from := pace.SpreadFrom; from < len(group); from += pace.SpreadFrom {
-		others.Go(func() { sign(from) })
-	}
-	sign(0)
-	others.Wait()
-	return writes
-}
-
 // send makes the request that a permit is for.
-func (g *Gateway) send(ctx context.Context, turns iter.Seq[turn], p pace.Permit, call uint64, order *api.Order, writes []api.Write) ([]api.Result, uint64, error) {
+func (g *Gateway) send(ctx context.Context, turns iter.Seq[turn], p pace.Permit, call uint64, order *api.Order, r request, writes []api.Write) ([]api.Result, uint64, error) {
 	if ctx.Err() != nil {
 		g.throttle.land(p, 0, false)
-		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(writes)), 0, nil //nolint:nilerr // the results say it, and the caller reads its own context
+		return slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: Paused}}, len(r.group)), 0, nil //nolint:nilerr // the results say it, and the caller reads its own context
 	}
-	report := g.report(len(writes))
+	report := g.report(len(r.group))
+	if report.Spelling = api.StatedSpelling(g.spelling.Load()); report.Spelling != 0 {
+		for i := range writes {
+			writes[i].Outbox.Spelling = report.Spelling
+		}
+	}
 	writes[0].Outbox = report
-	if g.asOld.Load() {
-		writes[0].Outbox.TimeUS = 0
-	}
 	began := time.Now()
 	results, epoch, err := g.client.submit(ctx, turns, call, order, writes)
-	if results[0].Outcome == api.Committed {
+	r.recall(results)
+	if results = r.perEntry(results); len(results) == 1 && results[0].Reason == ProxyLimit {
+		results[0].RetryAfterMS = proxyRetryMS
+	}
+	if g.bundler.hear(r, results); results[0].Outcome == api.Committed {
 		g.throttle.committed(p, time.Since(began), report.Waiting, results[0].Duplicate)
 		if !results[0].Duplicate {
 			g.reportClock.counted(report)
@@ -199,13 +188,15 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 	epoch := g.client.newestEpoch()
 	pending := func(e *Entry) bool { return !e.Committed() || e.Epoch != epoch }
 	repeatAll := !slices.ContainsFunc(entries, pending)
-	fresh, signatures := make([]outgoing, 0, len(entries)), make([]signature, len(entries))
+	fresh, keeps := make([]outgoing, 0, len(entries)), make([]kept, len(entries))
 	for _, e := range entries {
 		if !repeatAll && !pending(e) {
 			continue
 		}
 		e.InDoubt = e.InDoubt || e.Committed()
-		switch {
+		switch tooLarge := api.CheckLegs(e.payload(), e.legs()); {
+		case tooLarge != nil:
+			e.record(outcomeOf(tooLarge))
 		case len(e.payload()) > api.MaxPayloadBytes:
 			e.record(api.Result{
 				Outcome: api.Invalid, Reason: api.TooLarge, Field: "payload",
@@ -215,7 +206,10 @@ func (g *Gateway) prepare(entries []*Entry) []outgoing {
 			e.record(api.Result{Outcome: api.Invalid, Reason: api.Malformed, Field: "id", Message: "a void needs the ID of the write to give up"})
 		default:
 			e.record(api.Result{Outcome: api.Refused, Reason: Paused})
-			fresh = append(fresh, outgoing{Entry: e, signed: &signatures[len(fresh)]})
+			if legs := len(e.legs()); legs > 0 {
+				keeps[len(fresh)].held = make([]atomic.Uint64, 1+legs)
+			}
+			fresh = append(fresh, outgoing{Entry: e, kept: &keeps[len(fresh)]})
 		}
 	}
 	return fresh
@@ -253,7 +247,3 @@ func (g *Gateway) checkLog(ctx context.Context, call uint64, waiting []outgoing)
 	}
 	return err
 }
-
-// SendAsOldOutbox leaves the time out of the reports that go with writes. Validators then treat the IDs of
-// an outbox of release 0.4.0 as if it sent them itself, and refuse them from level 4 on. Only package outbox needs it.
-func (g *Gateway) SendAsOldOutbox(on bool) { g.asOld.Store(on) }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
-	"github.com/weirlog/weir/internal/endpoint/partway"
 )
 
 const (
@@ -69,7 +68,8 @@ func (c *Client) work(caller context.Context, w *Worker, lease api.Lease, claime
 	helpers.Wait()
 	h.silence.Stop()
 
-	last := h.lease.Save(h.lease.Cursor)
+	lease, _, _ = h.current()
+	last := lease.Save(lease.Cursor)
 	last.Release = true
 	parting, cancel := context.WithTimeout(context.WithoutCancel(caller), releaseWait)
 	defer cancel()
@@ -143,31 +143,51 @@ func (h *heldShard) read(ctx context.Context, lease api.Lease, pages chan<- api.
 }
 
 // apply returns nil once the pages have ended. It joins those that wait, so that a slow store gets larger transactions.
+// But the first call gets one record, and each full one doubles that, so that a worker with little time still finishes some.
 func (h *heldShard) apply(ctx context.Context, pages <-chan api.Page) error {
+	most := 1
 	for page := range pages {
 		for waiting := len(pages); waiting > 0 && len(page.Records) < api.MaxPageRecords; waiting-- {
 			earlier := page.Records
 			page = <-pages
 			page.Records = append(earlier, page.Records...)
 		}
-		lease, spell, err := h.awaitValid(ctx)
-		if err != nil {
+		for ; len(page.Records) > most; most *= 2 {
+			part, last := page, page.Records[most-1].Position
+			part.Records, part.Next, part.Cursor = page.Records[:most:most], last+1, page.Cursor.At(last)
+			page.Records = page.Records[most:]
+			if err := h.call(ctx, part); err != nil {
+				return err
+			}
+		}
+		if err := h.call(ctx, page); err != nil {
 			return err
 		}
-		reached := func(position uint64) {
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			h.lease.Cursor = page.Cursor.At(position)
-		}
-		err = h.worker.Apply(partway.With(spell, reached), lease, page)
-		if spell.Err() != nil { // told to stop, it may have left records out
-			// After a mere outage the cursor can still be saved, so that only this page comes again.
-			_, _, err = h.awaitValid(ctx)
-			return cmp.Or(err, error(ErrFenced))
-		} else if err != nil {
-			return err
-		}
-		reached(page.Cursor.Position)
 	}
 	return nil
+}
+
+// call gives the worker one page.
+func (h *heldShard) call(ctx context.Context, page api.Page) error {
+	lease, spell, err := h.awaitValid(ctx)
+	if err != nil {
+		return err
+	}
+	reached := func(position uint64) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.lease.Cursor.Position <= position && position <= page.Cursor.Position {
+			h.lease.Cursor = page.Cursor.At(position)
+		}
+	}
+	err = h.worker.Apply(context.WithValue(spell, doneKey{}, reached), lease, page)
+	if spell.Err() != nil { // told to stop, it may have left records out
+		// After a mere outage the cursor can still be saved, so that only this page comes again.
+		_, _, err = h.awaitValid(ctx)
+		return cmp.Or(err, error(ErrFenced))
+	}
+	if err == nil {
+		reached(page.Cursor.Position)
+	}
+	return err
 }

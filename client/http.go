@@ -18,7 +18,7 @@ type httpTransport struct{ endpoint.Endpoint }
 
 func newHTTPTransports(cfg Config) ([]Transport, error) {
 	endpoints, err := endpoint.New(cfg.Endpoints, endpoint.Options{
-		Token: cfg.Token, TLS: cfg.TLS, Unzstd: cfg.Unzstd,
+		Token: cfg.Token, TLS: cfg.TLS, Dial: cfg.Dial, Unzstd: cfg.Unzstd,
 		HandshakeTimeout: cmp.Or(cfg.Timeout, DefaultTimeout), IdleConnections: maxRequestsInFlight, MaxConnections: cfg.MaxConnections,
 	})
 	transports := make([]Transport, len(endpoints))
@@ -61,17 +61,11 @@ func (t *httpTransport) LookupOwn(ctx context.Context, request api.OwnLookup) (r
 }
 
 func (t *httpTransport) Read(ctx context.Context, query Query) (page api.Page, epoch uint64, err error) {
-	err = orWithoutEpoch(ctx, query, func(ctx context.Context, query Query, check func(*api.Page) error) (err error) {
-		epoch, err = t.Fetch(ctx, query.target(api.PathRecords), nil, func(text []byte) (err error) {
-			page, err = new(recordjson.Decoder).Page(text)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return check(&page)
+	epoch, err = t.Fetch(ctx, query.target(api.PathRecords), nil, func(text []byte) (err error) {
+		page, err = new(recordjson.Decoder).Page(text)
+		return err
 	})
-	return page, epoch, t.unlessBlank(unlessOldRanges(err), page.Next)
+	return page, epoch, t.unlessBlank(err, page.Next)
 }
 
 func (q Query) target(path string) string {

@@ -90,6 +90,15 @@ func TestAWriteThatReachesNobodyIsRefused(t *testing.T) {
 	}
 }
 
+func TestACommandThatAValidatorDoesNotKnowAsksForItsUpgrade(t *testing.T) {
+	old := serve(t, reply(400, `{"reason": "malformed", "message": "the body's JSON does not fit this route: unknown field \"set_bundles\""}`))
+	c, _ := connect(t, client.Config{Endpoints: []string{old.URL}})
+	_, err := c.Admin(t.Context(), api.Command{SetBundles: &api.SetBundles{Name: "shop", Allowed: true}})
+	if !client.HasReason(err, api.Malformed) || !strings.Contains(err.Error(), "upgrade every validator") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 func TestAHandshakeThatHangsSentNothingAndIsGivenUp(t *testing.T) {
 	frozen, err := net.Listen("tcp", "127.0.0.1:0") // as a paused validator, it completes only TCP's
 	if err != nil {
@@ -144,7 +153,7 @@ func TestTheTokenGoesOnlyWhereItIsNeeded(t *testing.T) {
 
 func TestTheClientLinksNoServerCode(t *testing.T) {
 	const module = "github.com/weirlog/weir/"
-	allowed := regexp.MustCompile(`^(` + module + `(api|client|client/pace|internal/endpoint(/.*)?|internal/base/(pause|protofields)|internal/network/writepb)|github.com/google/uuid|github.com/segmentio/.*|golang.org/x/sys/cpu)$`)
+	allowed := regexp.MustCompile(`^(` + module + `(api|client|client/pace|internal/endpoint(/.*)?|internal/base/(hint|pause|protofields)|internal/network/writepb)|github.com/google/uuid|github.com/segmentio/.*|golang.org/x/sys/cpu|golang.org/x/text/(transform|unicode/norm))$`)
 	dependencies := func(pkg string) []string {
 		out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", pkg).Output()
 		if err != nil || len(out) == 0 {

@@ -16,22 +16,11 @@ import (
 const maxRecordBytes = 2 * api.MaxPayloadBytes
 
 func (t *httpTransport) Tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
-	return orWithoutEpoch(ctx, query, func(ctx context.Context, query Query, check func(*api.Page) error) error {
-		return t.tail(ctx, query, func(page api.Page, epoch uint64) error {
-			if err := check(&page); err != nil {
-				return err
-			}
-			return deliver(page, epoch)
-		})
-	})
-}
-
-func (t *httpTransport) tail(ctx context.Context, query Query, deliver func(api.Page, uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, epoch, err := t.OutsideLimit().Open(ctx, query.target(api.PathTail), nil)
 	if err != nil {
-		return unlessOldRanges(err)
+		return err
 	}
 	defer body.Close()
 	ahead, stop := newReadAhead(body)

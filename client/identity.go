@@ -49,7 +49,7 @@ func (c *Client) identity(ctx context.Context, epoch uint64) (api.Info, error) {
 		return info, c.checkEpoch(epoch, 0)
 	}
 	err := c.data.ask(ctx, func(ctx context.Context, t Transport) error {
-		info, err := c.meetForWriter(ctx, t)
+		info, err := c.meet(ctx, t)
 		if err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func (c *Client) learn(info api.Info) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// An old folder, or one that was restored by mistake, answers too. Its epoch must move no writer.
-	if c.met = info.Epoch; info.Epoch == c.newest || !info.EpochUnconfirmed && !c.hasEnded(info.Epoch) {
+	if c.met = info.Epoch; info.Epoch == c.newest || !info.EpochUnconfirmed && info.Follows(c.newest) && !c.descendsFrom(info.Epoch) {
 		c.info, c.newest = info, info.Epoch
 	}
 	return nil

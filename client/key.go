@@ -25,6 +25,10 @@ type Key struct {
 	// Scheme is api.Ed25519 if empty.
 	Scheme api.Scheme
 	Secret [api.KeyBytes]byte
+	// SignsOrder makes the signatures of ordered calls cover their order, so that no proxy can change it. It is off
+	// by default, since the gateway must be allowed bundles. Set it if ordered writes pass a proxy or an edge that
+	// you do not trust. journal/signed-order.md has the reasons. In a key file it is the line "Order: signed".
+	SignsOrder bool
 }
 
 // The PEM types of a key file.
@@ -32,6 +36,8 @@ const (
 	pemEd25519   = "PRIVATE KEY"
 	pemSynthetic = "WEIR SYNTHETIC KEY"
 )
+
+const signedOrder = "signed"
 
 // GenerateKey returns a new Ed25519 key that names no gateway yet.
 func GenerateKey() Key {
@@ -50,22 +56,24 @@ func (k Key) PublicKey() []byte {
 
 // Sign returns a write as the API takes it, for sending by other means than a Gateway.
 func (k Key) Sign(log api.LogID, id api.ID, payload []byte) api.Write {
-	return k.sign(k.signer(), log, &Entry{ID: id, Payload: payload})
+	return k.sign(log, k.unsigned(id, payload, false))
 }
 
 // SignVoid is Sign for a void.
 func (k Key) SignVoid(log api.LogID, id api.ID) api.Write {
-	return k.sign(k.signer(), log, &Entry{ID: id, Void: true})
+	return k.sign(log, k.unsigned(id, nil, true))
 }
 
-// sign takes the key's signer, which costs as much to derive as a signature does.
-func (k Key) sign(signer api.Signer, log api.LogID, e *Entry) api.Write {
-	w := api.Write{Gateway: k.Gateway, ID: e.ID, Payload: e.payload(), Void: e.Void, KeyVersion: k.Version}
+func (k Key) sign(log api.LogID, w api.Write) api.Write {
+	w.Signature = signatureOf(k.signer(), log, &w)
+	return w
+}
+
+func (k Key) unsigned(id api.ID, payload []byte, void bool) api.Write {
+	w := api.Write{Gateway: k.Gateway, ID: id, Payload: payload, Void: void, KeyVersion: k.Version}
 	if w.Payload == nil {
 		w.Payload = []byte{} // JSON has "" for that, and null for nil
 	}
-	signature := signer.Sign(w.AppendSigned(nil, log))
-	w.Signature = signature[:]
 	return w
 }
 
@@ -90,6 +98,9 @@ func SaveKey(path string, key Key) error {
 	}
 	if key.Version > 0 {
 		text = fmt.Appendf(text, "Key-Version: %d\n", key.Version)
+	}
+	if key.SignsOrder {
+		text = fmt.Appendf(text, "Order: %s\n", signedOrder)
 	}
 	block := pem.Block{Type: pemSynthetic, Bytes: key.Secret[:]}
 	if key.Scheme != api.Synthetic {
@@ -128,7 +139,7 @@ var (
 	notASCII    = regexp.MustCompile(`^[^\x01-\x7f]+|\x00`)
 	indentation = regexp.MustCompile(`(?m)^[ \t]+`)
 	// People type these lines.
-	keyLabel = regexp.MustCompile(`(?im)^(?:(gateway)|(?:key[-_ ]?)?version)[ \t]*[:=](.*)$`)
+	keyLabel = regexp.MustCompile(`(?im)^(?:(gateway|order)|(?:key[-_ ]?)?version)[ \t]*[:=](.*)$`)
 )
 
 // ParseKey is LoadKey for a key that is kept elsewhere than in a file.
@@ -158,8 +169,14 @@ func ParseKey(text []byte) (Key, error) {
 	}
 	for _, line := range keyLabel.FindAllStringSubmatch(string(text), -1) {
 		value := strings.TrimSpace(line[2])
-		if line[1] != "" {
+		switch strings.ToLower(line[1]) {
+		case "gateway":
 			key.Gateway = value
+			continue
+		case "order":
+			if key.SignsOrder = strings.EqualFold(value, signedOrder); !key.SignsOrder {
+				return Key{}, fmt.Errorf("its Order, %q, can only be %s", value, signedOrder)
+			}
 			continue
 		}
 		version, err := strconv.ParseUint(value, 10, 32)

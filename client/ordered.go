@@ -30,12 +30,18 @@ func (g *Gateway) WriteOrdered(ctx context.Context, entries ...*Entry) error {
 // StreamOrdered is WriteOrdered for a sender that cannot afford a round trip between calls. Whenever
 // it has sent all that it has, it takes more entries from the channel, until all that it has taken have committed.
 func (g *Gateway) StreamOrdered(ctx context.Context, entries []*Entry, more <-chan []*Entry) error {
-	return (&orderedCall{gateway: g, patient: true, more: more}).write(ctx, entries)
+	return g.StreamOrderedWhile(ctx, ctx, entries, more)
+}
+
+// StreamOrderedWhile is StreamOrdered that makes no further request once launching ends, which must be no later than ctx.
+// It then returns that context's error, but only when the requests under way have been answered.
+func (g *Gateway) StreamOrderedWhile(ctx, launching context.Context, entries []*Entry, more <-chan []*Entry) error {
+	return (&orderedCall{gateway: g, patient: true, more: more}).write(ctx, launching, entries)
 }
 
 // TryWriteOrdered is to WriteOrdered as TryWrite is to Write.
 func (g *Gateway) TryWriteOrdered(ctx context.Context, entries ...*Entry) error {
-	return (&orderedCall{gateway: g}).write(ctx, entries)
+	return (&orderedCall{gateway: g}).write(ctx, ctx, entries)
 }
 
 // orderedCall has one goroutine that launches requests, and one that collects their answers in order.
@@ -85,16 +91,16 @@ type orderedRequest struct {
 
 var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
 
-func (c *orderedCall) write(ctx context.Context, entries []*Entry) (err error) {
+func (c *orderedCall) write(ctx, launching context.Context, entries []*Entry) (err error) {
 	g := c.gateway
 	c.epoch, c.first.segment = cmp.Or(g.orderEpoch.Load(), g.client.Epoch()), c.newSegment(entries)
 	if c.patient {
-		err = g.awaitLog(ctx, c.epoch, c.first.waiting)
+		err = g.awaitLog(launching, c.epoch, c.first.waiting)
 	} else {
 		err = g.checkLog(ctx, c.epoch, c.first.waiting)
 	}
 	if err == nil {
-		err = c.run(ctx)
+		err = c.run(ctx, launching)
 	}
 	if !c.patient {
 		g.hint(c.first.rest())
@@ -127,14 +133,14 @@ func (e *Entry) invalid() bool { return e.Result.Outcome == api.Invalid }
 
 func refuseAll(group []outgoing, result api.Result) {
 	for _, o := range group {
-		if o.Result.Reason != api.TooOld { // which is final, and may be said of many in one answer
+		if o.Result.Reason != api.TooOld && o.Result.Reason != api.Expired { // which are final, and may be said of many in one answer
 			o.record(result)
 		}
 	}
 }
 
 // run starts a new sequence after each failure. By then every write before the failure has committed.
-func (c *orderedCall) run(ctx context.Context) error {
+func (c *orderedCall) run(ctx, launching context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.requests.Wait()
 	defer cancel()
@@ -142,8 +148,15 @@ func (c *orderedCall) run(ctx context.Context) error {
 		if err := c.gateway.client.checkEpoch(c.epoch, 0); err != nil {
 			return err
 		}
-		pause.For(ctx, time.Until(c.first.rest()[0].due))
-		err := c.sendUntilFailure(ctx)
+		pause.For(launching, time.Until(c.first.rest()[0].due))
+		first, wasSingle := &c.first.rest()[0], c.first.rest()[0].single
+		var err error
+		if c.patient {
+			err = c.settleLate(launching)
+		}
+		if err == nil && !first.invalid() {
+			err = c.sendUntilFailure(ctx, launching)
+		}
 		for len(c.first.rest()) == 0 {
 			if c.first.next == nil {
 				return err
@@ -157,7 +170,9 @@ func (c *orderedCall) run(ctx context.Context) error {
 			}
 			return err
 		}
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil || !c.patient {
+		next := &c.first.rest()[0]
+		untried := next.unbundled() && (next != first || !wasSingle) // only its bundle has failed
+		if err = cmp.Or(err, context.Cause(launching)); err != nil || !c.patient && !untried {
 			return err
 		}
 	}
@@ -170,8 +185,8 @@ func (c *orderedCall) nextSegment() {
 }
 
 // sendUntilFailure sends the waiting entries until one fails.
-func (c *orderedCall) sendUntilFailure(ctx context.Context) (err error) {
-	sending, stop := context.WithCancel(ctx)
+func (c *orderedCall) sendUntilFailure(ctx, launching context.Context) (err error) {
+	sending, stop := context.WithCancel(launching)
 	defer stop()
 	sent := make(chan *orderedRequest, maxRequestsInFlight)
 	c.uncommitted.Store(0)

@@ -79,7 +79,7 @@ func weight(group []outgoing) (bytes int) {
 func (l *launcher) permit(sending context.Context) (p pace.Permit) {
 	throttle, rest := l.gateway.throttle, l.gateway.fit(l.next.rest())
 	if l.patient {
-		p, _ = throttle.wait(sending, rest, pace.InOrder) // it fails only when sending ends
+		p = l.awaitTurn(sending, rest)
 	} else if p = throttle.try(rest, pace.NowOrNever); p.Writes == 0 {
 		throttle.heldBack(sending)
 	}
@@ -91,16 +91,17 @@ func (l *launcher) launch(ctx context.Context, p pace.Permit) *orderedRequest {
 	var ahead <-chan struct{}
 	// With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
 	if l.uncommitted.Add(1) == 1 {
-		l.order, l.route = api.Order{Sequence: uuid.New(), Epoch: l.epoch}, &route{among: g.client.data, spread: len(l.next.rest()) >= pace.SpreadFrom}
+		l.order, l.route = api.Order{Sequence: g.newSequence(), Epoch: l.epoch}, &route{among: g.client.data, spread: len(l.next.rest()) >= pace.SpreadFrom}
 	} else {
 		ahead = l.flying[len(l.flying)-1].left
 	}
 	order, route, group := l.order, l.route, l.next.rest()[:p.Writes]
+	plan := g.bundler.plan(group, &order)
 	r := &orderedRequest{permit: p, from: l.next, group: group, weight: weight(group), left: make(chan struct{}), answered: make(chan struct{})}
-	l.flying, l.bytes, l.next.at, l.order.Offset = append(l.flying, r), l.bytes+r.weight, l.next.at+p.Writes, order.Offset+uint32(p.Writes)
+	l.flying, l.bytes, l.next.at, l.order.Offset = append(l.flying, r), l.bytes+r.weight, l.next.at+p.Writes, order.Offset+uint32(plan.writes)
 	l.requests.Go(func() {
 		defer close(r.answered)
-		writes := g.signAll(group)
+		writes := g.sign(plan)
 		if ahead != nil { // one that overtakes another has to wait at the leader
 			<-ahead
 		}
@@ -109,11 +110,18 @@ func (l *launcher) launch(ctx context.Context, p pace.Permit) *orderedRequest {
 			r.refusedAt = time.Now()
 			l.stop()
 		})
-		if r.results, _, r.err = g.send(ctx, route.turns(ctx), p, l.epoch, &order, writes); r.results[len(writes)-1].Outcome != api.Committed {
+		if r.results, _, r.err = g.send(ctx, route.turns(ctx), p, l.epoch, &order, plan, writes); r.results[len(group)-1].Outcome != api.Committed {
 			l.stop()
 		}
 	})
 	return r
+}
+
+func (g *Gateway) newSequence() uuid.UUID {
+	if g.key.SignsOrder {
+		return api.NewSignedSequence()
+	}
+	return uuid.New()
 }
 
 // route keeps a sequence to one validator, which can then refuse at once whatever follows a refusal.
@@ -130,7 +138,7 @@ func (r *route) turns(ctx context.Context) iter.Seq[turn] {
 	return func(yield func(turn) bool) {
 		r.among.Await(ctx)
 		r.mu.Lock()
-		if time.Since(r.chosenAt) > stayFor {
+		if time.Since(r.chosenAt) > stayFor || r.turn.Avoided() {
 			if r.chosenAt = time.Now(); !r.turn.StillBest() {
 				r.turn, _ = r.among.Pick(r.spread)
 			}

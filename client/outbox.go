@@ -22,17 +22,21 @@ func (g *Gateway) ReportOutbox(measure func() (uncommitted int64, oldest time.Du
 // other outboxes. It must not be zero, and must be the same at each start of this outbox.
 func (g *Gateway) NameOutbox(source uint32) { g.source.Store(source) }
 
-// SayResending has each check-in from now on tell the gateway's other outboxes what this one is sending again after a restore.
-// They stop waiting for it if no further check-in comes within the time given, or within two minutes.
-func (g *Gateway) SayResending(what api.Resending, lasts time.Duration) {
+// StateSpelling has validators reject each later request, unless this is the gateway's spelling. CheckIn tells which is. Zero states none.
+func (g *Gateway) StateSpelling(s api.StatedSpelling) { g.spelling.Store(uint32(s)) }
+
+// SayResending has each check-in from now on tell the gateway's other outboxes what this one is sending again after a restore,
+// and from which former position. They stop waiting for it if no further check-in comes within the time given, or within two minutes.
+func (g *Gateway) SayResending(what api.Resending, from uint64, lasts time.Duration) {
 	if what == api.ResendingNothing {
 		lasts = 0
 	}
-	g.resending.Store(&resendNotice{what, lasts})
+	g.resending.Store(&resendNotice{what, from, lasts})
 }
 
 type resendNotice struct {
 	what  api.Resending
+	from  uint64
 	lasts time.Duration
 }
 

@@ -12,6 +12,8 @@ const (
 	maxRequestBytes  = 1_000_000
 	// envelopeBytes is the most JSON around one payload.
 	envelopeBytes = 300
+	// proxyRetryMS is the wait of an entry that is too large even alone, which only a change to the proxy can help.
+	proxyRetryMS = 1000
 	// proxyLimitLasts is how long a proxy's limit is believed without being met again.
 	proxyLimitLasts = time.Minute
 )
@@ -46,10 +48,9 @@ func (l *requestLimit) turnedDown(size int) {
 
 // fit returns the first entries that may go in one request, which are at least one.
 func (g *Gateway) fit(waiting []outgoing) []outgoing {
-	waiting = waiting[:min(len(waiting), maxRequestWrites)]
-	bytes := g.client.requestLimit.get()
+	bytes, writes := g.client.requestLimit.get(), maxRequestWrites
 	for i, o := range waiting {
-		if bytes -= o.size(); bytes < 0 {
+		if bytes, writes = bytes-o.size(), writes-1-len(o.legs()); bytes < 0 || writes < 0 {
 			return waiting[:max(i, 1)]
 		}
 	}

@@ -41,6 +41,8 @@ func (c *Client) submit(ctx context.Context, turns iter.Seq[turn], call uint64, 
 		}
 		if why := validatorFault(results, err); why != nil && ctx.Err() == nil {
 			turn.Leave(why)
+		} else if results[0].Slow {
+			turn.Avoid()
 		}
 		if results[0].Reason != Unreachable {
 			break
@@ -59,9 +61,6 @@ func (c *Client) write(ctx context.Context, t Transport, call uint64, order *api
 	}
 	if err == nil {
 		err = checkResults(results, len(writes))
-	}
-	if err == nil {
-		deferUnknownVoids(ctx, t, writes, results)
 	}
 	if err == nil && results[0].Reason == api.WrongLog { // as gRPC says it
 		return nil, 0, strangerError{results[0].Message}
@@ -82,11 +81,7 @@ func settles(r api.Result) bool { return r.Outcome == api.Committed || r.Outcome
 // failed returns the result of each write of a request that failed as a whole.
 func (c *Client) failed(writes []api.Write, err error) api.Result {
 	result := outcomeOf(err)
-	if result.Reason != ProxyLimit {
-		return result
-	}
-	if len(writes) == 1 { // only a change to the proxy can help
-		result.RetryAfterMS = 1000
+	if result.Reason != ProxyLimit || len(writes) == 1 {
 		return result
 	}
 	size := 0

@@ -83,12 +83,13 @@ func (c *Client) tail(ctx context.Context, query Query, yield func(api.Page) boo
 				return context.Cause(ctx)
 			case errors.Is(err, errQuiet), errors.Is(err, nearest.ErrSilent):
 				served = true
+			case passRanOut(err):
 			case !load.moved:
 				turn.Leave(err)
 			case c.onFailure != nil:
 				c.onFailure(err)
 			}
-			if load.moved { // the failure may not be this endpoint's
+			if load.moved || passRanOut(err) { // the failure may not be this endpoint's
 				break
 			}
 			if errors.Is(err, errQuiet) && !turn.Best && rand.IntN(2) == 0 { // most likely the log is idle, which must not drive a tail far away
@@ -189,7 +190,7 @@ func (c *Client) followFrom(caller context.Context, sources []turn, query *Query
 		yielding.Lock()
 		defer yielding.Unlock()
 		quiet.Stop()
-		load.add(&page, query.next())
+		load.add(&page, *query)
 		*query = Query{Cursor: page.Cursor, Filter: query.Filter}
 		reviewIfHeavy()
 		if !yield(page) {

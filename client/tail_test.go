@@ -57,6 +57,19 @@ func TestTailResumesAfterBreaksSilenceAndGaps(t *testing.T) {
 	})
 }
 
+func TestATailRenewsItsPassSilentlyAtTheSameValidator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := tailing(&api.Error{Reason: api.TimedOut, Field: api.FieldPass}, 0), tailing(api.Errorf(api.Trimmed, "the far validator was asked"))
+		c, _ := connect(t, client.Config{
+			Transports: []client.Transport{near, slowInfo{far, 30 * time.Millisecond}},
+			OnFailure:  func(err error) { t.Errorf("it told of %v", err) },
+		})
+		if got, err := collect(t.Context(), c, 5, 3); err != nil || !slices.Equal(got, []uint64{5, 6, 7}) {
+			t.Errorf("got %v and %v", got, err)
+		}
+	})
+}
+
 func TestTailEndsOnWhatRetryingCannotCure(t *testing.T) {
 	trimmed := api.Errorf(api.Trimmed, "gone")
 	refounded := tailing(nil, 0)

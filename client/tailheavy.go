@@ -18,7 +18,7 @@ import (
 
 const (
 	// A tail is heavy if it brings heavyRate bytes a second for weighFor. Each position that
-	// it passes counts for positionBytes, since a filter spares the validator little work.
+	// it passes counts for positionBytes, since only a filter by gateway spares the validator much work.
 	heavyRate, positionBytes = 16 << 20, 100
 	weighFor                 = 100 * time.Millisecond
 	// A heavy tail asks so often whether it is at the right validators. Filtered ones may be many, and ask less.
@@ -49,8 +49,10 @@ type tailLoad struct {
 	stalls *stalls
 }
 
-func (l *tailLoad) add(page *api.Page, from uint64) {
-	if l.next.Store(page.Next); from != 0 {
+func (l *tailLoad) add(page *api.Page, query Query) {
+	if l.next.Store(page.Next); query.Filter.Gateway != "" {
+		l.positions += uint64(len(page.Records))
+	} else if from := query.next(); from != 0 {
 		l.positions += page.Next - from
 	}
 	for i := range page.Records {
@@ -136,7 +138,7 @@ func (r review) examine(ctx context.Context, turn turn) (_ candidate, fit bool) 
 	// A page beyond the end only says how far the validator has come.
 	page, _, err := turn.Endpoint.Read(ctx, Query{From: math.MaxInt64, Epoch: info.Epoch, MinPosition: 1}.plain(r.log))
 	_, striped := turn.Endpoint.(stripedTransport)
-	return candidate{turn, page.Last, striped && r.query.Filter.IsZero() && info.Level != 0}, err == nil // release 0.4.0 would send everything
+	return candidate{turn, page.Last, striped && r.query.Filter.IsZero()}, err == nil
 }
 
 // choose prefers the present sources, in their order.

@@ -31,7 +31,9 @@ func (s *Stats) count(result *api.Result) {
 	case api.Invalid:
 		s.Invalid++
 	case api.Refused:
-		s.Refused, s.LastSetback = s.Refused+1, *result
+		if result.Reason != api.Unbundle && result.Reason != api.Late { // which say nothing of the cluster's load
+			s.Refused, s.LastSetback = s.Refused+1, *result
+		}
 	case api.Unknown:
 		s.Unknown, s.LastSetback = s.Unknown+1, *result
 	}
@@ -52,7 +54,10 @@ type throttle struct {
 }
 
 // waiter is a caller in line. The first hears on it that it is first, or of an answer.
-type waiter chan struct{}
+type waiter struct {
+	woken   chan struct{}
+	urgency int64
+}
 
 func newThrottle(timeout time.Duration, onStale func(context.Context)) *throttle {
 	t := &throttle{origin: time.Now(), onStale: onStale}
@@ -72,18 +77,20 @@ func (t *throttle) try(waiting []outgoing, manner pace.Manner) (p pace.Permit) {
 }
 
 func (t *throttle) take(waiting []outgoing, manner pace.Manner) (p pace.Permit, lineFull bool) {
-	return t.requests.Take(time.Since(t.origin), len(waiting), func(i int) int { return waiting[i].size() }, manner, rand.Float64())
+	p, lineFull = t.requests.Take(time.Since(t.origin), len(waiting), func(i int) int { return waiting[i].size() }, manner, rand.Float64())
+	t.pacer.Charge(writesIn(waiting[:p.Writes]) - p.Writes)
+	return p, lineFull
 }
 
-// wait is try, but lets at least one through. Callers take turns.
-func (t *throttle) wait(ctx context.Context, waiting []outgoing, manner pace.Manner) (p pace.Permit, err error) {
+// wait is try, but lets at least one through. Callers take turns, the more urgent first.
+func (t *throttle) wait(ctx context.Context, waiting []outgoing, manner pace.Manner, urgency int64) (p pace.Permit, err error) {
 	if ctx.Err() != nil {
 		return p, context.Cause(ctx)
 	}
 	if p = t.try(waiting, manner); p.Writes > 0 {
 		return p, nil
 	}
-	me := make(waiter, 1)
+	me := waiter{make(chan struct{}, 1), urgency}
 	place := t.join(me)
 	defer t.leave(place)
 	for ctx.Err() == nil {
@@ -101,7 +108,7 @@ func (t *throttle) wait(ctx context.Context, waiting []outgoing, manner pace.Man
 		}
 		select {
 		case <-due:
-		case <-me:
+		case <-me.woken:
 		case <-ctx.Done():
 		}
 	}
@@ -149,7 +156,14 @@ func (t *throttle) land(p pace.Permit, took time.Duration, answered bool) {
 func (t *throttle) join(w waiter) *list.Element {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.waiters.PushBack(w)
+	if last := t.waiters.Back(); last == nil || last.Value.(waiter).urgency >= w.urgency {
+		return t.waiters.PushBack(w)
+	}
+	next := t.waiters.Front()
+	for next.Value.(waiter).urgency >= w.urgency {
+		next = next.Next()
+	}
+	return t.waiters.InsertBefore(w, next)
 }
 
 func (t *throttle) leave(place *list.Element) {
@@ -162,7 +176,7 @@ func (t *throttle) leave(place *list.Element) {
 
 func (t *throttle) wake() {
 	if first := t.waiters.Front(); first != nil {
-		pause.Wake(first.Value.(waiter))
+		pause.Wake(first.Value.(waiter).woken)
 	}
 }
 

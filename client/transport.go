@@ -11,7 +11,7 @@ import (
 // Transport reaches one endpoint. It never retries, and is safe for concurrent
 // use. An error is an *api.Error if the validator gave it, and wraps
 // ErrUnreachable if nothing was sent. An epoch is zero if the answer had none.
-// Each request names the log that LogOf gives for its context, and Write the epoch that EpochOf gives.
+// Each request names the log that LogOf gives for its context, and Write the epoch that EpochOf gives. Read and Tail show what BearerOf gives.
 type Transport interface {
 	Info(ctx context.Context) (api.Info, error)
 	Write(ctx context.Context, writes []api.Write) (results []api.Result, epoch uint64, err error)

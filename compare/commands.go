@@ -23,8 +23,8 @@ import (
 
 // options are the flags that several commands share.
 type options struct {
-	out, programs, data, log, cluster string
-	start                             int64
+	out, programs, kafka, data, log, cluster string
+	start                                    int64
 }
 
 func (o *options) outFlag(cmd *cobra.Command) {
@@ -33,6 +33,7 @@ func (o *options) outFlag(cmd *cobra.Command) {
 
 func (o *options) machineFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.programs, "programs", "", "the `folder` with weir, nats-server and etcd (default: this program's)")
+	cmd.Flags().StringVar(&o.kafka, "kafka", os.Getenv("KAFKA_HOME"), "the `folder` of a release of Kafka, for plans that run it (default: $KAFKA_HOME)")
 	cmd.Flags().StringVar(&o.data, "data", ".", "a `folder` on the disk to measure")
 	cmd.Flags().StringVar(&o.log, "log", "servers.log", "write the servers' output to this `file`")
 }
@@ -53,8 +54,8 @@ func (o *options) openCluster() (*layout.Folder, error) {
 	return cluster, nil
 }
 
-// withMachine calls use with this machine, set up to run cluster's servers.
-func (o *options) withMachine(cluster *layout.Folder, use func(machine.Machine) error) error {
+// withMachine calls use with this machine, set up to run cluster's servers for trials.
+func (o *options) withMachine(cluster *layout.Folder, trials []plan.Trial, use func(machine.Machine) error) error {
 	programs, err := filepath.Abs(o.programs)
 	if o.programs == "" {
 		programs, err = os.Executable()
@@ -63,12 +64,17 @@ func (o *options) withMachine(cluster *layout.Folder, use func(machine.Machine) 
 	if err != nil {
 		return err
 	}
+	here := machine.Machine{Cluster: cluster, Programs: programs, Kafka: o.kafka, Data: o.data}
+	if err := here.Check(trials); err != nil {
+		return err
+	}
 	log, err := os.Create(o.log)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	return use(machine.Machine{Cluster: cluster, Programs: programs, Data: o.data, Log: log})
+	here.Log = log
+	return use(here)
 }
 
 // planCommand makes a command whose one argument is a plan.
@@ -101,14 +107,16 @@ func newLocalCommand() *cobra.Command {
 			return err
 		}
 		var all report.Results
-		err = o.withMachine(cluster, func(here machine.Machine) error {
+		err = o.withMachine(cluster, trials, func(here machine.Machine) error {
 			return inTurn(cmd.Context(), trials, func(ctx context.Context, trial plan.Trial) error {
 				results, err := serveAndDrive(ctx, trial, here, cmd.ErrOrStderr())
 				all.Add(results)
 				return errors.Join(err, results.Append(o.out))
 			})
 		})
-		all.WriteTable(cmd.OutOrStdout())
+		if len(all.Runs) > 0 {
+			all.WriteTable(cmd.OutOrStdout())
+		}
 		return err
 	})
 	cmd.Flags().Uint8Var(&servers, "servers", 5, "how many servers, each with a replica")
@@ -148,7 +156,7 @@ func newServeCommand() *cobra.Command {
 		case o.start == 0:
 			return errors.New("--start is needed, so that the machines keep in step")
 		}
-		return o.withMachine(cluster, func(here machine.Machine) error {
+		return o.withMachine(cluster, trials, func(here machine.Machine) error {
 			return inSlots(cmd.Context(), trials, time.Unix(o.start, 0), func(ctx context.Context, trial plan.Trial) error {
 				usage, err := here.Serve(ctx, trial, members[at])
 				return errors.Join(err, report.Results{Usage: []machine.Usage{usage}}.Append(o.out))

@@ -1,4 +1,4 @@
-// Command compare measures Weir, NATS JetStream and etcd with one load driver.
+// Command compare measures Weir, Kafka, NATS JetStream and etcd with one load driver.
 package main
 
 import (
@@ -24,7 +24,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:               "compare",
-		Short:             "Measure Weir, NATS JetStream and etcd with one load driver",
+		Short:             "Measure Weir, Kafka, NATS JetStream and etcd with one load driver",
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},

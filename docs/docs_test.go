@@ -11,7 +11,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -73,8 +72,7 @@ func TestTheFirstWriteSurvivesKillingAllNine(t *testing.T) {
 		t.Fatal("the page no longer reads its first write back")
 	}
 	term := newTerminal(t)
-	// Between two runs of weir dev nothing reserves its ports, so these lie below those that other tests and drills pick.
-	term.port = ports.Unpicked + 10*rand.IntN(10)
+	term.port = lastingPorts(t)
 	term.run(blocks[:i+1]...)
 	if len(term.validators) != 9 {
 		t.Fatalf("weir dev listed %d validators", len(term.validators))
@@ -89,6 +87,20 @@ func TestTheFirstWriteSurvivesKillingAllNine(t *testing.T) {
 	}
 	term.startDev()
 	term.run(blocks[i])
+}
+
+// lastingPorts returns the first port for nine validators. Between two runs of weir dev nothing reserves them, so they
+// lie below those that other tests and drills pick. The tenth keeps other copies of this test away.
+func lastingPorts(t *testing.T) int {
+	var tenth ports.Set
+	t.Cleanup(tenth.Release)
+	for first := ports.Unpicked; first < ports.Unpicked+100; first += 10 {
+		if _, err := tenth.Reserve(first + 9); err == nil {
+			return first
+		}
+	}
+	t.Fatal("ten copies of this test are running already")
+	return 0
 }
 
 // terminal is a reader at a prompt, in one folder.

@@ -56,7 +56,7 @@ func TestEveryBugInTheJournalNamesATestThatExists(t *testing.T) {
 	names, titles := allChecks(t)
 	reports := 0
 	for path, page := range allPages(t) {
-		if filepath.Dir(path) != "../journal/bugs" {
+		if filepath.Dir(path) != "../journal/bugs" || path == bugIndex {
 			continue
 		}
 		reports++

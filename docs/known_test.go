@@ -12,9 +12,9 @@ func TestTheManualNamesEveryOpenBug(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := allPages(t)["../README.md"]
+	listed := textOf(t, "known-issues.md")
 	for _, script := range scripts {
-		if !strings.Contains(listed, strings.TrimPrefix(script, "../")+")") {
+		if !strings.Contains(listed, "("+script+")") {
 			t.Errorf("the known issues do not link to %s", script)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 const prefix = "github.com/weirlog/weir/internal/"
 
 // layers lists the folders of internal. Each may import only those after it.
-var layers = []string{"lab", "edge", "server", "frontend", "operator", "protocol", "network", "storage", "signature", "config", "endpoint", "base"}
+var layers = []string{"lab", "edge", "server", "validator", "frontend", "operator", "archive", "protocol", "network", "storage", "signature", "config", "endpoint", "base"}
 
 // outsideWorld is what the protocol must ask its host for, so that it can be simulated.
 var outsideWorld = []string{"os", "net/http", "os/exec", "syscall", "crypto/rand"}

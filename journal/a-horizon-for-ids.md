@@ -100,3 +100,9 @@ Sealing ahead had five modes. Holding sealed entries in memory for a rush's firs
 - Small merges of tombstones came last among the due work. With a tiny retention the worker never reached them, and 20 files a second piled up.
 - A lookup with `min_position` gave `too_old` from a validator that might be behind. Like `not_found`, that answer needs current knowledge.
 - One seed in 1,500 recovered from a validator that had forgotten IDs on a peer's word of a trim which its own log lacked. The new epoch now keeps that trim.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+An ID that is no UUIDv7 takes 27 bytes for ever. Neither a void nor an ID dated in the future makes newer IDs `too_old`.

@@ -122,6 +122,18 @@ Seven words had several meanings in the code. Each now names one thing. Names th
 
 A door is now `cpu.Intake`, ballast is padding, and a habit is a `sendPattern`.
 
+## Shorter again, for 0.7.0
+
+The manual had grown back to 43,500 words, and had been kept that short by squeezing sentences. A review found passages that no newcomer could follow, and open bugs filled half of the README. We had three ways to get under 30,000.
+
+| Way | Verdict |
+| --- | --- |
+| Squeeze further | This had caused the fault. |
+| Move the formats and the architecture out of `docs/` | That hides 7,700 words, and makes no page easier. |
+| Write each page again for a newcomer, and move what few need | Chosen |
+
+The guarantees, the runbook and the formats kept their rules and steps. Most other pages lost a third to a half. About 9,000 words of rare cases and inner workings went to the entry on each subject, under the heading "Finer rules". The keys of scenarios and reports went to two topics of `weir help`, and the reasons of errors to the OpenAPI file. The cost is that a rare case now takes a search of the journal, where no test keeps it true.
+
 ## Lines before and after
 
 The manual shrank, but the code grew: from 90,445 lines to 117,985, and its tests from 68,778 to 83,776. The table counts every line of Go, assembly, TypeScript, JavaScript and Python at `c25eb83` and at `644b846d`, but for generated protobuf code. A row includes the folders below it that have no row, and omits `internal/`. Everything in a folder `test` counts as tests.

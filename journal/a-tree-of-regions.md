@@ -1,5 +1,7 @@
 # A tree of regions
 
+Replaced as the usual way by [bodies from their origins](bodies-from-their-origins.md). The tree remains for what has no room to go a shorter way.
+
 **The problem.** The leader sent every copy of the log itself below 128 MiB/s, and above that [relayed](spreading-the-bytes.md) with no regard to regions. Six copies crossed between them. [At the peak](peak-on-separate-machines.md) the log is 121 MB/s, a machine sends 360 at most, and a connection carries 80 at 30 ms.
 
 Now the leader sends each entry once, to a follower of its region. That one passes it to its neighbour, and to a follower of the near region, which does the same for its own region and the far one. Followers take turns, since no one connection could carry the log. With no writes forwarded, 2.15 and 2.17 copies crossed to two regions (`scripts/region-loss`), TLS and pulses included.

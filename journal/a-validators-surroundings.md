@@ -20,3 +20,9 @@ The cost is one more dial for each link that a peer made. A validator that comes
 ## Not covered
 
 A file that is overwritten or truncated in place keeps its name and inode. That is damage, which checksums find at the next read, scrub or start.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A trim works even with no free byte, since each validator holds 64 MiB in 16 files named `reserve-*`. That fails if they are used up, if the file system never allocated their blocks, or if root has filled ext4's reserved blocks. Then free about 200 MiB yourself on a majority. A snapshot keeps the space of those files and of the trimmed records, so delete it. On Btrfs, a validator that has run since before the disk filled has another 32 MiB that no snapshot keeps, so commands work meanwhile.

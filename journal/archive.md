@@ -113,3 +113,23 @@ No trim rests on a receipt. Manifests, lists, state and IDs are always read back
 - An uploader that lost a race may list its own copies of records that were read for a trim, so its manifest is not continued.
 
 The scrub now comes first in a round, since it changes the manifest. That showed an older gap: a round that had to add to a damaged list reported `damaged`, and only the next mended it. It now mends the list at once.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+One replica or follower uploads, and another takes over within 15 seconds. `weir status`, `weir_archive_lag_seconds` and the alert `WeirArchiveBehind` show the lag. `weir archive status --wait 1m` succeeds once the archive holds every write that was acknowledged before the command, and so needs a leader.
+
+Outside a rush, the uploader reads old objects again at about 3 MB/s, and replaces the damaged records that the cluster still holds. Any other damage stays in the status until it is cured. A pass can take years, so also run `weir verify LOCATION`.
+
+If the archive was imported with spare keys, it shows `wrong_key` until you set it with all of them. `weir archive list LOCATION` shows what each restore undid, and the newest manifests. `--manifest NAME` restores an earlier moment. A restore asks for it if the newest epoch undid records and has none of its own, as when a restore was given up. With `--gone`, any restore or recovery watches a recent archive twice for 20 seconds, and refuses if that still grows.
+
+A restore still suspends the keys, unless you give `--confirm-keys`, because a bucket that was rolled back looks current. It prints `Backup of` with the last time at which the archive held everything. If that is when the cluster was lost, `weir gateway confirm` needs no list.
+
+1. Read the manifest that the replicated state names.
+2. Read the objects that a trim waits for, and replace damaged ones. That counts for ten seconds, so a long trim goes in steps.
+3. Meanwhile upload new objects, and then a manifest. Read each back.
+4. Check that a listing shows this manifest or a later one, and no other log.
+5. Report the manifest in the log. The report counts only if no other has since step 1.
+
+So nothing rests on conditional writes, and an uploader that loses a race only leaves unused objects.

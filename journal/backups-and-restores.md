@@ -62,3 +62,28 @@ A validator's runs on events and never gives up. A backup's blocks, and must end
 ## The cost of verifying
 
 `weir verify` took about 80 µs of CPU a record, nearly all of it for signatures: 89 s by `time` for 1,100,000 records of 160 bytes, in one run on a busy AMD EPYC.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+For retention, a copied or moved folder counts as another backup. Beside an archive and a retention, the first needs `--rely` if a timer will repeat it, or else `--rely=false`.
+
+| Flag | Use it when |
+| --- | --- |
+| `--new-addresses`, `--new-members` | The configuration's `peers` have moved, or replace the old members. |
+| `--gone v2,v3` | You give one of those, and most old voters do not answer. Name those that are stopped for good. |
+| `--all-history` | You want trimmed records back. Retention is turned off. |
+| `--accept-too-old` | Some undone writes would get `too_old` when sent again, and you have no later backup. |
+| `--confirm-members`, `--confirm-keys` | No member or key has been removed since the time that `weir verify` or a drill prints as `Backup of`. A run that stopped short does not move that time, and a copy from while the keys were suspended has none. |
+
+When the keys are confirmed, a key may come back under a lower version, and its file needs no change.
+
+In a salvage:
+
+- If the last run stopped short, a loss that may hide one of its commands ends the log there.
+- Lost positions hold voids of the gateway `weir-lost-EPOCH`.
+- A lost write that is sent again commits at the end. **That breaks order, even for ordered writes.**
+- If trimmed IDs are lost, every UUIDv7 that may be among them gets `too_old`, whatever its date. So do new ones of the times that are printed as `Barred`, which lie in the future if a gateway dated IDs ahead.
+- If the lost IDs may include other kinds, or their times are lost too, a retry could commit twice. That salvage needs `--accept-doubles`.
+- If a bar would stop new writes for over ten minutes, the salvage refuses. `--accept-too-old` sets it all the same, for every gateway that the log has. `--accept-doubles` alone leaves that span open, and prints it as `Not barred`.

@@ -36,3 +36,13 @@ A lone bulk writer still gets only about 60 to 65% of the disk's limit, because 
 ## Reading
 
 A million records took 7.7 s with `encoding/json` and one page at a time. With `segmentio/encoding` and six stretches fetched ahead they took 1.8 s, and 0.9 s over gRPC, on the same machine.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A client paces itself like this:
+
+- With no hint, pause for between half the backoff and all of it. That starts at 50 ms, doubles up to 800 ms, and starts again after a commit.
+- After a pause, leave 1/`pace` seconds between writes. No pace is under 0.1, and a lower one from an earlier release counts as that. A pace is for writes as large as the one that was answered. A `committed`, `refused`, `conflict` or `too_old` answer with no `pace` lifts this limit, as does having nothing to send.
+- After `unknown`, a 503, a failed connection or the `scope` `validator`, move to another endpoint. After `slow`, prefer one that is as near. Otherwise stay.

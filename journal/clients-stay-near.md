@@ -44,3 +44,13 @@ HAProxy has a resolver. It was not enough: after a move, a write still went to t
 ## A full HAProxy
 
 It queued writes for up to 5 s beyond its pool. It now answers 429 itself. That answer carries a `pace`, since one without would lift the gateway's limit in the middle of a rush.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+List every validator, or a name for them. A client uses the nearest that are current, and leaves one that fails, or is silent for 1.5 s while another answers. One that is only slow gets `Config.Timeout`, which is 10 s by default. For gRPC, give the result of `grpctransport.Dial` as `Config.Transports`.
+
+After a proxy's 413 the client halves its requests. A write that is too large even alone stays `unknown`, with the reason `proxy_limit`.
+
+Each log has a random ID, which `weir status` shows and signatures cover. Every request names it, so an address that passes to another cluster counts as unreachable. If all do, reads fail with `client.ErrWrongLog`. So do writes, unless the client has once reached its own log.

@@ -81,3 +81,24 @@ The first of those benchmarks had a heavier load generator, with a goroutine for
 `BenchmarkEdgeOnset` was worse there than in the table above. Its three rows had p99s of 97, 70 and 184 ms for established connections, and 96, 145 and 2,202 for all, in one run. So four cores only just take 6,250 new connections a second.
 
 On separate machines at the whole `peak-json` (`859bdfe3`, one run), merchants had a p99 of 135 ms through edges, against 131 for institutions that sent directly. Their connections were opened beforehand.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A new TLS connection costs as much as 20 writes.
+
+An HTTP connection at rest takes about 10 KiB after a single write, and up to 60 KiB after any other request. So by default an edge takes 8,192 connections for each GiB of memory, up to 250,000. Its memory is the least of the machine's, its cgroup's and `GOMEMLIMIT`.
+
+A gRPC connection takes up to 120 KiB, and a call 25 KiB.
+
+An edge reads forgers' connections slowly. While it passes on over 1,000 forgeries a second, it also *holds back* each connection that has sent 64, refusing all but one request a second until a new write commits. A connection that has had such a commit is allowed 1,024 in a row. Revoke a gateway that abuses this.
+
+If an address keeps sending forgeries, its new connections have 16 writes of a batch checked before the rest are sent, and a validator refuses what is left once 16 of those have failed. If the PROXY protocol gave the address, they are held back after only two forgeries. Nobody is refused for sharing a forger's name or address.
+
+| Metric | Counts |
+| --- | --- |
+| `weir_edge_writes_total` | Writes answered, by `outcome` |
+| `weir_edge_messages_total` | Requests to validators |
+| `weir_edge_held_back_total` | Writes of held connections |
+| `weir_edge_validators_ready` | Validators that take writes |

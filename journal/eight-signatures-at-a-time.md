@@ -1,5 +1,7 @@
 # Eight signatures at a time
 
+The lanes remain, but the check without tables was replaced by [a table for every key](a-table-for-every-key.md).
+
 **Problem.** With Ed25519, a check was the largest single cost of a write: over a quarter of a validator's time in a rush on 2-core machines. Whatever a validator accepts, `crypto/ed25519` must accept too, since readers check the stored signatures with libraries of their own.
 
 ## The roofline

@@ -1,5 +1,7 @@
 # An epoch is an identity, and a position needs one
 
+[Epochs in order](epochs-in-order.md) replaces the random numbers of this entry. The rest holds.
+
 ## The problem
 
 Eight known bugs had two causes. An epoch was the time in milliseconds, and the higher one won. And a request that named no epoch was taken to mean the present one.

@@ -89,3 +89,9 @@ That run left no logs, but in the simulation, with syncs of 1 to 2 s, the electi
 | A flipped byte excuses failed reads until the folder is wiped, and is no longer blamed once mended | As strict as before |
 | A write's span in the bound starts no later than its proposal | Stricter |
 | A validator that is being removed is the last choice for the healthy majority | It stepped around a fault in the product. That is mended, and the change is undone |
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+With real processes, a staged power cut drops or tears the unsynced contents of files. Only the simulations also undo their creation, renaming and removal.

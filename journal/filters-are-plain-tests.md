@@ -38,7 +38,7 @@ Opening that backup takes 27.1 MB. The idle validator indexed its old files in u
 | Count them in the page | A program that ignores the count loses them silently. |
 | **Count or return them on request, and otherwise fail** | An old program meets an error. |
 
-We first built the third. The old black-box check, which reads as an old program does, then missed records 11,696 times in one run. So a request must now say what it wants.
+We first built the third. The old black-box check, which reads as an old program does, then missed records 11,696 times in one run. So a request must now say what it wants. Which ranges count such a record [was narrowed later](bugs/outage-leaves-undated-records.md).
 
 ## Trimmed records
 
@@ -61,3 +61,17 @@ Of records that 0.4.0 trimmed, no count exists. Failing there would have broken 
 Old files were first indexed by upkeep's last job. The scrub and the ID index left it almost no turns, and an idle validator had saved nothing after six seconds. It now goes before them, and takes half of the spare time.
 
 Its steps were then 8 MiB on an idle validator, which is how the 2 s above was measured. In `TestARestoredValidatorNeedNotReadItsLogBack` the first one held a slow disk through the election. It now waits for a leader, and fits its steps to the time of a sync, as the scrub does.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A record's time is `null` for a minute after the voters' clocks jump, or if the leader starts within five minutes of its machine's boot and an hour or more past the last record, since a wrong clock at boot looks the same. If most clocks are wrong together, records keep those wrong times.
+
+A record with no `time` is counted, or fails a read, only if the range meets the times between the dated records on either side of it. Once it is trimmed, that is any range which starts no later than the first time that is kept.
+
+The clients fail at an undated record, unless their filter has `IncludeUndated` or `CountUndated` (`includeUndated` or `countUndated` in TypeScript).
+
+Validators remember roughly which times they have trimmed, so recent ranges still work. A read fails with `trimmed` if a trimmed record may match, or if it cannot count the trimmed IDs that hold no time. Read from `first_position` to accept what is left.
+
+A page has `undated_unknown` if trimmed records with no `time` may belong to its range, and it cannot count them. Where the log was trimmed below level 4, or a backup was pruned, a range by ID also needs a `since`.

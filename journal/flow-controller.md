@@ -1,6 +1,6 @@
 # The flow controller
 
-The capacity line, the dip and the yardstick still stand. The steered fair rate, the pressure and the mends for few gateways were replaced by [refusal by rank](refusal-by-rank.md),
+The yardstick still stands. The capacity line and the dip were replaced by [measuring at the source](measuring-at-the-source.md). The steered fair rate, the pressure and the mends for few gateways were replaced by [refusal by rank](refusal-by-rank.md),
 which outdates what is said of them here, above all in "The swing in the fair rate", "A flooder among few gateways" and "Still weak".
 
 ## The problem

@@ -96,3 +96,16 @@ Tails cost a system call for each send, so they pause between sends for longer t
 | **50 µs**, at most 25 ms in all | 22 ms | 9 ms |
 
 The machine was busier during the first run, so some of that difference may be its doing.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+An HTTP library may resend a request by itself, and show only the second answer. curl does so when a reused connection closes, and Go's `net/http` if you set `Idempotency-Key`. So a validator answers `unknown`, in place of a refusal, for a write that it still holds or has just committed. Another validator, or one that has restarted, cannot know of the first attempt, and its refusal hides that one.
+
+On a gRPC stream of writes:
+
+- Requests may be answered in any order.
+- A request gets `over_capacity` if the stream has 65,536 unanswered writes, or if it has waited 100 ms behind the others.
+- A client that leaves its answers unread for 4 s is cut off.
+- When a stream ends, a write with no answer is `unknown`. But if its error has the reason `no_leader`, the server has stopped gracefully and answered all that it took, so the rest are `refused`.

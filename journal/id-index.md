@@ -110,3 +110,18 @@ The consensus loop's share of a write (`-bench Loop`, median of three) is 0.30 Â
   which made that 5.8 Âµs.
 - A damaged sealed run was tried from the log once, then left to peers. After one passing failure, a run above the trim point
   was left to a transfer that nobody would request. It is now retried until the caller says that the log starts later.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+The leader shows most IDs to be new from memory, where filters of up to 384 MiB cover the newest 50 to 100 million. They grow up to fourfold while one of a heavy gateway's outboxes lags. Otherwise it reads the ID index, which is called a *lookup*.
+
+| A gateway's IDs | Lookups beyond the filters |
+|---|---|
+| UUIDv7s nearly in order, however old | Almost none |
+| A backlog that falls between older IDs, as from a second outbox | About 1%, but far more for many such backlogs at once |
+| UUIDv7s scattered over hours | Up to one each |
+| Other UUIDs, and counters, which have four zero bytes in a row | One in every older file, so the disk's reads limit the cluster |
+
+Any other new ID is `malformed`, so give a hash the version and variant of a UUIDv8.

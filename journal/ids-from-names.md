@@ -71,3 +71,11 @@ So each folder decides for itself, once, the time at or before which an unknown 
 | A restore is thought to keep one more position | 11 |
 | A lost transfer that is put again is not sent | 7 |
 | A chunk's highest position leaves out voids | 4 |
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A reference gives its own time if it is a UUIDv7 with hyphens, or a ULID that has a letter and a year from 2020 to 2099.
+
+Two references collide only if they share a time and 73 bits of hash.

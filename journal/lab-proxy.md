@@ -37,3 +37,33 @@ HAProxy stops pooling once a fifth of its descriptors are in use, clients' inclu
 With `max_fails=0`, nginx logs a line for each request that tries a dead validator. `deploy/nginx.conf` logs only at `crit`.
 
 The built-in proxy used to close its connection to a validator whenever a client left. Once its queue was as old as the clients' timeout, each new connection went to a request that was about to be given up, and so [the queue never shortened](short-of-cores.md#queues-as-old-as-the-timeout). While requests wait, it now keeps up to 512 such connections for each upstream and loop, and throws their answers away.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+Each waiting write holds one of 512 connections to a validator. When all are in use, HAProxy refuses with a 429 and a hint, and nginx answers 502. A jump in load costs a TLS handshake for each, so give the proxy its own cores.
+
+| Proxy | Leaves a validator | Change that if |
+| --- | --- | --- |
+| HAProxy | Within 3 s of its failing `/readyz`. Writes that wait there end as `unknown`. | A validator is over 150 ms away. Raise `inter`, and never lower it. |
+| nginx | For 5 s, after a 503 or 500 ms of silence. It resends the write elsewhere, which needs the module `auth_request`. | Commits can take over 250 ms. Raise that `proxy_read_timeout` to twice their time. |
+
+| Rule | Otherwise |
+| --- | --- |
+| Resend a request only with `Weir-Proxy: resent`, and pass that header on. It turns all but a commit or a `conflict` into `unknown`. | A refusal hides a first attempt that may commit. |
+| Never call a request unprocessed once it has been passed on, as HAProxy does over HTTP/2. | The client's library resends it, with the same effect. |
+| Try another validator after a refused connection, but never after a 429. | Writes wait, or retries multiply an overload. |
+| Leave out a validator that fails `/readyz`. If you go by 503s, send `Weir-Proxy: reroutes`, which makes the whole cluster's refusals 429s. | Gateways pause for one validator's fault. |
+| Pass requests on even if no validator is ready. | Writes are `unknown`, and reads fail. |
+| Balance by round robin. | A validator that refuses at once draws all the traffic. |
+| Keep a large, bounded pool, and close idle connections within 3 minutes. | Handshakes swamp the proxy, or writes meet a closing connection. |
+| Keep `/v1/tail` unbuffered, and out of that pool. | Readers fall behind, or shut writes out. |
+| Pass only `/v1/`, `/ui/`, `/healthz` and `/readyz`. | Anyone can read `/metrics`. |
+
+| Who | Looks a name up | Of several addresses, uses |
+| --- | --- | --- |
+| A validator | Whenever it dials a peer | Each in turn |
+| Clients and edges | After a failure, and every 30 s | The nearest that works |
+| HAProxy | Every second, with no search domains | One |
+| nginx | At its start, or every second if `deploy/nginx-by-name` runs it | All |

@@ -101,3 +101,20 @@ A file's lines go to writes by one counter for the whole group. Drawing a line f
 
 After a rush more is acknowledged than is offered, so the fair share came out infinite and every gateway counted as light. A small run showed first tries of 0.66 where the light gateways' own were 1.0.
 Leaving out every gateway with an old write would have hidden a light gateway that starves. So only one whose rate fell while it held writes is left out, until its outbox empties, and it counts as taking a whole share.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A `lab` section, even `lab: {}`, lets tests inject faults. It is allowed only in a log that was founded with `weir found --lab`, which also requires it.
+
+| Key | Meaning |
+| --- | --- |
+| `sync`, `mib_per_s`, `syncs_per_s`, `cap_mib_per_s`, `sync_bytes` | A modelled disk. **It replaces the real sync,** so nothing is durable. |
+| `disk_full`, `fail_syncs` | Writes to the disk fail, or syncs do. |
+| `delay`, `peer_delays` | A delay on messages to every peer, or to each by name |
+| `mbit_per_s` | A cap on the traffic with all peers together, each way |
+| `mute`, `mute_bulk` | Peers that hear nothing from this validator, or only its control messages |
+| `journal` | The file that tracks unsynced bytes for a staged power cut, by default the data folder's path plus `.journal` |
+| `segment_bytes`, `index_span` | Smaller log files and index spans, so that a short test reaches trims |
+| `outbox_turn` | A shorter turn for outboxes after a restore, in place of 30 s |

@@ -32,3 +32,9 @@ A request that a proxy holds and then delivers on an open connection has the sam
 So a repeat is refused only where it would grant access or delete records. A first and only attempt that a proxy delays cannot be recognized at all.
 
 That left a hole: a delayed `add_validator` with no ticket listed a removed validator again. Each further command would have needed its own exception, so from release 0.3.0 a command with no ticket is only answered with one.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A long trim of an archived log goes in steps, each under its own ticket. Until the last, the answers are `catching_up` and 428, and some records are gone even if you give up.

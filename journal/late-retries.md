@@ -62,3 +62,9 @@ These figures are from one run of nine 2-core validators on separate virtual mac
 | --- | --- | --- | --- |
 | 80 | All | All | 166 ms |
 | 800 | All | 708 | 15 s |
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+Every retry of a committed write needs a lookup. Gateways take turns, and in a rush old records get only a small part of the disk. A write that would wait over 250 ms is refused as `lookups_busy`. A few new IDs in a million need a lookup too, and get it at once unless their gateway is also resending. A leader that has just restarted gives that answer more often, until it has read its index.

@@ -37,3 +37,16 @@ The 2,000 lines were missed by far. The commits that shortened the source took o
 | The ID index's derived runs of 0.1.0 | 30 | An upgraded log may hold them for its whole retention, and would have to read all those records back before it started. |
 | Sealing a gap in spare time | 30 | Every restart can leave a gap. Without this, the trim that reaches it reads it back, perhaps in a rush. |
 | The notes of `weir write` runs that 0.1.0 left unfinished | 15 | Without the check, running the same input again would write it twice. |
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+| To change | Start in |
+| --- | --- |
+| Which writes are valid | `ingress/identify.go`, or `sequencer/judge.go` if the rule must follow the log's order |
+| A reason for a refusal | `api/write.go`, `api/openapi.yaml` and `flow/hints.go` |
+| How records are stored | `storage/record`, with a new level and a sample in `test/formats` |
+| A command | `api/admin.go`, `protocol/state` and `cmd/weir`, with a new level |
+| A route or method | `frontend/httpapi/server.go`, or `api/weirpb/weir.proto` and `go generate` |
+| A message between validators | `network/wire/peer.proto` and `node/messages.go` |

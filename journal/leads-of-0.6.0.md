@@ -1,6 +1,6 @@
 # Leads that have no script yet
 
-These were seen once, or only read in the code, while the fixes of 0.6.0 were made and tested. [The README](../README.md#known-issues) has the bugs that were reproduced.
+These were seen once, or only read in the code, while the fixes of 0.6.0 were made and tested. [The list of known issues](../docs/known-issues.md) has the bugs that were reproduced.
 
 ## Validators
 

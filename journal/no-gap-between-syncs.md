@@ -49,3 +49,9 @@ With `165e99e` a follower waits 120 ms, plus four round trips, plus twice the lo
 
 - The gap between [spaced syncs](capped-disks.md) looked to flow control like a slow sync, which is worth a longer queue. It is worth a shorter one.
 - Upkeep was thought to add 4 ms at normal load. With all of it turned off the p99 was 14.8 ms, against 15.1 and 16.9 with it, so little was left to gain.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+Each sync covers all that arrived during the last, and a second worker appends while the disk is busy (`consensus/handoff.go`). On a throttled disk, many small syncs would spend the quota on the file system's journal. So stalls that recur with no break space small syncs by up to 55 ms.

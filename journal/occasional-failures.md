@@ -182,3 +182,156 @@ One check failed. `TestGatewaysBehindSharedProxiesKeepTheirShares` saw 70 writes
 So a pause of a few hundred milliseconds fills the short queue, in 0.5.0 too. We take such a pause for the cause, but did not prove it. The host had withheld a tenth of the machine's time that day. [Flow control's first window](#the-last-two) is not ruled out either. We had the test run alone for a while. A model that had not made that change judged it looser, and we undid it. So the test is as it was, nothing is fixed, and it can fail again.
 
 The next full run, at `3b9520c3`, failed the same test in its other phase. The flood cost the merchants 1.28% of their writes, and the limit is 1%. Its p99 under capacity was 137 to 258 ms, against about 76 on a calm machine, so the cores were probably short. We did not measure that, and have not ruled out the last changes to flow control (`91bd2c48`) or to idle connections (`0584ba28`). The test had passed in the full runs before those.
+
+## Rush scripts on crowded cores
+
+While we measured jobs for [the queue](one-queue-for-ci.md), other work held the machine's load at 35 to 230. All 34 rush scripts passed at loads of 36 to 92. Three failed above that.
+
+| Script | Load | Failure |
+| --- | --- | --- |
+| `catch-up-holds-a-rush-to-a-calm-days-guess` | 231 | It got 1,487 writes a second, and needs 1,500. |
+| `catch-up-turns-fair-shares-off` | 163 | 84% of the light gateways' writes got in, and it wants 85%. |
+| `one-follower-without-far-links-stalls-a-rush` | 125 | It got 2,899 writes a second before its fault, and needs 3,000. |
+
+Their timelines agree. The slowest answers took 200 to 700 ms where about 100 is usual, and flow control took that for a slow cluster and cut its window to a half or less. The first two then passed on 0.6.0 and on the newest code side by side, at a load of about 95, with 2,100 writes a second and 100% of the light writes. So the cause is starved processes, and no change to the product. The scripts are unchanged. CI now starts no such job while the cores are over 70% busy.
+
+The other failures of those runs came every time, from changes that were under way. The races that the detector found are [with the queue](one-queue-for-ci.md#the-race-detector).
+
+## The first full run from one queue
+
+At `f2d5f090` it took 905 s, and three of 1,397 jobs failed. None was occasional.
+
+| Job | Cause |
+| --- | --- |
+| `install` | Its list of what the client may link lacked the two packages that now check a reference for NFC. They are added. |
+| `lint/python` | A new script had an unused import. |
+| `TestAWriterFollowsRestoresOfTheLastRelease` | It ran validators of 0.6.0 on a log that this release had restored, which they now refuse. It upgrades them before that restore, as the changelog says, and asserts what it did. |
+
+The test of shared proxies passed, with [its cause mended](stalls-under-capacity.md).
+
+## The full runs at `26dad03b` and `e78c938f`
+
+In the first, `rush-calls-a-quiet-kafka-partition-trimmed` could not be set up, since its random sender had written nothing. It now repeats until it has, and passed 8 runs of 8.
+
+In the second, `TestTenfoldFloodCausesNoElection` failed. Only the end of the output was kept, which was a validator's log, and that shows no election. Six repeats passed, so the cause is unknown. The rule that gave credit through a stall is a suspect, as the test wants refusals from hung disks, and that rule has since been replaced. CI now repeats each failure's own lines at the end of its output.
+
+## The full run at `712082c3`
+
+Two of 1,429 jobs failed, and both were faults of the product.
+
+| Job | Cause |
+| --- | --- |
+| `clients/conformance/TestGoClient` | [A stop saved too low a commit index.](bugs/stop-saves-only-what-was-applied.md) |
+| `race/docs` | While a leader handed over, its own ingress changed a grant that the loop still read. The detector then failed a stop of `weir dev`, as it did within 12 tries by hand. The ingress now changes a copy, and 24 tries passed. |
+
+## The full run at `445b3590`
+
+The linter failed one function, and `TestUncommittedTailStaysBoundedAcrossElections` gathered 8 of its 20 terms, with the bound unbroken. That came every time, from `df7c9e63` on.
+
+Each round of that test restarts two validators, and the next round made one of them a successor again. Before that commit a new leader began at a small part of the true rate, which took the test a second longer. Now the restarted validator was under a second old when the lead was handed to it, and another won.
+
+We first had the test pick another successor, which was wrong, since the fault was the product's. A log of each step showed that the leader never asked Raft for the transfer. It was still waiting for its writes to drain, and it sized that wait by the successor's sync delay, which is long just after a catch-up. A drain waits for a majority's disks, so their delay now sizes it. The test is as it was, and gathers its terms in 11 s.
+
+Its logs also showed a needless warning. Just after a start, upkeep can read IDs that are not yet applied, and the status shows that failure until its next try.
+
+## The second full run at `0f98b8de`
+
+`TestTwoReleasesOutlastFaultsTogether` failed, after five passes. On a machine with a load of 20 to 60 it failed four runs of seven, each time as a wiped validator stayed behind under a leader of 0.6.0.
+
+That release holds back only for a validator within eight seconds of the front. The test trims just before the wipe, so that little is left to copy. But a peer drops trimmed records only once it has sealed their IDs, and a joiner starts where the peer's files do. Joiners began 45,000 to 94,000 records behind, which is 7 to 14 s of those disks. So the test asked of 0.6.0 what it cannot do, and no change to the joiner would help, since only the leader can give slack.
+
+| Option | Verdict |
+| --- | --- |
+| End the load until it has joined | That was tried for 0.4.0, and judged looser, as nothing then joins in a rush. |
+| Trim again until the files have gone | The join's own seconds and its copy of the index still come near eight. |
+| **A faster disk for a joiner that begins over six seconds behind an old leader** | Chosen. It still joins in the rush and within the same minute. A nearer joiner, and any under a new leader, gets no help. |
+
+A model that had not written this change judged it sound. The old test asked for a pace that 0.6.0 never promised, and every check of the answers stands. Most joiners under an old leader now get the faster disk, so their pace there is hardly tested. Its waits had come to allow a minute each, and one minute in all is restored.
+
+## A promise that the black box left unexercised
+
+One full run ended with "a majority with no room acknowledges nothing" unexercised. That check needs full disks that store nothing, and a file that a validator was about to delete makes room. The black box filled the disks up to six more times, and that run had no luck in any. Those further fills now use a lab disk that gains no room from a removal. The first fill and every check are unchanged.
+
+We first made only one such fill. That stored 13 KB all the same. In seven more, one did too, and there it was a new segment whose start had been written before the fill, and which got its name afterwards.
+
+## A record that kcat's log split
+
+`dead-static-kafka-member-fences-its-successor` failed once in a full run, and then 3 times in 60. The member had read its record. But kcat prints a record in pieces, and the script kept its debugging lines in the same file, so one of them landed between `record` and `6`. They now have a file each.
+
+## One pass over the short jobs, at a load of 175
+
+| Job | Cause | Change |
+| --- | --- | --- |
+| `TestAResumedClusterPicksNoneOfItsOwnPeerPorts` | Another test took a port between two of its runs. | It begins afresh after a clash, twice at most, and makes 80 runs in place of 50. The bug that it guards against clashes in one run of six. |
+| `TestPrintedStepsMakeAClusterThatGrowsAndChangesItsCA` | It read from a new validator before that was listening. | It waits for the port. |
+
+## The full run at `03cab258`
+
+Only `blackbox/full` failed, when a validator that it had paused died of SIGHUP. The shell that had started the run in the background ended in that very second. Linux then hangs up an orphaned group of processes if one of them is stopped. Start a run that outlives its shell with `setsid`.
+
+## An hour of repeats of the Go tests
+
+We repeated the jobs that use real processes or real time, apart from the scripts of known issues. The machine's load was mostly 130 to 250, and no failure showed a wrong answer.
+
+| Jobs | Runs | Failed |
+| --- | --- | --- |
+| 606 of under 15 s | 2,646 | 0 |
+| 74 longer ones | 433 | 3 |
+| The whole product in simulation | 26 | 0 |
+| The full black box, and its drill | 5 and 8 | 0 |
+| The timed ones, in the crowded first part | 21 | 7 |
+| The timed ones, at loads of 45 to 121 | 34 | 0 |
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestAWorkerGetsAndKeepsItsLeaseWhileSyncsAreSlow`, then 4 runs of 30 | Beside a checkpoint, a save waits for four syncs. At 2.5 s each, that is exactly the ten seconds of a command. | Syncs take 2.1 s, and 40 runs passed. Both planted bugs failed every run: a batch that is given up after two seconds, and a lease that an answered save does not renew. |
+| The conformance case of legs, then 6 runs of 12 on one core | It wanted a single try to get 701 repeats looked up, and a slow leader rightly answers `lookups_busy`. | It repeats a try that gets this answer. |
+| The same, once after that change | By the code, a validator that has yet to apply `set_bundles` rightly refuses a try as `catching_up`. | The cases wait until every validator has applied a command. With both changes, 24 runs passed on that core. |
+| `TestTheFirstWriteSurvivesKillingAllNine`, found by reading | CI runs two copies, and each picked one of ten rows of ports at random. | It reserves its row. |
+| `race/docs`, once at a load of 226 | A starved leader handed over just as the manual's `weir status` asked, which then exited with 3. | None. It can fail again. |
+
+Each of the seven timed failures missed a limit on real time, at a load of 130 or more. We take starved processes for the cause, and changed no limit. These were the thinnest margins in the calmer runs.
+
+| Figure | Measured | Limit |
+| --- | --- | --- |
+| Goodput beside a slow minority, over that without it | 1.01 and 1.05 | At least 0.9 |
+| New writes a second beside late retries | 296 to 298 | At least 270 |
+| The longest gap when a region is lost | 1,604 to 1,617 ms | At most 2,000 |
+| The quick black box's most served gateway, over its least | 1.33 to 1.44, but up to 3.2 on crowded cores | At most 2 |
+
+### Four earlier changes, checked
+
+A model that had not written these changes found each as strict as what it replaced.
+
+| Change | Why |
+| --- | --- |
+| The black box's later fills | The first fill and the checks are the same. A later fill leaves less room, so the check of a majority with no room binds more often. |
+| kcat's two files | The script still searches both. With release 0.5.0 it showed the bug in two runs of two. |
+| `TestAResumedClusterPicksNoneOfItsOwnPeerPorts` | With its bug planted it failed 50 runs of 50, and without it none. |
+| The wait for a listener | It ends after a minute, and the read and its check are the same. |
+
+## An hour of repeats of the scripts
+
+We read all 424 scripts of known issues, and made 1,271 runs of them, mostly at loads of 110 to 250. Sixteen failed, all at a load over 100. Each script ran once at least, and most ran two to four times, so a failure that comes once in a hundred runs may well be left. We also logged how much of its limit each wait had used.
+
+| Script | Seen | Cause | Change |
+| --- | --- | --- | --- |
+| `disks-that-fill-in-a-rush-never-forget-ids` | 3 of 7 runs | In a rush the log lags its retention by over 20 MiB. Those trims came after the fill, whose margin was 8 MiB. | It fills far past the mark, and goes to 8 MiB once the files rest. |
+| The same | 7 of the next 20 | A file of IDs goes only when the horizon has passed all of it, and one merged file held every ID. That is now [a known issue](../docs/known-issues.md). | It trims every record first. It then passed 20 of 20, and failed 2 of 2 with the product's fix undone. |
+| `readers-unseat-a-leader-with-one-core` | 2 runs, and 4 of 4 with busy loops on that core | Its leader is pinned to a random core. Other work ran there, and three scripts pin busy loops in the same way. | Cores are drawn under a lock, and its validators have the highest priority. It passed 20 of 20 at a load of 190. |
+| `archive-readers-take-twice-their-memory` | 1 of 26 | [The product came too near its limit.](bugs/archive-readers-take-twice-their-memory.md) | The cache holds four large objects. |
+| `kafka-search-of-the-archive-holds-live-partitions` | 4.5 s, against a limit of 5 | [A record waited for two downloads.](bugs/kafka-search-of-the-archive-holds-live-partitions.md) | It waits for one. |
+| `lookup-in-the-archive-never-ends` | 1 run | The bucket held twice its eight objects. We take it that a second validator uploaded them too. | It is staged afresh. |
+| `merge-with-no-room-keeps-expired-ids` | 1 run | Its disk had less room than it meant to leave, probably since trims lagged. | Its disks are twice as large. |
+| Seven that judge the rates of a rush | 9 runs | In the timelines that we read, answers took from half a second to six, so we blame the cores. | They are unchanged, and [run apart](one-queue-for-ci.md#a-calmer-queue). |
+| `power-cut-after-a-vouched-move-loses-the-log` and `archive-never-catches-up-after-a-takeover` | 1 run each | A new cluster was not ready within 30 s, and a load was too light. The machine's load was 219 and 165. We did not trace them further. | None |
+
+Reading found two scripts that could draw the same sockets in `/tmp`, and eight that looked once, or slept, where they had to wait. Seven waits of a set-up had under a third of their time to spare, and are longer.
+
+Eighteen scripts have a set-up that they cannot force, such as that no election comes. They now check it with `need_luck`, which stages the script afresh, three times at most. A broken promise, a rate or a plain `need` is never tried again.
+
+The shared disk was not at fault. Of 25,442 small syncs beside these runs, 99% took under 50 ms, and the slowest took 321.
+
+## A test that waited for its own port
+
+The first two full runs from the calmer queue had one failure between them. `TestEverySampleBackupCanBeImported` waited 15 minutes for port 15882, which a sample's validator once had, and which a restore must find silent. The validator of an earlier sample had drawn that port, and ran until the test ended. By calculation that comes once in about a hundred runs of such a test. Three tests restored several samples like that, and each sample now has a subtest. No check has changed.

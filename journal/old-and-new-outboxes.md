@@ -1,5 +1,7 @@
 # Old and new outboxes take turns
 
+This is replaced by [an offline upgrade](outboxes-send-only-on-an-upgraded-log.md).
+
 ## The problem
 
 An outbox of release 0.4.0 gives a transfer an ID of its own, and a later one derives the ID from the transfer's name. A caller that put one transfer at both, during an upgrade, had it paid twice. It can happen in two ways:

@@ -4,6 +4,8 @@
 
 ## Telling a slow leader
 
+[A later entry](what-writes-lose.md) replaces the median that this section measures by. The trial stays.
+
 The measure is the round trip of beats on the bulk lanes, from loop to loop, less each link's floor. It rises with a full link and with a busy core alike. But a leader is loaded and its followers' links are idle, so it cannot say alone whether another would do better.
 
 | Option | Verdict |
@@ -38,3 +40,18 @@ Over half of that gap is the wait for a silent leader. A follower that has just 
 - **Two moves for one return.** A far leader gave way to a nearer voter just before the preferred region's links counted as steady. A move now waits for a voter that has just come back, and for any weightier move that is pending.
 - **Thin links passed the trial** when all were thin, since a stuck leader's load is tiny. A link must now also carry 64 KiB a second.
 - **Votes waited behind upkeep.** With syncs of 600 ms, a checkpoint or the index got to the disk before each of a handover's two votes. Upkeep now yields for up to 5 s, which took one seed from 7.5 s to 6.7. A seed beyond the test's three still takes 7.2 s.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+| The better voter | After |
+| --- | --- |
+| Has no fault in its disk, log or ID index | 5 s at most |
+| Has links to more voters | 3 s |
+| Is not being removed | At once |
+| Is not slow. Lost packets, full links or a busy host add over 10 ms to a slow voter's round trips, and three times as much as to the others'. A leader is also charged what its writes lose on the way. | 3 s. Spikes on all its links, or above 4 MB a second, count only from 50 ms, and not if its own pauses explain them, since any leader's work makes those. A registration with no writes beside it moves no leader. |
+| Is in a region that comes earlier in `weir leader prefer` | 3 s |
+| Is nearer to a majority, by a third and by 10 ms | 3 s, and a minute after the last handover |
+
+A leader that gave way for slowness counts as slow for a minute, and twice as long after each repeat. If only its links to other regions were slow, its whole region does. `weir status` names each slow voter, and the cause.

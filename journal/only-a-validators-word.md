@@ -39,3 +39,14 @@ A new ID is the old one with its version changed to 4. It needs one stored bit i
 A write is renewed if every attempt was refused or never left. That trusts a refusal as cancelling does, and so assumes that no proxy repeats a write without saying so. The stricter rule, that no attempt has left, would strand the refused writes of every rush.
 
 `weir write` first asked a lookup whether the rest of an ordered run was too old. That was wrong: a lookup gives one validator's view, and a later leader may still take the old ID. Only a write's answer is final.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+| `Result.Outcome` | Meaning | What to do |
+| --- | --- | --- |
+| `committed` | The write is durable. | Store its `Position` and `Entry.Epoch`. |
+| `refused` | This client's attempts will not commit. A proxy may have made others. | Try again later. |
+| `unknown` | An attempt may have committed, or still may. | Try again. |
+| `invalid` | Retrying cannot help. Unless the reason is `conflict`, another attempt may have committed. | Alert a person. |

@@ -87,3 +87,28 @@ References are read from the path by hand, because Go's `ServeMux` redirects `a/
 The crash test alternates two kinds of process over one folder. One is the real `weir outbox`, ended by SIGKILL. The other runs the package on a copy of the folder in memory, and at the cut writes back only what was synced, or that and a random part of the rest.
 Seven faults were put in by hand, and a test failed for each: no sync, no resend after a restore, `Write` in place of `WriteOrdered`, ordered calls that overlap, no second look for a reference, a claim that is not stored, and a cancel that does not ask the sender.
 [The entry on its store](outbox-store.md#final-measurements) has the figures.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A database may round a time that is finer than milliseconds, so that is `malformed` in a `PUT` of a new name, unless it is from before the folder's upgrade to a release that refuses such times.
+
+A transfer with legs needs `weir gateway bundles NAME on`. Until then a new one gets 503 and `unbundle`, and is not stored. One that the outbox took before it could know, as in an outage, holds back the rest, and is named under `problems`.
+
+A `DELETE` waits two seconds by default. A payment that the outbox is sending again after a restore stays `waiting`, and gets no void.
+
+`--max-age` can shorten the age at which a transfer is too old. Where the log forgets no ID, it is seven days unless you give that flag. A waiting one becomes `too_old` if the log forgets a later ID of its gateway.
+
+Before an outbox answers 410, it commits a void, or has the leader's word that the ID is too old. So no other outbox can send that ID afterwards. Until then the answer is 202 or 503. After a restore it sends a void in either case.
+
+- Order holds only within one outbox. Put a refund where its charge waits, or where a `PUT` of the charge has answered 200. A payment that an outbox has only found, as for a `GET`, has no place in its order.
+- Only an outbox that holds a payload can resend it after a restore. Each stores the payments and voids that it tells a caller of, so a full one can refuse a `GET` too. One that holds another payload under the name cannot. Use lasting volumes, and let a replica empty before you remove it.
+
+At `--max-size`, or with under 256 MiB free, the outbox refuses new transfers and goes on sending.
+
+Add `&lost=true` to a prune, to give up the transfers that are `lost`, `too_old` or in `conflict`. One that has had a 410 still keeps its void for `--keep`. A pruned name is not paid again.
+
+- On Linux, at a loopback address, the token counts only from the outbox's user, root, and those whom its file's owner, group and access list let read it, except for `/metrics`. Name any other caller with `--allow-user`, such as a local proxy, or one in another container whose groups the outbox cannot see.
+
+A folder belongs to one log and one gateway, and a second outbox on it is refused. That holds on a network file system without locks too, where a start after a kill takes 5 s longer.

@@ -32,7 +32,7 @@ Payload bytes for each record, by the number of records in a batch, with `klausp
 
 At 340 records, XML takes 148.7 bytes at the fastest level and 140.1 at the better one. The binary form takes 38.1 and 36.8.
 
-- The better level saves 2% of a whole JSON record and 4% of an XML one. Its effect on goodput was not measured by itself. It is used when no other batch is being packed and its time is under a twelfth of the commit delay, which in practice means a slow disk in a rush.
+- The better level saves 2% of a whole JSON record and 4% of an XML one. Its effect on goodput was not measured by itself. It is used when no other batch is being packed and its time is under a twelfth of the commit delay, which in practice means a slow disk in a rush. [A later rule](packing-at-the-peak.md) replaces that one.
 - A rush's entries hold about 340 records. Entries four times as large would save 1% and add up to 12 ms of waiting, so their size stayed. For the same reason there is no dictionary, which would also make an entry unreadable by itself.
 - An entry's frame, header and column headers take about 85 bytes, which is 0.2% of a rush's bytes. The log's framing was left alone.
 - To sort a batch by gateway would save about a byte a record, by calculation, but would break the runs of consecutive positions that receipts rely on.

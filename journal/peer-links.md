@@ -34,3 +34,11 @@ The lab's partition discards messages at the sender. If the link carried on afte
 | 64 bytes | 1.4 million a second |
 
 `crypto/tls` writes each 16 KiB record by itself, so a 256 KiB buffer lies under it. We did not measure without the buffer.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+Each validator sends each peer a **pulse** every 50 ms, or 150 ms between followers. It states the sender's phase, term, range of the log, health and time, and needs no leader.
+
+- A follower gives up a silent leader after 120 ms, four round trips, and twice the longest recent silence. It waits at most 400 ms and four round trips, and not at all if the link closes.

@@ -8,7 +8,7 @@ Rolling upgrades under overload, from 0.5.0 and from 0.4.0, also lost, skipped a
 
 ## What is broken
 
-Each of [the known issues](../README.md#known-issues) breaks a promise. The rig does not aim at them, so "held" below does not speak for those cases.
+Each of [the known issues](../docs/known-issues.md) breaks a promise. The rig does not aim at them, so "held" below does not speak for those cases.
 
 Forty more runs were made shortly before, at `0249e6c1` and `4840df26`, on a host that often had several times as much work as cores. No write was lost or doubled in them, but these rules broke.
 

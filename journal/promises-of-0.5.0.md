@@ -1,6 +1,6 @@
 # The promises of 0.5.0, checked against what clients saw
 
-Twice, a model that had not written the code listed the promises of the brief and the manual, and checked recorded histories against them. The checks found three bugs, each by reading first: a consumer that skipped records, a trim that lost them, and an import that falsely succeeded. All three are fixed in `5095b842`, where no checked history lost a write or gave a wrong answer.
+Twice, a model that had not written the code listed the promises of the requirements and the manual, and checked recorded histories against them. The checks found three bugs, each by reading first: a consumer that skipped records, a trim that lost them, and an import that falsely succeeded. All three are fixed in `5095b842`, where no checked history lost a write or gave a wrong answer.
 
 ## The promises at `5095b842`
 

@@ -235,7 +235,7 @@ U14 also lists `weir tail --until` as gone. The flag exists and takes a date, so
 
 | Area | Promises |
 | --- | --- |
-| The brief | B8 |
+| The requirements | B8 |
 | Core | C21 C32 C35 C36 C37 |
 | Overload and fairness | F1 F6 F7 F9 F10 F11 F12 F13 F14 F16 |
 | The API | A21 A30 |

@@ -1,5 +1,7 @@
 # No disk is believed without proof
 
+[A later entry](which-disks-count.md) replaces what this one says of the model, of a voter that cannot read its folder back, and of where `trust_own_disk` may be used.
+
 **The problem.** A voter that started on a snapshot of its disk could erase acknowledged writes. Four scripts showed that on real processes: a rollback while the other holder was down, a snapshot of a sole voter, a vouch for old copies, and a forgotten election. Peers' notes, waits at each start and a random leap of terms each caught some rollbacks. None could catch all, since a bare majority with a snapshot in it holds the same bytes as one that has only restarted.
 
 **The missing input** is something that a kill keeps and a snapshot of a disk cannot hold. That is a marker in tmpfs. The kernel's boot ID would not do, since a volume can be rolled back with no reboot.

@@ -33,3 +33,13 @@ Two known issues were measured again, and stay.
 | --- | --- | --- |
 | Resends wait while held runs are rebuilt | 16 s, at 4 MiB/s. Goodput was 15,831 against 16,228 before. | Writing those runs [costs 6% of a JSON rush](a-horizon-for-ids.md). By calculation, 66 cold resends a second would then still need an eighth of that disk, four times the ration. |
 | Random IDs wait for the filters | 11 s, for an index of 11 MB at 1 MiB/s | That is the disk's rate. Stored filters of 10 bits a key would take a quarter of the time, for a new format, a fifth more index and one lookup in a hundred writes. |
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+Reads yield to writes. Readers near the log's end share a quarter of a validator's cores, and those further back at most another quarter. To read faster, spread the readers over validators, or add a replica.
+
+In a rush, lookups, retries, readers and backups together read from the disk a thirty-second of what the log writes, or more at followers that sync quickly. Cached records are exempt. A lookup beyond that gets `lookups_busy`, and a read that has waited 3 s gets `over_capacity`.
+
+If a validator's links are full in a rush, it also slows those who read records from before the rush, cached or not. Together they keep a thirty-second of the log's rate, and at least 256 KiB a second. Their rate doubles every 15 s once the links clear or the rush ends.

@@ -1,5 +1,7 @@
 # When level 4 begins
 
+**Replaced** by [serving beside one release](serving-beside-one-release.md). No client holds a level back now.
+
 ## The problem
 
 Earlier levels only added things, so the leader raised them as soon as every member could read them. Level 4 also refuses requests that 0.4.0 took: an ID that is no UUID, and a write or position with no epoch on a restored log. Under the old rule the restart of the last validator would stop such a client, at the very moment when going back becomes impossible.

@@ -41,3 +41,13 @@ Month-end ran for 25 s on 16 cores with only 16 MiB retained, once each. Its con
 | The same, while four readers replay it at 603,000 records a second in all | 39,114 | 92 ms |
 
 That history nearly fits in the cache, so it says little about the ration of downloads.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A validator without the archive's key answers a read or a lookup of trimmed records with `repairing` if another has it or has not been heard from, so that clients move on, and otherwise `trimmed`. An unencrypted archive needs no key.
+
+- A read with no position or filter starts at the trim point. `weir read --from 1` reads everything, and a range of times fetches only its own objects.
+- A lookup with a token returns the whole record. For a forgotten ID it searches up to eight objects by the ID's time, and otherwise answers `too_old`. A gateway's signed lookup never uses the archive, so no payment waits for it.
+- Readers share 256 MiB of each validator's memory. In a rush, downloads get about one object of 16 MiB in two seconds, so a read may get `over_capacity`. A failing bucket gives `repairing`. Retry both.

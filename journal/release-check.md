@@ -195,7 +195,7 @@ The same check passed on `9bed154` for 0.1.0, and on `cb85d07` for 0.2.0, each o
 | `378c335`, separate machines | 95.9% of light writes got in at the first attempt. | The window had sunk to its least size, and only gateways with no recent write met the least credit. | `9bed154` gives it to any gateway under an eighth of the fair rate. |
 | `7b53e56`, separate machines | A flooder got 6.3 times as much as an obedient gateway. No run on one host showed it. | Gateways that paused after a refusal did not count as demand. | The three commits below count them. |
 | The same | A validator that had just caught up saved nothing for 22 s. After a power cut it replayed its log for 19 s, and the majority needed it. | It saved less often while catching up. | `efa022c` shortened it to 14 s. |
-| The same | Under a leader that had restarted in the rush, 97% of new writes with random IDs were refused for 20 s. | The ID filters are [not saved](../docs/ids.md#what-each-kind-of-id-costs). | None in 0.2.0. |
+| The same | Under a leader that had restarted in the rush, 97% of new writes with random IDs were refused for 20 s. | The ID filters are [not saved](../docs/ids.md). | None in 0.2.0. |
 
 Even shares cost commit rate among eight heavy gateways. These windows are from rushes with no faults on separate machines, run one commit after another:
 

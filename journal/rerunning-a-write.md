@@ -1,5 +1,7 @@
 # Running `weir write` again
 
+**Replaced** by [jobs that have names](write-jobs.md). The command keeps no note of its runs any more.
+
 ## Problem
 
 After an interruption, the same command must finish the job without doubling a line. Yet two equal lines in a file, or the same text written tomorrow, are separate writes. Content alone cannot tell those cases apart.

@@ -52,3 +52,36 @@ The commands ask, and the API does not, since sharing a key can be deliberate an
 
 The `Gateway:` line above the PEM block is allowed by RFC 7468, and OpenSSL 3.0 and Python's `cryptography` 38 skip it. Java 17 has no PEM reader. Code that takes the text between the markers works; code that
 deletes the markers and decodes the rest fails on that line. Moving the name into the PKCS#8 structure would mend that, but clients of 0.1.0 could then not use a new key file. The line stays, and the manual gives the Java code.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A validator's `peer.crt` proves its name to other validators. Its `client.crt` proves its host to clients, and `weir.internal` to the proxies.
+
+Replacing the CA causes no outage, since the old CA endorses the new one. A client that trusts only the old one keeps connecting through four replacements.
+
+Metrics name no gateway. They round sizes to 16 MiB, since gateways' payloads are compressed together, and exact sizes would let one test guesses at another's data.
+
+A removed validator, or a clone that its peers reject, refuses reads, backups and the profiler. One that refuses reads, or is empty or unproved, gives anybody a short status with little more than `/metrics` shows. One that is not current answers an unknown token with `catching_up`, since it may be new.
+
+Clients follow no redirect, and send no token with a write. They ask an `http://` endpoint for `/v1/info` first, so a mistyped scheme leaks no token. The commands send none over `http://` if the profile uses TLS. They and the Go client honour `HTTP_PROXY` and `HTTPS_PROXY`. The status page keeps its token in the tab's session storage, so give it a read token.
+
+Before you add a removed name again, run `weir certs renew NAME`. The process at the listed address then joins, and every certificate that is dated before its own stays void, unless a restore gives that validator a new address. Their holder learns only the log's identity and members. The log remembers 1,024 removed names.
+
+- **Figures of the whole cluster** must never be summed. Take the `max` over the validators where `weir_ready` is 1. They include `weir_over_capacity`, `weir_commits_per_second`, `weir_backlog_writes`, `weir_archive_lag_seconds`, `weir_consumer_lag_seconds` and `weir_waiting_writes{of}`. The label `of` is `all`, or `without_largest` for a figure that no single gateway can raise.
+- **Counts of the writes that entered at one validator** should be summed. They include `weir_writes_committed_total`, `weir_writes_failed_total{outcome,reason}` and the histogram of waits, `weir_ack_seconds`.
+- **The rest describe one validator,** such as `weir_is_leader`, `weir_sync_delay_seconds` and `weir_disk_free_bytes`.
+
+`weir_capacity_limit{stage}` names the limit: `disks`, `cores`, `leader` or `links`. The disks are measured at any load, but a cloud's cap and the other stages show only once a queue has formed there.
+
+To see where writes wait, use the histogram `weir_stage_seconds{stage}`. The validator that takes them is `checking`, `gathering` and `packing` them, and then `awaiting` the leader's answer. That last stage includes `handing` them to the link, and the leader's `ordering` and `committing`.
+
+| Message | Means |
+| --- | --- |
+| `handing over` | The leader is stepping aside, and `why` gives the cause. |
+| `an administrative command took effect` | Every validator logs each command, with its token's name in `by`. |
+| `refused a second process under a validator's name` | A clone is running at `from`. |
+| `refused a connection to the peer port` | The caller has a wrong or expired certificate, or none. |
+| `retiring this validator's Raft ID…` | Its folder may have lost something, so it rejoins. |
+| `dropped lines of this log…` | Nothing was reading standard error, and a validator never waits for that. |

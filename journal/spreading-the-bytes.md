@@ -1,5 +1,7 @@
 # Spreading the bytes
 
+Replaced by [a tree of regions](a-tree-of-regions.md), and then by [bodies from their origins](bodies-from-their-origins.md).
+
 **Problem.** A Raft leader sends every record to every follower. On nine separate virtual machines that stopped at about 390,000 writes a second,
 with the leader sending 1,013 MB/s and each follower 12 MB/s. The disks could take 270 MB/s. We had guessed 290,000, from one machine sending to three.
 

@@ -1,5 +1,7 @@
 # Tables for busy keys
 
+Replaced by [a table for every key](a-table-for-every-key.md), except for how a key is found to be busy.
+
 **Problem.** At the peak each validator checks about 120,000 signatures a second. [In eight lanes](eight-signatures-at-a-time.md) that takes over a core, and without AVX-512 IFMA it would take six of the eight. Two wallets sign two thirds of what commits.
 
 ## The roofline

@@ -1,5 +1,7 @@
 # Three tiers of test
 
+[One queue](one-queue-for-ci.md) has replaced the way in which `.ci/run` uses the cores. The rest still holds.
+
 ## The problem
 
 The README's test command took 29 minutes on two cores, and [failed now and then](occasional-failures.md). `.ci/run` ran its steps one after another. On two cores `test/faults` alone took 632 s, `test/rush` 143 s and `test/operations` 109 s.
@@ -26,3 +28,13 @@ Limits that measured the host invited loosening. Twice a deterministic test saw 
 The front ends, the bench and the outbox now share one fake validator, `servicetest.Fake`. The client's tests keep a script of answers, which has no log.
 
 The bench, the fault tests, the operations tests and `compare` judge answers by one ledger, `check.Ledger`. Two others stay on purpose. The simulation's follows several attempts at one write and every disk that holds it, which half a byte for each write cannot. The black-box check must share no code with what it checks.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+A new test that starts `weir`, or takes over five seconds, belongs under the tag `extras`. Put a limit on real time through `figure.RealAtMost` or `figure.RealAtLeast`. Those bind only in the benchmarks and in the tests that `.ci/jobs.py` lists as timed, which need a quiet machine. `figure.AtMost` and `figure.AtLeast` are for simulated time, and always bind.
+
+The script of an open bug is expected to fail, at the promise that it checks with `want`. It fails CI only if its set-up does, which it checks with `need`. One that lacks the rate to show its bug says so with `need_pace`.
+
+`KNOWN_CORES` limits the cores that `test/known/run` counts on.

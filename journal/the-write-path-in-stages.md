@@ -78,6 +78,8 @@ No core is full at the peak, so we stopped there. On those machines an append of
 
 ## The ingress's steps
 
+This section is replaced by [the ingress by the batch](the-ingress-by-the-batch.md).
+
 In a trace of `many-gateways` on 17 busy threads, with the first change below, requests waited 14 to 28 ms on average for their first step. They hardly waited for a signature check. A profile before it showed the leader refusing all writes at times, as it does when too much is unapplied. We guessed that the applier fell behind because it waits for a step at each entry.
 
 So `0637bd55` left the applier's charges for the next step. Then `ca67af8f` yielded the core at each handover of the steps, and `168a79c3` counted their queue as one for checks. **They lost, and were removed.** The builds took turns on 32 cores with no IFMA, in rushes of 10 s. Every run was valid. Both variants also had the prefetches below.
@@ -121,3 +123,13 @@ We aimed at a third less CPU, and got 12% more: 151 s against 135, in one pair o
 Our mistake was to expect savings for each record to carry over. At 45,000 single HTTP writes a second, nearly all the cost is for each request or message. The rounds take 33% of a profile, over half of that in the kernel. Messages between validators take 22%, and the scheduler 7%. Admitting and applying take 7% together.
 
 The largest rises were in sending answers, in passing on outboxes' reports, and in scheduling. `99c0ae14` sends those reports in fewer messages, with no gain that these runs could show. [Later work](wake-ups.md#a-third-less-again-was-not-reached) brought the CPU to about that of `c25eb83`.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+- At the leader, a worker checks the ID index, and cuts the writes into *runs* that are certainly new (`sequencer/forward.go`). If it doubts only a few IDs of a packed `Forward`, those are looked up first, so that the `Forward` stays whole (`alarms.go`).
+- The loop enters each run in the *pending set* of IDs in flight (`check.go`). Any other write may need a lookup, unless a busy ingress has found it in its own log (`ingress/resends.go`). Duplicates, conflicts and IDs that are too old go no further, and are answered once a majority has confirmed the leader (`withheld.go`).
+- The sequencer drops writes whose key was retired or whose session ended (`judge.go`). A packed `Forward` that is still whole becomes a Raft entry as it is, and workers pack the rest (`packing.go`).
+
+A bundle takes every step as one write does. The sequencer takes it apart only once it is certain to stay out of the log, to answer for each ID (`sequencer/bundles.go`). No batch can be packed or opened with part of one.

@@ -1,5 +1,7 @@
 # Under the cap
 
+Keeping under the cap still stands. How the cap and the hosts' pauses are measured was replaced by [measuring at the source](measuring-at-the-source.md).
+
 **Problem.** On nine machines in three regions, `peak` used 99% of disks capped at 125 MiB/s, at a p50 of 97 ms and a p99 of 209. A trace of the controller showed entries at the disks for 12 ms while the quota lasted, and for 60 to 110 ms once it was spent. A cap has no knee: the delay is flat, and then a wall. The target asks for only 87% of the disk.
 
 The trace also showed a mistake. The controller allowed for a gap of 55 ms between syncs, although a megabyte is never held back, and one gathers in 8 ms.

@@ -68,3 +68,19 @@ A limit that falls only in proportion to the time was tried on paper. It would l
 Each validator worked a quarter of the time at random, so now and then most of them slowed their disks at once. With `bdea6cd` they take turns by the time of day, a third at a time, and only for work that can wait.
 Nine validators shared one quiet 32-core machine, at 25,000 writes a second for 12 s. In two alternating pairs of runs the p99 was 15.4 and 15.1 ms with turns, and 15.9 both times without. An earlier single pair had it the other way round, at 16.9 and 15.1.
 The gain is small because [other changes](a-horizon-for-ids.md#cpu-and-memory) had already made upkeep lighter: with none at all the p99 was 14.8 ms.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+The oldest file goes once the later ones hold `--max-bytes`, or once it has been closed for `--max-age`. A file closes at about 64 MiB, or after an eighth of that age.
+
+Commands take room too, such as 150 bytes for a worker's restart. A trim frees those that follow the last record once they fill 1,000 entries, but while it waits for an archive or a backup, only together with a later record.
+
+| Use | Size |
+|---|---|
+| The ID index | 6 bytes for each record, and 18 for each remembered ID, by default for seven more days |
+| Files that wait for their IDs to be sealed | An eighth of the retention. On a disk with hundreds of gigabytes to spare, a fast rush may borrow half of that for some hours. A large trim there also frees its space only in spare time. |
+| Files kept for a validator that is catching up | `--max-bytes` again, and at least 1 GiB. They go if the disk runs short. |
+| Rounding | Two files |
+| A reserve for when the disk fills | 320 MiB |

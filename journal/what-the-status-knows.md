@@ -32,3 +32,17 @@ A report leaves out what is under way, or every request would need a second one 
 | **Also its path and the host's name** | A moved folder, or a container with a new name, leaves a row for the operator to forget. |
 
 A move cannot be told from a copy, and only the last choice errs towards showing too much.
+
+## Finer rules
+
+The manual leaves these out. They held at release 0.7.0.
+
+`Waiting` includes transfers that are `lost` or `too_old`, since the log may lack them. A gateway can lie, so once one makes over half of the total, the status also gives the figures without it. The line leaves out three things:
+
+- **An outbox that has stopped sending** moves to the row `Silent` after 5 seconds, or 2 minutes in a rush. If it is gone for good, have its transfers put again, and run `weir gateway forget-outbox`.
+- **An outbox that is cut off** may have taken transfers since it last reported none. `Reports` names those that have been quiet for longest, and can overstate an age by three minutes. `weir status --unsettled TIME` lists them all.
+- **A crash of a majority can lose the newest reports.** A restarted validator copies the reports from the others, and adds those that it saved. It saves them as it stops, and every 5 seconds, or about every 35 with 35,000 outboxes. After a majority restart at once, `Unknown` counts from then.
+
+An outbox reports under a new number if its folder moves or its host is renamed, and withdraws the backlog that it reported under the old one. A move looks just like a copy, so the old number stays among the quiet outboxes until you forget it. Give a container a fixed host name. Up to 256 outboxes of one gateway are counted separately.
+
+Refusals cover only the validator that answered. Gateways that keep to their pace are seldom refused, so few refusals do not mean that a rush is over. `weir status` names the gateways that are refused most. It leaves out forgeries and replays, which validators estimate from samples.

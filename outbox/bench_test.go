@@ -27,6 +27,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/outbox/internal/fakelog"
 )
 
 var (
@@ -34,6 +35,7 @@ var (
 	callers   = flag.Int("callers", 128, "how many put at once")
 	together  = flag.Int64("together", 1, "how many each puts in one request")
 	inOrder   = flag.Bool("ordered", true, "whether the benchmarks run the outbox with --ordered")
+	bundles   = flag.Bool("bundles", false, "whether the benchmarks allow the gateway bundles")
 	watch     = flag.Duration("watch", 10*time.Second, "how long to measure each drain")
 )
 
@@ -209,6 +211,10 @@ func BenchmarkBacklog(b *testing.B) {
 // BenchmarkSteady puts transfers while the outbox sends them to a real cluster.
 func BenchmarkSteady(b *testing.B) {
 	m := newMerchant(b, cluster.Options{})
+	if *bundles {
+		_, err := m.Admin(b.Context(), api.Command{SetBundles: &api.SetBundles{Name: fakelog.Key.Gateway, Allowed: true}})
+		must(b, err)
+	}
 	m.start(orderFlag())
 	m.status()
 	start := time.Now()

@@ -41,7 +41,7 @@ func (o *Outbox) adopt() error {
 
 func (t *tx) bind(key client.Key, log api.LogID) error {
 	if t.Taken == 0 && !t.Binding.Fixed { // it has never taken a transfer, so a wrong first start binds nobody
-		t.LogID, t.Epoch, t.Upgrade, t.Lag = api.LogID{}, 0, upgrade{Since: t.now}, 0
+		t.LogID, t.Epoch, t.Upgrade, t.Spelling = api.LogID{}, 0, upgrade{Since: t.now}, spelling{}
 	}
 	if t.FineUntil.IsZero() {
 		if t.FineUntil = time.Unix(0, 0).UTC(); t.Gateway != "" {
@@ -56,7 +56,7 @@ func (t *tx) bind(key client.Key, log api.LogID) error {
 	case t.Gateway == key.Gateway && cmp.Or(t.Binding.Key, signer) == signer:
 		t.Binding.Key = signer
 	case !t.Binding.Fixed && (t.Binding.Disowned || t.Taken == 0):
-		t.Upgrade.Checked = false
+		t.Upgrade.Checked, t.Spelling = false, spelling{}
 		t.Gateway, t.Binding = key.Gateway, binding{Key: signer, Disowned: true} // no attempt counts so far
 	case t.Gateway == key.Gateway:
 		t.Binding = binding{Key: signer, Fixed: true}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"reflect"
+	"regexp"
 	"testing"
 )
 
@@ -25,20 +26,26 @@ func blankFields(v reflect.Value, path string) (blank []string) {
 	return blank
 }
 
+// retired matches the fields that served the search for old IDs, which are read and dropped.
+var retired = regexp.MustCompile(`"(checked_at|unscreened|tag|unused|from|inherits|lag)":\w+,|"skipped":\{.*?\},`)
+
 // No one folder has a use for all the fields. A later release that adds one keeps this sample, and makes another.
 func TestASampleCatalogHasEveryFieldAndKeepsIt(t *testing.T) {
-	stored, err := os.ReadFile("../test/formats/testdata/v6/outbox-catalog.json")
-	if err != nil {
-		t.Fatal(err)
-	}
 	var c catalog
-	if err := json.Unmarshal(stored, &c); err != nil {
-		t.Fatal(err)
+	for _, release := range []string{"v6", "v7"} {
+		stored, err := os.ReadFile("../test/formats/testdata/" + release + "/outbox-catalog.json")
+		if err != nil {
+			t.Fatal(err)
+		}
+		c = catalog{}
+		if err := json.Unmarshal(stored, &c); err != nil {
+			t.Fatal(err)
+		}
+		if again, err := json.Marshal(c); err != nil || !bytes.Equal(again, retired.ReplaceAll(bytes.TrimSpace(stored), nil)) {
+			t.Errorf("%s is written back as %s, %v", release, again, err)
+		}
 	}
 	if blank := blankFields(reflect.ValueOf(c), "catalog"); len(blank) > 0 {
-		t.Errorf("the sample lacks %v", blank)
-	}
-	if again, err := json.Marshal(c); err != nil || !bytes.Equal(again, bytes.TrimSpace(stored)) {
-		t.Errorf("it is written back as %s, %v", again, err)
+		t.Errorf("the last sample lacks %v", blank)
 	}
 }

@@ -66,6 +66,11 @@ type page struct {
 	starts []uint32
 }
 
+// newPage has room for so many records of about one size.
+func newPage(records, size int) *page {
+	return &page{data: make([]byte, 0, records*size), starts: make([]uint32, 0, records)}
+}
+
 func pageOf(data []byte) *page {
 	p := &page{data: data}
 	for start := 0; start < len(data); start += record(data[start:]).size() {
@@ -78,12 +83,33 @@ func (p *page) add(r record) {
 	p.starts, p.data = append(p.starts, uint32(len(p.data))), append(p.data, r...)
 }
 
+func (p *page) at(i int) record { return p.data[p.starts[i]:] }
+
+// seek counts the records whose keys are below key. Unless some have been removed, the keys' numbers tell that.
+func (p *page) seek(key rowKey) int {
+	if len(p.starts) > 0 {
+		if i := key.number() - p.at(0).key().number(); i < uint64(len(p.starts)) && p.at(int(i)).key() == key {
+			return int(i)
+		}
+	}
+	return sort.Search(len(p.starts), func(i int) bool { return !later(key, p.at(i).key()) })
+}
+
+// find returns nil if no record has the key.
+func (p *page) find(key rowKey) record {
+	if i := p.seek(key); i < len(p.starts) {
+		if r := p.at(i); r.key() == key && r.state() != "" {
+			return r[:r.size()]
+		}
+	}
+	return nil
+}
+
 // from yields the records whose keys are not below key. A change to one changes the page.
 func (p *page) from(key rowKey) iter.Seq[record] {
 	return func(yield func(record) bool) {
-		at := func(i int) record { return p.data[p.starts[i]:] }
-		for i := sort.Search(len(p.starts), func(i int) bool { return !later(key, at(i).key()) }); i < len(p.starts); i++ {
-			if r := at(i); r.state() != "" && !yield(r[:r.size()]) {
+		for i := p.seek(key); i < len(p.starts); i++ {
+			if r := p.at(i); r.state() != "" && !yield(r[:r.size()]) {
 				return
 			}
 		}

@@ -32,6 +32,9 @@ func (s *chunkSet) from(key rowKey) []*chunk {
 }
 
 func (s *chunkSet) numbered(number uint32) *chunk {
+	if last := len(s.list) - 1; last >= 0 && s.list[last].Number == number { // which each new row asks for
+		return s.list[last]
+	}
 	i, found := slices.BinarySearchFunc(s.list, number, func(b *chunk, n uint32) int { return cmp.Compare(b.Number, n) })
 	if !found {
 		return nil
@@ -57,7 +60,10 @@ func (t *tx) open(b *chunk) *page {
 	}
 	t.chunks.uses++
 	b.usedAt = t.chunks.uses
-	return cmp.Or(b.page, &page{})
+	if b.page == nil {
+		return new(page)
+	}
+	return b.page
 }
 
 // load reads a chunk. If one copy is damaged, the next checkpoint writes both anew.
@@ -109,7 +115,7 @@ func (t *tx) evict() {
 func (t *tx) giveUp(b *chunk) {
 	t.postNotice("Both copies of %s are damaged or missing. It held %d transfers, of which %d were waiting.", b.name(), b.rows(), b.Waiting)
 	if b.First.inherited() {
-		t.Upgrade.barThrough(t.Upgrade.Since)
+		t.Upgrade.barEarliest(t.Upgrade.Since)
 	}
 	t.subtract(b.tally)
 	for _, p := range b.Payloads {

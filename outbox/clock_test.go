@@ -25,6 +25,7 @@ func inSimulatedTime(t *testing.T, run func(s *shop, offset *atomic.Int64)) {
 	synctest.Test(t, func(t *testing.T) {
 		var offset atomic.Int64
 		s := &shop{t: t, log: fakelog.New()}
+		s.log.Turn.Store(int64(5 * time.Second))
 		s.cfg = outbox.Config{
 			Dir: t.TempDir(), Cluster: s.log.Cluster(), Key: fakelog.Key, Keep: keep, CheckEvery: 5 * time.Second, Log: slog.New(slog.DiscardHandler),
 		}.On(memdisk.New()).WithClock(func() time.Time { return time.Now().Add(time.Duration(offset.Load())) })

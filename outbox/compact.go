@@ -87,9 +87,7 @@ func (t *tx) movePayloads(journal uint32) (more bool) {
 		if payload == nil {
 			return false
 		}
-		next := r
-		t.keep(&next, payload)
-		if t.replace(r, next); len(t.payloads) >= groupBytes {
+		if t.step(r, event{kind: onMoved, payload: payload}); len(t.payloads) >= groupBytes {
 			break
 		}
 	}

@@ -62,11 +62,8 @@ func (t *tx) convert(old firststore.Row, keep time.Duration) {
 		},
 		digest: old.Digest, key: rowKey(old.ID),
 	}
-	if old.Payload != nil {
-		t.keep(&r, old.Payload)
-	}
 	// A waiting row that has lost its payload is named when its turn comes.
-	t.replace(row{}, r)
+	r = t.step(row{}, event{kind: onImported, imported: &r, payload: old.Payload})
 	if next := (milestone{Epoch: t.Epoch, Position: r.Position, Clock: r.CommittedAt, Log: r.CommittedAt}); r.State == Committed && r.payloadBytes > 0 &&
 		r.CommittedAt.Before(t.now) && t.Ages.wants(next, keep) {
 		t.Ages.add(next)

@@ -9,15 +9,16 @@ import (
 )
 
 // A commit that a restore may have undone, and whose payload has expired, is in doubt until it has been looked up.
-// After a salvage that may be a folder's whole history, so most are looked up while new transfers are sent.
+// So is every answer from before a growth, which old snapshots may have given.
+// That may be a folder's whole history, so most are looked up while new transfers are sent.
 
 // doubtsBeforeSending is about how many a recovery looks up itself.
 const doubtsBeforeSending = stepRows
 
-var errInDoubt = errors.New("since a restore, the outbox is looking up its old transfers, of which some may be lost")
+var errInDoubt = errors.New("since a restore or a growth, the outbox is looking up its old transfers, of which some may be lost")
 
 func (f *facts) doubts(r *row, epoch uint64) bool {
-	return f.DoubtFrom != 0 && r.State == Committed && r.Position >= f.DoubtFrom && r.Epoch != epoch
+	return f.DoubtFrom != 0 && r.Position >= f.DoubtFrom && r.Epoch != epoch
 }
 
 // clearDoubts stops after about so many rows.
@@ -38,20 +39,34 @@ func (r *recovery) clearDoubts(ctx context.Context, most int) error {
 	}, r.clearDoubt)
 }
 
-func (r *recovery) clearDoubt(ctx context.Context, old row) (row, error) {
-	if old.State != Committed || old.Epoch == r.epoch {
-		return old, nil
+func (r *recovery) clearDoubt(ctx context.Context, old row) (event, error) {
+	if old.Epoch == r.epoch {
+		return event{}, nil
 	}
-	if kept, err := r.keptSince(ctx, old.Epoch); err != nil || old.Position <= kept {
-		old.Epoch = r.epoch
-		return old, err
+	if kept, err := r.keptSince(ctx, old.Epoch); err != nil {
+		return event{}, err
+	} else if old.Position > kept {
+		return r.undo(ctx, old)
+	}
+	if grown, err := r.grownSince(ctx, old.Epoch); err != nil || !grown {
+		return r.keptEvent(), err
+	}
+	return r.confirm(ctx, old)
+}
+
+// undo looks a row up only if it cannot be sent again.
+func (r *recovery) undo(ctx context.Context, old row) (event, error) {
+	if undone := (event{kind: onUndone}); old.after(&undone) != old {
+		return undone, nil
 	}
 	return r.findAgain(ctx, old)
 }
 
+func (r *recovery) keptEvent() event { return event{kind: onKept, verdict: verdict{epoch: r.epoch}} }
+
 // lastRecovery goes on with the one that brought the store to its epoch.
 func (s *sender) lastRecovery() *recovery {
-	return &recovery{sender: s, epoch: s.store.summary().Epoch, kept: map[uint64]uint64{}}
+	return &recovery{sender: s, epoch: s.store.summary().Epoch}
 }
 
 // clearLastDoubts runs beside the senders, for as long as they do.
@@ -78,7 +93,7 @@ func (o *Outbox) clearDoubt(name Name) error {
 		}, o.sender.lastRecovery().clearDoubt)
 	}
 	if err != nil {
-		return api.Errorf(Unconfirmed, "a restore may have undone reference %q, and the log has not said: %v", name.Reference, err)
+		return api.Errorf(Unconfirmed, "reference %q is in doubt since a restore or a growth, and the log has not said: %v", name.Reference, err)
 	}
 	return nil
 }

@@ -113,9 +113,7 @@ func (e *expiry) drop(ctx context.Context, m milestone, through uint64) error {
 			case r.position() > through:
 				b.KeptFrom = min(b.KeptFrom, r.position())
 			default:
-				expired := r.row()
-				expired.payloadBytes = 0
-				t.replace(r.row(), expired)
+				t.step(r.row(), event{kind: onExpired})
 			}
 		}
 		return ctx.Err() == nil

@@ -88,14 +88,20 @@ func (c Config) CreateOld(rows []OldRow, facts string) error {
 		t.fail(json.Unmarshal([]byte(facts), &t.facts))
 		for _, old := range rows {
 			r := row{Transfer: old.Transfer, key: rowKey(old.ID), digest: digestOf([]byte(old.Reference)), renewed: old.Renewed, firstLeft: old.FirstLeft}
+			e := event{kind: onImported, imported: &r}
 			if r.State != Cancelled {
-				t.keep(&r, []byte(old.Reference))
+				e.payload = []byte(old.Reference)
 			}
-			if t.replace(row{}, r); old.Withdrawn {
+			if t.step(row{}, e); old.Withdrawn {
 				_, stored := t.locate(r.key)
 				stored[17] |= withdrawnBit
 			}
 		}
 	})
 	return errors.Join(err, s.close(), f.close())
+}
+
+// BeginLosslessRecovery leaves the store as a crash does in the middle of following a growth.
+func (o *Outbox) BeginLosslessRecovery(last uint64) error {
+	return o.store.do(func(t *tx) { t.RecoverFrom, t.DoubtFrom = last+1, last+1 })
 }

@@ -51,7 +51,7 @@ func TestNoOutboxPaysWhatAnotherHasGivenUpInAnUpgrade(t *testing.T) {
 		name := namedNow("sale")
 		earlier.pay(name)
 		must(s.t, earlier.Close())
-		s.log.Upgrade()
+		s.upgradeLog()
 		later := s.another()
 		later.pay(name)
 		later.wantPaid()

@@ -1,10 +1,10 @@
 package outbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -58,16 +58,18 @@ type facts struct {
 	Binding binding `json:"binding"`
 	Ages    ages    `json:"ages"`
 	Upgrade upgrade `json:"upgrade"`
+	// Spelling is the gateway's, as the log has told it.
+	Spelling spelling `json:"spelling,omitzero"`
 	// RecoverFrom, unless it is zero, is the first position that an unfinished recovery has put in doubt.
 	RecoverFrom uint64 `json:"recover_from,omitempty"`
 	// DoubtFrom, unless it is zero, is the first at which a commit of an earlier epoch may have yet to be looked up.
 	DoubtFrom uint64 `json:"doubt_from,omitempty"`
 	Resent    resent `json:"resent,omitzero"`
-	// The transfers from Yielding on, unless that is zero, wait for other outboxes' voids; see yieldToVoids.
+	// The transfers from Yielding on, unless that is zero, wait for api.TurnAll, unless they have been paid before.
 	Yielding rowKey `json:"yielding,omitzero"`
-	// HoldsVoids means that some voids wait for other outboxes' payments; see holdsVoid.
+	// HoldsVoids means that some voids wait for api.TurnVoids; see holdsVoid.
 	HoldsVoids bool `json:"holds_voids,omitempty"`
-	// ResendThrough is the last key at the latest recovery, until what that undid is back; see announceResends.
+	// ResendThrough is the last key at the latest recovery, until what that undid is back; see leftToResend.
 	ResendThrough rowKey `json:"resend_through,omitzero"`
 	// FineUntil is when a release that took times finer than a millisecond left the folder. Its replicas may hold such transfers.
 	FineUntil time.Time `json:"fine_until,omitzero"`
@@ -86,6 +88,8 @@ type tally struct {
 	Bytes      int64 `json:"bytes,omitempty"`
 	// Unaccepted counts those of Cancelled that callers see as TooOld.
 	Unaccepted int64 `json:"unaccepted,omitempty"`
+	// Overdue counts those of Cancelled that callers see as Expired.
+	Overdue int64 `json:"overdue,omitempty"`
 }
 
 func (t *tally) of(state State) *int64 {
@@ -112,6 +116,8 @@ func (t *tally) count(r record, sign int64) {
 		t.Bytes += sign * rowSize(len(r.reference()), r.payloadBytes())
 		if state == Cancelled && !r.key().inherited() && r.has(unacceptedBit) {
 			t.Unaccepted += sign
+		} else if r.expired() {
+			t.Overdue += sign
 		}
 	}
 }
@@ -120,7 +126,7 @@ func (t *tally) subtract(part tally) {
 	for _, state := range codedStates[1:] {
 		*t.of(state) -= *part.of(state)
 	}
-	t.Bytes, t.Unaccepted = t.Bytes-part.Bytes, t.Unaccepted-part.Unaccepted
+	t.Bytes, t.Unaccepted, t.Overdue = t.Bytes-part.Bytes, t.Unaccepted-part.Unaccepted, t.Overdue-part.Overdue
 }
 
 func (t *tally) rows() int64 {
@@ -150,6 +156,12 @@ type row struct {
 	unaccepted bool
 	// wasPaid means that a restore has undone its payment.
 	wasPaid bool
+	// adopted means that another outbox has paid it, and this one has only told a caller so; see adoptRecord.
+	adopted bool
+	// claimed means that it has been put here, and that another outbox may have paid it. It is stored as finalBit, which no waiting or committed row needs.
+	claimed bool
+	// undoneAt is the position that a waiting row had before a restore. It is stored in the epoch's place.
+	undoneAt uint64
 	// promised means that an earlier release has called it cancelled, which it did only if it had never left.
 	promised bool
 	// unnamed means that it must not be sent under its old ID, and waits for its caller to give its time; see holdUnnamed.
@@ -158,6 +170,9 @@ type row struct {
 	uncompared bool
 	// final is its verdict's too.
 	final bool
+	// overdue means that a Cancelling or Cancelled row was given up for its deadline. With no position, the log has expired it.
+	// revived means that a Waiting row was Lost, and so may have been paid before. Both are stored as uncomparedBit.
+	overdue, revived bool
 }
 
 // place is where a payload lies.
@@ -168,24 +183,6 @@ const rowOverhead = 128
 
 func rowSize(referenceBytes, payloadBytes int) int64 {
 	return int64(rowOverhead + 2*referenceBytes + payloadBytes)
-}
-
-// in returns the row in a state that has no position.
-func (r row) in(state State) row { return r.with(verdict{state: state}, time.Time{}) }
-
-// with returns the row as the log has judged it.
-func (r row) with(v verdict, now time.Time) row {
-	r.wasTooOld, r.uncompared, r.final = r.wasTooOld || r.State == TooOld, v.uncompared, v.final
-	r.State, r.Position, r.Epoch, r.CommittedAt = v.state, 0, 0, time.Time{}
-	if v.position != 0 {
-		r.Position, r.Epoch, r.CommittedAt = v.position, v.epoch, now
-	} else if r.unaccepted && v.state == Cancelled { // it is kept from then on, as a void would be
-		r.CommittedAt = now
-	}
-	if v.state == Cancelled || v.state == Conflict {
-		r.payloadBytes = 0
-	}
-	return r
 }
 
 // A record is a row's bytes, with numbers big-endian and times in Unix milliseconds.
@@ -201,7 +198,7 @@ const (
 	// These are the flags. Only version 2 set withdrawnBit. It had another use for the two lowest bits.
 	renewedBit, withdrawnBit, firstLeftBit, wasTooOldBit, promisedBit, unnamedBit = 0x80, 0x40, 0x20, 0x10, 0x08, 0x04
 	// These count only in a row that is not inherited.
-	wasPaidBit, turnedDownBit, unacceptedBit, finalBit, wasCancelledBit, uncomparedBit = 0x80, 0x40, 0x20, 0x08, 0x02, 0x01
+	wasPaidBit, turnedDownBit, unacceptedBit, finalBit, adoptedBit, wasCancelledBit, uncomparedBit = 0x80, 0x40, 0x20, 0x08, 0x04, 0x02, 0x01
 )
 
 var codedStates = [...]State{1: Waiting, 2: Committed, 3: Cancelled, 4: Lost, 5: TooOld, 6: Cancelling, 7: Conflict}
@@ -211,7 +208,9 @@ func (r record) state() State       { return codedStates[r[16]] }
 func (r record) has(flag byte) bool { return r[17]&flag != 0 }
 func (r record) payloadBytes() int  { return int(binary.BigEndian.Uint32(r[18:])) }
 func (r record) journal() uint32    { return binary.BigEndian.Uint32(r[22:]) }
+func (r record) payloadAt() place   { return place{r.journal(), binary.BigEndian.Uint32(r[26:])} }
 func (r record) position() uint64   { return binary.BigEndian.Uint64(r[46:]) }
+func (r record) undoneAt() uint64   { return binary.BigEndian.Uint64(r[54:]) }
 func (r record) digest() digest     { return digest(r[headBytes:]) }
 func (r record) size() int          { return referenceAt + int(r[referenceAt-1]) }
 func (r record) reference() []byte  { return r[referenceAt:r.size()] }
@@ -229,13 +228,13 @@ func bit(set bool, flag byte) byte {
 
 func (r *row) appendHead(b []byte) []byte {
 	flags := bit(r.renewed, renewedBit) | bit(r.firstLeft, firstLeftBit) | bit(r.wasTooOld, wasTooOldBit) | bit(r.promised, promisedBit) |
-		bit(r.unnamed, unnamedBit) | bit(r.wasPaid, wasPaidBit) | bit(r.turnedDown, turnedDownBit) | bit(r.final, finalBit) |
-		bit(r.unaccepted, unacceptedBit) | bit(r.wasCancelled, wasCancelledBit) | bit(r.uncompared, uncomparedBit)
-	b = append(append(b, r.key[:]...), byte(slices.Index(codedStates[:], r.State)), flags)
+		bit(r.unnamed, unnamedBit) | bit(r.wasPaid, wasPaidBit) | bit(r.turnedDown, turnedDownBit) | bit(r.final || r.claimed, finalBit) |
+		bit(r.unaccepted, unacceptedBit) | bit(r.wasCancelled, wasCancelledBit) | bit(r.uncompared || r.overdue || r.revived, uncomparedBit) | bit(r.adopted, adoptedBit)
+	b = append(append(b, r.key[:]...), byte(r.State.code()), flags)
 	for _, n := range [...]uint32{uint32(r.payloadBytes), r.payloadAt.journal, r.payloadAt.offset} {
 		b = binary.BigEndian.AppendUint32(b, n)
 	}
-	for _, n := range [...]uint64{uint64(r.AcceptedAt.UnixMilli()), uint64(r.CommittedAt.UnixMilli()), r.Position, r.Epoch} {
+	for _, n := range [...]uint64{uint64(r.AcceptedAt.UnixMilli()), uint64(r.CommittedAt.UnixMilli()), r.Position, cmp.Or(r.Epoch, r.undoneAt)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
 	return b
@@ -251,16 +250,26 @@ func (r record) row() row {
 		key:          r.key(),
 		digest:       r.digest(),
 		payloadBytes: r.payloadBytes(),
-		payloadAt:    place{r.journal(), binary.BigEndian.Uint32(r[26:])},
+		payloadAt:    r.payloadAt(),
 		wasTooOld:    r.has(wasTooOldBit),
 	}
 	if r.key().inherited() {
 		decoded.renewed, decoded.firstLeft, decoded.promised, decoded.unnamed = r.has(renewedBit), r.has(firstLeftBit), r.has(promisedBit), r.has(unnamedBit)
 	} else {
-		decoded.wasPaid, decoded.turnedDown, decoded.final = r.has(wasPaidBit), r.has(turnedDownBit), r.has(finalBit)
+		decoded.wasPaid, decoded.turnedDown, decoded.final, decoded.adopted = r.has(wasPaidBit), r.has(turnedDownBit), r.has(finalBit), r.has(adoptedBit)
 		decoded.unaccepted, decoded.wasCancelled, decoded.uncompared = r.has(unacceptedBit), r.has(wasCancelledBit), r.has(uncomparedBit)
+		switch decoded.State {
+		case Waiting:
+			decoded.claimed, decoded.final, decoded.revived, decoded.uncompared = decoded.final, false, decoded.uncompared, false
+			decoded.undoneAt = r.undoneAt()
+		case Committed:
+			decoded.claimed, decoded.final = decoded.final, false
+		case Cancelling, Cancelled:
+			decoded.overdue, decoded.uncompared = decoded.uncompared, false
+		default:
+		}
 	}
-	if r.position() != 0 || decoded.unaccepted && decoded.State == Cancelled {
+	if r.position() != 0 || (decoded.unaccepted || decoded.overdue) && decoded.State == Cancelled {
 		decoded.CommittedAt, decoded.Position, decoded.Epoch = timeIn(r[38:]), r.position(), binary.BigEndian.Uint64(r[54:])
 	}
 	return decoded

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -22,8 +23,9 @@ type health struct {
 	noContact  error // from the last question to the cluster
 	rejection  error // of a write, since the last commit
 	heldBack   error // why sending could not begin
-	// oversize is the first transfer that a proxy has turned down in the latest pass that met one.
-	oversize row
+	// unsendable is the first transfer that could not be sent in the latest pass that met one.
+	unsendable    rowKey
+	whyUnsendable error
 }
 
 func (h *health) noteCommit() {
@@ -64,13 +66,31 @@ func (h *health) noteRejection(err error) {
 	h.rejection = err
 }
 
-func (h *health) noteOversize(r row) {
+// isUnsendable is true of a failure that lies in one transfer, and that an operator can mend.
+func isUnsendable(err error) bool {
+	write, ok := errors.AsType[*client.WriteError](err)
+	oldEdge := ok && write.Reason == api.Malformed && write.Field == "bundle" // which knows of none
+	return oldEdge || client.HasReason(err, client.ProxyLimit) || client.HasReason(err, api.Unbundle)
+}
+
+func (h *health) noteUnsendable(r row, cause error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.oversize.key != r.key {
-		h.log.Error("a proxy does not take a transfer of this size, which will wait here", "reference", r.Reference, "bytes", r.payloadBytes)
+	if client.HasReason(cause, client.ProxyLimit) {
+		h.whyUnsendable = fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size, or cancel the transfer", r.Reference, r.payloadBytes)
+	} else {
+		h.whyUnsendable = fmt.Errorf("the log does not take the bundle of transfer %q; mend that, or cancel the transfer: %w", r.Reference, cause)
 	}
-	h.oversize = r
+	if h.unsendable != r.key {
+		h.log.Error("a transfer cannot be sent, and will wait here", "error", h.whyUnsendable)
+	}
+	h.unsendable = r.key
+}
+
+func (h *health) awaitsUpgrade() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return errors.Is(h.heldBack, errAwaitsUpgrade)
 }
 
 func (h *health) rejected() bool {
@@ -88,13 +108,14 @@ func (h *health) problem(held *summary, attempts client.Stats) error {
 		return fmt.Errorf("the cluster rejects this gateway's writes: %w", h.rejection)
 	case disowns(h.heldBack), client.HasReason(h.heldBack, api.RetiredKey):
 		return fmt.Errorf("the cluster rejects this gateway's key: %w", h.heldBack)
+	case errors.Is(h.heldBack, errAwaitsUpgrade), errors.Is(h.heldBack, errAwaitsSpelling):
+		return h.heldBack
 	case h.noContact != nil:
 		return fmt.Errorf("cannot reach the log: %w", h.noContact)
 	case h.heldBack != nil:
 		return fmt.Errorf("cannot reach the log: %w", h.heldBack)
-	case held.Waiting > 0 && !later(held.Oldest, h.oversize.key):
-		return fmt.Errorf("a proxy does not take transfer %q, of %d bytes; raise its limit on a request's size, or cancel the transfer",
-			h.oversize.Reference, h.oversize.payloadBytes)
+	case held.Waiting > 0 && !later(held.Oldest, h.unsendable):
+		return h.whyUnsendable
 	case stalled > stalledAfter:
 		return fmt.Errorf("nothing has committed for %s; the last setback was %q %s", stalled.Round(time.Second), attempts.LastSetback.Reason, attempts.LastSetback.Message)
 	}

@@ -19,8 +19,10 @@ func (k *rowKey) UnmarshalText(text []byte) error { return (*api.ID)(k).Unmarsha
 
 func later(a, b rowKey) bool { return string(a[:]) > string(b[:]) }
 
+func (k rowKey) number() uint64 { return binary.BigEndian.Uint64(k[:]) }
+
 func (t *tx) nextKey(created time.Time) (key rowKey) {
-	binary.BigEndian.PutUint64(key[:], binary.BigEndian.Uint64(t.LastKey[:])+1)
+	binary.BigEndian.PutUint64(key[:], t.LastKey.number()+1)
 	binary.BigEndian.PutUint64(key[8:], uint64(created.UnixMilli()))
 	return key
 }
@@ -58,6 +60,8 @@ func (r *row) transfer() Transfer {
 	shown := r.Transfer
 	if r.State == Cancelled && r.wasTooOld && !r.key.inherited() {
 		shown = r.in(TooOld).Transfer
+	} else if r.State == Cancelled && r.overdue {
+		shown.State = Expired
 	}
 	shown.ID = r.logID()
 	return shown

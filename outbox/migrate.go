@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"github.com/weirlog/weir/outbox/internal/mirror"
 )
@@ -16,13 +15,8 @@ const outdatedName = "OUTDATED"
 // oldFacts are those of a store of version 2 that still count. They are zero once the log has been asked.
 type oldFacts struct {
 	Lineage struct {
-		// Tag ended the folder's IDs.
-		Tag uint32 `json:"tag"`
-		// The log had not shown that the transfers after Unchecked are no repeats. Unused means that they were the folder's first.
+		// The log had not shown that the transfers after Unchecked are no repeats.
 		Unchecked rowKey `json:"unchecked,omitzero"`
-		Unused    bool   `json:"unused,omitempty"`
-		// From is the first position at which the log may have a later ID of the folder.
-		From uint64 `json:"from,omitempty"`
 		// LacksRenewals means that a row may have committed under a renewed ID, and not say so.
 		LacksRenewals bool `json:"lacks_renewals,omitempty"`
 	} `json:"lineage,omitzero"`
@@ -32,10 +26,6 @@ type oldFacts struct {
 	} `json:"pruned,omitzero"`
 	// Outdated stands for the file of that name.
 	Outdated bool `json:"outdated,omitempty"`
-	// Inherits means that the folder had taken transfers.
-	Inherits bool `json:"inherits,omitempty"`
-	// Lag is what has been added to Upgrade.Since, because this machine's clock was behind the log's.
-	Lag time.Duration `json:"lag,omitempty"`
 }
 
 // migrate is for a store's first start in version 3. The rows keep their bytes, but for
@@ -50,9 +40,8 @@ func (s *store) migrate() error {
 				func(r record) bool { return t.migrated(r) != r.state() })
 			for _, r := range rows {
 				_, stored := t.locate(r.key)
-				next := r.in(t.migrated(stored))
-				after, next.promised = r.key, r.State == Cancelled
-				t.replace(r, next)
+				t.step(r, event{kind: onMigrated, verdict: verdict{state: t.migrated(stored)}})
+				after = r.key
 			}
 			if len(rows) == 0 {
 				t.endMigration()
@@ -80,17 +69,14 @@ func (t *tx) migrated(r record) State {
 }
 
 func (t *tx) endMigration() {
-	t.Upgrade.Since, t.Inherits = t.now, t.LastKey.inherited()
-	if t.Inherits {
+	if t.Upgrade.Since = t.now; t.LastKey.inherited() {
 		t.Upgrade.Place = t.store.place
+		// The clock may have been set back. But old IDs only ever rose, so one that is far ahead may be from a clock that was once fast.
+		if ahead := t.LastKey.issued().Sub(t.now); ahead > 0 && ahead <= clocksDiffer {
+			t.Upgrade.Since = t.LastKey.issued()
+		}
 	}
-	// The clock may have been set back. But old IDs only ever rose, so one that is far ahead may be from a clock that was once fast.
-	if ahead := t.LastKey.issued().Sub(t.now); t.Inherits && ahead > 0 && ahead <= clocksDiffer {
-		t.Upgrade.Since = t.LastKey.issued()
-	}
-	if t.barForgotten(); t.Inherits && t.Lineage.From == 0 { // as in release 0.3.0
-		t.Lineage.From = t.newestCommit().Position + 1
-	}
+	t.barForgotten()
 	t.Binding.Fixed = t.Binding.Fixed || t.Committed+t.TooOld > 0 || t.Pruned.Through != rowKey{} && !t.Pruned.OnlyCancelled
 }
 
@@ -104,12 +90,13 @@ func (t *tx) cancelAgain(journal uint32) (lacks bool) {
 	for t.fail(err); len(list) >= keyBytes; list = list[keyBytes:] {
 		key := rowKey(list)
 		if _, r := t.locate(key); r != nil && r.state() != Cancelled {
-			t.replace(r.row(), r.row().in(Cancelled))
+			t.step(r.row(), event{kind: onMigrated, verdict: verdict{state: Cancelled}})
 			lacks = true
 		} else if len(list) > headBytes && later(key, t.LastKey) {
 			reference := list[headBytes:min(headBytes+int(list[headBytes-1]), len(list))]
 			if crc32.ChecksumIEEE(slices.Concat(key[:], reference)) == binary.BigEndian.Uint32(list[keyBytes:]) {
-				t.replace(row{}, row{key: key, Transfer: Transfer{Name: Name{Reference: string(reference)}, State: Cancelled, AcceptedAt: t.now}})
+				cancelled := row{key: key, Transfer: Transfer{Name: Name{Reference: string(reference)}, State: Cancelled, AcceptedAt: t.now}}
+				t.step(row{}, event{kind: onImported, imported: &cancelled})
 				lacks = true
 			}
 		}

@@ -32,18 +32,22 @@ func TestThreeOutboxesPayEachTransferOnceThroughEveryFault(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				m := newModel(t, seed)
 				defer m.close()
-				for range 400 {
-					if m.random.IntN(8) == 0 {
-						m.strike()
-					} else {
-						m.trade()
-					}
-					time.Sleep(time.Duration(m.random.IntN(1<<m.random.IntN(11))) * time.Millisecond)
-				}
-				m.finish()
+				m.play(m.strike)
 			})
 		})
 	}
+}
+
+func (m *model) play(strike func()) {
+	for range 400 {
+		if m.random.IntN(8) == 0 {
+			strike()
+		} else {
+			m.trade()
+		}
+		time.Sleep(time.Duration(m.random.IntN(1<<m.random.IntN(11))) * time.Millisecond)
+	}
+	m.finish()
 }
 
 // model is a merchant with three outboxes, and all that it has been told.
@@ -105,6 +109,7 @@ func (r *replica) owe(names ...outbox.Name) {
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), log: fakelog.New(), forgets: seed%4 == 3, cancelled: map[string]bool{}, turnedDown: map[string]bool{}}
 	m.past, m.backups = map[uint64][]api.Record{}, append(m.backups, m.log.Copy())
+	m.log.Turn.Store(int64(3*time.Second) * int64(min(seed%5, 1))) // some logs state none
 	cluster := m.log.Cluster()
 	m.proxy = &unrulyProxy{Transport: cluster.Transports[0], random: rand.New(rand.NewPCG(seed, 1))}
 	cluster.Transports, cluster.Timeout = []client.Transport{m.proxy}, 2*time.Second
@@ -187,6 +192,9 @@ func (m *model) trade() {
 	case 1, 2:
 		_, logged := m.find(name)
 		if transfer, err := box.Get(name); !client.HasReason(err, outbox.Unconfirmed) && (logged || !client.HasReason(err, api.NotFound)) {
+			if transfer.Position != 0 && box.Holds(name.Reference) { // it answers for what it has found in the log
+				box.owe(name)
+			}
 			m.checkLoss(box, m.hear(transfer, err))
 		}
 	default:
@@ -254,6 +262,14 @@ func (m *model) finish() {
 	}
 	m.past[m.log.Epoch()] = m.log.Records()
 	m.checkHistory(m.past)
+	for i, box := range m.boxes {
+		name := outbox.Name{Reference: fmt.Sprint("last-", i), Created: time.Now().UTC().Truncate(time.Millisecond)}
+		m.put(box, name)
+		time.Sleep(10 * time.Second)
+		if r, logged := m.find(name); !logged || r.Void || !tells(m.hear(box.Get(name)), r) {
+			m.t.Fatalf("outbox %d does not pay a new transfer: the log has %+v", i, r)
+		}
+	}
 }
 
 func (m *model) wasPaid(name outbox.Name) bool {
@@ -307,7 +323,8 @@ func (m *model) checkHistory(epochs map[uint64][]api.Record) {
 			seen[reference] = true
 		}
 	}
-	if told[outbox.Committed] == 0 || told[outbox.Cancelled] == 0 {
+	// A last trim that forgets a new void makes all too old that has waited through the restores.
+	if told[outbox.Committed] == 0 && told[outbox.TooOld] == 0 || told[outbox.Cancelled] == 0 {
 		m.t.Fatalf("the run shows too little: %v", told)
 	}
 }

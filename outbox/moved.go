@@ -20,8 +20,6 @@ const (
 	// reportedName lies beside the store's folder. It is not synced, since a stale one only withdraws less.
 	reportedName = "reported"
 	maxSources   = 16
-	// withdrawLevel is the first at which every validator understands a withdrawal.
-	withdrawLevel = 5
 )
 
 // lastReport is the last one that was made under a source. The zero value is none.
@@ -100,7 +98,7 @@ func (s *sender) saveSources() {
 
 // withdrawFormerReports must follow a report under the present source, so that what waits is always in one of them.
 func (s *sender) withdrawFormerReports(ctx context.Context) {
-	for s.level.Load() >= withdrawLevel {
+	for {
 		s.sources.mu.Lock()
 		former := s.sources.former
 		s.sources.mu.Unlock()

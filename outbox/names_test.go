@@ -22,6 +22,7 @@ func TestAnOutboxThatDoesNotKnowATransferAnswersAsTheLogDoes(t *testing.T) {
 		time.AfterFunc(time.Second, func() { s.put("soon") })
 		other.await("soon", outbox.Committed)
 
+		other = s.another() // since that one has kept what it found
 		s.log.SetDown(true)
 		wantRefusal(s.t, outbox.Unconfirmed)(other.Get(named("paid")))
 		s.log.SetDown(false)

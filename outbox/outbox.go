@@ -41,8 +41,9 @@ import (
 const (
 	DefaultMaxBytes   = 16 << 30
 	DefaultKeep       = 7 * 24 * time.Hour
-	DefaultMaxAge     = api.RememberIDs
-	DefaultCheckEvery = 30 * time.Second
+	DefaultCheckEvery = api.TurnLength
+	// DefaultMaxAge is for a log that remembers IDs for ever, or does not say for how long.
+	DefaultMaxAge = api.RememberIDs
 )
 
 // lastReportWait is how long Close tries to tell the cluster what still waits.
@@ -64,10 +65,6 @@ type Config struct {
 	// Unordered lets later transfers pass one that is too large for a proxy. Otherwise
 	// they wait, so that all commit in the order in which they were accepted.
 	Unordered bool
-	// OldOutboxesStopped is your word that all of the gateway's outboxes of release 0.4.0 stopped for good before its first later
-	// one started. New transfers then need not wait for the log to reach level 4. It is off because no program can check that, and
-	// an old outbox would pay a transfer a second time. Turn it on for the upgrade, once it is true. See journal/old-and-new-outboxes.md.
-	OldOutboxesStopped bool
 
 	// MaxBytes limits all that the outbox holds: payloads, and about 200 bytes for
 	// each reference. Past it, Put refuses.
@@ -75,11 +72,12 @@ type Config struct {
 	// Keep is how long a payload stays after its commit, so that it can be sent again
 	// after a restore. It stays longer if the log has a backup that does not hold it yet.
 	Keep time.Duration
-	// MaxAge is how long after its creation a new transfer is still taken. It must not be longer
-	// than the log remembers IDs, or a transfer could be accepted and then be too old to send.
+	// MaxAge is how long after its creation a new transfer is still taken. It is by default,
+	// and at most, for as long as the log remembers IDs.
 	MaxAge time.Duration
 	// CheckEvery is how often the outbox asks whether the log has been restored, which
-	// an idle one would not otherwise hear, and then drops the payloads older than Keep.
+	// an idle one would not otherwise hear, and then drops the payloads older than Keep. It asks at least
+	// as often as the log demands, and no other outbox depends on the setting.
 	CheckEvery time.Duration
 	// Log is slog.Default() if nil.
 	Log *slog.Logger
@@ -97,7 +95,7 @@ func (c *Config) complete() error {
 	}
 	c.MaxBytes, c.Keep = cmp.Or(c.MaxBytes, DefaultMaxBytes), cmp.Or(c.Keep, DefaultKeep)
 	c.CheckEvery, c.Log = cmp.Or(c.CheckEvery, DefaultCheckEvery), cmp.Or(c.Log, slog.Default())
-	c.MaxAge, c.sizes = cmp.Or(c.MaxAge, DefaultMaxAge), cmp.Or(c.sizes, defaultSizes)
+	c.sizes = cmp.Or(c.sizes, defaultSizes)
 	if c.clock == nil {
 		c.clock = time.Now
 	}
@@ -144,7 +142,7 @@ func Open(cfg Config) (*Outbox, error) {
 	o.running.Go(func() { o.sender.run(ctx) })
 	o.running.Go(func() { o.sender.watchLog(ctx) })
 	o.running.Go(func() { o.sender.keepSources(ctx) })
-	o.running.Go(func() { o.sender.announceResends(ctx) })
+	o.running.Go(func() { o.sender.takeTurns(ctx) })
 	o.running.Go(func() { o.tend(ctx) })
 	o.close = sync.OnceValue(func() error {
 		o.stop()
@@ -154,7 +152,7 @@ func Open(cfg Config) (*Outbox, error) {
 		case <-ended:
 			ctx, giveUp := context.WithTimeout(context.Background(), lastReportWait)
 			defer giveUp()
-			_ = o.sender.checkIn(ctx) // the cluster's status keeps the last report that it has heard
+			o.sender.reportLast(ctx)
 			o.sender.saveSources()
 		case <-o.store.stalled:
 		}

@@ -44,10 +44,16 @@ type pass struct {
 	*sender
 	batches  chan *batch
 	verdicts chan verdict
-	// skipped is set once a transfer has been too large for a proxy.
+	// skipped is set once a transfer has been unsendable.
 	skipped atomic.Bool
-	// yielded is set once it has passed transfers that wait for voids. Only the next pass can keep their order.
+	// yielded is set once it has passed transfers that wait for their turn. Only the next pass can keep their order.
 	yielded bool
+	// setAside is set once it has passed adopted rows. When their turn comes it takes no more, since the next pass begins with them.
+	setAside bool
+	// held is set once it has met a payment that must wait for another outbox's. It takes no more.
+	held bool
+	// records is take's buffer.
+	records []byte
 }
 
 // sendTransfers makes one pass. It returns nil when the next should go back for some.
@@ -56,9 +62,16 @@ func (s *sender) sendTransfers(ctx context.Context) error {
 	s.revived.Store(false)
 	stages, ctx := errgroup.WithContext(ctx)
 	stages.Go(func() error { return p.read(ctx) })
-	stages.Go(func() error { return p.send(ctx) })
-	stages.Go(p.record)
-	return stages.Wait()
+	if s.gateway.Deadline() > 0 {
+		stages.Go(func() error { return p.sendTimed(ctx) })
+	} else {
+		stages.Go(func() error { return p.send(ctx) })
+	}
+	stages.Go(func() error { return p.record(ctx) })
+	if err := stages.Wait(); !errors.Is(err, errNextPass) {
+		return err
+	}
+	return nil
 }
 
 func (p *pass) read(ctx context.Context) error {
@@ -80,12 +93,10 @@ func (p *pass) read(ctx context.Context) error {
 		next, batches, news := new(batch), p.batches, p.newTransfer
 		if !later(last, after) {
 			batches = nil
-		} else if err := p.store.do(func(t *tx) { next.through = p.takeRows(t, after, next) }); err != nil {
+		} else if err := p.take(ctx, after, next); err != nil {
 			return err
 		} else if after, news = next.through, nil; len(next.takenRows) == 0 {
 			continue
-		} else if err := p.screen(ctx, next); err != nil {
-			return err
 		}
 		select {
 		case batches <- next:
@@ -112,38 +123,13 @@ func (s *sender) takeLimit() int {
 	return batchWrites
 }
 
-// takeRows fills a batch with the transfers after a key, and returns the key to go on after.
-func (p *pass) takeRows(t *tx, after rowKey, b *batch) rowKey {
-	rows, bytes := t.inState(Waiting, after, p.takeLimit()), 0
-	if b.cancellations = p.cancellations.Load(); len(rows) == 0 {
-		return t.LastKey
-	}
-	for _, r := range rows {
-		p.yielded = p.yielded || t.yields(r.key)
-		if p.yielded && !p.cfg.Unordered || !r.key.inherited() && p.awaitsUpgrade.Load() { // which holds for all after it too
-			return t.LastKey
-		}
-		if after = r.key; p.yielded && !r.wasPaid { // a payment that passed it before the restore passes it again
-			continue
-		}
-		if payload := t.payload(r); payload != nil {
-			c := &takenRow{row: r, Entry: client.Entry{ID: r.logID(), Payload: payload, SkipIfTooLarge: true}}
-			c.OnCommit = func(*client.Entry) { p.note(c.verdict()); c.noted.Store(true) }
-			c.OnConflict = c.OnCommit
-			b.takenRows, t.Binding.Disowned = append(b.takenRows, c), false
-		}
-		if bytes += r.payloadBytes; bytes >= batchBytes {
-			break
-		}
-	}
-	return after
-}
-
 func (p *pass) send(ctx context.Context) error {
 	defer close(p.verdicts)
 	for b := range p.batches {
 		for limit := noLimit; ; {
-			if err := p.awaitVoids(ctx, b); err != nil {
+			if p.gateway.Deadline() > 0 {
+				return errNextPass
+			} else if err := p.awaitVoids(ctx, b); err != nil {
 				return err
 			}
 			if b.takenRows = slices.DeleteFunc(b.takenRows, func(c *takenRow) bool { return c.dropped }); len(b.takenRows) == 0 {
@@ -162,11 +148,11 @@ func (p *pass) send(ctx context.Context) error {
 }
 
 func (p *pass) mayAwaitVoids() bool {
-	return !p.cfg.Unordered && p.takesVoids() && p.store.summary().Cancelling > 0
+	return !p.cfg.Unordered && p.store.summary().Cancelling > 0
 }
 
 // awaitVoids drops a batch's cancelled transfers, and returns once the rest cannot overtake any that is being
-// cancelled. A copy of that one may still be on its way, and win. A log that takes no voids yet is not waited for.
+// cancelled. A copy of that one may still be on its way, and win.
 func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
 	for ; ctx.Err() == nil; await(ctx, p.voidsChanged) {
 		if p.dropCancelled(b); !p.mayAwaitVoids() {
@@ -176,8 +162,7 @@ func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
 		err := p.store.do(func(t *tx) {
 			open = t.search(rowKey{}, 1, func(c *chunk) bool { return c.Cancelling > 0 && len(c.Payloads) > 0 && !later(c.First, b.through) },
 				func(r record) bool {
-					return r.state() == Cancelling && r.payloadBytes() > 0 && !later(r.key(), b.through) && !t.holdsVoid(r) &&
-						(!p.slowSearch.stands.Load() || !t.needsSearch(r))
+					return r.state() == Cancelling && r.payloadBytes() > 0 && !later(r.key(), b.through) && !t.holdsVoid(r)
 				})
 		})
 		if err != nil || len(open) == 0 {
@@ -188,14 +173,15 @@ func (p *pass) awaitVoids(ctx context.Context, b *batch) error {
 }
 
 // write makes one call, for so many of the batch's transfers. If that is all of them, later batches join it
-// as they come. It gives the call up if a transfer is cancelled meanwhile, so that an outage ends with the void alone.
+// as they come. It ends the call if a transfer is cancelled meanwhile, so that an outage ends with the void alone.
+// It still hears the requests that are under way, since in a rush the void might tell of their commits only much later.
 func (p *pass) write(ctx context.Context, b *batch, limit int) error {
-	ctx, giveUp := context.WithCancel(ctx)
+	launching, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	look := time.NewTicker(lookForCancellations)
 	defer look.Stop()
 	first, more, ended := entriesOf(b.takenRows[:min(limit, len(b.takenRows))]), make(chan []*client.Entry), make(chan error)
-	go func() { ended <- p.gateway.StreamOrdered(ctx, first, more) }()
+	go func() { ended <- p.gateway.StreamOrderedWhile(ctx, launching, first, more) }()
 	var (
 		batches <-chan *batch
 		offer   chan<- []*client.Entry
@@ -219,7 +205,7 @@ func (p *pass) write(ctx context.Context, b *batch, limit int) error {
 		case offer <- joining:
 			batches, offer = p.batches, nil
 		case <-look.C:
-			if p.dropCancelled(b) {
+			if p.dropCancelled(b) || p.gateway.Deadline() > 0 {
 				giveUp()
 			}
 		}
@@ -275,21 +261,15 @@ func (p *pass) conclude(ctx context.Context, takenRows []*takenRow, err error) e
 	} else if endsEpoch(err) {
 		return err
 	}
-	for _, c := range takenRows {
-		if c.noted.Load() {
-			c.dropped = true
-		} else if v := c.verdict(); v.state != "" {
-			c.dropped = true
-			p.note(v)
-		}
-	}
+	p.noteRest(takenRows)
 	switch {
-	case errors.Is(err, context.Canceled), client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld):
+	case errors.Is(err, context.Canceled), client.HasReason(err, api.Conflict), client.HasReason(err, api.TooOld),
+		client.HasReason(err, api.Expired), client.HasReason(err, api.Late):
 		return nil
-	case client.HasReason(err, client.ProxyLimit):
+	case isUnsendable(err):
 		c := takenRows[slices.IndexFunc(takenRows, func(c *takenRow) bool { return !c.Committed() })]
 		if !p.skipped.Swap(true) {
-			p.health.noteOversize(c.row)
+			p.health.noteUnsendable(c.row, err)
 			pause.Wake(p.newTransfer)
 		}
 		// No validator gets to say that another outbox has cancelled it, or paid it.
@@ -304,6 +284,18 @@ func (p *pass) conclude(ctx context.Context, takenRows []*takenRow, err error) e
 	return err
 }
 
+// noteRest takes the verdicts that no callback has, and marks all that have one as dropped.
+func (p *pass) noteRest(takenRows []*takenRow) {
+	for _, c := range takenRows {
+		if c.noted.Load() {
+			c.dropped = true
+		} else if v := c.verdict(); v.state != "" {
+			c.dropped = true
+			p.note(v)
+		}
+	}
+}
+
 // note waits only if the store is two batches behind.
 func (p *pass) note(v verdict) {
 	p.unstored.Add(1)
@@ -311,13 +303,14 @@ func (p *pass) note(v verdict) {
 }
 
 // record goes on to the last verdict whatever fails, so that no call is left waiting for it.
-func (p *pass) record() (failure error) {
+func (p *pass) record(ctx context.Context) (failure error) {
+	var verdicts []verdict
 	for first := range p.verdicts {
-		verdicts := []verdict{first}
+		verdicts = append(verdicts[:0], first)
 		for range len(p.verdicts) {
 			verdicts = append(verdicts, <-p.verdicts)
 		}
-		if err := p.settle(verdicts); err != nil {
+		if err := p.settle(ctx, verdicts); err != nil {
 			failure = err
 			pause.Wake(p.newEpoch) // which ends the pass
 		}

@@ -11,12 +11,6 @@ import (
 // A payload lies in the frame that has accepted or moved it. The first copy of
 // that journal stays for as long as any row has its payload there.
 
-// keep stores a payload for a row.
-func (t *tx) keep(r *row, payload []byte) {
-	r.payloadBytes, r.payloadAt = len(payload), place{t.store.journalNumber, t.payloadsAt() + uint32(len(t.payloads))}
-	t.payloads = append(t.payloads, payload...)
-}
-
 func (t *tx) payloadsAt() uint32 { return uint32(t.store.journal.Size()) + mirror.HeadBytes }
 
 // payload returns a waiting row's. If that is damaged, it makes the row Lost and returns nil.
@@ -36,42 +30,49 @@ func (t *tx) payload(r row) []byte {
 	if payload != nil || t.err != nil {
 		return payload
 	}
-	next, what := r.in(Lost), "a payload cannot be read, so its transfer is lost until it can be, or is put again"
+	kind, what := onUnreadable, "a payload cannot be read, so its transfer is lost until it can be, or is put again"
 	if !unreadable {
-		next.payloadBytes, what = 0, "a payload is damaged, so its transfer is lost until it is put again"
+		kind, what = onDamaged, "a payload is damaged, so its transfer is lost until it is put again"
 	}
 	t.store.log.Error(what, "reference", r.Reference, "key", r.key, "file", mirror.Names(journalName(r.payloadAt.journal))[0])
-	t.replace(r, next)
+	t.step(r, event{kind: kind})
 	return nil
 }
 
 // read returns a row's payload if that is intact, and otherwise whether a bad sector may be the cause.
 func (t *tx) read(r row) (payload []byte, unreadable bool) {
 	payload = make([]byte, r.payloadBytes)
-	if at := r.payloadAt; at.journal == t.store.journalNumber && at.offset >= t.payloadsAt() {
-		copy(payload, t.payloads[at.offset-t.payloadsAt():])
-	} else {
-		var err error
-		unreadable, err = t.store.reader.read(t.store.folder, at, payload)
-		t.fail(err)
-	}
-	if t.err != nil || digestOf(payload) != r.digest {
+	unreadable = t.readAt(r.payloadAt, payload)
+	if first, _ := (content{payload, r.digest}).unpack(); t.err != nil || first == nil {
 		return nil, unreadable
 	}
 	return payload, false
+}
+
+// readAt reads one payload, or several that lie side by side. It checks none.
+func (t *tx) readAt(at place, payloads []byte) (unreadable bool) {
+	if at.journal == t.store.journalNumber && at.offset >= t.payloadsAt() {
+		copy(payloads, t.payloads[at.offset-t.payloadsAt():])
+		return false
+	}
+	unreadable, err := t.store.reader.read(t.store.folder, at, payloads)
+	t.fail(err)
+	return unreadable
 }
 
 // retryUnread makes Lost rows wait again if their payloads can now be read. It
 // stops at the first that cannot, and returns the key after which to go on.
 func (t *tx) retryUnread(after rowKey) (next rowKey, revived bool) {
 	rows := t.search(after, stepRows, func(b *chunk) bool { return b.Lost > 0 && len(b.Payloads) > 0 },
-		func(r record) bool { return r.state() == Lost && r.payloadBytes() > 0 && !r.has(unnamedBit) })
+		func(r record) bool { return r.state() == Lost && r.payloadBytes() > 0 && !r.unnamed() })
 	for _, r := range rows {
-		next = r.key
+		if next = r.key; !t.Spelling.revives(&r) {
+			continue
+		}
 		if _, unreadable := t.read(r); unreadable || t.err != nil {
 			break
 		}
-		t.replace(r, r.in(Waiting)) // if it is damaged after all, its turn will show that
+		t.step(r, event{kind: onReadable})
 		revived = true
 	}
 	return next, revived

@@ -23,7 +23,7 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 			switch after = r.key; {
 			case r.AcceptedAt.Before(which.Before):
 				if !t.doubts(&r, t.Epoch) && which.takes(&r, t.Ages.Expired, t.now.Add(-o.cfg.Keep)) {
-					t.replace(r, r.pruned(t.now))
+					t.step(r, event{kind: onPrune})
 					pruned++
 				}
 			case !r.AcceptedAt.After(t.now): // a date from a fast clock says nothing of the rows behind it
@@ -36,15 +36,6 @@ func (o *Outbox) Prune(ctx context.Context, which Pruning) (int, error) {
 		return 0, err
 	}
 	return pruned, ctx.Err()
-}
-
-// pruned returns what is left of a row. If a caller may have acted on TooOld, a restore still calls for its void.
-func (r row) pruned(now time.Time) row {
-	if r.State != TooOld || !r.turnedDown && !r.wasCancelled {
-		return row{}
-	}
-	r.unaccepted = true
-	return r.judged(verdict{state: TooOld}, now)
 }
 
 func (p Pruning) takes(r *row, expired uint64, keptFrom time.Time) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -13,19 +14,23 @@ import (
 // putRows is the most transfers that one step of PutAll stores.
 const putRows = 1024
 
-// Item is the arguments of one Put.
+// Item is a transfer as its caller gives it.
 type Item struct {
 	Name
 	Payload []byte `json:"payload"`
+	// Legs are further payloads, which commit with the first or not at all, as with client.Entry.
+	Legs [][]byte `json:"legs,omitempty"`
 }
 
 // checkedItem has what can be worked out before the store's turn.
 type checkedItem struct {
-	Item
-	digest digest
-	aged   bool
-	// tooFine refuses it if neither the outbox nor the log holds its name.
-	tooFine error
+	Name
+	content
+	aged bool
+	// unfit refuses it if neither the outbox nor the log holds its name.
+	unfit error
+	// spelling is the one that it has been checked against.
+	spelling spelling
 }
 
 // Put returns once the transfer is on disk. Repeating it is harmless, here or at another outbox of the
@@ -33,11 +38,17 @@ type checkedItem struct {
 // So is another payload once the log holds a different one, and until the log holds any it is Unconfirmed.
 // A transfer that is too old to be sent safely is api.TooOld, unless the log holds it.
 func (o *Outbox) Put(name Name, payload []byte) (Transfer, error) {
-	answers, err := o.putSome(nil, []Item{{name, payload}})
+	return o.PutItem(Item{Name: name, Payload: payload})
+}
+
+// PutItem is Put for a transfer that may have further legs. While the log says that the gateway is
+// not allowed bundles, a new one with legs is api.Unbundle, and should be put again once it is.
+func (o *Outbox) PutItem(item Item) (Transfer, error) {
+	answers, err := o.putSome(nil, []Item{item})
 	return answers[0], err
 }
 
-// PutAll is Put for each item in turn, but with one sync for thousands. It stops at the
+// PutAll is PutItem for each item in turn, but with one sync for thousands. It stops at the
 // first error, so that no later transfer overtakes that one, and returns those before it.
 func (o *Outbox) PutAll(items []Item) (taken []Transfer, err error) {
 	for taken = make([]Transfer, 0, len(items)); len(taken) < len(items); {
@@ -90,19 +101,19 @@ func (o *Outbox) putSome(answers []Transfer, items []Item) ([]Transfer, error) {
 
 // answerFromLog answers for an item that was not stored. held is the state of the other payload under its name, if there is one.
 func (o *Outbox) answerFromLog(item *checkedItem, held State) (Transfer, error) {
-	transfer, err := o.askLog(item.Name, item.Payload)
+	transfer, err := o.askLog(item.Name, item.content)
 	if held.Pending() && client.HasReason(err, api.NotFound) { // the other payload is probably about to commit
 		ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
 		defer giveUp()
 		if other, failed := o.Wait(ctx, item.Name); failed == nil && !other.State.Pending() {
-			transfer, err = o.askLog(item.Name, item.Payload)
+			transfer, err = o.askLog(item.Name, item.content)
 		}
 	}
 	switch missing := client.HasReason(err, api.NotFound); {
-	case held == "" && missing && item.tooFine != nil:
-		err = item.tooFine
+	case held == "" && missing && item.unfit != nil:
+		err = item.unfit
 	case (held == "" || held == TooOld) && (missing || transfer.State == TooOld):
-		transfer, err = o.turnDown(item.Name, item.Payload)
+		transfer, err = o.turnDown(item.Name, item.content)
 		if err == nil && transfer.State == TooOld {
 			err = o.tooOld(item.Name, item.aged)
 		}
@@ -115,62 +126,53 @@ func (o *Outbox) answerFromLog(item *checkedItem, held State) (Transfer, error) 
 
 // check returns as many of the first items as one step may take, and the error of the next if it is malformed.
 func (o *Outbox) check(items []Item) ([]checkedItem, error) {
-	checked := make([]checkedItem, 0, min(len(items), putRows))
+	checked, checkBundles := make([]checkedItem, 0, min(len(items), putRows)), sync.OnceValue(o.sender.checkBundles)
 	for bytes := 0; len(checked) < cap(checked) && bytes < groupBytes; {
 		item := &items[len(checked)]
-		name, err := item.complete()
-		if err := cmp.Or(err, checkPayload(item.Payload)); err != nil {
+		name, spelled, err := o.checkName(item.Name, true)
+		if err := cmp.Or(err, checkPayload(item.Payload, item.Legs)); err != nil {
 			return checked, err
 		}
-		var tooFine error
+		var unfit error
 		if name.Created.After(o.store.summary().FineUntil) {
-			tooFine = item.checkPrecision()
+			unfit = item.checkPrecision()
 		}
-		checked = append(checked, checkedItem{Item{name, item.Payload}, digestOf(item.Payload), o.sender.surelyOlder(name.Created, o.cfg.MaxAge), tooFine})
-		bytes += len(item.Payload)
+		given, aged := contentOf(item.Payload, item.Legs), o.sender.aged(name.Created)
+		if unfit == nil && len(item.Legs) > 0 && !aged {
+			unfit = checkBundles()
+		}
+		checked = append(checked, checkedItem{name, given, aged, unfit, spelled})
+		bytes += len(given.bytes)
 	}
 	return checked, nil
 }
 
 func (o *Outbox) put(t *tx, old row, item *checkedItem) (row, error) {
-	name, payload, given, aged := item.Name, item.Payload, item.digest, item.aged
+	name, payload, given, aged := item.Name, item.bytes, item.digest, item.aged
+	if err := t.Spelling.recheck(item.spelling, &old, name); err != nil {
+		return old, err
+	}
 	if old.digest == given || old.State != Lost {
 		old = t.name(old, name)
 	}
 	old = o.beforeAnswer(t, old)
-	next := old.in(Waiting)
 	switch {
-	case old.State == "" && (aged || t.Upgrade.bars(name) || item.tooFine != nil),
+	case old.State == "" && (aged || o.sender.unsure(t, name) || item.unfit != nil),
 		old.State == Committed && old.digest == digest{}: // which release 0.5.0 could leave
 		return old, errAskLog
-	case old.State == "", old.State == Lost && old.digest == digest{} && !old.key.inherited():
-		next = t.newRow(name, Waiting)
 	case old.digest != given && old.digest != digest{} && old.State != Cancelled:
 		if won := old.State == Committed && !old.uncompared; !won && !old.key.inherited() { // another outbox may have sent this payload
 			return old, errAskLog
 		}
 		return old, api.Errorf(api.Conflict, "reference %q already has another payload", name.Reference)
-	case old.State == Cancelling && old.digest == digest{} && !old.key.inherited(): // if the void loses, the winner must be compared with this
-		next = t.newRow(name, Cancelling)
-		next.wasTooOld, next.wasCancelled, next.turnedDown = old.wasTooOld, old.wasCancelled, old.turnedDown
-		if !later(old.key, t.ResendThrough) { // its void keeps its turn after a restore
-			t.ResendThrough = next.key
-		}
-	case old.State == Cancelling && old.payloadBytes == 0 && !old.key.inherited():
-		next = old
-	case old.State != Lost && !old.uncompared:
-		return old, nil
 	}
-	if err := o.checkRoom(&t.summary, rowSize(len(name.Reference), len(payload))); err != nil {
-		return old, err
+	next, err := o.admit(t, old, event{kind: onPut, name: name, digest: given, payload: payload})
+	if old.State == none || next == old {
+		return next, err
 	}
-	if next.digest = given; old.State != "" && old.key != next.key { // a row's digest cannot change
-		t.replace(old, row{})
-		old = row{}
+	if old.State == Cancelling && old.key != next.key && !later(old.key, t.ResendThrough) { // its void keeps its turn after a restore
+		t.ResendThrough = next.key
 	}
-	t.keep(&next, payload)
-	if t.replace(old, next); old.State != "" {
-		o.sender.revive()
-	}
+	o.sender.revive()
 	return next, nil
 }

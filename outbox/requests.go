@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/endpoint"
 )
 
 const (
@@ -23,7 +24,7 @@ var errAskLog = errors.New("only the log can tell")
 
 func (o *Outbox) tooOld(name Name, aged bool) error {
 	if aged {
-		return api.Errorf(api.TooOld, "reference %q was created over %s ago, so the log may have forgotten whether it was paid; it will not be sent", name.Reference, o.cfg.MaxAge)
+		return api.Errorf(api.TooOld, "reference %q was created over %s ago, so the log may have forgotten whether it was paid; it will not be sent", name.Reference, o.sender.maxAge())
 	} else if !o.store.summary().Upgrade.bars(name) {
 		return nil // and the transfer's own Refusal says why
 	}
@@ -36,6 +37,8 @@ func (t Transfer) Refusal() error {
 	switch t.State {
 	case Cancelled:
 		return api.Errorf(WasCancelled, "reference %q was cancelled; a new transfer needs a new reference", t.Reference)
+	case Expired:
+		return api.Errorf(api.Expired, "reference %q has missed its deadline, and will not be paid; a new transfer needs a new reference", t.Reference)
 	case Conflict:
 		return api.Errorf(api.Conflict, "reference %q has another payload in the log, at position %d", t.Reference, t.Position)
 	case TooOld:
@@ -48,55 +51,54 @@ func (t Transfer) Refusal() error {
 
 // Cancel sends a void in the transfer's place, whether or not this outbox has seen the transfer. Whichever
 // reaches the log first wins. It returns once the transfer is Cancelling on disk, and Wait tells the end.
-// A transfer that has ended already is returned as it is.
+// A transfer that has ended already is returned as it is, and so is a payment that waits again after a restore.
 func (o *Outbox) Cancel(name Name) (Transfer, error) {
-	name, err := name.complete()
+	name, checked, err := o.checkName(name, true)
 	if err != nil {
 		return Transfer{}, err
 	}
 	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
-		old = o.beforeAnswer(t, t.name(old, name))
-		next := old.in(Cancelling) // with its payload, in case the transfer has won and a restore undoes that
-		switch {
-		case old.State == Waiting || old.State == Lost:
-			o.sender.cancellations.Add(1)
-		case old.State != "":
-			return old, nil
-		case t.Upgrade.bars(name):
-			return old, errAskLog
-		default:
-			return o.addVoid(t, t.newRow(name, Cancelling))
+		if err := t.Spelling.recheck(checked, &old, name); err != nil {
+			return old, err
 		}
-		t.replace(old, next)
-		return next, nil
+		old = o.beforeAnswer(t, t.name(old, name))
+		if old.State == none && o.sender.unsure(t, name) {
+			return old, errAskLog
+		} else if old.State == Waiting || old.State == Lost {
+			o.sender.cancellations.Add(1)
+		}
+		return o.admit(t, old, event{kind: onCancel, name: name})
 	})
 	if pause.Wake(o.sender.newVoid); !errors.Is(err, errAskLog) {
 		return transfer, err
 	}
-	if transfer, err = o.askLog(name, nil); transfer.State == TooOld {
-		return o.turnDown(name, nil)
+	if transfer, err = o.askLog(name, content{}); transfer.State == TooOld {
+		return o.turnDown(name, content{})
 	}
 	return transfer, err
 }
 
-func (t *tx) newRow(name Name, state State) row {
-	return row{Transfer: Transfer{Name: name, State: state, AcceptedAt: t.now}, key: t.nextKey(name.Created)}
-}
-
 // Get returns a transfer's present state. If the outbox does not know it, Get asks the log, and the error may
 // be Unconfirmed or api.NotFound. The latter is not final, since another outbox may be about to send it.
+// What the log holds is stored here before Get returns it, so the error may also be Full.
 func (o *Outbox) Get(name Name) (Transfer, error) {
-	return o.get(name, func(_ *tx, r row) row { return r })
+	return o.get(name, false)
 }
 
-func (o *Outbox) get(name Name, prepare func(*tx, row) row) (Transfer, error) {
-	name, err := name.complete()
+// get is final if its caller may act on a refusal.
+func (o *Outbox) get(name Name, final bool) (Transfer, error) {
+	name, _, err := o.checkName(name, final)
 	if err != nil {
 		return Transfer{}, err
 	}
-	transfer, err := o.ask(name, func(t *tx, r row) (row, error) { return prepare(t, r), nil })
+	transfer, err := o.ask(name, func(t *tx, r row) (row, error) {
+		if final {
+			r = o.beforeAnswer(t, r)
+		}
+		return r, nil
+	})
 	if err == nil && transfer.State == "" {
-		return o.askLog(name, nil)
+		return o.askLog(name, content{})
 	}
 	return transfer, err
 }
@@ -104,7 +106,7 @@ func (o *Outbox) get(name Name, prepare func(*tx, row) row) (Transfer, error) {
 // Wait is Get, once the transfer is known and not pending. If ctx ends first, it returns what Get does then.
 // Its TooOld is as final as that of Put, and so may call for a void.
 func (o *Outbox) Wait(ctx context.Context, name Name) (Transfer, error) {
-	return o.wait(ctx, name, func(name Name) (Transfer, error) { return o.get(name, o.beforeAnswer) })
+	return o.wait(ctx, name, func(name Name) (Transfer, error) { return o.get(name, true) })
 }
 
 // Watch is Wait for one who only looks. It never calls for a void, so its TooOld must not be acted on.
@@ -171,22 +173,29 @@ func (t *tx) rowOf(name Name) (row, error) {
 }
 
 // askLog answers where no row can. It compares the payload too, if it is given one.
-func (o *Outbox) askLog(name Name, payload []byte) (Transfer, error) {
-	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
+func (o *Outbox) askLog(name Name, given content) (Transfer, error) {
+	ctx, giveUp := endpoint.WithPatience(context.Background(), askLogFor)
 	defer giveUp()
-	r, cause := row{Transfer: Transfer{Name: name}}, error(nil)
-	if payload != nil {
-		r.digest = digestOf(payload)
-	}
+	r, cause := row{Transfer: Transfer{Name: name}, digest: given.digest}, error(nil)
 	for ; o.lookups.Acquire(ctx, 1) == nil; pause.For(ctx, askLogEvery) {
-		v, err := o.sender.lookUpWith(ctx, &r, func() ([]byte, error) { return payload, nil })
+		record, err := o.sender.fetch(ctx, r.logID())
+		v, err := o.sender.verdictOf(ctx, &r, &record, err, func() ([]byte, error) { return given.bytes, nil })
 		o.lookups.Release(1)
-		switch upgrade := o.store.summary().Upgrade; {
+		upgrade := o.store.summary().Upgrade
+		lacks := upgrade.lacksReferences(o.sender.noSooner(o.store.now()))
+		if err == nil && v.position != 0 && (!record.Void || upgrade.knows(name) && !upgrade.bars(name)) {
+			err = o.adoptRecord(name, &record)
+		}
+		switch {
 		case endsEpoch(err):
 			pause.Wake(o.sender.newEpoch)
+		case client.HasReason(err, Full), client.HasReason(err, Stopped):
+			return r.transfer(), err
 		case err != nil:
 			cause = cmp.Or(cause, err)
 		case v.state == Cancelled && !upgrade.knows(name):
+		case v.state == "" && name.Created.After(upgrade.TookOver) && lacks != nil:
+			return r.transfer(), lacks
 		case v.state != "" || upgrade.bars(name):
 			v.state, r.wasTooOld = cmp.Or(v.state, TooOld), upgrade.bars(name) // a void says nothing of an old ID
 			r = r.with(v, o.store.now())
@@ -195,5 +204,5 @@ func (o *Outbox) askLog(name Name, payload []byte) (Transfer, error) {
 			return r.transfer(), api.Errorf(api.NotFound, "neither this outbox nor the log has reference %q with that time", name.Reference)
 		}
 	}
-	return r.transfer(), api.Errorf(Unconfirmed, "only the log can answer for reference %q, and it has not: %v", name.Reference, cmp.Or(cause, ctx.Err()))
+	return r.transfer(), api.Errorf(Unconfirmed, "only the log can answer for reference %q, and it has not: %v", name.Reference, cmp.Or(cause, context.Cause(ctx)))
 }

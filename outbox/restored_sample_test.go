@@ -30,25 +30,32 @@ func (s *shop) saveRestoredSample() {
 	}
 }
 
+// useFolder closes the outbox, and gives it an empty folder on the real disk and a new log.
+func (s *shop) useFolder() {
+	must(s.t, s.Close())
+	s.log = fakelog.NewAs(api.LogID{1}, 1)
+	s.cfg = outbox.Config{Dir: s.t.TempDir(), Init: true, Cluster: s.log.Cluster(), Key: fakelog.Key, CheckEvery: 5 * time.Second, Log: s.cfg.Log}
+}
+
+// openRestored opens a copy of a sample, beside an empty log of its epoch.
+func (s *shop) openRestored(sample string) {
+	s.useFolder()
+	must(s.t, os.CopyFS(s.cfg.Dir, os.DirFS(sample)))
+	s.log.SetDown(true)
+	s.open()
+	s.log = fakelog.NewAs(api.LogID{1}, s.Status().Epoch)
+	s.log.Turn.Store(int64(5 * time.Second))
+	s.cfg.Cluster = s.log.Cluster()
+	s.restart()
+}
+
 func TestASampleFromJustAfterARestoreStillSendsInTurn(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
-		onAFolder := func() {
-			must(s.t, s.Close())
-			s.log = fakelog.NewAs(api.LogID{1}, 1)
-			s.cfg = outbox.Config{Dir: s.t.TempDir(), Init: true, Cluster: s.log.Cluster(), Key: fakelog.Key, CheckEvery: 5 * time.Second, Log: s.cfg.Log}
-		}
-		if *writeSample {
-			onAFolder()
+		if s.useFolder(); *writeSample {
 			s.open()
 			s.saveRestoredSample()
 		}
-		onAFolder()
-		must(s.t, os.CopyFS(s.cfg.Dir, os.DirFS(restoredSample)))
-		s.log.SetDown(true)
-		s.open()
-		s.log = fakelog.NewAs(api.LogID{1}, s.Status().Epoch)
-		s.cfg.Cluster = s.log.Cluster()
-		s.restart()
+		s.openRestored(restoredSample)
 		if time.Sleep(time.Second); len(s.log.Records()) != 1 {
 			s.t.Fatalf("the voids should wait, but the log holds %+v", s.log.Records())
 		}

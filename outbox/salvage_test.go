@@ -73,7 +73,19 @@ func TestTransfersThatASalvagePutsOutOfOrderAreAProblem(t *testing.T) {
 			s.t.Fatalf("the order holds, but the status is %+v", s.Status())
 		}
 		s.restoreFrom(s.log.Copy(), 2)
-		s.wantProblem(`"charge", and any just before it that the salvage lost too, is now out of order`)
+		s.wantProblem(`"charge", and perhaps some just before it, is now out of order`)
+	})
+}
+
+func TestAGrowthAfterASalvageHidesNoDisorder(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("a", "charge", "refund")
+		must(s.t, s.Close())
+		s.log.RestoreFrom(s.log.Copy(), 2)
+		s.log.Grow()
+		s.open()
+		time.Sleep(time.Minute)
+		s.wantProblem("is now out of order")
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 )
@@ -23,11 +22,10 @@ type sender struct {
 	client  *client.Client
 	gateway *client.Gateway
 	health  health
-	logTime atomic.Pointer[reading]
+	// lastHeard is the answer to the last check-in that had one.
+	lastHeard atomic.Pointer[hearing]
 	// started is this machine's own time at the start.
 	started reading
-	// startedEmpty means that no transfer or void waited then.
-	startedEmpty bool
 	// starting ends once a validator has told the time, or soon after the start.
 	starting context.Context
 	endStart context.CancelFunc
@@ -39,29 +37,14 @@ type sender struct {
 	cancellations atomic.Uint64
 	// revived means that a transfer waits again, which the pass may have gone by.
 	revived atomic.Bool
-	// level is the log's, as it was last heard.
-	level atomic.Uint32
-	// awaitsUpgrade means that no derived ID may be sent yet; see takeOver.
-	awaitsUpgrade atomic.Bool
-	// comparesBacklog means that dropOldPayments is taking long.
-	comparesBacklog atomic.Bool
-	// oldOutboxRuns means that the log has shown Config.OldOutboxesStopped to be wrong.
-	oldOutboxRuns atomic.Bool
-	// screening lets transfers and voids take turns at screenOldOutboxes.
-	screening     chan struct{}
-	screenAgainAt time.Time
-	// searched is what searchSkipped has last been through, and searchesSkipped means that it is taking long.
-	searched        search
-	searchesSkipped atomic.Bool
-	slowSearch      slowSearch
-	// These are only for screen. They are the last old IDs that it has seen, and nil until it has met a fast clock.
-	oldIDs          []api.ID
-	lastOldPayments map[digest]bool
 
-	newTransfer, newVoid, voidsChanged, newEpoch chan struct{}
-	sources                                      *sources
+	newTransfer, newVoid, voidsChanged, newEpoch, newTurns chan struct{}
+	sources                                                *sources
 	// reportDue calls for a report, which no write may be there to carry.
 	reportDue chan struct{}
+	// foundTurnIn is the last epoch in which api.TurnFound has come.
+	foundTurnIn atomic.Uint64
+	claims      claims
 	// awaitsOthers means that another outbox has just said that it is sending again what must go first.
 	awaitsOthers atomic.Bool
 }
@@ -71,8 +54,9 @@ func newSender(store *store, cluster client.Config, cfg *Config) (*sender, error
 	s := &sender{
 		cfg: cfg, store: store, health: health{log: cfg.Log, progressAt: time.Now()}, started: reading{store.now(), time.Now()},
 		newTransfer: make(chan struct{}, 1), newVoid: make(chan struct{}, 1), newEpoch: make(chan struct{}, 1),
-		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), screening: make(chan struct{}, 1), startedEmpty: held.Waiting+held.Cancelling == 0,
+		voidsChanged: make(chan struct{}, 1), reportDue: make(chan struct{}, 1), newTurns: make(chan struct{}, 1),
 	}
+	s.lastHeard.Store(new(hearing))
 	var err error
 	if s.client, err = client.New(cluster); err != nil {
 		return nil, err
@@ -98,12 +82,13 @@ func (s *sender) revive() {
 
 func (s *sender) run(ctx context.Context) {
 	for {
+		s.gateway.StateSpelling(0) // until followSpelling, only what the log holds is written
 		err := s.followEpoch(ctx)
 		if err == nil {
 			err = s.checkUpgrade(ctx)
 		}
 		if err == nil {
-			err = s.takeOver(ctx)
+			err = s.followSpelling(ctx)
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -120,13 +105,12 @@ func (s *sender) run(ctx context.Context) {
 }
 
 // sendInEpoch returns once the log may have left the store's epoch, or has disowned the key. Voids go beside
-// the transfers, so that neither a backlog nor a log that takes no voids yet holds up the other.
+// the transfers, so that no backlog holds them up.
 func (s *sender) sendInEpoch(ctx context.Context) {
 	senders, sending := errgroup.WithContext(ctx)
 	senders.Go(func() error { return s.repeat(sending, s.sendTransfers) })
 	senders.Go(func() error { return s.repeat(sending, s.sendVoids) })
 	senders.Go(func() error { return s.repeat(sending, s.clearLastDoubts) })
-	senders.Go(func() error { return s.endYield(sending) })
 	senders.Go(func() error {
 		await(sending, s.newEpoch)
 		return errNewEpoch
@@ -144,7 +128,7 @@ func (s *sender) repeat(ctx context.Context, send func(context.Context) error) e
 		case ctx.Err() != nil || endsEpoch(err) || disowns(err):
 			return err
 		case err != nil:
-			if !client.HasReason(err, client.ProxyLimit) && !client.HasReason(err, Stopped) {
+			if !isUnsendable(err) && !client.HasReason(err, Stopped) {
 				s.health.noteRejection(err)
 			}
 			pause.Wake(s.reportDue)

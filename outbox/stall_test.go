@@ -35,6 +35,8 @@ func TestAStallLeavesTheStoreItsFiles(t *testing.T) {
 		switch {
 		case !filled.Load():
 			w.WriteHeader(http.StatusBadGateway)
+		case r.URL.Path == api.PathCheckIn:
+			_ = json.NewEncoder(w).Encode(api.CheckInResult{Time: api.Time{Time: time.Now()}})
 		case r.URL.Path == api.PathOwnLookup:
 			w.WriteHeader(http.StatusNotFound)
 			_ = json.NewEncoder(w).Encode(api.Errorf(api.NotFound, "it keeps no record"))

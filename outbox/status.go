@@ -25,6 +25,7 @@ type Status struct {
 	Committed  int64 `json:"committed"`
 	Cancelling int64 `json:"cancelling"`
 	Cancelled  int64 `json:"cancelled"`
+	Expired    int64 `json:"expired"`
 	Conflict   int64 `json:"conflict"`
 	Lost       int64 `json:"lost"`
 	TooOld     int64 `json:"too_old"`
@@ -39,8 +40,10 @@ type Status struct {
 	Full bool `json:"full"`
 	// Forgot is whether damage has made it forget transfers, and the notice of that still stands.
 	Forgot bool `json:"forgot,omitempty"`
-	// AwaitsUpgrade is whether new transfers wait for the log to reach level 4; see Config.OldOutboxesStopped.
-	AwaitsUpgrade bool `json:"awaits_upgrade,omitempty"`
+	// LacksReferences is whether it takes no new transfer, as in the first day after a log's upgrade from release 0.4.0, unless its folder is from that release.
+	LacksReferences bool `json:"lacks_references,omitempty"`
+	// DeadlineMS is the gateway's deadline, as last heard, or zero.
+	DeadlineMS int64 `json:"deadline_ms,omitempty"`
 	// Pace is the cluster's latest limit in writes a second, or zero for none.
 	Pace float64 `json:"pace"`
 
@@ -55,10 +58,11 @@ func (o *Outbox) Status() Status {
 	held, attempts := o.store.summary(), o.sender.gateway.Stats()
 	status := Status{
 		Gateway: held.Gateway, Source: o.store.source(), LogID: held.LogID, Epoch: held.Epoch,
-		Waiting: held.Waiting, Committed: held.Committed, Cancelling: held.Cancelling, Cancelled: held.Cancelled - held.Unaccepted,
+		Waiting: held.Waiting, Committed: held.Committed, Cancelling: held.Cancelling, Cancelled: held.Cancelled - held.Unaccepted - held.Overdue,
+		Expired:  held.Overdue,
 		Conflict: held.Conflict, Lost: held.Lost, TooOld: held.TooOld,
 		OldestWaitingMS: held.oldestAge().Milliseconds(),
-		Bytes:           held.Bytes, MaxBytes: o.cfg.MaxBytes, Pace: attempts.Pace,
+		Bytes:           held.Bytes, MaxBytes: o.cfg.MaxBytes, Pace: attempts.Pace, DeadlineMS: o.sender.gateway.Deadline().Milliseconds(),
 		Problems: []string{}, Attempts: attempts,
 	}
 	if held.Waiting > 0 {
@@ -82,30 +86,20 @@ func (o *Outbox) Status() Status {
 	if held.DoubtFrom != 0 && held.RecoverFrom == 0 {
 		report(errInDoubt)
 	}
-	if o.sender.oldOutboxRuns.Load() {
-		report(errOldOutboxRuns)
-	}
-	if o.sender.slowSearch.stands.Load() && held.Cancelling > 0 {
-		report(errSearchIsSlow)
-	}
-	if o.sender.searchesSkipped.Load() {
-		report(errSearchesSkipped)
-	}
+	lacks := held.Upgrade.lacksReferences(o.sender.noSooner(o.store.now()))
+	status.LacksReferences = lacks != nil
+	report(lacks)
 	if o.sender.awaitsOthers.Load() && held.Waiting+held.Cancelling > 0 {
 		report(errOthersResend)
 	}
 	report(o.sender.health.problem(held, attempts))
-	if status.AwaitsUpgrade = o.sender.awaitsUpgrade.Load(); o.sender.comparesBacklog.Load() {
-		report(errComparesBacklog)
-	} else if status.AwaitsUpgrade {
-		report(errAwaitsUpgrade)
-	}
 	noRoom := o.checkRoom(held, min(api.MaxPayloadBytes, o.cfg.MaxBytes/16))
 	status.Full = noRoom != nil
 	report(noRoom)
 	if held.Lost > 0 {
 		report(fmt.Errorf("%d transfers are lost, since their payloads were damaged or unreadable, or had gone when a recovery undid them, "+
-			"or release 0.4.0 took them and they were not sent before the log's upgrade; put them again", held.Lost))
+			"or release 0.4.0 took them and they were not sent before the log's upgrade; put them again. "+
+			"One that lacks the gateway's spelling is lost too, and putting it again says so", held.Lost))
 	}
 	if held.Conflict > 0 {
 		report(fmt.Errorf("%d transfers were not paid, since the log holds other payloads under their names", held.Conflict))

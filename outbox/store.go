@@ -51,13 +51,16 @@ type store struct {
 	place uint32
 
 	// These are only for the loop.
-	applied       summary // of the last transaction in the journal
-	chunks        chunkSet
-	references    references
-	reader        payloadReader
-	journal       *mirror.Journal
-	journalNumber uint32
-	syncPoint     syncPoint
+	applied    summary // of the last transaction in the journal
+	chunks     chunkSet
+	references references
+	reader     payloadReader
+	event      event // the last that a row has had
+	// These are the buffers of the last transaction, for the next.
+	payloads, changes, packed []byte
+	journal                   *mirror.Journal
+	journalNumber             uint32
+	syncPoint                 syncPoint
 	// checkpointing is nil unless a checkpoint is being written.
 	checkpointing    chan *checkpoint
 	checkpointWanted bool
@@ -220,7 +223,7 @@ func (s *store) loop() (err error) {
 }
 
 func (s *store) begin() tx {
-	return tx{summary: s.applied, store: s, chunks: &s.chunks, now: s.now()}
+	return tx{summary: s.applied, store: s, chunks: &s.chunks, now: s.now(), payloads: s.payloads[:0], changes: s.changes[:0]}
 }
 
 func (s *store) now() time.Time { return s.clock().UTC().Truncate(time.Millisecond) }
@@ -242,8 +245,10 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 	g.fail(s.folder.holder.check())
 	if changed && g.err == nil {
 		g.Frames++
-		g.fail(s.journal.Append(mirror.Frame{Number: g.Frames, Bulk: g.payloads, Changes: s2.Encode(nil, g.changes)}))
+		s.packed = s2.Encode(s.packed[:cap(s.packed)], g.changes)
+		g.fail(s.journal.Append(mirror.Frame{Number: g.Frames, Bulk: g.payloads, Changes: s.packed}))
 	}
+	s.payloads, s.changes = g.payloads, g.changes
 	if g.err != nil {
 		return nil, g.err
 	}

@@ -10,50 +10,36 @@ import (
 // A caller who hears too_old may pay under a new reference, while another outbox still holds the first. So that
 // answer waits until the ID cannot commit: a void has taken it, or the leader has called a write of it too old.
 
-// givenUp returns a row that must not be sent. It is TooOld once the log has answered its void.
-func (r row) givenUp() row {
-	if r.key.inherited() { // no other folder has that ID
-		return r.in(TooOld)
-	}
-	r.wasTooOld = true
-	return r.in(Cancelling)
-}
-
 // beforeAnswer readies a row for a caller who may act on TooOld. It returns any other as it is.
 func (o *Outbox) beforeAnswer(t *tx, old row) row {
-	if old.State != TooOld || old.key.inherited() || old.turnedDown || old.wasCancelled {
+	if old.State != TooOld {
 		return old
 	}
-	next := old
-	if next.turnedDown = old.final; !next.turnedDown {
-		next = old.givenUp()
+	next := t.step(old, event{kind: onTurnDown})
+	if next.State == Cancelling {
 		pause.Wake(o.sender.newVoid)
 	}
-	t.replace(old, next)
 	return next
 }
 
 // turnedDownRows is search for the rows that answer TooOld for good, and have no position.
 func (t *tx) turnedDownRows(after rowKey) []row {
 	return t.search(after, stepRows, func(c *chunk) bool { return c.TooOld+c.Cancelled > 0 }, func(r record) bool {
-		return !r.key().inherited() && !r.state().Pending() && r.position() == 0 && (r.has(turnedDownBit) || r.state() == TooOld && r.has(wasCancelledBit))
+		return !r.key().inherited() && !r.state().Pending() && r.position() == 0 && !r.expired() && (r.has(turnedDownBit) || r.state() == TooOld && r.has(wasCancelledBit))
 	})
 }
 
 // turnDown makes a name TooOld for good. If another outbox is quicker, it returns what that has paid.
 // The row is stored before its void leaves, so that no void is forgotten whose answer is lost.
-func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
+func (o *Outbox) turnDown(name Name, given content) (Transfer, error) {
 	// The caller's later transfers need not wait until the void can be sent.
-	later := !o.sender.takesVoids() || o.store.summary().HoldsVoids
+	later := o.sender.health.awaitsUpgrade() || o.store.summary().HoldsVoids
 	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
 		if old.State != "" {
 			return o.beforeAnswer(t, old), nil
 		}
-		next := t.newRow(name, Waiting).givenUp()
-		if next.unaccepted = !later; payload != nil {
-			next.digest = digestOf(payload) // if the void loses, the winner must be compared with this
-		}
-		return o.addVoid(t, next)
+		// If the void loses, the winner must be compared with the digest.
+		return o.admit(t, old, event{kind: onTurnDown, name: name, unaccepted: !later, digest: given.digest})
 	})
 	if pause.Wake(o.sender.newVoid); err != nil || later || transfer.State != Cancelling {
 		return transfer, err
@@ -63,19 +49,8 @@ func (o *Outbox) turnDown(name Name, payload []byte) (Transfer, error) {
 	switch transfer, err = o.Wait(ctx, name); {
 	case err != nil || transfer.State == TooOld:
 		return transfer, err
-	case transfer.State.Pending() && (o.store.summary().Upgrade.bars(name) || o.sender.slowSearch.stands.Load()):
-		return transfer, nil // its void is behind searches for old IDs, which can take longer than this on a healthy log
 	case transfer.State.Pending():
 		return transfer, api.Errorf(Unconfirmed, "reference %q is too old for this outbox to send, but another could until the log has taken its void", name.Reference)
 	}
-	return o.askLog(name, payload)
-}
-
-// addVoid stores a new row that has no payload.
-func (o *Outbox) addVoid(t *tx, next row) (row, error) {
-	if err := o.checkRoom(&t.summary, rowSize(len(next.Reference), 0)); err != nil {
-		return row{}, err
-	}
-	t.replace(row{}, next)
-	return next, nil
+	return o.askLog(name, given)
 }

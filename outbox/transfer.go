@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -23,11 +24,13 @@ const (
 	Cancelling State = "cancelling"
 	// Cancelled has a void in its place in the log, so it cannot commit. Only a recovery can undo that.
 	Cancelled State = "cancelled"
+	// Expired has missed its gateway's deadline. It has not been paid, and cannot be. It is stored as Cancelled.
+	Expired State = "expired"
 	// Conflict has another payload in its place in the log, which was put under the same name at another outbox.
 	// From Get or Wait, which take no payload, it does not show that the caller's is unpaid. Put tells that.
 	Conflict State = "conflict"
 	// Lost has no payload to send: that is damaged, or had been dropped when a recovery undid it.
-	// Putting it again sends it again.
+	// Putting it again sends it again. One that was taken in another spelling than the gateway's is Lost too, and is refused.
 	Lost State = "lost"
 	// TooOld may have committed so long ago that the log has forgotten it, so it cannot be
 	// sent again. Only a backup of the log can tell.
@@ -108,14 +111,16 @@ func digestOf(payload []byte) digest {
 	return digest(sum[:])
 }
 
-func checkPayload(payload []byte) error {
+func checkPayload(payload []byte, legs [][]byte) error {
 	switch {
 	case len(payload) == 0: // far more often a forgotten body than a transfer
 		return api.FieldErrorf(api.Malformed, "payload", "the payload is empty")
 	case len(payload) > api.MaxPayloadBytes:
 		return errPayloadTooLarge
+	case slices.ContainsFunc(legs, func(leg []byte) bool { return len(leg) == 0 }):
+		return api.FieldErrorf(api.Malformed, "legs", "a leg is empty")
 	}
-	return nil
+	return api.CheckLegs(payload, legs)
 }
 
 var errPayloadTooLarge = api.FieldErrorf(api.TooLarge, "payload", "a payload is at most %d bytes", api.MaxPayloadBytes)

@@ -27,28 +27,6 @@ type tx struct {
 
 func (t *tx) fail(err error) { t.err = cmp.Or(t.err, err) }
 
-// replace is the one way to add, change or remove a row. A new row's key must be
-// from nextKey. Whoever gives a row a payload must call keep first.
-func (t *tx) replace(old, next row) {
-	start := len(t.changes)
-	switch {
-	case old.State == "":
-		t.changes = next.appendRecord(append(t.changes, addedRecord))
-	case next.State == "":
-		next = row{key: old.key}
-		if !old.unnamed {
-			t.Upgrade.forget(old.key, t.now)
-		}
-		fallthrough
-	default:
-		t.changes = next.appendHead(append(t.changes, changedHead))
-	}
-	t.apply(t.changes[start:])
-	if old.State.Pending() && next.State != old.State {
-		t.settled = append(t.settled, old.Reference)
-	}
-}
-
 // apply makes changes in memory, whether they are new or come from a journal.
 func (t *tx) apply(changes []byte) {
 	for len(changes) > 0 {
@@ -75,7 +53,7 @@ func (t *tx) add(r record) {
 	}
 	if b == nil || b.page == nil {
 		t.evict()
-		b = &chunk{chunkEntry: chunkEntry{Number: number, First: r.key(), KeptFrom: noneKept}, page: &page{}}
+		b = &chunk{chunkEntry: chunkEntry{Number: number, First: r.key(), KeptFrom: noneKept}, page: newPage(t.store.chunkRows, len(r))}
 		t.chunks.list, t.chunks.loaded = append(t.chunks.list, b), append(t.chunks.loaded, b)
 	}
 	b.page.add(r)
@@ -108,11 +86,8 @@ func (t *tx) count(b *chunk, r record, sign int64) {
 // locate returns no record if the store has none with that key.
 func (t *tx) locate(key rowKey) (*chunk, record) {
 	if chunks := t.chunks.from(key); len(chunks) > 0 {
-		for r := range t.open(chunks[0]).from(key) {
-			if r.key() == key {
-				return chunks[0], r
-			}
-			break
+		if r := t.open(chunks[0]).find(key); r != nil {
+			return chunks[0], r
 		}
 	}
 	return nil, nil
@@ -146,6 +121,38 @@ func (t *tx) search(after rowKey, limit int, mayHold func(*chunk) bool, pick fun
 // inState is search for the rows in one state.
 func (t *tx) inState(state State, after rowKey, limit int) []row {
 	return t.search(after, limit, func(b *chunk) bool { return *b.of(state) > 0 }, func(r record) bool { return r.state() == state })
+}
+
+// eachWaiting visits the waiting rows above a key, until visit returns false. It looks in so few
+// chunks that a long backlog holds up no other step, and returns the key after which to go on.
+func (t *tx) eachWaiting(after rowKey, visit func(record) (more bool)) (through rowKey) {
+	chunks := 0
+	for _, c := range t.chunks.from(after) {
+		if c.Waiting == 0 {
+			continue
+		} else if chunks++; chunks > stepChunks {
+			return after
+		}
+		for r := range t.open(c).from(after) {
+			if r.key() != after {
+				if after = r.key(); r.state() == Waiting && !visit(r) {
+					return after
+				}
+			}
+		}
+	}
+	return t.LastKey
+}
+
+// firstWaiting is eachWaiting for the first row that pick wants.
+func (t *tx) firstWaiting(after rowKey, pick func(record) bool) (first record, through rowKey) {
+	through = t.eachWaiting(after, func(r record) bool {
+		if pick(r) {
+			first = r
+		}
+		return first == nil
+	})
+	return first, through
 }
 
 // committedPast is search for the rows that the log has settled past a position.

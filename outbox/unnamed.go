@@ -5,26 +5,45 @@ import (
 	"context"
 )
 
+func (r record) unnamed() bool { return r.key().inherited() && r.has(unnamedBit) }
+
+func sendsOldID(r record) bool {
+	return r.key().inherited() && r.state() != TooOld && !r.has(promisedBit|unnamedBit)
+}
+
+// withholdOldIDs is for the rows that release 0.4.0 took before the log's upgrade, and did not send.
+func (s *sender) withholdOldIDs(ctx context.Context) error {
+	err := s.store.repeat(func(t *tx) (more bool) {
+		rows := unsettled(sendsOldID)(t, t.Upgrade.Withheld)
+		if len(rows) > 0 {
+			t.Upgrade.Withheld = rows[len(rows)-1].key
+		}
+		return len(rows) > 0
+	})
+	if err != nil || s.store.summary().Upgrade.Withheld == (rowKey{}) {
+		return err
+	}
+	return s.holdUnnamed(ctx, sendsOldID)
+}
+
 // holdUnnamed is for rows of an earlier release that were not sent before the log's upgrade. Any other outbox would pay
 // their repeats under derived IDs, so their old IDs must stay unused. The derived ID needs the transfer's time,
 // which that release did not store. So each is Lost until its caller gives that, unless its reference has a time.
 func (s *sender) holdUnnamed(ctx context.Context, late func(record) bool) error {
 	u := s.store.summary().Upgrade
-	err := s.revise(ctx, unsettled(late), func(ctx context.Context, r row) (row, error) {
+	err := s.revise(ctx, unsettled(late), func(ctx context.Context, r row) (event, error) {
 		v, err := s.lookUp(ctx, &r) // a fast clock may have dated one that was sent in time
-		if r.unnamed = v.state == "" || v.position == 0 && !u.withheld(r.key); !r.unnamed {
-			return r.judged(v, s.store.now()), err
-		} else if r.State == Waiting {
-			r = r.in(Lost)
+		if v.state == "" || v.position == 0 && !u.withheld(r.key) {
+			return event{kind: onWithheld}, err
 		}
-		return r, err
+		return v.event(), err
 	})
 	if err != nil {
 		return err
 	}
 	var after rowKey
 	err = s.store.repeat(func(t *tx) (more bool) {
-		rows := unsettled(func(r record) bool { return r.has(unnamedBit) })(t, after)
+		rows := unsettled(record.unnamed)(t, after)
 		for _, r := range rows {
 			if name, err := r.complete(); err == nil {
 				t.name(r, name)
@@ -36,28 +55,10 @@ func (s *sender) holdUnnamed(ctx context.Context, late func(record) bool) error 
 	return cmp.Or(err, ctx.Err())
 }
 
-// name puts a row with a derived ID in the place of an unnamed one. It returns any other as it is.
+// name gives an unnamed row its caller's time. It returns any other as it is.
 func (t *tx) name(old row, name Name) row {
-	if !old.unnamed || old.State == Committed {
+	if !old.unnamed {
 		return old
 	}
-	next := old.in(Cancelling)
-	switch barred := t.Upgrade.bars(name) && !t.Upgrade.withheld(old.key); {
-	case barred && old.State == Lost: // it may have been a repeat already when this folder took it
-		next = old.in(TooOld)
-		next.unnamed = false
-		t.replace(old, next)
-		return next
-	case barred:
-		return old
-	case old.State == Lost && old.payloadBytes == 0:
-		next = old
-	case old.State == Lost:
-		next = old.in(Waiting)
-	}
-	next.Name, next.key, next.AcceptedAt = name, t.nextKey(name.Created), t.now
-	next.unnamed, next.renewed, next.firstLeft, next.promised = false, false, false, false
-	t.replace(old, row{})
-	t.replace(row{}, next)
-	return next
+	return t.step(old, event{kind: onNamed, name: name, barred: t.Upgrade.bars(name) && !t.Upgrade.withheld(old.key)})
 }

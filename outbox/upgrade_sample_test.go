@@ -11,7 +11,7 @@ import (
 func TestASampleOfWhatAnUpgradeSettledStillOpens(t *testing.T) {
 	since := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
 	want := upgrade{
-		Since: since, Barred: since.Add(-time.Hour), Checked: true, CheckedAt: 401,
+		Since: since, Barred: since.Add(-time.Hour), Checked: true,
 		TookOver: since.Add(time.Hour), Withheld: rowKey{1, 2, 3}, Place: 7,
 	}
 	var got upgrade

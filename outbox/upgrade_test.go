@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,17 +16,15 @@ import (
 	"github.com/weirlog/weir/outbox/internal/mirror"
 )
 
-// oldFolder stands in for an outbox of release 0.4.0. The tests in test/operations run the real one.
+// oldFolder stands in for an outbox of release 0.4.0. The scripts in test/known run the real one.
 type oldFolder struct {
 	shop *shop
 	tag  byte
 	rows []outbox.OldRow
 }
 
-// onAnOldLog is for upgrades in which the old outboxes stop first. Those in handover_test.go have no such word.
 func onAnOldLog(t *testing.T, run func(s *shop, old *oldFolder)) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
-		s.cfg.OldOutboxesStopped = true
 		s.log.Downgrade()
 		run(s, &oldFolder{shop: s, tag: 1})
 	})
@@ -85,7 +84,14 @@ func (s *shop) wantPaid(want ...string) {
 	}
 }
 
-func TestAnUpgradedFolderDrainsUnderItsOldIDsAndVoidsItsCancellations(t *testing.T) {
+// upgradeLog leaves a moment on each side, so that every name is clearly before it or after it.
+func (s *shop) upgradeLog() {
+	time.Sleep(time.Second)
+	s.log.Upgrade()
+	time.Sleep(time.Second)
+}
+
+func TestAnUpgradedFolderKeepsItsPaymentsAndSendsItsBacklogUnderItsNames(t *testing.T) {
 	onAnOldLog(t, func(s *shop, old *oldFolder) {
 		slow := namedNow("slow") // which reaches only the new release
 		names := []outbox.Name{old.take("paid", outbox.Committed), old.take("unanswered", outbox.Waiting)}
@@ -93,22 +99,102 @@ func TestAnUpgradedFolderDrainsUnderItsOldIDsAndVoidsItsCancellations(t *testing
 		names = append(names, old.take("renewed", outbox.Waiting))
 		old.last().Renewed = true
 		old.send(4)
-		names = append(names, old.take("waiting", outbox.Waiting), old.take("cancelled", outbox.Cancelled), old.take("withdrawn", outbox.Waiting))
+		names = append(names, old.take("waiting", outbox.Waiting))
+		old.take("cancelled", outbox.Cancelled)
+		old.take("withdrawn", outbox.Waiting)
 		old.last().Withdrawn = true
-		old.upgrade(fmt.Sprintf(`"lineage": {"tag": 1, "unchecked": %q},`, old.rows[0].ID))
-		time.Sleep(time.Millisecond)
-		for _, name := range append(names, slow, namedNow("new")) {
+		s.upgradeLog()
+		old.upgrade("")
+		if s.wantPaid("paid", "unanswered", "renewed"); s.Status().Lost != 1 {
+			s.t.Fatalf("the status is %+v", s.Status())
+		}
+		s.restart()
+		for _, name := range append(names, namedNow("new")) {
 			s.pay(name)
 		}
 		s.wantPaid("paid", "unanswered", "renewed", "waiting", "new")
-		if s.restart(); s.Status().Cancelling != 3 || s.log.Records()[3].ID != old.rows[3].ID {
-			s.t.Fatalf("the status is %+v, and the log holds %+v", s.Status(), s.log.Records())
-		}
-		s.log.Upgrade()
 		s.wantVoid("cancelled")
 		s.wantVoid("withdrawn")
-		s.drain()
 		wantRefusal(s.t, api.TooOld)(s.Put(slow, []byte(slow.Reference)))
+	})
+}
+
+func TestNothingIsSentBeforeTheLogsUpgradeAndNothingFromBeforeItIsPaidAgain(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		own := &oldFolder{shop: s, tag: 2}
+		own.take("own", outbox.Committed)
+		own.upgrade("")
+		s.log.SetDown(false)
+		time.Sleep(time.Second)
+		sale := old.take("sale", outbox.Waiting) // at an old outbox that still runs
+		s.pay(sale)
+		time.Sleep(time.Minute)
+		if got := s.Status(); len(s.log.Records()) != 1 || !strings.Contains(strings.Join(got.Problems, " "), "upgrade the validators") {
+			s.t.Fatalf("the log holds %+v, and the status is %+v", s.log.Records(), got)
+		}
+		old.send(7)
+		s.upgradeLog()
+		s.pay(namedNow("new"))
+		s.wantPaid("own", "sale", "new")
+		wantRefusal(s.t, api.TooOld)(s.Put(sale, []byte("sale")))
+	})
+}
+
+func TestNoFolderPaysAgainWhatAFastClockHasDatedPastTheUpgrade(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		paid := old.take("paid", outbox.Committed)
+		paid.Created = paid.Created.Add(14 * time.Hour)
+		s.upgradeLog()
+		old.upgrade("")
+		s.wantPaid("paid")
+		sleepClosed(15*time.Hour, s)
+		replica, fresh := s.another(), namedNow("new")
+		replica.wantPaid("paid")
+		for _, name := range []outbox.Name{paid, fresh} {
+			wantRefusal(s.t, outbox.Unconfirmed)(replica.Put(name, []byte(name.Reference)))
+			wantRefusal(s.t, outbox.Unconfirmed)(replica.Cancel(name))
+			s.pay(name)
+		}
+		if s.wantPaid("paid", "new"); !replica.Status().LacksReferences || s.Status().LacksReferences {
+			s.t.Fatalf("the replica's status is %+v, and the other's %+v", replica.Status(), s.Status())
+		}
+		replica.pay(fresh)
+		sleepClosed(9*time.Hour, s, replica)
+		wantRefusal(s.t, api.TooOld)(replica.Put(paid, []byte("paid")))
+		replica.pay(namedNow("later"))
+		if replica.wantPaid("paid", "new", "later"); len(replica.Status().Problems) > 0 {
+			s.t.Fatalf("the status is %+v", replica.Status())
+		}
+	})
+}
+
+func TestForADayAnEmptyFolderTakesNoNameHoweverFarAheadItIsDated(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		early, late := old.take("early", outbox.Committed), old.take("late", outbox.Committed)
+		early.Created, late.Created = early.Created.Add(year), late.Created.Add(year)
+		s.upgradeLog()
+		s.log.SetDown(true)
+		replica := s.another()
+		replica.pay(early) // before it can know of the upgrade
+		replica.wantPaid("early", "late")
+		wantRefusal(s.t, api.TooOld)(replica.Put(early, []byte("early")))
+		wantRefusal(s.t, outbox.Unconfirmed)(replica.Put(late, []byte("late")))
+		wantRefusal(s.t, outbox.Unconfirmed)(replica.Cancel(late))
+		replica.wantPaid("early", "late")
+	})
+}
+
+func TestAnOldBacklogIsNotPaidAfterAnotherOutboxHasTurnedItDown(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		sale := old.take("sale", outbox.Waiting)
+		s.upgradeLog()
+		replica := s.another()
+		replica.wantPaid()
+		wantRefusal(s.t, api.TooOld)(replica.Put(sale, []byte("sale")))
+		old.upgrade("")
+		s.wantPaid()
+		s.pay(sale)
+		s.wantPaid()
 	})
 }
 
@@ -147,56 +233,57 @@ func TestAReferenceFromBeforeTheUpgradeIsNeverPaidAgainOrCalledCancelled(t *test
 		},
 	} {
 		for log, change := range map[string]func(*fakelog.Log){
-			"an old log": func(*fakelog.Log) {}, "an upgraded log": (*fakelog.Log).Upgrade,
-			"a trimmed log": func(l *fakelog.Log) { l.Trim(true) }, "a forgetful log": func(l *fakelog.Log) { l.Trim(false) },
+			"a whole log": func(*fakelog.Log) {}, "a trimmed log": func(l *fakelog.Log) { l.Trim(true) }, "a forgetful log": func(l *fakelog.Log) { l.Trim(false) },
 		} {
 			t.Run(how+", "+log, func(t *testing.T) {
 				onAnOldLog(t, func(s *shop, old *oldFolder) {
 					old.take("first", outbox.Committed)
 					put, cancelled := old.take("put", outbox.Committed), old.take("given up", outbox.Committed)
 					change(s.log)
+					s.upgradeLog()
 					lose(s, old)
-					wantTooOld := func(awaitsVoids bool) {
-						for _, name := range []outbox.Name{put, cancelled} {
-							if got, err := s.Get(name); err != nil || got.State != outbox.TooOld && (!awaitsVoids || got.State != outbox.Cancelling) {
-								s.t.Fatalf("it says %+v, %v", got, err)
-							}
-						}
-					}
 					for range 2 { // before the log has answered, and after
 						_, _ = s.Put(put, []byte(put.Reference))
 						_, _ = s.Cancel(cancelled)
 						s.wantPaid("first", "put", "given up")
-						wantTooOld(log != "an upgraded log")
+						for _, name := range []outbox.Name{put, cancelled} {
+							if got, err := s.Get(name); err != nil || got.State != outbox.TooOld {
+								s.t.Fatalf("it says %+v, %v", got, err)
+							}
+						}
 						_, err := s.Prune(s.t.Context(), outbox.Pruning{Before: time.Now(), Lost: true})
 						must(s.t, err)
 					}
+					s.awaitReferences()
 					s.pay(namedNow("new"))
-					if s.wantPaid("first", "put", "given up", "new"); log != "an upgraded log" {
-						s.log.Upgrade()
-					}
 					s.wantPaid("first", "put", "given up", "new")
-					wantTooOld(false)
 				})
 			})
 		}
 	}
 }
 
-func TestAnEmptyFolderDoesNotPayWhatWaitsInAnOldOne(t *testing.T) {
-	onAnOldLog(t, func(s *shop, old *oldFolder) {
-		waiting := old.take("waiting", outbox.Waiting)
-		other := s.another()
-		_, _ = other.Put(waiting, []byte(waiting.Reference))
-		other.wantPaid()
-		old.upgrade("")
-		s.wantPaid("waiting")
-	})
+// awaitReferences lets the day pass in which an empty folder takes no new transfer.
+func (s *shop) awaitReferences() {
+	if s.Status().LacksReferences {
+		sleepClosed(day, s)
+	}
+}
+
+// sleepClosed spares the test the outboxes' ticks.
+func sleepClosed(d time.Duration, shops ...*shop) {
+	for _, s := range shops {
+		must(s.t, s.Close())
+		defer s.open()
+	}
+	time.Sleep(d)
 }
 
 func TestWhatAnOldOutboxTookAfterTheUpgradeIsPaidOnlyUnderItsName(t *testing.T) {
 	onAnOldLog(t, func(s *shop, old *oldFolder) {
-		old.take("in time", outbox.Waiting)
+		second := &oldFolder{shop: s, tag: 2}
+		second.take("own", outbox.Committed)
+		inTime := old.take("in time", outbox.Waiting)
 		crossing := namedNow("crossing")
 		s.log.Upgrade()
 		time.Sleep(time.Second)
@@ -207,12 +294,14 @@ func TestWhatAnOldOutboxTookAfterTheUpgradeIsPaidOnlyUnderItsName(t *testing.T) 
 		givenUp, cancelled := old.take("given up", outbox.Waiting), old.take("cancelled", outbox.Cancelled)
 		old.take(crossing.Reference, outbox.Waiting)
 		replica := s.another()
+		second.shop = replica
+		second.upgrade("")
 		replica.pay(repeated)
-		replica.wantPaid("repeated")
+		replica.wantPaid("own", "repeated")
 
 		old.upgrade("")
-		s.wantPaid("repeated", "in time", dated.Reference)
-		if s.restart(); s.Status().Lost != 4 || len(s.Status().Problems) == 0 {
+		s.wantPaid("own", "repeated", dated.Reference)
+		if s.restart(); s.Status().Lost != 5 || len(s.Status().Problems) == 0 {
 			s.t.Fatalf("the status is %+v", s.Status())
 		}
 		wantRefusal(s.t, api.Conflict)(s.Put(left, []byte("another")))
@@ -220,10 +309,10 @@ func TestWhatAnOldOutboxTookAfterTheUpgradeIsPaidOnlyUnderItsName(t *testing.T) 
 		_, err = s.Cancel(givenUp)
 		must(s.t, err)
 		for _, at := range []*shop{s, replica} {
-			for _, name := range []outbox.Name{dated, repeated, left, givenUp, cancelled} {
+			for _, name := range []outbox.Name{inTime, dated, repeated, left, givenUp, cancelled} {
 				_, _ = at.Put(name, []byte(name.Reference))
 			}
-			at.wantPaid("repeated", "in time", dated.Reference, "left")
+			at.wantPaid("own", "repeated", dated.Reference, "in time", "left")
 		}
 		if s.restart(); s.Status().Lost != 0 || s.Status().Cancelled != 2 || s.Status().Committed != 4 {
 			s.t.Fatalf("the status is %+v", s.Status())
@@ -233,25 +322,24 @@ func TestWhatAnOldOutboxTookAfterTheUpgradeIsPaidOnlyUnderItsName(t *testing.T) 
 
 func TestNoWrongClockPaysAReferenceFromBeforeTheUpgradeAgain(t *testing.T) {
 	for _, wrong := range []time.Duration{-year, -time.Hour, year} {
-		for _, upgraded := range []bool{false, true} {
-			t.Run(fmt.Sprint(wrong, " upgraded=", upgraded), func(t *testing.T) {
-				inSimulatedTime(t, func(s *shop, offset *atomic.Int64) {
-					s.log.Downgrade()
-					paid := (&oldFolder{shop: s, tag: 1}).take("paid", outbox.Committed)
-					if s.cfg.OldOutboxesStopped = !upgraded; upgraded {
-						s.log.Upgrade()
-					}
-					s.log.SetDown(true)
-					setClock(offset, wrong)
-					empty := s.another()
-					empty.pay(paid)
-					setClock(offset, 0) // as when the network comes up
-					empty.wantPaid("paid")
-					empty.pay(namedNow("new"))
-					empty.wantPaid("paid", "new")
-				})
+		t.Run(fmt.Sprint(wrong), func(t *testing.T) {
+			onAnOldLog(t, func(s *shop, old *oldFolder) {
+				paid := old.take("paid", outbox.Committed)
+				s.upgradeLog()
+				s.log.SetDown(true)
+				var offset atomic.Int64
+				offset.Store(int64(wrong))
+				s.cfg = s.cfg.WithClock(func() time.Time { return time.Now().Add(time.Duration(offset.Load())) })
+				must(s.t, s.Close())
+				empty := s.another()
+				empty.pay(paid)
+				setClock(&offset, 0) // as when the network comes up
+				empty.wantPaid("paid")
+				empty.awaitReferences()
+				empty.pay(namedNow("new"))
+				empty.wantPaid("paid", "new")
 			})
-		}
+		})
 	}
 }
 
@@ -263,6 +351,8 @@ func TestAClockThatWasOnceFastBarsNoNewTransfer(t *testing.T) {
 		}
 		pruned := old.rows[0].ID
 		old.rows = old.rows[1:]
+		old.send(7)
+		s.upgradeLog()
 		old.upgrade(fmt.Sprintf(`"pruned": {"through": %q},`, pruned))
 		time.Sleep(time.Second)
 		s.pay(namedNow("new"))
@@ -274,34 +364,13 @@ func TestAPrunedReferenceOfACallerWhoseClockWasAheadIsNotPaidAgain(t *testing.T)
 	onAnOldLog(t, func(s *shop, old *oldFolder) {
 		paid := old.take("paid", outbox.Committed)
 		paid.Created = paid.Created.Add(30 * time.Second)
+		s.upgradeLog()
 		old.upgrade("")
 		s.log.SetDown(false)
 		time.Sleep(2 * keep)
 		s.wantPruned(time.Now(), 1)
-		s.pay(paid) // which must not hold its caller up until the log takes voids
-		s.wantPaid("paid")
-		s.log.Upgrade()
-		s.wantPaid("paid")
 		wantRefusal(s.t, api.TooOld)(s.Put(paid, []byte(paid.Reference)))
 	})
-}
-
-func TestAFolderThatWasNeverCheckedIsCheckedByUpgradedValidatorsToo(t *testing.T) {
-	for want, copied := range map[outbox.State]bool{outbox.Committed: false, outbox.TooOld: true} {
-		t.Run(string(want), func(t *testing.T) {
-			onAnOldLog(t, func(s *shop, old *oldFolder) {
-				if old.take("first", outbox.Committed); copied {
-					old.take("sale", outbox.Committed)
-					old.rows = old.rows[:1]
-				}
-				old.take("sale", outbox.Waiting)
-				s.log.Upgrade()
-				old.upgrade(fmt.Sprintf(`"lineage": {"tag": 1, "unchecked": %q, "from": 2},`, old.rows[0].ID))
-				s.wantPaid("first", "sale")
-				s.await("sale", want)
-			})
-		})
-	}
 }
 
 func TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne(t *testing.T) {
@@ -309,21 +378,14 @@ func TestAnUpgradedFolderDoesNotPayWhatWaitsInAnotherOldOne(t *testing.T) {
 		standby := &oldFolder{shop: s.another(), tag: 2}
 		old.take("first", outbox.Committed)
 		waiting := standby.take("waiting", outbox.Waiting)
+		standby.send(7)
+		s.upgradeLog()
 		old.upgrade("")
-		s.wantPaid("first")
-		standby.upgrade("")
 		s.wantPaid("first", "waiting")
-		s.log.Upgrade()
-		if s.wantPaid("first", "waiting"); s.log.Searches.Load() > 0 {
-			s.t.Errorf("it searched the log %d times", s.log.Searches.Load())
-		}
 		wantRefusal(s.t, api.TooOld)(s.Put(waiting, []byte(waiting.Reference)))
-		if s.wantPaid("first", "waiting"); len(s.log.Records()) != 2 {
-			s.t.Errorf("the log holds a void for a paid transfer: %+v", s.log.Records())
-		}
-		if searches := s.log.Searches.Load(); searches > 2 { // the last screening for old outboxes, and the search for its payment
-			s.t.Errorf("the repeat searched the log %d times", searches)
-		}
+		standby.upgrade("")
+		standby.shop.pay(waiting)
+		standby.shop.wantPaid("first", "waiting")
 	})
 }
 
@@ -341,6 +403,7 @@ func TestARepeatThatWaitsInAnOldCopyIsNotSent(t *testing.T) {
 				old.take("sale", outbox.Committed)
 				old.rows = old.rows[:1]
 				old.take("sale", outbox.Waiting)
+				s.upgradeLog()
 				upgrade(old)
 				s.restart()
 				time.Sleep(time.Second)
@@ -364,6 +427,8 @@ func TestANewerBackupThatHoldsTheFirstIDGetsNoRenewedOne(t *testing.T) {
 				newer := s.log.Copy()
 				s.log.RestoreFrom(older)
 				old.last().Renewed, old.last().FirstLeft = true, true
+				old.send(4)
+				s.upgradeLog()
 				old.upgrade("")
 				s.wantPaid("sale")
 				s.restoreFrom(newer)
@@ -372,4 +437,32 @@ func TestANewerBackupThatHoldsTheFirstIDGetsNoRenewedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnUpgradeThatTheLogDatedInTheFutureBarsNoNewTransfer(t *testing.T) {
+	onAnOldLog(t, func(s *shop, old *oldFolder) {
+		elsewhere := (&oldFolder{shop: s, tag: 2}).take("elsewhere", outbox.Committed)
+		old.take("paid", outbox.Committed)
+		s.log.SetClock(year)
+		s.upgradeLog()
+		s.log.SetClock(0)
+		old.upgrade("")
+		s.wantPaid("elsewhere", "paid")
+		wantRefusal(s.t, api.TooOld)(s.Put(elsewhere, []byte("elsewhere")))
+		s.pay(namedNow("new"))
+		s.wantPaid("elsewhere", "paid", "new")
+	})
+}
+
+func TestAnEmptyFolderTakesTransfersAtOnceUnlessTheLogWasUpgradedThatDay(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		empty := s.another()
+		empty.pay(namedNow("on a new log"))
+		empty.wantPaid("on a new log")
+		s.upgradeLog()
+		sleepClosed(day, s, empty)
+		later := s.another()
+		later.pay(namedNow("a day later"))
+		later.wantPaid("on a new log", "a day later")
+	})
 }

@@ -70,6 +70,10 @@ func TestATokenThatAnotherUserHasHeardIsOfNoUseToThem(t *testing.T) {
 	restart(0o640, 0, 0, "--allow-user", "1")
 	want(http.StatusUnauthorized, http.MethodPut, "/v1/outbox/a")
 
+	// Nothing shows that this caller has the group, since no process of its user can be seen.
+	restart(0o640, 0, 4241)
+	want(http.StatusUnauthorized, http.MethodPut, "/v1/outbox/a")
+
 	// Each way of sharing the token lets that user in.
 	restart(0o640, 0, nobody)
 	want(http.StatusOK, http.MethodPut, "/v1/outbox/b?wait=60s")

@@ -44,11 +44,9 @@ func TestAVoidWinsOverATransferThatIsHeldUp(t *testing.T) {
 				if time.Sleep(time.Second); s.Status().Cancelling != 2 {
 					s.t.Fatalf("the status is %+v", s.Status())
 				}
-				s.log.Downgrade() // which leaves the transfers all the time that they need
 				s.log.SetDown(false)
 				s.log.Judge(nil)
 				s.commit("c", "e")
-				s.log.Upgrade()
 				s.wantVoid("b")
 				s.wantVoid("d")
 				wantRefusal(s.t, outbox.WasCancelled)(s.Put(named("b"), []byte("b")))

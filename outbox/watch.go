@@ -1,7 +1,9 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -25,18 +27,20 @@ func (s *sender) watchLog(ctx context.Context) {
 		if ctx.Err() == nil && !endsEpoch(err) {
 			s.health.noteContact(err)
 		}
-		if skipped++; founded && (skipped >= busyChecks || s.store.summary().Waiting == 0) {
+		epoch := s.store.summary().Epoch
+		restored := founded && epoch != 0 && epoch != info.Epoch
+		if skipped++; founded && !restored && (skipped >= busyChecks || s.store.summary().Waiting == 0) {
 			skipped, err = 0, s.checkIn(ctx)
 		}
-		if epoch := s.store.summary().Epoch; endsEpoch(err) || founded && epoch != 0 && epoch != info.Epoch {
+		if endsEpoch(err) || restored {
 			pause.Wake(s.newEpoch)
 		} else if founded {
-			if s.noteLevel(info); skipped == 0 && err == nil { // it has just reported
+			if skipped == 0 && err == nil { // it has just reported
 				s.withdrawFormerReports(ctx)
 			}
 			old.run(ctx, info.Epoch)
 		}
-		every := s.cfg.CheckEvery
+		every := min(s.cfg.CheckEvery, s.turnLength())
 		if err != nil || !founded { // other outboxes wait only so long for this one after a restore
 			every /= 4
 		}
@@ -58,16 +62,48 @@ func (s *sender) checkIn(ctx context.Context) error {
 // hear checks in. That needs a validator that has a leader, so one that a recovery has left behind cannot answer it.
 func (s *sender) hear(ctx context.Context) (api.CheckInResult, error) {
 	end, err := s.gateway.CheckIn(ctx)
-	if err == nil && !end.Time.IsZero() {
-		s.logTime.Store(&reading{end.Time.Time, time.Now()})
+	if err == nil {
+		s.lastHeard.Store(&hearing{end, time.Now()})
+		err = s.learnSpelling(end.Spelling, end.SpelledAt.Milliseconds())
 		s.endStart()
-		err = s.undoFastClock(end.Time.Time)
+		err = cmp.Or(err, s.undoFastClock(end.Time.Time))
 	}
 	return end, err
 }
 
+// reportLast is for the cluster's status, which keeps the last report that it has heard.
+// An outbox that has yet to follow a restore makes none, since it cannot tell what is missing.
+func (s *sender) reportLast(ctx context.Context) {
+	if info, err := s.client.Info(ctx); err == nil && cmp.Or(s.store.summary().Epoch, info.Epoch) == info.Epoch {
+		_ = s.checkIn(ctx)
+	}
+}
+
+// hearing is zero until a check-in has been answered.
+type hearing struct {
+	api.CheckInResult
+	at time.Time
+}
+
+func (s *sender) heard() *hearing { return s.lastHeard.Load() }
+
+// maxAge is no less than any log but a lab's must remember.
+func (s *sender) maxAge() time.Duration {
+	seconds := s.heard().RememberIDSeconds
+	if seconds <= 0 {
+		return cmp.Or(s.cfg.MaxAge, DefaultMaxAge)
+	}
+	remembered := max(time.Duration(min(seconds, math.MaxInt32))*time.Second, api.LeastRememberIDs)
+	return min(cmp.Or(s.cfg.MaxAge, remembered), remembered)
+}
+
 // reading is a time of day, and when it was heard by a clock that nobody can set.
 type reading struct{ shown, at time.Time }
+
+// aged waits for the log's word on its memory only if that could matter.
+func (s *sender) aged(created time.Time) bool {
+	return s.surelyOlder(created, min(s.maxAge(), api.LeastRememberIDs)) && s.surelyOlder(created, s.maxAge())
+}
 
 // surelyOlder reports that a moment lies so far back, both by this machine's clock and by a validator's.
 func (s *sender) surelyOlder(moment time.Time, age time.Duration) bool {
@@ -75,14 +111,14 @@ func (s *sender) surelyOlder(moment time.Time, age time.Duration) bool {
 		return false
 	}
 	<-s.starting.Done()
-	told := s.logTime.Load()
-	return told != nil && told.shown.Sub(moment)+time.Since(told.at) > age
+	told := s.heard()
+	return !told.at.IsZero() && told.Time.Sub(moment)+time.Since(told.at) > age
 }
 
 // stuck counts the accepted transfers that may be missing from the log, though they do not wait.
-// A notice or a doubt counts as one, since nobody can tell for how many it stands.
+// A notice, a doubt or a recovery counts as one, since nobody can tell for how many it stands.
 func (s *sender) stuck(held *summary) int64 {
-	if s.store.notice.stands() || held.DoubtFrom != 0 && held.RecoverFrom == 0 {
+	if s.store.notice.stands() || held.DoubtFrom != 0 || held.RecoverFrom != 0 || held.Epoch != 0 && held.Epoch != s.client.Epoch() {
 		return held.Lost + held.TooOld + 1
 	}
 	return held.Lost + held.TooOld

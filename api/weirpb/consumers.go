@@ -4,13 +4,13 @@ import "github.com/weirlog/weir/api"
 
 // FromClaim converts an api.Claim.
 func FromClaim(c api.Claim) *ClaimRequest {
-	return &ClaimRequest{Consumer: c.Consumer, Shard: c.Shard, Worker: c.Worker, Cursor: c.Cursor.String()}
+	return &ClaimRequest{Consumer: c.Consumer, Shard: c.Shard, Worker: c.Worker, Cursor: c.Cursor.String(), Epoch: c.Epoch}
 }
 
 // API converts x.
 func (x *ClaimRequest) API() (api.Claim, error) {
 	cursor, err := api.ParseCursor(x.GetCursor())
-	return api.Claim{Consumer: x.GetConsumer(), Shard: x.GetShard(), Worker: x.GetWorker(), Cursor: cursor}, err
+	return api.Claim{Consumer: x.GetConsumer(), Shard: x.GetShard(), Worker: x.GetWorker(), Cursor: cursor, Epoch: x.GetEpoch()}, err
 }
 
 // FromSave converts an api.Save.

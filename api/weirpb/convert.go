@@ -15,7 +15,7 @@ func FromInfo(i api.Info) *InfoResponse {
 	for _, r := range i.Recoveries {
 		x.Recoveries = append(x.Recoveries, &Recovery{
 			Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut,
-			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog,
+			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog, Lossless: r.Lossless,
 		})
 	}
 	return x
@@ -34,7 +34,7 @@ func (x *InfoResponse) API() (api.Info, error) {
 	for _, r := range x.GetRecoveries() {
 		info.Recoveries = append(info.Recoveries, api.Recovery{
 			Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough(), Cut: r.GetCut(),
-			LastTerm: r.GetLastTerm(), LastPosition: r.GetLastPosition(), InLog: r.GetInLog(),
+			LastTerm: r.GetLastTerm(), LastPosition: r.GetLastPosition(), InLog: r.GetInLog(), Lossless: r.GetLossless(),
 		})
 	}
 	return info, nil
@@ -48,7 +48,7 @@ func FromWrites(tag uint64, writes []api.Write) *WriteRequest {
 		w := &writes[i]
 		messages[i] = Write{
 			Gateway: w.Gateway, Id: w.ID[:], Payload: w.Payload,
-			Signature: w.Signature, KeyVersion: w.KeyVersion, Void: w.Void,
+			Signature: w.Signature, KeyVersion: w.KeyVersion, Void: w.Void, Bundle: FromBundle(api.BundlePlace{Bundle: w.Bundle}),
 		}
 		messages[i].SetOutbox(&w.Outbox)
 		request.Writes[i] = &messages[i]
@@ -59,7 +59,7 @@ func FromWrites(tag uint64, writes []api.Write) *WriteRequest {
 // SetOutbox gives x a report, or none. It keeps a pointer into the report.
 func (x *Write) SetOutbox(report *api.OutboxReport) {
 	x.OutboxWaiting, x.OutboxOldestMs, x.OutboxSource, x.OutboxTimeUs = nil, report.OldestMS, report.Source, report.TimeUS
-	if report.Given {
+	if x.OutboxSpelling = uint32(report.Spelling); report.Given {
 		x.OutboxWaiting = &report.Waiting
 	}
 }
@@ -87,7 +87,7 @@ func (x *Result) API() api.Result {
 	return api.Result{
 		Outcome: x.GetOutcome().API(), Position: x.GetPosition(), Duplicate: x.GetDuplicate(),
 		Reason: api.Reason(x.GetReason()), RetryAfterMS: x.GetRetryAfterMs(), Pace: x.GetPace(),
-		Scope: api.Scope(x.GetScope()), Field: x.GetField(), Message: x.GetMessage(), Void: x.GetVoid(),
+		Scope: api.Scope(x.GetScope()), Field: x.GetField(), Message: x.GetMessage(), Void: x.GetVoid(), Bundles: x.GetBundles(), Slow: x.GetSlow(),
 	}
 }
 
@@ -105,14 +105,21 @@ func FromRecord(r *api.Record) *Record {
 	return &Record{
 		Position: r.Position, Gateway: r.Gateway, Id: r.ID[:], KeyVersion: r.KeyVersion, Void: r.Void,
 		Payload: r.Payload, Signature: r.Signature, Trimmed: r.Trimmed, TimeUnixMs: r.Time.Milliseconds(), BackedUp: r.BackedUp,
+		Bundle: FromBundle(r.Bundle),
 	}
 }
 
-// API converts x. It fails if the ID is not 16 bytes.
+// API converts x. It fails if the ID is not 16 bytes, or the bundle is malformed.
 func (x *Record) API() (api.Record, error) {
 	id, err := ParseID("id", x.GetId())
 	if err != nil {
 		return api.Record{}, err
+	}
+	var place api.BundlePlace
+	if b := x.GetBundle(); b != nil {
+		if place, err = ParseBundle(uint64(b.Index), uint64(b.Count), b.Seed); err != nil {
+			return api.Record{}, err
+		}
 	}
 	payload := x.GetPayload()
 	if payload == nil && !x.GetTrimmed() { // protobuf leaves empty bytes out, and JSON would have null
@@ -121,7 +128,7 @@ func (x *Record) API() (api.Record, error) {
 	return api.Record{
 		Position: x.GetPosition(), Gateway: x.GetGateway(), ID: id, KeyVersion: x.GetKeyVersion(), Void: x.GetVoid(),
 		Payload: payload, Signature: x.GetSignature(), Trimmed: x.GetTrimmed(), Time: api.TimeOf(x.GetTimeUnixMs()),
-		BackedUp: x.BackedUp,
+		BackedUp: x.BackedUp, Bundle: place,
 	}, nil
 }
 
@@ -154,14 +161,6 @@ func (x *Filter) API() (api.Filter, *api.Error) {
 	return api.ParseFilter(func(name string) string {
 		return message.Get(message.Descriptor().Fields().ByTextName(name)).String()
 	})
-}
-
-// Answering is API for a page that was asked for with a filter.
-func (x *Page) Answering(f api.Filter) (api.Page, error) {
-	if (f.HasRange() || f.Shard.Of != 0) && x.Undated == nil {
-		return api.Page{}, api.ErrOldRanges
-	}
-	return x.API()
 }
 
 // ParseID converts the bytes of the named field, which must be 16.

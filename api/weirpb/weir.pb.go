@@ -285,8 +285,10 @@ type Recovery struct {
 	// The end of the Raft log that it kept whole, or zero.
 	LastTerm     uint64 `protobuf:"varint,55,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastPosition uint64 `protobuf:"varint,56,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	// The running cluster began it, to go on without a voter.
-	InLog         bool `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
+	// The running cluster began it, to go on without a voter or to grow.
+	InLog bool `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
+	// It was begun for a growth, and undid nothing.
+	Lossless      bool `protobuf:"varint,58,opt,name=lossless,proto3" json:"lossless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Recovery) GetInLog() bool {
 	return false
 }
 
+func (x *Recovery) GetLossless() bool {
+	if x != nil {
+		return x.Lossless
+	}
+	return false
+}
+
 // Write is one signed record on its way in.
 type Write struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -390,8 +399,12 @@ type Write struct {
 	OutboxSource uint32 `protobuf:"varint,8,opt,name=outbox_source,json=outboxSource,proto3" json:"outbox_source,omitempty"`
 	// When the outbox counted, in microseconds since 1970. It rises with each report.
 	OutboxTimeUs int64 `protobuf:"varint,9,opt,name=outbox_time_us,json=outboxTimeUs,proto3" json:"outbox_time_us,omitempty"`
+	// Unless it is zero, the sender's spelling of references, as in the HTTP API. Give it with every write.
+	OutboxSpelling uint32 `protobuf:"varint,10,opt,name=outbox_spelling,json=outboxSpelling,proto3" json:"outbox_spelling,omitempty"`
 	// Makes the write a cancellation, which has no payload and is signed under its own prefix.
-	Void          bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
+	Void bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
+	// Makes it the first write of a bundle, and the signature the bundle's. The rest follow it, and have neither.
+	Bundle        *Bundle `protobuf:"bytes,11,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,11 +502,89 @@ func (x *Write) GetOutboxTimeUs() int64 {
 	return 0
 }
 
+func (x *Write) GetOutboxSpelling() uint32 {
+	if x != nil {
+		return x.OutboxSpelling
+	}
+	return 0
+}
+
 func (x *Write) GetVoid() bool {
 	if x != nil {
 		return x.Void
 	}
 	return false
+}
+
+func (x *Write) GetBundle() *Bundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+// Bundle is consecutive writes of one gateway and key version, with distinct IDs and one signature.
+// They commit at consecutive positions, or not at all. docs/bundles.md says how to sign and check one.
+type Bundle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// 16 random bytes.
+	Seed []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// In a Record, its place in the bundle, counted from zero. In a Write it must be zero.
+	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bundle) Reset() {
+	*x = Bundle{}
+	mi := &file_weir_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bundle) ProtoMessage() {}
+
+func (x *Bundle) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
+func (*Bundle) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Bundle) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Bundle) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Bundle) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type WriteRequest struct {
@@ -509,7 +600,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_weir_proto_msgTypes[4]
+	mi := &file_weir_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +612,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[4]
+	mi := &file_weir_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +625,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{4}
+	return file_weir_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteRequest) GetTag() uint64 {
@@ -576,7 +667,7 @@ type OrderedWriteRequest struct {
 
 func (x *OrderedWriteRequest) Reset() {
 	*x = OrderedWriteRequest{}
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +679,7 @@ func (x *OrderedWriteRequest) String() string {
 func (*OrderedWriteRequest) ProtoMessage() {}
 
 func (x *OrderedWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +692,7 @@ func (x *OrderedWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedWriteRequest.ProtoReflect.Descriptor instead.
 func (*OrderedWriteRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{5}
+	return file_weir_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OrderedWriteRequest) GetTag() uint64 {
@@ -651,7 +742,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +754,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +767,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{6}
+	return file_weir_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteResponse) GetTag() uint64 {
@@ -723,7 +814,7 @@ type StreamedWriteRequest struct {
 
 func (x *StreamedWriteRequest) Reset() {
 	*x = StreamedWriteRequest{}
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +826,7 @@ func (x *StreamedWriteRequest) String() string {
 func (*StreamedWriteRequest) ProtoMessage() {}
 
 func (x *StreamedWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +839,7 @@ func (x *StreamedWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWriteRequest.ProtoReflect.Descriptor instead.
 func (*StreamedWriteRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{7}
+	return file_weir_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamedWriteRequest) GetTag() uint64 {
@@ -828,7 +919,7 @@ type WritePart struct {
 
 func (x *WritePart) Reset() {
 	*x = WritePart{}
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +931,7 @@ func (x *WritePart) String() string {
 func (*WritePart) ProtoMessage() {}
 
 func (x *WritePart) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +944,7 @@ func (x *WritePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePart.ProtoReflect.Descriptor instead.
 func (*WritePart) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{8}
+	return file_weir_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WritePart) GetTag() uint64 {
@@ -898,7 +989,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1001,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1014,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{9}
+	return file_weir_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetFirst() uint32 {
@@ -967,14 +1058,18 @@ type Result struct {
 	// hints speak of the whole cluster.
 	Scope string `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
 	// With a conflict: the write that holds the ID is a void.
-	Void          bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
+	Void bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
+	// With a commit: the gateway is allowed bundles.
+	Bundles bool `protobuf:"varint,9,opt,name=bundles,proto3" json:"bundles,omitempty"`
+	// With a commit: the other validators of this one's region are answering sooner.
+	Slow          bool `protobuf:"varint,10,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1081,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1094,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{10}
+	return file_weir_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -1072,6 +1167,20 @@ func (x *Result) GetVoid() bool {
 	return false
 }
 
+func (x *Result) GetBundles() bool {
+	if x != nil {
+		return x.Bundles
+	}
+	return false
+}
+
+func (x *Result) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the oldest record held.
@@ -1091,7 +1200,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1212,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1225,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{11}
+	return file_weir_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -1167,7 +1276,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1288,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1301,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{12}
+	return file_weir_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRequest) GetGateway() string {
@@ -1239,7 +1348,7 @@ type OwnLookupRequest struct {
 
 func (x *OwnLookupRequest) Reset() {
 	*x = OwnLookupRequest{}
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1360,7 @@ func (x *OwnLookupRequest) String() string {
 func (*OwnLookupRequest) ProtoMessage() {}
 
 func (x *OwnLookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1373,7 @@ func (x *OwnLookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnLookupRequest.ProtoReflect.Descriptor instead.
 func (*OwnLookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{13}
+	return file_weir_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OwnLookupRequest) GetGateway() string {
@@ -1319,14 +1428,18 @@ type CheckInRequest struct {
 	// What a restore has undone, and the outbox has yet to send again. 1 is voids, and 2 payments too.
 	Resending uint32 `protobuf:"varint,9,opt,name=resending,proto3" json:"resending,omitempty"`
 	// How long that stands with no further check-in, up to two minutes.
-	ResendingMs   uint32 `protobuf:"varint,10,opt,name=resending_ms,json=resendingMs,proto3" json:"resending_ms,omitempty"`
+	ResendingMs uint32 `protobuf:"varint,10,opt,name=resending_ms,json=resendingMs,proto3" json:"resending_ms,omitempty"`
+	// Up to 4,096 IDs of 16 bytes each. Those that are overdue lose their chance, and each gets a fate.
+	Expire [][]byte `protobuf:"bytes,11,rep,name=expire,proto3" json:"expire,omitempty"`
+	// The position that the next payment to be sent again had before the restore. It is not signed.
+	ResendingFrom uint64 `protobuf:"varint,12,opt,name=resending_from,json=resendingFrom,proto3" json:"resending_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckInRequest) Reset() {
 	*x = CheckInRequest{}
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1451,7 @@ func (x *CheckInRequest) String() string {
 func (*CheckInRequest) ProtoMessage() {}
 
 func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1464,7 @@ func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
 func (*CheckInRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{14}
+	return file_weir_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckInRequest) GetGateway() string {
@@ -1424,6 +1537,20 @@ func (x *CheckInRequest) GetResendingMs() uint32 {
 	return 0
 }
 
+func (x *CheckInRequest) GetExpire() [][]byte {
+	if x != nil {
+		return x.Expire
+	}
+	return nil
+}
+
+func (x *CheckInRequest) GetResendingFrom() uint64 {
+	if x != nil {
+		return x.ResendingFrom
+	}
+	return 0
+}
+
 type CheckInResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The validators' time of day.
@@ -1436,13 +1563,33 @@ type CheckInResponse struct {
 	Stopped bool `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The highest resending of the gateway's other outboxes.
 	OthersResending uint32 `protobuf:"varint,5,opt,name=others_resending,json=othersResending,proto3" json:"others_resending,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What this outbox may send since a restore, as in the HTTP API.
+	Turn uint32 `protobuf:"varint,6,opt,name=turn,proto3" json:"turn,omitempty"`
+	// An outbox asks for the epoch at least so often.
+	TurnMs uint32 `protobuf:"varint,7,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
+	// How long an ID is remembered after its record is trimmed, or -1 for ever.
+	RememberIdSeconds int64 `protobuf:"varint,8,opt,name=remember_id_seconds,json=rememberIdSeconds,proto3" json:"remember_id_seconds,omitempty"`
+	// The gateway's declared spelling, as in outbox_spelling, or zero.
+	Spelling uint32 `protobuf:"varint,9,opt,name=spelling,proto3" json:"spelling,omitempty"`
+	// The gateway is allowed bundles.
+	Bundles bool `protobuf:"varint,14,opt,name=bundles,proto3" json:"bundles,omitempty"`
+	// The gateway's deadline, or zero. A UUIDv7 that is dated before the time is overdue.
+	DeadlineMs          uint32 `protobuf:"varint,10,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	OverdueBeforeUnixMs int64  `protobuf:"varint,11,opt,name=overdue_before_unix_ms,json=overdueBeforeUnixMs,proto3" json:"overdue_before_unix_ms,omitempty"`
+	// One for each ID in expire, as in the HTTP API, and the epoch in which they hold.
+	Fates   []string `protobuf:"bytes,12,rep,name=fates,proto3" json:"fates,omitempty"`
+	FatesIn uint64   `protobuf:"varint,13,opt,name=fates_in,json=fatesIn,proto3" json:"fates_in,omitempty"`
+	// A payment that another outbox may have made is sent again only if its former position is lower.
+	ResendBelow uint64 `protobuf:"varint,15,opt,name=resend_below,json=resendBelow,proto3" json:"resend_below,omitempty"`
+	// When the spelling was declared. A name that was created before then may have been paid in another.
+	SpelledUnixMs int64 `protobuf:"varint,16,opt,name=spelled_unix_ms,json=spelledUnixMs,proto3" json:"spelled_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckInResponse) Reset() {
 	*x = CheckInResponse{}
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1601,7 @@ func (x *CheckInResponse) String() string {
 func (*CheckInResponse) ProtoMessage() {}
 
 func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1614,7 @@ func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
 func (*CheckInResponse) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{15}
+	return file_weir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckInResponse) GetTimeUnixMs() int64 {
@@ -1505,6 +1652,83 @@ func (x *CheckInResponse) GetOthersResending() uint32 {
 	return 0
 }
 
+func (x *CheckInResponse) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetTurnMs() uint32 {
+	if x != nil {
+		return x.TurnMs
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetRememberIdSeconds() int64 {
+	if x != nil {
+		return x.RememberIdSeconds
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetSpelling() uint32 {
+	if x != nil {
+		return x.Spelling
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetBundles() bool {
+	if x != nil {
+		return x.Bundles
+	}
+	return false
+}
+
+func (x *CheckInResponse) GetDeadlineMs() uint32 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetOverdueBeforeUnixMs() int64 {
+	if x != nil {
+		return x.OverdueBeforeUnixMs
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetFates() []string {
+	if x != nil {
+		return x.Fates
+	}
+	return nil
+}
+
+func (x *CheckInResponse) GetFatesIn() uint64 {
+	if x != nil {
+		return x.FatesIn
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetResendBelow() uint64 {
+	if x != nil {
+		return x.ResendBelow
+	}
+	return 0
+}
+
+func (x *CheckInResponse) GetSpelledUnixMs() int64 {
+	if x != nil {
+		return x.SpelledUnixMs
+	}
+	return 0
+}
+
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the oldest record held.
@@ -1520,7 +1744,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1756,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1769,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{16}
+	return file_weir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -1597,7 +1821,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1833,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1846,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{17}
+	return file_weir_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Filter) GetSince() string {
@@ -1681,14 +1905,16 @@ type ClaimRequest struct {
 	// A claim under the holder's own name fences it at once.
 	Worker string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The worker's own, if it stores one. It replaces the saved one, and ends a stop.
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// With no cursor, the epoch that the worker has been readied for. Zero means 1, the first.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1926,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1939,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{18}
+	return file_weir_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimRequest) GetConsumer() string {
@@ -1744,6 +1970,13 @@ func (x *ClaimRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ClaimRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type SaveRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
@@ -1759,7 +1992,7 @@ type SaveRequest struct {
 
 func (x *SaveRequest) Reset() {
 	*x = SaveRequest{}
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +2004,7 @@ func (x *SaveRequest) String() string {
 func (*SaveRequest) ProtoMessage() {}
 
 func (x *SaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +2017,7 @@ func (x *SaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveRequest.ProtoReflect.Descriptor instead.
 func (*SaveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{19}
+	return file_weir_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SaveRequest) GetConsumer() string {
@@ -1846,7 +2079,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2091,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2104,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{20}
+	return file_weir_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lease) GetConsumer() string {
@@ -1933,7 +2166,7 @@ type FilteredReadRequest struct {
 
 func (x *FilteredReadRequest) Reset() {
 	*x = FilteredReadRequest{}
-	mi := &file_weir_proto_msgTypes[21]
+	mi := &file_weir_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2178,7 @@ func (x *FilteredReadRequest) String() string {
 func (*FilteredReadRequest) ProtoMessage() {}
 
 func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[21]
+	mi := &file_weir_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2191,7 @@ func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredReadRequest.ProtoReflect.Descriptor instead.
 func (*FilteredReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{21}
+	return file_weir_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FilteredReadRequest) GetFrom() uint64 {
@@ -2013,21 +2246,24 @@ type FilteredTailRequest struct {
 	Cursor string `protobuf:"bytes,55,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// That of from and min_position. Zero means 1, the first.
 	Epoch uint64 `protobuf:"varint,56,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// With no filter, lets pages hold stored batches of up to this level, which is 4 at most.
+	// With no filter, lets pages hold stored batches of up to this level, which is 6 at most.
 	PackedLevel uint32 `protobuf:"varint,105,opt,name=packed_level,json=packedLevel,proto3" json:"packed_level,omitempty"`
 	// With packed_level, lets the validator leave out batches that belong to the other stripes, which are
 	// numbered from 0. Merge all stripes by position, from validators of one epoch, and drop the repeats.
 	Stripe  uint32 `protobuf:"varint,106,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	Stripes uint32 `protobuf:"varint,107,opt,name=stripes,proto3" json:"stripes,omitempty"`
 	// With packed_level, lets a batch come as its IDs alone.
-	IdsOnly       bool `protobuf:"varint,108,opt,name=ids_only,json=idsOnly,proto3" json:"ids_only,omitempty"`
+	IdsOnly bool `protobuf:"varint,108,opt,name=ids_only,json=idsOnly,proto3" json:"ids_only,omitempty"`
+	// With packed_level, lets a tail of a gateway or a shard get stored batches too, at up to twice its records' bytes.
+	// A run of records that the filter does not pick then has an empty name, and must be left out.
+	PackedPicks   bool `protobuf:"varint,109,opt,name=packed_picks,json=packedPicks,proto3" json:"packed_picks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FilteredTailRequest) Reset() {
 	*x = FilteredTailRequest{}
-	mi := &file_weir_proto_msgTypes[22]
+	mi := &file_weir_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2275,7 @@ func (x *FilteredTailRequest) String() string {
 func (*FilteredTailRequest) ProtoMessage() {}
 
 func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[22]
+	mi := &file_weir_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2288,7 @@ func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredTailRequest.ProtoReflect.Descriptor instead.
 func (*FilteredTailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{22}
+	return file_weir_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FilteredTailRequest) GetFrom() uint64 {
@@ -2118,6 +2354,13 @@ func (x *FilteredTailRequest) GetIdsOnly() bool {
 	return false
 }
 
+func (x *FilteredTailRequest) GetPackedPicks() bool {
+	if x != nil {
+		return x.PackedPicks
+	}
+	return false
+}
+
 // Record is a committed write.
 type Record struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2135,14 +2378,16 @@ type Record struct {
 	// retention waits for no backup.
 	BackedUp *uint64 `protobuf:"varint,9,opt,name=backed_up,json=backedUp,proto3,oneof" json:"backed_up,omitempty"`
 	// Marks a cancellation, which has no payload and moves no money.
-	Void          bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
+	Void bool `protobuf:"varint,40,opt,name=void,proto3" json:"void,omitempty"`
+	// Present if the record is in one. The signature is then the bundle's.
+	Bundle        *Bundle `protobuf:"bytes,11,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[23]
+	mi := &file_weir_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2399,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[23]
+	mi := &file_weir_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2412,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{23}
+	return file_weir_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -2240,6 +2485,13 @@ func (x *Record) GetVoid() bool {
 	return false
 }
 
+func (x *Record) GetBundle() *Bundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 // Page is a stretch of the log.
 type Page struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2264,7 +2516,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[24]
+	mi := &file_weir_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2528,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[24]
+	mi := &file_weir_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2541,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{24}
+	return file_weir_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -2366,7 +2618,7 @@ type PackedBatch struct {
 
 func (x *PackedBatch) Reset() {
 	*x = PackedBatch{}
-	mi := &file_weir_proto_msgTypes[25]
+	mi := &file_weir_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2630,7 @@ func (x *PackedBatch) String() string {
 func (*PackedBatch) ProtoMessage() {}
 
 func (x *PackedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[25]
+	mi := &file_weir_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2643,7 @@ func (x *PackedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedBatch.ProtoReflect.Descriptor instead.
 func (*PackedBatch) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{25}
+	return file_weir_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PackedBatch) GetEntry() []byte {
@@ -2440,7 +2692,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[26]
+	mi := &file_weir_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2704,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[26]
+	mi := &file_weir_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2717,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{26}
+	return file_weir_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Error) GetReason() string {
@@ -2541,7 +2793,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x11epoch_unconfirmed\x187 \x01(\bR\x10epochUnconfirmed\x12\x17\n" +
 	"\x06behind\x18\x82\x01 \x01(\bR\x06behind\x12\x14\n" +
 	"\x05leads\x18i \x01(\bR\x05leads\x12\x1c\n" +
-	"\tconfirmed\x18\a \x01(\bR\tconfirmed\"\xcd\x01\n" +
+	"\tconfirmed\x18\a \x01(\bR\tconfirmed\"\xe9\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2550,7 +2802,8 @@ const file_weir_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x1b\n" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
-	"\x06in_log\x189 \x01(\bR\x05inLog\"\xd2\x02\n" +
+	"\x06in_log\x189 \x01(\bR\x05inLog\x12\x1a\n" +
+	"\blossless\x18: \x01(\bR\blossless\"\xa4\x03\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
@@ -2561,9 +2814,16 @@ const file_weir_proto_rawDesc = "" +
 	"\x0eoutbox_waiting\x18\x06 \x01(\rH\x00R\routboxWaiting\x88\x01\x01\x12(\n" +
 	"\x10outbox_oldest_ms\x18\a \x01(\rR\x0eoutboxOldestMs\x12#\n" +
 	"\routbox_source\x18\b \x01(\rR\foutboxSource\x12$\n" +
-	"\x0eoutbox_time_us\x18\t \x01(\x03R\foutboxTimeUs\x12\x12\n" +
-	"\x04void\x18( \x01(\bR\x04voidB\x11\n" +
-	"\x0f_outbox_waiting\"^\n" +
+	"\x0eoutbox_time_us\x18\t \x01(\x03R\foutboxTimeUs\x12'\n" +
+	"\x0foutbox_spelling\x18\n" +
+	" \x01(\rR\x0eoutboxSpelling\x12\x12\n" +
+	"\x04void\x18( \x01(\bR\x04void\x12'\n" +
+	"\x06bundle\x18\v \x01(\v2\x0f.weir.v1.BundleR\x06bundleB\x11\n" +
+	"\x0f_outbox_waiting\"H\n" +
+	"\x06Bundle\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"^\n" +
 	"\fWriteRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12&\n" +
 	"\x06writes\x18\x02 \x03(\v2\x0e.weir.v1.WriteR\x06writes\x12\x14\n" +
@@ -2597,7 +2857,7 @@ const file_weir_proto_rawDesc = "" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12'\n" +
-	"\x06result\x18\x03 \x01(\v2\x0f.weir.v1.ResultR\x06result\"\x9a\x02\n" +
+	"\x06result\x18\x03 \x01(\v2\x0f.weir.v1.ResultR\x06result\"\xc8\x02\n" +
 	"\x06Result\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.weir.v1.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
@@ -2608,7 +2868,10 @@ const file_weir_proto_rawDesc = "" +
 	"\x05field\x18\a \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\b \x01(\tR\amessage\x12\x14\n" +
 	"\x05scope\x18\x0f \x01(\tR\x05scope\x12\x12\n" +
-	"\x04void\x18( \x01(\bR\x04void\"\x88\x01\n" +
+	"\x04void\x18( \x01(\bR\x04void\x12\x18\n" +
+	"\abundles\x18\t \x01(\bR\abundles\x12\x12\n" +
+	"\x04slow\x18\n" +
+	" \x01(\bR\x04slow\"\x88\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
@@ -2627,7 +2890,7 @@ const file_weir_proto_rawDesc = "" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x1d\n" +
 	"\n" +
-	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xa8\x02\n" +
+	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xe7\x02\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\rR\awaiting\x12\x1b\n" +
@@ -2640,14 +2903,29 @@ const file_weir_proto_rawDesc = "" +
 	"\x05moved\x18\b \x01(\bR\x05moved\x12\x1c\n" +
 	"\tresending\x18\t \x01(\rR\tresending\x12!\n" +
 	"\fresending_ms\x18\n" +
-	" \x01(\rR\vresendingMs\"\xa9\x01\n" +
+	" \x01(\rR\vresendingMs\x12\x16\n" +
+	"\x06expire\x18\v \x03(\fR\x06expire\x12%\n" +
+	"\x0eresending_from\x18\f \x01(\x04R\rresendingFrom\"\x8e\x04\n" +
 	"\x0fCheckInResponse\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1b\n" +
 	"\tlatest_us\x18\x03 \x01(\x03R\blatestUs\x12\x18\n" +
 	"\astopped\x18\x04 \x01(\bR\astopped\x12)\n" +
-	"\x10others_resending\x18\x05 \x01(\rR\x0fothersResending\"r\n" +
+	"\x10others_resending\x18\x05 \x01(\rR\x0fothersResending\x12\x12\n" +
+	"\x04turn\x18\x06 \x01(\rR\x04turn\x12\x17\n" +
+	"\aturn_ms\x18\a \x01(\rR\x06turnMs\x12.\n" +
+	"\x13remember_id_seconds\x18\b \x01(\x03R\x11rememberIdSeconds\x12\x1a\n" +
+	"\bspelling\x18\t \x01(\rR\bspelling\x12\x18\n" +
+	"\abundles\x18\x0e \x01(\bR\abundles\x12\x1f\n" +
+	"\vdeadline_ms\x18\n" +
+	" \x01(\rR\n" +
+	"deadlineMs\x123\n" +
+	"\x16overdue_before_unix_ms\x18\v \x01(\x03R\x13overdueBeforeUnixMs\x12\x14\n" +
+	"\x05fates\x18\f \x03(\tR\x05fates\x12\x19\n" +
+	"\bfates_in\x18\r \x01(\x04R\afatesIn\x12!\n" +
+	"\fresend_below\x18\x0f \x01(\x04R\vresendBelow\x12&\n" +
+	"\x0fspelled_unix_ms\x18\x10 \x01(\x03R\rspelledUnixMs\"r\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12\x16\n" +
@@ -2660,12 +2938,13 @@ const file_weir_proto_rawDesc = "" +
 	"\rcreated_since\x18\x04 \x01(\tR\fcreatedSince\x12#\n" +
 	"\rcreated_until\x18\x05 \x01(\tR\fcreatedUntil\x12\x18\n" +
 	"\aundated\x18\x06 \x01(\tR\aundated\x12\x15\n" +
-	"\x05shard\x18\x8c\x01 \x01(\tR\x05shard\"p\n" +
+	"\x05shard\x18\x8c\x01 \x01(\tR\x05shard\"\x86\x01\n" +
 	"\fClaimRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x9d\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x9d\x01\n" +
 	"\vSaveRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2686,7 +2965,7 @@ const file_weir_proto_rawDesc = "" +
 	"\fmin_position\x18\x03 \x01(\x04R\vminPosition\x12'\n" +
 	"\x06filter\x18\x04 \x01(\v2\x0f.weir.v1.FilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x187 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05epoch\x188 \x01(\x04R\x05epoch\"\x93\x02\n" +
+	"\x05epoch\x188 \x01(\x04R\x05epoch\"\xb6\x02\n" +
 	"\x13FilteredTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12!\n" +
 	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\x12'\n" +
@@ -2696,7 +2975,8 @@ const file_weir_proto_rawDesc = "" +
 	"\fpacked_level\x18i \x01(\rR\vpackedLevel\x12\x16\n" +
 	"\x06stripe\x18j \x01(\rR\x06stripe\x12\x18\n" +
 	"\astripes\x18k \x01(\rR\astripes\x12\x19\n" +
-	"\bids_only\x18l \x01(\bR\aidsOnly\"\xa7\x02\n" +
+	"\bids_only\x18l \x01(\bR\aidsOnly\x12!\n" +
+	"\fpacked_picks\x18m \x01(\bR\vpackedPicks\"\xd0\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12\x0e\n" +
@@ -2709,7 +2989,8 @@ const file_weir_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\b \x01(\x03R\n" +
 	"timeUnixMs\x12 \n" +
 	"\tbacked_up\x18\t \x01(\x04H\x00R\bbackedUp\x88\x01\x01\x12\x12\n" +
-	"\x04void\x18( \x01(\bR\x04voidB\f\n" +
+	"\x04void\x18( \x01(\bR\x04void\x12'\n" +
+	"\x06bundle\x18\v \x01(\v2\x0f.weir.v1.BundleR\x06bundleB\f\n" +
 	"\n" +
 	"_backed_up\"\x8f\x02\n" +
 	"\x04Page\x12)\n" +
@@ -2772,83 +3053,86 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_weir_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: weir.v1.Outcome
 	(*InfoRequest)(nil),          // 1: weir.v1.InfoRequest
 	(*InfoResponse)(nil),         // 2: weir.v1.InfoResponse
 	(*Recovery)(nil),             // 3: weir.v1.Recovery
 	(*Write)(nil),                // 4: weir.v1.Write
-	(*WriteRequest)(nil),         // 5: weir.v1.WriteRequest
-	(*OrderedWriteRequest)(nil),  // 6: weir.v1.OrderedWriteRequest
-	(*WriteResponse)(nil),        // 7: weir.v1.WriteResponse
-	(*StreamedWriteRequest)(nil), // 8: weir.v1.StreamedWriteRequest
-	(*WritePart)(nil),            // 9: weir.v1.WritePart
-	(*Run)(nil),                  // 10: weir.v1.Run
-	(*Result)(nil),               // 11: weir.v1.Result
-	(*ReadRequest)(nil),          // 12: weir.v1.ReadRequest
-	(*LookupRequest)(nil),        // 13: weir.v1.LookupRequest
-	(*OwnLookupRequest)(nil),     // 14: weir.v1.OwnLookupRequest
-	(*CheckInRequest)(nil),       // 15: weir.v1.CheckInRequest
-	(*CheckInResponse)(nil),      // 16: weir.v1.CheckInResponse
-	(*TailRequest)(nil),          // 17: weir.v1.TailRequest
-	(*Filter)(nil),               // 18: weir.v1.Filter
-	(*ClaimRequest)(nil),         // 19: weir.v1.ClaimRequest
-	(*SaveRequest)(nil),          // 20: weir.v1.SaveRequest
-	(*Lease)(nil),                // 21: weir.v1.Lease
-	(*FilteredReadRequest)(nil),  // 22: weir.v1.FilteredReadRequest
-	(*FilteredTailRequest)(nil),  // 23: weir.v1.FilteredTailRequest
-	(*Record)(nil),               // 24: weir.v1.Record
-	(*Page)(nil),                 // 25: weir.v1.Page
-	(*PackedBatch)(nil),          // 26: weir.v1.PackedBatch
-	(*Error)(nil),                // 27: weir.v1.Error
+	(*Bundle)(nil),               // 5: weir.v1.Bundle
+	(*WriteRequest)(nil),         // 6: weir.v1.WriteRequest
+	(*OrderedWriteRequest)(nil),  // 7: weir.v1.OrderedWriteRequest
+	(*WriteResponse)(nil),        // 8: weir.v1.WriteResponse
+	(*StreamedWriteRequest)(nil), // 9: weir.v1.StreamedWriteRequest
+	(*WritePart)(nil),            // 10: weir.v1.WritePart
+	(*Run)(nil),                  // 11: weir.v1.Run
+	(*Result)(nil),               // 12: weir.v1.Result
+	(*ReadRequest)(nil),          // 13: weir.v1.ReadRequest
+	(*LookupRequest)(nil),        // 14: weir.v1.LookupRequest
+	(*OwnLookupRequest)(nil),     // 15: weir.v1.OwnLookupRequest
+	(*CheckInRequest)(nil),       // 16: weir.v1.CheckInRequest
+	(*CheckInResponse)(nil),      // 17: weir.v1.CheckInResponse
+	(*TailRequest)(nil),          // 18: weir.v1.TailRequest
+	(*Filter)(nil),               // 19: weir.v1.Filter
+	(*ClaimRequest)(nil),         // 20: weir.v1.ClaimRequest
+	(*SaveRequest)(nil),          // 21: weir.v1.SaveRequest
+	(*Lease)(nil),                // 22: weir.v1.Lease
+	(*FilteredReadRequest)(nil),  // 23: weir.v1.FilteredReadRequest
+	(*FilteredTailRequest)(nil),  // 24: weir.v1.FilteredTailRequest
+	(*Record)(nil),               // 25: weir.v1.Record
+	(*Page)(nil),                 // 26: weir.v1.Page
+	(*PackedBatch)(nil),          // 27: weir.v1.PackedBatch
+	(*Error)(nil),                // 28: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
 	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
-	4,  // 1: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
-	4,  // 2: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
-	11, // 3: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
-	4,  // 4: weir.v1.StreamedWriteRequest.writes:type_name -> weir.v1.Write
-	10, // 5: weir.v1.WritePart.runs:type_name -> weir.v1.Run
-	11, // 6: weir.v1.Run.result:type_name -> weir.v1.Result
-	0,  // 7: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
-	18, // 8: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
-	18, // 9: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
-	24, // 10: weir.v1.Page.records:type_name -> weir.v1.Record
-	26, // 11: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
-	1,  // 12: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
-	5,  // 13: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
-	5,  // 14: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
-	8,  // 15: weir.v1.Weir.WriteInParts:input_type -> weir.v1.StreamedWriteRequest
-	6,  // 16: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
-	12, // 17: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
-	13, // 18: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
-	14, // 19: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
-	15, // 20: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
-	17, // 21: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	22, // 22: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
-	23, // 23: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
-	19, // 24: weir.v1.Weir.Claim:input_type -> weir.v1.ClaimRequest
-	20, // 25: weir.v1.Weir.Save:input_type -> weir.v1.SaveRequest
-	2,  // 26: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	7,  // 27: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	7,  // 28: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	9,  // 29: weir.v1.Weir.WriteInParts:output_type -> weir.v1.WritePart
-	7,  // 30: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
-	25, // 31: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	24, // 32: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	24, // 33: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
-	16, // 34: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
-	25, // 35: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	25, // 36: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
-	25, // 37: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
-	21, // 38: weir.v1.Weir.Claim:output_type -> weir.v1.Lease
-	21, // 39: weir.v1.Weir.Save:output_type -> weir.v1.Lease
-	26, // [26:40] is the sub-list for method output_type
-	12, // [12:26] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 1: weir.v1.Write.bundle:type_name -> weir.v1.Bundle
+	4,  // 2: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
+	4,  // 3: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
+	12, // 4: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
+	4,  // 5: weir.v1.StreamedWriteRequest.writes:type_name -> weir.v1.Write
+	11, // 6: weir.v1.WritePart.runs:type_name -> weir.v1.Run
+	12, // 7: weir.v1.Run.result:type_name -> weir.v1.Result
+	0,  // 8: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
+	19, // 9: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
+	19, // 10: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
+	5,  // 11: weir.v1.Record.bundle:type_name -> weir.v1.Bundle
+	25, // 12: weir.v1.Page.records:type_name -> weir.v1.Record
+	27, // 13: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
+	1,  // 14: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
+	6,  // 15: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
+	6,  // 16: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
+	9,  // 17: weir.v1.Weir.WriteInParts:input_type -> weir.v1.StreamedWriteRequest
+	7,  // 18: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
+	13, // 19: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
+	14, // 20: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
+	15, // 21: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
+	16, // 22: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
+	18, // 23: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	23, // 24: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
+	24, // 25: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
+	20, // 26: weir.v1.Weir.Claim:input_type -> weir.v1.ClaimRequest
+	21, // 27: weir.v1.Weir.Save:input_type -> weir.v1.SaveRequest
+	2,  // 28: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	8,  // 29: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	8,  // 30: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	10, // 31: weir.v1.Weir.WriteInParts:output_type -> weir.v1.WritePart
+	8,  // 32: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	26, // 33: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	25, // 34: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	25, // 35: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	17, // 36: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
+	26, // 37: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	26, // 38: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
+	26, // 39: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
+	22, // 40: weir.v1.Weir.Claim:output_type -> weir.v1.Lease
+	22, // 41: weir.v1.Weir.Save:output_type -> weir.v1.Lease
+	28, // [28:42] is the sub-list for method output_type
+	14, // [14:28] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_weir_proto_init() }
@@ -2857,15 +3141,15 @@ func file_weir_proto_init() {
 		return
 	}
 	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
-	file_weir_proto_msgTypes[23].OneofWrappers = []any{}
 	file_weir_proto_msgTypes[24].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

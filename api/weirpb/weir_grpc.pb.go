@@ -43,16 +43,18 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Read, Lookup, Tail and their filtered forms need the metadata "authorization: Bearer TOKEN".
+// All but Lookup also take a gateway's pass there, and then give only its records.
 // A call that the validator fails carries an Error in its status details.
 type WeirClient interface {
 	// Info returns what a client must know before it can sign.
 	Info(ctx context.Context, in *InfoRequest, opts ...grpc.CallOption) (*InfoResponse, error)
-	// Write submits many writes. Each has its own outcome; they are not atomic.
+	// Write submits many writes. Each has its own outcome, and only those of one Bundle are atomic.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// WriteStream answers each request once, in any order. The stream is not a
 	// queue: what the cluster cannot take now is refused at once, and a client
 	// that does not read its answers is cut off. When a stream breaks, the
-	// outcome of every unanswered write is unknown.
+	// outcome of every unanswered write is unknown. Only a graceful stop ends it
+	// with the reason no_leader, and those writes are then refused.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteRequest, WriteResponse], error)
 	// WriteInParts is WriteStream, but the refusals of a request do not wait for its
 	// commits, and a request may be ordered. It is the fastest way to write.
@@ -259,16 +261,18 @@ func (c *weirClient) Save(ctx context.Context, in *SaveRequest, opts ...grpc.Cal
 // for forward compatibility.
 //
 // Read, Lookup, Tail and their filtered forms need the metadata "authorization: Bearer TOKEN".
+// All but Lookup also take a gateway's pass there, and then give only its records.
 // A call that the validator fails carries an Error in its status details.
 type WeirServer interface {
 	// Info returns what a client must know before it can sign.
 	Info(context.Context, *InfoRequest) (*InfoResponse, error)
-	// Write submits many writes. Each has its own outcome; they are not atomic.
+	// Write submits many writes. Each has its own outcome, and only those of one Bundle are atomic.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
 	// WriteStream answers each request once, in any order. The stream is not a
 	// queue: what the cluster cannot take now is refused at once, and a client
 	// that does not read its answers is cut off. When a stream breaks, the
-	// outcome of every unanswered write is unknown.
+	// outcome of every unanswered write is unknown. Only a graceful stop ends it
+	// with the reason no_leader, and those writes are then refused.
 	WriteStream(grpc.BidiStreamingServer[WriteRequest, WriteResponse]) error
 	// WriteInParts is WriteStream, but the refusals of a request do not wait for its
 	// commits, and a request may be ordered. It is the fastest way to write.

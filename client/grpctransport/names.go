@@ -24,8 +24,9 @@ func (t *transport) Host() string {
 }
 
 func (t *transport) At(address netip.Addr, _ int) (client.Transport, error) {
-	return newTransport("passthrough:///"+t.conn.Target(), t.security, t.token,
-		grpc.WithContextDialer(func(ctx context.Context, hostPort string) (net.Conn, error) {
-			return endpoint.DialAt(ctx, address, hostPort)
-		}))
+	pinned := grpc.WithContextDialer(func(ctx context.Context, hostPort string) (net.Conn, error) {
+		return endpoint.DialAt(ctx, address, hostPort)
+	})
+	// A dialer of the caller's comes later, and so wins.
+	return newTransport("passthrough:///"+t.conn.Target(), t.security, t.token, append([]grpc.DialOption{pinned}, t.options...)...)
 }

@@ -2,15 +2,11 @@ package grpctransport
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
@@ -19,13 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/network/writepb"
 )
 
-// oldReleaseLasts is how long a validator is taken to lack the stream, as release 0.4.0 does.
-const oldReleaseLasts = time.Minute
-
-var (
-	rawCodec      = grpc.ForceCodecV2(writepb.RawCodec{})
-	errOldRelease = errors.New("the validator does not answer in parts")
-)
+var rawCodec = grpc.ForceCodecV2(writepb.RawCodec{})
 
 func (t *transport) Write(ctx context.Context, writes []api.Write) ([]api.Result, uint64, error) {
 	epoch, _ := strconv.ParseUint(client.EpochOf(ctx), 10, 64) // zero for none
@@ -41,20 +31,7 @@ func (t *transport) write(ctx context.Context, head writepb.Head, writes []api.W
 		return nil, 0, err
 	}
 	defer t.uploading()()
-	results, epoch, err := t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, head, writes)
-	if !errors.Is(err, errOldRelease) {
-		return results, epoch, err
-	}
-	method, message, answer := weirpb.Weir_Write_FullMethodName, []byte(nil), writepb.Answer{}
-	if head.Ordered {
-		method = weirpb.Weir_WriteOrdered_FullMethodName
-	}
-	if err := t.conn.Invoke(naming(ctx, client.LogOf(ctx)), method, encode(head, writes), &message, rawCodec); err != nil {
-		return nil, 0, weirpb.APIError(err)
-	}
-	results = make([]api.Result, len(writes))
-	err = errors.Join(answer.Parse(message), answer.Fill(results))
-	return results, answer.Epoch, err
+	return t.writes.get(t.weir, client.LogOf(ctx)).exchange(ctx, head, writes)
 }
 
 func encode(head writepb.Head, writes []api.Write) *[]byte {
@@ -72,21 +49,17 @@ func encode(head writepb.Head, writes []api.Write) *[]byte {
 
 // streamHolder keeps one write stream open, and replaces it once it breaks.
 type streamHolder struct {
-	mu       sync.Mutex
-	current  *stream
-	openedAt time.Time
+	mu      sync.Mutex
+	current *stream
 }
 
 // get takes the log to name, which is the same for all of a client's writes.
 func (h *streamHolder) get(weir weirpb.WeirClient, log string) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.current != nil {
-		if cause := context.Cause(h.current.ctx); cause == nil || errors.Is(cause, errOldRelease) && time.Since(h.openedAt) < oldReleaseLasts {
-			return h.current
-		}
+	if h.current == nil || h.current.ctx.Err() != nil {
+		h.current = openStream(weir, log)
 	}
-	h.current, h.openedAt = openStream(weir, log), time.Now()
 	return h.current
 }
 
@@ -117,9 +90,7 @@ func (s *stream) run(weir weirpb.WeirClient) error {
 	go s.send(wire)
 	for message := []byte(nil); ; {
 		answer := new(writepb.Answer)
-		if err := wire.RecvMsg(&message); status.Code(err) == codes.Unimplemented {
-			return errOldRelease
-		} else if err != nil {
+		if err := wire.RecvMsg(&message); err != nil {
 			return err
 		} else if err := answer.Parse(message); err != nil {
 			return err
@@ -162,10 +133,14 @@ func (s *stream) exchange(ctx context.Context, head writepb.Head, writes []api.W
 		case <-ctx.Done():
 			return nil, 0, ctx.Err()
 		case <-s.ctx.Done():
-			// The stream's status speaks of no one request, so it must not read as a refusal of this one.
-			if len(parts) == 0 {
-				return nil, 0, fmt.Errorf("the write stream broke: %w", context.Cause(s.ctx))
+			if len(parts) > 0 {
+				continue
 			}
+			if writepb.Stopped(context.Cause(s.ctx)) {
+				return nil, 0, writepb.ErrStopping
+			}
+			// Any other status speaks of no one request, so it must not read as a refusal of this one.
+			return nil, 0, fmt.Errorf("the write stream broke: %w", context.Cause(s.ctx))
 		}
 	}
 }

@@ -42,20 +42,20 @@ var throughAQueue = grpc.ConnectParams{Backoff: reconnect.Backoff, MinConnectTim
 
 // Dial returns one transport for each host:port. They connect on first use, over
 // TLS; a nil tlsConfig trusts the system's authorities. The token is needed only
-// for reading.
-func Dial(addresses []string, tlsConfig *tls.Config, token string) ([]client.Transport, error) {
-	return dial(addresses, credentials.NewTLS(tlsConfig), token)
+// for reading. The options, such as a dialer, apply to every connection.
+func Dial(addresses []string, tlsConfig *tls.Config, token string, options ...grpc.DialOption) ([]client.Transport, error) {
+	return dial(addresses, credentials.NewTLS(tlsConfig), token, options...)
 }
 
 // DialPlain is Dial without TLS, for loopback or a trusted network.
-func DialPlain(addresses []string, token string) ([]client.Transport, error) {
-	return dial(addresses, insecure.NewCredentials(), token)
+func DialPlain(addresses []string, token string, options ...grpc.DialOption) ([]client.Transport, error) {
+	return dial(addresses, insecure.NewCredentials(), token, options...)
 }
 
-func dial(addresses []string, security credentials.TransportCredentials, token string) ([]client.Transport, error) {
+func dial(addresses []string, security credentials.TransportCredentials, token string, options ...grpc.DialOption) ([]client.Transport, error) {
 	var transports []client.Transport
 	for _, address := range addresses {
-		t, err := newTransport(address, security, token)
+		t, err := newTransport(address, security, token, options...)
 		if err != nil {
 			for _, made := range transports {
 				made.Close()
@@ -72,6 +72,7 @@ type transport struct {
 	weir     weirpb.WeirClient
 	token    string
 	security credentials.TransportCredentials
+	options  []grpc.DialOption
 	writes   streamHolder
 
 	// These are for thin lines. The last two connect only if they are used.
@@ -83,7 +84,7 @@ type transport struct {
 }
 
 func newTransport(address string, security credentials.TransportCredentials, token string, more ...grpc.DialOption) (t *transport, err error) {
-	t = &transport{token: token, security: security}
+	t = &transport{token: token, security: security, options: more}
 	common := append([]grpc.DialOption{
 		grpc.WithKeepaliveParams(pings),
 		grpc.WithDisableServiceConfig(), // which could turn on retries
@@ -145,7 +146,7 @@ func (t *transport) unreachable(cause error) error {
 }
 
 func (t *transport) authorized(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(naming(ctx, client.LogOf(ctx)), "authorization", "Bearer "+t.token)
+	return metadata.AppendToOutgoingContext(naming(ctx, client.LogOf(ctx)), "authorization", "Bearer "+client.BearerOf(ctx, t.token))
 }
 
 // naming makes the calls under ctx name a log, unless that is "".
@@ -191,7 +192,7 @@ func (t *transport) Read(ctx context.Context, query client.Query) (api.Page, uin
 	if err != nil {
 		return api.Page{}, epochOf(trailer), weirpb.APIError(err)
 	}
-	page, err := answer.Answering(query.Filter)
+	page, err := answer.API()
 	return page, answer.GetEpoch(), err
 }
 
@@ -237,41 +238,15 @@ func (t *transport) TailStripe(ctx context.Context, query client.Query, stripe s
 	defer from.give(conn)
 	pages, err := weirpb.NewWeirClient(conn).TailFiltered(t.authorized(ctx), &weirpb.FilteredTailRequest{
 		Cursor: query.Cursor.String(), From: query.From, Epoch: query.Epoch, Filter: weirpb.FromFilter(query.Filter),
-		MinPosition: query.MinPosition, PackedLevel: packedtail.Level, Stripe: stripe.Index, Stripes: stripe.Of,
+		MinPosition: query.MinPosition, PackedLevel: packedtail.Level, PackedPicks: true, Stripe: stripe.Index, Stripes: stripe.Of,
 	})
 	if err != nil {
 		return weirpb.APIError(err)
 	}
-	for {
-		answer := new(weirpb.Page)
+	return unpackAhead(query.Filter, func(answer *weirpb.Page) error {
 		if err := conn.arrivals.during(ctx, func() error { return pages.RecvMsg(answer) }); err != nil {
 			return weirpb.APIError(err)
 		}
-		page, err := answer.Answering(query.Filter)
-		if err == nil {
-			err = deliverInParts(page, answer.GetPacked(), answer.GetEpoch(), deliver)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// deliverInParts unpacks a page's batches only a few megabytes at a time.
-func deliverInParts(page api.Page, packed []*weirpb.PackedBatch, epoch uint64, deliver stripes.Deliver) (err error) {
-	for {
-		first, rest := packedtail.Cut(packed)
-		if page.Records, err = packedtail.Unpack(page.Records, first); err != nil {
-			return err
-		}
-		if len(rest) == 0 {
-			return deliver(page, epoch)
-		}
-		part, through := page, page.Records[len(page.Records)-1].Position
-		part.Next, part.Cursor = through+1, page.Cursor.At(through)
-		if err := deliver(part, epoch); err != nil {
-			return err
-		}
-		page.Records, packed = nil, rest
-	}
+		return nil
+	}, cancel, deliver)
 }

@@ -53,8 +53,8 @@ func callersAddress(ctx context.Context) error {
 	return errors.New(from.Addr.String())
 }
 
-func (caller) WriteOrdered(ctx context.Context, _ *weirpb.OrderedWriteRequest) (*weirpb.WriteResponse, error) {
-	return nil, callersAddress(ctx)
+func (caller) WriteInParts(parts weirpb.Weir_WriteInPartsServer) error {
+	return callersAddress(parts.Context())
 }
 
 func (caller) TailFiltered(_ *weirpb.FilteredTailRequest, pages weirpb.Weir_TailFilteredServer) error {

@@ -3,7 +3,6 @@
 package grpctransport
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -61,8 +60,13 @@ func (c *thinConn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (validator) WriteOrdered(context.Context, *weirpb.OrderedWriteRequest) (*weirpb.WriteResponse, error) {
-	return &weirpb.WriteResponse{}, nil
+func (validator) WriteInParts(parts weirpb.Weir_WriteInPartsServer) error {
+	request, err := parts.Recv()
+	if err != nil {
+		return err
+	}
+	refused := &weirpb.Run{Count: 1, Result: &weirpb.Result{Outcome: weirpb.Outcome_OUTCOME_REFUSED}}
+	return parts.Send(&weirpb.WritePart{Tag: request.GetTag(), Runs: []*weirpb.Run{refused}, Last: true})
 }
 
 func TestAPingDoesNotCutOffASlowUpload(t *testing.T) {

@@ -19,7 +19,9 @@ const ProxyLimit api.Reason = "proxy_limit"
 // The wait doubles with each earlier attempt that failed. The caller keeps that
 // write aside for so long, and gives the Pacer Skip in place of Answer.
 func Alone(result *api.Result, earlierAttempts int) (wait time.Duration, alone bool) {
-	if result.Reason != api.LookupsBusy && result.Reason != ProxyLimit && result.Reason != api.UpgradeNeeded {
+	if result.Reason == api.Unbundle || result.Reason == api.Late {
+		return 0, true
+	} else if result.Reason != api.LookupsBusy && result.Reason != ProxyLimit && result.Reason != api.UpgradeNeeded {
 		return 0, false
 	}
 	hint := time.Duration(min(max(result.RetryAfterMS, 1), longestPause.Milliseconds())) * time.Millisecond

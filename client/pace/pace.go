@@ -102,6 +102,9 @@ func (p *Pacer) Take(now time.Duration, waiting int, random float64) int {
 	return n
 }
 
+// Charge counts toward the pace some writes that go with those which Take has just given, and have no Answer of their own.
+func (p *Pacer) Charge(writes int) { p.gap += float32(writes) }
+
 // Next returns the time from which Take gives something, which may be past.
 // Take, Answer and Idle can each move it either way.
 func (p *Pacer) Next() time.Duration {

@@ -41,6 +41,18 @@ var cases = []struct {
 	{name: "of a payload and its void, the first wins", cluster: single, run: func(f *fixture) { voids(f, request{}) }},
 	{name: "a void stops the copy that a proxy has held back", cluster: single, run: voidStopsAHiddenCopy},
 	{name: "a void waits for an upgrade, and holds up no other write", cluster: single, run: voidWaitsForAnUpgrade},
+	{name: "a gateway bundles while it is allowed to", cluster: single, run: bundlesByItself},
+	{name: "repeats among bundled writes are paid once and upset no order", run: repeatsAmongNewWrites},
+	{name: "writes go singly where a bundle is invalid", cluster: single, run: bundlesAtAnEdgeThatKnowsNone},
+	{name: "an entry's legs commit all or nothing", run: overHTTP(allOrNothing)},
+	{name: "legs stay together through a pace, lost answers and busy lookups", cluster: single, run: legsOutlastSetbacks},
+	{name: "a signed order outlasts repeats", run: overHTTP(signedOrderAmongRepeats)},
+	{name: "a signed order is not given up for want of bundles", cluster: single, run: signedOrderIsNeverGivenUp},
+	{name: "a proxy cannot change a signed order", cluster: single, run: signedOrderThroughAProxyThatChangesIt},
+	{name: "entries with legs keep their order among others", run: legsInOrder},
+	{name: "a reader checks a bundled record", cluster: single, run: readersCheckBundles},
+	{name: "overdue payments expire, and late repeats get their answers", run: overHTTP(overduePaymentsExpire)},
+	{name: "a payment expires while its gateway may send nothing", cluster: single, run: expiryNeedsNoShare},
 	{name: "invalid writes fail alone", run: invalidWrites},
 	{name: "a rotated key", run: rotatedKey},
 	{name: "a version below the key in its file counts", cluster: single, run: labelBelowTheKey},
@@ -67,6 +79,7 @@ var cases = []struct {
 	{name: "a running write keeps its epoch", cluster: single, run: runningWriteKeepsItsEpoch},
 	{name: "a running tail keeps its epoch", cluster: single, run: runningTailKeepsItsEpoch},
 	{name: "an ordered call keeps the epoch of the one before", cluster: single, run: orderKeepsItsEpoch},
+	{name: "a cursor is refused under a filter whose records it has passed", cluster: single, run: cursorsOfFilters},
 	{name: "every record has a cursor, which is of one log", cluster: single, run: cursors},
 	{name: "no other call lets a reader past reused positions", cluster: single, run: noOtherCallSpeaksForAReader},
 	{name: "a reader hears of a restore that was given up", cluster: single, run: abandonedRestore},
@@ -168,8 +181,7 @@ func invalidWrites(f *fixture) {
 
 func rotatedKey(f *fixture) {
 	key := client.GenerateKey()
-	result, err := f.cluster.Admin(f.Context(), api.Command{RotateGateway: &api.RotateGateway{Name: gatewayName, PublicKey: key.PublicKey()}})
-	must(f.T, err)
+	result := f.command(api.Command{RotateGateway: &api.RotateGateway{Name: gatewayName, PublicKey: key.PublicKey()}})
 	key.Gateway, key.Version = gatewayName, result.KeyVersion
 
 	answer := f.open(request{}).want(uncommitted, request{Op: opWrite, Entries: transfers(1)})

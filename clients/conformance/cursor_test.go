@@ -53,6 +53,21 @@ func cursors(f *fixture) {
 	}
 }
 
+func cursorsOfFilters(f *fixture) {
+	s := f.open(request{})
+	s.write(transfers(3)...)
+	for _, op := range []op{opRead, opFollow} {
+		cursor := s.want(none, request{Op: op, Gateway: f.key.Gateway, Limit: 1}).Records[0].Cursor
+		s.want(failure(api.Malformed), request{Op: op, Cursor: cursor, Limit: 1})
+		for _, r := range []request{{Cursor: cursor}, {Cursor: cursor, CreatedSince: longAgo, Undated: api.UndatedInclude}, {Cursor: s.cursorAt(opRead, 1)}} {
+			r.Op, r.Gateway, r.Limit = op, f.key.Gateway, 1
+			if got := s.want(none, r).Records[0].Position; got != 2 {
+				f.Errorf("%+v went on at position %d", r, got)
+			}
+		}
+	}
+}
+
 func readerAfterRecovery(f *fixture) {
 	s := f.open(request{})
 	entries := s.write(transfers(5)...)

@@ -30,6 +30,8 @@ const (
 	opTryWriteOrdered op = "try_write_ordered"
 	opLookupOwn       op = "lookup_own"
 
+	opVerify op = "verify" // the record with an ID, after giving it the payload of the first entry if there is one
+
 	opJoin op = "join" // answers for the oldest call that was made in the Background
 
 	// opCrowd has many tasks write and read through the client, each as the manual says, until
@@ -70,6 +72,7 @@ type request struct {
 type entry struct {
 	ID        api.ID     `json:"id,omitzero"`
 	Payload   []byte     `json:"payload"`
+	Legs      [][]byte   `json:"legs,omitempty"`
 	InDoubt   bool       `json:"in_doubt,omitempty"`
 	NeverSent bool       `json:"never_sent,omitempty"`
 	Epoch     uint64     `json:"epoch,omitempty"`
@@ -110,5 +113,6 @@ const (
 	epochChanged failure = "new_epoch"
 	wrongLog     failure = "wrong_log"
 	unreachable  failure = "unreachable"
+	forged       failure = "forged"
 	other        failure = "other"
 )

@@ -49,6 +49,14 @@ type fixture struct {
 	key       client.Key
 }
 
+// command returns once every validator has applied it. Until then one may rightly refuse a try as catching_up.
+func (f *fixture) command(command api.Command) api.CommandResult {
+	result, err := f.cluster.Admin(f.Context(), command)
+	must(f.T, err)
+	must(f.T, f.cluster.AwaitGateway(f.Context(), gatewayName))
+	return result
+}
+
 // session is one client.
 type session struct {
 	f      *fixture

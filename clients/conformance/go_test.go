@@ -52,11 +52,12 @@ func newGoDriver(t *testing.T) driver {
 }
 
 type goDriver struct {
-	t       *testing.T
-	name    string
-	client  *client.Client
-	gateway *client.Gateway
-	entries map[api.ID]*client.Entry
+	t         *testing.T
+	name      string
+	publicKey []byte
+	client    *client.Client
+	gateway   *client.Gateway
+	entries   map[api.ID]*client.Entry
 	// dispersing ends an opCrowd.
 	dispersing atomic.Bool
 }
@@ -73,6 +74,14 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 		return d.write(ctx, d.gateway.WriteOrdered, r, answer)
 	case opTryWriteOrdered:
 		return d.write(ctx, d.gateway.TryWriteOrdered, r, answer)
+	case opVerify:
+		record, err := d.client.Lookup(ctx, d.name, r.ID)
+		if err != nil {
+			return err
+		} else if len(r.Entries) > 0 {
+			record.Payload = r.Entries[0].Payload
+		}
+		return d.client.Verify(ctx, record, api.Ed25519, d.publicKey)
 	case opLookupOwn:
 		record, err := d.gateway.Lookup(ctx, r.ID)
 		answer.Records = []api.Record{record}
@@ -89,7 +98,7 @@ func (d *goDriver) call(ctx context.Context, r request, answer *response) error 
 	case opTail:
 		return d.tail(ctx, r, answer)
 	case opFollow:
-		for page, err := range d.client.Follow(ctx, client.Query{Filter: r.filter()}) {
+		for page, err := range d.client.Follow(ctx, client.Query{Cursor: r.Cursor, Filter: r.filter()}) {
 			answer.Records, answer.Undated = append(answer.Records, page.Records...), answer.Undated+page.Undated
 			if err != nil || page.Next > page.Last {
 				return err
@@ -157,7 +166,7 @@ func (d *goDriver) open(r request) error {
 		return err
 	}
 	d.t.Cleanup(func() { d.client.Close() })
-	d.name = key.Gateway
+	d.name, d.publicKey = key.Gateway, key.PublicKey()
 	d.gateway, err = d.client.Gateway(key)
 	return err
 }
@@ -172,8 +181,8 @@ func (d *goDriver) write(ctx context.Context, call func(context.Context, ...*cli
 			}
 		}
 		known := d.entries[e.ID]
-		if known == nil || !bytes.Equal(known.Payload, e.Payload) {
-			known = &client.Entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, NeverSent: e.NeverSent}
+		if known == nil || !bytes.Equal(known.Payload, e.Payload) || len(e.Legs)+len(known.Legs) > 0 {
+			known = &client.Entry{ID: e.ID, Payload: e.Payload, Legs: e.Legs, InDoubt: e.InDoubt, NeverSent: e.NeverSent}
 		}
 		known.Void = e.Void
 		entries = append(entries, known)
@@ -181,7 +190,7 @@ func (d *goDriver) write(ctx context.Context, call func(context.Context, ...*cli
 	err := call(ctx, entries...)
 	for _, e := range entries {
 		d.entries[e.ID] = e
-		answer.Entries = append(answer.Entries, entry{ID: e.ID, Payload: e.Payload, InDoubt: e.InDoubt, Epoch: e.Epoch, Result: e.Result, Voided: e.Voided()})
+		answer.Entries = append(answer.Entries, entry{ID: e.ID, Payload: e.Payload, Legs: e.Legs, InDoubt: e.InDoubt, Epoch: e.Epoch, Result: e.Result, Voided: e.Voided()})
 	}
 	return err
 }
@@ -189,6 +198,9 @@ func (d *goDriver) write(ctx context.Context, call func(context.Context, ...*cli
 func classify(err error) failure {
 	if _, ok := errors.AsType[*client.EpochError](err); ok {
 		return epochChanged
+	}
+	if errors.Is(err, client.ErrForged) {
+		return forged
 	}
 	if errors.Is(err, client.ErrWrongLog) {
 		return wrongLog

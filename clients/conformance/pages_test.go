@@ -4,7 +4,6 @@ package conformance
 
 import (
 	"bytes"
-	"net"
 	"net/http"
 	"os/exec"
 	"sync/atomic"
@@ -19,7 +18,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/client/grpctransport"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/storage/packedtail"
@@ -91,16 +89,6 @@ func positionsNameTheirEpoch(f *fixture) {
 	}
 }
 
-// onePage is a validator of release 0.5.0, which bounds a page only by its stored bytes.
-type onePage struct {
-	weirpb.UnimplementedWeirServer
-	page *weirpb.Page
-}
-
-func (v onePage) TailFiltered(_ *weirpb.FilteredTailRequest, pages weirpb.Weir_TailFilteredServer) error {
-	return pages.Send(v.page)
-}
-
 func TestRecordsThatCompressWellComeInSmallPagesOverGRPC(t *testing.T) { overGRPC(t, smallPages) }
 
 func smallPages(f *fixture, way request) {
@@ -117,33 +105,15 @@ func smallPages(f *fixture, way request) {
 	pages, err := weirpb.NewWeirClient(conn).TailFiltered(metadata.AppendToOutgoingContext(f.Context(), "authorization", "Bearer "+f.cluster.Token()),
 		&weirpb.FilteredTailRequest{PackedLevel: packedtail.Level})
 	must(f.T, err)
-	whole := new(weirpb.Page)
-	for whole.GetNext() <= count {
+	for next := uint64(1); next <= count; {
 		page, err := pages.Recv()
 		must(f.T, err)
 		if records, err := packedtail.Unpack(nil, page.GetPacked()); err != nil || len(records) > mostInAPage {
 			f.Errorf("the validator sent a page that unpacks to %d records, with %v", len(records), err)
 		}
-		page.Packed, whole = append(whole.Packed, page.Packed...), page
+		next = page.GetNext()
 	}
-
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(f.T, err)
-	old := grpc.NewServer()
-	weirpb.RegisterWeirServer(old, onePage{page: whole})
-	go func() { _ = old.Serve(listener) }()
-	defer old.Stop()
-	transports, err := grpctransport.DialPlain([]string{listener.Addr().String()}, "")
-	must(f.T, err)
-	defer transports[0].Close()
-	var records []api.Record
-	_ = transports[0].Tail(f.Context(), client.Query{}, func(page api.Page, _ uint64) error { // which ends with the stream
-		records = append(records, page.Records...)
-		if read := uint64(len(records)); len(page.Records) > mostInAPage || page.Cursor.Position != read || page.Next != read+1 || page.Last != count {
-			f.Errorf("the client made a page of %d records through position %d, with the cursor %s", len(page.Records), read, page.Cursor)
-		}
-		return nil
-	})
+	records := f.open(way).want(none, request{Op: opTail, Limit: count}).Records
 	f.wantRecords(records, entries)
 }
 

@@ -5,10 +5,12 @@ package conformance
 import (
 	"net/http"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 )
 
 func TestAWriterFollowsARestoreThatIsGivenUpOverGRPC(t *testing.T) {
@@ -36,16 +38,20 @@ func writerAfterAnAbandonedRestore(f *fixture, way request) {
 	var written []entry
 	for range 2 { // back to the first epoch, and then to a later one
 		written = append(written, f.newcomer().write(transfers(2)...)...)
-		old, restore, putBack := f.epoch(), f.backUp(), f.keepAside()
+		restore, putBack := f.backUp(), f.keepAside()
 		restore()
 		way.Epoch = f.epoch()
 		running := f.open(way)
 		lost := running.write(transfers(1)...)
 		putBack()
+		for _, s := range []session{running, f.open(way)} {
+			s.want(uncommitted, request{Op: opWrite, Entries: transfers(1), DeadlineMS: 1000})
+		}
+		clustertest.Weir(f.T, f.cluster, "vouch", "--config", f.cluster.ConfigPath(0), "--after", strconv.FormatUint(way.Epoch, 10), "--yes")
 
 		for _, s := range []session{running, f.open(way)} {
 			told := s.want(epochChanged, request{Op: opWrite, Entries: transfers(1), DeadlineMS: 20_000})
-			if kept := s.want(none, request{Op: opKeptThrough, Epoch: told.Known}).Last; told.Known != way.Epoch || told.Epoch != old || kept != 0 {
+			if kept := s.want(none, request{Op: opKeptThrough, Epoch: told.Known}).Last; told.Known != way.Epoch || told.Epoch != f.epoch() || kept != 0 {
 				f.Fatalf("the writer was told %+v, and that %d records were kept", told, kept)
 			}
 			s.want(none, request{Op: opAcceptEpoch, Epoch: told.Epoch})

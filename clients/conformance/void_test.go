@@ -88,7 +88,7 @@ func voidStopsAHiddenCopy(f *fixture) {
 func voidWaitsForAnUpgrade(f *fixture) {
 	var upgraded atomic.Bool
 	s := f.open(request{Endpoints: []string{f.meddler(0, func(w http.ResponseWriter, batch api.Batch) bool {
-		return batch.Writes[0].Void && !upgraded.Load() && answerAll(w, batch, api.Result{Outcome: api.Invalid, Reason: api.Malformed, Field: "void"})
+		return batch.Writes[0].Void && !upgraded.Load() && answerAll(w, batch, api.Result{Outcome: api.Refused, Reason: api.UpgradeNeeded, RetryAfterMS: 1000})
 	})}})
 	void := entry{ID: client.NewID(), Void: true}
 	f.wantResult(s.want(uncommitted, request{Op: opTryWrite, Entries: []entry{void}}).Entries[0], api.Unknown, api.UpgradeNeeded)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/base/pause"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -43,7 +43,16 @@ func newArchiveSetCommand() *cobra.Command {
 		Short: "Have the cluster archive itself",
 		Long: `Have the validators upload the log to a bucket, from its first record on. From now on no
 trim passes what has been uploaded and read back. The command waits for the first upload.
-The validators take their S3 credentials from their own environment.`,
+
+LOCATION is s3://BUCKET/PREFIX, perhaps with ?endpoint=URL&region=NAME. Make the bucket first.
+Weir needs no right to delete objects. Each validator needs AWS_ACCESS_KEY_ID and
+AWS_SECRET_ACCESS_KEY, or a file named in AWS_SHARED_CREDENTIALS_FILE. For an instance's role,
+put a credential_process in that file.
+
+Or it is file:///PATH, an existing folder that all validators share, such as a network volume.
+Under systemd, add it to ReadWritePaths.
+
+To move an archive whole, lift the retention's limits, copy the objects, verify the copy, and set that.`,
 		Example: `  weir archive set s3://vault/weir --recipient age1...
   weir archive set 's3://vault/weir?endpoint=https://s3.example.com' --recipient age1...
   weir archive set file:///mnt/vault --no-encryption`,
@@ -53,7 +62,9 @@ The validators take their S3 credentials from their own environment.`,
 				return err
 			}
 			var patience time.Duration
-			if before, err := a.settings(cmd); err == nil && before.Archive != nil && before.Archive.Location == target.Location && before.Archive.Problem != "" {
+			before, err := a.settings(cmd)
+			waitsForBackup := err == nil && before.Retention.OnlyBackedUp != nil && *before.Retention.OnlyBackedUp
+			if err == nil && before.Archive != nil && before.Archive.Location == target.Location && before.Archive.Problem != "" {
 				patience = 2 * archive.RoundEvery // a problem that was just cured shows until the next upload
 			}
 			result, err := a.send(cmd, api.Command{SetArchive: &target.SetArchive})
@@ -61,6 +72,9 @@ The validators take their S3 credentials from their own environment.`,
 				return err
 			}
 			cmd.PrintErrln(cli.Printable(result.Message))
+			if waitsForBackup {
+				cmd.PrintErrln("No trim passes the last backup either. If no timer keeps that current, run `weir retention --only-backed-up=false`.")
+			}
 			return showArchive(cmd, &a, firstUploadWait, patience, func(s *api.ArchiveStatus, _ uint64) bool { return s.Location == target.Location })
 		},
 	})

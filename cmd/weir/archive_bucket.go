@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -53,7 +53,9 @@ func newArchiveImportCommand() *cobra.Command {
 		Use:   "import BACKUP LOCATION",
 		Short: "Put a backup's whole history into an archive",
 		Long: `Upload all that a backup's folder holds, and leave the folder as it is. Import backups oldest
-first, and then give the same location and keys to "weir archive set".`,
+first, and then give the same location and keys to "weir archive set".
+A backup that does not join the one before needs its own location. If you then stop taking
+backups, run "weir retention --only-backed-up=false".`,
 		Example: `  weir archive import /mnt/backup/weir s3://vault/weir --recipient age1...`,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -25,7 +26,12 @@ The folder keeps its records when the cluster trims them, unless you give --prun
 Each run also reads back the next part of the folder, and mends what is damaged.
 
 It needs a token with the role backup or admin.
-Retention follows one backup: the log's first, or the last that was given --rely.`,
+Retention follows one backup: the log's first, or the last that was given --rely.
+Beside an archive and a retention, the first needs --rely or --rely=false.
+A copied or moved folder counts as another backup. While a run cannot read or mend a file,
+retention does not rely on the backup.
+
+The first run on an earlier release's backup converts it, which needs as much space again for a while.`,
 		Example: `  weir backup /mnt/backup/weir
   weir backup /mnt/backup/weir --prune`,
 		Args: cobra.ExactArgs(1),
@@ -34,6 +40,7 @@ Retention follows one backup: the log's first, or the last that was given --rely
 				return cli.Usagef("--file-size must be 4KiB or more")
 			}
 			options.Sizes.ObjectBytes = min(options.Sizes.ObjectBytes, int(fileBytes))
+			options.Once = cmd.Flags().Changed("rely") && !options.Rely
 			cfg, err := a.connection.Config()
 			if err != nil {
 				return err
@@ -52,7 +59,9 @@ Retention follows one backup: the log's first, or the last that was given --rely
 			result, err := cli.WithProgress(cmd.ErrOrStderr(), func(progress *folder.Progress) (backup.Result, error) {
 				return backup.Run(cmd.Context(), backup.PlaceAt(dir, options.Path), cfg, options, progress)
 			})
-			if err != nil {
+			if errors.Is(err, backup.ErrUndecided) {
+				return cli.Usage(err)
+			} else if err != nil {
 				return err
 			}
 			text := fmt.Sprintf("copied %s; the backup holds %s through position %d, in %s",
@@ -63,7 +72,7 @@ Retention follows one backup: the log's first, or the last that was given --rely
 			if result.HoldsArchived {
 				text += "; retention waits for its next run, so if none will follow, run `weir retention --only-backed-up=false`"
 			}
-			if !result.Relied {
+			if result.Follows != "" {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Retention follows %s, and not this one. If this one replaces it, run again with --rely.\n", cli.Printable(result.Follows))
 			}
 			return a.print(cmd, result, text)

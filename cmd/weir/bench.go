@@ -34,7 +34,8 @@ func newBenchCommand() *cobra.Command {
 		Long: `Starts the validators and proxies that a scenario file describes, offers its load,
 plays its faults, checks every answer, and cleans up. With no file it runs a
 month-end of about a minute, scaled to this machine. It exits with 1 if a promise
-broke. The file's format is in docs/scenarios.md.
+broke. docs/scenarios.md introduces the file, and "weir help scenario-keys" and
+"weir help report-keys" explain every key.
 
 With --profile it loads a cluster that is already running, and registers its
 gateways there for good. It asks first, unless that cluster is a lab.`,

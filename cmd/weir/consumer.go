@@ -90,9 +90,12 @@ func newConsumerResumeCommand() *cobra.Command {
 		Long: `Let a consumer go on after a restore or a trim, or move it.
 
 After a new epoch, only a shard's worker knows how far its work stands. So end the worker,
-and name the highest record whose work it holds. If the log has lost that record, the command
-says what to undo first. Otherwise the shard goes on after it, or after its saved cursor if
-that is lower. A worker that cannot tell must read again, with --from.
+and set its epoch to the new one if that began with a restore or a forced recovery. Then name
+the highest record whose work it holds. If the log has lost that record, the command says
+what to undo first. Otherwise the shard goes on after it, or after its saved cursor if that
+is lower. A worker that cannot tell must read again, with --from.
+
+A worker that stores its own cursor stops after a move, and says which cursor to store.
 
 No shard moves forward without --skip-trimmed or --skip-unread. The answer says which
 positions each shard gives up, and after which its worker must undo any work.`,

@@ -57,9 +57,9 @@ On SIGTERM or Ctrl-C it answers the writes that it has taken, and stops.`,
 	flags.StringVar(&e.key, "key", "", "PEM `file` with that certificate's key")
 	flags.BoolVar(&e.plain, "no-tls", false, "serve plain text beyond loopback")
 	flags.StringSliceVar(&e.balancers, "proxy-protocol", nil, "the `networks` of the balancers that may give a client's address, such as 10.0.0.0/24")
-	flags.IntVar(&e.limits.Connections, "max-connections", 250_000, "refuse connections beyond so many, or beyond what the limit on open files allows")
+	flags.IntVar(&e.limits.Connections, "max-connections", 0, "refuse connections beyond so many, or beyond what the limit on open files allows (default what fits in half of the memory, up to 250000)")
 	flags.IntVar(&e.maxGRPC, "max-grpc", config.DefaultConnections, "refuse gRPC connections, and gRPC calls, beyond so many of each")
-	flags.IntVar(&e.limits.Readers, "max-readers", config.DefaultReaders, "refuse reads, tails and commands beyond so many at once")
+	flags.IntVar(&e.limits.Readers, "max-readers", config.DefaultReaders, "refuse reads and tails with tokens, gateways' own, and other requests, beyond so many of each")
 	cli.Exclusive(cmd, "no-tls", "cert")
 	return cmd
 }
@@ -67,6 +67,9 @@ On SIGTERM or Ctrl-C it answers the writes that it has taken, and stops.`,
 func (e *edgeFlags) run(cmd *cobra.Command) error {
 	if cmd.Flags().Changed("timeout") {
 		return cli.Usagef("an edge takes no --timeout: it leaves a silent validator within a second")
+	}
+	if !cmd.Flags().Changed("max-connections") {
+		e.limits.Connections = edge.DefaultConnections()
 	}
 	cfg := edge.Config{Limits: e.limits, MaxGRPC: e.maxGRPC, OnlyListed: e.onlyListed}
 	if err := cmp.Or(e.towardValidators(&cfg), e.towardClients(&cfg)); err != nil {

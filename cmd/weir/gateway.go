@@ -12,9 +12,10 @@ import (
 )
 
 func newGatewayCommand() *cobra.Command {
-	return newParent("gateway", "Register gateways, and manage their keys and weights",
+	return newParent("gateway", "Register gateways, and manage their keys and settings",
 		newGatewayKeygenCommand(), newGatewayAddCommand(), newGatewayImportCommand(), newGatewayListCommand(),
-		newGatewayWeightCommand(), newGatewayRotateCommand(), newGatewayRetireCommand(), newGatewayRevokeCommand(), newGatewayConfirmCommand(), newForgetOutboxCommand())
+		newGatewayWeightCommand(), newGatewaySpellingCommand(), newGatewayBundlesCommand(), newGatewayDeadlineCommand(),
+		newGatewayRotateCommand(), newGatewayRetireCommand(), newGatewayRevokeCommand(), newGatewayConfirmCommand(), newForgetOutboxCommand())
 }
 
 func newGatewayAddCommand() *cobra.Command {
@@ -82,7 +83,7 @@ func newGatewayImportCommand() *cobra.Command {
 	cmd := a.with(&cobra.Command{
 		Use:   "import FILE",
 		Short: "Register the gateways of a CSV file",
-		Long: `Register up to a million gateways from a CSV file, or from standard input if FILE is -.
+		Long: `Register gateways from a CSV file, or from standard input if FILE is -.
 The header row names the columns: name, public_key, and perhaps weight. The whole file
 is checked, against the cluster too, before any gateway is registered. Importing a
 file again is harmless: a registered gateway is skipped, and keeps its weight. One that

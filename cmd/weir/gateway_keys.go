@@ -28,7 +28,8 @@ func newGatewayKeygenCommand() *cobra.Command {
 		Use:   "keygen NAME",
 		Short: "Make a gateway's key file, and print its public key",
 		Long: `Make an Ed25519 key in a new file that only you can read, and print its public key.
-It needs no cluster, so a gateway can make its own and hand over only the public key.`,
+It needs no cluster, so a gateway can make its own and hand over only the public key.
+It copies the line "Order: signed" from the gateway's $WEIR_KEY, or a NAME*.key beside the new file.`,
 		Example: `  weir gateway keygen shop-17
   weir gateway keygen shop-17 --out shop-17.next.key`,
 		Args: cobra.ExactArgs(1),
@@ -40,12 +41,17 @@ It needs no cluster, so a gateway can make its own and hand over only the public
 			if key.Gateway = args[0]; synthetic {
 				key.Scheme = api.Synthetic
 			}
+			earlier := cli.OrderSigner(key.Gateway, path)
+			key.SignsOrder = earlier != ""
 			if err := client.SaveKey(path, key); errors.Is(err, fs.ErrExist) {
 				return cli.Usagef("%s exists, and a key is never overwritten; name another file with --out", path)
 			} else if err != nil {
 				return err
 			}
 			cmd.PrintErrln("the secret key is in", cli.Printable(path))
+			if key.SignsOrder {
+				cmd.PrintErrln("it signs its order, as", cli.Printable(earlier), "does")
+			}
 			public := base64.StdEncoding.EncodeToString(key.PublicKey())
 			return a.print(cmd, map[string]string{"name": key.Gateway, "public_key": public, "file": path}, public)
 		},

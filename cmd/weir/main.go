@@ -72,6 +72,7 @@ func newRootCommand() *cobra.Command {
 		newRecoverCommand(),
 	)
 	addGroup(root, "Measure", newBenchCommand())
+	root.AddCommand(helpTopics()...)
 
 	return root
 }

@@ -33,7 +33,7 @@ func (o *offline) epochFlags(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&o.newAddresses, "new-addresses", false, "take the members' addresses from the configuration's peers")
 	o.rightsFlags(cmd)
 	cmd.Flags().StringSliceVar(&o.gone, "gone", nil, "the `names` of old validators that are stopped for good, if their hosts do not answer")
-	cmd.Flags().BoolVar(&o.acceptTooOld, "accept-too-old", false, "go on even if some writes that are undone would get too_old when they are sent again")
+	cmd.Flags().BoolVar(&o.acceptTooOld, "accept-too-old", false, "go on even if some writes would get too_old though the log lacks them: undone ones, or new ones after a salvage")
 }
 
 func (o *offline) load() (*config.Validator, folder.Founder, error) {
@@ -50,7 +50,9 @@ func (o *offline) load() (*config.Validator, folder.Founder, error) {
 		return nil, folder.Founder{}, err
 	}
 	if founder.Rights = &o.rights; !o.drill {
-		founder.Gone = o.gone
+		var host marker.Marker
+		_, _ = marker.OpenServed(cfg.Data, &host) // it matters only beside a wrong clock, and the validator warns of a file that it cannot read
+		founder.Gone, founder.OtherEpochs = o.gone, []uint64{host.Served().Epoch}
 		founder.Inquire = func(ctx context.Context, address string) (wire.Standing, error) {
 			return transport.Inquire(ctx, cfg.Name, cfg.PeerTLS, address)
 		}

@@ -2,18 +2,12 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"net"
-	"os"
 	"os/user"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -38,7 +32,7 @@ type outboxFlags struct {
 }
 
 func newOutboxCommand() *cobra.Command {
-	o := outboxFlags{maxSize: outbox.DefaultMaxBytes, keep: cli.Age(outbox.DefaultKeep / time.Second), maxAge: cli.Age(outbox.DefaultMaxAge / time.Second)}
+	o := outboxFlags{maxSize: outbox.DefaultMaxBytes, keep: cli.Age(outbox.DefaultKeep / time.Second)}
 	cmd := &cobra.Command{
 		Use:   "outbox",
 		Short: "Keep a gateway's transfers on its own disk until they are in the log",
@@ -66,18 +60,19 @@ folder. SIGTERM or Ctrl-C stops the outbox, and killing it loses nothing.`,
 	o.signing.Flags(flags)
 	flags.StringVar(&o.config.Dir, "dir", "", "the outbox's `folder`, which \"weir outbox init\" has made (required)")
 	flags.BoolVar(&o.config.Init, "init", false, "make the folder if it holds no outbox, as in a container; a disk that is not mounted then goes unnoticed")
-	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket")
+	flags.StringVar(&o.listen, "listen", "127.0.0.1:8400", "the `address` for callers: HOST:PORT, or unix:PATH for a socket; one that systemd passes takes the default's place")
 	flags.BoolVar(&o.allowRemote, "allow-remote", false, "listen beyond loopback, although the token and payloads travel in plain text")
 	flags.StringVar(&o.tokenFile, "token-file", "", "the `file` with the callers' token, which is made if it is missing (default token, in the folder)")
-	flags.StringSliceVar(&o.allowUsers, "allow-user", nil, "a local `user`, by name or number, who may use the token although its file's owner and group do not say so; or any")
+	flags.StringSliceVar(&o.allowUsers, "allow-user", nil, "a local `user`, by name or number, who may use the token although its file's rights do not show that; or any")
 	flags.BoolVar(&o.ordered, "ordered", true, "commit transfers in the order in which they were accepted; without that, later ones pass one that is too large for a proxy")
 	flags.Var(&o.maxSize, "max-size", "refuse new transfers once the outbox holds this much")
 	flags.Lookup("max-size").DefValue = humanize.IBytes(outbox.DefaultMaxBytes)
 	flags.Var(&o.keep, "keep", "how long to keep a committed payload, for a restore; longer if the log's backup lacks it")
-	flags.Var(&o.maxAge, "max-age", "refuse a new transfer that was created longer ago; at most as long as the log remembers IDs")
-	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored")
-	flags.BoolVar(&o.config.OldOutboxesStopped, "old-outboxes-stopped", false,
-		"send without waiting for the log's upgrade; only if the gateway's outboxes of 0.4.0 all stopped before its first new one started")
+	flags.Var(&o.maxAge, "max-age", "refuse a new transfer that was created longer ago (default, and at most, as long as the log remembers IDs)")
+	flags.Lookup("max-age").DefValue = ""
+	flags.DurationVar(&o.config.CheckEvery, "check-every", outbox.DefaultCheckEvery, "how often to ask whether the log has been restored; the log may demand more often")
+	flags.Bool("old-outboxes-stopped", false, "")
+	_ = flags.MarkDeprecated("old-outboxes-stopped", "it has no effect, so leave it out") // the flag exists
 	cmd.AddCommand(newOutboxInitCommand())
 	return cmd
 }
@@ -115,8 +110,12 @@ func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
 	if cfg.Dir == "" {
 		return cli.Usagef("give the outbox a folder with --dir")
 	}
-	if cfg.MaxBytes == 0 || cfg.Keep == 0 || cfg.MaxAge == 0 || cfg.CheckEvery <= 0 {
+	if cfg.MaxBytes == 0 || cfg.Keep == 0 || cfg.MaxAge == 0 && cmd.Flags().Changed("max-age") || cfg.CheckEvery <= 0 {
 		return cli.Usagef("--max-size, --keep, --max-age and --check-every must be above zero")
+	}
+	listener, err := o.takeHeldSocket(cmd.Flags().Changed("listen"))
+	if err != nil {
+		return cli.Usage(err)
 	}
 	address, err := o.address()
 	if err != nil {
@@ -148,9 +147,10 @@ func (o *outboxFlags) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return cli.Usage(err)
 	}
-	listener, err := listenAfterCrash(address)
-	if err != nil {
-		return err
+	if listener == nil {
+		if listener, err = listenAfterCrash(address); err != nil {
+			return err
+		}
 	}
 	cfg.Log.Info("the outbox is listening", "address", listener.Addr(), "token_file", tokenFile,
 		"gateway", cfg.Key.Gateway, "waiting", box.Status().Waiting)
@@ -168,7 +168,6 @@ func (o *outboxFlags) users(tokenFile string) (outboxhttp.Users, error) {
 	if err != nil || slices.Contains(o.allowUsers, anyUser) {
 		return users, err
 	}
-	users.Unseen = users.Unseen && len(o.allowUsers) == 0
 	for _, name := range o.allowUsers {
 		if found, err := user.Lookup(name); err == nil {
 			name = found.Uid
@@ -180,32 +179,4 @@ func (o *outboxFlags) users(tokenFile string) (outboxhttp.Users, error) {
 		users.IDs = append(users.IDs, int(id))
 	}
 	return users, nil
-}
-
-func (o *outboxFlags) address() (net.Addr, error) {
-	if path, ok := strings.CutPrefix(o.listen, "unix:"); ok && path != "" {
-		return net.ResolveUnixAddr("unix", path)
-	}
-	address, err := net.ResolveTCPAddr("tcp", o.listen)
-	if err != nil {
-		return nil, fmt.Errorf("--listen takes HOST:PORT, such as 127.0.0.1:8400, or unix:PATH: %w", err)
-	}
-	if !address.IP.IsLoopback() && !o.allowRemote {
-		err = errors.New("other machines could reach " + o.listen + ", and the outbox speaks plain HTTP; " +
-			"listen on 127.0.0.1, or give --allow-remote if the network is private")
-	}
-	return address, err
-}
-
-// listenAfterCrash first removes a socket file that nobody is listening on.
-func listenAfterCrash(address net.Addr) (net.Listener, error) {
-	network, name := address.Network(), address.String()
-	if info, err := os.Lstat(name); network == "unix" && err == nil && info.Mode().Type() == fs.ModeSocket {
-		if conn, err := net.Dial(network, name); err == nil {
-			conn.Close()
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			_ = os.Remove(name) // if it stays, listening says so
-		}
-	}
-	return net.Listen(network, name)
 }

@@ -16,6 +16,7 @@ import (
 // readerFlags is what `weir read` and `weir tail` share.
 type readerFlags struct {
 	connection  cli.Connection
+	signing     cli.Signing
 	format      cli.RecordFormat
 	start       client.Query
 	rewind      bool
@@ -28,6 +29,9 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 	r.connection.Flags(flags)
 	r.connection.GRPCFlag(flags)
 	r.format.Flags(flags)
+	r.signing.Flags(flags)
+	flags.Lookup("key").Usage = "read the gateway's own records with the key in this `file`, and no token"
+	flags.Lookup("gateway").Usage = "print only the records of the gateway of this `name`"
 	flags.Uint64Var(&r.start.From, "from", 0, "first `position` to print; 0 is the oldest held (default "+fromDefault+")")
 	flags.Uint64Var(&r.start.Epoch, "epoch", 0, "the `epoch` that the positions belong to; needed once the log has had more than one")
 	flags.String("cursor", "", "go on after the record with this `cursor`, which --json prints")
@@ -42,8 +46,8 @@ func (r *readerFlags) declare(cmd *cobra.Command, fromDefault string) {
 		if r.start.Cursor, err = api.ParseCursor(flags.Lookup("cursor").Value.String()); err != nil || flags.Changed("cursor") && r.start.Cursor.IsZero() {
 			return cli.BadFlag(api.ErrBadCursor)
 		}
-		if flags.Changed("last") && !r.filter.IsZero() {
-			return cli.Usagef("--last counts all records, so it does not go with a range or --gateway")
+		if flags.Changed("last") && (!r.filter.IsZero() || r.signing.NamesKey()) {
+			return cli.Usagef("--last counts all records, so it does not go with a range, --gateway or --key")
 		}
 		return nil
 	}
@@ -58,7 +62,7 @@ func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.R
 		return cli.Usagef("--rewind needs a --cursor, or the --epoch of --from, or it would go back at every start")
 	}
 	// With a filter, the next record printed may lie past the positions to undo, which would then never seem to go back.
-	r.rewind = r.rewind && r.filter.IsZero()
+	r.rewind = r.rewind && r.filter.IsZero() && !r.signing.NamesKey()
 	aimCollector(readerHeap)
 	return r.connection.Use(func(c *client.Client) error {
 		printer := r.format.Printer(cmd.OutOrStdout())
@@ -69,7 +73,6 @@ func (r *readerFlags) print(cmd *cobra.Command, read func(*client.Client, *cli.R
 func newReadCommand() *cobra.Command {
 	var (
 		reader             readerFlags
-		signing            cli.Signing
 		id, backup         string
 		reference, created string
 		minPosition        uint64
@@ -86,12 +89,16 @@ The command fails if the search may reach into records that have been trimmed, o
 it leaves out records that have no time to test.
 
 With --id it looks up one write, and with --reference and --created the transfer that
-was put under them. That needs no token if you have the gateway's key.
-With --backup it reads a backup folder, and needs no cluster.`,
+was put under them. With --key it needs no token, and prints only that gateway's records.
+With --backup it reads a backup folder, and needs no cluster.
+
+Control characters and bytes that are not UTF-8 appear as escapes. For a payload's exact bytes,
+give --raw or --json.`,
 		Example: `  weir read
   weir read --last 10
   weir read --from 5000 --limit 100 --json
   weir read --created-since 2030-01-01 --created-until 2030-02-01 --gateway shop-17
+  weir read --key shop-17.key --created-since 2030-01-01 --created-until 2030-02-01
   weir read --backup /mnt/backups/weir --since 2029-06-01 --until 2029-07-01
   weir read --gateway shop-17 --reference order-1042 --created 2030-01-31T18:04:05.120Z
   weir read --gateway shop-17 --id 019a3f5e-7c20-7000-8000-000000000001
@@ -106,9 +113,6 @@ With --backup it reads a backup folder, and needs no cluster.`,
 				}
 				id = derived.String()
 			}
-			if (flags.Changed("key") || flags.Changed("key-version")) && id == "" {
-				return cli.Usagef("--key and --key-version go with --id or --reference")
-			}
 			if flags.Changed("last") && reader.last == 0 {
 				return nil // and not the whole log
 			}
@@ -117,7 +121,7 @@ With --backup it reads a backup folder, and needs no cluster.`,
 			}
 			return reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) error {
 				if id != "" {
-					return reader.lookUp(cmd.Context(), c, printer, &signing, id)
+					return reader.lookUp(cmd.Context(), c, printer, id)
 				}
 				return reader.readRange(cmd, c, printer, minPosition)
 			})
@@ -128,8 +132,6 @@ With --backup it reads a backup folder, and needs no cluster.`,
 	flags.StringVar(&id, "id", "", "look up the write with this `UUID`")
 	flags.StringVar(&reference, "reference", "", "look up the transfer with this `reference`")
 	flags.StringVar(&created, "created", "", "the transfer's `time` of creation, unless its reference is a UUIDv7 or a ULID")
-	signing.Flags(flags)
-	flags.Lookup("gateway").Usage = "print only the records of the gateway of this `name`"
 	flags.StringVar(&backup, "backup", "", "read this backup `folder`, and not the cluster")
 	flags.Uint64Var(&minPosition, "min-position", 0, "let any validator that has this `position` answer, even with no leader")
 	for _, other := range append([]string{"cursor", "from", "last", "limit", "min-position", "epoch", "rewind"}, cli.RangeFlags...) {
@@ -142,12 +144,12 @@ With --backup it reads a backup folder, and needs no cluster.`,
 	return cmd
 }
 
-func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, signing *cli.Signing, text string) error {
+func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli.RecordPrinter, text string) error {
 	id, err := bulk.ParseID(text)
 	if err != nil {
 		return cli.Usage(err)
 	}
-	record, err := signing.Lookup(ctx, &r.connection, c, id)
+	record, err := r.signing.Lookup(ctx, &r.connection, c, id)
 	if err != nil {
 		return err
 	}
@@ -156,17 +158,34 @@ func (r *readerFlags) lookUp(ctx context.Context, c *client.Client, printer *cli
 
 func (r *readerFlags) readRange(cmd *cobra.Command, c *client.Client, printer *cli.RecordPrinter, minPosition uint64) error {
 	ctx := cmd.Context()
-	query, limit, err := r.query(ctx, c.Read)
+	source, err := r.source(c)
+	if err != nil {
+		return err
+	}
+	query, limit, err := r.query(ctx, source.Read)
 	if err != nil {
 		return err
 	}
 	query.MinPosition = minPosition
 	return cli.Resuming(query, r.rewind, cmd.ErrOrStderr(), func(query client.Query) error {
 		if r.filter.IsZero() {
-			return cli.ReadRange(ctx, cli.SizedToLine(c.Read), query, limit, printer.Print)
+			return cli.ReadRange(ctx, cli.SizedToLine(source.Read), query, limit, printer.PrintUntil(ctx))
 		}
-		return cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(ctx, cli.SizedToLine(c.Read), query, limit, cmd.ErrOrStderr(), printer.Print))
+		return cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(ctx, cli.SizedToLine(source.Read), query, limit, cmd.ErrOrStderr(), printer.PrintUntil(ctx)))
 	})
+}
+
+// source is the gateway if the flags name its key, and then narrows the filter to it. A key that is merely at hand must not make a read partial.
+func (r *readerFlags) source(c *client.Client) (cli.Source, error) {
+	if !r.signing.NamesKey() {
+		return c, nil
+	}
+	key, err := r.signing.Key(&r.connection)
+	if err != nil {
+		return nil, err
+	}
+	r.filter.Gateway = key.Gateway
+	return c.Gateway(key)
 }
 
 // query returns what the flags ask for, and the most records to print.

@@ -39,13 +39,21 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 		if info := held.Info(); !info.Keeps(cursor) {
 			return cli.WithCode(cli.ExitRecovered, fmt.Errorf("the backup is of log %s in epoch %d, which does not continue that history", info.LogID, info.Epoch))
 		}
+		if err := cursor.CheckFilter(r.filter); err != nil {
+			return err
+		}
 		if cursor.Position > last && whole {
 			return fmt.Errorf("the backup ends at position %d, before the cursor; run `weir backup` again first", last)
 		}
 		r.start = client.Query{From: cursor.Position + 1}
 	}
 	pages := func(ctx context.Context, query client.Query) (api.Page, error) {
-		return held.Read(ctx, query.From, query.Limit, query.Filter)
+		page, err := held.Read(ctx, query.From, query.Limit, query.Filter)
+		tag := query.Filter.Tag()
+		for i := range page.Records {
+			page.Records[i].Cursor.Tag = tag
+		}
+		return page, err
 	}
 	// --last looks at the oldest page only to learn where the log ends.
 	query, limit, err := r.query(cmd.Context(), func(ctx context.Context, query client.Query) (api.Page, error) {
@@ -55,7 +63,7 @@ func (r *readerFlags) readBackup(cmd *cobra.Command, path, id string) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(cmd.Context(), pages, query, limit, cmd.ErrOrStderr(), printer.Print)), printer.Flush())
+	return cmp.Or(cli.UnlessUndatedAreSkipped(cmd.Flags(), cli.Search(cmd.Context(), pages, query, limit, cmd.ErrOrStderr(), printer.PrintUntil(cmd.Context()))), printer.Flush())
 }
 
 func (r *readerFlags) lookUpInBackup(ctx context.Context, held backup.Reader, printer *cli.RecordPrinter, text string) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/disk"
 )
 
@@ -53,7 +54,7 @@ trimmed write could commit twice. So is any other whose log would end before its
 					return err
 				}
 				if !dropArchived {
-					if err := cli.CheckArchiveBeforeRecovery(cmd.Context(), cmd.OutOrStdout(), recovery); err != nil {
+					if err := cli.CheckArchiveBeforeRecovery(cmd.Context(), cmd.OutOrStdout(), bucket.Open, recovery); err != nil {
 						return err
 					}
 				}

@@ -69,7 +69,7 @@ a cluster of one on this machine, with its own certificates, which cannot touch 
 	flags.BoolVar(&o.newMembers, "new-members", false, "replace the backup's members by the configuration's peers")
 	flags.BoolVar(&options.AllHistory, "all-history", false, "also bring back what the cluster had trimmed, and turn retention off")
 	flags.BoolVar(&options.Salvage, "salvage", false, "from a damaged backup or archive, restore all that is intact and name what is lost")
-	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, or ones dated in the future, whose retries cannot be refused")
+	flags.BoolVar(&options.AcceptDoubles, "accept-doubles", false, "salvage even if lost IDs may include random ones, or many that are dated ahead, whose retries cannot be refused")
 	flags.StringVar(&drillDir, "drill", "", "rehearse: restore to a cluster of one that is laid out in this `folder`")
 	for _, other := range []string{"config", "new-members", "new-addresses", "token-sha256", "confirm-keys", "members", "confirm-members", "gone"} {
 		cli.Exclusive(cmd, "drill", other)
@@ -103,6 +103,9 @@ func restore(cmd *cobra.Command, fill restorer, o *offline, options folder.Resto
 	} else if errors.Is(err, folder.ErrLostIDs) {
 		return nil, fmt.Errorf("%w. The retry of any other kind cannot be told from a new write. Use another backup, "+
 			"or give --accept-doubles once you know that no gateway will retry such a write", err)
+	} else if errors.Is(err, folder.ErrBarsFuture) {
+		return nil, fmt.Errorf("%w. Use another backup, or give --accept-too-old to bar them all the same, which spares only gateways that are added later, "+
+			"or --accept-doubles once you know that no gateway will retry such a write", err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ A change that would delete records or IDs at once says how many, and asks.`,
 			}
 			if change != (api.RetentionChange{}) {
 				previewed := change
-				if change.MaxBytes != nil || change.MaxSeconds != nil { // release 0.4.0 refuses a preview that repeats only one
+				if change.MaxBytes != nil || change.MaxSeconds != nil {
 					previewed.MaxBytes, previewed.MaxSeconds = &overview.Retention.MaxBytes, &overview.Retention.MaxSeconds
 				}
 				if err := a.confirmRetention(cmd, &confirm, &previewed); err != nil {
@@ -72,7 +72,7 @@ A change that would delete records or IDs at once says how many, and asks.`,
 	flags.Var((*cli.Size)(&wanted.MaxBytes), "max-bytes", "trim the oldest records beyond this size, such as 500GiB")
 	flags.Var((*cli.Age)(&wanted.MaxSeconds), "max-age", "trim records older than this, such as 36h or 30d")
 	flags.BoolVar(&onlyBackedUp, "only-backed-up", false, "wait even for the first backup; with =false, never wait for one")
-	flags.Var(&remember, "remember-ids", "remember IDs for this long after their records are trimmed, such as 90d, 0 or forever")
+	flags.Var(&remember, "remember-ids", "remember IDs for this long after their records are trimmed: 1d or more, or forever")
 	confirm.Flags(flags)
 	return cmd
 }

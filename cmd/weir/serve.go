@@ -41,10 +41,10 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 				return cli.Usage(err)
 			}
 			if check {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s and its certificates are in order\n", file.Path)
-				if cfg.TrustOwnDisk {
-					log.Warn(server.TrustWarning)
+				if err := server.Check(cfg, log); err != nil {
+					return cli.Usage(err)
 				}
+				fmt.Fprintf(cmd.OutOrStdout(), "%s and its certificates are in order\n", file.Path)
 				return nil
 			}
 			slog.SetDefault(log)
@@ -56,7 +56,7 @@ gracefully. With an empty data folder it joins its peers, or waits for "weir fou
 	flags := cmd.Flags()
 	file.Flags(flags)
 	flags.StringVar(&format, "log-format", "text", "text or json")
-	flags.BoolVar(&check, "check", false, "check the configuration and the certificates, and exit")
+	flags.BoolVar(&check, "check", false, "check the configuration, and the files and folders that it names, and exit")
 	return cmd
 }
 

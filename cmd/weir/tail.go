@@ -24,8 +24,11 @@ at another from the same position, so no record is missed or repeated.
 To resume later, give --cursor the cursor that --json printed with the last record.
 The tail stops if a new epoch, as after a restore, has undone a record that was read.
 
+With --key it needs no token, and prints only that gateway's records.
+
 With --consumer, the cluster keeps the tail's place. The tail waits until no other worker
-holds its shard, and after a crash may print the last second's records again.
+holds its shard, and after a crash may print the last second's records again. After a restore
+or a forced recovery, it needs the new --epoch.
 
 ` + cli.TimesHelp + `
 With a range, the tail starts at its first record. It takes no --until, since a record of
@@ -34,6 +37,7 @@ any time may yet commit.`,
   weir tail --last 10
   weir tail --consumer settlement --shard 3
   weir tail --gateway shop-17 --since 2030-01-31
+  weir tail --key shop-17.key
   weir tail --json --cursor "$(tail -1 read.ndjson | jq -r .cursor)"`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -50,16 +54,26 @@ any time may yet commit.`,
 			}
 			err := reader.print(cmd, func(c *client.Client, printer *cli.RecordPrinter) (err error) {
 				if worker.worker.Consumer != "" {
+					worker.worker.Epoch = reader.start.Epoch
 					return worker.consume(cmd, c, printer)
+				}
+				source, err := reader.source(c)
+				if err != nil {
+					return err
 				}
 				query := reader.start
 				if !cmd.Flags().Changed("from") && query.Cursor.IsZero() && !reader.filter.HasRange() {
-					if query, err = cli.BeforeEnd(ctx, c.Read, reader.last); err != nil {
+					if reader.signing.NamesKey() {
+						query, err = cli.AfterOwnEnd(ctx, c, source)
+					} else {
+						query, err = cli.BeforeEnd(ctx, c.Read, reader.last)
+					}
+					if err != nil {
 						return err
 					}
 				}
 				query.Filter = reader.filter
-				return cli.Follow(ctx, c, query, reader.rewind, reader.limit, cmd.ErrOrStderr(), printer.Print)
+				return cli.Follow(ctx, c, source, query, reader.rewind, reader.limit, cmd.ErrOrStderr(), printer.PrintUntil(ctx))
 			})
 			if errors.Is(err, context.Canceled) {
 				return nil // the only way for a tail to end
@@ -69,7 +83,8 @@ any time may yet commit.`,
 	}
 	reader.declare(cmd, "the next to commit")
 	cmd.Flags().Lookup("until").Hidden = true
-	cmd.Flags().String("gateway", "", "print only the records of the gateway of this `name`")
 	worker.declare(cmd)
+	cli.Exclusive(cmd, "consumer", "key")
+	cli.Exclusive(cmd, "consumer", "key-version")
 	return cmd
 }

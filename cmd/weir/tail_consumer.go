@@ -21,7 +21,7 @@ func (w *workerFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&w.worker.Consumer, "consumer", "", "work for the consumer of this `name`, from its saved cursor")
 	flags.Uint32Var(&w.worker.Shard, "shard", 0, "the `number` of the consumer's shard, unless it has only one")
 	flags.StringVar(&w.worker.Name, "worker", "", "this worker's `name`, which no other may share (default a random one)")
-	for _, other := range append([]string{"cursor", "from", "last", "limit", "epoch", "rewind", "gateway"}, cli.RangeFlags...) {
+	for _, other := range append([]string{"cursor", "from", "last", "limit", "rewind", "gateway"}, cli.RangeFlags...) {
 		cli.Exclusive(cmd, "consumer", other)
 	}
 }
@@ -46,28 +46,20 @@ func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli
 	}
 	notice := rate.Sometimes{Interval: time.Minute}
 	w.worker.OnStandby = func(err error) { notice.Do(func() { cmd.PrintErrln("standing by:", cli.Printable(err.Error())) }) }
-	var portions cli.Portions
+	portions := cli.Portions{Printer: printer, Done: client.Done, AwaitRead: func(ctx context.Context, unread func(int)) error {
+		err := cli.AwaitRead(ctx, cmd.OutOrStdout(), unread)
+		if err != nil && errors.Is(context.Cause(ctx), client.ErrFenced) {
+			// The reader gets what was printed all the same, so a mere outage need not repeat it.
+			return cli.AwaitRead(cmd.Context(), cmd.OutOrStdout(), unread)
+		}
+		return err
+	}}
 	w.worker.Apply = func(ctx context.Context, _ api.Lease, page api.Page) error {
-		// Each portion counts by itself, so a signal need not wait for the page.
+		// Each record counts by itself, so a signal need not wait for the page.
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		defer context.AfterFunc(cmd.Context(), stop)()
-		return portions.Deliver(ctx, page.Records, func(records []api.Record) error {
-			for i := range records {
-				if err := printer.Print(&records[i]); err != nil {
-					return err
-				}
-			}
-			if err := printer.Flush(); err != nil {
-				return err
-			}
-			err := cli.AwaitRead(ctx, cmd.OutOrStdout()) // before the cursor can be saved
-			if err != nil && errors.Is(context.Cause(ctx), client.ErrFenced) {
-				// The reader gets what was printed all the same, so a mere outage need not repeat it.
-				return cli.AwaitRead(cmd.Context(), cmd.OutOrStdout())
-			}
-			return err
-		})
+		return portions.Deliver(ctx, page.Records)
 	}
 	return c.Consume(cmd.Context(), w.worker)
 }

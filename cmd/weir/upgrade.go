@@ -11,10 +11,9 @@ func newUpgradeCommand() *cobra.Command {
 	var a admin
 	return newParent("upgrade", "Finish an upgrade", a.with(&cobra.Command{
 		Use:   "finish",
-		Short: "Raise the log's level without waiting for outdated clients",
+		Short: "Raise the log's level without waiting for a minute",
 		Long: `Raise the log's level now. It rises by itself once every validator has run this release for
-a minute, unless one has seen a request in the last day that the new level refuses.
-"weir status" names those requests. There is no way back to the older release.`,
+a minute. There is no way back to the older release.`,
 		Example: "  weir upgrade finish",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -18,7 +18,7 @@ import (
 
 func newValidatorCommand() *cobra.Command {
 	return newParent("validator", "Add, list, place and remove validators",
-		newValidatorAddCommand(), newValidatorListCommand(), newValidatorSetCommand(), newValidatorWaitCommand(), newValidatorRemoveCommand())
+		newValidatorAddCommand(), newValidatorGrowCommand(), newValidatorListCommand(), newValidatorSetCommand(), newValidatorWaitCommand(), newValidatorRemoveCommand())
 }
 
 // changeLayout asks first if the command would leave one region that the cluster cannot do without.
@@ -65,7 +65,8 @@ func newValidatorAddCommand() *cobra.Command {
 		Short: "List a new validator, or give one a new address",
 		Long: `List a validator, whose folder comes from "weir init --add". Once started it catches up,
 and only then votes; "weir validator list" shows how far it has come. A validator
-that lost its disk needs no command: start it again.`,
+that lost its disk needs no command: start it again. A fifth, seventh or ninth
+vote may wait for "weir validator grow", and this then says so.`,
 		Example: `  weir validator add v4 10.0.0.14:7403
   weir validator add reports 10.0.0.20:7403 --replica`,
 		Args: cobra.ExactArgs(2),
@@ -172,6 +173,7 @@ func newValidatorRemoveCommand() *cobra.Command {
 		Use:   "remove NAME",
 		Short: "Take a validator out of the cluster",
 		Long: `Take a validator out of the cluster. Stop it once "weir validator list" no longer shows it.
+If it stays, "weir status" says whether it waits for "weir validator grow".
 It asks first if the rest could no longer survive the loss of a region.`,
 		Example: `  weir validator remove v4`,
 		Args:    cobra.ExactArgs(1),
@@ -179,6 +181,7 @@ It asks first if the rest could no longer survive the loss of a region.`,
 			if err := a.changeLayout(cmd, &confirm, api.Command{RemoveValidator: &api.Named{Name: args[0]}}); err != nil {
 				return err
 			}
+			fmt.Fprintln(cmd.ErrOrStderr(), "If it stays listed, `weir status` says whether it waits for `weir validator grow`.")
 			fmt.Fprintf(cmd.ErrOrStderr(), "Take %s out of `peers` and `regions` in every host's %s, which needs no restart.\n", args[0], layout.ConfigFile)
 			if !a.tellFolder(cmd, args[0], (*layout.Folder).Remove) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "So that it gets no more keys, run `weir init --remove %s` where the cluster was laid out.\n", args[0])

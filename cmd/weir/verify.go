@@ -24,7 +24,10 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a backup, an archive or a data folder, or compare the validators",
 		Long: `Check a backup, an archive, or a stopped validator's data folder: every checksum, position
 and signature, and the saved IDs. With --cluster, read the records of every validator in the
-profile and compare them. Nothing is changed. The exit code is 1 if there is a problem.`,
+profile and compare them. Nothing is changed. The exit code is 1 if there is a problem.
+
+A damaged validator repairs itself once it is started. If one differs from the others or has a bad
+signature, keep its folder as evidence, and start it with an empty one.`,
 		Example: `  weir verify /mnt/backup/weir
   weir verify s3://vault/weir --identity archive.key
   weir verify --cluster --from 1000000`,

@@ -3,9 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/operator/cli"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -14,11 +16,12 @@ import (
 
 func newVouchCommand() *cobra.Command {
 	var (
-		file                 cli.ConfigFile
-		without              []string
-		newest, dropArchived bool
-		next                 newRights
-		confirm              cli.Confirmation
+		file         cli.ConfigFile
+		without      []string
+		dropArchived bool
+		after        uint64
+		next         newRights
+		confirm      cli.Confirmation
 	)
 	cmd := &cobra.Command{
 		Use:   "vouch",
@@ -26,17 +29,19 @@ func newVouchCommand() *cobra.Command {
 		Long: `After a reboot, a validator cannot tell its disk from an old snapshot. Once too many have been
 rebooted or are away, the cluster waits for every voter, and "weir status" names those that are
 missing. If you cannot start them, run this with --without on the host of any validator that runs.
-A sole voter needs it after each reboot, with no names. Either begins an epoch, since writes may be lost.
+A sole voter needs it, with no names, after a reboot or a stop of over 30 s, and goes on once it has run for 35 s.
+Either begins an epoch, since writes may be lost.
 Every token is dropped, and a new one is printed. The gateways' keys are suspended until "weir gateway confirm".
 A removal may be lost too, so --members must name every present member, including those that are missing.
 It is refused if the archive holds more than the voters in reach, since a restore then loses less.
 
-On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
-its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.
+With --after, it begins an epoch even if the cluster works, unless that already follows the one named.
+Writers never go back to an earlier epoch, so old folders need this when a restore is given up for them.
 
-With --newest, it tells a running validator that its disk is no snapshot, which proves it for this start
-alone. That is only for an upgrade from release 0.4.0 with too few other voters to prove it.`,
+On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
+its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.`,
 		Example: `  weir vouch --config v1/weir.yaml --without v3 --members v1,v2,v3
+  weir vouch --config v1/weir.yaml --after 1799555000123456 --members v1,v2,v3
   weir vouch --config v1/weir.yaml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -44,13 +49,10 @@ alone. That is only for an upgrade from release 0.4.0 with too few other voters 
 			if err != nil {
 				return err
 			}
-			if newest {
-				if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), "If this disk is an old snapshot, acknowledged writes may be lost, and no epoch will say so."); err != nil {
-					return err
-				}
-				return cli.VouchForNewest(cmd.Context(), cmd.OutOrStdout(), cfg)
+			if cmd.Flags().Changed("after") && !api.EpochIsPossible(after) {
+				return cli.Usagef("--after: %d is no epoch; give the one that the writers' errors name", after)
 			}
-			if len(without) == 0 {
+			if len(without) == 0 && after == 0 {
 				switch dir, err := cli.OpenFolder(cfg.Data); {
 				case err == nil:
 					defer dir.Close()
@@ -62,18 +64,20 @@ alone. That is only for an upgrade from release 0.4.0 with too few other voters 
 			if err := next.choose(); err != nil {
 				return err
 			}
-			const warning = "This begins an epoch, and drops every token. If a running validator is on an old snapshot, acknowledged writes may be lost."
+			warning := "This begins an epoch, and drops every token. If a running validator is on an old snapshot, acknowledged writes may be lost."
+			if api.EpochIsDated(after) {
+				warning += fmt.Sprintf(" It gives up the epoch that began on %s.", time.UnixMicro(int64(after)).UTC().Format(time.RFC3339))
+			}
 			if err := confirm.Ask(cmd.Context(), cmd.ErrOrStderr(), warning); err != nil {
 				return err
 			}
-			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, &wire.Vouch{Without: without, Rights: &next.rights, DropArchived: dropArchived}, next.present, next.token)
+			return cli.GoOnWithout(cmd.Context(), cmd.OutOrStdout(), cfg, &wire.Vouch{Without: without, Rights: &next.rights, DropArchived: dropArchived, After: after}, next.present, next.token)
 		},
 	}
 	file.Flags(cmd.Flags())
 	cmd.Flags().StringSliceVar(&without, "without", nil, "the `names` of the missing validators, which must be a minority")
-	cmd.Flags().BoolVar(&newest, "newest", false, "during an upgrade from 0.4.0, say that this running validator's disk is no snapshot")
 	cmd.Flags().BoolVar(&dropArchived, "drop-archived", false, "go on although the archive holds more than the voters in reach, and lose that")
-	cli.Exclusive(cmd, "newest", "without")
+	cmd.Flags().Uint64Var(&after, "after", 0, "an `epoch` that is given up, and that the new one must follow")
 	next.rightsFlags(cmd)
 	confirm.Flags(cmd.Flags())
 	return cmd

@@ -33,7 +33,14 @@ a line that has changed. Another name or time is another job.
 
 A file or a pipe is refused without them, since a repeat would write every line again.
 --new-job accepts that. The command then makes a name and a time, as it does for a TEXT,
-and prints them before it sends anything. A script that may run twice must give its own.`,
+and prints them before it sends anything. A script that may run twice must give its own.
+
+A repeat may add lines at the end. To give up a line, send --void with the ID that its error names.
+If the void commits, neither that line nor any behind it will. A conflict means that it had committed.
+
+A file is checked whole before anything is sent, and must not change meanwhile. CRLF and a
+byte-order mark are accepted. A carriage return or a zero byte inside a line is an error, and so
+are signs that files were joined, and a pipe whose last line has no line break.`,
 		Example: `  weir write hello
   weir write --job payroll --created 2030-01-31T18:00:00Z --file transfers.txt --key shop-17.key
   seq 1000000 | weir write --new-job
@@ -76,11 +83,12 @@ and prints them before it sends anything. A script that may run twice must give 
 	writer.declare(cmd, "`UUID` of the first write, in place of --job; later ones count up from it")
 	writer.connection.GRPCFlag(flags)
 	flags.StringVar(&name, "job", "", "the job's `name`")
-	flags.BoolVar(&exact, "exact-name", false, "accept a name that is not in NFC, to finish a job that was begun under it")
+	flags.BoolVar(&exact, "exact-name", false, "accept a name in an unusual spelling, such as a UUID in capitals, to finish a job that was begun under it")
 	flags.BoolVar(&isNew, "new-job", false, "make a name and a time unless --job is given, so that every run writes all of its input")
 	flags.StringVar(&created, "created", "", "the `time` at which the job was made, the same in every repeat; with no zone it is UTC")
 	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")
 	flags.DurationVar(&job.Patience, "wait", time.Minute, "give up when nothing commits for this long; 0 tries each write once")
+	flags.Uint64Var(&writer.epoch, "epoch", 0, "write only in this `epoch` or a later one, as with the last that was met, which PROFILE.epoch keeps")
 	flags.BoolVar(&asJSON, "json", false, "print each write's result as a line of JSON")
 	flags.Bool("ordered", true, "has no effect, since lines always commit in order")
 	flags.Lookup("ordered").Hidden = true
@@ -122,10 +130,18 @@ func (w *writerFlags) connect(cmd *cobra.Command, job *bulk.Job, use func() erro
 			return err
 		}
 		job.Gateway = gateway
+		known, err := w.connection.LastEpoch()
+		if err != nil && w.epoch == 0 {
+			return err
+		}
+		c.AcceptEpoch(cli.LaterEpoch(known, w.epoch))
 		info, err := cli.InPresentEpoch(c, func() (api.Info, error) { return job.Identify(cmd.Context(), c) })
 		if err != nil && job.MayHaveLeft() {
 			return cli.InDoubt(err)
 		} else if err != nil {
+			return err
+		}
+		if err := w.connection.KeepEpoch(info); err != nil && w.epoch == 0 {
 			return err
 		}
 		if w.id == "" && job.Format != bulk.JSONLines {
@@ -144,6 +160,7 @@ type writerFlags struct {
 	file       string
 	id         string
 	void       bool
+	epoch      uint64
 }
 
 func (w *writerFlags) declare(cmd *cobra.Command, idUsage string) {

@@ -1,4 +1,4 @@
-# All three systems on each of three disks, short enough for one machine with five servers.
+# Weir, NATS and etcd on each of three disks, short enough for one machine with five servers.
 # The windows come from the sweeps in journal/comparison.md.
 trials:
   # Syncs of 50 ms, with no limit on bytes.

@@ -1,4 +1,4 @@
-# Every mode for a moment, to show that a setup works. Its figures mean nothing.
+# Every mode but Kafka's for a moment, to show that a setup works. Its figures mean nothing.
 trials:
   - {system: weir, mode: http, loads: [{window: 8, for: 1s}]}
   - {system: weir, mode: stream, slow_disk: true, loads: [{batch: 10, window: 4, for: 1s}, {rate: 500, for: 1s}]}

@@ -15,15 +15,7 @@ import (
 //go:embed schema.sql
 var schema string
 
-const (
-	addToBalances = `
-		INSERT INTO balances SELECT account, $1, sum(cents) FROM changes GROUP BY account
-		ON CONFLICT (account, shard) DO UPDATE SET cents = balances.cents + excluded.cents`
-	post = `WITH changes AS (
-		INSERT INTO postings SELECT $1::integer, * FROM unnest($2::bigint[], $3::text[], $4::bigint[]) RETURNING account, cents)` + addToBalances
-	takeBack = `WITH changes AS (
-		DELETE FROM postings WHERE shard = $1 AND position > $2 RETURNING account, -cents AS cents)` + addToBalances
-)
+const insertTransfers = `INSERT INTO transfers SELECT $1::integer, * FROM unnest($2::bigint[], $3::text[], $4::text[], $5::text[], $6::bigint[])`
 
 // books is one shard's part of the database.
 type books struct {
@@ -40,6 +32,9 @@ func (b *books) cursor(ctx context.Context) (api.Cursor, error) {
 	if err == nil {
 		err = b.db.QueryRow(ctx, `SELECT cursor FROM shards WHERE shard = $1`, b.shard).Scan(&b.stored)
 	}
+	if err == nil {
+		err = b.settle(ctx) // the last worker may have died before it did
+	}
 	if err != nil {
 		return api.Cursor{}, err
 	}
@@ -51,23 +46,22 @@ func (b *books) apply(ctx context.Context, lease api.Lease, page api.Page) error
 		return err
 	}
 	var (
-		positions []uint64
-		accounts  []string
-		cents     []int64
+		positions                    []uint64
+		gateways, debtors, creditors []string
+		cents                        []int64
 	)
 	for _, record := range page.Records {
 		var transfer struct {
 			From, To string
 			Cents    int64
 		}
-		// Weir checks who signed a payload, and not what it says. A void has none.
+		// A payload may hold anything, and a void has none.
 		if json.Unmarshal(record.Payload, &transfer) == nil && api.ValidName(transfer.From) && api.ValidName(transfer.To) && transfer.Cents > 0 {
-			positions = append(positions, record.Position, record.Position)
-			accounts = append(accounts, transfer.From, transfer.To)
-			cents = append(cents, -transfer.Cents, transfer.Cents)
+			positions, gateways = append(positions, record.Position), append(gateways, record.Gateway)
+			debtors, creditors, cents = append(debtors, transfer.From), append(creditors, transfer.To), append(cents, transfer.Cents)
 		}
 	}
-	return b.moveTo(ctx, page.Cursor, post, b.shard, positions, accounts, cents)
+	return b.moveTo(ctx, page.Cursor, insertTransfers, b.shard, positions, gateways, debtors, creditors, cents)
 }
 
 func (b *books) checkShards(ctx context.Context, lease api.Lease) (err error) {
@@ -82,13 +76,14 @@ func (b *books) checkShards(ctx context.Context, lease api.Lease) (err error) {
 }
 
 func (b *books) undo(ctx context.Context, kept api.Cursor) error {
-	return b.moveTo(ctx, kept, takeBack, b.shard, kept.Position)
+	return b.moveTo(ctx, kept, `SELECT take_back($1, $2)`, b.shard, kept.Position)
 }
 
-// moveTo changes the cursor and the books together, unless another worker has moved the cursor.
+// moveTo changes the cursor and the transfers together, unless another worker has moved the cursor.
 func (b *books) moveTo(ctx context.Context, cursor api.Cursor, change string, arguments ...any) error {
 	err := pgx.BeginFunc(ctx, b.db, func(tx pgx.Tx) error {
-		moved, err := tx.Exec(ctx, `UPDATE shards SET cursor = $3 WHERE shard = $1 AND cursor = $2`, b.shard, b.stored, cursor.String())
+		moved, err := tx.Exec(ctx, `UPDATE shards SET cursor = $3, epoch = $4, position = $5 WHERE shard = $1 AND cursor = $2`,
+			b.shard, b.stored, cursor.String(), cursor.Epoch, cursor.Position)
 		if err != nil {
 			return err
 		} else if moved.RowsAffected() == 0 {
@@ -97,8 +92,17 @@ func (b *books) moveTo(ctx context.Context, cursor api.Cursor, change string, ar
 		_, err = tx.Exec(ctx, change, arguments...)
 		return err
 	})
-	if err == nil {
-		b.stored = cursor.String()
+	if err != nil {
+		return err
+	}
+	b.stored = cursor.String()
+	return b.settle(ctx)
+}
+
+// settle comes after a commit, so the last of several workers sees how far all have come.
+func (b *books) settle(ctx context.Context) (err error) {
+	for more := true; more && err == nil; {
+		err = b.db.QueryRow(ctx, `SELECT settle_some()`).Scan(&more)
 	}
 	return err
 }

@@ -1,11 +1,13 @@
 // Command settlement keeps Lanternpost's balances in PostgreSQL. It applies each transfer
 // exactly once, through crashes, pauses and restores of the log, because each transaction
 // stores its shard's cursor too. Run several copies: one holds a shard, and the others stand by.
+// A transfer is paid only if its gateway has a mandate for the account, and the account has the funds.
 //
 //	weir consumer add settlement --hold-retention
 //	export WEIR_TOKEN=$(weir token add settlement) PGDATABASE=books
 //	go run -C examples/settlement . -log-id LOG_ID -shards 0,1,2,3
-//	psql -c 'SELECT account, sum(cents) FROM balances GROUP BY account'
+//	psql -c "INSERT INTO accounts VALUES ('ann', 5000), ('shop-17', 0); INSERT INTO mandates VALUES ('ann', 'demo')"
+//	psql -c 'TABLE accounts' -c 'TABLE transfers'
 package main
 
 import (

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -49,30 +50,9 @@ func waitFor(t *testing.T, what any, done func() bool) {
 	}
 }
 
-// startPostgres listens only on a socket in its own folder.
 func startPostgres(t *testing.T) (connection string, db *pgxpool.Pool) {
-	dir, err := os.MkdirTemp("", "pg") //nolint:usetesting // a socket's path must be short, and open to another user
-	must(t, err)
-	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
-	command := func(name string, args ...string) *exec.Cmd {
-		cmd := exec.Command(name, append(args, "-D", filepath.Join(dir, "data"))...)
-		if cmd.Dir = dir; os.Getuid() == 0 { // which PostgreSQL refuses
-			const nobody = 65534
-			must(t, os.Chown(dir, nobody, nobody))
-			cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
-		}
-		return cmd
-	}
-	if output, err := command("initdb", "--no-sync", "--auth=trust", "--username=books").CombinedOutput(); err != nil {
-		t.Fatalf("initdb: %v\n%s", err, output)
-	}
-	server := command("postgres", "-F", "-h", "", "-k", dir)
-	must(t, server.Start())
-	t.Cleanup(func() {
-		must(t, server.Process.Signal(os.Interrupt))
-		must(t, server.Wait())
-	})
-	connection = "user=books dbname=postgres host=" + dir
+	connection = clustertest.Postgres(t)
+	var err error
 	waitFor(t, "PostgreSQL", func() bool {
 		db, err = openDatabase(t.Context(), connection)
 		return err == nil
@@ -80,6 +60,34 @@ func startPostgres(t *testing.T) (connection string, db *pgxpool.Pool) {
 	t.Cleanup(db.Close)
 	return connection, db
 }
+
+func open(t *testing.T, db *pgxpool.Pool, account string, cents int64) {
+	_, err := db.Exec(t.Context(), `INSERT INTO accounts VALUES ($1, $2)`, account, cents)
+	must(t, err)
+}
+
+func mandate(t *testing.T, db *pgxpool.Pool, account, gateway string) {
+	_, err := db.Exec(t.Context(), `INSERT INTO mandates VALUES ($1, $2)`, account, gateway)
+	must(t, err)
+}
+
+func expectText(t *testing.T, db *pgxpool.Pool, query, want string) {
+	t.Helper()
+	var got string
+	if must(t, db.QueryRow(t.Context(), query).Scan(&got)); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+const (
+	balances = `SELECT string_agg(cents::text, ' ' ORDER BY name) FROM accounts`
+	outcomes = `SELECT string_agg(outcome, ', ' ORDER BY position, shard) FROM transfers`
+)
+
+// A site's accounts open with the most that one transfer takes, so funds often run out.
+const accounts, opening = 9, 1e9
+
+func hasMandate(account, gateway int) bool { return (account+gateway)%4 != 0 }
 
 type site struct {
 	*cluster.Cluster
@@ -105,6 +113,14 @@ func newSite(t *testing.T) *site {
 		must(t, err)
 		s.gateways = append(s.gateways, gateway)
 	}
+	for i := range accounts {
+		open(t, s.db, fmt.Sprint("customer-", i), opening)
+		for g := range s.gateways {
+			if hasMandate(i, g) {
+				mandate(t, s.db, fmt.Sprint("customer-", i), fmt.Sprint("shop-", g))
+			}
+		}
+	}
 	_, err = s.Admin(t.Context(), api.Command{AddConsumer: &api.AddConsumer{Name: consumer, Shards: 4, HoldRetention: true}})
 	must(t, err)
 	return s
@@ -124,15 +140,22 @@ func (s *site) pay() {
 		entries := []*client.Entry{{Payload: []byte(`{"from": "\u0000", "to": "shop", "cents": 1}`)}}
 		for range 40 {
 			entries = append(entries, &client.Entry{Payload: fmt.Appendf(nil,
-				`{"from": "customer-%d", "to": "shop-%d", "cents": %d}`, s.random.IntN(9), s.random.IntN(3), 1+s.random.IntN(1e9))})
+				`{"from": "customer-%d", "to": "customer-%d", "cents": %d}`, s.random.IntN(accounts), s.random.IntN(accounts+1), 1+s.random.IntN(opening))})
 		}
 		must(s.t, gateway.Write(s.t.Context(), entries...))
 	}
 }
 
-// checkBooks waits for every shard to reach the log's end, and compares the balances with the log's.
+// checkBooks waits for every shard to reach the log's end, and compares the balances with those of one pass over the log.
 func (s *site) checkBooks(after string) {
 	t, want, end := s.t, map[string]int64{}, api.Page{}
+	allowed, transfers := map[[2]string]bool{}, 0
+	for i := range accounts {
+		want[fmt.Sprint("customer-", i)] = opening
+		for g := range s.gateways {
+			allowed[[2]string{fmt.Sprint("customer-", i), fmt.Sprint("shop-", g)}] = hasMandate(i, g)
+		}
+	}
 	for end.Next <= end.Last {
 		var err error
 		end, err = s.weir.Read(t.Context(), client.Query{Cursor: end.Cursor})
@@ -143,6 +166,9 @@ func (s *site) checkBooks(after string) {
 				Cents    int64
 			}
 			if must(t, json.Unmarshal(record.Payload, &transfer)); transfer.From != "\x00" {
+				transfers++
+			}
+			if _, exists := want[transfer.To]; exists && allowed[[2]string{transfer.From, record.Gateway}] && want[transfer.From] >= transfer.Cents {
 				want[transfer.From] -= transfer.Cents
 				want[transfer.To] += transfer.Cents
 			}
@@ -158,7 +184,12 @@ func (s *site) checkBooks(after string) {
 		fmt.Fprintf(&progress, "the books to reach %v after %s; they are at %v, with %+v (%v)", end.Cursor, after, cursors, leases, err)
 		return current == 4
 	})
-	rows, err := s.db.Query(t.Context(), `SELECT account, sum(cents)::bigint FROM balances GROUP BY account`)
+	waitFor(t, "every transfer to be judged", func() (judged bool) {
+		must(t, s.db.QueryRow(t.Context(), `SELECT bool_and(outcome <> 'waiting') FROM transfers`).Scan(&judged))
+		return judged
+	})
+	expectText(t, s.db, `SELECT count(*)::text FROM transfers`, fmt.Sprint(transfers))
+	rows, err := s.db.Query(t.Context(), `SELECT name, cents::bigint FROM accounts`)
 	must(t, err)
 	got, account, cents := map[string]int64{}, "", int64(0)
 	_, err = pgx.ForEachRow(rows, []any{&account, &cents}, func() error {
@@ -220,37 +251,71 @@ func TestTheBooksBalanceThroughTwelveKillsOfBusyWorkers(t *testing.T) {
 	s.checkBooks("the kills")
 }
 
-func TestAWorkerThatHasFallenBehindTheBooksChangesNothing(t *testing.T) {
+func payment(position uint64, gateway, from, to string, cents int64) api.Record {
+	return api.Record{Position: position, Gateway: gateway, Payload: fmt.Appendf(nil, `{"from": %q, "to": %q, "cents": %d}`, from, to, cents)}
+}
+
+func pageOf(epoch, last uint64, records ...api.Record) api.Page {
+	return api.Page{Cursor: api.Cursor{Epoch: epoch, Position: last}, Records: records}
+}
+
+// annAndBob opens two accounts with so much each, which the gateways "till" and "web" may debit in that order.
+func annAndBob(t *testing.T, cents int64) *pgxpool.Pool {
 	_, db := startPostgres(t)
-	page := api.Page{Cursor: api.Cursor{Epoch: 1, Position: 1}, Records: []api.Record{{Position: 1, Payload: []byte(`{"from": "ann", "to": "shop", "cents": 5}`)}}}
-	workers := []*books{{db: db}, {db: db}}
-	for _, b := range workers {
-		_, err := b.cursor(t.Context())
-		must(t, err)
+	for account, gateway := range map[string]string{"ann": "till", "bob": "web"} {
+		open(t, db, account, cents)
+		mandate(t, db, account, gateway)
 	}
-	must(t, workers[0].apply(t.Context(), api.Lease{Shards: 4}, page))
-	err := workers[1].apply(t.Context(), api.Lease{Shards: 4}, page)
-	var cents int
-	if must(t, db.QueryRow(t.Context(), `SELECT cents FROM balances WHERE account = 'shop'`).Scan(&cents)); !client.HasReason(err, api.Fenced) || cents != 5 {
-		t.Errorf("the second worker got %v, and the shop has %d", err, cents)
+	return db
+}
+
+func booksOf(t *testing.T, db *pgxpool.Pool, shard uint32) *books {
+	b := &books{db: db, shard: shard}
+	_, err := b.cursor(t.Context())
+	must(t, err)
+	return b
+}
+
+func TestOnlyAGatewayWithAMandateSpendsOnlyWhatIsThere(t *testing.T) {
+	db, lease := annAndBob(t, 10), api.Lease{Shards: 2}
+	till, web := booksOf(t, db, 0), booksOf(t, db, 1)
+	must(t, web.apply(t.Context(), lease, pageOf(1, 6, payment(1, "web", "ann", "bob", 1), payment(2, "web", "bob", "ann", 11), payment(6, "web", "bob", "ann", 20))))
+	expectText(t, db, outcomes, "waiting, waiting, waiting")
+	must(t, till.apply(t.Context(), lease, pageOf(1, 6, payment(3, "till", "ann", "eve", 1), payment(4, "till", "ann", "bob", 10), payment(5, "till", "ann", "bob", 1))))
+	expectText(t, db, outcomes, "no mandate, no funds, no such creditor, paid, no funds, paid")
+	expectText(t, db, balances, "20 0")
+}
+
+func TestNobodySpendsWhatARestoreHasUndone(t *testing.T) {
+	db, lease := annAndBob(t, 10), api.Lease{Shards: 2}
+	till, web := booksOf(t, db, 0), booksOf(t, db, 1)
+	must(t, till.apply(t.Context(), lease, pageOf(1, 3, payment(1, "till", "ann", "bob", 10))))
+	must(t, web.apply(t.Context(), lease, pageOf(1, 3, payment(3, "web", "bob", "ann", 15))))
+	expectText(t, db, balances, "15 5")
+
+	must(t, web.undo(t.Context(), api.Cursor{Epoch: 2}))
+	must(t, web.apply(t.Context(), lease, pageOf(2, 2, payment(2, "web", "bob", "ann", 20))))
+	expectText(t, db, balances, "10 10")
+	must(t, till.undo(t.Context(), api.Cursor{Epoch: 2}))
+	must(t, till.apply(t.Context(), lease, pageOf(2, 2)))
+	expectText(t, db, outcomes, "no funds")
+}
+
+func TestAWorkerThatHasFallenBehindTheBooksChangesNothing(t *testing.T) {
+	db, page := annAndBob(t, 10), pageOf(1, 1, payment(1, "till", "ann", "bob", 5))
+	first, second := booksOf(t, db, 0), booksOf(t, db, 0)
+	must(t, first.apply(t.Context(), api.Lease{Shards: 1}, page))
+	if err := second.apply(t.Context(), api.Lease{Shards: 1}, page); !client.HasReason(err, api.Fenced) {
+		t.Errorf("the second worker got %v", err)
 	}
+	expectText(t, db, balances, "5 15")
 	if err := (&books{db: db, shard: 7}).apply(t.Context(), api.Lease{Shards: 8}, page); !client.HasReason(err, api.Rejected) {
 		t.Errorf("a worker for another number of shards got %v", err)
 	}
 }
 
 func TestBalancesDoNotWrap(t *testing.T) {
-	_, db := startPostgres(t)
-	most, b := []byte(`{"from": "ann", "to": "shop", "cents": 9223372036854775807}`), &books{db: db}
-	_, err := b.cursor(t.Context())
-	must(t, err)
-	for _, last := range []uint64{2, 4} {
-		records := []api.Record{{Position: last - 1, Payload: most}, {Position: last, Payload: most}}
-		must(t, b.apply(t.Context(), api.Lease{Shards: 1}, api.Page{Cursor: api.Cursor{Epoch: 1, Position: last}, Records: records}))
-	}
-	var balances string
-	must(t, db.QueryRow(t.Context(), `SELECT string_agg(cents::text, ' ' ORDER BY account) FROM balances`).Scan(&balances))
-	if balances != "-36893488147419103228 36893488147419103228" {
-		t.Errorf("the balances are %s", balances)
-	}
+	db := annAndBob(t, math.MaxInt64)
+	must(t, booksOf(t, db, 0).apply(t.Context(), api.Lease{Shards: 1}, pageOf(1, 1, payment(1, "till", "ann", "bob", math.MaxInt64))))
+	expectText(t, db, balances, "0 18446744073709551614")
 }

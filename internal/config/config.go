@@ -21,7 +21,7 @@ type Validator struct {
 	RuntimeDir string `yaml:"runtime_dir,omitempty"`
 	// TrustOwnDisk takes the data folder for the newest after a reboot. Any majority then resumes
 	// after a power cut, and a sole voter needs no operator. It is off because one snapshot can then erase
-	// acknowledged writes. Turn it on only where no disk or machine is ever rolled back. See journal/proved-disks.md.
+	// acknowledged writes. So only a trial on loopback may have it, as `weir dev` does. See journal/proved-disks.md.
 	TrustOwnDisk bool `yaml:"trust_own_disk,omitempty"`
 
 	Listen Listen `yaml:"listen"`
@@ -120,6 +120,8 @@ type Lab struct {
 	// reach trims and index flushes.
 	SegmentBytes int64 `yaml:"segment_bytes,omitempty"`
 	IndexSpan    int   `yaml:"index_span,omitempty"`
+	// OutboxTurn replaces api.TurnLength, so that outboxes do not wait a minute after each restore.
+	OutboxTurn time.Duration `yaml:"outbox_turn,omitempty"`
 }
 
 // Faults is the part of l that can also change while the validator runs.

@@ -70,6 +70,7 @@ func TestMistakesNameLineKeyAndFix(t *testing.T) {
 		{swap("  peer:", "peer:"), `line 5: unknown key "peer"; should it be indented under "listen"?`},
 		{valid + "max_backlog: 5", `line 11: unknown key "max_backlog"; the keys here are archive_identity, client_tls, data,`},
 		{valid + "# caf\xe9", "line 11: not UTF-8"},
+		{valid + "trust_own_disk: true", "line 11: trust_own_disk: lets one snapshot erase acknowledged writes"},
 		{valid + "name: v2", `line 11: key "name" is already set on line 1`},
 		{valid + "---\nname: v2", "line 11: a second document"},
 		{swap("  http", "\thttp"), "line 4"},

@@ -102,10 +102,10 @@ func (v *Validator) checkRequired(lines keyLines) error {
 			return lines.errorf(required.key, "missing; set it to %s", required.what)
 		}
 	}
-	if err := CheckFolder(v.Data); err != nil {
+	if err := checkFolderIn(filepath.Dir(v.File), v.Data); err != nil {
 		return lines.errorf("data", "%v", err)
 	}
-	if err := CheckFolder(v.RuntimeDir); err != nil && v.RuntimeDir != "" {
+	if err := checkFolderIn(filepath.Dir(v.File), v.RuntimeDir); err != nil && v.RuntimeDir != "" {
 		return lines.errorf("runtime_dir", "%v", err)
 	}
 	if !api.ValidName(v.Name) {
@@ -136,6 +136,10 @@ func (v *Validator) checkAddresses(lines keyLines) error {
 	if _, ok := v.Peers[v.Name]; !ok {
 		return lines.errorf("peers", "this validator, %q, is not listed; add it with the address at which the others reach it", v.Name)
 	}
+	if v.TrustOwnDisk && !v.isLocal() {
+		return lines.errorf("trust_own_disk", "lets one snapshot erase acknowledged writes, so it is only for a trial such as `weir dev`, "+
+			"with loopback addresses alone under listen and peers; take it out")
+	}
 	clear(taken)
 	for _, name := range slices.Sorted(maps.Keys(v.Peers)) {
 		key, address := "peers."+name, v.Peers[name]
@@ -156,6 +160,12 @@ func (v *Validator) checkAddresses(lines keyLines) error {
 		}
 	}
 	return nil
+}
+
+// isLocal reports whether the cluster and its clients are all on this machine.
+func (v *Validator) isLocal() bool {
+	addresses := slices.AppendSeq([]string{v.Listen.HTTP, v.Listen.GRPC, v.Listen.Kafka, v.Listen.Peer}, maps.Values(v.Peers))
+	return !slices.ContainsFunc(addresses, func(address string) bool { return address != "" && !listensLocally(address) })
 }
 
 func (v *Validator) checkClientTLS(lines keyLines) error {
@@ -208,6 +218,7 @@ func (v *Validator) checkTuning(lines keyLines) error {
 		{"lab.mbit_per_s", lab.MbitPerSecond >= 0},
 		{"lab.segment_bytes", lab.SegmentBytes >= 0},
 		{"lab.index_span", lab.IndexSpan >= 0},
+		{"lab.outbox_turn", lab.OutboxTurn >= 0},
 	} {
 		if !amount.ok {
 			return lines.errorf(amount.key, "cannot be below zero")

@@ -77,7 +77,8 @@ func Run(ctx context.Context, cfg Config, ports Ports) error {
 	defer cores.Close()
 	cfg.Limits.Readers = min(cfg.Limits.Readers, room.Outbound()/3) // readers, questions and idle connections share it
 	budget, counts := limits.New(cfg.Limits), new(metrics.Edge)
-	budget.CapConnections(room.Clients-3*cfg.Limits.Readers, room.Visitors)
+	budget.CapConnections(room.Clients-4*cfg.Limits.Readers, room.Visitors) // gateways' own reads have as many again
+	budget.CapOwners(cfg.Limits.Readers)
 	budget.CapGRPC(cmp.Or(cfg.MaxGRPC, config.DefaultConnections))
 
 	forwarding, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))

@@ -97,6 +97,7 @@ func inSteps(b *submit.Batch, first, count int) *message {
 	for count > 1 && sizeOf(b.Writes[first:][:count]) > api.MaxRequestBytes {
 		count = (count + 1) / 2
 	}
+	count = betweenBundles(b.Writes[first:], count)
 	if w := &b.Writes[first]; sizeOf(b.Writes[first:][:1]) > api.MaxRequestBytes {
 		// It would end the stream for all. Cut to just over each limit, it gets the same verdict.
 		w.Gateway = w.Gateway[:min(len(w.Gateway), api.MaxNameBytes+1)]
@@ -105,7 +106,7 @@ func inSteps(b *submit.Batch, first, count int) *message {
 	}
 	s, head := share{batch: b, first: first, count: count}, headOf(b)
 	if next := first + count; next < len(b.Writes) {
-		if w := &b.Writes[next]; !w.Outbox.Given && w.Gateway == b.Writes[0].Gateway { // a validator knows an old outbox by its report
+		if w := &b.Writes[next]; !w.Outbox.Given && b.Writes[0].Outbox.Given && w.Gateway == b.Writes[0].Gateway { // a validator knows an old outbox by its report
 			w.Outbox = b.Writes[0].Outbox
 		}
 		s.then, s.thenBytes = inSteps(b, next, len(b.Writes)-next), int64(sizeOf(b.Writes[next:]))
@@ -116,6 +117,25 @@ func inSteps(b *submit.Batch, first, count int) *message {
 	m := newMessage(head, sizeOf(b.Writes[first:][:count]))
 	m.add(s)
 	return m
+}
+
+// betweenBundles moves the end of a step back out of a bundle, or past it if it begins the step.
+// One that is too large for any request is invalid, and stays so when it is cut.
+func betweenBundles(writes []api.Write, end int) int {
+	for at := 0; at < end && end < len(writes); {
+		count, _ := api.SignedTogether(writes[at:])
+		switch {
+		case at+count <= end:
+			at += count
+		case at > 0:
+			return at
+		case sizeOf(writes[:count]) <= api.MaxRequestBytes:
+			return count
+		default:
+			return end
+		}
+	}
+	return end
 }
 
 func (f *forwarder) gather(b *submit.Batch) (taken bool) {

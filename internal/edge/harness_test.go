@@ -155,8 +155,10 @@ func (c freezingConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func startValidator(t testing.TB) *validator {
-	web, rpc, budget := listen(t), listen(t), limits.New(testLimits)
+func startValidator(t testing.TB) *validator { return startValidatorWith(t, testLimits) }
+
+func startValidatorWith(t testing.TB, l config.Limits) *validator {
+	web, rpc, budget := listen(t), listen(t), limits.New(l)
 	v := &validator{Fake: servicetest.New(), lookedUp: make(chan struct{}), Member: api.Member{HTTP: web.Addr().String(), GRPC: rpc.Addr().String()}}
 	v.listed.Store(&[]api.Member{v.Member})
 	v.Judge(func(w api.Write) api.Result {
@@ -188,12 +190,14 @@ type running struct {
 	stop  func()
 }
 
-func startEdge(t testing.TB, seed *validator) *running {
+func startEdge(t testing.TB, seed *validator) *running { return startEdgeWith(t, seed, testLimits) }
+
+func startEdgeWith(t testing.TB, seed *validator, l config.Limits) *running {
 	e, ended := &running{t: t, ports: Ports{HTTP: listen(t), GRPC: listen(t)}}, make(chan error)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		ended <- Run(ctx, Config{
-			LogID: seed.Info().LogID, Endpoints: []string{"http://" + seed.HTTP}, Limits: testLimits, Log: quiet,
+			LogID: seed.Info().LogID, Endpoints: []string{"http://" + seed.HTTP}, Limits: l, Log: quiet,
 			Balancers: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
 		}, e.ports)
 	}()

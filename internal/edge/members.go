@@ -48,12 +48,14 @@ type members struct {
 // newMembers keeps its streams until ctx ends.
 func newMembers(ctx context.Context, cfg Config, answers *forwarder) *members {
 	const silence = checkEvery + checkWait
-	readers := nearest.New(nearest.Options[reader]{
+	reading := nearest.Options[reader]{
 		Probe: func(ctx context.Context, r reader) error { return r.probe(ctx, cfg.LogID) }, Silence: silence, Timeout: readWait,
-	})
+	}
+	readers := nearest.New(reading)
+	reading.HasFallback = true
 	return &members{
 		cfg: cfg, listedAt: map[api.Member]time.Time{}, warning: rate.Sometimes{Interval: time.Minute},
-		reads: reads{readers, cfg.LogID.String()},
+		reads: reads{readers, nearest.New(reading), cfg.LogID.String()},
 		writes: &writes{
 			validators: nearest.New(nearest.Options[*writer]{Probe: probeWriter, Silence: silence, Timeout: openWait}),
 			readers:    readers, answers: answers, log: cfg.LogID, logger: cfg.Log, running: ctx,
@@ -63,6 +65,7 @@ func newMembers(ctx context.Context, cfg Config, answers *forwarder) *members {
 
 func (m *members) close() {
 	m.reads.validators.Close()
+	m.reads.replicas.Close()
 	m.writes.validators.Close()
 }
 
@@ -73,7 +76,7 @@ func (m *members) addSeeds() error {
 		if len(m.cfg.GRPC) == len(m.cfg.Endpoints) {
 			grpcAddress = m.cfg.GRPC[i]
 		}
-		if err := m.add(url, grpcAddress); err != nil {
+		if err := m.add(url, grpcAddress, false); err != nil {
 			return err
 		}
 	}
@@ -109,6 +112,10 @@ func (m *members) ask(ctx context.Context) (_ []api.Member, err error) {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		_, err = turn.Endpoint.Call(attempt, api.PathMembers, nil, &answer)
 		if cancel(); err == nil && answer.LogID == m.cfg.LogID {
+			for _, replica := range answer.Replicas {
+				replica.Replica = true
+				answer.Members = append(answer.Members, replica)
+			}
 			return answer.Members, nil
 		} else if err == nil {
 			err = fmt.Errorf("%s holds log %s, and not %s", turn.Endpoint.URL, answer.LogID, m.cfg.LogID)
@@ -121,14 +128,13 @@ func (m *members) ask(ctx context.Context) (_ []api.Member, err error) {
 }
 
 func (m *members) update(now time.Time, listed []api.Member) {
-	known := m.reads.validators.Keys()
 	for _, member := range listed {
 		member.Name = "" // another validator may take the same address
 		if _, found := m.listedAt[member]; found {
 			m.listedAt[member] = now
-		} else if url := m.urlOf(member); !slices.Contains(known, keyOf(url, member.GRPC)) {
+		} else if url := m.urlOf(member); !slices.Contains(m.reads.setOf(member.Replica).Keys(), keyOf(url, member.GRPC)) {
 			m.listedAt[member] = now
-			if err := m.add(url, member.GRPC); err != nil || member.GRPC == "" {
+			if err := m.add(url, member.GRPC, member.Replica); err != nil || member.GRPC == "" && !member.Replica {
 				m.cfg.Log.Warn("a member has no gRPC port that an edge can use, so it gets no writes", "address", url, "cause", err)
 			}
 		}
@@ -136,13 +142,14 @@ func (m *members) update(now time.Time, listed []api.Member) {
 	for member, at := range m.listedAt {
 		if key := keyOf(m.urlOf(member), member.GRPC); now.Sub(at) > forgetAfter {
 			delete(m.listedAt, member)
-			m.reads.validators.Remove(key)
-			m.writes.validators.Remove(key)
+			if m.reads.setOf(member.Replica).Remove(key); !member.Replica {
+				m.writes.validators.Remove(key)
+			}
 		}
 	}
 }
 
-func (m *members) add(url, grpcAddress string) error {
+func (m *members) add(url, grpcAddress string, replica bool) error {
 	endpoints, err := endpoint.New([]string{url}, endpoint.Options{TLS: m.cfg.ValidatorTLS, HandshakeTimeout: openWait, IdleConnections: 1 + m.cfg.Limits.Readers/16})
 	if err != nil {
 		return err
@@ -150,19 +157,22 @@ func (m *members) add(url, grpcAddress string) error {
 	endpoints[0].Transport.ResponseHeaderTimeout = readWait
 	key, host := keyOf(url, grpcAddress), endpoint.DirectHost(url)
 	grpcHost := endpoint.DirectHost("https://" + grpcAddress)
-	err = addTarget(m.reads.validators, key, host, func(at netip.Addr, among int) (r reader, err error) {
+	err = addTarget(m.reads.setOf(replica), key, host, func(at netip.Addr, among int) (r reader, err error) {
 		if r.Endpoint = endpoints[0]; at.IsValid() {
 			r.Endpoint = r.At(at, among)
 		}
 		if grpcHost != host {
 			at = netip.Addr{}
 		}
-		if grpcAddress != "" {
-			r.grpc, err = dial(grpcAddress, at, m.cfg.ValidatorTLS)
+		if grpcAddress == "" {
+			return r, nil
+		}
+		if r.grpc, err = dial(grpcAddress, at, m.cfg.ValidatorTLS); err == nil {
+			r.ownGRPC, err = dial(grpcAddress, at, m.cfg.ValidatorTLS) // it connects when it is first used
 		}
 		return r, err
 	})
-	if err != nil || grpcAddress == "" {
+	if err != nil || grpcAddress == "" || replica {
 		return err
 	}
 	return addTarget(m.writes.validators, key, grpcHost, func(at netip.Addr, _ int) (*writer, error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/endpoint/nearest"
 	"github.com/weirlog/weir/internal/frontend/submit"
 	"github.com/weirlog/weir/internal/network/writepb"
 	"github.com/weirlog/weir/internal/protocol/ingress"
@@ -19,6 +20,8 @@ type message struct {
 	shares   []share
 	starts   ingress.StartBits
 	queuedAt time.Time
+	// turn is the validator that has taken it.
+	turn nearest.Turn[*writer]
 	// suspect keeps likely forgeries apart. Until they are checked, they take the room of the writes behind them.
 	suspect bool
 }
@@ -63,6 +66,9 @@ func sizeOf(writes []api.Write) int {
 	size := framing
 	for i := range writes {
 		size += framing + len(writes[i].Gateway) + len(writes[i].Payload) + len(writes[i].Signature)
+		if writes[i].Bundle.Count > 0 {
+			size += writepb.MaxBundleBytes
+		}
 	}
 	return size
 }

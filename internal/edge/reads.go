@@ -12,12 +12,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/endpoint/nearest"
+	"github.com/weirlog/weir/internal/frontend/bearer"
 )
 
 const (
@@ -33,12 +35,14 @@ var errNoAnswer = hint.Errorf(api.TimedOut, hint.Election, "no validator has ans
 // reader is the way to one validator for all but writes, which must not wait behind its answers.
 type reader struct {
 	endpoint.Endpoint
-	grpc *grpc.ClientConn // nil if its port is unknown
+	// These are nil if its port is unknown. A connection carries only so many calls, so gateways' own reads have their own.
+	grpc, ownGRPC *grpc.ClientConn
 }
 
 func (r reader) Close() error {
 	if r.grpc != nil {
 		r.grpc.Close()
+		r.ownGRPC.Close()
 	}
 	return r.Endpoint.Close()
 }
@@ -60,8 +64,8 @@ func (r reader) probe(ctx context.Context, log api.LogID) error {
 
 // reads passes requests on as they are. One that names no log means the edge's.
 type reads struct {
-	validators *nearest.Set[reader]
-	log        string
+	validators, replicas *nearest.Set[reader]
+	log                  string
 }
 
 // RoundTrip asks another validator if one cannot answer, unless the request may change something.
@@ -72,8 +76,11 @@ func (r reads) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	began, asked := time.Now(), 0
 	repeatable := request.Method == http.MethodGet || request.URL.Path == api.PathOwnLookup || request.URL.Path == api.PathCheckIn
-	for turn := range r.validators.Round(request.Context(), true) {
+	for turn, replica := range r.round(request.Context(), bearer.ShowsPass(request.Header.Get("Authorization"))) {
 		if next, err := ask(turn, request); err == nil { //nolint:bodyclose // the caller closes the last
+			if replica && next.StatusCode == http.StatusServiceUnavailable {
+				turn.Leave(nil) // until a probe finds it fit
+			}
 			if response != nil {
 				response.Body.Close()
 			}
@@ -138,15 +145,20 @@ func (b heardBody) Close() error {
 // Call is grpcapi.Validators'.
 func (r reads) Call(ctx context.Context, call func(ctx context.Context, to *grpc.ClientConn, heard func()) error) error {
 	began := time.Now()
-	for turn := range r.validators.Round(ctx, true) {
-		if turn.Endpoint.grpc == nil {
+	sent, _ := metadata.FromOutgoingContext(ctx)
+	own := bearer.ShowsPass(strings.Join(sent.Get("authorization"), ""))
+	for turn, replica := range r.round(ctx, own) {
+		conn := turn.Endpoint.grpc
+		if conn == nil {
 			continue
+		} else if own {
+			conn = turn.Endpoint.ownGRPC
 		}
 		attempt, end := turn.Begin(ctx)
 		heard := false
-		err := call(attempt, turn.Endpoint.grpc, func() { heard = true; turn.Heard() })
+		err := call(attempt, conn, func() { heard = true; turn.Heard() })
 		lost := err != nil && ctx.Err() == nil && (attempt.Err() != nil || status.Code(err) == codes.Unavailable && len(status.Convert(err).Details()) == 0)
-		if end(!lost); !lost {
+		if end(!lost); !lost && (!replica || heard || status.Code(err) != codes.Unavailable) {
 			return err
 		}
 		if turn.Leave(err); heard || time.Since(began) >= askOthersWithin {

@@ -40,7 +40,8 @@ var (
 )
 
 // stream is one call of WriteInParts. A message is refused only while it is in the
-// queue. From the moment that it leaves that, a failure makes its outcome unknown.
+// queue. From the moment that it leaves that, a failure makes its outcome unknown,
+// unless the validator has stopped gracefully.
 type stream struct {
 	call    grpc.ClientStream
 	ctx     context.Context
@@ -158,6 +159,12 @@ func (s *stream) deliver(answer *writepb.Answer, results []api.Result) ([]api.Re
 	if s.mu.Unlock(); m == nil { // it has expired
 		return results, nil
 	}
+	for i := range answer.Runs {
+		if r := &answer.Runs[i].Result; r.Slow { // which is no reason for a client to leave this edge
+			r.Slow = false
+			m.turn.Avoid()
+		}
+	}
 	results = slices.Grow(results, m.writes)[:m.writes]
 	clear(results)
 	if err := (&api.Part{Runs: answer.Runs}).Fill(results); err != nil {
@@ -200,7 +207,11 @@ func (s *stream) expire(ended bool) {
 	for _, m := range waiting {
 		s.answers.fail(m, clogged)
 	}
+	fate := unanswered
+	if ended && writepb.Stopped(context.Cause(s.ctx)) {
+		fate = notSent
+	}
 	for _, m := range sent {
-		s.answers.fail(m, unanswered)
+		s.answers.fail(m, fate)
 	}
 }

@@ -40,7 +40,7 @@ type writes struct {
 
 // send offers a message to one validator after another. Only one ever gets it.
 func (w *writes) send(m *message) {
-	if turn, ok := w.validators.Pick(true); ok && turn.Endpoint.ready.Load() && turn.Endpoint.take(m) {
+	if turn, ok := w.validators.Pick(true); ok && turn.Endpoint.ready.Load() && m.offerTo(turn) {
 		return
 	}
 	noWait, cancel := context.WithCancel(context.Background())
@@ -50,7 +50,7 @@ func (w *writes) send(m *message) {
 	for turn := range w.validators.Round(noWait, false) {
 		if !turn.Endpoint.ready.Load() {
 			passed = append(passed, turn)
-		} else if anyReady = true; turn.Endpoint.take(m) {
+		} else if anyReady = true; m.offerTo(turn) {
 			for _, unready := range passed {
 				if !unready.Endpoint.left.Swap(true) {
 					unready.Leave(nil)
@@ -64,7 +64,7 @@ func (w *writes) send(m *message) {
 		return
 	}
 	for _, turn := range passed { // a validator knows better why it takes no writes
-		if turn.Endpoint.take(m) {
+		if m.offerTo(turn) {
 			return
 		}
 	}
@@ -96,8 +96,9 @@ func (w *writes) newWriter(keys []string, conn *grpc.ClientConn) *writer {
 // address is the validator's host and port, without gRPC's scheme.
 func (v *writer) address() string { return path.Base(v.conn.Target()) }
 
-func (v *writer) take(m *message) bool {
-	s := v.stream.Load()
+func (m *message) offerTo(turn nearest.Turn[*writer]) (taken bool) {
+	m.turn = turn
+	s := turn.Endpoint.stream.Load()
 	return s != nil && s.take(m)
 }
 

@@ -10,8 +10,16 @@ import (
 // ErrNotHTTP marks a port that has answered plain HTTP in another protocol.
 var ErrNotHTTP = errors.New("the answer is not HTTP")
 
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+// Dial has the form of net.Dialer's DialContext, for which nil stands.
+type Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+func (dial Dial) checked(ctx context.Context, network, address string) (net.Conn, error) {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	stdjson "encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -49,6 +50,7 @@ type Endpoint struct {
 	Token     string
 	Transport *http.Transport
 
+	dial Dial
 	// servesPlain, for an http:// URL from New, is set once it has answered as Weir does.
 	servesPlain *atomic.Bool
 	// statesEpoch, for a URL from New, is whether its latest 200 had api.HeaderEpoch.
@@ -66,6 +68,7 @@ type Options struct {
 	Unzstd func(io.Reader) io.Reader // may be nil
 	Token  string
 	TLS    *tls.Config
+	Dial   Dial
 	// HandshakeTimeout ends a TLS handshake, which outlives its request.
 	HandshakeTimeout time.Duration
 	// IdleConnections is how many are kept for each endpoint.
@@ -78,7 +81,7 @@ type Options struct {
 func New(urls []string, o Options) ([]Endpoint, error) {
 	shared := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         dial,
+		DialContext:         o.Dial.checked,
 		TLSClientConfig:     o.TLS,
 		TLSHandshakeTimeout: o.HandshakeTimeout,
 		MaxIdleConnsPerHost: o.IdleConnections,
@@ -94,7 +97,7 @@ func New(urls []string, o Options) ([]Endpoint, error) {
 		if !ok {
 			return nil, fmt.Errorf("endpoint %q is not a URL such as https://host:7401", text)
 		}
-		endpoints[i] = Endpoint{URL: base, Token: o.Token, Unzstd: o.Unzstd, Transport: shared, statesEpoch: new(atomic.Bool)}
+		endpoints[i] = Endpoint{URL: base, Token: o.Token, Unzstd: o.Unzstd, Transport: shared, dial: o.Dial, statesEpoch: new(atomic.Bool)}
 		if !strings.HasPrefix(strings.ToLower(base), "https:") {
 			endpoints[i].servesPlain = new(atomic.Bool)
 		}
@@ -125,7 +128,7 @@ func (e Endpoint) Call(ctx context.Context, target string, request, answer any) 
 	var post *Post
 	if request != nil {
 		post = &Post{ContentType: "application/json"}
-		if post.Body, err = json.Marshal(request); err != nil {
+		if post.Body, err = stdjson.Marshal(request); err != nil { // the quick one ignores omitzero
 			return 0, api.Errorf(api.Malformed, "%v", err)
 		}
 	}
@@ -162,6 +165,9 @@ type Post struct {
 // validator turned the request down, and wraps ErrUnreachable if it had no effect.
 // Any other leaves open whether a validator saw the request.
 func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.ReadCloser, epoch uint64, err error) {
+	if sendsBearer(target) {
+		e.Token = BearerOf(ctx, e.Token)
+	}
 	if e.sendsToken(target) {
 		if err := e.confirmPlain(ctx); err != nil {
 			return nil, 0, err
@@ -201,8 +207,10 @@ func (e Endpoint) Open(ctx context.Context, target string, post *Post) (body io.
 	return nil, epoch, e.failure(response, target, epoch)
 }
 
-func (e Endpoint) sendsToken(target string) bool {
-	return e.Token != "" && target != api.PathWrites && target != api.PathOwnLookup && target != api.PathCheckIn && !strings.HasPrefix(target, api.PathInfo)
+func (e Endpoint) sendsToken(target string) bool { return e.Token != "" && sendsBearer(target) }
+
+func sendsBearer(target string) bool {
+	return target != api.PathWrites && target != api.PathOwnLookup && target != api.PathCheckIn && !strings.HasPrefix(target, api.PathInfo)
 }
 
 // confirmPlain asks, with no token, whether an http:// URL really serves plain text.

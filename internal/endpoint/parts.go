@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/segmentio/encoding/json"
-
 	"github.com/weirlog/weir/api"
 )
 
@@ -34,7 +32,7 @@ func (e Endpoint) Write(ctx context.Context, batch api.Batch) (results []api.Res
 	for i := range batch.Writes {
 		size += len(batch.Writes[i].Payload)*4/3 + 256
 	}
-	if post.Body, err = json.Append(make([]byte, 0, size), batch, 0); err != nil {
+	if post.Body, err = appendBatch(make([]byte, 0, size), &batch); err != nil {
 		return nil, 0, api.Errorf(api.Malformed, "%v", err)
 	}
 	body, epoch, err := e.Open(ctx, api.PathWrites, post)
@@ -46,7 +44,7 @@ func (e Endpoint) Write(ctx context.Context, batch api.Batch) (results []api.Res
 	for parts := stdjson.NewDecoder(text); ; {
 		var answer struct {
 			api.Part
-			api.BatchResult // from release 0.4.0, or if a proxy has dropped the header
+			api.BatchResult // if a proxy has dropped the header
 		}
 		if err = parts.Decode(&answer); err == nil && answer.Results != nil {
 			results, answer.Last = answer.Results, true

@@ -34,6 +34,7 @@ func withHost(hostPort string, address netip.Addr) string {
 // At returns the endpoint at one of its name's so many addresses, with its own share of the connections.
 func (e Endpoint) At(address netip.Addr, among int) Endpoint {
 	e.Transport, e.statesEpoch = e.Transport.Clone(), new(atomic.Bool)
+	dial := e.dial.checked
 	e.Transport.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
 		return dial(ctx, network, withHost(hostPort, address))
 	}

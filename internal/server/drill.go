@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/service"
@@ -44,3 +46,7 @@ func (d drill) SubmitGroup(requests []service.Request) {
 		d.SubmitRequest(r, nil)
 	}
 }
+
+var errDrill = api.Errorf(api.Rejected, "this is a restore drill, which gives no leases")
+
+func (drill) Claim(context.Context, ...api.Claim) ([]api.Lease, error) { return nil, errDrill }

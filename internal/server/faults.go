@@ -26,7 +26,7 @@ func (c *labClock) now() time.Time { return time.Now().Add(time.Duration(c.offse
 func diskCondition(f api.Faults) labdisk.Condition {
 	return labdisk.Condition{
 		Sync: micros(f.SyncMicros), MiBPerSecond: f.MiBPerSecond, SyncsPerSecond: f.SyncsPerSecond,
-		CapMiBPerSecond: f.CapMiBPerSecond, SyncBytes: f.SyncBytes, Full: f.DiskFull, FailSyncs: f.FailSyncs,
+		CapMiBPerSecond: f.CapMiBPerSecond, SyncBytes: f.SyncBytes, Full: f.DiskFull, StaysFull: f.StaysFull, FailSyncs: f.FailSyncs,
 	}
 }
 
@@ -39,12 +39,4 @@ func linkFaults(f api.Faults) transport.Faults {
 		links.PeerDelays[peer] = micros(delay)
 	}
 	return links
-}
-
-func (v *validator) SetFaults(faults api.Faults) error {
-	if v.setFaults == nil {
-		return api.Errorf(api.NotFound, "this cluster is not a lab, and has no fault hooks")
-	}
-	v.setFaults(faults)
-	return nil
 }

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/weirlog/weir/internal/storage/disk"
+	"github.com/weirlog/weir/internal/base/call"
 )
 
 const (
@@ -27,16 +27,11 @@ func holdsData(name string) bool {
 
 // watchFolder stops the validator once its folder has lost a file. The next start
 // then knows what is missing, and fetches it from the peers.
-func (l *loop) watchFolder(folder *disk.Watched) {
-	for pause := checkFolderEvery; ; {
-		select {
-		case <-l.stopped:
-			return
-		case <-time.After(pause):
-		}
+func (l *loop) watchFolder(folder Folder) {
+	for pause := checkFolderEvery; l.runsAfter(pause); {
 		began := time.Now()
 		if err := folder.Check(); err != nil {
-			ask(context.Background(), l, func(func(struct{})) { l.node.Fail(err) })
+			call.Do(context.Background(), l.Queue, func() { l.node.Fail(err) })
 			return
 		}
 		pause = min(max(checkFolderEvery, checkFolderRest*time.Since(began)), time.Minute)

@@ -32,10 +32,10 @@ func ReadRush(folder disk.FS) *wire.Grant {
 }
 
 // keepRush carries a rush's figures over a restart of all validators.
-func (v *validator) keepRush(ctx context.Context, folder disk.FS) {
+func (l *loop) keepRush(ctx context.Context, folder disk.FS) {
 	keeper := rushKeeper{folder: folder}
 	for pause.For(ctx, saveRushEvery) {
-		if grant := new(v.node.Ingress.View()).RecentGrant(time.Now()); grant != nil && grant.Stop == "" {
+		if grant := new(l.node.Ingress.View()).RecentGrant(time.Now()); grant != nil && grant.Stop == "" {
 			keeper.follow(grant)
 		}
 	}

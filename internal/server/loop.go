@@ -6,11 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/call"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/validator/confirm"
 )
 
 const (
@@ -29,16 +31,17 @@ type linkEvent = transport.Event[*wire.Message]
 
 // loop is the goroutine that owns the node, and the node's host.Host.
 type loop struct {
+	call.Queue
+	machine Machine
 	node    *node.Node
+	gate    *confirm.Gate
 	links   *transport.Transport[*wire.Message]
 	ingress ingressRunner
 
-	events  chan linkEvent
-	calls   chan func()
-	done    chan func() // of jobs; apart from calls, so that clients cannot delay the disk
-	wakeUp  chan struct{}
-	stopped chan struct{}
-	stop    func()
+	events chan linkEvent
+	done   chan func() // of jobs; apart from calls, so that clients cannot delay the disk
+	wakeUp chan struct{}
+	stop   func()
 	// removed is the node's Removed, for other goroutines.
 	removed atomic.Bool
 	// recalled is closed once the node is no longer Recalling.
@@ -53,12 +56,12 @@ type loop struct {
 
 func newLoop() *loop {
 	l := &loop{
-		events: make(chan linkEvent, queuedEvents), calls: make(chan func(), queuedEvents),
-		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1), stopped: make(chan struct{}),
+		events: make(chan linkEvent, queuedEvents), Queue: call.Queue{Calls: make(chan func(), queuedEvents), Stopped: make(chan struct{})},
+		done: make(chan func(), int(host.Workers)*queuedJobs), wakeUp: make(chan struct{}, 1),
 	}
 	l.ingress.wakeUp = make(chan struct{}, 1)
 	l.started, l.recalled = time.Now(), make(chan struct{})
-	l.stop = sync.OnceFunc(func() { close(l.stopped) })
+	l.stop = sync.OnceFunc(func() { close(l.Stopped) })
 	for worker, count := range []int{
 		host.LogWriter: 1, host.LogAhead: 1, host.Upkeep: 1, host.Applier: 1,
 		host.Readers: readerWorkers, host.Lookups: host.LookupWorkers, host.Gauge: 1, host.Packers: packWorkers, host.Openers: openWorkers,
@@ -76,7 +79,7 @@ func (l *loop) work(jobs <-chan func()) {
 		select {
 		case job := <-jobs:
 			job()
-		case <-l.stopped:
+		case <-l.Stopped:
 			return
 		}
 	}
@@ -97,28 +100,19 @@ func (l *loop) Go(worker host.Worker, work, done func()) {
 func (l *loop) deliver(event linkEvent) {
 	select {
 	case l.events <- event:
-	case <-l.stopped:
+	case <-l.Stopped:
 	}
 }
 
 func (l *loop) wake() { pause.Wake(l.wakeUp) }
 
-// ask runs start on the loop, and waits for the answer that it is to give once,
-// then or later.
-func ask[T any](ctx context.Context, l *loop, start func(answer func(T))) (value T, ok bool) {
-	answer := make(chan T, 1)
-	call := func() { start(func(value T) { answer <- value }) }
-	for calls := l.calls; ; {
-		select {
-		case calls <- call:
-			calls = nil
-		case value = <-answer:
-			return value, true
-		case <-ctx.Done():
-			return value, false
-		case <-l.stopped:
-			return value, false
-		}
+// runsAfter waits, and reports whether the loop has yet to stop.
+func (l *loop) runsAfter(wait time.Duration) bool {
+	select {
+	case <-l.Stopped:
+		return false
+	case <-time.After(wait):
+		return true
 	}
 }
 
@@ -135,8 +129,8 @@ func (l *loop) run(ctx context.Context) error {
 			l.handle(event)
 		case done := <-l.done:
 			done()
-		case call := <-l.calls:
-			call()
+		case do := <-l.Calls:
+			do()
 		case <-l.wakeUp:
 		case <-timer.C:
 			due = time.Time{}
@@ -166,8 +160,8 @@ func (l *loop) drain() {
 	for range min(len(l.events), eventsPerTurn) {
 		l.handle(<-l.events)
 	}
-	for range min(len(l.calls), eventsPerTurn) {
-		(<-l.calls)()
+	for range min(len(l.Calls), eventsPerTurn) {
+		(<-l.Calls)()
 	}
 }
 
@@ -189,4 +183,11 @@ const stuckAfter = 5 * time.Second
 // Healthy reports whether the loop is turning.
 func (l *loop) Healthy() bool {
 	return time.Since(l.started)-time.Duration(l.turnedAfter.Load()) < stuckAfter
+}
+
+func (l *loop) ready() bool { return l.node.Ingress.Ready() && l.Healthy() }
+
+func (l *loop) refresh() bool {
+	_, current := l.gate.Refresh()
+	return current
 }

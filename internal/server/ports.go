@@ -19,6 +19,8 @@ import (
 	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/statuspage"
 	"github.com/weirlog/weir/internal/network/pki"
+	"github.com/weirlog/weir/internal/server/cpu"
+	"github.com/weirlog/weir/internal/validator"
 )
 
 type frontEnd interface {
@@ -32,8 +34,18 @@ type clientPorts struct {
 	serving   errgroup.Group
 }
 
-// openClientPorts calls stopped if a front end stops serving.
-func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *validator, log *slog.Logger, stopped func()) (*clientPorts, error) {
+// front is what the client ports share.
+type front struct {
+	core    *validator.Service
+	machine Machine
+	intake  *cpu.Intake
+	stages  *metrics.Stages
+	room    limits.Descriptors
+}
+
+// open calls stopped if a front end stops serving.
+func (f front) open(cfg *config.Validator, log *slog.Logger, stopped func()) (*clientPorts, error) {
+	core := f.core
 	var secure *tls.Config
 	var err error
 	if cfg.ClientTLS.Cert != "" {
@@ -42,10 +54,10 @@ func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *valid
 		}
 	}
 	budget, measures := limits.New(cfg.Limits), metrics.New(core)
-	measures.Stages = &core.stages
+	measures.Stages = f.stages
 	measures.Certificates = func() map[string]time.Time { return pki.Expiries(cfg) }
-	budget.CapConnections(room.Clients, room.Visitors)
-	budget.YieldReadsTo(core.intake.Read)
+	budget.CapConnections(f.room.Clients, f.room.Visitors)
+	budget.YieldReadsTo(f.intake.Read)
 	var served service.Service = core
 	if cfg.Drill {
 		served = drill{core}
@@ -55,19 +67,20 @@ func openClientPorts(cfg *config.Validator, room limits.Descriptors, core *valid
 		var listener net.Listener
 		if err != nil || address == "" {
 			return
-		} else if listener, err = net.Listen("tcp", address); err != nil {
+		} else if listener, err = f.machine.listen(address); err != nil {
 			return
 		}
-		f := newFrontEnd()
-		ports.frontEnds = append(ports.frontEnds, f)
+		port := newFrontEnd()
+		ports.frontEnds = append(ports.frontEnds, port)
 		ports.serving.Go(func() error {
 			defer stopped()
-			return f.Serve(listener)
+			return port.Serve(listener)
 		})
 	}
 	start(cfg.Listen.HTTP, func() frontEnd {
 		return httpapi.New(served, httpapi.Options{
-			Budget: budget, Metrics: measures, Page: statuspage.Files, TLS: secure, AwaitTurn: core.intake.Enter, Cores: core.intake, Log: log,
+			Budget: budget, Metrics: measures, Page: statuspage.Files, TLS: secure, AwaitTurn: f.intake.Enter, Cores: f.intake, Log: log,
+			NoSockets: f.machine.Network != nil,
 		})
 	})
 	start(cfg.Listen.GRPC, func() frontEnd {

@@ -6,12 +6,12 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/archive"
+	"github.com/weirlog/weir/internal/base/call"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/storage/marker"
+	"github.com/weirlog/weir/internal/validator/confirm"
 )
 
 // TrustWarning is for a configuration with trust_own_disk.
@@ -23,10 +23,11 @@ const (
 	retryServedEvery = 10 * time.Second
 )
 
-var errUnproved = hint.Errorf(api.CatchingUp, hint.CatchUp, "this validator has yet to prove that its disk is not an old snapshot; ask another")
-
 // openMarker does without one on a host that has no place for it, which costs only time.
 func (l *loop) openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Marker, release func() error, err error) {
+	if l.machine.Marker != nil {
+		return l.machine.Marker, func() error { return nil }, nil
+	}
 	file, err := marker.Open(cfg)
 	closeFile := func() error { return nil }
 	switch {
@@ -37,6 +38,7 @@ func (l *loop) openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Ma
 		return nil, nil, err
 	default:
 		m, closeFile = file.Marker, file.Close
+		m.CheckMount(marker.MountOf(cfg.Data))
 		go l.keepMarker(file, log)
 	}
 	served, err := marker.OpenServed(cfg.Data, m)
@@ -49,13 +51,8 @@ func (l *loop) openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Ma
 
 // keepServed writes off the loop, which must not wait for another disk.
 func (l *loop) keepServed(m *marker.Marker, file *marker.ServedFile, log *slog.Logger) {
-	for wait := checkMarkerEvery; ; {
-		select {
-		case <-l.stopped:
-			return
-		case <-time.After(wait):
-		}
-		served, _ := ask(context.Background(), l, func(answer func(marker.History)) { answer(m.Served()) })
+	for wait := checkMarkerEvery; l.runsAfter(wait); {
+		served, _ := call.Get(context.Background(), l.Queue, m.Served)
 		err := file.Save(served)
 		if err != nil && wait != retryServedEvery {
 			log.Warn("after a reboot, this host will not know that this restore has taken writes; let the validator write that folder", "error", err)
@@ -69,13 +66,8 @@ func (l *loop) keepServed(m *marker.Marker, file *marker.ServedFile, log *slog.L
 // keepMarker guards against cleaners of temporary files. It works on the loop, which alone changes the marker.
 func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
 	failing := false
-	for {
-		select {
-		case <-l.stopped:
-			return
-		case <-time.After(checkMarkerEvery):
-		}
-		ask(context.Background(), l, func(done func(struct{})) {
+	for l.runsAfter(checkMarkerEvery) {
+		call.Do(context.Background(), l.Queue, func() {
 			deleted, err := file.Keep()
 			if err != nil && !failing {
 				log.Warn("the marker's file is gone, so the next restart will count as a reboot", "error", err)
@@ -83,7 +75,6 @@ func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
 				log.Warn("something deleted the marker's file, so it was made again; set runtime_dir to a folder that nothing cleans")
 			}
 			failing = err != nil
-			done(struct{}{})
 		})
 	}
 }
@@ -92,44 +83,38 @@ func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
 func (l *loop) watchPeers(ctx context.Context, file string, log *slog.Logger) {
 	const editTakes = 5 // checks
 	failures := 0
-	for {
-		select {
-		case <-l.stopped:
-			return
-		case <-time.After(checkPeersEvery):
-		}
+	for l.runsAfter(checkPeersEvery) {
 		if cfg, err := config.Load(file); err != nil {
 			if failures++; failures == editTakes && file != "" {
 				log.Warn("the configuration no longer loads, so changes to it have no effect and the next start will fail", "error", err)
 			}
 		} else {
 			failures = 0
-			ask(ctx, l, func(done func(struct{})) {
-				l.node.OnConfiguredPeers(cfg.Peers)
-				done(struct{}{})
-			})
+			call.Do(ctx, l.Queue, func() { l.node.OnConfiguredPeers(cfg.Peers) })
 		}
 	}
 }
 
 // askArchive is node.Options.AskArchive.
 func (l *loop) askArchive(ctx context.Context, cluster *wire.Cluster, log *slog.Logger) {
-	committed, furthest, err := archive.LastCommitted(ctx, cluster)
+	committed, furthest, err := archive.LastCommitted(ctx, l.machine.OpenBucket, cluster)
 	if err != nil {
 		log.Warn("the archive cannot say whether the voters' disks are old", "error", err)
 	}
-	ask(ctx, l, func(done func(struct{})) {
-		l.node.OnArchiveEnd(committed, furthest, err)
-		done(struct{}{})
-	})
+	call.Do(ctx, l.Queue, func() { l.node.OnArchiveEnd(committed, furthest, err) })
 }
 
 func (l *loop) vouch(ctx context.Context, vouch *wire.Vouch) *wire.VouchAnswer {
 	// A validator that is still opening its folder has no loop yet.
-	ctx, cancel := context.WithTimeout(ctx, readWait)
+	ctx, cancel := context.WithTimeout(ctx, confirm.ReadWait)
 	defer cancel()
-	if answer, ok := ask(ctx, l, func(answer func(*wire.VouchAnswer)) { answer(l.node.Vouch(vouch)) }); ok {
+	if answer, ok := call.Get(ctx, l.Queue, func() *wire.VouchAnswer { return l.node.Vouch(vouch) }); ok {
 		return answer
 	}
 	return &wire.VouchAnswer{Waiting: "it is starting or stopping"}
+}
+
+func (l *loop) standing(ctx context.Context) wire.Standing {
+	standing, _ := call.Ask(ctx, l.Queue, func(answer func(wire.Standing)) { l.node.Standing(answer) })
+	return standing
 }

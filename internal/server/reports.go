@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/internal/base/call"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -25,27 +26,26 @@ const (
 
 // keepReports carries the outboxes' reports over a restart of all validators. It saves them
 // for the last time when ctx ends, which must be after the loop has.
-func (v *validator) keepReports(ctx context.Context, folder disk.FS, log *slog.Logger) {
-	v.withTable(ctx, func(_ time.Time, table *outboxes.Table) { table.Recalling = true })
+func (l *loop) keepReports(ctx context.Context, folder disk.FS, log *slog.Logger) {
+	var epoch uint64
 	// The others' tables come first, so that a report which they have replaced never shows.
 	for ready := false; !ready; {
 		if !pause.For(ctx, mayRecallEvery) {
 			return
 		}
-		v.withTable(ctx, func(now time.Time, table *outboxes.Table) { ready = table.HasMemory(now) })
-		ready = ready && v.Ready()
+		l.withTable(ctx, func(now time.Time, table *outboxes.Table) { ready, epoch = table.HasMemory(now), table.Epoch() })
+		ready = ready && epoch != 0 && l.ready()
 	}
-	header, failed := outboxes.SavedHeader(v.Info().LogID), false
-	last, err := v.recallReports(ctx, folder)
-	v.withTable(ctx, func(_ time.Time, table *outboxes.Table) { table.Recalling = false })
+	failed := false
+	last, err := l.recallReports(ctx, folder, epoch)
 	if errors.Is(err, fs.ErrNotExist) {
-		last = header
+		last = outboxes.SavedHeader(l.node.Info().LogID, epoch)
 	} else if err != nil {
 		log.Warn("passed over the saved reports of outboxes", "error", err)
 	}
 	for running := true; running; {
 		running = pause.For(ctx, max(saveReportsEvery, time.Duration(len(last)/reportsRate)*time.Second))
-		file := v.listReports(ctx, slices.Clone(header))
+		file := l.listReports(ctx)
 		if bytes.Equal(file, last) {
 			continue
 		}
@@ -60,25 +60,25 @@ func (v *validator) keepReports(ctx context.Context, folder disk.FS, log *slog.L
 }
 
 // withTable calls use on the loop, or by itself once ctx says that the loop has ended.
-func (v *validator) withTable(ctx context.Context, use func(now time.Time, table *outboxes.Table)) {
+func (l *loop) withTable(ctx context.Context, use func(now time.Time, table *outboxes.Table)) {
 	used := false
-	if _, ok := ask(ctx, v.loop, func(answer func(bool)) { use(v.node.Reports()); used = true; answer(true) }); ok {
+	if call.Do(ctx, l.Queue, func() { use(l.node.Reports()); used = true }) {
 		return
 	}
 	if <-ctx.Done(); !used {
-		use(v.node.Reports())
+		use(l.node.Reports())
 	}
 }
 
-func (v *validator) recallReports(ctx context.Context, folder disk.FS) (file []byte, err error) {
+func (l *loop) recallReports(ctx context.Context, folder disk.FS, epoch uint64) (file []byte, err error) {
 	if file, err = disk.ReadChecked(folder, reportsFile); err != nil {
 		return nil, err
 	}
-	saved, err := outboxes.ParseSaved(file, v.Info().LogID)
+	saved, err := outboxes.ParseSaved(file, l.node.Info().LogID, epoch)
 	for step := range slices.Chunk(saved, recallStep) {
-		v.withTable(ctx, func(now time.Time, table *outboxes.Table) {
+		l.withTable(ctx, func(now time.Time, table *outboxes.Table) {
 			for _, report := range step {
-				if g := v.node.State.Gateways.ByName(report.Gateway); g != nil {
+				if g := l.node.State.Gateways.ByName(report.Gateway); g != nil {
 					table.Recall(now, g.Number, report)
 				}
 			}
@@ -87,11 +87,14 @@ func (v *validator) recallReports(ctx context.Context, folder disk.FS) (file []b
 	return file, err
 }
 
-func (v *validator) listReports(ctx context.Context, file []byte) []byte {
+func (l *loop) listReports(ctx context.Context) (file []byte) {
 	for next := uint32(0); ; {
 		var step []outboxes.Saved
-		v.withTable(ctx, func(now time.Time, table *outboxes.Table) {
-			step, next = table.Save(now, next, v.node.State.Gateways.View().Name)
+		l.withTable(ctx, func(now time.Time, table *outboxes.Table) {
+			if next == 0 {
+				file = outboxes.SavedHeader(l.node.Info().LogID, table.Epoch())
+			}
+			step, next = table.Save(now, next, l.node.State.Gateways.View().Name)
 		})
 		for i := range step {
 			file = step[i].Append(file)

@@ -2,11 +2,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
-	"encoding/hex"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -14,20 +13,21 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
-	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/metrics"
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/server/cpu"
+	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/labdisk"
-	"github.com/weirlog/weir/internal/storage/marker"
+	"github.com/weirlog/weir/internal/validator"
+	"github.com/weirlog/weir/internal/validator/confirm"
 )
 
 // Release is the one that this source belongs to.
-const Release = "0.6.0"
+const Release = "0.7.0"
 
 // Version is Release, unless the build or the program knows better.
 var Version = Release
@@ -38,41 +38,32 @@ const closeWait = 2 * time.Second
 // Run serves until ctx ends or the validator fails. At the end of ctx it
 // answers what it has accepted, and hands over if it leads.
 func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
-	foundingToken, err := hex.DecodeString(cfg.FoundingTokenSHA256)
+	return Machine{OpenBucket: bucket.Open}.Run(ctx, cfg, log)
+}
+
+// Run is the package's, on this machine.
+func (m Machine) Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
+	start, err := prepare(cfg, log)
 	if err != nil {
 		return err
 	}
-	identities, err := archive.ReadIdentities(cfg.ArchiveIdentity)
-	if err != nil {
-		return fmt.Errorf("archive_identity %w", err)
-	}
-	dir, err := disk.OpenDir(cfg.Data)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := folder.CheckServable(dir); err != nil {
-		return err
-	}
-	watched, err := disk.Watch(dir, holdsData)
+	foundingToken, identities, room := start.foundingToken, start.identities, start.room
+	dir, watched, err := m.openFolder(cfg.Data)
 	if err != nil {
 		return err
 	}
 	defer watched.Close()
+	if err := folder.CheckServable(dir); err != nil {
+		return err
+	}
 	l := newLoop()
+	l.machine = m
 	defer l.stop()
 	mark, release, err := l.openMarker(cfg, log)
 	if err != nil {
 		return err
 	}
 	defer release() //nolint:errcheck // the marker is already complete
-	if cfg.TrustOwnDisk {
-		log.Warn(TrustWarning)
-	}
-	room, err := fitDescriptors(cfg, log)
-	if err != nil {
-		return err
-	}
 
 	checks, err := cpu.NewChecks()
 	if err != nil {
@@ -86,7 +77,7 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer intake.Close()
 
 	l.links, err = transport.Listen(transport.Options[*wire.Message]{
-		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Log: log, MaxHandshakes: room.Visitors,
+		Name: cfg.Name, Address: cfg.Listen.Peer, TLS: cfg.PeerTLS, Network: m.Network, Log: log, MaxHandshakes: room.Visitors,
 		New: func() *wire.Message { return new(wire.Message) }, Vouch: l.vouch, Deliver: l.deliver, Standing: l.standing,
 	})
 	if err != nil {
@@ -96,18 +87,21 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	defer l.stop()
 	l.links.SetPeers(cfg.Peers) // now, or while the folder is read, any process could pass for a peer
 
-	v := &validator{loop: l, intake: intake, foundingToken: foundingToken, checks: checks}
-	v.tokens.resume(stampPath(cfg))
+	var stages metrics.Stages
+	serving := validator.Options{
+		Turning: l.Healthy, Checks: checks, OpenBucket: m.OpenBucket, Identities: identities, FoundingTokenSHA256: foundingToken, OutboxTurn: api.TurnLength,
+	}
 	options := node.Options{
 		Name: cfg.Name, Seeds: cfg.Peers, Regions: cfg.Regions, JoinEpoch: cfg.JoinEpoch, FoundingTokenSHA256: foundingToken, Version: Version, TargetDelay: cfg.TargetDelay,
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: intake.Wait,
-		Timings: v.stages.Note, AskArchive: func(cluster *wire.Cluster) { go l.askArchive(ctx, cluster, log) },
-		Marker: mark, Mount: marker.MountOf(cfg.Data), TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
-		ClientPorts: &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka, ArchiveKey: len(identities) > 0},
+		Timings: stages.Note, AskArchive: func(cluster *wire.Cluster) { go l.askArchive(ctx, cluster, log) },
+		Marker: mark, Uptime: m.uptime, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
+		ClockSettled: m.uptime() >= clockSettles,
+		ClientPorts:  &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka, ArchiveKey: len(identities) > 0},
 	}
 	if cfg.Lab != nil {
-		if err := v.addFaultHooks(cfg.Lab, &options); err != nil {
+		if err := l.addFaultHooks(cfg.Lab, &options, &serving); err != nil {
 			return err
 		}
 	}
@@ -115,44 +109,44 @@ func Run(ctx context.Context, cfg *config.Validator, log *slog.Logger) error {
 	if l.node, err = node.Open(options); err != nil {
 		return err
 	}
-	v.Reader = l.node.Reader
-	v.rationQuestions()
-	v.readHistory(ctx, identities)
+	l.gate = &confirm.Gate{Node: l.node, Loop: l.Queue, Recalled: l.recalled, Ready: l.ready, Removed: l.removed.Load, Displaced: l.links.Displaced}
+	resumeTokens(&l.gate.Tokens, stampPath(cfg))
 	go l.watchFolder(watched)
 	go l.watchPeers(ctx, cfg.File, log)
-	return v.serve(ctx, cfg, dir, room, log)
+	return l.serve(ctx, cfg, dir, front{validator.New(ctx, l.gate, serving), m, intake, &stages, room}, log)
 }
 
-func (v *validator) serve(ctx context.Context, cfg *config.Validator, dir disk.FS, room limits.Descriptors, log *slog.Logger) error {
+func (l *loop) serve(ctx context.Context, cfg *config.Validator, dir disk.FS, f front, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go v.tokens.keepStamped(ctx, stampPath(cfg))
-	go v.confirmTokens(ctx)
-	v.workers.Go(func() { v.timeLags(ctx) })
+	go keepStamped(ctx, &l.gate.Tokens, stampPath(cfg))
+	go l.gate.KeepTokensConfirmed(ctx)
+	l.workers.Go(func() { f.core.DealRecords(ctx) })
+	l.workers.Go(func() { f.core.TimeLags(ctx) })
 	if !cfg.Drill { // which must not take over the live cluster's archive
-		v.workers.Go(func() { v.keepArchive(ctx, cfg.Name, log) })
+		l.workers.Go(func() { f.core.KeepArchive(ctx, cfg.Name, log) })
 	}
 	looping, endLooping := context.WithCancel(context.WithoutCancel(ctx))
 	var saving sync.WaitGroup
-	saving.Go(func() { v.keepReports(looping, dir, log) })
-	saving.Go(func() { v.keepRush(ctx, dir) })
-	ports, err := openClientPorts(cfg, room, v, log, cancel)
+	saving.Go(func() { l.keepReports(looping, dir, log) })
+	saving.Go(func() { l.keepRush(ctx, dir) })
+	ports, err := f.open(cfg, log, cancel)
 	if err == nil {
 		log.Info("serving", "validator", cfg.Name, "http", cfg.Listen.HTTP, "grpc", cfg.Listen.GRPC, "peer", cfg.Listen.Peer)
-		err = v.run(ctx)
-		v.links.Close() // so that peers need not wait to notice
+		err = l.run(ctx)
+		l.links.Close() // so that peers need not wait to notice
 		err = errors.Join(err, ports.close())
 	}
 	cancel()
-	v.stop()
+	l.stop()
 	endLooping()
 
 	closed := make(chan error, 1)
 	go func() {
-		v.workers.Wait()
-		err := v.node.SaveCommit()
+		l.workers.Wait()
+		err := l.node.SaveCommit()
 		saving.Wait()
-		closed <- errors.Join(err, v.node.Close())
+		closed <- errors.Join(err, l.node.Close())
 	}()
 	select {
 	case closeErr := <-closed:
@@ -163,20 +157,20 @@ func (v *validator) serve(ctx context.Context, cfg *config.Validator, dir disk.F
 }
 
 // addFaultHooks puts the lab's disk under the node, where flow control cannot see it.
-func (v *validator) addFaultHooks(lab *config.Lab, options *node.Options) error {
+func (l *loop) addFaultHooks(lab *config.Lab, options *node.Options, serving *validator.Options) error {
 	slowed, err := labdisk.Wrap(options.Disk, lab.Journal)
 	if err != nil {
 		return err
 	}
 	var clock labClock
 	options.TimeOfDay = clock.now
-	v.setFaults = func(f api.Faults) {
+	serving.LabFaults = func(f api.Faults) {
 		clock.set(f)
 		slowed.Set(diskCondition(f))
-		v.links.SetFaults(linkFaults(f))
+		l.links.SetFaults(linkFaults(f))
 	}
-	v.setFaults(lab.Faults())
-	v.labColdBytes = slowed.ColdBytes
+	serving.LabFaults(lab.Faults())
+	serving.LabColdBytes, serving.OutboxTurn = slowed.ColdBytes, cmp.Or(lab.OutboxTurn, serving.OutboxTurn)
 	options.Disk, options.Lab, options.SegmentBytes, options.IndexSpan = slowed, true, lab.SegmentBytes, lab.IndexSpan
 	return nil
 }

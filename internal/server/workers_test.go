@@ -13,7 +13,7 @@ func TestLookupsAndCatchUpReadsDoNotWaitForEachOther(t *testing.T) {
 			l := newLoop()
 			defer l.stop()
 			for range readerWorkers + host.LookupWorkers {
-				l.Go(stuck, func() { <-l.stopped }, func() {})
+				l.Go(stuck, func() { <-l.Stopped }, func() {})
 			}
 			l.Go(other, func() {}, func() {})
 			if synctest.Wait(); len(l.done) != 1 {

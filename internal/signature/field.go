@@ -1,6 +1,10 @@
 package signature
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/cloudflare/circl/math/fp25519"
+)
 
 const (
 	lanes    = 8
@@ -8,98 +12,191 @@ const (
 	limbMask = 1<<limbBits - 1
 )
 
-// elements is one number modulo 2^255 - 19 for each lane, as five limbs of 51 bits.
-// Every operation leaves each limb under 2^51 + 2^15. The processor multiplies 52 bits.
-type elements [5][lanes]uint64
+// width is how many lanes the processor works on at once.
+type width int
 
-// limbs is the number in one lane.
-type limbs [5]uint64
+const (
+	plain width = 1
+	avx2  width = 4
+	ifma  width = 8
+)
 
-var zero, one = splat(limbs{}), splat(limbs{1})
+// number is a number modulo the prime 2^255 - 19, lowest byte first. It may be above the prime.
+type number = fp25519.Elt
 
-func splat(n limbs) (e elements) {
+// vector is a number for each lane, as five limbs of 51 bits.
+// Every operation leaves each limb under 2^51 + 2^15. A multiplication takes 52 bits.
+type vector [5][lanes]uint64
+
+// elements is a number for each lane. A field uses only one of the two forms.
+type elements struct {
+	vector vector // is first, for the assembly
+	each   [lanes]number
+}
+
+// field is the arithmetic for so many lanes. In each operation, out may be a or b.
+type field struct {
+	used  int
+	width width
+}
+
+func fieldFor(used int) field {
+	if used == 1 {
+		return field{used, plain}
+	}
+	return field{used, widest}
+}
+
+var zero, one = splat(number{}), splat(number{1})
+
+// splat takes a number below 2^255, and fills both forms.
+func splat(n number) (e elements) {
 	for lane := range lanes {
-		e.set(lane, &n)
+		field{width: ifma}.set(&e, lane, &n)
+		field{width: plain}.set(&e, lane, &n)
 	}
 	return e
 }
 
-func (e *elements) set(lane int, n *limbs) {
-	e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane] = n[0], n[1], n[2], n[3], n[4]
+// set takes a number below 2^255.
+func (f field) set(e *elements, lane int, n *number) {
+	if f.width == plain {
+		e.each[lane] = *n
+		return
+	}
+	v, word := &e.vector, binary.LittleEndian.Uint64
+	v[0][lane], v[1][lane], v[2][lane] = word(n[:])&limbMask, word(n[6:])>>3&limbMask, word(n[12:])>>6&limbMask
+	v[3][lane], v[4][lane] = word(n[19:])>>1&limbMask, word(n[24:])>>12
 }
 
-func (e *elements) copyLane(lane int, from *elements) {
-	e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane] = from[0][lane], from[1][lane], from[2][lane], from[3][lane], from[4][lane]
+// get gives a number that passes 2^255 by so little that its limbs would be within a vector's bounds.
+func (f field) get(n *number, e *elements, lane int) {
+	if f.width == plain {
+		*n = e.each[lane]
+		fp25519.Modp(n)
+		return
+	}
+	v, put := &e.vector, binary.LittleEndian.PutUint64
+	l0 := v[0][lane]
+	l1 := v[1][lane] + l0>>limbBits
+	l2 := v[2][lane] + l1>>limbBits
+	l3 := v[3][lane] + l2>>limbBits
+	l4 := v[4][lane] + l3>>limbBits // may have 52 bits, which fit
+	put(n[:], l0&limbMask|l1<<51)
+	put(n[8:], l1&limbMask>>13|l2<<38)
+	put(n[16:], l2&limbMask>>26|l3<<25)
+	put(n[24:], l3&limbMask>>39|l4<<12)
 }
 
 // reduced returns a lane's number in its one form below the prime.
-func (e *elements) reduced(lane int) (n limbs) {
-	// The number is below twice the prime, and reaches the prime if 19 more reaches 2^255.
-	carry := uint64(19)
-	for i := range n {
-		carry = (e[i][lane] + carry) >> limbBits
-	}
-	carry *= 19
-	for i := range n {
-		sum := e[i][lane] + carry
-		n[i], carry = sum&limbMask, sum>>limbBits
-	}
+func (f field) reduced(e *elements, lane int) (n number) {
+	f.get(&n, e, lane)
+	fp25519.Modp(&n)
 	return n
 }
 
-// limbsOf reads the low 255 bits of a little-endian number.
-func limbsOf(b []byte) limbs {
-	word := binary.LittleEndian.Uint64
-	return limbs{word(b) & limbMask, word(b[6:]) >> 3 & limbMask, word(b[12:]) >> 6 & limbMask, word(b[19:]) >> 1 & limbMask, word(b[24:]) >> 12 & limbMask}
+func (f field) add(out, a, b *elements) {
+	switch f.width {
+	case ifma:
+		addIFMA(&out.vector, &a.vector, &b.vector)
+	case avx2:
+		addAVX2(&out.vector, &a.vector, &b.vector, f.used)
+	case plain:
+		for lane := range out.each[:f.used] {
+			fp25519.Add(&out.each[lane], &a.each[lane], &b.each[lane])
+		}
+	}
+}
+
+func (f field) subtract(out, a, b *elements) {
+	switch f.width {
+	case ifma:
+		subtractIFMA(&out.vector, &a.vector, &b.vector)
+	case avx2:
+		subtractAVX2(&out.vector, &a.vector, &b.vector, f.used)
+	case plain:
+		for lane := range out.each[:f.used] {
+			fp25519.Sub(&out.each[lane], &a.each[lane], &b.each[lane])
+		}
+	}
+}
+
+func (f field) multiply(out, a, b *elements) {
+	switch f.width {
+	case ifma:
+		multiplyIFMA(&out.vector, &a.vector, &b.vector)
+	case avx2:
+		multiplyAVX2(&out.vector, &a.vector, &b.vector, f.used)
+	case plain:
+		for lane := range out.each[:f.used] {
+			fp25519.Mul(&out.each[lane], &a.each[lane], &b.each[lane])
+		}
+	}
+}
+
+func (f field) square(out, a *elements) {
+	switch f.width {
+	case ifma:
+		squareIFMA(&out.vector, &a.vector)
+	case avx2:
+		squareAVX2(&out.vector, &a.vector, f.used)
+	case plain:
+		for lane := range out.each[:f.used] {
+			fp25519.Sqr(&out.each[lane], &a.each[lane])
+		}
+	}
 }
 
 // shiftIn sets out to a^(2^squarings) * b. Only a may be out.
-func shiftIn(out, a *elements, squarings int, b *elements) {
+func (f field) shiftIn(out, a *elements, squarings int, b *elements) {
 	for range squarings {
-		square(out, a)
+		f.square(out, a)
 		a = out
 	}
-	multiply(out, out, b)
+	f.multiply(out, out, b)
 }
 
-// rootPower sets out to x^((p-5)/8), from which come both square roots and inverses.
-// That exponent is 250 ones, a zero and a one. Only x may be out.
-func rootPower(out, x *elements) {
-	var run, longer elements // x to the power of so many ones
-	run = *x
+// rootPower sets out to x^((p-5)/8). That exponent is 250 ones, a zero and a one. It must not be x.
+func (f field) rootPower(out, x, spare *elements) {
 	const allOnes = 250
+	run := x // x to the power of so many ones
 	for bit, ones := 6, 1; bit >= 0; bit-- {
-		shiftIn(&longer, &run, ones, &run)
+		f.shiftIn(spare, run, ones, run)
 		if ones *= 2; allOnes>>bit&1 == 1 {
-			shiftIn(&longer, &longer, 1, x)
+			f.shiftIn(spare, spare, 1, x)
 			ones++
 		}
-		run = longer
+		*out, run = *spare, out
 	}
-	shiftIn(&run, &run, 2, x)
-	*out = run
+	f.shiftIn(out, out, 2, x)
 }
 
-// invert sets out to x^(p-2). It must not be x.
-func invert(out, x *elements) {
-	rootPower(out, x)
-	shiftIn(out, out, 2, x)
-	shiftIn(out, out, 1, x)
+// invert needs no lane in use to be zero.
+func (f field) invert(e *elements) {
+	var numbers, spare [lanes]number
+	for lane := range f.used {
+		f.get(&numbers[lane], e, lane)
+	}
+	invertAll(numbers[:f.used], spare[:])
+	for lane := range f.used {
+		fp25519.Modp(&numbers[lane])
+		f.set(e, lane, &numbers[lane])
+	}
 }
 
 // invertAll inverts numbers in place, for one inversion and three multiplications each.
-// A zero among them would spoil its lane in all. It uses up as many spare ones.
-func invertAll(numbers, spare []elements) {
-	product := one
+// A zero among them would spoil all. It uses up as many spare ones.
+func invertAll(numbers, spare []number) {
+	product := number{1}
 	for i := range numbers {
 		spare[i] = product
-		multiply(&product, &product, &numbers[i])
+		fp25519.Mul(&product, &product, &numbers[i])
 	}
-	var inverse elements // of the product of those not yet done
-	invert(&inverse, &product)
+	var inverse number // of the product of those not yet done
+	fp25519.Inv(&inverse, &product)
 	for i := len(numbers) - 1; i >= 0; i-- {
-		multiply(&spare[i], &spare[i], &inverse)
-		multiply(&inverse, &inverse, &numbers[i])
+		fp25519.Mul(&spare[i], &spare[i], &inverse)
+		fp25519.Mul(&inverse, &inverse, &numbers[i])
 		numbers[i] = spare[i]
 	}
 }

@@ -2,10 +2,18 @@
 
 package signature
 
-var hasVectors = false
+var widest = plain
 
-func add(out, a, b *elements)                   { addEach(out, a, b) }
-func subtract(out, a, b *elements)              { subtractEach(out, a, b) }
-func multiply(out, a, b *elements)              { multiplyEach(out, a, b) }
-func square(out, a *elements)                   { squareEach(out, a) }
-func gather(out *elements, from *[lanes]*limbs) { gatherEach(out, from) }
+const noVectors = "signature: no vector instructions"
+
+func addAVX2(_, _, _ *vector, _ int)              { panic(noVectors) }
+func subtractAVX2(_, _, _ *vector, _ int)         { panic(noVectors) }
+func multiplyAVX2(_, _, _ *vector, _ int)         { panic(noVectors) }
+func squareAVX2(_, _ *vector, _ int)              { panic(noVectors) }
+func gatherAVX2(*tables, *choices, *addends, int) { panic(noVectors) }
+func addIFMA(_, _, _ *vector)                     { panic(noVectors) }
+func subtractIFMA(_, _, _ *vector)                { panic(noVectors) }
+func multiplyIFMA(_, _, _ *vector)                { panic(noVectors) }
+func squareIFMA(_, _ *vector)                     { panic(noVectors) }
+func gatherIFMA(*tables, *choices, *addends)      { panic(noVectors) }
+func prefetch(*tables, *choices)                  {}

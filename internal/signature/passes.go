@@ -2,139 +2,114 @@ package signature
 
 import (
 	"crypto/ed25519"
-	"crypto/sha512"
+	"encoding/binary"
+	"math/bits"
+	"sync"
 
 	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/math/fp25519"
+
+	"github.com/weirlog/weir/internal/signature/digests"
 )
 
-// A pass works out sB - kA for up to eight verifications. So many passes share one inversion.
-const mostPasses = 8
+// A pass works out sB - kA for up to eight verifications. A group's passes share one inversion.
+const groupSize = 8 * lanes
 
-// multipleBits is the size of k's digits for a key that has no table.
-const multipleBits = 4
+// groupOrder is the order of the base point, lowest word first.
+var groupOrder = [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
 
-// workspace is the memory of one call.
-type workspace struct {
-	*vectors
-	text []byte
+var baseTables = sync.OnceValue(func() (all *tables) {
+	negated := new(edwards25519.Point).Negate(edwards25519.NewGeneratorPoint())
+	table := newTable(baseComb, (*[32]byte)(negated.Bytes()))
+	all = new(tables)
+	for lane := range all {
+		all[lane] = &table[0]
+	}
+	return all
+})
+
+// numbers has no pointers, so the allocator puts no header before it, and it starts on a cache line.
+type numbers struct {
+	sum     points
+	addend  addends
+	builder builder
+	room    [smallEntries]unscaled
+	// x, y and z are the sums of the group.
+	x, y, z, spare [groupSize]number
+	ofKey, ofBase  [mostSteps]choices
 }
 
-// vectors has no pointers, so the allocator puts no header before it, and it starts on a cache line.
-type vectors struct {
-	sum       points
-	addend    addends
-	multiples [1<<multipleBits + 1]addends // of the negated keys
-	// x, y and z are the sum of each pass.
-	x, y, z, spare [mostPasses]elements
-	// k and s are the two scalars, in signed digits.
-	k, s [lanes][64]int16
-}
-
-// sumByDoubling goes from the highest digits down.
-func (w *workspace) sumByDoubling(pass int, verifications []*Verification) {
-	var keys [lanes]*[32]byte
-	for lane := range lanes {
-		keys[lane] = verifications[lane%len(verifications)].Key // the spare lanes' results are not used
-	}
-	p, q, base := &w.sum, &w.addend, baseTable()
-	onCurve := p.setNegated(&keys)
-	clear(w.k[:]) // a lane that gets no digits may hold larger ones from a pass with tables
-	for lane, c := range verifications {
-		c.Genuine = onCurve[lane] && w.setScalars(lane, c, multipleBits)
-	}
-	setMultiples(w.multiples[:], p)
-	p.setIdentity()
-	var chosen choices
-	for i := places(multipleBits) - 1; i >= 0; i-- {
-		for lane := range lanes {
-			m := &w.multiples[len(w.multiples)/2+int(w.k[lane][i])]
-			q.sum.copyLane(lane, &m.sum)
-			q.difference.copyLane(lane, &m.difference)
-			q.twiceZ.copyLane(lane, &m.twiceZ)
-			q.twiceDT.copyLane(lane, &m.twiceDT)
-		}
-		p.add(q)
-		if place := i * multipleBits / baseBits; place*baseBits == i*multipleBits {
-			for lane := range lanes {
-				chosen.choose(lane, base, 0, w.s[lane][place])
-			}
-			p.setT()
-			chosen.addTo(p, q)
-		}
-		if i > 0 {
-			p.doubleTimes(multipleBits)
-		}
-	}
-	w.keepSum(pass, verifications)
-}
-
-func (w *workspace) sumFromTables(pass int, verifications []*Verification, tables []*table) {
-	for lane, c := range verifications {
-		c.Genuine = w.setScalars(lane, c, keyBits)
-	}
-	base := baseTable()
-	w.sum.setIdentity()
-	w.addProducts(verifications, tables, &w.k)
-	w.addProducts(verifications, []*table{base, base, base, base, base, base, base, base}, &w.s)
-	w.keepSum(pass, verifications)
-}
-
-func (v *vectors) addProducts(verifications []*Verification, tables []*table, digits *[lanes][64]int16) {
-	var chosen choices
-	for lane := range lanes {
-		chosen.choose(lane, nil, 0, 0)
-	}
-	for place := range places(tables[0].bits) {
-		for lane, c := range verifications {
-			if c.Genuine {
-				chosen.choose(lane, tables[lane], place, digits[lane][place])
-			}
-		}
-		chosen.addTo(&v.sum, &v.addend)
-		v.sum.setT()
-	}
-}
-
-// setScalars reports whether the signature has the right length, and an s below the group's order.
-func (w *workspace) setScalars(lane int, c *Verification, bitsOfK int) bool {
-	var scalar edwards25519.Scalar
-	if len(c.Signature) != ed25519.SignatureSize {
+// wellFormed reports whether a signature has the right length, and an s below the group's order.
+func wellFormed(signature []byte) bool {
+	if len(signature) != ed25519.SignatureSize {
 		return false
 	}
-	if _, err := scalar.SetCanonicalBytes(c.Signature[32:]); err != nil {
-		return false
+	var below uint64
+	for i, word := range groupOrder {
+		_, below = bits.Sub64(binary.LittleEndian.Uint64(signature[32+8*i:]), word, below)
 	}
-	setDigits(&w.s[lane], baseBits, c.Signature[32:])
-
-	w.text = append(append(append(append(w.text[:0], c.Signature[:32]...), c.Key[:]...), c.Head...), c.Body...)
-	digest := sha512.Sum512(w.text)
-	_, err := scalar.SetUniformBytes(digest[:])
-	setDigits(&w.k[lane], bitsOfK, scalar.Bytes())
-	return err == nil
+	return below == 1
 }
 
-// keepSum keeps the z of a lane only if that holds a point of the curve, whose z is never zero.
-func (v *vectors) keepSum(pass int, verifications []*Verification) {
-	v.x[pass], v.y[pass], v.z[pass] = v.sum.x, v.sum.y, one
-	for lane, c := range verifications {
-		if c.Genuine {
-			v.z[pass].copyLane(lane, &v.sum.z)
+// pass keeps the sums from a place in the group on. The keys' tables must all have the one shape.
+func (w *workspace) pass(at int, jobs []job, shape comb) {
+	var keys tables
+	var messages [lanes][]byte
+	base := baseTables()
+	w.text = w.text[:0]
+	for lane := range lanes {
+		if lane >= len(jobs) {
+			keys[lane] = base[0] // no smaller than any other, so what the lane last chose lies within it
+			continue
 		}
+		j, from := &jobs[lane], len(w.text)
+		if keys[lane] = &j.small.entries[0]; shape == busyComb {
+			keys[lane] = &j.large[0]
+		}
+		baseComb.choose(&w.ofBase, lane, (*[32]byte)(j.Signature[32:]))
+		w.text = append(append(append(append(w.text, j.Signature[:32]...), j.Key[:]...), j.Head...), j.Body...)
+		messages[lane] = w.text[from:]
+	}
+	var sums [lanes]digests.Digest
+	digests.Sum(&sums, messages[:len(jobs)])
+	for lane := range jobs {
+		shape.choose(&w.ofKey, lane, new(challenge(&sums[lane])))
+	}
+	for i := range ahead {
+		prefetch(&keys, &w.ofKey[i])
+		prefetch(base, &w.ofBase[i])
+	}
+	p := &w.sum
+	p.setIdentity(fieldFor(len(jobs)))
+	p.addProducts(shape, &keys, &w.ofKey, &w.addend)
+	p.addProducts(baseComb, base, &w.ofBase, &w.addend)
+	for lane := range jobs {
+		p.get(&w.x[at+lane], &p.x, lane)
+		p.get(&w.y[at+lane], &p.y, lane)
+		p.get(&w.z[at+lane], &p.z, lane)
 	}
 }
 
-// compareSums finds, for the verifications of all the passes, whether R is the encoding of their sum.
-func (v *vectors) compareSums(verifications []*Verification) {
-	if len(verifications) == 0 {
-		return
+// challenge is k: the digest, reduced by the group's order.
+func challenge(d *digests.Digest) [32]byte {
+	var wide [64]byte
+	for i, word := range d {
+		binary.LittleEndian.PutUint64(wide[8*i:], word)
 	}
-	invertAll(v.z[:(len(verifications)+lanes-1)/lanes], v.spare[:])
-	for i, c := range verifications {
-		x, y, z, lane := &v.x[i/lanes], &v.y[i/lanes], &v.z[i/lanes], i%lanes
-		if lane == 0 {
-			multiply(x, x, z)
-			multiply(y, y, z)
-		}
-		c.Genuine = c.Genuine && y.reduced(lane) == limbsOf(c.Signature) && x.reduced(lane)[0]&1 == uint64(c.Signature[31]>>7)
+	k, _ := new(edwards25519.Scalar).SetUniformBytes(wide[:]) // it fails only for another length
+	return [32]byte(k.Bytes())
+}
+
+// compareSums finds, for the jobs of all the passes, whether R is the encoding of their sum.
+func (n *numbers) compareSums(jobs []job) {
+	invertAll(n.z[:len(jobs)], n.spare[:])
+	for i, j := range jobs {
+		x, y := &n.x[i], &n.y[i]
+		fp25519.Mul(x, x, &n.z[i])
+		fp25519.Mul(y, y, &n.z[i])
+		fp25519.Modp(x)
+		fp25519.Modp(y)
+		y[31] |= x[0] << 7
+		j.Genuine = j.small.onCurve && *y == number(j.Signature)
 	}
 }

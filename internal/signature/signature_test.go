@@ -8,13 +8,18 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"filippo.io/edwards25519"
 )
 
-var rounds = flag.Int("rounds", 400, "how many groups of signatures to compare with crypto/ed25519")
+var (
+	cases = flag.Int("cases", 6000, "how many signatures to compare with crypto/ed25519, at each width")
+	seed  = flag.Uint64("seed", 1, "the seed of those signatures")
+)
 
 var (
 	prime    = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
@@ -122,77 +127,226 @@ func compare(t *testing.T, verifications []*Verification) (genuine int) {
 	return genuine
 }
 
-// eachWay runs a test on the vectors, if this processor has them, and without.
+// eachWay runs a test at each width that this processor has.
 func eachWay(t *testing.T, test func(*testing.T)) {
-	t.Run("as built", test)
-	if hasVectors {
-		hasVectors = false
-		defer func() { hasVectors = true }()
-		t.Run("without vectors", test)
+	most := widest
+	defer func() { widest = most }()
+	for _, widest = range []width{plain, avx2, ifma} {
+		if widest <= most {
+			t.Run(fmt.Sprint("width ", widest), test)
+		}
 	}
 }
 
 func TestEveryVerdictIsTheStandardLibrarys(t *testing.T) { eachWay(t, testVerdicts) }
 
+// startAfresh forgets all keys, and makes room for so many.
+func startAfresh(t testing.TB, most int) {
+	usual := known
+	forgetKnown(most)
+	busy = busyKeys{}
+	t.Cleanup(func() { known, busy = usual, busyKeys{} })
+}
+
+func forgetKnown(most int) {
+	fresh := newKnownKeys(most)
+	known = func() *knownKeys { return fresh }
+}
+
+func isKnown(key *[32]byte) bool { return firstWith(key, known().chain(key).Load()) != nil }
+
+func isBusy(key *[32]byte) bool { return busy.current()[*key].large != nil }
+
+// makeBusy does nothing for a key that is not on the curve.
+func makeBusy(key *[32]byte) {
+	jobs := []job{{Verification: &Verification{Key: key}}}
+	if workspaces.New().(*workspace).findSmallTables(jobs); jobs[0].small.onCurve {
+		busy.add(jobs[0].small)
+	}
+}
+
+// Of the keys that sign again and again, the first few are busy, and the rest are too many to keep.
 func testVerdicts(t *testing.T) {
-	f := newForger(1)
-	var secrets [4]*edwards25519.Scalar
+	const busyOnes = 4
+	startAfresh(t, 16)
+	f := newForger(*seed)
+	var secrets [24]*edwards25519.Scalar
 	var keys [len(secrets)][]byte
-	var all, genuine, tabled int
-	for round := range *rounds {
-		if at := round / 8 % len(keys); round%8 == 0 {
-			secrets[at], keys[at] = f.point()
-			if _, err := new(edwards25519.Point).SetBytes(keys[at]); err == nil {
-				busy.add((*[32]byte)(keys[at]))
+	var all, genuine, ofBusy, ofKnown int
+	for round := 0; all < *cases; round++ {
+		for at := range keys {
+			if round == 0 || f.IntN(32) == 0 {
+				if secrets[at], keys[at] = f.point(); at < busyOnes {
+					makeBusy((*[32]byte)(keys[at]))
+				}
 			}
 		}
-		verifications, busyPart := make([]*Verification, 1+f.IntN(1+f.IntN(100))), f.Float64()*1.5-0.25
+		if round%32 == 0 {
+			forgetKnown(16)
+		}
+		verifications, oldPart, among := make([]*Verification, 1+f.IntN(1+f.IntN(150))), f.Float64()*1.5, []int{busyOnes, 12, len(keys)}[f.IntN(3)]
 		for i := range verifications {
-			if at := f.IntN(len(keys)); keys[at] != nil && f.Float64() < busyPart {
+			if at := f.IntN(among); f.Float64() < oldPart {
 				verifications[i] = f.verificationBy(secrets[at], keys[at])
 			} else {
 				verifications[i] = f.verification()
 			}
-			if busy.current()[*verifications[i].Key] != nil {
-				tabled++
+			if key := verifications[i].Key; isBusy(key) {
+				ofBusy++
+			} else if isKnown(key) {
+				ofKnown++
 			}
 		}
 		all, genuine = all+len(verifications), genuine+compare(t, verifications)
 	}
-	if t.Logf("of %d, %d are genuine and %d have tables", all, genuine, tabled); min(genuine, tabled) < all/5 || max(genuine, tabled) > all*4/5 {
+	t.Logf("of %d, %d are genuine, %d have large tables, and %d have kept small ones", all, genuine, ofBusy, ofKnown)
+	if min(genuine, all-genuine, ofBusy, all-ofBusy-ofKnown) < all/5 || ofKnown < all/20 {
 		t.Error("one kind is too rare for the test to show much")
 	}
 }
 
-func TestOnlyGenuineSignaturesEarnATable(t *testing.T) {
-	c := honest(1)[0]
-	forged := &Verification{Key: c.Key, Signature: c.Signature}
-	busy = busyKeys{}
-	if Check(slices.Repeat([]*Verification{forged}, checksForATable)); len(busy.current()) != 0 {
-		t.Fatal("forgeries earned a table")
+// Signatures never bring a scalar to its extremes, since k is a hash.
+func TestCombsMultiplyByExtremeScalars(t *testing.T) { eachWay(t, testCombs) }
+
+func testCombs(t *testing.T) {
+	f, w := newForger(4), workspaces.New().(*workspace)
+	scalars := []*big.Int{new(big.Int).Sub(order, big.NewInt(1)), new(big.Int).Sub(order, big.NewInt(2))}
+	for bit := range uint(253) {
+		power := new(big.Int).Lsh(big.NewInt(1), bit)
+		scalars = append(scalars, power, new(big.Int).Sub(power, big.NewInt(1)))
 	}
-	if Check(slices.Repeat([]*Verification{c}, checksForATable)); busy.current()[*c.Key] == nil {
-		t.Fatal("a busy key has no table")
-	}
-	for _, other := range honest(mostTables + 1) {
-		busy.add(other.Key)
-	}
-	if tables := busy.current(); len(tables) != mostTables || tables[*c.Key] != nil {
-		t.Fatalf("the oldest table did not make room, and there are %d", len(tables))
+	for _, shape := range []comb{smallComb, busyComb, baseComb} {
+		secret, _ := new(edwards25519.Scalar).SetUniformBytes(f.bytes(64))
+		point := new(edwards25519.Point).ScalarBaseMult(secret)
+		point.Add(point, f.small[f.IntN(8)])
+		table := newTable(shape, (*[32]byte)(new(edwards25519.Point).Negate(point).Bytes()))
+		from := tables(slices.Repeat([]*entry{&table[0]}, lanes))
+		clear(w.ofKey[:])
+		for some := range slices.Chunk(scalars, lanes) {
+			for lane, n := range some {
+				shape.choose(&w.ofKey, lane, (*[32]byte)(littleEndian(n)))
+			}
+			w.sum.setIdentity(fieldFor(len(some)))
+			w.sum.addProducts(shape, &from, &w.ofKey, &w.addend)
+			for lane, n := range some {
+				w.x[0], w.y[0], w.z[0] = w.sum.reduced(&w.sum.x, lane), w.sum.reduced(&w.sum.y, lane), w.sum.reduced(&w.sum.z, lane)
+				scalar, _ := new(edwards25519.Scalar).SetCanonicalBytes(littleEndian(n))
+				v := &Verification{Signature: new(edwards25519.Point).ScalarMult(scalar, point).Bytes()}
+				if w.compareSums([]job{{v, keyTables{small: &smallTable{onCurve: true}}}}); !v.Genuine {
+					t.Fatalf("a comb of %+v gives the wrong product of %x", shape, n)
+				}
+			}
+		}
 	}
 }
 
-// A key that is not on the curve could leave a z of zero, and passes share an inversion.
-func TestAFailedVerificationCannotSpoilAnotherPass(t *testing.T) {
-	w, verifications := workspaces.New().(*workspace), honest(2*lanes)
-	w.sumByDoubling(1, verifications[lanes:])
-	w.sum.z = zero
-	w.keepSum(0, verifications[:lanes])
-	w.compareSums(verifications)
-	for i, c := range verifications {
-		if c.Genuine != (i >= lanes) {
-			t.Errorf("signature %d is called %t", i, c.Genuine)
+func forgeriesOf(verifications []*Verification) (forged []*Verification) {
+	for _, v := range verifications {
+		forged = append(forged, &Verification{Key: v.Key, Signature: v.Signature})
+	}
+	return forged
+}
+
+func TestOnlyGenuineSignaturesEarnALargeTable(t *testing.T) {
+	startAfresh(t, 16)
+	some := slices.Repeat(honest(1), checksForALargeTable)
+	if Check(forgeriesOf(some)); len(busy.current()) != 0 {
+		t.Fatal("forgeries earned a table")
+	}
+	if Check(some); !isBusy(some[0].Key) {
+		t.Fatal("a busy key has no table")
+	}
+	for _, other := range honest(mostLargeTables + 1) {
+		makeBusy(other.Key)
+	}
+	if len(busy.current()) != mostLargeTables || isBusy(some[0].Key) {
+		t.Fatalf("the oldest table did not make room, and there are %d", len(busy.current()))
+	}
+}
+
+func TestOnlyGenuineSignaturesDecideWhichSmallTablesAreKept(t *testing.T) {
+	const room = 8
+	startAfresh(t, room)
+	all := honest(2 * room)
+	steady, idle, late := all[:room/2], all[room/2:room], all[room:]
+	kept := func(some []*Verification) (count int) {
+		for _, v := range some {
+			if isKnown(v.Key) {
+				count++
+			}
 		}
+		return count
+	}
+	if Check(forgeriesOf(all)); kept(all) != 0 {
+		t.Fatal("forgeries brought tables in")
+	}
+	Check(all[:room])
+	for range 4 * offersForATry {
+		Check(forgeriesOf(late))
+	}
+	if kept(all[:room]) != room {
+		t.Fatal("forgeries put tables out")
+	}
+	for range 8 * offersForATry {
+		Check(slices.Concat(steady, forgeriesOf(idle), late))
+	}
+	if kept(steady) != len(steady) || kept(idle) != 0 || kept(late) != len(idle) {
+		t.Errorf("kept are %d steady keys, %d that only a forger names, and %d late ones", kept(steady), kept(idle), kept(late))
+	}
+}
+
+func TestTablesComeAndGoUnderOtherChecks(t *testing.T) {
+	startAfresh(t, 4)
+	signed := honest(32)
+	var callers sync.WaitGroup
+	for caller := range uint64(4) {
+		callers.Go(func() {
+			random := rand.New(rand.NewPCG(caller, 5))
+			for range 60 {
+				var some []*Verification
+				for range lanes {
+					some = append(some, new(*signed[random.IntN(len(signed))]))
+				}
+				some[0].Body = nil
+				Check(some)
+				if some[0].Genuine || slices.ContainsFunc(some[1:], func(v *Verification) bool { return !v.Genuine }) {
+					t.Error("a verdict is wrong")
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+// Numbers that are not a point could give a z of zero, and a group shares its inversions.
+func TestAKeyOffTheCurveCannotSpoilItsGroup(t *testing.T) {
+	eachWay(t, func(t *testing.T) {
+		startAfresh(t, 16)
+		verifications, off := honest(2*lanes), &[32]byte{2}
+		if _, err := new(edwards25519.Point).SetBytes(off[:]); err == nil {
+			t.Fatal("the key is on the curve")
+		}
+		// This signature would pass for the identity, which stands in for such a key.
+		verifications[3] = &Verification{Key: off, Signature: []byte{1, 63: 0}}
+		if genuine := compare(t, verifications); genuine != len(verifications)-1 || isKnown(off) {
+			t.Errorf("%d are genuine", genuine)
+		}
+	})
+}
+
+// Under the identity as a key, any s has a signature, so only its range decides.
+func TestAnSIsRefusedFromTheGroupsOrderUp(t *testing.T) {
+	var verifications []*Verification
+	for _, word := range []uint{0, 64, 128, 192} {
+		for _, step := range []int64{-1, 0, 1} {
+			s := littleEndian(new(big.Int).Add(order, new(big.Int).Lsh(big.NewInt(step), word)))
+			reduced, _ := new(edwards25519.Scalar).SetUniformBytes(slices.Concat(s, make([]byte, 32)))
+			commitment := new(edwards25519.Point).ScalarBaseMult(reduced).Bytes()
+			verifications = append(verifications, &Verification{Key: &[32]byte{1}, Signature: slices.Concat(commitment, s)})
+		}
+	}
+	if genuine := compare(t, verifications); genuine != len(verifications)/3 {
+		t.Errorf("%d of %d are genuine", genuine, len(verifications))
 	}
 }
 
@@ -209,54 +363,6 @@ func FuzzCheck(f *testing.F) {
 	})
 }
 
-// Signatures almost never bring a limb to its bounds, where a lost carry would show.
-func TestArithmeticHoldsAtTheLimbsBounds(t *testing.T) { eachWay(t, testBounds) }
-
-func testBounds(t *testing.T) {
-	const most = 1<<limbBits + 1<<15 - 1
-	random := rand.New(rand.NewPCG(3, 0))
-	edges := []uint64{0, 1, 18, 19, limbMask - 19, limbMask - 18, limbMask - 1, limbMask, limbMask, limbMask, limbMask + 1, most, most}
-	value := func(n limbs) *big.Int {
-		sum := new(big.Int)
-		for _, limb := range slices.Backward(n[:]) {
-			sum.Lsh(sum, limbBits).Add(sum, new(big.Int).SetUint64(limb))
-		}
-		return sum
-	}
-	raw := func(e *elements, lane int) limbs {
-		return limbs{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
-	}
-	for round := range 5 * *rounds {
-		var a, b, out elements
-		for i := range a {
-			for lane := range lanes {
-				a[i][lane], b[i][lane] = edges[random.IntN(len(edges))], edges[random.IntN(len(edges))]
-				if round%2 == 0 && random.IntN(2) == 0 {
-					b[i][lane] = random.Uint64N(most)
-				}
-			}
-			a[i][0], b[i][0], a[i][1], b[i][1] = most, most, 0, most
-		}
-		for _, op := range []struct {
-			name string
-			ours func(out, a, b *elements)
-			big  func(z, x, y *big.Int) *big.Int
-		}{
-			{"+", add, (*big.Int).Add}, {"-", subtract, (*big.Int).Sub}, {"*", multiply, (*big.Int).Mul},
-			{"squared, not", func(out, a, _ *elements) { square(out, a) }, func(z, x, _ *big.Int) *big.Int { return z.Mul(x, x) }},
-			{"alone, not", func(out, a, _ *elements) { *out = *a }, func(z, x, _ *big.Int) *big.Int { return z.Set(x) }},
-		} {
-			op.ours(&out, &a, &b)
-			for lane := range lanes {
-				want, got := op.big(new(big.Int), value(raw(&a, lane)), value(raw(&b, lane))), raw(&out, lane)
-				if out.reduced(lane) != limbsOf(littleEndian(want.Mod(want, prime))) || slices.Max(got[:]) > most {
-					t.Fatalf("%x %s %x gives %x", raw(&a, lane), op.name, raw(&b, lane), got)
-				}
-			}
-		}
-	}
-}
-
 func honest(count int) []*Verification { return signedBy(count, count) }
 
 func signedBy(keys, count int) (verifications []*Verification) {
@@ -267,12 +373,21 @@ func signedBy(keys, count int) (verifications []*Verification) {
 	return verifications
 }
 
-// BenchmarkCheck's group of one is crypto/ed25519, unless the key is busy.
+// BenchmarkCheck takes each path. GODEBUG=cpu.avx512f=off times it with AVX2, and cpu.avx2=off as well with no vectors.
 func BenchmarkCheck(b *testing.B) {
-	for _, keys := range []int{4096, 2} {
-		verifications := signedBy(keys, 4096)
-		for _, together := range []int{1, 2, 4, lanes, mostPasses * lanes} {
-			b.Run(fmt.Sprintf("%d keys/%d", keys, together), func(b *testing.B) {
+	for _, kind := range []struct {
+		name       string
+		keys, room int
+	}{{"new keys", 4096, 1}, {"known keys", 32768, mostSmallTables}, {"busy keys", 2, 2}} {
+		verifications := signedBy(kind.keys, max(kind.keys, 4*checksForALargeTable))
+		startAfresh(b, kind.room)
+		if kind.room >= kind.keys { // in another order, so that the tables do not lie in the order of their use
+			mixed := slices.Clone(verifications)
+			rand.New(rand.NewPCG(6, 0)).Shuffle(len(mixed), reflect.Swapper(mixed))
+			Check(mixed)
+		}
+		for _, together := range []int{1, 2, 4, lanes, groupSize} {
+			b.Run(fmt.Sprintf("%s/%d", kind.name, together), func(b *testing.B) {
 				for at := 0; b.Loop(); at = (at + together) % len(verifications) {
 					Check(verifications[at : at+together])
 					if !verifications[at].Genuine {
@@ -285,9 +400,16 @@ func BenchmarkCheck(b *testing.B) {
 	}
 }
 
-func BenchmarkNewTable(b *testing.B) {
+func BenchmarkStandardLibrary(b *testing.B) {
+	v := honest(1)[0]
+	for b.Loop() {
+		ed25519.Verify(v.Key[:], v.Body, v.Signature)
+	}
+}
+
+func BenchmarkLargeTable(b *testing.B) {
 	key := honest(1)[0].Key
 	for b.Loop() {
-		newNegatedTable(key, keyBits)
+		newTable(busyComb, key)
 	}
 }

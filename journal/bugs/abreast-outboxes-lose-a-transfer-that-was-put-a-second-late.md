@@ -1,4 +1,4 @@
-# If both outboxes wait, a transfer that was put late is not spared (open)
+# If both outboxes wait, a transfer that was put late is not spared
 
 It was found by a black-box test by a model that had not written the code.
 
@@ -16,6 +16,10 @@ We gave them the margin too. The script then passed, but failed again with a sal
 
 A full fix needs the time of creation in the signed report, which changes the protocol.
 
+## Fix
+
+Outside a lab, [IDs are remembered for at least a day](../the-horizon-guesses-nothing.md), so no write that is younger can be `too_old`. The sparing of backlogs is gone.
+
 ## Test
 
-`test/known/bugs/abreast-outboxes-lose-a-transfer-that-was-put-a-second-late.py`
+`TestOnlyALabForgetsAnIDWithinADay`. The script now asks for the shortest setting that the log takes.

@@ -1,4 +1,4 @@
-# After a restore, a sale that was answered `already_sent` is cancelled, and no outbox says so (open)
+# After a restore, a sale that was answered `already_sent` is cancelled, and no outbox says so
 
 Found by a black-box test by a model that had not written the code. Release 0.5.0 has it too. It is a form that [an earlier fix](pending-cancellation-voids-a-paid-transfer-after-a-restore.md) leaves.
 
@@ -12,12 +12,8 @@ The outbox that holds the payload never hears of the commit, so it has only a vo
 
 ## Test
 
-`test/known/bugs/already-sent-is-cancelled-unreported-after-a-restore.py` shows it.
+`test/known/fixed/already-sent-is-cancelled-unreported-after-a-restore.py` shows it.
 
-## What was tried
+## Fix
 
-No fix has been coded. The replica could keep its row, and name the sale after a restore. But [such rows were removed](outbox-says-paid-for-any-payload-after-a-restore.md) because they have no digest, and a restore makes them `lost` even where the payer sends the transfer again. To pay the sale, the replica would have to keep the payload that its lookup returns.
-
-## What avoids it
-
-Before a refund, repeat the charge's `PUT` until it answers 200. By the code, the outbox that gives that answer holds the payload and sends it again.
+An outbox [stores another's payment](../turns-after-a-restore.md) before it tells a caller of it, and sends it again after a restore. `TestAnOutboxThatHasCalledATransferPaidPaysItAgainAfterARestore` checks it.

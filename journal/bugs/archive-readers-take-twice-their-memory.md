@@ -14,10 +14,12 @@ The bound was on live objects, and the collector lets the heap double. Each encr
 
 A cache of 128 MiB was not enough, since the same readers still raised the memory by 300 to 360 MiB. An object is now decrypted in place, and the cache holds 108 MiB.
 
+That first left too little for dropped objects that readers still use, and 26 runs of the script grew by 188 to 270 MiB. An object now counts for a quarter more than its size, and 10 runs grew by 145 to 189. A smaller cache did as well, but made searches of small objects wait for room.
+
 ## Test
 
 The script, which demands the manual's 256 MiB.
 
 ## Cost
 
-Five objects are in memory at once, and not twelve.
+Four objects are in memory at once, and not twelve.

@@ -1,11 +1,17 @@
-# One balancer that leads to two clusters moves a writer back (open)
+# One balancer that led to two clusters moved a writer back
 
-A model that had not written the code noted it as a lead. An outbox of 0.5.0 does not have it, since it never follows a restore that is given up.
+A model that had not written the code noted it as a lead.
 
-A log is restored at a new site, and the old site comes back, against the manual. An outbox's one address is a balancer that falls back to the old site. While the new one is down, the outbox goes back to epoch 1, and sends its transfers to the old log.
+A log was restored at a new site, and the old site came back. An outbox's one address was a balancer that fell back to the old site. While the new one was down, the outbox went back to epoch 1, and sent its transfers to the old log.
 
-[A writer goes back](short-outage-sends-an-outbox-back-to-the-old-cluster.md) once every address answers, none in its own epoch, and a leader confirms the old one. No client can do better here. Behind one address, it gets just the answers that it would if the restore had been given up, and [then it must go back](writers-hang-after-an-abandoned-restore.md). A wait would only take a longer outage.
+## Cause
+
+A writer went back once every address showed its own epoch to be gone. Behind one address, an outage looks just like a restore that was given up.
+
+## Fix
+
+[Epochs have an order](../epochs-in-order.md), and no writer goes back. Giving up a restore begins a new epoch.
 
 ## Test
 
-`test/known/bugs/balancer-to-two-clusters-moves-a-writer-back.py` shows it.
+`TestWhichEpochsMoveAWriter`, the conformance case "a writer follows a restore that is given up", and the script of this name.

@@ -25,3 +25,7 @@ Searching during the wait would need either every digest on disk, or a bar that 
 ## Cost
 
 At level 4 the outbox sends nothing until it has asked two questions for each old payment. Trimmed payments still strand what waited.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

@@ -1,11 +1,23 @@
-# A cursor of another consumer skips records (open)
+# A cursor of another consumer skipped records
 
-A model that had not written the code noted it as a lead. 0.5.0 checks no cursor's sharding at all.
+A model that had not written the code noted it as a lead.
 
-A consumer of four shards is replaced by one of two, under another name. A worker keeps its stored cursor, against the manual. It gets no error, and 4 of 16 records are never applied.
+## How it showed
 
-A cursor names a log, an epoch and a position, but no shard. So the claim is byte for byte that of an honest worker whose consumer has only been renamed or added again, and no validator can tell them apart. [The fix for one name](cursor-of-another-sharding-skips-records.md) goes by what the log remembers of that name. A fix here needs the sharding in the cursor, which clients of 0.5.0 could not parse. It was not built.
+A consumer of four shards was replaced by one of two, under another name. A worker kept its stored cursor, got no error, and 4 of 16 records were never applied.
+
+## Cause
+
+A cursor named a log, an epoch and a position, but no shard. So the claim was byte for byte that of a worker whose consumer had only been renamed.
+
+## Fix
+
+A cursor has [a tag of its shard](../tags-in-cursors.md). A claim refuses any other tag, except at the shard's start, and so do a save and a resume.
 
 ## Test
 
-`test/known/bugs/cursor-of-another-consumer-skips-records.py` shows it.
+`TestACursorOfAnotherShardIsRefusedUnderAnyName`. The script is `test/known/fixed/cursor-of-another-consumer-skips-records.py`.
+
+## Cost
+
+A cursor that was stored without a tag is checked only [under one name](cursor-of-another-sharding-skips-records.md), until its worker stores the next.

@@ -12,7 +12,7 @@ A cursor does not say which shard's records it has passed.
 
 ## Fix
 
-The state remembers the last 256 consumers that were removed. If a name returns with another number of shards, each shard refuses its first worker's cursor unless that is empty or at the shard's position. A cursor that a program takes from another shard, or from a consumer of another name, is [still not noticed](cursor-of-another-consumer-skips-records.md).
+The state remembers the last 256 consumers that were removed. If a name returns with another number of shards, each shard refuses its first worker's cursor unless that is empty or at the shard's position. A cursor that a program takes from another shard, or from a consumer of another name, was [not noticed until cursors had tags](cursor-of-another-consumer-skips-records.md).
 
 ## Test
 

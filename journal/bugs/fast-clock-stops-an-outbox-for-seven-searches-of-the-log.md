@@ -21,3 +21,7 @@ It now ends the searches themselves (`outbox/screen.go`). Validators also [searc
 ## Cost
 
 On a long log at validators of 0.5.0, the search may end before it has seen the last old payments.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

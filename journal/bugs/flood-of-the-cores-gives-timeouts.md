@@ -11,4 +11,6 @@ The script leaves 10 µs of a core for each request. We wrote the least server t
 
 So the system calls alone take more than there is, and four times as much for the new connections that a flood brings. No validator can refuse those requests in time on those cores. They must be refused before they reach them, as [edges](../../docs/edge.md) do.
 
+[Later changes](../what-a-single-write-costs.md#a-flood-of-connections) let two to five times as many refusals be heard. [Holding new connections back](../floods-of-connections.md) gained more, but delayed probes and was taken out. Many requests still time out.
+
 `test/known/bugs/flood-of-the-cores-gives-timeouts.py` shows it.

@@ -16,7 +16,7 @@ Below level 4, each validator saves the last proved start that it has seen of ea
 
 ## What remains
 
-A sole voter has no witness, and a voter of 0.4.0 or one that was away is none. The former host's memory, mount and folder are then exactly as after a plain restart, which must need no operator. `test/known/bugs/sole-voters-former-host-proves-a-snapshot.py` shows that.
+A sole voter has no witness, and a voter of 0.4.0 or one that was away is none. The former host's memory, mount and folder are then exactly as after a plain restart, which must need no operator. [A lease](sole-voters-former-host-proves-a-snapshot.md) has since ended that.
 
 ## Test
 

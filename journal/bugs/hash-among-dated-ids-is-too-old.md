@@ -21,4 +21,4 @@ The answer is safe: the write has not committed, and `RenewedID` gets it in.
 
 ## Its test today
 
-`TestARawHashIsRefusedAtLevel4UnlessTheLogHoldsIt` demands the refusal.
+`TestARawHashIsRefusedUnlessTheLogHoldsIt` demands the refusal.

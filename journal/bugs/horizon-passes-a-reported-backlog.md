@@ -12,6 +12,8 @@ Forgetting an ID raised its gateway's limit, whatever the gateway had reported.
 
 ## Fix
 
+**Replaced** by [a least time for which IDs are remembered](../the-horizon-guesses-nothing.md), which `TestOnlyALabForgetsAnIDWithinADay` tests. The code and tests below are gone.
+
 Where one of a gateway's outboxes lags behind another, a tombstone keeps its IDs whole from 5 s before the oldest waiting transfer was accepted (`outboxes/backlogs.go`). A later merge forgets them. Each validator makes its own tombstones, so this needs no level.
 
 ## Test

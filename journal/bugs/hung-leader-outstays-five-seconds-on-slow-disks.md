@@ -12,8 +12,8 @@ A leader blames its disk only once that is well behind the median, which a rush 
 
 ## What was tried
 
-[Lower limits](handover-fails-again-and-again.md) unseated healthy leaders, and still did not reach 5 s.
+[Lower limits](handover-fails-again-and-again.md) unseated healthy leaders, and still did not reach 5 s. [Two later changes](../what-a-power-cut-leaves-cold.md#a-hung-leader-on-slow-disks) bring the simulated median under it. [Judging a sync by its bytes](../checks-of-0.7.0-handovers.md#what-was-mended) ends the takeovers of 8 to 11 s. Some simulated ones still take 5 to 7 s.
 
 ## Test
 
-`test/known/bugs/hung-leader-outstays-five-seconds-on-slow-disks.py` shows it.
+The script no longer showed it, with 3.6 to 4.6 s in twelve takeovers, and is retired. `TestOnSlowDisksALeaderWhoseDiskHangsHandsOverAtTheFirstAttempt` allows 7 s, and passes with `-script-seeds 100`. Before, it failed at seed 3.

@@ -21,3 +21,7 @@ A validator checks such a lookup's signature, counts its report, and lets it hol
 ## Cost
 
 A newer outbox uses that form for a validator of 0.4.0. If a proxy passes it to an upgraded one, the level waits a day for nothing, or until `weir upgrade finish`. The status names the gateway.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

@@ -21,3 +21,7 @@ It has no Go test. The script is `test/known/fixed/idle-outbox-believes-old-outb
 ## Cost
 
 A void that was already being tried below level 4 is not screened.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

@@ -1,19 +1,23 @@
-# A job with a time limit repeats one page for ever (open)
+# A job with a time limit repeated one page for ever
 
 Found by a black-box test by a model that had not written the code. [An earlier fix](worker-that-stops-when-told-skips-records-at-a-shutdown.md) caused it.
 
-## How it shows
+## How it showed
 
-A Go job has a time limit of three seconds, and an `Apply` that never looks at its context. Its page takes five seconds. Every run applies the whole page, and gets it again at the next. Nothing is lost.
+A Go job had a time limit of three seconds, and its page took five. Every run applied the whole page, and got it again at the next.
 
 ## Cause
 
-A page does not count once its context has ended, which is a second after the worker is stopped. The client cannot tell an `Apply` that finished from one that left early. Release 0.5.0 counted the page for about five seconds more, and so skipped the records of one that left early. TypeScript's portions start at one record, so a job there goes on.
+A page does not count once its context has ended, since the client cannot tell an `Apply` that finished from one that left early. The first page could be a whole backlog.
 
-## Why the fix stays
+## Fix
 
-A skip is worse than a repeat. No other fix was coded. Cutting Go's pages to the worker's speed, as TypeScript does, should cure it.
+[Pages double from one record](../pages-of-workers.md), so every run finishes some. With `Done`, each finished record counts.
 
 ## Test
 
-`test/known/bugs/job-with-a-time-limit-repeats-one-page-for-ever.py` shows it.
+`TestAJobThatIsStoppedInAPageKeepsWhatItHasFinished`. The script is `test/known/fixed/job-with-a-time-limit-repeats-one-page-for-ever.py`.
+
+## Cost
+
+About fourteen small calls at the start of a lease. Without `Done`, the page that is under way at a stop can still come again.

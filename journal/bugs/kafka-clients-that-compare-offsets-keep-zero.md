@@ -1,4 +1,4 @@
-# Kafka clients that compare offsets keep offset 0 (open)
+# Kafka clients that compare offsets kept offset 0
 
 It is what [an earlier fix](unrecognized-old-kafka-clients-keep-offset-zero.md) leaves of a bug that a black-box test found, by a model that had not written the code.
 
@@ -8,6 +8,10 @@ No fix is possible for kafka-go, short of refusing it. Its reader asks for the e
 
 A batch with one record below the fetched offset, and a last offset far above it, might move such clients without giving them anything. It was not built, since a batch spans at most 2³¹ offsets, which is a day's records.
 
+## Fix
+
+sarama gets markers in any version. Any other such client [is refused offset 0](../what-a-kafka-offset-belongs-to.md#offset-0) once a trim has taken a record of its partition.
+
 ## Test
 
-`test/known/bugs/kafka-clients-that-compare-offsets-keep-zero.py` shows it.
+`TestAClientWithNoRecordYetIsToldOfATrim`, `TestAnOldFetchStartsAtTheOldestRecordIfItCannotHaveMissedAny`, and the script of this name.

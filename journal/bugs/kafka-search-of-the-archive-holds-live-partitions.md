@@ -12,16 +12,16 @@ A fetch always read the partition that was furthest behind, until its time was u
 
 ## Fix
 
-Partitions in the log are read first, with up to half of the answer.
+Partitions in the log are read first, with up to half of the answer. They are read again after the archive, so that a record which commits during a download is in that answer.
 
 ## Test
 
-`TestASearchOfTheArchiveHoldsNoLivePartition`.
+`TestASearchOfTheArchiveHoldsNoLivePartition` and `TestARecordThatCommitsDuringADownloadIsInThatAnswer`.
 
 ## What else was weighed or tried
 
-Nothing else.
+Without the second read, a record waited for two downloads, and the script saw 3.0 to 4.5 s.
 
 ## Cost
 
-A live record can still wait for two downloads, since a connection's requests are answered in turn. The script saw 3.0 s.
+A live record can still wait for one object, and for its list or for room in the cache, since a connection's requests are answered in turn. Twelve runs of the script saw 1.5 to 3.0 s.

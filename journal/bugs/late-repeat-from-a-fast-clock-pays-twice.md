@@ -1,4 +1,4 @@
-# A late repeat of a transfer that a fast clock dated past an upgrade is paid twice (open)
+# A late repeat of a transfer that a fast clock dated past an upgrade is paid twice
 
 It is what remains of [a bug](fast-callers-clock-pays-twice-in-an-upgrade.md) that was found by a black-box test by a model that had not written the code.
 
@@ -12,7 +12,7 @@ The bar compares the caller's time with the moment of the upgrade, and only a re
 
 ## Test
 
-`test/known/bugs/late-repeat-from-a-fast-clock-pays-twice.py` shows it.
+`test/known/fixed/late-repeat-from-a-fast-clock-pays-twice.py` shows it.
 
 ## What was tried
 
@@ -23,6 +23,10 @@ We had `screenFastClocks` compare every name that is dated within a minute after
 
 A clock that is over a minute fast would have been missed too.
 
-## Why no fix is possible
+## Why it stayed open in 0.6.0
 
 A new replica sees the same requests and the same log in two cases: a repeat from a fast clock, and a new sale from a right clock with an earlier sale's payload. An old ID says nothing of its reference, and an old row nothing of its caller's time, so no folder can bar the derived ID either. Turning both down would make a caller who keeps the manual's rule find that payload in the log, and drop an unpaid sale. The promise assumes that a transfer is dated before the upgrade that follows it.
+
+## Fix
+
+A folder that lacks the old references [takes no new transfer for a day](../outboxes-send-only-on-an-upgraded-log.md) after the log's upgrade, and so need not tell the two cases apart. `TestNoFolderPaysAgainWhatAFastClockHasDatedPastTheUpgrade` checks it. The script now upgrades offline.

@@ -17,3 +17,7 @@
 ## Its test today
 
 The search now serves only an outbox's upgrade. `TestALaterIDThatIsDatedPast2109IsFound` asks before and after a trim.
+
+## Why it needs no test
+
+Neither outboxes nor validators [search for later IDs](../serving-beside-one-release.md) any more. The tests above went with that code.

@@ -11,3 +11,7 @@
 **Test:** `TestALaterIDIsFoundThroughRestartsAndTrims` failed with either mistake put back.
 
 **Cost:** A caller that asks about its own newest ID, as an outbox of 0.3.0 does, now causes a scan of the runs that hold that ID's second.
+
+## Why it needs no test
+
+Neither outboxes nor validators [search for later IDs](../serving-beside-one-release.md) any more. The tests above went with that code.

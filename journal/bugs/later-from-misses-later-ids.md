@@ -11,3 +11,7 @@
 **Test:** `TestALaterIDIsFoundThroughRestartsAndTrims`.
 
 **Cost:** The same.
+
+## Why it needs no test
+
+Neither outboxes nor validators [search for later IDs](../serving-beside-one-release.md) any more. The tests above went with that code.

@@ -27,3 +27,7 @@ A void for every such name would make outboxes of 0.5.0 call paid transfers `can
 With validators of 0.5.0 and a long log, such a name has no final answer until their upgrade.
 
 The form with an upgraded folder and a replica that is added at level 4 is `test/known/fixed/long-log-leaves-a-new-replicas-410-without-its-void.py`.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

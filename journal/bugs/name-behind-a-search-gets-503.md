@@ -25,3 +25,7 @@ Remembering the old payments would halve a search, and a longer wait would hide 
 ## Cost
 
 None.
+
+## Why it needs no test
+
+Neither outboxes nor validators [search for later IDs](../serving-beside-one-release.md) any more. The tests above went with that code.

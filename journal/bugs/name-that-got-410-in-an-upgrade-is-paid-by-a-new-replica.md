@@ -21,3 +21,7 @@ It has no Go test. The script is `test/known/fixed/name-that-got-410-in-an-upgra
 ## Cost
 
 sale-from-an-outboxs-upgrade-blocks-its-caller is open again. If old and new outboxes ran together, or the records are trimmed, such a 410 can still lack a void.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

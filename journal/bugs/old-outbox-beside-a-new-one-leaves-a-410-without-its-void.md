@@ -24,4 +24,8 @@ Comparing all of the old payments takes hours at a busy gateway. Below level 5 t
 
 ## Cost
 
-A name that an old ID paid behind a backlog can get a void, which an outbox of 0.5.0 calls `cancelled`. So those must be upgraded before the validators, as `test/known/bugs/old-backlog-is-paid-after-its-void.py` already demands.
+A name that an old ID paid behind a backlog can get a void, which an outbox of 0.5.0 calls `cancelled`. So those must be upgraded before the validators, as `test/known/fixed/old-backlog-is-paid-after-its-void.py` already demands.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

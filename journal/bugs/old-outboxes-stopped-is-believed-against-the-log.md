@@ -25,3 +25,7 @@ Nothing can stop an old outbox from paying again what a new one paid before the 
 ## Cost
 
 Below level 4, a check-in and a search for each batch.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

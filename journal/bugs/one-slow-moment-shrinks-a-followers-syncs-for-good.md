@@ -14,6 +14,6 @@ A follower with syncs of 200 ms kept up with 8 MB/s. After three seconds of slow
 
 The attempt was undone.
 
-## Why it needs no test
+## Test
 
-The code is gone, and a sync's limit is a constant again.
+A later limit follows the disk's gauge, and `TestASlowMomentDoesNotShrinkACatchUpsSyncsForGood` holds it to this.

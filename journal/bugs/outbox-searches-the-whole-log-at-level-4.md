@@ -21,3 +21,7 @@ After 3 s, an outbox in which no such transfer waits bars the names from before 
 ## Cost
 
 On a long log, a name from before level 4 that comes only afterwards is `too_old`. Transfers that have waited for level 4 still need the whole search.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

@@ -21,3 +21,7 @@ It begins where the log ended at the folder's first contact, if that came within
 ## Cost
 
 On a long or busy log, a wrong flag can go unnoticed, as it always did in 0.5.0.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

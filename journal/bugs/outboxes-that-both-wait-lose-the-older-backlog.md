@@ -12,6 +12,8 @@ Outboxes whose waits were close counted as abreast, and were not spared. That is
 
 ## Fix
 
+**Replaced** by [a least time for which IDs are remembered](../the-horizon-guesses-nothing.md), which `TestOnlyALabForgetsAnIDWithinADay` tests. The code and tests below are gone.
+
 At the horizon, any backlog beside another outbox is spared. A tombstone that is made ahead still spares only those that lag, and is made again if it turns out to pass any other.
 
 ## Test

@@ -1,12 +1,16 @@
-# A proxy can change the order of an ordered request (open)
+# A proxy could change the order of an ordered request
 
-Known from the design. The script of this name shows it.
+Known from the design.
 
 ## Cause
 
 A signature covers the log, the gateway, the ID and the payload. The order of a request is not signed.
 
-## Why it is open
+## Fix
+
+A gateway can [sign its order](../signed-order.md), in the seeds of its bundles. A request that is signed as before cannot be protected, for the reasons below.
+
+## What was tried before
 
 Each fix that was worked through fails, or changes what a signature is.
 
@@ -18,8 +22,6 @@ Each fix that was worked through fails, or changes what a signature is.
 
 The turned request is also, byte for byte, one that the gateway could have meant. So no rule at a validator can refuse it and take all sound ones.
 
-A gateway can get the same effect now, by numbering its payloads for its readers to check.
+## Test
 
-## Its test today
-
-`test/known/bugs/proxy-can-reorder-an-ordered-request.py`, which is expected to fail.
+`TestABundleThatNamesItsPlaceIsTakenOnlyThere`, and the case "a proxy cannot change a signed order" of `TestGoClient` and `TestTypeScriptClient`. That case is the former script, with a key that signs its order.

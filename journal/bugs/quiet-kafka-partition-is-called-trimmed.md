@@ -1,4 +1,4 @@
-# A quiet Kafka partition is called trimmed (open for librdkafka)
+# A quiet Kafka partition was called trimmed
 
 Found by a black-box test by a model that had not written the code.
 
@@ -12,9 +12,11 @@ Only the connection's reader knew how far the quiet partition had come. A new co
 
 ## Fix
 
-[Markers](kafka-offset-zero-skips-a-trim.md) move the client itself. A program that stores only the offsets of records, and not its client's position, still gets the error once those are trimmed, since no validator can then tell that it has missed nothing.
+[Markers](kafka-offset-zero-skips-a-trim.md) move the client itself.
 
-That is undone for librdkafka after a record, since [it lost records by such markers](kafka-client-that-closes-commits-past-its-backlog.md). With no group it gets the error again, as in 0.5.0. An empty batch moved it on, but [ten of them stop it](empty-batches-stop-librdkafka-with-message-too-large.md).
+That was undone for librdkafka after a record, since [it lost records by such markers](kafka-client-that-closes-commits-past-its-backlog.md). An empty batch moved it on, but [ten of them stop it](empty-batches-stop-librdkafka-with-message-too-large.md).
+
+So [a trim now remembers whose records it took](../what-a-kafka-offset-belongs-to.md#quiet-partitions), and fails only the fetches of their partitions.
 
 ## What else was tried
 
@@ -29,8 +31,8 @@ The two clients that these forms confuse send the same fetch: one has records qu
 
 ## Test
 
-`TestAQuietPartitionOutlastsATrimOfWhatItHasPassed`. `test/known/bugs/quiet-kafka-partition-is-called-trimmed.py` shows what is open.
+`TestAQuietPartitionOutlastsATrimOfWhatItHasPassed`. `TestATrimStopsOnlyThePartitionsWhoseRecordsItTook`, `TestATrimIsPassedByJustTheShardsThatLostNothingToIt`, and the script of this name.
 
 ## Cost
 
-That of the markers.
+That of the markers. The index of times also lists the writers of each block.

@@ -1,4 +1,4 @@
-# A trim stops a quiet librdkafka client that has a group, and assigns its own partition (open)
+# A trim stopped a quiet librdkafka client that has a group, and assigns its own partition
 
 Found by a black-box test by a model that had not written the code. 0.5.0 has it too.
 
@@ -6,8 +6,12 @@ The client commits its partition's one record, and goes on polling. Other partit
 
 It gets [no marker after a record](quiet-kafka-partition-is-called-trimmed.md), so it has nothing new to commit, and it sends no heartbeats. Its coordinator leaves after ten seconds, and nothing then moves the quiet cursor on.
 
-The second form of [empty markers](quiet-kafka-partition-is-called-trimmed.md#what-else-was-tried) let the running client read on, but broke another case. A fix that was not tried would move an idle group's quiet cursors with no lease, before each trim.
+The second form of [empty markers](quiet-kafka-partition-is-called-trimmed.md#what-else-was-tried) let the running client read on, but broke another case.
+
+## Fix
+
+[A trim remembers whose records it took](../what-a-kafka-offset-belongs-to.md#quiet-partitions). A shard that lost none is listed at the log's start, and its next claim moves it there.
 
 ## Test
 
-`test/known/bugs/quiet-librdkafka-group-that-assigns-is-stopped-by-a-trim.py` shows it.
+`TestAClaimPassesOnlyTheTrimmedRecordsThatItsValidatorFoundToBeOthers`, and the script of this name.

@@ -21,3 +21,7 @@ Pulses say how long a hold has left. Every validator takes the longest that it h
 ## Cost
 
 Four more fields in the identity, which older releases ignore, and at most one more sync a minute during such a hold.
+
+## Why it needs no test
+
+No program of 0.4.0 [runs beside this one](../serving-beside-one-release.md) any more. The code with this bug is gone, and its tests with it.

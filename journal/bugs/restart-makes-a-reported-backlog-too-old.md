@@ -12,6 +12,8 @@ A validator that had just started knew of no backlog yet, and took that to mean 
 
 ## Fix
 
+**Replaced** by [a least time for which IDs are remembered](../the-horizon-guesses-nothing.md), which `TestOnlyALabForgetsAnIDWithinADay` tests. The code and tests below are gone.
+
 The index forgets nothing more until a summary has run over a table that has copied the other voters' reports and recalled its own (`Plan.AwaitsBacklogs`).
 
 ## Test

@@ -1,4 +1,4 @@
-# Resting connections can outgrow an edge's memory (open)
+# Resting connections can outgrow an edge's memory
 
 Noticed by a model while it mended the bounds on handshakes.
 
@@ -16,10 +16,12 @@ The manual said that an HTTP connection at rest takes about 10 KiB of an edge, a
 
 Only a connection that sends single writes gives up its goroutine and buffers. TLS also keeps a buffer as large as the largest record.
 
-## What was done
+## Fix
 
-The promise of about 10 KiB is still broken. The manual gives both figures, and the manifest allows 50,000 connections, which is 2.9 GiB at the higher one. The default limit is unchanged, so an edge with no such flag can still be made to hold about 14 GiB, if it may open that many files. A bound on the heavy connections alone would have to cover large handshakes and half-sent requests too, and was not built.
+At first only the manual and the manifest were corrected, and an edge with no flag could still be made to hold about 14 GiB. Now the default limit is what fits in half of the memory at 64 KiB each. The memory is the least of the machine's, the cgroup's and `GOMEMLIMIT`.
+
+A heavy connection is no smaller than it was. A bound on the heavy ones alone would admit more light ones, but would have to cover large handshakes and half-sent requests too, and was not built.
 
 ## Test
 
-`TestAnEdgesConnectionsFitInItsMemory` fails on the old manifest. `test/known/bugs/resting-connections-outgrow-an-edges-memory.py` shows the bug: it measured 56 KiB after a batch, and 17 KiB in its control, with what the collector had not yet freed.
+`test/known/fixed/resting-connections-outgrow-an-edges-memory.py` opens more than fit, and measures the edge. `TestAnEdgesConnectionsFitInItsMemory` checks the manifest.

@@ -1,4 +1,4 @@
-# A restore forgets the IDs that were spared for a backlog (open)
+# A restore forgets the IDs that were spared for a backlog
 
 It was found by a black-box test by a model that had not written the code.
 
@@ -14,6 +14,10 @@ The backup holds the trimmed records, and neither the validators' tombstones nor
 
 No fix was coded. Waiting a minute or two after a restore would help only an outbox that is back by then. A full fix has the restore keep every ID of the last six hours, or has backups and archives hold the backlogs. Both change what a restore writes for every log.
 
+## Fix
+
+Outside a lab, [IDs are remembered for at least a day](../the-horizon-guesses-nothing.md), so no write that is younger can be `too_old`. No ID is spared any more, so a restore has none to lose.
+
 ## Test
 
-`test/known/bugs/restore-forgets-the-ids-that-were-spared-for-a-backlog.py`
+`TestOnlyALabForgetsAnIDWithinADay`. The script now asks for the shortest setting that the log takes.

@@ -17,3 +17,7 @@ It does.
 ## Test
 
 It has no Go test. The script is `test/known/fixed/restore-makes-an-outbox-miss-old-payments.py`.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

@@ -21,3 +21,7 @@ The script, which showed the bug before the fix.
 ## Cost
 
 None.
+
+## Why it needs no test
+
+No program of 0.4.0 [runs beside this one](../serving-beside-one-release.md) any more. The code with this bug is gone, and its tests with it.

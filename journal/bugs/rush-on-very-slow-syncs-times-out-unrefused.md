@@ -1,4 +1,4 @@
-# A rush on very slow syncs times out instead of being refused (open)
+# A rush on very slow syncs times out instead of being refused
 
 Found by a black-box test by a model that had not written the code. No answer is wrong. Release 0.5.0 has it too, and worse.
 
@@ -14,8 +14,10 @@ The leader aims at a mean wait of two fixed delays and a little more, and the sl
 
 We capped the wait, and the delay from which capacity falls, at 1.6 fixed delays where they exceed 2 s. In one run each, the light gateways' timeouts fell from 52% to 29%, and the script wants under 10%. With no queue at all a write already waits for 1.5 syncs, so a lower cap would take any load for overload. We did not keep the change.
 
-A fix probably needs a timeout that follows the syncs, which the clients, edges and proxies would have to follow too.
+## Fix
+
+The voters now [measure their own disks](../measuring-at-the-source.md), so the leader knows what an empty queue costs, and can aim just above it. The mean wait is at most 2.5 s, or 1.7 syncs if that is more, and the room beyond it is at most a second's work. From 28 s into the script's rush, no write timed out in one run. The first seconds of a rush on disks whose rate is not yet known still do.
 
 ## Test
 
-`test/known/bugs/rush-on-very-slow-syncs-times-out-unrefused.py` shows it on real processes.
+`TestARushOnVerySlowSyncsGivesRefusalsAndNoTimeouts` had about 2,200 timeouts on each seed without the fix, and has none.

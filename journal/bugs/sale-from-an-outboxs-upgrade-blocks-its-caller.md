@@ -1,4 +1,4 @@
-# A sale made during an outbox's upgrade from 0.4.0 gets 503 until the validators reach level 4, and holds up those behind it (open)
+# A sale made during an outbox's upgrade from 0.4.0 gets 503 until the validators reach level 4, and holds up those behind it
 
 Found by a black-box test by a model that had not written the code. New in 8832bf66: 0.5.0 pays it at once.
 
@@ -14,12 +14,16 @@ Fix: below level 4, store such a name as given up and answer 202, so that later 
 
 ## Test
 
-`test/known/bugs/sale-from-an-outboxs-upgrade-blocks-its-caller.py` shows it. Since `a8ca12fa` the sale reads `cancelling`, and later ones pass. It still gets no final answer below level 4, and is not paid.
+`test/known/fixed/sale-from-an-outboxs-upgrade-blocks-its-caller.py` shows it. Since `a8ca12fa` the sale reads `cancelling`, and later ones pass. It still gets no final answer below level 4, and is not paid.
 
 ## What was tried
 
 A folder that the log showed to be the only old one answered 410 at once. A replica that had started earlier on an empty folder then paid the name too, so that was undone; see name-that-got-410-in-an-upgrade-is-paid-by-a-new-replica. Below level 4 only a payment can take an ID, and paying is unsafe if an idle old folder holds the sale.
 
-## Why no answer is safe
+## Why it stayed open in 0.6.0
 
 Below level 4 a folder cannot tell three cases apart. It is the only one. Or the sale waits in another old folder, which will pay it under an old ID. Or it waits in a new replica that started earlier and is cut off. Paying is wrong in the second case, and 410 in the third, and validators of 0.4.0 have nothing that could bar an ID. Only the operator's word could end the wait, so it stays.
+
+## Fix
+
+Validators go first, since [the upgrade is offline](../outboxes-send-only-on-an-upgraded-log.md). The sale then gets its 410 at once, and later ones are paid. The script follows those steps.

@@ -1,4 +1,4 @@
-# A salvage cannot bar a lost ID that is dated far ahead (open)
+# A salvage cannot bar a lost ID that is dated far ahead
 
 It is what remains of [a bug](salvage-pays-a-fast-clocks-write-twice.md) that was found by a black-box test by a model that had not written the code.
 
@@ -21,6 +21,10 @@ We took that cap off the limits. The retry then got `too_old`, and so did the ve
 
 Once every copy of an ID is gone and its date has come, its retry looks like a new write of that date. So any rule must either take both or refuse both.
 
+## Fix
+
+The salvage [bars just the times in the summaries](../the-horizon-guesses-nothing.md#ids-of-the-future), and keeps them in the replicated state.
+
 ## Test
 
-`test/known/bugs/salvage-cannot-bar-an-id-of-the-future.py`
+`TestASalvageBarsTheLostIDsOfAFastClock`, `TestAnIDOfALostTimeIsTooOldAndRaisesNoLimit` and the script.

@@ -14,7 +14,7 @@ The limit for lost IDs came from the date of the next intact batch, and so cover
 
 The manifest's summaries of times outlive the records, so the limit now reaches the latest time in a lost ID. For a backup of the old format the watermarks do the same. The salvage prints that time.
 
-**[A part remains](salvage-cannot-bar-an-id-of-the-future.md).** A limit bars every lower ID too, so one for an ID of next year would stop all gateways until then. No limit goes over ten minutes past the salvage. If an ID is dated later, or the times are unknown, the salvage needs `--accept-doubles`, and says that some could commit twice.
+**A part remained, and [was fixed later](salvage-cannot-bar-an-id-of-the-future.md).** A limit bars every lower ID too, so one for an ID of next year would stop all gateways until then. No limit goes over ten minutes past the salvage. If an ID is dated later, or the times are unknown, the salvage needs `--accept-doubles`, and says that some could commit twice.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A sealed ID that was dated ahead makes a backlog `too_old` (open)
+# A sealed ID that was dated ahead makes a backlog `too_old`
 
 It is what remains of [a bug](future-id-makes-others-too-old.md) that was found by a black-box test by a model that had not written the code.
 
@@ -20,6 +20,10 @@ The script then passed. But for 100,000 IDs of a gateway whose clock is always a
 
 The attempt only moves the bug, to a backlog that has waited a day longer. A gateway with one fast clock looks the same as one that also has a true clock, at an outbox that is out of reach. To spare that outbox's backlog for certain, validators must keep every ID of every fast clock for ever. Backlogs that outboxes report are [spared](horizon-passes-a-reported-backlog.md) already.
 
+## Fix
+
+Outside a lab, [IDs are remembered for at least a day](../the-horizon-guesses-nothing.md), so no write that is younger can be `too_old`. A write that has waited for longer still can be, as it can by any later ID of its gateway.
+
 ## Test
 
-`test/known/bugs/sealed-future-id-makes-a-backlog-too-old.py`
+`TestOnlyALabForgetsAnIDWithinADay`. The script now asks for the shortest setting that the log takes.

@@ -11,3 +11,7 @@
 **Test:** `TestAnOutboxsSearchPassesOverOtherWritersOfItsGateway` and `TestASearchForALaterIDDoesNotChaseTheEndOfTheLog` failed without their parts. `TestWritersThatShareANameDrainPastTheHorizon` again allows no notice.
 
 **Cost:** 2 MiB in each validator, and a comparison for each write that it applies. Records from before the validator's start are still read, and so are all if a busy folder shares the outbox's place, as about one in four does among 35,000.
+
+## Why it needs no test
+
+Neither outboxes nor validators [search for later IDs](../serving-beside-one-release.md) any more. The tests above went with that code.

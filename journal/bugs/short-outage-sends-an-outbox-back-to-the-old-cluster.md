@@ -2,6 +2,8 @@
 
 Found by a black-box test by a model that had not written the code.
 
+[Ordered epochs](../epochs-in-order.md) have since replaced this fix. No writer goes back, and `weir vouch --after` gives up a restore.
+
 ## How it showed
 
 An outbox listed a lost site and the one at which its log was restored. The old site came back. After six seconds with no leader at the new one, the outbox sent all its transfers to the old log. No release had this bug.

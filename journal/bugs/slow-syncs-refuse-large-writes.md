@@ -1,4 +1,4 @@
-# Slow syncs refuse a light load of large writes (open)
+# Slow syncs refuse a light load of large writes
 
 Found by a black-box test by a model that had not written the code, as a form of [an earlier bug](slower-syncs-trap-capacity-at-its-floor.md).
 
@@ -41,13 +41,17 @@ With writes of 64 kB, a third to a half of the load was still refused a minute l
 | Rarer checkpoints, and no dips while nobody is limited | 89% and 100% |
 | Both changes | 100% in seven runs, 99% and 98% in two |
 
-## Still open
+## What remained
 
 The recovery takes 10 to 23 s, where the manual promises about three. The two dips alone take eight syncs, and capacity has collapsed by then. The script, which wants over 99%, still shows that in about one run in nine.
 
+## The last fix
+
+The dips are gone, and the voters [measure their own disks](../measuring-at-the-source.md). A first version took the syncs of a checkpoint for a slower disk, and the script then had 56% of its writes taken. A few slow syncs that other files would explain no longer count, and two runs had 100%. `TestOtherFilesSyncsDoNotLowerTheRateOfSlowSyncs` fails without that.
+
 ## Test
 
-`TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow`, in the model. `TestSyncsOfASecondAreLeftToTheLog` and `TestNoDipHoldsWritesThatFitOnSyncsOfASecond` failed without the later changes.
+`TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow`, in the model. `TestSyncsOfASecondAreLeftToTheLog` and `TestNothingHoldsWritesThatFitOnSyncsOfASecond` failed without the later changes.
 
 ## Cost
 

@@ -33,4 +33,4 @@ A leader whose disk alone has slow syncs makes up to eight more dips in a rush's
 
 ## Tests
 
-`TestSlowerSyncsOnAFasterDiskAreNoticed` fails in the model without the fix. `TestOnlySyncsThatFollowALineShowWhatAnEmptyOneTakes` covers the line, and `TestADipMendsALowWordFromTheLeadersDiskButNotMuch` its use. The script of this name shows it on real processes.
+`TestSlowerSyncsOnAFasterDiskAreNoticed` fails in the model without the fix. That fix has been replaced, since the voters now [measure their own disks](../measuring-at-the-source.md), which `TestAGaugeFollowsADiskThatChangesUnderASteadyLoad` covers. The script of this name shows it on real processes.

@@ -1,15 +1,23 @@
-# A sole voter's former host can prove a snapshot (open)
+# A sole voter's former host proved a snapshot
 
-It is what remains of [a bug](former-host-that-kept-its-mount-proves-a-snapshot.md) that the model which made an earlier fix found.
+It is what remained of [a bug](former-host-that-kept-its-mount-proves-a-snapshot.md) that the model which made an earlier fix found.
 
 ## How it showed
 
 A sole voter ran on another host and took a write, while its volume stayed mounted on the first. It then started on the first, with the folder as it was at the move, and gave that position again.
 
-## Why no fix is possible
+## Cause
 
-A sole voter has no witness. The former host's memory, mount and folder are exactly as they are after a plain restart, which must need no operator. So any rule does the same in both cases.
+A sole voter has no witness, and the former host's memory, mount and folder are as they are after a plain restart. This report once took that for a proof that no fix exists. It overlooked that the time which has passed can differ.
+
+## Fix
+
+[The marker is a lease](../a-lease-for-sole-voters.md) of 30 s, and a vouch waits it out.
 
 ## Test
 
-`test/known/bugs/sole-voters-former-host-proves-a-snapshot.py` shows it.
+`TestASoleVotersFormerHostProvesNothingOnceACopyHasGoneOn` and `test/known/fixed/sole-voters-former-host-proves-a-snapshot.py`.
+
+## Cost
+
+A sole voter needs a vouch after a stop of over 30 s, and that takes effect 35 s after its start.

@@ -20,4 +20,4 @@ The command prints a page in portions that take its reader about a quarter of a 
 
 ## Cost
 
-The portion that is in the pipe at a stop comes again. If a reader slows down suddenly, that one portion may be large.
+What is in the pipe at a stop comes again. A reader that slowed down suddenly [got a whole portion again](tail-repeats-what-a-slowed-reader-has-handled.md).

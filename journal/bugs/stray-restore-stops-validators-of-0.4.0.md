@@ -21,3 +21,7 @@ Below level 4, a restored validator that takes no writes sends no pulse until th
 ## Cost
 
 An old folder under 0.4.0 learns of a restore only once that takes writes.
+
+## Why it needs no test
+
+No program of 0.4.0 [runs beside this one](../serving-beside-one-release.md) any more. The code with this bug is gone, and its tests with it. `test/known/fixed/stray-restore-stops-validators-of-0.6.0.py` plays the same story with the release that does.

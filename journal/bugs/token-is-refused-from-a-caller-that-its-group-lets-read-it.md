@@ -25,3 +25,7 @@ Only root can find the process that holds another user's socket. Admitting all w
 ## Cost
 
 A walk through /proc for the first connection of such a user, and for each request that is refused. An outbox in a container does not check callers outside it against a group.
+
+## Since then
+
+A caller whose processes are hidden [is refused](unseen-caller-counts-as-a-member-of-the-tokens-group.md).

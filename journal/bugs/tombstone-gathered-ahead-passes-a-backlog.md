@@ -8,6 +8,8 @@ A tombstone that is made ahead spares only the backlogs that lag at that time, s
 
 ## Fix
 
+**Replaced** by [a least time for which IDs are remembered](../the-horizon-guesses-nothing.md), which `TestOnlyALabForgetsAnIDWithinADay` tests. The code and tests below are gone.
+
 While any backlog is known, such a tombstone is staged like the others, and so checked.
 
 ## Test

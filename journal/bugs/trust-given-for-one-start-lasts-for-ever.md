@@ -25,3 +25,7 @@ A setting that counts only for a folder of 0.4.0 would go on trusting every snap
 ## Cost
 
 With a bare majority, writes wait from each first start until the command is run.
+
+## Why it needs no test
+
+No program of 0.4.0 [runs beside this one](../serving-beside-one-release.md) any more. The code with this bug is gone, and its tests with it.

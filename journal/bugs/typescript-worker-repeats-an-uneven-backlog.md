@@ -24,4 +24,4 @@ Going on from the worker's unsaved place after a lapsed lease was considered, bu
 
 ## Cost
 
-Records that turn slow after a long run of quick ones can still cost one lease, and [come twice](typescript-worker-that-slows-down-repeats-records.md).
+Records that turned slow after a long run of quick ones could still [come twice](typescript-worker-that-slows-down-repeats-records.md), so [a thread has replaced this sizing](../pages-of-workers.md).

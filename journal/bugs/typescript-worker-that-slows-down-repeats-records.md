@@ -1,11 +1,23 @@
-# A TypeScript worker that slows down suddenly repeats records (open)
+# A TypeScript worker that slowed down suddenly repeated records
 
-A model that had not written the code noted it as a lead. It is what [an earlier fix](typescript-worker-repeats-an-uneven-backlog.md) leaves.
+A model that had not written the code noted it as a lead. It is what [an earlier fix](typescript-worker-repeats-an-uneven-backlog.md) left.
 
-A synchronous `apply` passed over 20,000 notes, and then took 25 ms for each of 500 payments. With no fault, it applied 312 of them twice, where the manual allows the last second's records. It skipped none. With 3,000 notes, in no fixed order, it repeated none.
+## How it showed
 
-A call is sized by the speed of those before it. One that holds the event loop for five seconds loses the lease, and its work is not saved. No size but a single record is safe against any slowdown. A thread that renews the lease would cure it, but would also keep the shard for a worker that hangs. It was not built. A worker that stores its own cursor goes on from there, so it should repeat nothing.
+A synchronous `apply` passed over 20,000 notes, and then took 25 ms for each of 500 payments. With no fault, it applied 312 of them twice.
+
+## Cause
+
+A call was sized by the speed of those before it. One that held the event loop for five seconds lost the lease, and its work was not saved.
+
+## Fix
+
+[A thread renews the lease](../pages-of-workers.md) while the loop is held, so no size is guessed.
 
 ## Test
 
-`test/known/bugs/typescript-worker-that-slows-down-repeats-records.py` shows it.
+"a worker keeps its lease through a call that holds the event loop" in `clients/typescript/test/consume.test.ts`. The script is `test/known/fixed/typescript-worker-that-slows-down-repeats-records.py`.
+
+## Cost
+
+One thread for each process that has workers. A process whose loop hangs keeps its shards for ten minutes.

@@ -25,3 +25,7 @@ A repeat that comes within seconds can still be paid twice under an untrue flag,
 ## Cost
 
 On a busy log in an upgrade from 0.4.0, a late request and those behind it wait for a search, and the status says so. The catalog has a new optional field.
+
+## Why it needs no test
+
+An outbox [no longer runs beside one of 0.4.0](../outboxes-send-only-on-an-upgraded-log.md), and searches for no old ID. The tests above went with that code.

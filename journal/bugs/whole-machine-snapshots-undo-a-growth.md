@@ -1,4 +1,4 @@
-# Snapshots from before a growth fork the log if their configurations go back too (open)
+# Snapshots from before a growth forked the log if their configurations went back too
 
 It was found by the model that made [the earlier fix](former-members-ignore-the-peers-in-their-files.md).
 
@@ -6,14 +6,22 @@ It was found by the model that made [the earlier fix](former-members-ignore-the-
 
 Three validators grew to seven, with no archive. After a power cut the three started on snapshots of their whole machines, while the other four were down. They acknowledged a second write at one position.
 
-## Why no fix is possible
+## Cause
 
-Take two histories that are the same until the snapshots. In the first, the power fails at that moment, and the three start again. In the second, the cluster grows, the power fails, and the three start on the snapshots. A validator can read its folder, its configuration, its certificates, its marker, its links and its clock. The first three came back with the snapshot, the marker is blank in both, and nobody else runs. Only the clock can differ, and not even that if the first outage lasts as long.
+The three cannot tell that from a plain power cut, so they must go on. Only a writer can know better, and nothing that it sent changed with the growth.
 
-So any rule does the same in both. It must resume in the first, since a whole cluster comes back from a power cut with no operator. A limit on growth would close the gap only by never letting three validators become five.
+## Fix
 
-Anything outside the snapshots ends the tie, and each such thing is used: a marker, a configuration, an archive that was set before the snapshots, or one newcomer that runs.
+[Such a growth waits for a lossless epoch](../snapshots-from-before-a-growth.md), which `weir validator grow` begins.
+
+## What remains
+
+A writer that has had no answer since that epoch began is still served by the three. The same entry shows that nothing can prevent that.
 
 ## Test
 
-`test/known/bugs/whole-machine-snapshots-undo-a-growth.py` shows it.
+`TestSnapshotsFromBeforeAGrowthTakeNoWriteOfTheGrownClustersEpoch` and `test/known/fixed/whole-machine-snapshots-undo-a-growth.py`.
+
+## Cost
+
+One command and one election for such a growth, and every writer must accept the epoch.

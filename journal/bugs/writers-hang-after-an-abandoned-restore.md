@@ -2,6 +2,8 @@
 
 Found by a black-box test by a model that had not written the code.
 
+[Ordered epochs](../epochs-in-order.md) have since replaced this fix. No writer goes back, and `weir vouch --after` gives up a restore.
+
 ## How it showed
 
 The old folders were started again, and took writes in epoch 1. A Go gateway got only refusals, and an outbox went on calling a lost transfer committed.

@@ -43,14 +43,6 @@ func heldGroups(id int) (groups []int) {
 	return groups
 }
 
-// seesAllProcesses is false in a container, and where /proc hides other users.
-func seesAllProcesses() bool {
-	const firstNamespace = "pid:[4026531836]" // the kernel's PROC_PID_INIT_INO
-	namespace, _ := os.Readlink("/proc/self/ns/pid")
-	_, err := os.ReadFile("/proc/1/status")
-	return namespace == firstNamespace && err == nil
-}
-
 func numbers(words []string) (parsed []int) {
 	for _, word := range words {
 		if n, err := strconv.Atoi(word); err == nil {

@@ -314,8 +314,10 @@ func (h *handler) alive(w http.ResponseWriter, _ *http.Request, _ url.Values) er
 }
 
 func (h *handler) ready(w http.ResponseWriter, r *http.Request, query url.Values) error {
-	if h.box.Status().Full { // which says more to those who have the token
+	if status := h.box.Status(); status.Full { // which says more to those who have the token
 		return api.Errorf(outbox.Full, "the outbox is full; /v1/status says why")
+	} else if status.LacksReferences {
+		return api.Errorf(outbox.Unconfirmed, "the outbox takes no new transfer yet; /v1/status says why")
 	}
 	return h.alive(w, r, query)
 }
@@ -360,7 +362,7 @@ func refuseWith(w http.ResponseWriter, err error, more details) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case outbox.WasCancelled, outbox.AlreadySent:
 		status = http.StatusConflict
-	case outbox.Full, outbox.Unconfirmed, outbox.Stopped, api.OverCapacity:
+	case outbox.Full, outbox.Unconfirmed, outbox.Stopped, api.OverCapacity, api.Unbundle:
 		status = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", "1")
 	}

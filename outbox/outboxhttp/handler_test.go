@@ -69,7 +69,7 @@ func specPath(path string) string {
 }
 
 // want makes a request such as "GET /healthz", and checks its status and a part of its answer.
-func (s *site) want(line, body string, status int, part string) {
+func (s *site) want(line, body string, status int, part string) (answer string) {
 	s.t.Helper()
 	method, target, _ := strings.Cut(line, " ")
 	request, err := http.NewRequestWithContext(s.t.Context(), method, s.server.URL+target, strings.NewReader(body))
@@ -97,6 +97,7 @@ func (s *site) want(line, body string, status int, part string) {
 			s.t.Errorf("%s departs from openapi.yaml: %v", line, err)
 		}
 	}
+	return string(text)
 }
 
 func TestATransfersLife(t *testing.T) {

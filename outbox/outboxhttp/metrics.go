@@ -26,7 +26,7 @@ func collect(status outbox.Status, out chan<- prometheus.Metric) {
 
 	for state, count := range map[outbox.State]int64{
 		outbox.Waiting: status.Waiting, outbox.Committed: status.Committed, outbox.Cancelled: status.Cancelled,
-		outbox.Cancelling: status.Cancelling, outbox.Conflict: status.Conflict, outbox.Lost: status.Lost, outbox.TooOld: status.TooOld,
+		outbox.Cancelling: status.Cancelling, outbox.Expired: status.Expired, outbox.Conflict: status.Conflict, outbox.Lost: status.Lost, outbox.TooOld: status.TooOld,
 	} {
 		emit(prometheus.GaugeValue, "transfers", "References that the outbox remembers.", prometheus.Labels{"state": string(state)}, float64(count))
 	}

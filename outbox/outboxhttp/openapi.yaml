@@ -46,7 +46,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "409":
-          description: Another payload has committed or the reference has another time (conflict), or it has been cancelled (cancelled).
+          description: Another payload has committed or the reference has another time (conflict), or it has been cancelled (cancelled), or has missed the gateway's deadline (expired).
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "410": {$ref: "#/components/responses/TooOld"}
         "413":
@@ -55,7 +55,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
     get:
       operationId: get
-      summary: Get a transfer's state and position. If the outbox does not know it, the log is asked.
+      summary: Get a transfer's state and position. If the outbox does not know it, it asks the log, and stores what that holds.
       parameters: [{$ref: "#/components/parameters/Wait"}]
       responses:
         "200":
@@ -77,7 +77,7 @@ paths:
           description: The log holds the void, so the transfer cannot commit.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
         "202":
-          description: The void is on the local disk, and will be sent. The transfer may still win.
+          description: The void is on the local disk, and will be sent. The transfer may still win, and one that was paid before a restore stays waiting and is paid again.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -110,6 +110,10 @@ paths:
                       reference: {type: string}
                       created: {type: string, format: date-time, description: As Weir-Created.}
                       payload: {type: string, format: byte}
+                      legs:
+                        type: array
+                        items: {type: string, format: byte}
+                        description: Further payloads, which commit at the positions after the first. All commit or none. The gateway must be allowed bundles.
       responses:
         "200":
           description: All have committed.
@@ -218,7 +222,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Unavailable:
       description: |
-        The outbox has not taken the transfer, because it is full (outbox_full) or busy (over_capacity).
+        The outbox has not taken the transfer, because it is full (outbox_full) or busy (over_capacity), or it has legs and the gateway is not allowed bundles (unbundle).
         Or it does not know the transfer, and the log has not answered, or the body broke off (unconfirmed).
         Or it is stopping and the request may
         or may not have taken effect (stopped). Send the same request again later.
@@ -232,7 +236,7 @@ components:
         reference: {type: string}
         created: {type: string, format: date-time, description: Absent if a release before 0.5.0 accepted the transfer.}
         id: {type: string, format: uuid, description: The transfer's ID in the log.}
-        state: {type: string, enum: [waiting, committed, cancelling, cancelled, conflict, lost, too_old]}
+        state: {type: string, enum: [waiting, committed, cancelling, cancelled, expired, conflict, lost, too_old]}
         accepted_at: {type: string, format: date-time, description: Absent if only the log knows the transfer.}
         position: {$ref: "#/components/schemas/Count"}
         epoch: {$ref: "#/components/schemas/Count"}
@@ -244,7 +248,7 @@ components:
         transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
     Status:
       type: object
-      required: [gateway, waiting, committed, cancelling, cancelled, conflict, lost, too_old, oldest_waiting_ms, bytes, max_bytes, full, pace, problems]
+      required: [gateway, waiting, committed, cancelling, cancelled, expired, conflict, lost, too_old, oldest_waiting_ms, bytes, max_bytes, full, pace, problems]
       properties:
         gateway: {type: string}
         log_id: {type: string, format: uuid}
@@ -254,6 +258,8 @@ components:
         cancelling: {$ref: "#/components/schemas/Count"}
         conflict: {$ref: "#/components/schemas/Count"}
         cancelled: {$ref: "#/components/schemas/Count"}
+        expired: {$ref: "#/components/schemas/Count"}
+        deadline_ms: {type: integer, description: "The gateway's deadline, as last heard. Absent if it has none."}
         lost: {$ref: "#/components/schemas/Count"}
         too_old: {$ref: "#/components/schemas/Count"}
         oldest_waiting_at: {type: string, format: date-time, description: No transfer that was accepted before this is waiting.}
@@ -263,7 +269,7 @@ components:
         max_bytes: {$ref: "#/components/schemas/Count"}
         full: {type: boolean}
         forgot: {type: boolean, description: "Damage has made the outbox forget transfers, and the notice of that still stands."}
-        awaits_upgrade: {type: boolean, description: New transfers wait for the log to reach level 4.}
+        lacks_references: {type: boolean, description: "It takes no new transfer for a day after the log's upgrade from release 0.4.0, since its folder is not from that release."}
         pace: {type: number, description: The cluster's limit in writes a second. Zero is no limit.}
         problems: {type: array, items: {type: string}, description: Empty if the outbox is healthy.}
     Error:

@@ -19,7 +19,7 @@ func TestOnlyASocketThatIsOpenHasAnOwner(t *testing.T) {
 			defer listener.Close()
 			listening := listener.Addr().(*net.TCPAddr).AddrPort()
 			conn, err := net.Dial("tcp", listening.String())
-			if err = errors.Join(err, checkOwnersAreKnown(listening)); err != nil {
+			if err = errors.Join(err, checkOwnersAreKnown(listening.Addr())); err != nil {
 				t.Fatal(err)
 			}
 			from := conn.LocalAddr().(*net.TCPAddr).AddrPort()

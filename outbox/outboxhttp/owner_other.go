@@ -8,3 +8,5 @@ import (
 )
 
 func socketOwner(_, _ netip.AddrPort) (int, error) { return 0, errors.ErrUnsupported }
+
+func sharedWith(_ string, group int) (Users, error) { return Users{Groups: []int{group}}, nil }

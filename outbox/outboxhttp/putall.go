@@ -6,10 +6,10 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"reflect"
 
 	strictjson "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/segmentio/encoding/json"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/outbox"
@@ -51,14 +51,10 @@ func (h *handler) putAll(w http.ResponseWriter, r *http.Request, query url.Value
 		refuseWith(w, err, details{Taken: new(len(taken))})
 		return nil
 	}
-	text, err := json.Append(make([]byte, 0, transferBytes*len(taken)), listOf[outbox.Transfer]{taken}, json.EscapeHTML)
-	if err != nil {
-		return err
-	}
 	if w.Header().Set("Content-Type", "application/json"); lastIn(taken, func(s outbox.State) bool { return s != outbox.Committed }) >= 0 {
 		w.WriteHeader(http.StatusAccepted)
 	}
-	_, _ = w.Write(append(text, '\n'))
+	_, _ = w.Write(encodeTransfers(taken))
 	return nil
 }
 
@@ -69,11 +65,16 @@ func parseItems(body []byte) ([]outbox.Item, error) {
 	var request listOf[outbox.Item]
 	// Other decoders replace bad text, and keep the last of a repeated field. Either makes one transfer of two.
 	err := strictjson.Unmarshal(body, &request, strictjson.RejectUnknownMembers(true), strictjson.MatchCaseInsensitiveNames(true))
+	wrong, badValue := errors.AsType[*strictjson.SemanticError](err)
 	switch syntax, badSyntax := errors.AsType[*jsontext.SyntacticError](err); {
 	case len(request.Transfers) > api.MaxRequestWrites:
 		return nil, errBatchTooLarge
 	case badSyntax && syntax.JSONPointer.LastToken() == "reference":
 		return nil, api.FieldErrorf(api.Malformed, "reference", "%.200v", err)
+	case badValue && wrong.GoType == reflect.TypeFor[[][]byte]():
+		return nil, api.FieldErrorf(api.Malformed, "transfers", "%.100s must be a list of texts in base64", wrong.JSONPointer)
+	case badValue && wrong.GoType == reflect.TypeFor[[]byte]():
+		return nil, api.FieldErrorf(api.Malformed, "transfers", "%.100s must be a text in standard base64, with its padding", wrong.JSONPointer)
 	case err != nil || len(request.Transfers) == 0:
 		const shape = `want one object such as {"transfers": [{"reference": "sale-1", "created": "2027-01-31T09:30:00Z", "payload": BASE64}]}`
 		return nil, api.FieldErrorf(api.Malformed, "transfers", "%s: %.200v", shape, cmp.Or[any](err, "it has no transfers"))

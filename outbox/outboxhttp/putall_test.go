@@ -35,6 +35,9 @@ func TestManyTransfersAreTakenInOrderUpToTheFirstThatIsTurnedDown(t *testing.T) 
 	for _, wrong := range []string{"", "{}", "[]", body("never") + "{}", `{"transfers": [{"ref": "never"}]}`, `{"transfers": [{"payload": "pay 12.50"}]}`} {
 		s.want(post, wrong, 400, `"field":"transfers"`)
 	}
+	s.want(post, `{"transfers": [{"payload": "pay 12.50"}]}`, 400, "/transfers/0/payload must be a text in standard base64")
+	s.want(post, `{"transfers": [{"legs": ["aGk=", 5]}]}`, 400, "/transfers/0/legs/1 must be a text in standard base64")
+	s.want(post, `{"transfers": [{"legs": "aGk="}]}`, 400, "/transfers/0/legs must be a list")
 	s.want(post, body(slices.Repeat([]string{"never"}, api.MaxRequestWrites+1)...), 413, "")
 	s.want(post, body(strings.Repeat("n", api.MaxRequestBytes)), 413, "")
 	s.log.SetDown(false)
@@ -68,5 +71,30 @@ func TestAFieldThatIsGivenTwiceIsRefused(t *testing.T) {
 	}
 	if got := s.log.Payloads(); len(got) > 0 {
 		t.Errorf("the log holds %q", got)
+	}
+}
+
+func TestATransferMayHaveFurtherLegs(t *testing.T) {
+	s := newSite(t, 0)
+	body := func(legs string) string {
+		return `{"transfers": [{"reference": "sale", "created": "` + s.header.Get(HeaderCreated) + `", "payload": "YQ==", "legs": ` + legs + `}]}`
+	}
+	const post = "POST /v1/outbox?wait=60s"
+	s.want(post, body(`["Yg==", ""]`), 400, `"field":"legs"`)
+	s.want(post, body(`["`+strings.Repeat("AAAA", api.MaxBundleBytes/3)+`"]`), 413, `"field":"legs"`)
+	s.want(post, body(`["Yg==", "Yw=="]`), 200, `"position":1,`)
+	s.want(post, body(`["Yg=="]`), 409, `"conflict"`)
+	s.want("PUT /v1/outbox/sale", "a", 409, `"conflict"`)
+	if got := strings.Join(s.log.Payloads(), " "); got != "a b c" || s.log.Bundled.Load() != 3 {
+		t.Errorf("the log holds %s, of which %d are bundled", got, s.log.Bundled.Load())
+	}
+}
+
+func TestAWaitingTransferHasNoTimeOfCommit(t *testing.T) {
+	s := newSite(t, 0)
+	s.log.SetDown(true)
+	body := `{"transfers": [{"reference": "sale", "created": "` + s.header.Get(HeaderCreated) + `", "payload": "YQ=="}]}`
+	if text := s.want("POST /v1/outbox", body, 202, `"accepted_at"`); strings.Contains(text, "committed_at") {
+		t.Errorf("the answer is %s", text)
 	}
 }

@@ -39,7 +39,7 @@ func ServeOwnUser(ctx context.Context, listener net.Listener, box *outbox.Outbox
 func ServeUsers(ctx context.Context, listener net.Listener, box *outbox.Outbox, token string, users Users) error {
 	h := newHandler(box, token)
 	if address, ok := listener.Addr().(*net.TCPAddr); ok && address.IP.IsLoopback() {
-		if err := checkOwnersAreKnown(address.AddrPort()); err == nil {
+		if err := checkOwnersAreKnown(address.AddrPort().Addr()); err == nil {
 			h.users = &users
 		} else {
 			slog.Warn("this system does not say which user calls, so any who learns the token can use it; a unix socket is safer", "error", err)

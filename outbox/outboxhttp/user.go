@@ -20,22 +20,21 @@ type Users struct {
 	IDs []int
 	// Groups admit the users whom the system's database lists in one, or who run a process that has one.
 	Groups []int
-	// Unseen admits a user whose processes are hidden from this one, so that nothing tells their groups.
-	Unseen bool
 }
 
-// ReadersOf returns the users whom a file's owner and mode let read it.
+// ReadersOf returns the users whom a file's owner, mode and access list let read it.
 func ReadersOf(path string) (Users, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return Users{}, err
 	}
 	file := info.Sys().(*syscall.Stat_t)
-	users := Users{IDs: []int{int(file.Uid)}}
+	var users Users
 	if info.Mode().Perm()&0o040 != 0 {
-		users.Groups, users.Unseen = []int{int(file.Gid)}, true
+		users, err = sharedWith(path, int(file.Gid))
 	}
-	return users, nil
+	users.IDs = slices.Insert(users.IDs, 0, int(file.Uid))
+	return users, err
 }
 
 func (u *Users) has(id int) bool {
@@ -46,11 +45,7 @@ func (u *Users) has(id int) bool {
 		return false
 	}
 	admitted := func(group int) bool { return slices.Contains(u.Groups, group) }
-	if slices.ContainsFunc(listedGroups(id), admitted) {
-		return true
-	}
-	groups := heldGroups(id)
-	return slices.ContainsFunc(groups, admitted) || u.Unseen && len(groups) == 0 && !seesAllProcesses()
+	return slices.ContainsFunc(listedGroups(id), admitted) || slices.ContainsFunc(heldGroups(id), admitted)
 }
 
 // admissionLasts is how long a user's new connections go unchecked, since a check may take a look at every process.
@@ -93,14 +88,21 @@ func (c caller) checkUser(users *Users, admitted *admissions) error {
 		return api.Errorf(api.OverCapacity, "the outbox cannot tell which user is calling: %v", err)
 	}
 	if !admitted.admit(id, users.has) {
-		return api.Errorf(api.Unauthorized, "this token is for the users who may read its file, and user %d is calling; start the outbox with --allow-user %[1]d to serve it", id)
+		return api.Errorf(api.Unauthorized, "this token is for the users who may read its file, and nothing that the outbox can see shows that user %d may; "+
+			"start the outbox with --allow-user %[1]d to serve it", id)
 	}
 	c.trusted.Store(true)
 	return nil
 }
 
-// checkOwnersAreKnown asks about a listener of this process.
-func checkOwnersAreKnown(listener netip.AddrPort) error {
+// checkOwnersAreKnown asks about a new listener at an address, since the one that serves may be a supervisor's.
+func checkOwnersAreKnown(at netip.Addr) error {
+	probe, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(at, 0)))
+	if err != nil {
+		return err
+	}
+	defer probe.Close()
+	listener := probe.Addr().(*net.TCPAddr).AddrPort() //nolint:errcheck // a TCP listener has no other
 	nobody := netip.IPv6Unspecified()
 	if listener.Addr().Unmap().Is4() {
 		nobody = netip.IPv4Unspecified()

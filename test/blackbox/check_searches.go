@@ -45,6 +45,24 @@ func (f filter) test(r row) (picked, undated bool) {
 	return t >= f.Since && (f.Until == 0 || t < f.Until), false
 }
 
+// mayBelong reports whether the times on either side of an undated record leave room for a range.
+func (f *facts) mayBelong(r row, filter filter) bool {
+	nearest := func(step int64) unixMS {
+		for position := int64(r.position); ; position += step {
+			if seen, ok := f.times[uint64(position)]; !ok || seen.Time != 0 {
+				return seen.Time
+			}
+		}
+	}
+	if filter.ByID {
+		return true
+	}
+	previous, next := nearest(-1), nearest(1)
+	// Where no reader saw a neighbour, only the other one's time is surely within the bounds.
+	previous, next = cmp.Or(previous, next), cmp.Or(next, previous)
+	return next < previous || next >= filter.Since && (filter.Until == 0 || previous < filter.Until)
+}
+
 // checkSearchesWhole needs every match, trimmed or not, in the stretch that an answer covers.
 // A page must also count the undated records that it has passed over.
 func checkSearchesWhole(f *facts, v *verdict) { f.expectMatches(v, false) }
@@ -76,7 +94,7 @@ func (f *facts) expectMatches(v *verdict, misdated bool) {
 		for _, r := range own[at(s.From):at(max(s.Next, s.From))] {
 			if picked, undated := s.Filter.test(r); picked {
 				v.expect(given[r.position], func() string { return fmt.Sprintf("%v, without %+v", s, r) })
-			} else if undated && r.position >= first {
+			} else if undated && r.position >= first && f.mayBelong(r, s.Filter) {
 				passed++
 			}
 		}

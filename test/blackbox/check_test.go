@@ -286,6 +286,10 @@ var alsoPlanted = []struct {
 		s := &h.Searches[searchRange]
 		s.Filter.ByID, s.Entries = true, nil
 	}},
+	{"filtered reads miss nothing", "an undated record within the range is not counted", func(h *history) {
+		s := &h.Searches[searchUndated]
+		s.Kind, s.Entries, s.From, s.Filter = readPage, nil, 4, filter{Since: 1, Gateway: "light"}
+	}},
 	{"filtered reads add nothing", "an undated record, unasked", func(h *history) { h.Searches[searchUndated].Filter.IncludeUndated = false }},
 	{"filtered reads add nothing", "the wrong time is tested", func(h *history) { h.Searches[searchRange].Filter.ByID = true }},
 	{"filtered reads miss nothing", "silent about a trimmed match", func(h *history) { h.Searches[searchUndated].Filter.Since = 0 }},

@@ -31,6 +31,8 @@ type injector struct {
 	busyHost bool
 	// madeRoom is set if the last disks that were filled without reserves stored something all the same.
 	madeRoom *bool
+	// staysFull has filled disks gain nothing from a file that was about to be deleted.
+	staysFull bool
 }
 
 // oneFollower, as a recipe's victims, is one validator that does not lead.
@@ -108,6 +110,7 @@ func (in injector) inject(ctx context.Context, p plan, seed uint64) error {
 		}
 	}
 	for tries := 0; *in.madeRoom && tries < mostRefills; tries++ {
+		in.staysFull = true
 		if err := in.play(ctx, in.fillWithoutReserve(), 0); err != nil {
 			return err
 		}
@@ -225,7 +228,7 @@ func (in injector) stallDisks(lasts time.Duration) func(context.Context, *fault)
 }
 
 func (in injector) fillDisks(_ context.Context, f *fault) error {
-	return in.setFaults(f.Nodes, func(l *labFaults) { l.DiskFull = true })
+	return in.setFaults(f.Nodes, func(l *labFaults) { l.DiskFull, l.StaysFull = true, in.staysFull })
 }
 
 func (in injector) blockAllIfMajority(f *fault, floor time.Duration) {

@@ -17,7 +17,7 @@ const (
 	reserveBytes = 64 << 20
 )
 
-// mostRefills is how often disks are filled again, if no write reached them, or a file that was about to be deleted made room.
+// mostRefills is how often disks are filled again, if no write reached them, or they stored something all the same.
 const mostRefills = 6
 
 // fillWithReserve fills a majority's disks, which can still store what fits in their reserves.

@@ -50,6 +50,7 @@ type labFaults struct {
 	SyncMicros  int64    `json:"sync_micros"`
 	MiBPerS     float64  `json:"mib_per_s"`
 	DiskFull    bool     `json:"disk_full,omitempty"`
+	StaysFull   bool     `json:"stays_full,omitempty"`
 	Mute        []string `json:"mute,omitempty"`
 	MuteBulk    []string `json:"mute_bulk,omitempty"`
 	DelayMicros int64    `json:"delay_micros,omitempty"`

@@ -137,3 +137,5 @@ func (r *rig) failOver(limit time.Duration, strike func(leader int) error) (depo
 
 // CheckIn implements part of load.Observer. No fault test judges the count of waiting writes.
 func (*traffic) CheckIn(api.CheckIn) {}
+
+func (*traffic) Expire(_ api.CheckIn, done func([]api.Fate)) { go done(nil) }

@@ -12,8 +12,8 @@ import (
 	"filippo.io/age"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/storage/bucket"
 )
 
@@ -66,15 +66,19 @@ func restoreArchive(t *testing.T, vault string, flags ...string) *cluster.Cluste
 func TestSampleArchivesStillRestore(t *testing.T) {
 	for _, set := range setsWith(t, archiveSample) {
 		// Each restored cluster goes on in its own copy.
-		check(t, restoreArchive(t, copyOf(t, set, archiveSample)), trimmed+1, records)
-		check(t, restoreArchive(t, copyOf(t, set, archiveSample), "--all-history"), trimmed/2+1, records)
+		t.Run(filepath.Base(set), func(t *testing.T) {
+			check(t, restoreArchive(t, copyOf(t, set, archiveSample)), trimmed+1, records)
+			check(t, restoreArchive(t, copyOf(t, set, archiveSample), "--all-history"), trimmed/2+1, records)
+		})
 	}
 }
 
 func TestEverySampleBackupCanBeImported(t *testing.T) {
 	for _, set := range setsWith(t, "backup") {
-		vault := t.TempDir()
-		weir(t, "archive", "import", copyOf(t, set, "backup"), "file://"+vault, "--no-encryption")
-		check(t, restoreArchive(t, vault), trimmed+1, records)
+		t.Run(filepath.Base(set), func(t *testing.T) {
+			vault := t.TempDir()
+			weir(t, "archive", "import", copyOf(t, set, "backup"), "file://"+vault, "--no-encryption")
+			check(t, restoreArchive(t, vault), trimmed+1, records)
+		})
 	}
 }

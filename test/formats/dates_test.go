@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +43,9 @@ func TestWriteSamplesOfWrongDates(t *testing.T) {
 	must(t, os.CopyFS(sample, os.DirFS(backup)))
 }
 
+// termAndTag finds the one part of a printed record that depends on the filter.
+var termAndTag = regexp.MustCompile(`("cursor":"\d+\.)\d+`)
+
 // Release 0.2.0 went on repeating the wrong date, and later ones go back.
 func TestARangeOverWrongDatesEqualsAFullRead(t *testing.T) {
 	for _, set := range setsWith(t, "wrong-dates") {
@@ -49,7 +53,7 @@ func TestARangeOverWrongDatesEqualsAFullRead(t *testing.T) {
 		read := func(args ...string) (lines []string) {
 			output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"read", "--json", "--backup", backup}, args...)...).Output()
 			must(t, err)
-			return strings.Split(strings.TrimSpace(string(output)), "\n")
+			return strings.Split(strings.TrimSpace(termAndTag.ReplaceAllString(string(output), "${1}0")), "\n")
 		}
 		all := read()
 		var first, middle api.Record

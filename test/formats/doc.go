@@ -2,7 +2,7 @@
 // this release still opens them: a validator's data folder, a backup, a log with
 // waypoints, a folder with tombstones, and an outbox's folder.
 //
-// The sets v1, v2 and v3 are those of releases 0.1.0, 0.2.0 and 0.3.0.
+// Each set vN is of release 0.N.0, and v6-final is of the last commit of 0.6.0.
 // When a stored format changes, keep the old samples and add new ones:
 //
 //	go test -tags extras ./test/formats -run WriteSamples -write NAME

@@ -187,7 +187,7 @@ func commitBatches(t *testing.T, c *client.Client, first, last int) {
 }
 
 func start(t *testing.T) *cluster.Cluster {
-	return clustertest.Start(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 8 << 10, IndexSpan: 128, TrustOwnDisk: true})
+	return clustertest.Start(t, cluster.Options{Validators: 1, Lab: true, SegmentBytes: 8 << 10, IndexSpan: 128, OutboxTurn: time.Second, TrustOwnDisk: true})
 }
 
 // pinHeldLog returns the log that the first validator holds, and names it in the profile.

@@ -4,25 +4,18 @@ package formats
 
 import (
 	"crypto/sha256"
-	"math"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/backup"
-	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
-	"github.com/weirlog/weir/internal/storage/disk/reserve"
 )
 
-// The sample "regions" is of a cluster in two regions, which a vouch has let go on without v3.
-// Its data folder holds that history as entries, and its backup as a checkpoint.
+// The sample "regions" is the history of a cluster in two regions, which a vouch has let go on without v3.
 const regionsSample = "regions"
 
 func writeRegions(t *testing.T, set string) {
@@ -32,11 +25,7 @@ func writeRegions(t *testing.T, set string) {
 		_, err := c.Admin(ctx, command)
 		must(t, err)
 	}
-	founded := t.TempDir()
-	must(t, c.Stop(ctx, 0))
-	must(t, os.CopyFS(founded, os.DirFS(c.DataDir(0))))
-	must(t, c.Restart(0))
-	must(t, c.WaitReady(ctx))
+	save := beginHistory(t, c)
 	admin(api.Command{SetValidator: &api.SetValidator{Name: "v2", Region: "west"}})
 	admin(api.Command{PreferLeader: &api.PreferLeader{Regions: []string{"west", "east"}}})
 	must(t, c.Reboot(0, 1, 2))
@@ -45,17 +34,7 @@ func writeRegions(t *testing.T, set string) {
 	weir(t, append(c.KeepingRights("vouch", "--config", c.ConfigPath(0), "--without", "v3", "--yes"), "--confirm-members=false", "--members", "v1,v2")...)
 	must(t, c.WaitReady(ctx, 0, 1))
 	admin(api.Command{AddToken: &api.AddToken{Name: "nightly", Role: api.RoleBackup, SHA256: hash[:]}})
-	copied := t.TempDir()
-	weir(t, "backup", copied, "--profile", c.ProfilePath())
-	must(t, c.Stop(ctx, 0, 1))
-
-	dir := openDir(t, c.DataDir(0))
-	must(t, disk.RemoveMatching(dir, func(name string) bool { return strings.HasPrefix(name, reserve.Prefix) }))
-	first, err := state.Load(openDir(t, founded))
-	must(t, err)
-	must(t, first.Save(dir, state.Snapshot{})) // so that every entry is replayed
-	must(t, os.CopyFS(filepath.Join(sample, "data"), os.DirFS(c.DataDir(0))))
-	must(t, os.CopyFS(filepath.Join(sample, "backup"), os.DirFS(copied)))
+	save(sample, 0, 1)
 }
 
 func openDir(t *testing.T, path string) *disk.Dir {
@@ -68,21 +47,9 @@ func openDir(t *testing.T, path string) *disk.Dir {
 
 func TestSamplesKeepRegionsRolesAndAVouchedEpoch(t *testing.T) {
 	for _, set := range setsWith(t, regionsSample) {
-		sample := copyOf(t, set, regionsSample)
-		data, replayed := inspect(t, openDir(t, filepath.Join(sample, "data"))), new(state.State)
-		replayed.Restore(data.Snapshot)
-		for replayed.Index() < data.Log.Last().Index {
-			entries, err := data.Log.Entries(replayed.Index()+1, replayed.Index()+2, math.MaxInt)
-			must(t, err)
-			_, err = replayed.Apply(entries[0])
-			must(t, err)
+		for _, end := range endsOfHistory(t, set, regionsSample) {
+			checkRegions(t, end.Cluster())
 		}
-		checkRegions(t, replayed.Cluster())
-
-		path := filepath.Join(sample, "backup")
-		saved, err := backup.FolderAt(openDir(t, path), path).Open(t.Context())
-		must(t, err)
-		checkRegions(t, saved.Snapshot.Checkpoint.Cluster)
 	}
 }
 

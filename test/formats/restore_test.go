@@ -19,6 +19,7 @@ import (
 //
 // A restore asks at the port that the sample's validator once had, and would take any validator there for the
 // old cluster. So that port is reserved before the new one picks its own, once no other test has it.
+// Give each sample a subtest: an earlier sample's validator may have picked the port, and runs until its test ends.
 func restoreSample(t *testing.T, path string) *cluster.Cluster {
 	t.Helper()
 	dir, err := disk.OpenDirToRead(path)

@@ -4,6 +4,7 @@ package formats
 
 import (
 	"crypto/sha256"
+	"math"
 	"path/filepath"
 	"testing"
 	"time"
@@ -57,6 +58,7 @@ func TestASampleIndexOfTimesStillFindsARange(t *testing.T) {
 		if next != (timeindex.Stretch{From: 193, Through: 208}) {
 			t.Errorf("%s: position 200 is looked for in %+v", set, next)
 		}
+		checkWriters(t, set, dir, log)
 		gone, err := timeindex.ParseSummary(f.Snapshot.Checkpoint.TrimmedTimes.GetSummary())
 		must(t, err)
 		for position, want := range map[int]bool{timesTrimmed: true, timesTrimmed + 1: false} {
@@ -64,5 +66,23 @@ func TestASampleIndexOfTimesStillFindsARange(t *testing.T) {
 				t.Errorf("%s: whether position %d may have been trimmed is not %v", set, position, want)
 			}
 		}
+	}
+}
+
+// checkWriters has the index gain the writers that an old file lacks. It must then tell them with no read of a whole block.
+func checkWriters(t *testing.T, set string, dir disk.FS, log timeindex.Log) {
+	const from, through = 7*timesBlock + 1, timesBlock * timesBlock
+	if filepath.Base(set) < "v7" {
+		_, err := timeindex.New(dir, log, timesBlock).Fill(from, through, math.MaxInt)
+		must(t, err)
+	}
+	var last uint64
+	_, err := timeindex.New(dir, log, timesBlock).Summarize(from, through, 0, func(gateway uint32, position uint64) {
+		if last = position; gateway != 1 || position%timesBlock != 0 {
+			t.Errorf("%s: gateway %d is said to end a block at %d", set, gateway, position)
+		}
+	})
+	if err != nil || last != through {
+		t.Errorf("%s: the writers end at %d, with %v", set, last, err)
 	}
 }

@@ -25,7 +25,7 @@ import (
 // group is named after its client. All its members append to the same two files.
 type group struct {
 	*site
-	name            string
+	name, login     string
 	records, errors *os.File
 	members         []*member
 	// lines counts those of records that have been checked. offsets and seen have each one's two parts.
@@ -47,7 +47,7 @@ func (s *site) newGroup(name string) *group {
 		s.t.Cleanup(func() { f.Close() })
 		return f
 	}
-	g := &group{site: s, name: name, records: create("records"), errors: create("errors"), offsets: map[string]string{}, seen: map[string]bool{}}
+	g := &group{site: s, name: name, login: "weir", records: create("records"), errors: create("errors"), offsets: map[string]string{}, seen: map[string]bool{}}
 	s.t.Cleanup(func() {
 		if text := g.read(g.errors); s.t.Failed() {
 			s.t.Logf("%s last said:\n%s", name, text[max(0, len(text)-2000):])
@@ -67,10 +67,11 @@ func (g *group) addMember() {
 	var running sync.WaitGroup
 	m := &member{kill: func() { cancel(); running.Wait() }}
 	_, ca := g.TLS()
+	login := g.login
 	running.Go(func() {
 		for again := true; again; again = pause.For(ctx, time.Second) {
 			cmd := exec.CommandContext(ctx, "sh", "-c", "exec "+commands[g.name])
-			cmd.Env = append(os.Environ(), "SELF="+os.Args[0], "GROUP="+g.name, "BROKERS="+strings.Join(g.brokers, ","), "CA="+ca, "TOKEN="+g.token)
+			cmd.Env = append(os.Environ(), "SELF="+os.Args[0], "GROUP="+g.name, "BROKERS="+strings.Join(g.brokers, ","), "CA="+ca, "LOGIN="+login, "TOKEN="+g.token)
 			if cmd.Stdout, cmd.Stderr = g.records, g.errors; cmd.Start() == nil {
 				m.process.Store(cmd.Process)
 				fmt.Fprintln(g.errors, "a member has ended:", cmd.Wait())
@@ -84,6 +85,19 @@ func (g *group) addMember() {
 func (g *group) killOldest() {
 	g.members[0].kill()
 	g.members = g.members[1:]
+}
+
+// setEpoch restarts the members.
+func (g *group) setEpoch(epoch uint64) {
+	count := len(g.members)
+	for range count {
+		g.killOldest()
+	}
+	g.forgetErrors()
+	g.login = fmt.Sprint("epoch:", epoch)
+	for range count {
+		g.addMember()
+	}
 }
 
 // check takes in the new lines. A record may come again, but never before an earlier one of its gateway has come.
@@ -216,10 +230,11 @@ func TestGroupsMissNothingThroughKillsTrimsAndRestores(t *testing.T) {
 	for _, name := range []string{"a restore", "a second restore of that backup"} {
 		each((*group).awaitCommits, (*group).forgetErrors)
 		stage(name)
-		s.restore(backup, kept)
+		epoch := s.restore(backup, kept)
 		s.write()
 		s.write()
-		each(func(g *group) { g.awaitRefusal(kept) }, func(g *group) {
+		refused := func(g *group) { g.awaitRefusal(kept) }
+		each(refused, func(g *group) { g.setEpoch(epoch) }, refused, func(g *group) {
 			listed, err := s.weir.Consumers(t.Context(), g.name)
 			must(t, err)
 			for shard := range uint32(api.DefaultShards) {

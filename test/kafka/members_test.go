@@ -31,7 +31,7 @@ var commands = map[string]string{
 	"confluent-kafka": `"${KAFKA_PYTHON:-/usr/bin/python3}" clients/member.py`,
 	"kafka-python":    `"${KAFKA_PYTHON:-/usr/bin/python3}" clients/kafka_python.py`,
 	"kcat": `stdbuf -oL kcat -b "$BROKERS" -G "$GROUP" -f '%o %k %s\n' -X security.protocol=SASL_SSL -X ssl.ca.location="$CA" -X sasl.mechanism=PLAIN ` +
-		`-X sasl.username=weir -X sasl.password="$TOKEN" -X session.timeout.ms=6000 -X heartbeat.interval.ms=1000 weir`,
+		`-X sasl.username="$LOGIN" -X sasl.password="$TOKEN" -X session.timeout.ms=6000 -X heartbeat.interval.ms=1000 weir`,
 }
 
 // The test's own program is the member for the Go clients.
@@ -58,12 +58,14 @@ type access struct {
 	token   string
 }
 
-func (a access) franz(options ...kgo.Opt) (*kgo.Client, error) {
-	return kgo.NewClient(append(options, kgo.SeedBrokers(a.brokers...), kgo.DialTLSConfig(a.trust), kgo.SASL(plain.Auth{User: "weir", Pass: a.token}.AsMechanism()))...)
+func (a access) franz(options ...kgo.Opt) (*kgo.Client, error) { return a.franzAs("weir", options...) }
+
+func (a access) franzAs(user string, options ...kgo.Opt) (*kgo.Client, error) {
+	return kgo.NewClient(append(options, kgo.SeedBrokers(a.brokers...), kgo.DialTLSConfig(a.trust), kgo.SASL(plain.Auth{User: user, Pass: a.token}.AsMechanism()))...)
 }
 
 func runFranz(a access, group string) error {
-	client, err := a.franz(kgo.ConsumerGroup(group), kgo.ConsumeTopics("weir"), kgo.SessionTimeout(sessionTime), kgo.HeartbeatInterval(heartbeatEvery))
+	client, err := a.franzAs(os.Getenv("LOGIN"), kgo.ConsumerGroup(group), kgo.ConsumeTopics("weir"), kgo.SessionTimeout(sessionTime), kgo.HeartbeatInterval(heartbeatEvery))
 	for err == nil {
 		fetches := client.PollFetches(context.Background())
 		fetches.EachError(func(_ string, _ int32, err error) { log.Print(err) })
@@ -75,7 +77,7 @@ func runFranz(a access, group string) error {
 func runSarama(a access, group string) error {
 	cfg := sarama.NewConfig()
 	cfg.Net.TLS.Enable, cfg.Net.TLS.Config = true, a.trust
-	cfg.Net.SASL.Enable, cfg.Net.SASL.User, cfg.Net.SASL.Password = true, "weir", a.token
+	cfg.Net.SASL.Enable, cfg.Net.SASL.User, cfg.Net.SASL.Password = true, os.Getenv("LOGIN"), a.token
 	cfg.Consumer.Group.Session.Timeout, cfg.Consumer.Group.Heartbeat.Interval = sessionTime, heartbeatEvery
 	client, err := sarama.NewConsumerGroup(a.brokers, group, cfg)
 	for err == nil {

@@ -35,6 +35,8 @@ type reader struct {
 	kind   kind
 	random *rand.Rand
 	shards []*books
+	// lastMove is what the last answer gave for a Kafka client's login, and knownMove what the running one has there.
+	lastMove, knownMove uint64
 	// steps is for the report of a failure.
 	steps []string
 }
@@ -51,6 +53,8 @@ type books struct {
 	// cursor is a worker's own, and offset that of a Kafka client which is still running.
 	cursor api.Cursor
 	offset int64
+	// epoch is the one that a worker with no cursor is set for.
+	epoch uint64
 }
 
 type work struct {
@@ -178,6 +182,9 @@ func (r *reader) resume(b *books, request api.ResumeConsumer) (answer string, re
 		return err.Error(), true
 	} else if err != nil {
 		r.fail("a resume failed: %v", err)
+	}
+	if n := numbersIn(result.Message, "move:N"); n != nil {
+		r.lastMove = n[0]
 	}
 	if n := numbersIn(result.Message, "undo any work after position N"); n != nil {
 		r.undoAfter(b, n[0])

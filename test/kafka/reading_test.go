@@ -31,13 +31,15 @@ func (r *reader) read() {
 		err := r.work(b, status.FirstPosition)
 		if r.note("shard %d, which was %s, ends at %v: %v", i, shard.State, b.cursor, err); err != nil && r.kind == ownCursor {
 			r.mendOwnCursor(b, err)
+		} else if n := numbersIn(fmt.Sprint(err), "set its epoch to N"); n != nil && !b.strayed {
+			b.epoch = n[0]
 		}
 	}
 }
 
 // work is one round of a worker, as the manual has it for any language.
 func (r *reader) work(b *books, first uint64) (err error) {
-	claim := api.Claim{Consumer: r.name, Shard: b.index, Worker: "worker"}
+	claim := api.Claim{Consumer: r.name, Shard: b.index, Worker: "worker", Epoch: b.epoch}
 	if r.kind == ownCursor {
 		claim.Cursor = cmp.Or(b.cursor, api.Cursor{Log: r.LogID(), Epoch: api.FirstEpoch})
 	}
@@ -86,14 +88,17 @@ func (r *reader) mendOwnCursor(b *books, err error) {
 // readAsKafka sends a client's requests itself, and on a new connection, so that no step depends on a library's timers.
 // One that assigns its own partitions mostly goes on from its last run's offsets, as if it had only reconnected.
 func (r *reader) readAsKafka(first uint64) (err error) {
-	c, err := r.franz(kgo.RequestRetries(0))
+	stale := r.kind == assigned && r.random.IntN(4) > 0 && !slices.ContainsFunc(r.shards, func(b *books) bool { return b.offset == 0 })
+	if !stale {
+		r.knownMove = r.lastMove
+	}
+	c, err := r.franzAs(fmt.Sprintf("epoch:%d,move:%d", r.epoch, r.knownMove), kgo.RequestRetries(0))
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	s := session{r, c.SeedBrokers()[0], fmt.Sprint("weir-", len(r.shards))}
 	commit := &kmsg.OffsetCommitRequest{Group: r.name, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: s.topic}}}
-	stale := r.kind == assigned && r.random.IntN(4) > 0 && !slices.ContainsFunc(r.shards, func(b *books) bool { return b.offset == 0 })
 	defer func() {
 		if err != nil {
 			r.shards[0].offset = 0 // so that it starts again

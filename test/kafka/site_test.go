@@ -81,10 +81,12 @@ func (s *site) addToken() {
 	s.command(api.Command{AddToken: &api.AddToken{Name: "readers", Role: api.RoleRead, SHA256: hash[:]}})
 }
 
-func (s *site) restore(backup string, kept int) {
-	s.weir.AcceptEpoch(clustertest.Restore(s.t, s.Cluster, backup))
+func (s *site) restore(backup string, kept int) (epoch uint64) {
+	epoch = clustertest.Restore(s.t, s.Cluster, backup)
+	s.weir.AcceptEpoch(epoch)
 	s.addToken() // which the restore has dropped
 	s.log = s.log[:kept]
+	return epoch
 }
 
 func (s *site) connect(options ...kgo.Opt) *kgo.Client {

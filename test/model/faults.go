@@ -29,8 +29,24 @@ func (m *moves) fail(i int) {
 	if a.role != follower {
 		m.try("is killed", i, i, func(_ *state, v *voter) { v.memory = memory{} })
 	}
+	if a.trouble == stuck {
+		m.try("is mended", i, i, func(_ *state, v *voter) { v.trouble = none })
+	}
+	if a.trouble == replaced && m.formerHosts {
+		m.try("comes back on its own folder and host", i, i, func(_ *state, v *voter) {
+			v.trouble, v.returned = none, m.without != replacedFolders
+		})
+	}
 	if int(s.boots) == m.boots {
 		return
+	}
+	if a.trouble == none && m.mayLoseData(i) {
+		for _, t := range [...]trouble{stuck, replaced} {
+			m.try([...]string{stuck: "is stuck", replaced: "is replaced"}[t], i, i, func(s *state, v *voter) {
+				v.old, v.trouble, v.memory = true, t, memory{}
+				m.countBoot(s)
+			})
+		}
 	}
 	m.try("reboots", i, i, func(s *state, _ *voter) { m.boot(s, i, a.disk) })
 	if s.keptOf == 0 && m.snapshots {
@@ -71,10 +87,14 @@ func (m *moves) losePart(i int) {
 
 func (m *moves) boot(s *state, i int, d disk) {
 	v := &s.voters[i]
-	s.boots++
 	*v = voter{old: v.old || d != v.disk, disk: d}
+	m.countBoot(s)
 	v.start, v.admittedAt = s.boots+1, 0
-	if s.believed &^= 1 << i; int(s.boots) == m.boots {
+	s.believed &^= 1 << i
+}
+
+func (m *moves) countBoot(s *state) {
+	if s.boots++; int(s.boots) == m.boots {
 		s.kept, s.keptOf, s.withMarker = disk{}, 0, false
 	}
 }

@@ -1,6 +1,6 @@
 // Model searches every state of a small, abstract Raft cluster whose voters reboot, go back to
-// old disks and former hosts, and change. It checks the rules of internal/protocol/consensus/proof.go
-// and unanimous.go, and shows the loss that follows if one of their clauses is left out.
+// old disks and former hosts, and change. It asks internal/protocol/voting what each may do,
+// and shows the loss that follows if a clause is left out.
 //
 //	go run ./test/model -members abc,abcd,abd -boots 2
 //	go run ./test/model -members abcde -terms 2 -without new-entry
@@ -23,10 +23,9 @@ func main() {
 	members := flag.String("members", "abc", "the configurations, in order, with a letter from a to e for each voter; abc+abd is a joint one")
 	flag.IntVar(&m.terms, "terms", 3, "the highest term")
 	flag.IntVar(&m.entries, "entries", 3, "the longest log")
-	flag.IntVar(&m.boots, "boots", 2, "how many reboots there are in all, with or without a rollback")
+	flag.IntVar(&m.boots, "boots", 2, "how many reboots and losses of data there are in all")
 	flag.BoolVar(&m.snapshots, "snapshots", false, "roll back to true snapshots, which may hold overridden entries, and not to any prefix of the log")
 	flag.BoolVar(&m.formerHosts, "former-hosts", false, "also return to a host whose marker matches its old disk")
-	flag.BoolVar(&m.censuses, "censuses", false, "let unproved voters elect a candidate of release 0.4.0")
 	flag.StringVar((*string)(&m.without), "without", "", fmt.Sprint("a clause to leave out, of ", clauses))
 	flag.IntVar(&m.tableBits, "table", 27, "keep up to 2 to this power of states, at 8 bytes each")
 	flag.Parse()

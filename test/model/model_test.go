@@ -31,13 +31,6 @@ func TestTheRulesLoseNothing(t *testing.T) {
 	}
 }
 
-func TestACensusLosesNothing(t *testing.T) {
-	t.Parallel()
-	if err := search(t, "abc", model{terms: 2, entries: 2, boots: 2, censuses: true}); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestEveryClauseIsNeeded(t *testing.T) {
 	cases := map[clause]struct {
 		members string
@@ -50,8 +43,9 @@ func TestEveryClauseIsNeeded(t *testing.T) {
 		electedStarts:   {"abc", model{terms: 3, entries: 3, boots: 2}},
 		voidMarkers:     {"abc", model{terms: 2, entries: 3, boots: 2, formerHosts: true}},
 		givenUpProofs:   {"abc", model{terms: 3, entries: 2, boots: 2, formerHosts: true}},
-		censusEnd:       {"abc", model{terms: 2, entries: 2, boots: 1, censuses: true}},
-		censusTerm:      {"abc", model{terms: 2, entries: 2, boots: 1, censuses: true}},
+		stuckVoters:     {"abc", model{terms: 2, entries: 2, boots: 3, formerHosts: true}},
+		countedStuck:    {"abc", model{terms: 3, entries: 2, boots: 3, formerHosts: true}},
+		replacedFolders: {"abc", model{terms: 2, entries: 2, boots: 3, formerHosts: true}},
 		everyMinority:   {"a,ab,abc", model{terms: 2, entries: 3, boots: 1}},
 	}
 	for _, without := range clauses {

@@ -1,5 +1,7 @@
 package main
 
+import "github.com/weirlog/weir/internal/protocol/voting"
+
 // clause is a part of the rules, or of what they assume.
 type clause string
 
@@ -12,16 +14,17 @@ const (
 	voidMarkers     clause = "void-markers"     // a start is ignored once the log names a later one
 	givenUpProofs   clause = "given-up-proofs"  // a vote in a unanimous election costs the voter its proof
 	everyMinority   clause = "every-minority"   // the old disks are a minority of each configuration, and not only of the last
-	censusEnd       clause = "census-end"       // after a census, an unproved voter votes only for a log as long as every voter's
-	censusTerm      clause = "census-term"      // and it votes and follows only in a term that no voter had reached
+	stuckVoters     clause = "stuck-voters"     // a voter that cannot read its log back is on the roll too
+	countedStuck    clause = "counted-stuck"    // and votes only for a candidate that has counted it as lost
+	replacedFolders clause = "replaced-folders" // a folder that comes back after its validator has run on another is an old disk
 )
 
-var clauses = []clause{silence, newEntry, provedCandidate, namedStarts, electedStarts, voidMarkers, givenUpProofs, everyMinority, censusEnd, censusTerm}
+var clauses = []clause{silence, newEntry, provedCandidate, namedStarts, electedStarts, voidMarkers, givenUpProofs, everyMinority, stuckVoters, countedStuck, replacedFolders}
 
 type model struct {
 	configurations                           []configuration
 	voters, terms, entries, boots, tableBits int
-	snapshots, formerHosts, censuses         bool
+	snapshots, formerHosts                   bool
 	without                                  clause
 }
 
@@ -43,13 +46,23 @@ func (m *moves) try(what string, by, with int, change func(s *state, v *voter)) 
 	m.next = *m.from
 	v := &m.next.voters[by]
 	change(&m.next, v)
-	v.old = v.old && (!v.proved() || m.next.believed.has(by))
+	v.old = v.old && (!v.proved() || v.trouble != none || v.returned || m.next.believed.has(by))
 	m.visit(&m.next, step{what, by, with})
 }
 
 func (m *moves) all() {
 	for i := range m.voters {
-		switch v := &m.from.voters[i]; v.role {
+		m.fail(i)
+		v := &m.from.voters[i]
+		for j := range m.voters {
+			if j != i && v.trouble != replaced {
+				m.hear(i, j)
+			}
+		}
+		if v.trouble != none {
+			continue
+		}
+		switch v.role {
 		case candidate:
 			m.win(i)
 			m.campaign(i)
@@ -59,25 +72,7 @@ func (m *moves) all() {
 			m.lead(i)
 		}
 		m.learnMembers(i)
-		m.takeCensus(i)
-		m.fail(i)
-		for j := range m.voters {
-			if j != i {
-				m.hear(j, i)
-			}
-		}
 	}
-}
-
-// ignores reports whether one voter's log names a later start than another's.
-func (m *moves) ignores(i, j int) bool {
-	a, b := &m.from.voters[i], &m.from.voters[j]
-	for index := a.length; index > 0 && b.admittedAt != 0 && m.without != voidMarkers; index-- {
-		if e := a.log[index-1]; e.names[j] != 0 {
-			return e.names[j] != b.start && endAt(e.term, index) > b.admittedAt
-		}
-	}
-	return false
 }
 
 func (m *moves) campaign(i int) {
@@ -90,18 +85,21 @@ func (m *moves) campaign(i int) {
 		v.see(a.term + 1)
 		v.voted, v.role, v.granted = true, candidate, set(0).with(i)
 	}
-	if a.proved() || m.without == provedCandidate {
+	if m.allows(i, i, voting.Request{Act: voting.Stand}) {
 		m.try("campaigns", i, i, stand)
 	}
-	// A voter that is known to have lost its data is left off the roll.
-	for _, roll := range []set{c.voters(), c.voters() &^ m.from.old()} {
-		if m.from.boots == 0 || !roll.has(i) || !c.isQuorum(roll) {
+	if m.from.boots == 0 || !m.allows(i, i, voting.Request{Act: voting.Stand, Unanimous: true}) {
+		return
+	}
+	for away := range m.voters { // the candidate itself stands for nobody
+		roll, stuckOnes := m.roll(i, set(0).with(away)&^set(0).with(i))
+		if roll == 0 {
 			continue
 		}
 		m.try("calls a roll", i, i, func(s *state, v *voter) {
 			stand(s, v)
 			m.giveUpProof(s, i)
-			v.roll = roll
+			v.roll, v.stuckOnes = roll, stuckOnes
 			for j := range m.voters {
 				if roll.has(j) {
 					v.named[j] = s.voters[j].start
@@ -113,7 +111,8 @@ func (m *moves) campaign(i int) {
 
 func (m *moves) giveUpProof(s *state, i int) {
 	if m.without != givenUpProofs {
-		s.voters[i].admittedAt = 0
+		v := &s.voters[i]
+		v.admittedAt, v.returned = 0, v.returned && s.won>>v.term != 0
 		s.believed &^= 1 << i
 	}
 }
@@ -191,7 +190,7 @@ func commonLength(a, b *disk) (length uint8) {
 // hear has voter j act on what voter i says.
 func (m *moves) hear(j, i int) {
 	a, b := &m.from.voters[i], &m.from.voters[j]
-	if a.role == follower || m.ignores(j, i) {
+	if a.role == follower {
 		return
 	}
 	if a.term > b.term {
@@ -201,7 +200,7 @@ func (m *moves) hear(j, i int) {
 	case a.term < b.term:
 	case a.role == candidate:
 		m.vote(j, i)
-	default:
+	case b.trouble == none:
 		m.follow(j, i)
 		m.admit(j, i)
 	}
@@ -209,9 +208,15 @@ func (m *moves) hear(j, i int) {
 
 func (m *moves) vote(j, i int) {
 	a, b := &m.from.voters[i], &m.from.voters[j]
-	asked := a.roll == 0 && b.proved() && m.configurations[a.configuration].voters().has(j) || a.roll.has(j) && (a.named[j] == b.start || m.without == namedStarts)
-	asked = asked || a.roll == 0 && m.afterCensus(b, a.term) && (a.end() >= b.census.end || m.without == censusEnd)
-	if !asked || a.granted.has(j) || a.term == b.term && b.voted || a.end() < b.end() {
+	request := voting.Request{Act: voting.Vote, Unanimous: a.roll != 0, Start: uint64(a.named[j])}
+	if m.without == namedStarts {
+		request.Start = uint64(b.start)
+	}
+	asked := a.roll == 0 && b.trouble == none && m.configurations[a.configuration].voters().has(j) || a.roll.has(j)
+	if b.trouble == stuck && !a.stuckOnes.has(j) && m.without != countedStuck {
+		return
+	}
+	if !asked || a.granted.has(j) || a.term == b.term && b.voted || a.end() < b.end() && b.trouble != stuck || !m.allows(j, i, request) {
 		return
 	}
 	m.try("votes for", j, i, func(s *state, v *voter) {
@@ -220,7 +225,7 @@ func (m *moves) vote(j, i int) {
 			m.giveUpProof(s, j)
 			s.voters[i].named[j] = v.start
 		}
-		if !m.ignores(i, j) {
+		if m.allows(i, j, voting.Request{Act: voting.Stand, Unanimous: a.roll != 0}) {
 			s.voters[i].granted = a.granted.with(j)
 		}
 	})
@@ -228,7 +233,7 @@ func (m *moves) vote(j, i int) {
 
 func (m *moves) follow(j, i int) {
 	a, b := &m.from.voters[i], &m.from.voters[j]
-	if (b.admittedAt == 0 || a.term < b.admittedAt.term()) && m.without != silence {
+	if !m.allows(j, i, voting.Request{Act: voting.Follow, Term: uint64(a.term)}) {
 		return
 	}
 	m.try("acknowledges", j, i, func(s *state, v *voter) {
@@ -240,7 +245,7 @@ func (m *moves) follow(j, i int) {
 			v.append(a.log[length])
 			length++
 		}
-		if !m.ignores(i, j) {
+		if m.allows(i, j, voting.Request{Act: voting.Listen}) {
 			s.voters[i].match[j] = max(a.match[j], length)
 		}
 	})
@@ -252,10 +257,9 @@ func (m *moves) admit(j, i int) {
 		return
 	}
 	admitAt := func(index uint8) {
-		m.try("is admitted by", j, i, func(_ *state, v *voter) { v.admittedAt = max(v.admittedAt, endAt(a.term, index)) })
-	}
-	if m.afterCensus(b, a.term) {
-		admitAt(0)
+		if at := endAt(a.term, index); m.allows(j, i, voting.Request{Act: voting.BeAdmitted, Start: uint64(b.start), Entry: at.mark()}) {
+			m.try("is admitted by", j, i, func(_ *state, v *voter) { v.admittedAt = at })
+		}
 	}
 	for k, e := range a.log[:a.length] {
 		if index := uint8(k + 1); e.term == a.term && (e.names[j] == b.start || e.elects && m.without == electedStarts) {

@@ -104,7 +104,7 @@ func (m *model) key(s *state, classes *[maxVoters]uint64) uint64 {
 // looksOf sums a voter up without regard to its number.
 func (s *state) looksOf(i int) (looks uint64) {
 	v := &s.voters[i]
-	for _, b := range [...]uint8{v.start, uint8(v.role), v.term, uint8(v.end()), uint8(v.admittedAt), v.configuration} {
+	for _, b := range [...]uint8{v.start, uint8(v.role), uint8(v.trouble), v.term, uint8(v.end()), uint8(v.admittedAt), v.configuration} {
 		looks = looks*131 + uint64(b)
 	}
 	if looks *= 2; v.voted {
@@ -140,7 +140,7 @@ func (s *state) reordered(order *[maxVoters]int) state {
 	for to, from := range order {
 		v := &t.voters[to]
 		*v = s.voters[from]
-		sets(&v.roll, &v.granted)
+		sets(&v.roll, &v.stuckOnes, &v.granted)
 		row(&v.named)
 		row(&v.match)
 		log(&v.disk)

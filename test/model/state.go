@@ -59,8 +59,6 @@ func (d *disk) end() end {
 	return endAt(d.log[d.length-1].term, d.length)
 }
 
-func (d *disk) proved() bool { return d.admittedAt != 0 && d.end() >= d.admittedAt }
-
 // changesThrough counts the changes of members among the first entries.
 func (d *disk) changesThrough(length uint8) (count uint8) {
 	for _, e := range d.log[:length] {
@@ -98,15 +96,28 @@ type memory struct {
 	role   role
 	commit uint8
 	// roll is empty in an ordinary campaign. named is the start that it has named for each on it.
-	roll, granted set
-	named         [maxVoters]uint8
-	match         [maxVoters]uint8
+	roll, stuckOnes, granted set
+	named                    [maxVoters]uint8
+	match                    [maxVoters]uint8
 }
+
+// trouble keeps a voter's Raft from running.
+type trouble uint8
+
+const (
+	none trouble = iota
+	// stuck cannot read its log back, until it is mended.
+	stuck
+	// replaced has had its name taken by an empty folder, with a new Raft ID.
+	replaced
+)
 
 type voter struct {
 	// old is set from when it loses data until it is proved again.
-	old    bool
-	census census
+	old bool
+	// returned keeps it old until only a new leader can admit it, since it may have missed an election that did without it.
+	returned bool
+	trouble  trouble
 	disk
 	memory
 }

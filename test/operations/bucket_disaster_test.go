@@ -15,10 +15,10 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/outbox"
@@ -98,7 +98,7 @@ func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) 
 	t.Parallel()
 	const bound = 100
 	s := startWithS3Key(t, cluster.Options{
-		Validators: 9, Disk: cluster.Disk{Sync: 100 * time.Millisecond}, Bound: api.Bound{MaxBacklog: bound},
+		Validators: 9, Disk: cluster.Disk{Sync: 100 * time.Millisecond}, Bound: api.Bound{MaxBacklog: bound}, OutboxTurn: 20 * time.Second,
 		Retention: api.Retention{MaxBytes: 64 << 10, RememberIDSeconds: new(int64(api.RememberIDs.Seconds()))},
 	})
 	endpoint, down := s.startBreakableS3()

@@ -132,7 +132,7 @@ func TestRetentionWaitsForABucketThatIsOutOfReach(t *testing.T) {
 
 	down.Store(true)
 	s.write(1200)
-	s.backUp(t.TempDir()) // which stands in for no upload
+	s.backUp(t.TempDir(), "--rely") // which stands in for no upload
 	s.fails("trim", "--through", "600", "--yes")
 	if status := s.awaitArchiveProblem(api.ArchiveUnavailable); status.FirstPosition != 1 || status.Archive.Position != 0 {
 		t.Fatalf("the log starts at %d, and the archive is %+v", status.FirstPosition, status.Archive)

@@ -36,12 +36,14 @@ func TestAConsumerMissesNothingAfterARestoreIsReplaced(t *testing.T) {
 	later, inLater := readAndBackUp()
 
 	s.restore(earlier, inEarlier)
+	fraud.Epoch = s.lastCursor().Epoch
 	s.write(batchWrites)
 	s.weir("consumer", "resume", "fraud", "--cursor", common)
 	s.consumesExactly(fraud, batchWrites+1, s.last())
 	abandoned := s.lastCursor().String()
 
 	s.restore(later, inLater)
+	fraud.Epoch = s.lastCursor().Epoch
 	_, refusal := s.Admin(s.context(), api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "fraud"}})
 	s.write(batchWrites)
 	records, err := s.consume(s.client(), fraud, s.last())

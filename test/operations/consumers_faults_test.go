@@ -16,7 +16,8 @@ func TestAWorkerGetsAndKeepsItsLeaseWhileSyncsAreSlow(t *testing.T) {
 	s := start(t, cluster.Options{Validators: 1, Lab: true})
 	s.weir("consumer", "add", "books", "--shards", "1")
 	s.write(batchWrites)
-	s.postJSON(0, api.PathLab, `{"sync_micros": 2500000}`)
+	// Beside a checkpoint a save waits for four syncs. They must outlast its lease, and fit in the ten seconds of a command.
+	s.postJSON(0, api.PathLab, `{"sync_micros": 2100000}`)
 	c := s.client()
 	lease, err := c.Claim(s.context(), api.Claim{Consumer: "books", Worker: "w"})
 	s.must(err)

@@ -202,6 +202,10 @@ func TestEachRestoreStopsEveryConsumer(t *testing.T) {
 		if _, code := s.run("tail", "--consumer", "fraud"); code != cli.ExitRecovered {
 			t.Errorf("weir tail exited with %d", code)
 		}
+		fraud.Epoch = s.lastCursor().Epoch
+		if _, code := s.run("tail", "--consumer", "fraud", "--epoch", fmt.Sprint(fraud.Epoch)); code != cli.ExitRecovered {
+			t.Errorf("weir tail in the new epoch exited with %d", code)
+		}
 		s.weir("consumer", "resume", "fraud", "--position", fmt.Sprint(kept), "--epoch", "1")
 		s.consumesExactly(fraud, kept+1, s.last())
 

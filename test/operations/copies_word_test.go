@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/lab/cluster"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/operator/backup/backuptest"
 	"github.com/weirlog/weir/internal/operator/folder"

@@ -198,18 +198,23 @@ func TestAReaderAndABackupGoOnThroughAnEpochThatKeptAll(t *testing.T) {
 	s.refused("another log or epoch", "backup", dir)
 }
 
-func TestAWriterFollowsRestoresOfTheLastReleaseAndOldRequestsHoldItsUpgrade(t *testing.T) {
+func TestAWriterFollowsRestoresOfTheLastRelease(t *testing.T) {
 	t.Parallel()
-	s, dir, all := startOn040(t, 3), filepath.Join(t.TempDir(), "backup"), upTo(3)
+	s, dir, all := startSmallOld(t), filepath.Join(t.TempDir(), "backup"), upTo(3)
 	s.write(batchWrites)
 	s.oldDoes("backup", dir)
 	c, entry := s.client(), s.newEntries(1)[0]
 	g, err := c.Gateway(s.key)
 	s.must(err)
 	s.must(g.Write(s.context(), entry))
-	for _, want := range []uint64{s.last(), 0} { // the second does not descend from the first
+	for _, want := range []uint64{s.last(), 0} {
 		s.must(s.Wipe(all...))
-		s.oldDoes("restore", dir, "--config", s.ConfigPath(0))
+		if restore := []string{"restore", dir, "--config", s.ConfigPath(0)}; want > 0 {
+			s.oldDoes(s.KeepingRights(restore...)...)
+		} else { // This does not descend from the first, and only this release's program dates an epoch.
+			s.install(clustertest.Binary(t)) // the last release cannot open such a log
+			s.weir(restore...)
+		}
 		s.must(s.Restart(all...))
 		s.awaitVoters(all...)
 		_, lookup := g.Lookup(s.context(), entry.ID)
@@ -224,19 +229,11 @@ func TestAWriterFollowsRestoresOfTheLastReleaseAndOldRequestsHoldItsUpgrade(t *t
 		}
 	}
 
-	s.install(clustertest.Binary(t))
 	s.must(s.Stop(s.context(), all...))
 	s.must(s.Restart(all...))
 	s.awaitVoters(all...)
 	bare := client.Query{From: entry.Result.Position + 1}
-	_, err = s.Endpoint(0).Call(s.context(), fmt.Sprint(api.PathRecords, "?from=", bare.From), nil, new(api.Page))
-	s.must(err)
-	s.await(0, "the level to be held", func(status api.Status) bool {
-		return len(status.Format.HeldBy) > 0 && status.Format.HeldBy[0].What == api.OutdatedEpoch
-	})
-	s.weir("upgrade", "finish")
-	s.await(0, "level 4", func(status api.Status) bool { return status.Level >= 4 })
 	if _, err := s.client(0).Read(s.context(), bare); !errors.As(err, new(*client.EpochError)) {
-		t.Fatalf("at level 4, a position with no epoch gave %v", err)
+		t.Fatalf("a position with no epoch gave %v", err)
 	}
 }

@@ -137,7 +137,7 @@ func TestAnOutboxAndAReaderComeThroughEveryKindOfEpoch(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, other := rand.New(rand.NewPCG(seed, 0)), seededKey("other", 1)
-			s := &shop{site: start(t, cluster.Options{Validators: 1, TrustOwnDisk: true})}
+			s := &shop{site: start(t, cluster.Options{Validators: 1, TrustOwnDisk: true, OutboxTurn: 200 * time.Millisecond})}
 			s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: other.Gateway, PublicKey: other.PublicKey()}}))
 			s.weir("retention", "--remember-ids", []string{"0", "forever"}[seed%2], "--only-backed-up=false", "--yes")
 			cfg := outbox.Config{Dir: t.TempDir(), Cluster: s.config(), Key: s.key, CheckEvery: 100 * time.Millisecond, Log: slog.New(slog.DiscardHandler)}

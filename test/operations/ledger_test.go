@@ -5,6 +5,7 @@ package operations
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -121,6 +122,22 @@ func (s *site) writeBatch(ctx context.Context, g *client.Gateway) error {
 	return s.enter(entries...)
 }
 
+// writeAcrossGrowth is writeBatch for a gateway that accepts a new epoch, but only one that has lost nothing.
+func (s *site) writeAcrossGrowth(ctx context.Context, c *client.Client, g *client.Gateway) error {
+	entries := s.newEntries(batchWrites)
+	err := g.Write(ctx, entries...)
+	if moved, ok := errors.AsType[*client.EpochError](err); ok {
+		c.AcceptEpoch(moved.Now)
+		if info, failed := c.Identity(ctx); failed == nil && info.LosslessSince(moved.Known) {
+			err = g.Write(ctx, entries...)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.enter(entries...)
+}
+
 // write commits about count new writes, in many log entries.
 func (s *site) write(count int, nodes ...int) {
 	s.t.Helper()
@@ -135,11 +152,12 @@ func (s *site) load(nodes ...int) (stop func()) {
 	done := make(chan struct{})
 	var writers sync.WaitGroup
 	for range 2 {
-		g := s.gateway(s.key, nodes...)
+		c := s.client(nodes...)
+		g := s.gatewayOn(c, s.key)
 		writers.Go(func() {
 			for {
 				ctx, cancel := context.WithTimeout(s.t.Context(), patience)
-				err := s.writeBatch(ctx, g)
+				err := s.writeAcrossGrowth(ctx, c, g)
 				if cancel(); err != nil && s.t.Context().Err() == nil {
 					s.t.Errorf("under load: %v", err)
 					return

@@ -46,6 +46,7 @@ func TestThreeGrowToNineAndShrinkToFive(t *testing.T) {
 		_, err := s.AddValidator(s.context(), false)
 		s.must(err)
 	}
+	s.weir("validator", "grow", "--yes")
 	s.awaitVoters(upTo(9)...)
 	stop()
 
@@ -55,6 +56,7 @@ func TestThreeGrowToNineAndShrinkToFive(t *testing.T) {
 	for i := range 4 {
 		s.must(s.RemoveValidator(s.context(), i))
 	}
+	s.weir("validator", "grow", "--yes")
 	staying := upTo(9)[4:]
 	s.awaitVoters(staying...)
 	s.must(s.Stop(s.context(), upTo(4)...))

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"

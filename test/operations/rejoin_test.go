@@ -275,12 +275,7 @@ func startAtLevel3(t *testing.T) *site {
 
 // startOn040 is start for that release.
 func startOn040(t *testing.T, validators int) *oldSite {
-	s := &oldSite{site: &site{ledger: newLedger(), t: t, key: seededKey("shop", 1)}, installed: filepath.Join(t.TempDir(), "weir")}
-	s.old = release040.build(t)
-	s.install(s.old)
-	s.Cluster = clustertest.StartProgram(t, s.installed, cluster.Options{Validators: validators, Lab: true, SegmentBytes: 32 << 10, IndexSpan: 512})
-	s.must(s.AddGateways(t.Context(), []api.NewGateway{{Name: s.key.Gateway, PublicKey: s.key.PublicKey()}}))
-	return s
+	return startOn(t, release040.build(t), cluster.Options{Validators: validators, Lab: true, SegmentBytes: 32 << 10, IndexSpan: 512})
 }
 
 // restoreBy030 has the weir of release 0.3.0 restore a backup into the first validator's folder.

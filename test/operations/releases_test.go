@@ -4,7 +4,7 @@ package operations
 
 import (
 	"os/exec"
-	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -12,34 +12,23 @@ import (
 type release string
 
 const (
-	release020 release = "62ed64f"
-	release030 release = "3f5b9a9"
-	release040 release = "c25eb83"
+	release020  release = "62ed64f"
+	release030  release = "3f5b9a9"
+	release040  release = "c25eb83"
+	release050  release = "cb79c469"
+	lastRelease release = "744a7fa4"
 )
 
 // build returns the release's program. It needs the repository's history.
-func (r release) build(t *testing.T) string { return r.buildAfter(t, "true") }
-
-// buildAfter first runs a command among the release's sources.
-func (r release) buildAfter(t *testing.T, edit ...string) string {
-	dir := t.TempDir()
-	run := func(in string, command ...string) error {
-		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
-		cmd.Dir, cmd.Stderr = in, t.Output()
-		return cmd.Run()
-	}
-	if run(".", "git", "cat-file", "-e", string(r)) != nil {
+func (r release) build(t *testing.T) string {
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", string(r)).Run() != nil {
 		t.Skipf("this copy of the source lacks commit %s", r)
 	}
-	for _, err := range []error{
-		run("../..", "git", "archive", "-o", filepath.Join(dir, "source.tar"), string(r)),
-		run(dir, "tar", "xf", "source.tar"),
-		run(dir, edit...),
-		run(dir, "go", "build", "-trimpath", "-buildvcs=false", "-o", "old-weir", "./cmd/weir"),
-	} {
-		if err != nil {
-			t.Fatal(err)
-		}
+	cmd := exec.CommandContext(t.Context(), "../../scripts/weir-at", string(r))
+	cmd.Stderr = t.Output()
+	path, err := cmd.Output()
+	if err != nil {
+		t.Fatal(err)
 	}
-	return filepath.Join(dir, "old-weir")
+	return strings.TrimSpace(string(path))
 }

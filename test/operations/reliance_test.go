@@ -5,6 +5,7 @@ package operations
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
+	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
@@ -226,4 +228,44 @@ func TestAQuietLogExpiresThroughItsBackupsEnd(t *testing.T) {
 	if trim := held.Checkpoint.Cluster.Trim; trim.GetIndex() > backedUp.LastEntry {
 		t.Fatalf("the backup ended at entry %d, and the trim at %v", backedUp.LastEntry, trim)
 	}
+}
+
+func TestAFirstBackupBesideAnArchiveMustSayWhetherRetentionIsToWait(t *testing.T) {
+	t.Parallel()
+	s, once, nightly := start(t, cluster.Options{Validators: 1}), filepath.Join(t.TempDir(), "once"), filepath.Join(t.TempDir(), "nightly")
+	s.weir("archive", "set", "file://"+t.TempDir(), "--no-encryption")
+	s.weir("retention", "--max-age", "30d", "--yes")
+	s.write(100)
+	s.refused("--rely=false", "backup", once)
+	if s.backUp(once, "--rely=false").Relied {
+		t.Fatal("retention follows a copy that was not to be relied on")
+	}
+	s.write(100)
+	s.weir("archive", "status", "--wait", "1m")
+	s.weir("trim", "--through", "200", "--yes")
+
+	s.backUp(nightly, "--rely")
+	s.write(100)
+	s.backUp(nightly)
+	s.write(100)
+	s.weir("archive", "status", "--wait", "1m")
+	s.checkBackedUp(300)
+	s.refused("back", "trim", "--through", "400", "--yes")
+}
+
+func TestAnArchiveThatIsSetAfterABackupSaysThatTrimsStillWaitForThat(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.write(100)
+	s.backUp(t.TempDir())
+	s.write(100)
+	cmd := exec.CommandContext(s.context(), clustertest.Binary(t), "archive", "set", "file://"+t.TempDir(), "--no-encryption", "--profile", s.ProfilePath())
+	said, err := cmd.CombinedOutput()
+	if err != nil || !strings.Contains(string(said), "weir retention --only-backed-up=false") {
+		t.Fatalf("it ended with %v, and said:\n%s", err, said)
+	}
+	s.weir("archive", "status", "--wait", "1m")
+	s.refused("back", "trim", "--through", "200", "--yes")
+	s.weir("retention", "--only-backed-up=false", "--yes")
+	s.weir("trim", "--through", "200", "--yes")
 }

@@ -31,7 +31,9 @@ func TestARestoreTakesItsMembersFromTheBackup(t *testing.T) {
 	}
 	s.awaitVoters(upTo(4)...)
 	s.must(s.RemoveValidator(s.context(), 1))
+	s.weir("validator", "grow", "--yes")
 	s.awaitVoters(0, 2, 3)
+	grown := s.status(0).Recoveries[0]
 	s.write(100, 0)
 	s.backUp(dir)
 	s.must(s.Wipe(upTo(4)...))
@@ -55,7 +57,7 @@ func TestARestoreTakesItsMembersFromTheBackup(t *testing.T) {
 	s.awaitVoters(0, 2, 3)
 	s.write(100, 0)
 	s.checkLog(0, 2, 3)
-	want := []api.Recovery{{Epoch: s.status(0).Epoch, FromEpoch: 1, KeptThrough: 100, Cut: true, LastTerm: weirJSON[folder.Verdict](s, "verify", dir).LastTerm, LastPosition: 100}}
+	want := []api.Recovery{grown, {Epoch: s.status(0).Epoch, FromEpoch: grown.Epoch, KeptThrough: 100, Cut: true, LastTerm: weirJSON[folder.Verdict](s, "verify", dir).LastTerm, LastPosition: 100}}
 	if got := s.status(3).Recoveries; !slices.Equal(got, want) {
 		t.Fatalf("a validator that joined knows of the recoveries %+v, not %+v", got, want)
 	}

@@ -59,7 +59,7 @@ func TestABackupMendsItselfOrStopsRetention(t *testing.T) {
 	s.must(err)
 	var lost []uint64
 	for _, r := range page.Records {
-		if r.Gateway == "weir-lost-1" && len(r.Payload) == 0 {
+		if r.Gateway == "weir-lost-1" && r.Void {
 			lost = append(lost, r.Position)
 		} else {
 			s.checkRecord(t, r)

@@ -91,7 +91,11 @@ func (s *site) client(nodes ...int) *client.Client { return s.connect(s.config(n
 
 func (s *site) gateway(key client.Key, nodes ...int) *client.Gateway {
 	s.t.Helper()
-	c := s.client(nodes...)
+	return s.gatewayOn(s.client(nodes...), key)
+}
+
+func (s *site) gatewayOn(c *client.Client, key client.Key) *client.Gateway {
+	s.t.Helper()
 	if info, err := c.Info(s.context()); err == nil { // some tests begin with the validators down
 		c.AcceptEpoch(info.Epoch)
 	}

@@ -271,8 +271,7 @@ func TestASalvageUndoesNoTrimmedRecord(t *testing.T) {
 					harmed := s.copyOf(pruned)
 					s.must(flipBit(s.idFiles(harmed)[i], 10))
 					s.refused("--salvage", "restore", harmed, "--config", s.wiped())
-					doubles := fmt.Sprint("--accept-doubles=", !s.oldBackups) // a damaged object says nothing of its IDs
-					if output := s.weir("restore", harmed, "--config", s.wiped(), "--salvage", doubles); !lostIDsLine.MatchString(output) {
+					if output := s.weir("restore", harmed, "--config", s.wiped(), "--salvage"); !lostIDsLine.MatchString(output) {
 						t.Fatalf("the salvage does not name the IDs that are lost:\n%s", output)
 					}
 					s.checkAllKept(h, 1000)

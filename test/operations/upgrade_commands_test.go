@@ -13,7 +13,7 @@ import (
 )
 
 func startSmallOld(t *testing.T) *oldSite {
-	return startOn(t, release040.build(t), cluster.Options{Lab: true, SegmentBytes: 32 << 10, IndexSpan: 512})
+	return startOn(t, lastRelease.build(t), cluster.Options{Lab: true, SegmentBytes: 32 << 10, IndexSpan: 512})
 }
 
 // The runbook upgrades the operators' program first, so a timer runs it against each mix of validators.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -50,13 +49,6 @@ func (s *site) overloadWithBatches() (stop func() time.Duration) {
 	return s.repeat(writers)
 }
 
-func (s *oldSite) restartAs(i int, program string) {
-	s.t.Helper()
-	s.install(program)
-	s.must(s.Restart(i))
-	s.awaitVoters(upTo(s.Size())...)
-}
-
 // failUnder has a follower catch up and then lose its disk under a leader, and then kills the leader.
 func (s *oldSite) failUnder(leader, follower int, programs []string) {
 	s.oldDoes("trim", "--through", fmt.Sprint(s.last()-1000), "--yes")
@@ -69,19 +61,40 @@ func (s *oldSite) failUnder(leader, follower int, programs []string) {
 		began := time.Now()
 		s.must(step.fail(step.node))
 		s.awaitWrites(3000)
-		s.restartAs(step.node, programs[step.node])
+		s.restartAs(step.node, programs[step.node], func() {
+			if step.what == "wiped" && programs[leader] == s.old {
+				s.awaitJoinUnderOld(step.node)
+			}
+		})
 		s.t.Logf("under %s, %s was %s, and was current after %v, at position %d", s.Name(leader), s.Name(step.node), step.what, time.Since(began), s.last())
 	}
 }
 
+// awaitJoinUnderOld gives a faster disk to a joiner that begins too far behind. The last release holds back only for
+// one within eight seconds, and where a joiner begins depends on how much of the trim its peers have carried out.
+func (s *oldSite) awaitJoinUnderOld(joiner int) {
+	const helpedLag = 40_000 // six seconds of these disks
+	began := time.Now()
+	start := s.await(joiner, "its first record", func(status api.Status) bool { return status.LastPosition > 0 }).LastPosition
+	if lag := s.last() - start; lag > helpedLag {
+		s.t.Logf("%s begins %d records behind, and gets a faster disk", s.Name(joiner), lag)
+		faster := rushDisk
+		faster.MiBPerSecond *= 4
+		s.must(s.SetDisk(s.context(), joiner, faster))
+		defer func() { s.must(s.SetDisk(s.context(), joiner, rushDisk)) }()
+	}
+	if s.awaitVoters(upTo(s.Size())...); time.Since(began) > patience {
+		s.t.Fatalf("%s took %v to join", s.Name(joiner), time.Since(began))
+	}
+}
+
+var rushDisk = cluster.Disk{Sync: 5 * time.Millisecond, MiBPerSecond: 2}
+
 func TestTwoReleasesOutlastFaultsTogether(t *testing.T) {
-	// The old leader relays entries only above a rate that no test can afford.
-	const relayAlways = "s/^const DefaultRate = 128 << 20$/const DefaultRate = 1/"
-	old := release040.buildAfter(t, "sed", "-i.old", relayAlways, "internal/protocol/spread/spread.go")
-	current := clustertest.Binary(t)
+	old, current := lastRelease.build(t), clustertest.Binary(t)
 	s := startOn(t, old, cluster.Options{
 		Validators: 5, Lab: true, GRPC: true, SegmentBytes: 1 << 20, IndexSpan: 8192,
-		Disk: cluster.Disk{Sync: 5 * time.Millisecond, MiBPerSecond: 2},
+		Disk: rushDisk,
 	})
 	all, last, programs := upTo(s.Size()), s.Size()-1, slices.Repeat([]string{old}, s.Size())
 	s.oldDoes("retention", "--remember-ids", "7d")
@@ -96,8 +109,6 @@ func TestTwoReleasesOutlastFaultsTogether(t *testing.T) {
 			s.failUnder(i, last, programs)
 		case 2:
 			s.failUnder(last, i, programs)
-		case last - 1:
-			s.refusesLevel4Commands(i)
 		}
 	}
 	s.weir("upgrade", "finish")
@@ -105,18 +116,6 @@ func TestTwoReleasesOutlastFaultsTogether(t *testing.T) {
 	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
 	s.checkLog(all...)
 	s.checkRetries(5000)
-}
-
-// refusesLevel4Commands gives a new validator the commands that an old one could not apply.
-func (s *oldSite) refusesLevel4Commands(node int) {
-	for _, command := range [][]string{
-		{"validator", "set", s.Name(node), "--region", "east"},
-		{"leader", "prefer", "east"},
-		{"token", "add", "nightly", "--role", "backup"},
-		{"consumer", "add", "ledger"},
-	} {
-		s.refused("level 4", append(command, "--endpoint", s.URL(node))...)
-	}
 }
 
 // Each release is once the only source from which the other can fetch.
@@ -146,9 +145,8 @@ func TestGatewaysAndForgottenIDsPassBetweenReleases(t *testing.T) {
 		}
 		s.oldDoes("trim", "--through", fmt.Sprint(len(written)), "--yes")
 		s.await(1, "IDs to be forgotten", func(api.Status) bool {
-			// Below level 4, only the old release forgets more. Under its leader, the new one cannot call that final.
 			_, err := s.Endpoint(1).Call(s.context(), fmt.Sprintf("%s?gateway=%s&id=%s", api.PathLookup, till.Gateway, written[1].ID), nil, new(api.Record))
-			return client.HasReason(err, api.TooOld) || client.HasReason(err, api.LookupsBusy) && strings.Contains(err.Error(), "a leader of an earlier release")
+			return client.HasReason(err, api.TooOld)
 		})
 		s.must(s.Wipe(0))
 		s.restartAs(0, programs[0])

@@ -3,7 +3,6 @@
 package operations
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -29,7 +28,7 @@ func transferNamed(reference string) outbox.Name {
 	return outbox.Name{Reference: reference, Created: testsBegan}
 }
 
-// oldOutbox is an outbox that began on release 0.4.0. Each transfer's reference and payload are its number.
+// oldOutbox is an outbox that began on the last release. Each transfer's reference and payload are its number.
 type oldOutbox struct {
 	site                   *oldSite
 	config                 outbox.Config
@@ -37,15 +36,13 @@ type oldOutbox struct {
 	running                *exec.Cmd
 	// transfers is what the outbox has last said of each.
 	transfers []outbox.Transfer
-	// turnedDown is the one ID for which wantPaid allows a void.
-	turnedDown api.ID
 }
 
 // newOldOutbox returns a stopped outbox with a backlog. Its gateway's weight is small, so that it stays behind.
 func (s *oldSite) newOldOutbox(gateway string, ordered bool) *oldOutbox {
 	o := &oldOutbox{
 		site: s, keyFile: filepath.Join(s.t.TempDir(), "key"),
-		config: outbox.Config{Dir: s.t.TempDir(), Key: seededKey(gateway, 1), Unordered: !ordered, OldOutboxesStopped: true},
+		config: outbox.Config{Dir: s.t.TempDir(), Key: seededKey(gateway, 1), Unordered: !ordered},
 	}
 	s.must(client.SaveKey(o.keyFile, o.config.Key))
 	s.must(s.AddGateways(s.context(), []api.NewGateway{{Name: gateway, PublicKey: o.config.Key.PublicKey(), Weight: 0.05}}))
@@ -70,9 +67,6 @@ func (o *oldOutbox) start(flags ...string) { o.startAs(o.site.old, flags...) }
 
 func (o *oldOutbox) startAs(program string, flags ...string) {
 	s := o.site
-	if program != s.old && o.config.OldOutboxesStopped {
-		flags = append(flags, "--old-outboxes-stopped")
-	}
 	cmd := s.oldCommand(s.t.Context(), append([]string{
 		"outbox", "--dir", o.config.Dir, "--key", o.keyFile, "--listen", o.listen, fmt.Sprint("--ordered=", !o.config.Unordered),
 	}, flags...)...)
@@ -93,7 +87,7 @@ func (o *oldOutbox) call(method, path, body string, answer any) error {
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+o.token)
-	request.Header.Set(outboxhttp.HeaderCreated, time.Now().Truncate(time.Millisecond).Format(time.RFC3339Nano)) // only old transfers are asked about twice
+	request.Header.Set(outboxhttp.HeaderCreated, testsBegan.Format(time.RFC3339Nano))
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return err
@@ -167,10 +161,7 @@ func (o *oldOutbox) upgrade() {
 	o.reopen([]string{o.nowhere()}, func(box *outbox.Outbox) {
 		for _, want := range o.transfers {
 			got, err := box.Get(transferNamed(want.Reference))
-			got.AcceptedAt, got.CommittedAt = got.AcceptedAt.UTC(), got.CommittedAt.UTC()
-			if want.State == outbox.Cancelled { // which now needs a void
-				want.State = outbox.Cancelling
-			}
+			got.Created, got.AcceptedAt, got.CommittedAt = got.Created.UTC(), got.AcceptedAt.UTC(), got.CommittedAt.UTC()
 			if err != nil || got != want {
 				s.t.Fatalf("the transfer %+v is now %+v, %v", want, got, err)
 			}
@@ -189,8 +180,8 @@ func (o *oldOutbox) drain() {
 	o.reopen(s.URLs(), func(box *outbox.Outbox) {
 		ctx := s.context()
 		for i, was := range o.transfers {
-			now, err := box.Wait(ctx, outbox.Name{Reference: was.Reference, Created: cmp.Or(was.Created, testsBegan)})
-			if err != nil || now.Position == 0 || (now.State == outbox.Cancelled) != (was.State == outbox.Cancelled) || now.ID != was.ID {
+			now, err := box.Wait(ctx, transferNamed(was.Reference))
+			if err != nil || now.Position == 0 || (now.State == outbox.Cancelled) != (was.State == outbox.Cancelling) || now.ID != was.ID {
 				s.t.Fatalf("the transfer %+v has ended as %+v, %v", was, now, err)
 			}
 			o.transfers[i] = now
@@ -224,7 +215,7 @@ func (o *oldOutbox) checkLog() {
 			delete(byPosition, r.Position)
 			continue
 		}
-		if r.ID != want.ID || string(r.Payload) != want.Reference || !o.config.Unordered && acceptedBefore(want, before) {
+		if r.ID != want.ID || string(r.Payload) != want.Reference || !o.config.Unordered && want.AcceptedAt.Before(before.AcceptedAt) {
 			s.t.Fatalf("after %+v the log holds %+v, and the outbox %+v", before, r, want)
 		}
 		delete(byPosition, r.Position)
@@ -233,13 +224,6 @@ func (o *oldOutbox) checkLog() {
 	if len(byPosition) > 0 {
 		s.t.Fatalf("the log lacks %d transfers of %s", len(byPosition), o.config.Key.Gateway)
 	}
-}
-
-func acceptedBefore(a, b outbox.Transfer) bool {
-	if a.Created.IsZero() && b.Created.IsZero() { // the old release's IDs rise
-		return a.ID.String() < b.ID.String()
-	}
-	return a.AcceptedAt.Before(b.AcceptedAt)
 }
 
 // checkRetries sends every transfer again. Each must get its first position.

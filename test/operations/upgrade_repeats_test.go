@@ -14,7 +14,7 @@ import (
 // A repeat is known by the digest of its stored text, which both releases must therefore spell alike.
 func TestARepeatThroughTheOtherReleaseGetsTheFirstAnswer(t *testing.T) {
 	t.Parallel()
-	s, current := startOn040(t, 3), clustertest.Binary(t)
+	s, current := startSmallOld(t), clustertest.Binary(t)
 	var ticket string
 	send := func(i int) {
 		t.Helper()

@@ -18,8 +18,10 @@ func TestTheChangelogsStepsUpgradeAnOverloadedCluster(t *testing.T) {
 	s, backup, copied, vault := startOld(t), filepath.Join(t.TempDir(), "backup"), t.TempDir(), "file://"+t.TempDir()
 	all := upTo(s.Size())
 	s.oldDoes("retention", "--max-age", "30d")
+	s.oldDoes("archive", "set", vault, "--no-encryption")
 	s.write(1500)
 	s.oldDoes("backup", backup)
+	s.oldDoes("archive", "status", "--wait", "1m")
 	s.oldDoes("trim", "--through", "800", "--yes")
 	s.await(0, "the trim", func(status api.Status) bool { return status.FirstPosition > 700 })
 	s.outboxes = []*oldOutbox{s.newOldOutbox("till", false), s.newOldOutbox("ordered-till", true)}
@@ -28,8 +30,6 @@ func TestTheChangelogsStepsUpgradeAnOverloadedCluster(t *testing.T) {
 	s.oldDoes("backup", backup)
 	s.must(os.CopyFS(copied, os.DirFS(backup)))
 	s.weir("verify", copied)
-	s.weir("archive", "import", copied, vault, "--no-encryption")
-	s.weir("retention", "--remember-ids", "7d")
 	s.weir("backup", backup)
 	for _, box := range s.outboxes {
 		box.upgrade()
@@ -44,7 +44,6 @@ func TestTheChangelogsStepsUpgradeAnOverloadedCluster(t *testing.T) {
 	s.await(0, "the level to rise", func(status api.Status) bool { return status.Format.UpgradeComplete })
 	s.await(0, "an overload", func(status api.Status) bool { return status.Flow.OverCapacity })
 	s.weir("bound", "--max-backlog", "1000000")
-	s.weir("archive", "set", vault, "--no-encryption")
 	s.weir("retention", "--only-backed-up=false")
 	figure.RealAtMost(t, "the longest gap between acknowledgements", stop(), longestGap)
 

@@ -22,7 +22,7 @@ import (
 
 const longestGap = 2 * time.Second
 
-// oldSite is a site that began on release 0.4.0.
+// oldSite is a site that began on an earlier release.
 type oldSite struct {
 	*site
 	old string
@@ -32,7 +32,7 @@ type oldSite struct {
 }
 
 func startOld(t *testing.T) *oldSite {
-	return startOn(t, release040.build(t), cluster.Options{
+	return startOn(t, lastRelease.build(t), cluster.Options{
 		Validators: 5, Lab: true, SegmentBytes: 128 << 10, IndexSpan: 4096,
 		Disk: cluster.Disk{Sync: 20 * time.Millisecond}, Bound: api.Bound{MaxBacklog: 200},
 	})
@@ -54,6 +54,17 @@ func (s *oldSite) install(program string) {
 	s.must(os.Symlink(program, s.installed))
 }
 
+// restartAs starts a validator that is down on a program, and waits until all are current voters.
+func (s *oldSite) restartAs(i int, program string, meanwhile ...func()) {
+	s.t.Helper()
+	s.install(program)
+	s.must(s.Restart(i))
+	for _, do := range meanwhile {
+		do()
+	}
+	s.awaitVoters(upTo(s.Size())...)
+}
+
 // move restarts a validator on a program, as the runbook says.
 func (s *oldSite) move(i int, program string) {
 	s.t.Helper()
@@ -61,10 +72,16 @@ func (s *oldSite) move(i int, program string) {
 		box.refill()
 	}
 	s.must(s.Stop(s.context(), i))
-	s.install(program)
-	s.must(s.Restart(i))
-	s.awaitVoters(upTo(s.Size())...)
+	s.restartAs(i, program)
 	s.awaitWrites(500)
+}
+
+func (s *oldSite) upgradeValidators(current string) {
+	for _, i := range upTo(s.Size()) {
+		s.must(s.Stop(s.context(), i))
+		s.restartAs(i, current)
+	}
+	s.weir("upgrade", "finish")
 }
 
 func (s *oldSite) oldCommand(ctx context.Context, args ...string) *exec.Cmd {
@@ -81,15 +98,15 @@ func (s *oldSite) runOld(args ...string) (output string, err error) {
 func (s *oldSite) oldDoes(args ...string) {
 	s.t.Helper()
 	if output, err := s.runOld(args...); err != nil {
-		s.t.Fatalf("release 0.4.0, weir %v: %v\n%s", args, err, output)
+		s.t.Fatalf("the old release, weir %v: %v\n%s", args, err, output)
 	}
 }
 
 func (s *oldSite) oldRefuses(args ...string) {
 	s.t.Helper()
 	output, err := s.runOld(args...)
-	if err == nil || !strings.Contains(output, "a newer release") && !strings.Contains(output, "this release reads formats 1 to 3") {
-		s.t.Fatalf("release 0.4.0, weir %v: want a refusal of the format, got %v\n%s", args, err, output)
+	if err == nil || !strings.Contains(output, "a newer release") && !strings.Contains(output, "this release reads formats 1 to 5") {
+		s.t.Fatalf("the old release, weir %v: want a refusal of the format, got %v\n%s", args, err, output)
 	}
 }
 
@@ -198,7 +215,7 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	s.move(0, s.old) // there is still a way back
 	s.move(0, current)
 	if s.status(0).Format.UpgradeComplete {
-		t.Fatal("the level rose while a validator ran release 0.4.0")
+		t.Fatal("the level rose while a validator ran the old release")
 	}
 	s.move(last, current)
 	s.weir("upgrade", "finish")
@@ -214,7 +231,7 @@ func TestAnUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	s.checkRetries(2000)
 	s.checkRetention()
 
-	// Release 0.4.0 now stops at the folder, and leaves it fit for this one.
+	// The old release now stops at the folder, and leaves it fit for this one.
 	s.must(s.Stop(s.context(), last))
 	s.oldRefuses("serve", "--config", s.ConfigPath(last))
 	s.oldRefuses("verify", s.DataDir(last))

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -70,8 +71,13 @@ const failingRead = `
 		return 0, f.wrapErr("read", syscall.EIO)
 	}`
 
+// building lets one test compile, and the others find its work in Go's cache.
+var building sync.Mutex
+
 // build makes weir from unchanged sources, but with a time.Now that the file in $SKEW_FILE can shift, and reads that can fail.
 func build(t *testing.T) string {
+	building.Lock()
+	defer building.Unlock()
 	root, err := exec.Command("go", "env", "GOROOT").Output()
 	must(t, err)
 	dir, std := t.TempDir(), filepath.Join(strings.TrimSpace(string(root)), "src")

@@ -102,11 +102,11 @@ func (t *transfer) accepted() (answer, bool) {
 }
 
 func (m *merchant) entryOf(r api.Record) entry {
+	if string(r.Payload) == secondWriter || r.Void && strings.HasPrefix(r.Gateway, "weir-lost-") {
+		return entry{intact: true}
+	}
 	if r.Void {
 		return entry{id: r.ID, intact: true, void: true}
-	}
-	if string(r.Payload) == secondWriter || strings.HasPrefix(r.Gateway, "weir-lost-") {
-		return entry{intact: true}
 	}
 	reference, _, _ := bytes.Cut(r.Payload, []byte(" "))
 	var n int

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,7 +55,13 @@ func newSite(t *testing.T, weir string, seed int, flags ...string) *site {
 	if s.smallDisk = canMount && syscall.Mount("tmpfs", s.disk, "tmpfs", 0, roomy) == nil; s.smallDisk {
 		t.Cleanup(func() { must(t, syscall.Unmount(s.disk, syscall.MNT_DETACH)) })
 	}
-	s.cluster = clustertest.StartProgram(t, weir, cluster.Options{Lab: true, MaxProcs: 2, SegmentBytes: 256 << 10, IndexSpan: 512})
+	options := cluster.Options{Lab: true, MaxProcs: 2, SegmentBytes: 256 << 10, IndexSpan: 512}
+	if i := slices.Index(flags, "--check-every"); i >= 0 { // so that a restore does not hold a short test up for a minute
+		every, err := time.ParseDuration(flags[i+1])
+		must(t, err)
+		options.OutboxTurn = every * 4 / 3
+	}
+	s.cluster = clustertest.StartProgram(t, weir, options)
 	key := client.GenerateKey()
 	key.Gateway = "shop"
 	must(t, s.cluster.AddGateways(t.Context(), []api.NewGateway{{Name: key.Gateway, PublicKey: key.PublicKey()}}))

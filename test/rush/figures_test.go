@@ -11,6 +11,7 @@ type figures struct {
 	seconds float64
 	// committed and bytes count what was acknowledged within the timeout.
 	committed, bytes, refused   int
+	unknown                     int // of the refused
 	rogueCommitted              int
 	light, lightFirstTry        int
 	rogue, rogueFirstTry        int

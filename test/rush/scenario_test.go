@@ -59,6 +59,8 @@ type phase struct {
 	change func(machines []machine)
 	// stall stops every disk for this long as the phase begins.
 	stall time.Duration
+	// frozen stops the validators too, so the requests of the stall reach them all at once as it ends.
+	frozen bool
 	// down stops every validator for the phase.
 	down bool
 	// election leaves the phase without a leader. The next has only the last grant to go by.

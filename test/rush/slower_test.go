@@ -40,7 +40,7 @@ func TestLargeWritesAreTakenOnceSyncsHaveBecomeSlow(t *testing.T) {
 	}
 }
 
-func TestNoDipHoldsWritesThatFitOnSyncsOfASecond(t *testing.T) {
+func TestNothingHoldsWritesThatFitOnSyncsOfASecond(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

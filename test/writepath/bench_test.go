@@ -118,7 +118,6 @@ func newPipe(b *testing.B, gateways int, starved bool) *pipe {
 		ConfirmLeader: func(done func(bool)) { done(true) },
 		State:         &p.state, Index: p, Target: flow.DefaultTarget, Distances: &world{}, FirstDelay: commitTime,
 		Inherited: &wire.Grant{WindowBytes: 1 << 30, TurnaroundMicros: 100_000},
-		SyncGap:   func() (gap, sync time.Duration) { return 0, 0 },
 		TimeOfDay: func(now time.Time) (time.Time, bool) { return now, true },
 		Send:      func(_ string, _ wire.Lane, m *wire.Message) { p.grants = append(p.grants, m) },
 		Propose: func(data []byte) (uint64, bool) {

@@ -16,7 +16,7 @@ func TestNoOrderOfStagesCommitsTwiceOrAnswersWrongly(t *testing.T) {
 		w := newWorld(t, seed, reached)
 		w.settle()
 		for range 6 {
-			w.runUnevenly(1000)
+			w.runUnevenly(1000, w.sendUnordered, w.sendUnordered, w.sendOrdered)
 		}
 		w.settle()
 		w.checkLog()
@@ -30,12 +30,12 @@ func TestNoOrderOfStagesCommitsTwiceOrAnswersWrongly(t *testing.T) {
 }
 
 // runUnevenly gives each stage a speed, at which some stand still and others race ahead.
-func (w *world) runUnevenly(steps int) {
+func (w *world) runUnevenly(steps int, sends ...func()) {
 	var urn []func()
 	for _, stage := range w.stages() {
 		urn = append(urn, slices.Repeat([]func(){stage}, pick(w.random, 0, 2, 10, 10, 10, 40, 40))...)
 	}
-	urn = append(urn, slices.Repeat([]func(){w.sendUnordered, w.sendUnordered, w.sendOrdered}, pick(w.random, 2, 8))...)
+	urn = append(urn, slices.Repeat(sends, pick(w.random, 2, 8))...)
 	for range steps {
 		switch w.random.IntN(1500) {
 		case 0:

@@ -21,7 +21,7 @@ export interface Info {
   epochUnconfirmed: boolean;
   /** The validator has a leader but is not current, so a client does better at another. */
   behind?: boolean;
-  /** Which formats the log may hold. A validator of release 0.4.0 gives none. */
+  /** Which formats the log may hold. */
   level?: number;
   signatures: Scheme;
   validator: string;
@@ -30,23 +30,45 @@ export interface Info {
   recoveries: Recovery[];
 }
 
-/** How an epoch began: with a restore, a forced recovery, or by going on without a voter. */
+/** How an epoch began: with a restore, a forced recovery, a growth, or by going on without a voter. */
 export interface Recovery {
   epoch: number;
   /** The epoch of the folder or backup that it was made from. */
   fromEpoch: number;
   /** The last position that it kept. Later ones were given anew. */
   keptThrough: number;
+  /** Set for a growth, which undoes nothing. But snapshots from before it may have acknowledged writes that the log lacks. */
+  lossless?: true;
 }
 
-/** The last position that holds the same record now as in another epoch, or undefined if the log does not descend from that. */
+/**
+ * Whether the numbers alone show that an epoch began before another. They rise with time, except that those from 2^52 on are
+ * random. Those precede every epoch that is a date in microseconds, and have no order among themselves.
+ */
+export function epochPrecedes(epoch: number, other: number): boolean {
+  const leastDated = 1.7e15;
+  const rank = (each: number) => (each < 2 ** 52 ? each : leastDated - 0.5);
+  return rank(epoch) < rank(other);
+}
+
+/** Whether the log's epoch is known to be later than another. A growth's date does not count, since an old cluster can begin one unaided. */
+export function follows(info: Info, epoch: number): boolean {
+  let chosen = info.epoch;
+  for (const recovery of info.recoveries.toReversed()) {
+    if (recovery.epoch !== chosen || !recovery.lossless) break;
+    chosen = recovery.fromEpoch;
+  }
+  return epochPrecedes(epoch, chosen) || keptSince(info, epoch) !== undefined;
+}
+
+/** The last position at which what another epoch acknowledged surely stands, or undefined if the log does not descend from that. */
 export function keptSince(info: Info, epoch: number): number | undefined {
   let at = info.epoch;
   let position = Infinity;
   for (const recovery of info.recoveries.toReversed()) {
     if (at === epoch || recovery.epoch !== at) break;
     at = recovery.fromEpoch;
-    position = Math.min(position, recovery.keptThrough);
+    position = Math.min(position, recovery.lossless ? 0 : recovery.keptThrough);
   }
   return at === epoch ? position : undefined;
 }
@@ -66,6 +88,10 @@ export interface Result {
   duplicate?: boolean;
   /** With a conflict: the write that holds the ID is a void. */
   void?: boolean;
+  /** With a commit: the gateway is allowed bundles. */
+  bundles?: boolean;
+  /** With a commit: the other validators of this one's region are answering sooner. */
+  slow?: boolean;
   /** One of the API's reasons, or the client's own: paused, unreachable, no_answer or proxy_limit. */
   reason?: string;
   /** How long the whole gateway should send nothing. */
@@ -81,7 +107,7 @@ export interface Result {
 /** A committed write. */
 export interface LogRecord {
   position: number;
-  /** When it was given its position. It goes back only where wrong clocks were put right. It is null if there is none. */
+  /** When it was given its position, which an outage can put long before its commit. It goes back only where wrong clocks were put right. It is null if there is none. */
   time: Date | null;
   gateway: string;
   id: string;
@@ -90,12 +116,22 @@ export interface LogRecord {
   signature: Buffer;
   /** Marks a cancellation, which has no payload and moves no money. */
   void: boolean;
+  /** Where it is in its bundle, if it is in one. Its signature is then the bundle's. */
+  bundle?: BundlePlace;
   /** Marks a lookup of a write whose bytes the log no longer holds. */
   trimmed: boolean;
   /** In a gateway's own lookup, the last position that the log's backup holds. It is absent if retention waits for no backup. */
   backedUp?: number;
   /** The epoch in which it was read. */
   epoch: number;
+}
+
+export interface BundlePlace {
+  /** It counts from zero, so the bundle begins that many positions earlier. */
+  index: number;
+  count: number;
+  /** In base64. */
+  seed: string;
 }
 
 /** A record of a page or a tail. */
@@ -129,7 +165,7 @@ export interface OrderJson {
 export type InfoJson = Omit<Info, "logId" | "epochUnconfirmed" | "recoveries"> & {
   log_id: string;
   epoch_unconfirmed?: boolean;
-  recoveries?: { epoch: number; from_epoch: number; kept_through: number }[];
+  recoveries?: { epoch: number; from_epoch: number; kept_through: number; lossless?: boolean }[];
 };
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
 export type PageJson = Pick<Page, "next" | "last"> & { records?: RecordJson[] | null; undated?: number; undated_unknown?: boolean; cursor?: string };
@@ -143,7 +179,14 @@ export interface WriteJson {
   void?: boolean;
 }
 
+/** Only a bundle's first write has these. */
+export interface SigningJson {
+  signature?: string;
+  bundle?: Omit<BundlePlace, "index">;
+}
+
 export interface RecordJson extends Omit<WriteJson, "payload" | "signature"> {
+  bundle?: BundlePlace;
   position: number;
   time?: string | null;
   payload: string | null;
@@ -171,13 +214,16 @@ export function toInfo({ log_id, epoch_unconfirmed = false, recoveries = [], ...
     logId: log_id,
     epochUnconfirmed: epoch_unconfirmed,
     ...rest,
-    recoveries: recoveries.map((r) => ({ epoch: r.epoch, fromEpoch: r.from_epoch, keptThrough: r.kept_through })),
+    recoveries: recoveries.map((r) => ({
+      epoch: r.epoch,
+      fromEpoch: r.from_epoch,
+      keptThrough: r.kept_through,
+      ...(r.lossless && { lossless: true }),
+    })),
   };
 }
 
 export function toResult({ retry_after_ms, ...rest }: ResultJson): Result {
-  // A validator of release 0.4.0 does not know the field. Its successor refuses voids until the upgrade is over.
-  if (rest.reason === "malformed" && rest.field === "void") return { outcome: "refused", reason: "upgrade_needed", retryAfterMs: 1000 };
   const result: Result = retry_after_ms ? { ...rest, retryAfterMs: retry_after_ms } : rest;
   // An outcome from a later version promises nothing.
   if (!["committed", "refused", "invalid"].includes(result.outcome)) result.outcome = "unknown";
@@ -197,6 +243,7 @@ export function toRecord(json: RecordJson, epoch: number): LogRecord {
     void: json.void ?? false,
     trimmed: json.trimmed ?? false,
     epoch,
+    ...(json.bundle && { bundle: json.bundle }),
     ...(json.backed_up !== undefined && { backedUp: json.backed_up }),
   };
 }
@@ -208,3 +255,5 @@ export function parseUuid(text: string): string {
   }
   return text.toLowerCase();
 }
+
+export const uuidBytes = (uuid: string): Buffer => Buffer.from(parseUuid(uuid).replaceAll("-", ""), "hex");

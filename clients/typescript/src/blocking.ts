@@ -1,4 +1,4 @@
-// Measures how long workers hold the event loop, during which no lease is renewed.
+// Measures how long workers hold the event loop, during which no answer is heard.
 
 const PROBE_EVERY_MS = 50;
 

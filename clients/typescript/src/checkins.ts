@@ -3,6 +3,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Cluster } from "./cluster.js";
+import type { CheckInJson, Deadline } from "./deadline.js";
 import type { Key } from "./key.js";
 import { type OutboxReporter, OVERDUE_AFTER_MS, type Report } from "./outbox.js";
 import type { Throttle } from "./throttle.js";
@@ -13,6 +14,7 @@ export interface Reporter {
   key: Key;
   throttle: Throttle;
   outbox: OutboxReporter;
+  deadline: Deadline;
 }
 
 /** The least age of a report that a check-in replaces. */
@@ -103,7 +105,7 @@ export class CheckIns {
   }
 
   /** Returns whether the report was taken. The answer is no reason to leave an endpoint or to tell of a recovery. */
-  async #send({ cluster, key }: Reporter, report: Report, skipped = 0, timeoutMs = PATIENCE_MS): Promise<boolean> {
+  async #send({ cluster, key, deadline }: Reporter, report: Report, skipped = 0, timeoutMs = PATIENCE_MS): Promise<boolean> {
     const { waiting, oldestMs, timeUs } = report;
     const { logId } = cluster;
     const numbers = Buffer.alloc(20); // the third is the source, which this client leaves zero
@@ -114,7 +116,7 @@ export class CheckIns {
     const body = JSON.stringify({ gateway: key.gateway, waiting, oldest_ms: oldestMs, time_us: timeUs, signature, key_version: key.version });
     const round = [...cluster.endpoints.round()];
     try {
-      await round[skipped % round.length]!.endpoint.call({ path: "/v1/check-in", body, logId, timeoutMs });
+      deadline.hear(await round[skipped % round.length]!.endpoint.call<CheckInJson>({ path: "/v1/check-in", body, logId, timeoutMs }));
     } catch {
       return false;
     }

@@ -1,14 +1,13 @@
 import type { ConnectionOptions } from "node:tls";
-import { FIRST_EPOCH, type Info, type LogRecord, NO_LOG, type Page, type PageJson, parseUuid, type ReadRecord, toRecord } from "./api.js";
+import { FIRST_EPOCH, type Info, type LogRecord, NO_LOG, type Page, parseUuid, type ReadRecord, type Scheme, toRecord } from "./api.js";
 import { Cluster } from "./cluster.js";
 import { Consumption, type Worker } from "./consume.js";
 import { Endpoint } from "./endpoint.js";
 import { absent } from "./errors.js";
-import { checkCount, checkCounts, type Filter, toParameters } from "./filter.js";
 import { Gateway } from "./gateway.js";
 import type { Key } from "./key.js";
-import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
-import { recordsOf, tail } from "./tail.js";
+import { checkWhole, type Query, Reading } from "./reading.js";
+import { recordsOf } from "./tail.js";
 import type { CallOptions } from "./wait.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -18,7 +17,7 @@ const LONGEST_TIMER_MS = 2 ** 31 - 1;
 export interface Config {
   /** The URLs of validators, or of proxies in front of them. */
   endpoints: readonly string[];
-  /** Admits reads. Writes need none. */
+  /** Admits reads. Writes need none, nor does a Gateway that reads its own records. */
   token?: string;
   /** For https endpoints, such as { ca }. The default trusts Node's authorities. */
   tls?: ConnectionOptions;
@@ -39,33 +38,11 @@ export interface Config {
   onFailure?: (error: unknown) => void;
 }
 
-/** A stretch of the log. */
-export interface Query extends Filter {
-  /**
-   * Where to go on, as a page or a record gives it, in place of from and epoch. If the log no
-   * longer holds all that was read through it, the read fails with an EpochError.
-   */
-  cursor?: string;
-  /**
-   * The first position wanted. The default is the oldest still held. With a filter it is the start of the log:
-   * if a trimmed record may match, the read fails with "trimmed", whose firstPosition is where the rest begins.
-   */
-  from?: number;
-  /** The epoch of from and minPosition, such as an entry's. It may be left out only while the log is in the first. */
-  epoch?: number;
-  /** The most records wanted. */
-  limit?: number;
-  /**
-   * Lets any validator that has applied this position answer alone. Otherwise
-   * the read sees every write acknowledged before it.
-   */
-  minPosition?: number;
-}
-
 /** A connection to one cluster. It stays with one validator until that fails, and then moves to another. */
 export class Client {
   readonly #cluster: Cluster;
   readonly #token: string | undefined;
+  readonly #reading: Reading;
 
   /** Checks the configuration. It contacts nobody. */
   constructor({ endpoints, token, tls, logId, epoch = 0, timeoutMs = DEFAULT_TIMEOUT_MS, onFailure = () => {} }: Config) {
@@ -80,6 +57,7 @@ export class Client {
     if (/[^!-~]/.test(this.#token ?? "")) throw new TypeError("the token is not one word of ASCII");
     const each = endpoints.map((url) => new Endpoint(url, tls));
     this.#cluster = new Cluster(each, { timeoutMs, onFailure }, parseUuid(logId.trim()), epoch || FIRST_EPOCH);
+    this.#reading = new Reading(this.#cluster, this.#token);
   }
 
   /** Closes the client's connections. Abort any calls first, or they open new ones. */
@@ -101,6 +79,7 @@ export class Client {
   /**
    * Returns the last position that still holds the record that it held in another epoch, such as an EpochError's known.
    * A gateway sends again what committed past it. It is zero if the log cannot tell, and Infinity for the present epoch.
+   * It is zero after a growth too: see Recovery.lossless.
    */
   async keptThrough(epoch: number, { signal }: CallOptions = {}): Promise<number> {
     checkWhole({ epoch });
@@ -125,18 +104,7 @@ export class Client {
    * To go on, give the page's cursor in the next query.
    */
   async read(query: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
-    const { limit = 0, minPosition = 0 } = query;
-    checkWhole({ limit, minPosition });
-    const start = startOf(query);
-    const filter = toParameters(query);
-    return this.#cluster.ask({
-      path: "/v1/records",
-      query: { ...startParameters(start), limit, min_position: minPosition, ...filter },
-      token: this.#token,
-      signal,
-      convert: (json: PageJson) => checkCount(toPage(json, this.#cluster.logId, start, filter), query),
-      convertError: (error, epoch) => asEpochError(error, start, epoch),
-    });
+    return this.#reading.read(query, signal);
   }
 
   /**
@@ -147,6 +115,14 @@ export class Client {
   async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
     const request = { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, token: this.#token };
     return this.#cluster.ask({ ...request, signal, convert: toRecord }).catch(absent);
+  }
+
+  /**
+   * Whether the gateway with this public key signed a record that this client has read. For a bundled one it reads
+   * the rest of the bundle, and throws if it cannot. A reader that has those records already saves that with verifyBundle.
+   */
+  async verify(record: LogRecord, publicKey: Uint8Array, { scheme, signal }: CallOptions & { scheme?: Scheme } = {}): Promise<boolean> {
+    return this.#reading.verify(record, publicKey, scheme, signal);
   }
 
   /**
@@ -170,7 +146,7 @@ export class Client {
    * It never ends by itself, since a record of any time may yet commit.
    */
   tailFiltered(query: Omit<Query, "limit" | "minPosition">, { signal }: CallOptions = {}): AsyncIterableIterator<Page> {
-    return checkCounts(tail(this.#cluster, startOf(query), toParameters(query), this.#token, signal), query);
+    return this.#reading.tail(query, signal);
   }
 
   /**
@@ -179,22 +155,7 @@ export class Client {
    * a callback's error, an EpochError, or an ApiError such as "trimmed" or "consumer_stopped".
    */
   consume(worker: Worker, { signal }: CallOptions = {}): Promise<never> {
-    checkWhole({ shard: worker.shard });
+    checkWhole({ shard: worker.shard, epoch: worker.epoch ?? 0 });
     return new Consumption(this.#cluster, this.#token, worker).run(signal);
-  }
-}
-
-function startOf({ cursor, from = 0, epoch = 0, minPosition = 0 }: Query): Start {
-  checkWhole({ from, epoch });
-  // Until an upgrade is complete, a validator does not check a position with no epoch.
-  if (cursor === undefined) return { cursor, from, epoch: epoch || (from > 1 || minPosition ? FIRST_EPOCH : 0), bare: !epoch && Math.max(from, minPosition) > 1 };
-  if (from || epoch) throw new TypeError("a cursor says where to read and in which epoch, so leave out from and epoch");
-  return startAfter(cursor);
-}
-
-/** Without this, a position that is NaN would quietly read from the start, and such an epoch would hide a recovery. */
-function checkWhole(numbers: Record<string, number>): void {
-  for (const [name, n] of Object.entries(numbers)) {
-    if (!Number.isSafeInteger(n) || n < 0) throw new RangeError(`${name} must be a whole number, not ${typeof n} ${n}`);
   }
 }

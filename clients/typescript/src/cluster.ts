@@ -1,6 +1,6 @@
 // What reads and writes share: the endpoints, the log that they must serve, and the epoch of the writes.
 
-import { FIRST_EPOCH, type Info, type InfoJson, keptSince, NO_LOG, toInfo } from "./api.js";
+import { epochPrecedes, follows, type Info, type InfoJson, keptSince, NO_LOG, toInfo } from "./api.js";
 import type { Endpoint, Request } from "./endpoint.js";
 import { Endpoints } from "./endpoints.js";
 import { ApiError, EpochError, permanent, StrangerError } from "./errors.js";
@@ -57,16 +57,20 @@ export class Cluster {
     else if (this.#accepted !== this.#newest) this.#accepted = epoch; // so the next error goes on from there
   }
 
-  /** Whether the newest epoch is known to descend from this one. */
+  /** Whether the newest epoch is known to be later than this one. */
   #hasEnded(epoch: number): boolean {
-    const descends = this.#info?.epoch === this.#newest && keptSince(this.#info, epoch) !== undefined;
-    return epoch !== this.#newest && (epoch === FIRST_EPOCH || descends);
+    return epoch !== this.#newest && (epochPrecedes(epoch, this.#newest) || this.#descendsFrom(epoch));
+  }
+
+  /** Whether an epoch is known to be the newest, or one of its ancestors. */
+  #descendsFrom(epoch: number): boolean {
+    return this.#info?.epoch === this.#newest && keptSince(this.#info, epoch) !== undefined;
   }
 
   /** Takes the epoch of an answer, which is zero if it stated none, to a writer's call. */
   checkEpoch(call: number, answer: number): void {
     if (this.#newest !== call) throw new EpochError(call, this.#newest);
-    if (answer !== 0 && answer !== call) throw otherEpoch(answer);
+    if (answer !== 0 && answer !== call) throw otherEpoch(answer, call);
   }
 
   /** Asks until an endpoint settles the question. */
@@ -98,7 +102,7 @@ export class Cluster {
    */
   async answeredIn(endpoint: Endpoint, call: number | undefined, before: number, stated: number, signal: AbortSignal | undefined): Promise<number> {
     if (stated === before) return stated;
-    const { epoch } = await this.#meetForWriter(endpoint, signal);
+    const { epoch } = await this.meet(endpoint, signal);
     if (stated !== 0 || epoch === before) return stated || before;
     if (call) this.checkEpoch(call, epoch);
     throw new Error("the answer states no epoch, and the log's has changed");
@@ -107,8 +111,8 @@ export class Cluster {
   /** See Client.keptThrough. */
   keptThrough(epoch: number, signal: AbortSignal | undefined): Promise<number> {
     return this.endpoints.ask(signal, async (endpoint, signal) => {
-      const info = await this.#meetForWriter(endpoint, signal);
-      if (info.epoch !== this.#newest) throw otherEpoch(info.epoch);
+      const info = await this.meet(endpoint, signal);
+      if (info.epoch !== this.#newest) throw otherEpoch(info.epoch, this.#newest);
       return keptSince(info, epoch) ?? 0;
     });
   }
@@ -121,7 +125,7 @@ export class Cluster {
       return this.#info;
     }
     return this.endpoints.ask(signal, async (endpoint, signal) => {
-      const info = await this.#meetForWriter(endpoint, signal);
+      const info = await this.meet(endpoint, signal);
       this.checkEpoch(call, info.epoch);
       return info;
     });
@@ -133,44 +137,6 @@ export class Cluster {
     if (info.logId !== NO_LOG) return info;
     const message = `validator ${info.validator} has no log yet; a new cluster needs \`weir found\``;
     throw new ApiError(503, { reason: "catching_up", message });
-  }
-
-  /**
-   * As meet, but it also follows the log back to an epoch that had ended, as when a restore is given up. A validator or a whole
-   * cluster that was left behind shows such an epoch too. So a leader must confirm it, and the writers' own must be gone from every address.
-   */
-  async #meetForWriter(endpoint: Endpoint, signal: AbortSignal | undefined): Promise<Info> {
-    const info = await this.meet(endpoint, signal);
-    const from = this.#newest;
-    if (!this.#hasEnded(info.epoch) || !(await this.#confirms(endpoint, info, signal))) return info;
-    await this.#checkGone(from, signal).catch((error) => {
-      throw new Error(`${otherEpoch(info.epoch).message}; writers go back to it only once every endpoint answers, and none in epoch ${from}: ${error}`);
-    });
-    if (this.#newest === from) { // or else the answer may be older than what the client knows
-      this.#info = info;
-      this.#newest = info.epoch;
-    }
-    return info;
-  }
-
-  /**
-   * Whether the epoch that a validator has shown takes writes. One of release 0.5.0 can only
-   * give its word that it has a leader. One of 0.4.0, which has no level, cannot even do that.
-   */
-  async #confirms(endpoint: Endpoint, shown: Info, signal: AbortSignal | undefined): Promise<boolean> {
-    if (shown.epochUnconfirmed || !shown.level) return false;
-    const ask = (confirm?: string) => endpoint.call<InfoJson>({ path: "/v1/info", query: { confirm }, timeoutMs: this.endpoints.timeoutMs, signal });
-    return ask("true")
-      .catch((error) => (error instanceof ApiError && error.reason === "malformed" ? ask() : Promise.reject(error)))
-      .then((info) => !info.epoch_unconfirmed && info.log_id === this.logId && info.epoch === shown.epoch, () => false);
-  }
-
-  /** Fails unless every address answers, and none in an epoch. One that is out of reach may yet come back in it. */
-  async #checkGone(epoch: number, signal: AbortSignal | undefined): Promise<void> {
-    await Promise.all(Array.from(this.endpoints.round(), async ({ endpoint }) => {
-      const info = toInfo(await endpoint.call<InfoJson>({ path: "/v1/info", timeoutMs: this.endpoints.timeoutMs / 2, signal }));
-      if (info.logId === this.logId && info.epoch === epoch) throw new Error(`${endpoint.url} is still in it`);
-    }));
   }
 
   /** As meet, but a validator with no log passes. */
@@ -185,11 +151,14 @@ export class Cluster {
   #learn(info: Info): void {
     this.#met = info.epoch;
     // An old folder, or one that was restored by mistake, answers too. Its epoch must move no writer.
-    if (info.epoch === this.#newest || !(info.epochUnconfirmed || this.#hasEnded(info.epoch))) {
+    if (info.epoch === this.#newest || (!info.epochUnconfirmed && follows(info, this.#newest) && !this.#descendsFrom(info.epoch))) {
       this.#info = info;
       this.#newest = info.epoch;
     }
   }
 }
 
-const otherEpoch = (epoch: number) => new Error(`the validator is in epoch ${epoch}, which has ended or takes no writes yet`);
+function otherEpoch(epoch: number, own: number): Error {
+  const advice = `; writers never go back from epoch ${own}, so if that was given up, run \`weir vouch --after ${own}\` on the cluster that is meant`;
+  return new Error(`the validator is in epoch ${epoch}, which has ended or takes no writes yet${epochPrecedes(own, epoch) ? "" : advice}`);
+}

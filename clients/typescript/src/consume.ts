@@ -1,11 +1,11 @@
 // The worker of one shard of a named consumer.
 
-import { FIRST_EPOCH, type Page } from "./api.js";
-import { blockedMs } from "./blocking.js";
+import { FIRST_EPOCH, type Page, type ReadRecord } from "./api.js";
+import { blockedMs, longestBlock } from "./blocking.js";
 import type { Cluster } from "./cluster.js";
 import { ApiError, EpochError, permanent } from "./errors.js";
 import { asEpochError, startAfter } from "./pages.js";
-import { Portions } from "./portions.js";
+import { StandIn } from "./standin.js";
 import { tail } from "./tail.js";
 import { onAbort, sleep } from "./wait.js";
 
@@ -44,8 +44,9 @@ export interface Worker {
   /**
    * Takes the next records, of which there may be none. The page counts as done if it returns before its own signal has aborted, and
    * otherwise comes again. That signal aborts when the lease ends, once no save has been answered for five seconds, or a second after consume's.
+   * One that finishes records one by one, and stores no cursor, calls done after each, so that those do not come again with the rest.
    */
-  apply(page: Page, lease: Lease, signal: AbortSignal): void | Promise<void>;
+  apply(page: Page, lease: Lease, signal: AbortSignal, done: (record: ReadRecord) => void): void | Promise<void>;
   /**
    * Is for a worker that stores page.cursor in one transaction with its work, and so applies each record exactly once.
    * It returns that cursor, or undefined for the shard's start: where it was added, or last moved by an operator.
@@ -57,6 +58,11 @@ export interface Worker {
   cursor?(): string | undefined | Promise<string | undefined>;
   /** Takes back the work after a position, and stores its cursor. Without it, consume throws the EpochError. */
   undo?(kept: { position: number; cursor: string }): void | Promise<void>;
+  /**
+   * Is for a worker with no cursor, and is by default the first. After a restore or a forced recovery, set it to the new
+   * epoch before you undo any work. The worker then stops if the restore is given up, of which the old log may know nothing.
+   */
+  epoch?: number;
 }
 
 const hasReason = (error: unknown, reason: string) => error instanceof ApiError && error.reason === reason;
@@ -70,7 +76,6 @@ const fencedByEpoch = (error: unknown) => (error instanceof EpochError ? new Fen
 export class Consumption {
   /** The position after which the present round began. */
   #from = 0;
-  readonly #portions = new Portions();
 
   constructor(
     private readonly cluster: Cluster,
@@ -100,7 +105,7 @@ export class Consumption {
     const cursor = worker.cursor && ((await worker.cursor()) || `0.0.${FIRST_EPOCH}.${this.cluster.logId.replaceAll("-", "")}`);
     this.#from = positionOf(cursor);
     const [asked, blocked] = [performance.now(), blockedMs()];
-    const answer = this.#ask("claim", { consumer: worker.consumer, shard: worker.shard, worker: name }, cursor, signal);
+    const answer = this.#ask("claim", { consumer: worker.consumer, shard: worker.shard, worker: name, epoch: worker.epoch }, cursor, signal);
     let lease: Lease;
     try {
       lease = await answer;
@@ -110,7 +115,7 @@ export class Consumption {
       return;
     }
     this.#from = positionOf(lease.cursor);
-    return this.#work({ lease, renewed: asked, blocked, silentMs: 0, spell: new AbortController() }, signal);
+    return this.#work({ lease, renewed: asked, blocked, silentMs: 0, spell: new AbortController(), standIn: new StandIn(), most: 1 }, signal);
   }
 
   async #work(held: Held, caller: AbortSignal | undefined): Promise<void> {
@@ -130,10 +135,15 @@ export class Consumption {
     }, SILENCE_TICK_MS);
     try {
       caller?.throwIfAborted();
+      this.#tellStandIn(held);
       for await (const page of this.#read(held.lease, signal)) {
-        for (const portion of this.#portions.of(page)) {
-          await this.#apply(portion, held, signal);
+        let taken = 0;
+        while (page.records.length - taken > held.most) {
+          const records = page.records.slice(taken, (taken += held.most));
+          const { position, cursor } = records.at(-1)!;
+          await this.#apply({ ...page, records, next: position + 1, cursor }, held, signal);
         }
+        await this.#apply({ ...page, records: page.records.slice(taken) }, held, signal);
       }
     } catch (error) {
       ended.abort(error);
@@ -143,23 +153,34 @@ export class Consumption {
     stopWork();
     forget();
     await saving;
+    held.standIn.end();
     await this.#save(held.lease, true, AbortSignal.timeout(RELEASE_MS)).catch(() => {}); // the lease then runs out
     throw signal.reason;
   }
 
-  async #apply(portion: Page, held: Held, signal: AbortSignal): Promise<void> {
+  async #apply(page: Page, held: Held, signal: AbortSignal): Promise<void> {
     await awaitSave(held, signal);
     const spell = held.spell.signal;
+    const [full, through] = [page.records.length === held.most, positionOf(page.cursor)];
+    const done = ({ cursor }: { cursor: string }) => {
+      const position = positionOf(cursor);
+      if (!(positionOf(held.lease.cursor) <= position && position <= through)) return;
+      held.lease = { ...held.lease, cursor };
+      held.standIn.reach(position);
+    };
     try {
-      await this.#portions.run(portion, () => this.worker.apply(portion, held.lease, spell));
+      const blockMs = await longestBlock(() => this.worker.apply(page, held.lease, spell, done));
+      // While a call holds the event loop, no signal is heard, and only done saves progress.
+      if (blockMs > SAVE_EVERY_MS || !held.standIn.ready) held.most = 1;
+      else if (full) held.most *= 2;
       spell.throwIfAborted(); // told to stop, it may have left records out
     } catch (error) {
       if (!spell.aborted) throw error;
-      // After a mere outage the cursor can still be saved, so that only this portion comes again.
+      // After a mere outage the cursor can still be saved, so that only this page comes again.
       await awaitSave(held, signal);
       throw new FencedError();
     }
-    held.lease = { ...held.lease, cursor: portion.cursor };
+    done(page);
   }
 
   async *#read({ cursor, shard, shards, epoch }: Lease, signal: AbortSignal): AsyncGenerator<Page, void> {
@@ -178,6 +199,7 @@ export class Consumption {
       await sleep(Math.max(0, began + SAVE_EVERY_MS - performance.now()), signal);
       began = performance.now();
       const blocked = blockedMs();
+      this.#tellStandIn(held);
       try {
         await this.#save(held.lease, false, signal);
         held.renewed = began;
@@ -188,6 +210,14 @@ export class Consumption {
         if (permanent(error)) throw error;
       }
     }
+  }
+
+  #tellStandIn({ standIn, lease: { consumer, shard, epoch, fence, cursor } }: Held): void {
+    standIn.repeat({
+      routes: [...this.cluster.endpoints.round()].flatMap(({ endpoint }) => endpoint.route("/v1/consumers/save") ?? []),
+      headers: { Authorization: `Bearer ${this.token}`, "Weir-Log": this.cluster.logId, "Content-Type": "application/json" },
+      save: { consumer, shard, epoch, fence, cursor },
+    });
   }
 
   #save({ consumer, shard, epoch, fence, cursor }: Lease, release: boolean, signal: AbortSignal): Promise<Lease> {
@@ -221,6 +251,9 @@ interface Held {
   silentMs: number;
   /** Has the signal for apply. A lease's time of silence aborts it, since a worker that is cut off never hears of its successor. */
   spell: AbortController;
+  standIn: StandIn;
+  /** The most records for the next call. It doubles from one, so that a worker with little time still finishes some. */
+  most: number;
 }
 
 /**

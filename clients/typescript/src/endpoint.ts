@@ -34,13 +34,16 @@ const FINAL_REASONS: Record<number, string[]> = {
   410: ["trimmed", "too_old"],
 };
 
+/** A token, or what signs a pass for each request. */
+export type Bearer = string | (() => string);
+
 export interface Request {
   path: string;
   /** Values that are zero or undefined are left out. */
   query?: Record<string, string | number | undefined>;
   /** JSON text, which makes the request a POST. */
   body?: string;
-  token?: string;
+  token?: Bearer;
   /** The log that is meant. A validator of another turns the request away unread. */
   logId?: string;
   /** The epoch that writes are meant for. A validator in another refuses them. */
@@ -86,6 +89,11 @@ export class Endpoint {
   /** Returns the endpoint at one of its name's addresses. */
   at(address: string): Endpoint {
     return new Endpoint(this.url, this.#tls, address);
+  }
+
+  /** Says how another thread can reach a path, unless a token may not yet be sent here. */
+  route(path: string): { url: string; tls: ConnectionOptions } | undefined {
+    return this.#secure || this.#servesPlain ? { url: this.#base + path, tls: this.#tls } : undefined;
   }
 
   close(): void {
@@ -169,7 +177,7 @@ export class Endpoint {
     for (const [name, value] of Object.entries(query)) if (value) url.searchParams.set(name, String(value));
     if (epoch) url.searchParams.set("epoch", String(epoch)); // beside the header, since a proxy may drop either
     const headers: http.OutgoingHttpHeaders = {};
-    if (token) headers["Authorization"] = `Bearer ${token}`;
+    if (token) headers["Authorization"] = `Bearer ${typeof token === "string" ? token : token()}`;
     if (logId) headers["Weir-Log"] = logId;
     if (epoch) headers["Weir-Epoch"] = epoch;
     if (outbox) headers["Weir-Outbox"] = outbox;

@@ -20,11 +20,30 @@ export function newId(): string {
   return `${time.slice(0, 8)}-${time.slice(8)}-7${sequence.toString(16).padStart(3, "0")}${randomUUID().slice(18)}`;
 }
 
+interface EntryOptions {
+  id?: string;
+  inDoubt?: boolean;
+  legs?: readonly (Uint8Array | string)[];
+  onRefusal?: (result: Result) => void;
+}
+
+const NO_LEGS: readonly Buffer[] = Object.freeze([]);
+
+function bytesOf(payload: Uint8Array | string): Buffer {
+  if (ArrayBuffer.isView(payload)) return Buffer.from(payload.buffer, payload.byteOffset, payload.byteLength);
+  if (typeof payload !== "string") throw new TypeError("a payload or a leg must be a string or bytes, so encode any other value first, as with JSON.stringify");
+  // Buffer.from would quietly replace half of a surrogate pair.
+  if (/\p{Surrogate}/u.test(payload)) throw new TypeError("the payload has a lone surrogate, which UTF-8 cannot hold; mend it, or pass its bytes");
+  return Buffer.from(payload);
+}
+
 /** One write, and what is known of it after all its attempts. Retry with the same Entry. */
 export class Entry {
   readonly id: string;
   /** Leave its bytes alone until the entry is committed. */
   readonly payload: Buffer;
+  /** Further payloads, which commit together with the first or not at all, at the positions after it. legId gives their IDs. */
+  readonly legs: readonly Buffer[];
   readonly #onRefusal: ((result: Result) => void) | undefined;
   #void = false;
   #inDoubt: boolean;
@@ -39,19 +58,15 @@ export class Entry {
    * with the payload. An entry that comes with its ID starts in doubt, unless
    * inDoubt is false: the caller's promise that no program has sent that ID before.
    * A string payload is sent as UTF-8. onRefusal hears of each attempt of write or tryWrite
-   * that is refused, without waiting for the other writes of its request.
+   * that is refused, without waiting for the other writes of its request. Legs go in one bundle with the payload, so the gateway
+   * must be allowed those, and all must fit in MAX_BUNDLE_BYTES. Every attempt under the ID must have the same.
    */
-  constructor(payload: Uint8Array | string, options: { id?: string; inDoubt?: boolean; onRefusal?: (result: Result) => void } = {}) {
+  constructor(payload: Uint8Array | string, options: EntryOptions = {}) {
     this.#onRefusal = options.onRefusal;
     this.id = options.id === undefined ? newId() : parseUuid(options.id);
-    // Buffer.from would quietly replace half of a surrogate pair.
-    if (typeof payload === "string" && /\p{Surrogate}/u.test(payload)) {
-      throw new TypeError("the payload has a lone surrogate, which UTF-8 cannot hold; mend it, or pass its bytes");
-    }
-    this.payload =
-      typeof payload === "string"
-        ? Buffer.from(payload)
-        : Buffer.from(payload.buffer, payload.byteOffset, payload.byteLength);
+    this.payload = bytesOf(payload);
+    if (options.legs && !Array.isArray(options.legs)) throw new TypeError("legs must be an array of payloads, even if there is only one");
+    this.legs = options.legs?.map(bytesOf) ?? NO_LEGS;
     this.#inDoubt = options.inDoubt ?? options.id !== undefined;
     this.record(this.#result);
   }
@@ -89,7 +104,7 @@ export class Entry {
     return this.#inDoubt || (this.#calls > 0 && !this.settled);
   }
 
-  /** The epoch in which the entry committed, or met its conflict. Store it with the position. */
+  /** The epoch in which the entry committed, expired, or met its conflict. Store it with the position. */
   get epoch(): number {
     return this.#epoch;
   }
@@ -135,7 +150,7 @@ export class Entry {
   /** @internal */
   record(result: Result, epoch = 0): void {
     if (this.committed) return; // by another call that was given the same entry
-    if (result.outcome === "committed" || result.reason === "conflict") {
+    if (result.outcome === "committed" || result.reason === "conflict" || result.reason === "expired") {
       this.#epoch = epoch;
       this.#inDoubt = false;
     }

@@ -34,7 +34,6 @@ export function toParameters({ since, until, createdSince, createdUntil, include
     until: until?.toISOString(),
     created_since: createdSince?.toISOString(),
     created_until: createdUntil?.toISOString(),
-    // Release 0.4.0 gives a range another meaning, so it must fail at this parameter.
     undated: includeUndated ? "include" : "count",
     gateway,
   };

@@ -1,12 +1,16 @@
-import { isDrill, type LogRecord, MAX_PAYLOAD_BYTES, parseUuid, type Result, toRecord } from "./api.js";
+import { isDrill, type LogRecord, MAX_PAYLOAD_BYTES, type Page, parseUuid, type Result, toRecord } from "./api.js";
+import { Bundler } from "./bundler.js";
 import { CheckIns } from "./checkins.js";
 import type { Cluster } from "./cluster.js";
+import { Deadline, type Fate } from "./deadline.js";
 import { Entry } from "./entry.js";
 import { absent, ApiError, EpochError, logChanged, outcomeOf, permanent, WriteError } from "./errors.js";
 import { Flight, type Sender } from "./flight.js";
 import type { Key } from "./key.js";
+import { checkLegs } from "./legs.js";
 import { OrderedCall, OUT_OF_ORDER } from "./ordered.js";
 import { OutboxReporter, type OutboxSize } from "./outbox.js";
+import { type Query, Reading } from "./reading.js";
 import { type Stats, Throttle } from "./throttle.js";
 import { type CallOptions, pauseAfterRound } from "./wait.js";
 
@@ -15,14 +19,17 @@ const PAUSED: Result = Object.freeze({ outcome: "refused", reason: "paused" });
 /** Writes under one key. Hints pace a whole gateway, so a program should make one and share it. */
 export class Gateway {
   readonly #sender: Sender;
+  readonly #reading: Reading;
   #orderEpoch = 0; // that of the writes which the next ordered call follows, or zero for none
 
   /** @internal */
   constructor(cluster: Cluster, key: Key) {
     if (isDrill(cluster.logId)) throw new Error(`log ${cluster.logId} is a restore drill, which takes no writes`);
+    // Half of a pass's longest life bears a wrong clock equally on either side. It varies so that tails do not all end together.
+    this.#reading = new Reading(cluster, () => key.pass(cluster.logId, new Date(Date.now() + (25 + 10 * Math.random()) * 60_000)), key.gateway);
     const checkIns = new CheckIns();
     const throttle = new Throttle(cluster.endpoints.timeoutMs, () => checkIns.sendIfDue(this.#sender));
-    this.#sender = { cluster, key, throttle, outbox: new OutboxReporter(), checkIns };
+    this.#sender = { cluster, key, throttle, outbox: new OutboxReporter(), checkIns, bundler: new Bundler(), deadline: new Deadline() };
   }
 
   /** Counts the gateway's attempts so far. */
@@ -43,11 +50,14 @@ export class Gateway {
    * Settles once every entry is committed or invalid, or the signal aborts. It
    * waits out refusals and outages, and retries each entry under its own ID.
    *
-   * Entries travel in as few requests as the pace allows, many at a time. They
-   * are not atomic, and may commit in any order. Each has its own result. A call
+   * Entries travel in as few requests as the pace allows, many at a time. They are not atomic, even where the gateway
+   * makes bundles of them; for that, give one Entry legs. They may commit in any order. Each has its own result. A call
    * can be repeated with the same entries: it skips those that have committed in the
    * present epoch, unless all have, since then the caller must be asking whether that
    * still holds.
+   *
+   * If the gateway has a deadline, the call with the newest payments goes first. An entry that
+   * is not ordered in time ends as "expired", which says that it has not committed and never will.
    *
    * A call keeps to the epoch in which it began. After a recovery it throws an
    * EpochError, even if another task has accepted the new epoch meanwhile.
@@ -108,6 +118,35 @@ export class Gateway {
     return cluster.ask({ path: "/v1/lookup/own", body, signal, onlyIn: cluster.epoch, convert: toRecord }).catch(absent);
   }
 
+  /**
+   * As Client.read for the gateway's own records, and needs no token. The key must not be retired, and opens
+   * what the gateway's earlier keys wrote as well. This machine's clock must be right to 25 minutes.
+   */
+  async read(query: Query = {}, { signal }: CallOptions = {}): Promise<Page> {
+    return this.#reading.read(query, signal);
+  }
+
+  /** Is to Client.tailFiltered as read is to Client.read. It throws "retired_key" once the key is retired. */
+  follow(query: Omit<Query, "limit" | "minPosition"> = {}, { signal }: CallOptions = {}): AsyncIterableIterator<Page> {
+    return this.#reading.tail(query, signal);
+  }
+
+  /** As Client.verify for one of the gateway's own records, and needs no token. */
+  async verify(record: LogRecord, publicKey: Uint8Array, { signal }: CallOptions = {}): Promise<boolean> {
+    return this.#reading.verify(record, publicKey, this.#sender.key.scheme, signal);
+  }
+
+  /**
+   * Ends the chances of those payments that are past the gateway's deadline, and gives the fate of each ID. It takes none of
+   * the gateway's share. write and writeOrdered call it by themselves, so it is for tryWrite, and for IDs whose payloads are gone.
+   */
+  async expire(ids: Iterable<string>, { signal }: CallOptions = {}): Promise<Fate[]> {
+    if (typeof ids === "string") throw new TypeError("expire takes a list of IDs, even if there is only one");
+    const all = [...ids].map(parseUuid);
+    if (all.some((id) => !/[^0-]/.test(id))) throw new TypeError("an ID is all zeros"); // it would fail other callers' questions too
+    return this.#sender.deadline.expire(this.#sender, this.#sender.cluster.epoch, all, signal);
+  }
+
   /** Runs one call, and returns the error that ended it, if any. */
   async #run(all: Entry[], epoch: number, send: (fresh: Entry[], epoch: number) => Promise<void>): Promise<unknown> {
     const { cluster, outbox, checkIns } = this.#sender;
@@ -148,7 +187,7 @@ export class Gateway {
       const size = entry.payload.length;
       const message = `${size} bytes, and the most is ${MAX_PAYLOAD_BYTES}`;
       const tooLarge: Result = { outcome: "invalid", reason: "too_large", field: "payload", message };
-      entry.reopen(this, size > MAX_PAYLOAD_BYTES ? tooLarge : PAUSED);
+      entry.reopen(this, size > MAX_PAYLOAD_BYTES ? tooLarge : (checkLegs(entry) ?? PAUSED));
     }
     return entries.filter(({ settled }) => !settled);
   }
@@ -158,8 +197,8 @@ export class Gateway {
     const flight = new Flight(this.#sender, epoch, entries, signal);
     try {
       while (!flight.failed && flight.waiting + flight.aside + flight.requests > 0) {
-        if (flight.waiting === 0 || flight.full) await flight.landOrRecall();
-        else flight.launch(await this.#sender.throttle.wait(await flight.fitSigned(), signal));
+        flight.sweep();
+        await (flight.waiting === 0 || flight.full ? flight.landOrRecall() : flight.launchInTurn());
         flight.requeue();
       }
     } finally {
@@ -174,7 +213,10 @@ export class Gateway {
       const permit = this.#sender.throttle.try(flight.fit());
       if (!permit) break;
       flight.launch(permit);
-      while (flight.full && flight.waiting > 0) await flight.land();
+      while (flight.full || (flight.waiting === 0 && flight.requests > 0)) {
+        await flight.land();
+        flight.requeueUnbundled();
+      }
     }
     await flight.finish();
     signal?.throwIfAborted();

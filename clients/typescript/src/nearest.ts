@@ -59,6 +59,26 @@ export interface Turn<T> {
   heard(): void;
   /** Takes a failure that another endpoint might not have. With no reason, onFailure is not told. */
   leave(why: unknown): void;
+  /** Takes its word that it is slow. For a rest, any other that is as near comes before it. */
+  avoid(): void;
+  /** Whether it has said so, and another is better. */
+  outranked(): boolean;
+}
+
+/** A time for which an endpoint is spared. Each is twice as long as the last, if it follows that soon. */
+class Rest {
+  since = -Infinity;
+  #ms = 0;
+
+  begin(): void {
+    const now = performance.now();
+    this.#ms = now - this.since > 2 * MOST_REST_MS ? LEAST_REST_MS : Math.min(2 * this.#ms, MOST_REST_MS);
+    this.since = now;
+  }
+
+  over(now: number): boolean {
+    return now - this.since >= this.#ms;
+  }
 }
 
 /** One endpoint at one address. */
@@ -66,8 +86,9 @@ class Member<T> {
   state = State.Unknown;
   dropped = false;
   leaves = 0;
-  leftAt = -Infinity;
-  restMs = 0;
+  readonly rest = new Rest();
+  slow = false;
+  readonly slowRest = new Rest();
   /** The quickest probe of the last two surveys. */
   trips = [Infinity, Infinity];
   probe = { began: -Infinity, running: false, askedAt: -Infinity, tookMs: 0, found: Fitness.NoAnswer };
@@ -91,12 +112,6 @@ class Member<T> {
 
   heard(): void {
     this.owedSince = this.open.size > 0 ? performance.now() : undefined;
-  }
-
-  beginRest(): void {
-    const now = performance.now();
-    this.restMs = now - this.leftAt > 2 * MOST_REST_MS ? LEAST_REST_MS : Math.min(Math.max(2 * this.restMs, LEAST_REST_MS), MOST_REST_MS);
-    this.leftAt = now;
   }
 }
 
@@ -182,7 +197,20 @@ export class Nearest<T extends Target<T>> {
       };
       return { signal: request.signal, end };
     };
-    return { endpoint: m.endpoint, best, begin, heard, leave };
+    const outranked = () => m.slow && this.#ranked.indexOf(m) >= this.#equals;
+    return { endpoint: m.endpoint, best, begin, heard, leave, avoid: () => this.#avoid(m), outranked };
+  }
+
+  #avoid(m: Member<T>): void {
+    if (m.slow || this.#members.some(({ slowRest }) => performance.now() - slowRest.since < LEAST_REST_MS)) return;
+    for (const other of this.#members) other.slow = other === m;
+    m.slowRest.begin();
+    this.#putLast(m);
+    this.#rank();
+  }
+
+  #putLast(m: Member<T>): void {
+    this.#members.sort((a, b) => Number(a === m) - Number(b === m));
   }
 
   #admit(m: Member<T>): Member<T> {
@@ -200,11 +228,11 @@ export class Nearest<T extends Target<T>> {
   }
 
   #leave(m: Member<T>, state: State, why: unknown): void {
-    this.#members.sort((a, b) => Number(a === m) - Number(b === m));
+    this.#putLast(m);
     m.leaves++;
     m.state = Math.max(m.state, state);
     m.awaitedSince = undefined;
-    m.beginRest();
+    m.rest.begin();
     this.#lookUp(m);
     this.#rank();
     if (why !== undefined) this.rules.onFailure(why);
@@ -218,7 +246,9 @@ export class Nearest<T extends Target<T>> {
     const ranked = (this.#ranked = this.#members.filter((m) => !m.dropped));
     const limit = this.#nearLimit();
     const better = (a: Member<T>, b: Member<T>) =>
-      a.state === State.Live && b.state === State.Live ? Math.max(a.trip, limit) - Math.max(b.trip, limit) : a.state - b.state;
+      a.state === State.Live && b.state === State.Live
+        ? Math.max(a.trip, limit) - Math.max(b.trip, limit) || Number(a.slow) - Number(b.slow)
+        : a.state - b.state;
     const first = ranked.sort(better)[0]!;
     this.#equals = first.state === State.Live ? ranked.filter((m) => better(first, m) === 0).length : 1;
     if (this.#survey.at === -Infinity) return;
@@ -239,8 +269,12 @@ export class Nearest<T extends Target<T>> {
     }
     this.#ranked.forEach((m, i) => {
       if (i < this.#equals) this.#lookUp(m, LOOK_UP_EVERY_MS);
-      if (m.state < State.Left || m.probe.running || now - m.leftAt < m.restMs || m.trip > this.#nearLimit()) return;
-      m.leftAt = now;
+      if (m.slow && m.slowRest.over(now)) {
+        m.slow = false;
+        this.#rank();
+      }
+      if (m.state < State.Left || m.probe.running || !m.rest.over(now) || m.trip > this.#nearLimit()) return;
+      m.rest.since = now;
       this.#lookUp(m);
       this.#measure(m);
     });
@@ -255,7 +289,7 @@ export class Nearest<T extends Target<T>> {
       }
       for (const m of addresses.length === 0 ? held : []) {
         m.state = State.Left;
-        m.beginRest();
+        m.rest.begin();
       }
       this.#drop((m) => m.name === name && addresses.length > 0 && !addresses.includes(m.address ?? ""));
     }, olderThanMs);
@@ -289,7 +323,7 @@ export class Nearest<T extends Target<T>> {
       if (times > 1) void this.#ask(m, times - 1);
     } else {
       m.state = tookMs >= this.rules.timeoutMs ? State.Quiet : State.Left;
-      m.beginRest();
+      m.rest.begin();
     }
     this.#rank();
   }

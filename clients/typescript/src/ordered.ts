@@ -1,12 +1,12 @@
 // Writes that must commit in the order given.
 
-import { randomUUID } from "node:crypto";
 import type { OrderJson, Result } from "./api.js";
 import type { Endpoint } from "./endpoint.js";
 import type { Endpoints } from "./endpoints.js";
 import type { Entry } from "./entry.js";
 import { EpochError } from "./errors.js";
 import {
+  awaitTurn,
   fitRequest,
   MAX_BYTES_IN_FLIGHT,
   MAX_REQUESTS_IN_FLIGHT,
@@ -14,9 +14,12 @@ import {
   type Sender,
   send,
   take,
+  unbundled,
   weightOf,
 } from "./flight.js";
+import { writesIn } from "./legs.js";
 import type { Turn } from "./nearest.js";
+import { newSequence } from "./signedorder.js";
 import { Signer } from "./signer.js";
 import { MAX_REQUEST_WRITES } from "./sizes.js";
 import type { Attempt } from "./submit.js";
@@ -26,9 +29,9 @@ import { onAbort, sleep } from "./wait.js";
 export const OUT_OF_ORDER: Result = Object.freeze({ outcome: "refused", reason: "out_of_order" });
 const UNANSWERED: Result = Object.freeze({ outcome: "unknown", reason: "no_answer" });
 
-/** Leaves "too_old" alone, which is final, and may be said of many in one answer. */
+/** Leaves "too_old" and "expired" alone, which are final, and may be said of many in one answer. */
 function refuseAll(group: Outgoing[], result: Result): void {
-  for (const { entry } of group) if (entry.result.reason !== "too_old") entry.record(result);
+  for (const { entry } of group) if (entry.result.reason !== "too_old" && entry.result.reason !== "expired") entry.record(result);
 }
 
 /** Keeps a sequence to one validator, which can then refuse at once whatever follows a refusal. */
@@ -36,6 +39,7 @@ function route(endpoints: Endpoints, spread: boolean): Iterable<Turn<Endpoint>> 
   let [turn] = endpoints.round(spread);
   return {
     *[Symbol.iterator]() {
+      if (turn!.outranked()) [turn] = endpoints.round(spread);
       yield turn!;
       for (turn of endpoints.round()) yield turn; // the first could not be reached
     },
@@ -69,9 +73,26 @@ export class OrderedCall {
       this.sender.cluster.checkEpoch(this.epoch, 0);
       this.signal?.throwIfAborted();
       if (next.due > performance.now()) await sleep(next.due - performance.now(), this.signal);
+      if (this.patient && this.sender.deadline.lastChance(next) <= performance.now()) {
+        await this.#askAboutFirst();
+        continue;
+      }
+      const wasSingle = next.single;
       await this.#sendUntilFailure();
-      if (!this.patient && !this.#outgoing[this.#committed]?.entry.settled) return;
+      const failed = this.#outgoing[this.#committed];
+      const untried = failed && unbundled(failed) && (failed !== next || !wasSingle); // only its bundle has failed
+      if (!this.patient && !failed?.entry.settled && !untried) return;
     }
+  }
+
+  /** Nothing can be sent while the first entries are too late. */
+  async #askAboutFirst(): Promise<void> {
+    const { deadline } = this.sender;
+    const rest = this.#outgoing.slice(this.#committed);
+    const at = Math.max(deadline.askAt(rest[0]!), performance.now());
+    await sleep(at - performance.now(), this.signal);
+    const inTime = rest.findIndex((next, i) => i > 0 && (next.entry.settled || deadline.lastChance(next) > at || deadline.askAt(next) > at));
+    await deadline.learnFates(this.sender, this.epoch, inTime < 0 ? rest : rest.slice(0, inTime), this.signal);
   }
 
   /** Sends the entries that have not committed, until one fails. */
@@ -109,14 +130,15 @@ export class OrderedCall {
       }
       const next = this.#outgoing.slice(at, at + MAX_REQUEST_WRITES);
       const fit = fitRequest(this.sender, next);
-      if (this.patient) await this.#signer.reach(at + fit.length);
+      if (this.patient && !this.sender.key.signsOrder) await this.#signer.reach(at + fit.length);
       if (stop.signal.aborted) break;
-      const permit = this.patient ? await throttle.wait(fit, stop.signal, true).catch(() => undefined) : throttle.try(fit);
+      const until = this.sender.deadline.lastChance(next[0]!);
+      const permit = this.patient ? await awaitTurn(this.sender, next[0]!, fit, until, stop.signal, true).catch(() => undefined) : throttle.try(fit);
       if (!permit) break;
       const n = permit.writes;
       // With nothing under way there is nothing to follow, and the leader soon forgets a sequence.
       if (this.#committed === at) {
-        Object.assign(order, { sequence: randomUUID(), offset: 0 });
+        Object.assign(order, { sequence: newSequence(this.sender.key.signsOrder), offset: 0 });
         turns = route(this.sender.cluster.endpoints, next.length === MAX_REQUEST_WRITES);
       }
       const group = next.slice(0, n);
@@ -124,7 +146,7 @@ export class OrderedCall {
       last = last.then(() => collect(permit, group, answer));
       sent.push({ collected: last, weight: weightOf(group) });
       weight += weightOf(group);
-      order.offset += n;
+      order.offset += writesIn(group);
       at += n;
     }
     await last.finally(forget);

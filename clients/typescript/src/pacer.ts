@@ -55,6 +55,9 @@ export function waitAloneMs({ reason, retryAfterMs = 0 }: Result, earlierAttempt
   return Math.min(hint * 2 ** Math.min(earlierAttempts, MAX_DOUBLINGS_ALONE), Math.max(hint, LONGEST_ALONE_MS));
 }
 
+/** Whether a result is no reason to pause the gateway. */
+export const holdsOnlyItself = (result: Result): boolean => result.reason === "unbundle" || result.reason === "late" || waitAloneMs(result) > 0;
+
 type Phase =
   | "free" // nothing has failed since the gateway was last idle
   | "paused" // one write may go at #resume
@@ -104,6 +107,11 @@ export class Pacer {
     return n;
   }
 
+  /** Counts toward the pace some writes that go with those which take has just given, and have no answer of their own. */
+  charge(writes: number): void {
+    this.#gap += writes;
+  }
+
   /** Ends the flight of a write whose result says nothing of the gateway's others. */
   skip(): void {
     this.#inFlight--;
@@ -144,7 +152,7 @@ export class Pacer {
   break(now: number, result: Result, wereInFlight: number, random: number): void {
     const behind = this.#inFlight - 1;
     this.#inFlight = Math.max(this.#inFlight, wereInFlight);
-    if (waitAloneMs(result) > 0) {
+    if (holdsOnlyItself(result)) {
       // There is no pause, but all behind it were sent in vain.
       this.#window = Math.max(Math.min(this.#window, this.#inFlight) * KEPT_ON_SETBACK, 1);
       this.#unbroken = false;

@@ -30,7 +30,7 @@ export const startParameters = ({ cursor, from, epoch }: Start) => (cursor ? { c
 export function toPage({ records, next, last, undated = 0, undated_unknown, cursor = "" }: PageJson, logId: string, start: Start, filter: FilterParameters): Page {
   if (!(next > 0)) throw new Error("the answer is not a page");
   const [, , stated, log] = CURSOR.exec(cursor) ?? [];
-  if (!log) throw new Error("the answer has no cursor; reading needs validators of release 0.5.0 or later");
+  if (!log) throw new Error("the answer has no cursor");
   if (log !== logId.replaceAll("-", "")) throw new StrangerError(`the validator holds log ${log}`);
   const epoch = Number(stated);
   if (start.bare && epoch !== FIRST_EPOCH) {

@@ -5,7 +5,7 @@ import { type Result, type ResultJson, toResult } from "./api.js";
 interface PartJson {
   runs?: { first: number; count: number; result: ResultJson }[];
   last?: boolean;
-  /** The whole answer, from release 0.4.0 or if a proxy has dropped the Accept header. */
+  /** The whole answer, if a proxy has dropped the Accept header. */
   results?: ResultJson[];
 }
 

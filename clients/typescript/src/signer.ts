@@ -39,7 +39,7 @@ export class Signer {
   #begin(): void {
     const next = this.outgoing.slice(this.#begun, this.#begun + MAX_REQUEST_WRITES);
     const sizes = within(next.map(({ entry }) => wireSize(entry.payload)), this.sender.cluster.requestLimit.bytes);
-    const room = pool.writes < MAX_POOL_WRITES && pool.bytes < MAX_POOL_BYTES;
+    const room = !this.sender.bundler.active && pool.writes < MAX_POOL_WRITES && pool.bytes < MAX_POOL_BYTES;
     this.#groups.push({ writes: sizes.length, signed: room ? this.#sign(next.slice(0, sizes.length), sum(sizes)) : undefined });
     this.#begun += sizes.length;
   }

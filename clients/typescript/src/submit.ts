@@ -8,7 +8,7 @@ import type { Turn } from "./nearest.js";
 import { Answer, type OnFirstPart } from "./parts.js";
 import { allowForUpload, LARGE_WRITE_BYTES } from "./upload.js";
 
-const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy", "out_of_order"]);
+const SAME_EVERYWHERE = new Set<string | undefined>(["over_capacity", "over_share", "lookups_busy", "out_of_order", "unbundle", "late"]);
 
 /** How a request travels. */
 export interface Way {
@@ -47,6 +47,7 @@ export async function submit(cluster: Cluster, batch: Batch, signal: AbortSignal
     if (attempt.error instanceof EpochError || signal?.aborted) break;
     const fault = validatorFault(attempt);
     if (fault) turn.leave(attempt.error ?? new Error(`${fault.outcome}: ${fault.reason}`));
+    else if (attempt.results[0]?.slow) turn.avoid();
     if (!(attempt.error instanceof UnreachableError)) break;
   }
   return attempt;
@@ -67,7 +68,7 @@ async function submitTo(
   { writes, bytes, epoch: call, order, outbox, onFirstPart }: Batch,
   signal: AbortSignal | undefined,
 ): Promise<Attempt> {
-  const failed = (error: unknown, more?: Partial<Result>): Attempt => ({ results: writes.map(() => ({ ...outcomeOf(error), ...more })), error });
+  const failed = (error: unknown): Attempt => ({ results: writes.map(() => outcomeOf(error)), error });
   const before = cluster.newestEpoch;
   let epoch = 0;
   let attempt: Attempt;
@@ -88,11 +89,7 @@ async function submitTo(
     for await (const part of parts) answer.take(part);
     attempt = { results: answer.results };
   } catch (error) {
-    if (error instanceof ProxyLimitError) {
-      // Only a change to the proxy can help a write that came alone.
-      if (writes.length === 1) return failed(error, { retryAfterMs: 1000 });
-      cluster.requestLimit.turnedDown(bytes);
-    }
+    if (error instanceof ProxyLimitError && writes.length > 1) cluster.requestLimit.turnedDown(bytes);
     attempt = failed(error);
   } finally {
     upload?.end();

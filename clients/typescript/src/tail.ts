@@ -1,6 +1,6 @@
 import { FIRST_EPOCH, type Page, type PageJson, type ReadRecord, type RecordJson } from "./api.js";
 import type { Cluster } from "./cluster.js";
-import type { Endpoint } from "./endpoint.js";
+import type { Bearer, Endpoint } from "./endpoint.js";
 import { EpochError, GapError, permanent, StrangerError, WrongLogError } from "./errors.js";
 import type { FilterParameters } from "./filter.js";
 import { asEpochError, type Start, startAfter, startParameters, toPage } from "./pages.js";
@@ -55,7 +55,7 @@ export async function* tail(
   cluster: Cluster,
   start: Start,
   filter: FilterParameters,
-  token: string | undefined,
+  token: Bearer | undefined,
   signal: AbortSignal | undefined,
 ): AsyncGenerator<Page, void> {
   const { endpoints } = cluster;
@@ -102,7 +102,7 @@ export async function* tail(
 }
 
 /** Fixes where a tail starts. If it asked for the oldest record at each connection, it could pass a trim unawares. */
-async function oldestAt(cluster: Cluster, endpoint: Endpoint, token: string | undefined, signal: AbortSignal): Promise<Start> {
+async function oldestAt(cluster: Cluster, endpoint: Endpoint, token: Bearer | undefined, signal: AbortSignal): Promise<Start> {
   const { logId } = await cluster.meet(endpoint, signal);
   const json = await endpoint.call<PageJson>({ path: "/v1/records", query: { limit: 1 }, token, logId, signal, timeoutMs: cluster.endpoints.timeoutMs });
   const { next, records, epoch } = toPage(json, logId, OLDEST, undefined);
@@ -115,7 +115,7 @@ async function* follow(
   endpoint: Endpoint,
   start: Start,
   filter: FilterParameters,
-  token: string | undefined,
+  token: Bearer | undefined,
   caller: AbortSignal | undefined,
   onProgress: () => void,
 ): AsyncGenerator<Page, void> {

@@ -1,7 +1,7 @@
 import { Ahead } from "./ahead.js";
 import type { Outcome, Result } from "./api.js";
 import { Line } from "./line.js";
-import { Pacer, waitAloneMs } from "./pacer.js";
+import { holdsOnlyItself, Pacer } from "./pacer.js";
 import { sum, within } from "./sizes.js";
 import { onAbort } from "./wait.js";
 
@@ -38,6 +38,7 @@ export interface Permit {
 interface Waiter {
   waiting: number[];
   ordered: boolean;
+  urgency: number;
   grant(permit: Permit): void;
 }
 
@@ -45,6 +46,7 @@ interface Waiter {
 export class Throttle {
   readonly #pacer = new Pacer();
   readonly #waiters = new Set<Waiter>(); // in order of arrival
+  readonly #urgent: Waiter[] = []; // those of them that go first, with the most urgent last
   readonly #counts = { committed: 0, refused: 0, unknown: 0, invalid: 0 };
   #lastSetback: Result | undefined;
   #heldUntil = 0;
@@ -84,27 +86,29 @@ export class Throttle {
     return this.#take(patient ? this.#forLine(waiting, ordered) : waiting);
   }
 
-  /** As try, but lets at least one through. Calls take turns. */
-  wait(waiting: number[], signal: AbortSignal | undefined, ordered = false): Promise<Permit> {
+  /** As try, but lets at least one through. Calls take turns, the more urgent first. */
+  wait(waiting: number[], signal: AbortSignal | undefined, ordered = false, urgency = 0): Promise<Permit> {
     return new Promise((resolve, reject) => {
       signal?.throwIfAborted();
       const permit = this.try(waiting, true, ordered);
       if (permit) return resolve(permit);
 
       const forget = onAbort(signal, () => {
-        this.#waiters.delete(waiter);
+        this.#leave(waiter);
         if (this.#waiters.size === 0) clearTimeout(this.#timer);
         reject(signal?.reason);
       });
       const waiter: Waiter = {
         waiting,
         ordered,
+        urgency,
         grant(granted) {
           forget();
           resolve(granted);
         },
       };
       this.#waiters.add(waiter);
+      if (urgency > 0) this.#urgent.splice(this.#urgent.findLastIndex((other) => other.urgency < urgency) + 1, 0, waiter);
       if (this.#waiters.size === 1) this.#serve();
     });
   }
@@ -113,12 +117,17 @@ export class Throttle {
   answer(results: (Result | undefined)[]): void {
     const now = performance.now();
     for (const result of results) {
-      const alone = result !== undefined && waitAloneMs(result) > 0;
+      const alone = result !== undefined && holdsOnlyItself(result);
       if (alone) this.#pacer.skip();
       else this.#pacer.answer(now, result, Math.random());
       if (result && this.#count(result) && !alone) this.#heldUntil = this.#pacer.next();
     }
     this.#serve();
+  }
+
+  /** Counts toward the pace the further legs of the entries that have just been let through. */
+  charge(legs: number): void {
+    this.#pacer.charge(legs);
   }
 
   /** Takes an ordered request's first failure. */
@@ -130,6 +139,7 @@ export class Throttle {
 
   /** Returns whether the result is a setback. */
   #count(result: Result): boolean {
+    if (result.reason === "unbundle" || result.reason === "late") return false; // which say nothing of the cluster's load
     this.#counts[result.outcome]++;
     const setback = result.outcome === "refused" || result.outcome === "unknown";
     if (setback) this.#lastSetback = result;
@@ -169,10 +179,21 @@ export class Throttle {
     return writes > 0 ? { writes, bytes, load: this.#line.send(bytes), inFlight: this.#pacer.inFlight } : undefined;
   }
 
+  #leave(waiter: Waiter): void {
+    this.#waiters.delete(waiter);
+    if (waiter === this.#urgent.at(-1)) this.#urgent.pop();
+    else if (waiter.urgency > 0) this.#urgent.splice(this.#urgent.indexOf(waiter), 1);
+  }
+
+  *#inTurn(): Iterable<Waiter> {
+    while (this.#urgent.length > 0) yield this.#urgent.at(-1)!;
+    yield* this.#waiters;
+  }
+
   /** Grants what is due, and sets the timer for the rest. */
   #serve(): void {
     clearTimeout(this.#timer);
-    for (const waiter of this.#waiters) {
+    for (const waiter of this.#inTurn()) {
       this.#heldUntil = Math.max(this.#heldUntil, performance.now());
       const fitting = this.#forLine(waiter.waiting, waiter.ordered);
       if (fitting.length === 0) return; // only a landing makes room
@@ -181,7 +202,7 @@ export class Throttle {
         this.#timer = setTimeout(() => this.#serve(), Math.min(Math.ceil(this.delayMs()), MEASURE_EVERY_MS));
         return;
       }
-      this.#waiters.delete(waiter);
+      this.#leave(waiter);
       waiter.grant(permit);
     }
   }

@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { execFile } from "node:child_process";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { connect, cursorAt, endAt, recordAt } from "./fake.js";
+import { promisify } from "node:util";
+import type { Client, Config, Page } from "../src/index.js";
+import { connect, cursorAt, endAt, fake, LOG_ID, recordAt, type Script } from "./fake.js";
 
 const leaseAt = (position: number) => ({ consumer: "books", shard: 0, shards: 1, epoch: 1, fence: 9, cursor: cursorAt(position) });
 const block = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
@@ -51,4 +54,71 @@ test("a worker that is behind a trim ends", async (t) => {
     return { reason: "trimmed" };
   });
   await assert.rejects(client.consume({ consumer: "books", shard: 0, apply() {} }), { reason: "trimmed" });
+});
+
+/** Serves a backlog of so many records, and notes the cursor of each save. */
+async function backlog(t: TestContext, length: number, config: Partial<Config> = {}) {
+  const lines = [...Array.from({ length }, (_, i) => recordAt(i + 1)), endAt(length + 1, length)].map((line) => `${JSON.stringify(line)}\n`).join("");
+  const saved: string[] = [];
+  const script: Script = ({ url, body }, response) => {
+    if (url.pathname.endsWith("/save")) saved.push(JSON.parse(body).cursor);
+    if (url.pathname.startsWith("/v1/consumers")) return leaseAt(0);
+    response.write(lines);
+  };
+  return { client: (await connect(t, script, config)).client, saved };
+}
+
+async function sizesOfCalls(client: Client, records: number): Promise<number[]> {
+  const [sizes, end] = [[] as number[], new Error("end")];
+  const apply = (page: Page) => {
+    sizes.push(page.records.length);
+    if (page.next > records) throw end;
+  };
+  await assert.rejects(client.consume({ consumer: "books", shard: 0, apply }), end);
+  return sizes;
+}
+
+test("a worker's pages double from one record", async (t) => {
+  assert.deepEqual(await sizesOfCalls((await backlog(t, 40)).client, 40), [1, 2, 4, 8, 16, 9]);
+});
+
+test("a worker whose lease no thread can renew gets one record a call", async (t) => {
+  const { client } = await backlog(t, 4, { tls: { checkServerIdentity: () => undefined } });
+  assert.deepEqual(await sizesOfCalls(client, 4), [1, 1, 1, 1]);
+});
+
+test("the records that a worker calls done count though their page fails", async (t) => {
+  const { client, saved } = await backlog(t, 20);
+  const consuming = client.consume({
+    consumer: "books",
+    shard: 0,
+    apply({ records }, _lease, _signal, done) {
+      for (const record of records) {
+        if (record.position === 13) throw new Error("no such account");
+        done(record);
+      }
+    },
+  });
+  await assert.rejects(consuming, /no such account/);
+  assert.equal(saved.at(-1), cursorAt(12));
+});
+
+test("a worker keeps its lease, and saves what is done, through a call that holds the event loop", async (t) => {
+  const { url, seen } = await fake(t, ({ url }, response) => {
+    if (url.pathname.startsWith("/v1/consumers")) return leaseAt(0);
+    response.write([recordAt(1), recordAt(2), recordAt(3), endAt(4, 3)].map((line) => `${JSON.stringify(line)}\n`).join(""));
+  });
+  const program = `
+    import { Client } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
+    function apply({ records }, lease, signal, done) {
+      if (records.length === 1) return;
+      done(records[0]);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4000);
+      process.exit();
+    }
+    await new Client({ endpoints: ["${url}"], logId: "${LOG_ID}", token: "secret" }).consume({ consumer: "books", shard: 0, apply });`;
+  await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program]);
+  const saves = seen.filter(({ url, headers }) => url.pathname.endsWith("/save") && headers.authorization === "Bearer secret");
+  assert.ok(saves.length >= 3, `it saved ${saves.length} times in four seconds`);
+  assert.deepEqual(JSON.parse(saves[2]!.body), { consumer: "books", shard: 0, epoch: 1, fence: 9, cursor: cursorAt(2) });
 });

@@ -8,6 +8,7 @@ import { Crowd } from "./crowd.js";
 interface EntryJson {
   id?: string;
   payload: string | null;
+  legs?: string[];
   void?: boolean;
   reference?: string;
   created?: string;
@@ -58,12 +59,14 @@ let gateway: weir.Gateway;
 let crowd: Crowd;
 const known = new Map<string | undefined, weir.Entry>();
 
-function toEntry({ id, payload, in_doubt, never_sent, reference, created, void: isVoid }: EntryJson): weir.Entry {
+function toEntry({ id, payload, legs = [], in_doubt, never_sent, reference, created, void: isVoid }: EntryJson): weir.Entry {
   if (reference) id = weir.deriveId(reference, new Date(created!));
   if (isVoid) return weir.Entry.void(id!);
   const bytes = Buffer.from(payload ?? "", "base64");
   let entry = known.get(id);
-  if (!entry?.payload.equals(bytes)) entry = new weir.Entry(bytes, { id, inDoubt: never_sent ? false : in_doubt });
+  if (!entry?.payload.equals(bytes) || legs.length + entry.legs.length > 0) {
+    entry = new weir.Entry(bytes, { id, legs: legs.map((leg) => Buffer.from(leg, "base64")), inDoubt: never_sent ? false : in_doubt });
+  }
   known.set(entry.id, entry);
   return entry;
 }
@@ -108,6 +111,12 @@ async function call(request: Request, response: Response): Promise<void> {
       else response.failure = "not_found";
       return;
     }
+    case "verify": {
+      const record = (await client.lookup(key.gateway, request.id, options))!;
+      if (request.entries) record.payload = Buffer.from(request.entries[0]!.payload!, "base64");
+      if (!(await client.verify(record, key.publicKey(), options))) response.failure = "forged";
+      return;
+    }
     case "tail":
       for await (const record of client.tail(cursor ?? from, { ...options, epoch })) {
         Object.assign(response, { epoch: record.epoch, cursor: record.cursor });
@@ -115,7 +124,7 @@ async function call(request: Request, response: Response): Promise<void> {
       }
       return;
     case "follow":
-      for await (const page of client.tailFiltered(filterOf(request), options)) {
+      for await (const page of client.tailFiltered({ cursor: request.cursor, ...filterOf(request) }, options)) {
         response.records.push(...page.records.map(recordJson));
         response.undated = (response.undated ?? 0) + page.undated;
         if (page.next > page.last) break;
@@ -138,7 +147,8 @@ async function call(request: Request, response: Response): Promise<void> {
   }
 }
 
-const entryJson = ({ id, payload, inDoubt, epoch, result, voided }: weir.Entry) => ({
+const entryJson = ({ id, payload, legs, inDoubt, epoch, result, voided }: weir.Entry) => ({
+  legs: legs.map((leg) => leg.toString("base64")),
   id,
   voided,
   epoch,

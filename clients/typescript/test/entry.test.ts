@@ -35,3 +35,11 @@ test("a text that UTF-8 cannot hold is not changed to fit", () => {
   assert.throws(() => new Entry("a\ud83db"), /lone surrogate/);
   assert.equal(new Entry("\ud83d\ude00").payload.length, 4);
 });
+
+test("a payload or legs of another type are named", () => {
+  for (const wrong of [5, null, { amount: 5 }] as never[]) {
+    assert.throws(() => new Entry(wrong), /a payload or a leg must be a string or bytes/);
+    assert.throws(() => new Entry("debit", { legs: [wrong] }), /a payload or a leg must be a string or bytes/);
+  }
+  for (const legs of ["credit", Buffer.from("credit")] as never[]) assert.throws(() => new Entry("debit", { legs }), /legs must be an array/);
+});

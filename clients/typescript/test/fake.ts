@@ -14,6 +14,7 @@ export const key = Key.fromSecret(Buffer.alloc(32, 7), { gateway: "shop" });
 export interface Seen {
   url: URL;
   headers: http.IncomingHttpHeaders;
+  body: string;
   bytes: number;
   writes: WriteJson[];
 }
@@ -42,7 +43,7 @@ export async function fake(t: TestContext, script: Script): Promise<{ url: strin
     if (url.pathname === "/v1/check-in") {
       checkIns.push(body);
     } else if (url.pathname !== "/v1/info") {
-      const now = { url, headers: request.headers, bytes: body.length, writes: body ? JSON.parse(body).writes : [] };
+      const now = { url, headers: request.headers, body, bytes: body.length, writes: body ? JSON.parse(body).writes : [] };
       seen.push(now);
       answer = await script(now, response);
     }

@@ -66,5 +66,5 @@ test("an unusable key file says why", () => {
 
 test("printing a key shows no secret", () => {
   const key = Key.fromSecret(Buffer.alloc(32, 0xab), { gateway: "shop" }, "synthetic");
-  assert.equal(inspect(key, { showHidden: true }), "Key { gateway: 'shop', version: 1, scheme: 'synthetic' }");
+  assert.equal(inspect(key, { showHidden: true, breakLength: Infinity }), "Key { gateway: 'shop', version: 1, signsOrder: false, scheme: 'synthetic' }");
 });

@@ -3,12 +3,14 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -27,10 +29,35 @@ type Machine struct {
 	Cluster *layout.Folder
 	// Programs holds weir, nats-server and etcd.
 	Programs string
+	// Kafka is the top folder of a distribution of Kafka, if the user has one.
+	Kafka string
 	// Data gets a new folder for each server, which is removed afterwards.
 	Data string
 	// Log collects the servers' output.
 	Log io.Writer
+}
+
+// Check fails if trials need a Kafka that is not there, so that a long plan does not stop halfway.
+func (m Machine) Check(trials []plan.Trial) error {
+	if !slices.ContainsFunc(trials, func(t plan.Trial) bool { return t.System == plan.Kafka }) {
+		return nil
+	}
+	if m.Kafka == "" {
+		return errors.New("the plan runs Kafka: unpack a release from kafka.apache.org, and name its folder with --kafka or KAFKA_HOME")
+	}
+	for _, script := range []string{system.KafkaStorage, system.KafkaServer} {
+		if _, err := exec.LookPath(filepath.Join(m.Kafka, script)); err != nil {
+			return fmt.Errorf("--kafka: %s holds no Kafka: %w", m.Kafka, err)
+		}
+	}
+	return nil
+}
+
+func (m Machine) folderOf(s plan.System) string {
+	if s == plan.Kafka {
+		return m.Kafka
+	}
+	return m.Programs
 }
 
 // Serve runs member's server until ctx ends. It is an error if it exits sooner.
@@ -48,9 +75,19 @@ func (m Machine) Serve(ctx context.Context, trial plan.Trial, member layout.Memb
 	if err != nil {
 		return usage, err
 	}
-	cmd := exec.Command(filepath.Join(m.Programs, command.Program), command.Args...)
-	cmd.Env = append(os.Environ(), trial.Env...)
-	cmd.Stdout, cmd.Stderr = m.Log, m.Log
+	program := func(ctx context.Context, name string, args []string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, filepath.Join(m.folderOf(trial.System), name), args...)
+		cmd.Env = slices.Concat(os.Environ(), command.Env, trial.Env)
+		cmd.Stdout, cmd.Stderr = m.Log, m.Log
+		return cmd
+	}
+	if len(command.Prepare) > 0 {
+		if err := program(ctx, command.Prepare[0], command.Prepare[1:]).Run(); err != nil {
+			return usage, fmt.Errorf("%s on %s: %w", command.Prepare[0], member.Name, err)
+		}
+	}
+	// The loop below ends the server, after a last sample.
+	cmd := program(context.WithoutCancel(ctx), command.Program, command.Args)
 	var disk *slowdisk.Disk
 	if speed, slowed := trial.DiskSpeed(); slowed {
 		disk = &slowdisk.Disk{Speed: speed}

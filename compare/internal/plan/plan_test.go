@@ -26,11 +26,13 @@ func TestRunsAlternate(t *testing.T) {
 
 func TestABadTrialIsNamedWithItsCause(t *testing.T) {
 	for trial, cause := range map[string]string{
-		"{system: kafka}":                                           `trial 1: system "kafka"`,
-		"{system: nats, mode: txn}":                                 `no mode "txn"`,
-		"{system: nats, mode: fast}":                                "no loads",
-		"{system: nats, mood: fast}":                                "mood",
-		"{system: etcd, mode: put, disk: {sync: -1s}, loads: [{}]}": "must be zero or more",
+		"{system: pulsar}": `trial 1: system "pulsar"`,
+		"{system: kafka, mode: produce, signatures: ed25519}":                       "kafka checks no signatures",
+		"{system: weir, mode: http, signatures: rsa}":                               `signatures "rsa"`,
+		"{system: nats, mode: txn}":                                                 `no mode "txn"`,
+		"{system: nats, mode: fast}":                                                "no loads",
+		"{system: nats, mood: fast}":                                                "mood",
+		"{system: etcd, mode: put, disk: {sync: -1s}, loads: [{}]}":                 "must be zero or more",
 		"{system: etcd, mode: put, disk: {sync: 1s}, slow_disk: true, loads: [{}]}": "both disk and slow_disk",
 		"{system: etcd, mode: put, loads: [{for: 1s}]}":                             "load 1: it needs a rate",
 		"{system: etcd, mode: put, loads: [{rate: 1}]}":                             "needs a length",

@@ -80,6 +80,9 @@ func (r *row) add(run Run, m load.Measure, cpuSeconds []float64) {
 func describe(run Run, m load.Measure) string {
 	trial := run.Trial
 	setup := []string{fmt.Sprintf("%s × %d", trial.System, run.Servers), string(trial.Mode)}
+	if trial.Signatures != "" {
+		setup = append(setup, string(trial.Signatures))
+	}
 	if speed, slowed := trial.DiskSpeed(); slowed {
 		setup = append(setup, speed.String())
 	}

@@ -1,11 +1,11 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -30,6 +30,8 @@ const (
 
 type weirSystem struct{ setup }
 
+func (s weirSystem) scheme() api.Scheme { return cmp.Or(s.Signatures, api.Synthetic) }
+
 func (s weirSystem) Command(m layout.Member, dir string) (Command, error) {
 	cfg, err := config.Load(s.cluster.ConfigPath(m.Name))
 	if err != nil {
@@ -53,14 +55,9 @@ type weirWriter interface {
 	Close() error
 }
 
-type weirGateway struct {
-	name   string
-	signer api.Signer
-}
-
 type weirTarget struct {
 	log      api.LogID
-	gateways []weirGateway
+	gateways []*weirGateway
 	writers  []weirWriter
 	readers  []client.Transport // one for each validator
 	// since is the position before the run's first.
@@ -72,7 +69,7 @@ func (s weirSystem) Connect(ctx context.Context) (load.Target, error) {
 	for i := range weirGateways {
 		name := "g" + strconv.Itoa(i)
 		secret := sha256.Sum256([]byte(s.cluster.Token() + name))
-		t.gateways = append(t.gateways, weirGateway{name, api.NewSigner(api.Synthetic, secret)})
+		t.gateways = append(t.gateways, newWeirGateway(name, s.scheme(), secret))
 	}
 	status, err := s.found(ctx, t.gateways)
 	if err != nil {
@@ -87,7 +84,7 @@ func (s weirSystem) Connect(ctx context.Context) (load.Target, error) {
 }
 
 // found creates the log and registers the gateways, both of which may be done already.
-func (s weirSystem) found(ctx context.Context, gateways []weirGateway) (status api.Status, err error) {
+func (s weirSystem) found(ctx context.Context, gateways []*weirGateway) (status api.Status, err error) {
 	keys := make([]api.NewGateway, len(gateways))
 	for i, g := range gateways {
 		key := g.signer.PublicKey()
@@ -99,7 +96,7 @@ func (s weirSystem) found(ctx context.Context, gateways []weirGateway) (status a
 			founder = m
 		}
 	}
-	for _, command := range []api.Command{{Found: &api.Found{Lab: true, Signatures: api.Synthetic}}, {AddGateways: keys}} {
+	for _, command := range []api.Command{{Found: &api.Found{Lab: true, Signatures: s.scheme()}}, {AddGateways: keys}} {
 		err := s.ask(ctx, founder, status.LogID, "found the log", func(ctx context.Context, c *client.Client) error {
 			_, err := c.Admin(ctx, command)
 			if err == nil {
@@ -156,24 +153,9 @@ func (t *weirTarget) connect(s setup, leader string) (err error) {
 	return nil
 }
 
-func (t *weirTarget) sign(writes []load.Write) []api.Write {
-	// A retry may go under another gateway. That is safe, as only refused records are retried.
-	gateway := &t.gateways[rand.IntN(len(t.gateways))]
-	signed := make([]api.Write, len(writes))
-	bodies := make([][load.BodyBytes]byte, len(writes))
-	covered := make([]byte, 0, 2*load.BodyBytes)
-	for i, w := range writes {
-		bodies[i] = w.ID.Body()
-		payload, signature := bodies[i][:weirPayloadBytes], bodies[i][weirPayloadBytes:]
-		covered = api.AppendSigned(covered[:0], t.log, gateway.name, api.ID(w.ID), payload)
-		*(*[api.SignatureBytes]byte)(signature) = gateway.signer.Sign(covered)
-		signed[i] = api.Write{Gateway: gateway.name, ID: api.ID(w.ID), Payload: payload, Signature: signature}
-	}
-	return signed
-}
-
 func (t *weirTarget) Write(ctx context.Context, writes []load.Write) error {
-	results, _, err := anyOf(t.writers).Write(ctx, t.sign(writes))
+	// A retry may go under another gateway. That is safe, as only refused records are retried.
+	results, _, err := anyOf(t.writers).Write(ctx, anyOf(t.gateways).sign(t.log, writes))
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,10 @@ func (w httpWriter) Write(ctx context.Context, writes []api.Write) ([]api.Result
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
-	body, err := json.Marshal(&writes[0])
+	body, err := json.Marshal(&struct {
+		api.Write
+		Bundle *api.Bundle `json:"bundle,omitempty"` // this encoder ignores omitzero
+	}{Write: writes[0]})
 	if err != nil {
 		return nil, 0, err
 	}

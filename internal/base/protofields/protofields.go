@@ -51,6 +51,21 @@ func (f *Scanner) Next() bool {
 	return !f.Broken
 }
 
+// CutBytes takes a field below 16 off the front of a message, if it is there and under 16 KiB. Otherwise its value is nil, and it takes nothing.
+func CutBytes(message []byte, field protowire.Number) (value, rest []byte) {
+	if len(message) < 3 || message[0] != byte(field<<3)|byte(protowire.BytesType) {
+		return nil, message
+	}
+	from, length := 2, int(message[1])
+	if length >= 0x80 {
+		from, length = 3, length&0x7f|int(message[2])<<7
+	}
+	if length >= 1<<14 || from+length > len(message) {
+		return nil, message
+	}
+	return message[from : from+length], message[from+length:]
+}
+
 // IsBytes passes over a field of the wrong type like an unknown one, as protobuf does.
 func (f *Scanner) IsBytes(n protowire.Number) bool {
 	return f.number == n && f.kind == protowire.BytesType

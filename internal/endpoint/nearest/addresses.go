@@ -39,7 +39,7 @@ func (s *Set[T]) follow(t *target[T]) {
 	s.drop(func(m *member[T]) bool {
 		if m.target == t && !placed {
 			m.state = left
-			m.beginRest()
+			m.rest.Begin(time.Now())
 		}
 		return m.target == t && placed && !slices.Contains(addresses, m.address)
 	})

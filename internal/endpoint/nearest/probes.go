@@ -12,9 +12,6 @@ const (
 	// a million light clients, and each probe of theirs costs a validator a handshake.
 	surveyEvery    = 30 * time.Second
 	surveyRequests = 1000
-
-	// A member that was left rests, and twice as long each time that it fails again soon.
-	leastRest, mostRest = time.Second, 30 * time.Second
 )
 
 type survey struct {
@@ -55,10 +52,14 @@ func (s *Set[T]) tend(now time.Time) {
 		if i < s.equals && now.Sub(m.target.lookedAt) >= lookUpEvery {
 			s.lookUp(m.target)
 		}
-		if m.state >= left && !m.probe.running && now.Sub(m.leftAt) >= m.rest && m.trip() <= s.nearLimit() {
-			m.leftAt = now
+		if m.state >= left && !m.probe.running && m.rest.over(now) && m.trip() <= s.nearLimit() {
+			m.rest.since = now
 			s.lookUp(m.target)
 			s.measure(m)
+		}
+		if m.slow && m.slowRest.over(now) {
+			m.slow = false
+			s.rank()
 		}
 	}
 }
@@ -76,7 +77,7 @@ func (s *Set[T]) ask(m *member[T], times int) {
 	switch {
 	case m.target.name != nil && !m.address.IsValid():
 		s.lookUp(m.target)
-	case !m.probe.running && len(s.members) > 1 && s.ctx.Err() == nil:
+	case !m.probe.running && (len(s.members) > 1 || s.options.HasFallback) && s.ctx.Err() == nil:
 		m.probe.began, m.probe.running = time.Now(), true
 		go s.runProbe(m, m.probe.began, s.probeWait()+slower*m.trip(), m.leaves, times)
 	}
@@ -107,7 +108,7 @@ func (s *Set[T]) runProbe(m *member[T], began time.Time, wait time.Duration, lea
 		} else if errors.Is(err, ErrUnfit) {
 			m.probe.found = unfit
 		}
-		m.beginRest()
+		m.rest.Begin(time.Now())
 		return
 	}
 	m.probe.found, m.trips[0] = fit, min(cmp.Or(m.trips[0], took), took)
@@ -120,11 +121,4 @@ func (s *Set[T]) runProbe(m *member[T], began time.Time, wait time.Duration, lea
 	if times > 1 {
 		s.ask(m, times-1)
 	}
-}
-
-func (m *member[T]) beginRest() {
-	if time.Since(m.leftAt) > 2*mostRest {
-		m.rest = 0
-	}
-	m.leftAt, m.rest = time.Now(), min(max(2*m.rest, leastRest), mostRest)
 }

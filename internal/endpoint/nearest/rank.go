@@ -36,6 +36,14 @@ func (s *Set[T]) nearLimit() time.Duration {
 	return limit
 }
 
+// distance is the same for all near members, but that a slow one comes just after the others.
+func (m *member[T]) distance(nearLimit time.Duration) time.Duration {
+	if m.slow {
+		return max(m.trip(), nearLimit)
+	}
+	return max(m.trip(), nearLimit) - 1
+}
+
 // rank follows every change to the members. Near ones keep their order, so a client stays where it is.
 func (s *Set[T]) rank() {
 	s.ranked = slices.DeleteFunc(slices.Clone(s.members), func(m *member[T]) bool { return m.dropped })
@@ -44,7 +52,7 @@ func (s *Set[T]) rank() {
 		if a.state != live || b.state != live {
 			return cmp.Compare(a.state, b.state)
 		}
-		return cmp.Compare(max(a.trip(), limit), max(b.trip(), limit))
+		return cmp.Compare(a.distance(limit), b.distance(limit))
 	}
 	slices.SortStableFunc(s.ranked, better)
 	for s.equals = 1; s.equals < len(s.ranked) && s.ranked[0].state == live && better(s.ranked[0], s.ranked[s.equals]) == 0; {

@@ -32,6 +32,8 @@ type Options[T io.Closer] struct {
 	Silence time.Duration
 	// Timeout ends a probe, and the use of an endpoint that answers nothing but probes.
 	Timeout time.Duration
+	// HasFallback says that the caller can turn elsewhere, so that even a lone endpoint is worth probing.
+	HasFallback bool
 	// OnLeave, if set, hears why an endpoint was left. It may be called from several goroutines at once.
 	OnLeave func(why error)
 	Lookup  names.Lookup
@@ -89,9 +91,9 @@ type member[T io.Closer] struct {
 	state state
 	// leaves counts how often it has been left, so that many requests that fail together leave it once.
 	leaves uint64
-	leftAt time.Time
-	// rest is how long after leftAt it is probed again.
-	rest time.Duration
+	// It is probed again after its rest. It is slow, by its own word, until the end of its slowRest.
+	rest, slowRest Rest
+	slow           bool
 	// trips has the quickest probe of the last two surveys, or zero.
 	trips [2]time.Duration
 	probe probe

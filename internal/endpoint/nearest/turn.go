@@ -16,6 +16,8 @@ type Turn[T io.Closer] struct {
 	Key string
 	// Best is whether no endpoint was nearer or fitter.
 	Best bool
+	// Fit is whether nothing is known against it.
+	Fit bool
 
 	set    *Set[T]
 	member *member[T]
@@ -85,7 +87,7 @@ func (s *Set[T]) pick(spread bool, tried []*member[T]) (Turn[T], bool) {
 		i = s.spread % s.equals
 	}
 	m := s.ranked[i]
-	return Turn[T]{Endpoint: m.endpoint, Key: m.target.Key, Best: i < s.equals, set: s, member: m, leaves: m.leaves}, true
+	return Turn[T]{Endpoint: m.endpoint, Key: m.target.Key, Best: i < s.equals, Fit: m.state < left, set: s, member: m, leaves: m.leaves}, true
 }
 
 // StillBest is Best as things stand now. It is false for the zero Turn.
@@ -162,13 +164,17 @@ func (t Turn[T]) Leave(why error) {
 	}
 }
 
-func (s *Set[T]) leave(m *member[T], as state) {
+func (s *Set[T]) putLast(m *member[T]) {
 	if i := slices.Index(s.members, m); i >= 0 {
 		s.members = append(slices.Delete(s.members, i, i+1), m)
 	}
+}
+
+func (s *Set[T]) leave(m *member[T], as state) {
+	s.putLast(m)
 	m.leaves++
 	m.state, m.awaitedSince = max(m.state, as), time.Time{}
-	m.beginRest()
+	m.rest.Begin(time.Now())
 	s.lookUp(m.target)
 	s.rank()
 }

@@ -35,6 +35,8 @@ type Decoder struct {
 	timeText   []byte
 	cursor     api.Cursor
 	cursorText []byte // what follows the position
+	seed       api.Seed
+	seedText   []byte
 }
 
 // Record decodes one record.
@@ -53,7 +55,7 @@ func (d *Decoder) Record(text []byte) (api.Record, error) {
 func (d *Decoder) Page(text []byte) (page api.Page, err error) {
 	d.rest, d.ok = text, true
 	d.expect(`{"records":[`)
-	records := make([]api.Record, 0, min(bytes.Count(d.rest, []byte("{")), api.MaxPageRecords))
+	records := make([]api.Record, 0, min(bytes.Count(d.rest, []byte(`{"p`)), api.MaxPageRecords))
 	for more := d.ok; more; more = d.ok && d.skip(",") {
 		records = append(records, api.Record{})
 		d.record(&records[len(records)-1])
@@ -84,6 +86,9 @@ func (d *Decoder) record(r *api.Record) {
 	r.Payload = d.bytesOf(d.quoted(`,"payload":"`))
 	r.Signature = d.bytesOf(d.quoted(`,"signature":"`))
 	r.Void = d.skip(`,"void":true`)
+	if d.skip(`,"bundle":{"index":`) {
+		r.Bundle = d.restOfPlace()
+	}
 	if d.skip(`,"cursor":"`) {
 		r.Cursor = d.restOfCursor()
 	}
@@ -160,6 +165,22 @@ func (d *Decoder) bytesOf(text []byte) []byte {
 	data := d.room[:n:n]
 	d.room = d.room[n:]
 	return data
+}
+
+func (d *Decoder) restOfPlace() (place api.BundlePlace) {
+	if !d.skip("0") {
+		place.Index = uint16(d.number(math.MaxUint16))
+	}
+	d.expect(`,"count":`)
+	place.Count = uint16(d.number(math.MaxUint16))
+	if text := d.quoted(`,"seed":"`); d.ok && (len(text) == 0 || !bytes.Equal(text, d.seedText)) {
+		if d.require(ascii.ValidPrint(text) && d.seed.UnmarshalText(text) == nil); d.ok {
+			d.seedText = append(d.seedText[:0], text...)
+		}
+	}
+	d.expect("}")
+	place.Seed = d.seed
+	return place
 }
 
 func (d *Decoder) restOfCursor() api.Cursor {

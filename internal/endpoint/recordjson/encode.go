@@ -38,6 +38,11 @@ func (e *Encoder) Append(dst []byte, r *api.Record) []byte {
 	if r.Void {
 		dst = append(dst, `,"void":true`...)
 	}
+	if b := &r.Bundle; b.Count > 0 {
+		dst = strconv.AppendUint(append(dst, `,"bundle":{"index":`...), uint64(b.Index), 10)
+		dst = strconv.AppendUint(append(dst, `,"count":`...), uint64(b.Count), 10)
+		dst = append(appendBase64(append(dst, `,"seed":"`...), b.Seed[:]), `"}`...)
+	}
 	if r.Trimmed {
 		dst = append(dst, `,"trimmed":true`...)
 	}

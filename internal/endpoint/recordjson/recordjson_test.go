@@ -31,6 +31,9 @@ func samples(count int) (records []api.Record) {
 		if epoch := random.Uint64N(3); epoch != 0 {
 			r.Cursor = api.Cursor{Log: api.LogID{byte(random.IntN(2))}, Epoch: epoch, Term: random.Uint64N(2), Position: r.Position}
 		}
+		if count := uint16(random.IntN(3) * 700); count > 0 {
+			r.Bundle = api.BundlePlace{Index: uint16(random.IntN(2)) * (count - 1), Bundle: api.Bundle{Count: count, Seed: api.Seed{0xff, byte(random.IntN(2))}}}
+		}
 		records = append(records, r)
 	}
 	return records

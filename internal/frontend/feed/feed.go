@@ -12,6 +12,7 @@ import (
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/service"
+	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/storage/packedtail"
 )
 
@@ -48,6 +49,8 @@ type Request struct {
 	// Token is checked again after each wait and each scan. A validator applies the
 	// removal of a token before any later record, so the token never gets one of those.
 	Token string
+	// Owner, if set, takes the place of the Token, and is checked as often. The read then has only its records.
+	Owner *service.Owner
 	service.Start
 	Filter api.Filter
 	// Encode appends one record to a piece.
@@ -66,12 +69,20 @@ type Reader struct {
 	budget  *limits.Budget
 	request Request
 	history service.History
+	watch   *reader.Watch // nil unless it is following one gateway
+	seat    *limits.Seat  // nil unless it has an Owner
 	// end is a cursor that is no older than the records that have been read.
 	end api.Cursor
+	tag api.FilterTag
 	// inArchive is set while it reads below the trim point.
 	inArchive bool
 	// step is how many records to ask for: about what fitted in the last piece.
 	step int
+	// lastCount is how many records the last turn brought.
+	lastCount int
+	// dense is set if the last turn picked much of what it passed. savedBytes is what stored batches have spared a filtered tail.
+	dense      bool
+	savedBytes int
 	// These are api.Page's, and gather until TakeUndated.
 	undated        uint64
 	undatedUnknown bool
@@ -83,15 +94,21 @@ type Reader struct {
 // Open takes a reader's place in the budget, and waits until the read may go
 // ahead. Every error of a Reader, other than one from a callback, is an *api.Error.
 func Open(ctx context.Context, svc service.Service, budget *limits.Budget, request Request) (*Reader, error) {
+	if err := request.confine(); err != nil {
+		return nil, err
+	}
 	start := request.Start
 	if !request.Cursor.IsZero() {
 		request.From = request.Cursor.Position + 1
 	}
-	if !budget.Readers.Take(1) {
-		return nil, limits.ErrReaders
+	if err := request.Cursor.CheckFilter(request.Filter); err != nil {
+		return nil, err
 	}
-	r := &Reader{Next: request.From, svc: svc, budget: budget, request: request, end: svc.End(), step: pieceRecords}
-	var err error
+	r := &Reader{Next: request.From, svc: svc, budget: budget, request: request, end: svc.End(), tag: request.Filter.Tag(), step: pieceRecords}
+	err := r.takePlace()
+	if err != nil {
+		return nil, err
+	}
 	if r.history, err = start.History(ctx, svc); err == nil {
 		err = svc.Await(ctx, request.MinPosition)
 	}
@@ -114,7 +131,12 @@ func Open(ctx context.Context, svc service.Service, budget *limits.Budget, reque
 	return r, nil
 }
 
-func (r *Reader) authorize() error { return r.svc.Authorize(r.request.Token, api.RoleRead) }
+func (r *Reader) authorize() error {
+	if owner := r.request.Owner; owner != nil {
+		return owner.Recheck()
+	}
+	return r.svc.Authorize(r.request.Token, api.RoleRead)
+}
 
 func (r *Reader) seek() (err error) {
 	r.Next, err = r.svc.Seek(r.request.From, r.request.Filter)
@@ -122,31 +144,43 @@ func (r *Reader) seek() (err error) {
 }
 
 // Cursor is where the client goes on after the last piece.
-func (r *Reader) Cursor() api.Cursor { return r.end.At(r.Next - 1) }
+func (r *Reader) Cursor() api.Cursor { return r.cursorAt(r.Next - 1) }
+
+func (r *Reader) cursorAt(position uint64) api.Cursor {
+	end := r.end
+	end.Tag = r.tag
+	return end.At(position)
+}
 
 // CursorAfter is for the record that is being encoded.
 func (r *Reader) CursorAfter(record *api.Record) api.Cursor {
 	if record.Position > r.end.Position {
 		r.end = r.svc.End()
 	}
-	return r.end.At(record.Position)
+	return r.cursorAt(record.Position)
 }
 
 // Filtered reports whether the client needs Next to know how far the reader has looked.
 func (r *Reader) Filtered() bool { return !r.request.Filter.IsZero() }
 
 // TakeUndated returns api.Page's Undated and UndatedUnknown for what has been
-// read since the last call, and whether the filter has a range or a shard, which release 0.4.0 would misread.
+// read since the last call, and whether the filter has a range or a shard, without which the count is left out.
 func (r *Reader) TakeUndated() (count uint64, unknown, ranged bool) {
 	count, unknown, r.undated, r.undatedUnknown = r.undated, r.undatedUnknown, 0, false
 	return count, unknown, r.request.Filter.HasRange() || r.request.Filter.Shard.Of != 0
 }
 
 // Close frees the reader's place.
-func (r *Reader) Close() { r.budget.Readers.Give(1) }
-
-// NewBuffer returns a buffer for a piece, to be given to limits.PutBuffer.
-func NewBuffer() *[]byte { return limits.GetBuffer(bufferBytes) }
+func (r *Reader) Close() {
+	if r.watch != nil {
+		r.watch.Close()
+	}
+	if r.seat != nil {
+		r.seat.Leave()
+	} else {
+		r.budget.Readers.Give(1)
+	}
+}
 
 // StartPage begins a page of at most limit records, or defaultLimit if that is
 // zero, and about api.MaxPageBytes once encoded.
@@ -159,7 +193,8 @@ func (r *Reader) StartPage(limit int) {
 // After an error, the records before Next have still been appended.
 func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err error) {
 	// A search may find a record or none in a turn, so it takes as many as fill the piece.
-	for end := len(*dst) + pieceBytes; ; {
+	size := r.pieceBytes()
+	for end := len(*dst) + size; ; {
 		before, from := len(*dst), r.Next
 		n, err := r.takeTurn(ctx, dst, end, r.recordsLeft)
 		r.recordsLeft -= n
@@ -168,7 +203,7 @@ func (r *Reader) AppendPage(ctx context.Context, dst *[]byte) (more bool, err er
 		if !r.Filtered() && !r.inArchive {
 			return more, err
 		}
-		if more = more && time.Now().Before(r.deadline); !more || len(*dst) >= end-pieceBytes/2 {
+		if more = more && time.Now().Before(r.deadline); !more || len(*dst) >= end-size/2 {
 			return more, err
 		}
 	}
@@ -196,18 +231,26 @@ func (r *Reader) turnOn(ctx context.Context, source Scanner, dst *[]byte, end, l
 		}
 		defer func(from uint64, length int) { rationed.Sent(from, len(*dst)-length) }(r.Next, len(*dst))
 	}
+	if lane == r.budget.History && r.request.Filter.Shard.Of > 1 && r.packer(source) == nil {
+		defer r.budget.Shards.Join(ctx, r.Next)()
+	}
 	length, from, undated, before := len(*dst), r.Next, r.undated, r.end
-	if lane.Run(ctx, r.Last, func() uint64 {
+	if r.runTurn(ctx, lane, func() uint64 {
 		if n = r.scanPacked(source, dst); r.Next == from {
 			n, err = r.scan(source, dst, end, min(limit, r.step))
 		}
-		return max(r.Next, from) - from
+		passed := max(r.Next, from) - from
+		r.lastCount, r.dense = n, n > 0 && densePart*uint64(n) >= passed
+		return passed
 	}) != nil {
 		return 0, ErrStopping
 	}
 	refusal := r.authorize()
 	if r.end = r.svc.End(); refusal == nil && r.end.Epoch != before.Epoch {
 		refusal = r.history.Check(ctx, r.svc)
+	}
+	if refusal == nil {
+		refusal = r.hold(*dst)
 	}
 	if refusal != nil {
 		r.end = before

@@ -20,7 +20,7 @@ import (
 func open(t *testing.T, fake *servicetest.Fake, from uint64) *Reader {
 	t.Helper()
 	reader, err := Open(t.Context(), fake, limits.New(config.Limits{Readers: 1}), Request{
-		Token: servicetest.ReadToken, Start: service.Start{From: from},
+		Token: servicetest.ReadToken, Start: service.Start{From: from, Epoch: servicetest.Epoch},
 		Encode: func(piece []byte, r *api.Record) []byte {
 			return append(binary.BigEndian.AppendUint64(piece, r.Position), r.Payload...)
 		},
@@ -59,7 +59,7 @@ func TestAPageCutShortIsNotTheEndOfTheLog(t *testing.T) {
 	reader := open(t, fake, 1)
 	reader.svc = damaged{fake}
 	reader.StartPage(0)
-	if more, err := reader.AppendPage(t.Context(), NewBuffer()); more || err == nil || reader.Next != 2 || reader.Last != 5 {
+	if more, err := reader.AppendPage(t.Context(), reader.NewBuffer()); more || err == nil || reader.Next != 2 || reader.Last != 5 {
 		t.Errorf("more is %v, next %d and last %d, with %v", more, reader.Next, reader.Last, err)
 	}
 }

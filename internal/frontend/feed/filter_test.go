@@ -22,7 +22,8 @@ func TestAFilteredPageEndsInTimeAndSaysHowFarItLooked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fake := servicetest.New()
 		fake.Commit(servicetest.Writes(20*pieceRecords, 1))
-		reader, piece := open(t, fake, 1), NewBuffer()
+		reader := open(t, fake, 1)
+		piece := reader.NewBuffer()
 		reader.svc, reader.request.Filter = slow{fake}, api.Filter{Gateway: "other"}
 		reader.budget.Search = reader.budget.Live // which never rests
 		reader.StartPage(0)

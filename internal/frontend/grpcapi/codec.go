@@ -10,7 +10,7 @@ import (
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
-// maxQueryBytes bounds every request that is not a write, as those are held
+// maxQueryBytes bounds every request that is not a write or a check-in, as those are held
 // for the whole call and charged to no quota.
 const maxQueryBytes = 4 << 10
 

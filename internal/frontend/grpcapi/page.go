@@ -22,8 +22,10 @@ const (
 // appendRecord appends a record to a Page.
 func appendRecord(dst []byte, r *api.Record) []byte {
 	committed := uint64(r.Time.Milliseconds())
+	var room [writepb.MaxBundleBytes]byte
+	bundle := writepb.AppendBundle(room[:0], r.Bundle)
 	size := pf.SizeVarint(r.Position) + pf.SizeVarint(committed) + pf.SizeBytes(len(r.Gateway)) + pf.SizeBytes(len(r.ID)) +
-		pf.SizeVarint(uint64(r.KeyVersion)) + pf.SizeBytes(len(r.Payload)) + pf.SizeBytes(len(r.Signature)) + len(writepb.Void(r.Void))
+		pf.SizeVarint(uint64(r.KeyVersion)) + pf.SizeBytes(len(r.Payload)) + pf.SizeBytes(len(r.Signature)) + len(bundle) + len(writepb.Void(r.Void))
 	dst = protowire.AppendVarint(protowire.AppendTag(dst, pageRecords, protowire.BytesType), uint64(size))
 	dst = pf.AppendVarint(dst, recordPosition, r.Position)
 	dst = pf.AppendBytes(dst, recordGateway, r.Gateway)
@@ -31,7 +33,7 @@ func appendRecord(dst []byte, r *api.Record) []byte {
 	dst = pf.AppendVarint(dst, recordKeyVersion, uint64(r.KeyVersion))
 	dst = pf.AppendBytes(dst, recordPayload, r.Payload)
 	dst = pf.AppendVarint(pf.AppendBytes(dst, recordSignature, r.Signature), recordTime, committed)
-	return append(dst, writepb.Void(r.Void)...)
+	return append(append(dst, bundle...), writepb.Void(r.Void)...)
 }
 
 func appendPageEnd(dst []byte, next, last, epoch uint64) []byte {

@@ -18,7 +18,7 @@ func TestPagesAreShortWhileMemoryIs(t *testing.T) {
 	client := d.client()
 	pages := func() (count int) {
 		for next := uint64(1); next <= records; count++ {
-			page, err := client.Read(d.withToken(servicetest.ReadToken), &weirpb.ReadRequest{From: next, Limit: records})
+			page, err := client.Read(d.withToken(servicetest.ReadToken), &weirpb.ReadRequest{Epoch: servicetest.Epoch, From: next, Limit: records})
 			check(t, err)
 			if len(page.GetRecords()) == 0 || page.GetRecords()[0].GetPosition() != next || page.GetNext() != next+uint64(len(page.GetRecords())) {
 				t.Fatalf("the page from %d has %d records, and goes on at %d", next, len(page.GetRecords()), page.GetNext())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/api/weirpb"
+	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
@@ -38,15 +39,15 @@ func (s *Server) reading(method func(*call) error) grpc.StreamHandler {
 // passOn has a validator answer the call, and judge its token.
 func (c *call) passOn() error {
 	var request rawMessage
-	if err := c.receiveOnly(&request); err != nil {
+	lease := c.Budget.Bytes.Lease()
+	defer lease.Release()
+	if err := c.receiveQuery(&request, &lease); err != nil {
 		return err
-	} else if len(*request.bytes) > maxQueryBytes {
-		return api.Errorf(api.TooLarge, "only a request with writes may be over %d bytes", maxQueryBytes)
 	}
 	quota := &c.Budget.Questions
 	method, _ := grpc.MethodFromServerStream(c.stream)
 	if strings.Contains(method, "/Tail") || strings.Contains(method, "/Read") {
-		quota = &c.Budget.Readers
+		quota = c.Budget.ForReads(bearer.ShowsPass(c.authorization()))
 	}
 	if !quota.Take(1) {
 		return limits.ErrPassOnLimit

@@ -93,7 +93,8 @@ func (c *call) sendRecord(record *api.Record) error {
 // the first record only shortens the page, and meets the next read.
 func (c *call) read() error {
 	var request weirpb.FilteredReadRequest
-	if err := c.receiveRead(&request); err != nil {
+	who, err := c.receiveFeed(&request)
+	if err != nil {
 		return err
 	}
 	if request.GetLimit() > api.MaxPageRecords {
@@ -101,7 +102,7 @@ func (c *call) read() error {
 	}
 	ctx, cancel := c.context()
 	defer cancel()
-	reader, err := c.open(ctx, &request, packedtail.Form{})
+	reader, err := c.open(ctx, who, &request, packedtail.Form{})
 	if err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func (c *call) read() error {
 	defer lease.Release()
 	var pieces []*[]byte
 	for more := true; more; {
-		piece := feed.NewBuffer()
+		piece := reader.NewBuffer()
 		more, err = reader.AppendPage(ctx, piece)
 		if err != nil && len(pieces) == 0 && len(*piece) == 0 {
 			limits.PutBuffer(piece)
@@ -137,18 +138,19 @@ func (c *call) mayKeep(lease *limits.Lease, piece *[]byte) bool {
 // tail also serves Tail, whose request is the same less its filter.
 func (c *call) tail() error {
 	var request weirpb.FilteredTailRequest
-	if err := c.receiveRead(&request); err != nil {
+	who, err := c.receiveFeed(&request)
+	if err != nil {
 		return err
 	}
 	stripe := stripes.Stripe{Index: request.GetStripe(), Of: request.GetStripes()}
 	if stripe.Index >= max(stripe.Of, 1) {
 		return &api.Error{Reason: api.Malformed, Field: "stripe", Message: "must be less than stripes"}
 	}
-	form := packedtail.Form{Level: request.GetPackedLevel(), Stripe: stripe, IDsOnly: request.GetIdsOnly()}
+	form := packedtail.Form{Level: request.GetPackedLevel(), Stripe: stripe, IDsOnly: request.GetIdsOnly(), Picks: request.GetPackedPicks()}
 	return c.watch(limits.SendTimeout, func() error {
 		ctx, cancel := c.context()
 		defer cancel()
-		reader, err := c.open(ctx, &request, form)
+		reader, err := c.open(ctx, who, &request, form)
 		if err != nil {
 			return err
 		}
@@ -178,7 +180,19 @@ type feedRequest interface {
 	GetFilter() *weirpb.Filter
 }
 
-func (c *call) open(ctx context.Context, request feedRequest, form packedtail.Form) (*feed.Reader, error) {
+// receiveFeed is receiveRead for a page or a tail.
+func (c *call) receiveFeed(request feedRequest) (who bearer.Reader, err error) {
+	if cause := c.checkLog(false); cause != nil {
+		return who, cause
+	}
+	if who, err = bearer.AuthorizeReader(c.svc, c.authorization()); err != nil {
+		return who, err
+	}
+	c.link.standing.Prove()
+	return who, c.receiveOnly(request)
+}
+
+func (c *call) open(ctx context.Context, who bearer.Reader, request feedRequest, form packedtail.Form) (*feed.Reader, error) {
 	filter, cause := request.GetFilter().API()
 	if cause != nil {
 		return nil, cause
@@ -188,7 +202,7 @@ func (c *call) open(ctx context.Context, request feedRequest, form packedtail.Fo
 		return nil, err
 	}
 	return feed.Open(ctx, c.svc, c.Budget, feed.Request{
-		Token: bearer.Token(c.authorization()), Filter: filter, Encode: appendRecord, Packed: form, EncodePacked: appendPacked,
+		Token: who.Token, Owner: who.Owner, Filter: filter, Encode: appendRecord, Packed: form, EncodePacked: appendPacked,
 		Start: service.Start{Cursor: cursor, From: request.GetFrom(), MinPosition: request.GetMinPosition(), Epoch: request.GetEpoch()},
 	})
 }

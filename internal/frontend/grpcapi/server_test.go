@@ -85,7 +85,7 @@ func TestPagesCoverTheLog(t *testing.T) {
 	for limit, longest := range map[uint32]int{0: 1000, 7: 7, api.MaxPageRecords: 1519} {
 		var got []api.Record
 		for next, last := uint64(0), uint64(1); next <= last; {
-			response, err := client.Read(ctx, &weirpb.ReadRequest{From: next, Limit: limit})
+			response, err := client.Read(ctx, &weirpb.ReadRequest{Epoch: servicetest.Epoch, From: next, Limit: limit})
 			check(t, err)
 			page, err := response.API()
 			if n := len(page.Records); err != nil || n == 0 || n > longest || response.GetEpoch() != servicetest.Epoch {
@@ -121,12 +121,12 @@ func TestLookupAndReadErrors(t *testing.T) {
 	checkFailure(t, err, codes.InvalidArgument, api.Malformed)
 	_, err = client.Read(ctx, &weirpb.ReadRequest{Limit: api.MaxPageRecords + 1})
 	checkFailure(t, err, codes.InvalidArgument, api.Malformed)
-	_, err = client.Read(ctx, &weirpb.ReadRequest{MinPosition: 11}, grpc.Trailer(&trailer))
+	_, err = client.Read(ctx, &weirpb.ReadRequest{Epoch: servicetest.Epoch, MinPosition: 11}, grpc.Trailer(&trailer))
 	if got := trailer.Get("weir-epoch"); len(got) != 1 || got[0] != fmt.Sprint(servicetest.Epoch) {
 		t.Errorf("a failed read gives the epoch as %q", got)
 	}
 	checkFailure(t, err, codes.Unavailable, api.CatchingUp)
-	_, err = client.Read(ctx, &weirpb.ReadRequest{From: 2})
+	_, err = client.Read(ctx, &weirpb.ReadRequest{Epoch: servicetest.Epoch, From: 2})
 	if cause := checkFailure(t, err, codes.OutOfRange, api.Trimmed); cause.FirstPosition != 5 {
 		t.Errorf("got %+v", cause)
 	}
@@ -150,7 +150,7 @@ func TestReadsNeedAToken(t *testing.T) {
 func TestTailReplaysFollowsAndEndsWithACause(t *testing.T) {
 	d := open(t, setup{})
 	d.fake.Commit(servicetest.Writes(1000, 160))
-	tail, err := d.client().Tail(d.withToken(servicetest.ReadToken), &weirpb.TailRequest{From: 3})
+	tail, err := d.client().Tail(d.withToken(servicetest.ReadToken), &weirpb.TailRequest{Epoch: servicetest.Epoch, From: 3})
 	check(t, err)
 	var got []api.Record
 	for len(got) < 1020 {

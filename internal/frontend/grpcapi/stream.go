@@ -10,7 +10,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/base/pause"
-	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
 	"github.com/weirlog/weir/internal/frontend/submit"
 	"github.com/weirlog/weir/internal/network/writepb"
@@ -64,7 +63,7 @@ type writeStream struct {
 
 func (c *call) writeStream() error {
 	w := &writeStream{call: c, wake: make(chan struct{}, 1), lease: c.Budget.Bytes.Lease()}
-	defer context.AfterFunc(c.running, func() { w.close(feed.ErrStopping) })()
+	defer context.AfterFunc(c.running, func() { w.close(writepb.ErrStopping) })()
 	go w.receive()
 	return c.watch(answerPatience, w.answerAll)
 }
@@ -116,7 +115,7 @@ func (w *writeStream) take(r request) *api.Error {
 	defer w.mu.Unlock()
 	switch {
 	case w.closed:
-		return feed.ErrStopping
+		return writepb.ErrStopping
 	case w.unanswered+r.weight() > maxUnanswered:
 		return errUnanswered
 	case !w.lease.Grow(cap(*r.message) + submit.Footprint(r.Writes)):

@@ -72,7 +72,9 @@ func FuzzEncode(f *testing.F) {
 		}
 
 		record := api.Record{Position: uint64(n), Gateway: clean, KeyVersion: n / 2, Payload: data, Signature: data[len(data)/2:]}
-		copy(record.ID[:], data)
+		if copy(record.ID[:], data); len(data) > 0 {
+			record.Bundle = api.BundlePlace{Index: api.MaxBundleWrites - 1, Bundle: api.Bundle{Count: api.MaxBundleWrites, Seed: api.Seed(record.ID)}}
+		}
 		var page weirpb.Page
 		check(t, proto.Unmarshal(appendPageEnd(appendRecord(nil, &record), 1, 2, 3), &page))
 		if want := (&weirpb.Page{Records: []*weirpb.Record{weirpb.FromRecord(&record)}, Next: 1, Last: 2, Epoch: 3}); !proto.Equal(&page, want) {

@@ -47,7 +47,7 @@ func checkVersion(ctx *fasthttp.RequestCtx, c *api.Command) error {
 		return api.Errorf(api.Malformed, "%s is %q, and this release takes %s", api.HeaderVersion, clip(version), api.Version)
 	case r != nil && (r.MaxBytes == nil || r.MaxSeconds == nil):
 		return api.Errorf(api.Rejected, "releases differ on whether a limit that is left out is kept or removed: "+
-			"use the weir of release 0.5.0 or later, or send the header %s: %s to keep it", api.HeaderVersion, api.Version)
+			"use a current weir, or send the header %s: %s to keep it", api.HeaderVersion, api.Version)
 	}
 	return nil
 }

@@ -47,16 +47,23 @@ type clientListener struct {
 	server *Server
 }
 
+// Accept keeps from fasthttp the connections that come detached, with a single write.
 func (l clientListener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &client{Conn: accepted.(*limits.Conn)}
+		switch c.socket, _ = c.Socket().(*sockets.Socket); {
+		case c.socket == nil || !c.socket.Detached():
+			return c, nil
+		case c.Surplus():
+			_ = c.socket.Attach(time.Time{}) // its first read reports a failure
+			return c, nil
+		}
+		l.server.deal(c)
 	}
-	c := &client{Conn: accepted.(*limits.Conn)}
-	if c.socket, _ = c.Socket().(*sockets.Socket); c.socket != nil && l.server.Cores != nil && !l.server.newcomers.suspect() {
-		l.server.Cores.Accepted(c.socket.Silence())
-	}
-	return c, nil
 }
 
 func (c *client) Read(p []byte) (int, error) {
@@ -113,11 +120,13 @@ func (s *Server) onState(nc net.Conn, state fasthttp.ConnState) {
 	}
 }
 
+func (s *Server) deal(c *client) { s.rounds[s.dealt.Add(1)%uint64(len(s.rounds))].add(c) }
+
 func (s *Server) toRounds(c *client) {
 	c.single, c.lingers = false, false
 	switch {
 	case c.socket.Detach() == nil:
-		s.rounds[s.dealt.Add(1)%uint64(len(s.rounds))].add(c)
+		s.deal(c)
 	case len(c.unread) > 0: // the process is out of descriptors
 		_ = s.http.ServeConn(c)
 	default:

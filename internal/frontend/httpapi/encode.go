@@ -22,6 +22,12 @@ func appendResult(dst []byte, r *api.Result) []byte {
 	if r.Void {
 		dst = append(dst, `,"void":true`...)
 	}
+	if r.Bundles {
+		dst = append(dst, `,"bundles":true`...)
+	}
+	if r.Slow {
+		dst = append(dst, `,"slow":true`...)
+	}
 	dst = appendNumber(dst, `,"retry_after_ms":`, uint64(max(0, r.RetryAfterMS)))
 	if r.Pace > 0 && !math.IsInf(r.Pace, 1) { // no limit is written as no pace
 		dst = strconv.AppendFloat(append(dst, `,"pace":`...), r.Pace, 'f', -1, 64)

@@ -37,7 +37,7 @@ func TestAnAnswerStatesTheEpochOfItsRecords(t *testing.T) {
 		d := open(t, config.Limits{})
 		d.fake.Commit(servicetest.Writes(3, 5))
 		d.serveFrom(&joiner{Fake: d.fake})
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, d.url+path+"?min_position=1", nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, d.url+path+"?epoch=7&min_position=1", nil)
 		check(t, err)
 		request.Header.Set("Authorization", "Bearer "+readToken)
 		response, err := d.client.Do(request)

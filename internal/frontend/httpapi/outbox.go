@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"math"
 
 	"github.com/valyala/fasthttp"
@@ -14,6 +15,9 @@ import (
 func attachReport(h *fasthttp.RequestHeader, writes []api.Write) (problem string) {
 	if text := h.Peek(api.HeaderOutbox); len(text) > 0 && len(writes) > 0 {
 		writes[0].Outbox, problem = api.ParseOutboxHeader(text)
+		for i := 1; i < len(writes) && writes[0].Outbox.Spelling != 0; i++ {
+			writes[i].Outbox.Spelling = writes[0].Outbox.Spelling
+		}
 	}
 	return problem
 }
@@ -59,11 +63,18 @@ func (s *Server) checkIn(ctx *fasthttp.RequestCtx) error {
 	if err := decodeBody(ctx, &lease, &request); err != nil {
 		return err
 	}
+	if s.flood.turnsAway(&request) {
+		return errFlooded
+	}
 	result, err := s.svc.CheckIn(s.running, &request)
 	if err != nil {
 		return err
 	}
-	return s.answerJSON(ctx, result)
+	body, err := json.Marshal(result) // answerJSON would not leave out a zero deadline
+	if err != nil {
+		return err
+	}
+	return s.answerBytes(ctx, typeJSON, append(body, '\n'))
 }
 
 func (s *Server) forgetOutbox(ctx *fasthttp.RequestCtx) error {

@@ -86,10 +86,11 @@ const (
 	fieldSignature
 	fieldKeyVersion
 	fieldVoid
+	fieldBundle
 	fieldUnknown
 )
 
-var fieldNames = [fieldUnknown]string{"gateway", "id", "payload", "signature", "key_version", "void"}
+var fieldNames = [fieldUnknown]string{"gateway", "id", "payload", "signature", "key_version", "void", "bundle"}
 
 func fieldOf(name []byte) int {
 	for field, known := range fieldNames {
@@ -110,9 +111,13 @@ func (p *parser) single() {
 		switch {
 		case cause != nil:
 		case field == fieldUnknown:
-			cause = malformed(clip(name), "is not a field of a write, which has gateway, id, payload, signature, key_version and void")
+			cause = malformed(clip(name), "is not a field of a write, which has gateway, id, payload, signature, key_version, void and bundle")
 		case seen[field]:
 			cause = malformed(fieldNames[field], "is given twice")
+		case field == fieldBundle:
+			seen[field] = true
+			w.Bundle, cause = p.bundle()
+			continue
 		default:
 			seen[field] = true
 			if problem := p.value(field, w); problem != "" {

@@ -53,7 +53,9 @@ func FuzzParseEncoded(f *testing.F) {
 	f.Add("<\u2028é>", []byte(nil), []byte{0xff}, uint32(math.MaxUint32))
 	f.Fuzz(func(t *testing.T, gateway string, payload, signature []byte, version uint32) {
 		want := api.Write{Gateway: string([]rune(gateway)), Payload: payload, Signature: append([]byte{}, signature...), KeyVersion: version}
-		copy(want.ID[:], payload)
+		if copy(want.ID[:], payload); version > 0 {
+			want.Bundle = api.Bundle{Count: 1 + uint16(version%api.MaxBundleWrites), Seed: api.Seed(want.ID)}
+		}
 		batch, err := parseBatch([]byte(marshal(t, api.Batch{Writes: []api.Write{want, want}})))
 		defer batch.Release()
 		if err != nil || !sameWrite(batch.Writes[0], want) || !sameWrite(batch.Writes[1], want) {
@@ -62,8 +64,17 @@ func FuzzParseEncoded(f *testing.F) {
 	})
 }
 
+func TestAZeroBundleIsNone(t *testing.T) {
+	for _, none := range []string{"null", marshal(t, api.Bundle{})} {
+		batch, err := parseBatch([]byte(`{"writes":[` + changed("{", `{"bundle":`+none+",") + "]}"))
+		if err != nil || !sameWrite(batch.Writes[0], decode[api.Write](t, []byte(goodWrite))) {
+			t.Errorf("%s gave %+v, %v", none, batch.Writes, err)
+		}
+	}
+}
+
 func sameWrite(a, b api.Write) bool {
-	return a.Gateway == b.Gateway && a.ID == b.ID && a.KeyVersion == b.KeyVersion &&
+	return a.Gateway == b.Gateway && a.ID == b.ID && a.KeyVersion == b.KeyVersion && a.Bundle == b.Bundle &&
 		bytes.Equal(a.Payload, b.Payload) && bytes.Equal(a.Signature, b.Signature)
 }
 
@@ -92,7 +103,7 @@ func FuzzEncode(f *testing.F) {
 		}
 		data = append([]byte{}, data...)
 		result := api.Result{
-			Outcome: api.Refused, Position: uint64(n) << 30, Duplicate: flag, Reason: api.Reason(text),
+			Outcome: api.Refused, Position: uint64(n) << 30, Duplicate: flag, Bundles: flag, Reason: api.Reason(text),
 			RetryAfterMS: int64(n), Pace: pace, Field: text + "f", Message: text,
 		}
 		sameJSON(t, appendResult(nil, &result), result)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/hint"
+	"github.com/weirlog/weir/internal/frontend/bearer"
 	"github.com/weirlog/weir/internal/frontend/limits"
 )
 
@@ -29,12 +30,9 @@ func (s *Server) passOnAllButWrites() {
 		switch {
 		case r.writes, path == api.PathHealth, path == api.PathReady, path == api.PathMetrics:
 		case strings.HasPrefix(path, "/v1/") && path != api.PathLab:
-			quota := &s.Budget.Questions
-			if path == api.PathTail || path == api.PathRecords {
-				quota = &s.Budget.Readers
-			}
+			reads := path == api.PathTail || path == api.PathRecords
 			needsToken := r.role != "" && path != api.PathStatus // anybody may get a short one
-			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.passOn(ctx, quota, needsToken) }
+			r.role, r.handle = "", func(ctx *fasthttp.RequestCtx) error { return s.passOn(ctx, reads, needsToken) }
 		default: // it speaks of one validator
 			delete(s.routes, path)
 		}
@@ -42,12 +40,16 @@ func (s *Server) passOnAllButWrites() {
 }
 
 // passOn has a validator answer the request, and judge its token.
-func (s *Server) passOn(ctx *fasthttp.RequestCtx, quota *limits.Quota, needsToken bool) error {
+func (s *Server) passOn(ctx *fasthttp.RequestCtx, reads, needsToken bool) error {
 	lease := s.Budget.Bytes.Lease()
 	defer lease.Release()
 	request, err := s.copyRequest(ctx, &lease)
 	if err != nil {
 		return err
+	}
+	quota := &s.Budget.Questions
+	if reads {
+		quota = s.Budget.ForReads(bearer.ShowsPass(authorization(ctx)))
 	}
 	if !quota.Take(1) {
 		return limits.ErrPassOnLimit

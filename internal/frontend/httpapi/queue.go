@@ -10,6 +10,8 @@ const (
 	staleAfter = 500 * time.Millisecond
 	// One part in oldestParts of a round always goes to the oldest, so that no request waits for ever.
 	oldestParts = 8
+	// A round takes up to abandonedParts times its size of abandoned requests. If it took all, the newest would be abandoned meanwhile.
+	abandonedParts = 8
 )
 
 // queue is the connections that have something to read, oldest first.
@@ -27,7 +29,7 @@ func (q *queue) take(taken []*client, n int, now time.Time) []*client {
 		oldest = n / oldestParts
 	}
 	from, awaited := 0, 0
-	for ; from < len(all) && awaited < oldest; from++ {
+	for ; from < min(len(all), abandonedParts*n) && awaited < oldest; from++ {
 		c := all[from]
 		if c.abandoned = stale(c) && c.socket.HungUp(); !c.abandoned {
 			awaited++

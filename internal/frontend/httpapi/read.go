@@ -57,11 +57,23 @@ func (s *Server) answerRecord(ctx *fasthttp.RequestCtx, record *api.Record) erro
 	return s.answerCharged(ctx, typeJSON, size, func() []byte { return append(new(recordjson.Encoder).Append(make([]byte, 0, size), record), '\n') })
 }
 
+// forReaders is the handler of a page or a tail.
+func (s *Server) forReaders(serve func(*fasthttp.RequestCtx, bearer.Reader) error) func(*fasthttp.RequestCtx) error {
+	return func(ctx *fasthttp.RequestCtx) error {
+		who, err := bearer.AuthorizeReader(s.svc, authorization(ctx))
+		if err != nil {
+			return err
+		}
+		conn(ctx).Standing.Prove()
+		return serve(ctx, who)
+	}
+}
+
 // records reads its first piece before it answers, so that a failure gets its
 // status. One that comes later only shortens the page, and meets the next read.
-func (s *Server) records(ctx *fasthttp.RequestCtx) error {
+func (s *Server) records(ctx *fasthttp.RequestCtx, who bearer.Reader) error {
 	q := newQuery(ctx, append([]string{api.ParamCursor, "from", api.ParamEpoch, "limit", "min_position"}, api.FilterParams...)...)
-	request := feed.Request{Token: bearer.Token(authorization(ctx)), Start: q.start(&ctx.Request.Header), Filter: q.filter()}
+	request := feed.Request{Token: who.Token, Owner: who.Owner, Start: q.start(&ctx.Request.Header), Filter: q.filter()}
 	limit := q.number("limit", api.MaxPageRecords)
 	if q.err != nil {
 		return q.err
@@ -80,7 +92,7 @@ func (s *Server) records(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	reader.StartPage(int(limit))
-	piece := feed.NewBuffer()
+	piece := reader.NewBuffer()
 	*piece = append(*piece, `{"records":[`...)
 	opening := len(*piece)
 	more, err := reader.AppendPage(s.running, piece)
@@ -133,13 +145,13 @@ func appendProgress(dst []byte, reader *feed.Reader) []byte {
 	return append(dst, "}\n"...)
 }
 
-func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
+func (s *Server) tail(ctx *fasthttp.RequestCtx, who bearer.Reader) error {
 	var reader *feed.Reader
 	var told uint64 // of the log's end
 	var encoder recordjson.Encoder
 	q := newQuery(ctx, append([]string{api.ParamCursor, "from", api.ParamEpoch, "min_position"}, api.FilterParams...)...)
 	request := feed.Request{
-		Token: bearer.Token(authorization(ctx)), Start: q.start(&ctx.Request.Header), Filter: q.filter(),
+		Token: who.Token, Owner: who.Owner, Start: q.start(&ctx.Request.Header), Filter: q.filter(),
 		Encode: func(piece []byte, r *api.Record) []byte {
 			line := *r
 			line.Cursor = reader.CursorAfter(r)
@@ -171,7 +183,7 @@ func (s *Server) tail(ctx *fasthttp.RequestCtx) error {
 			} else if len(*piece) == 0 {
 				*piece = append(*piece, '\n')
 			}
-			return sender.send(piece, reader.Next <= reader.Last)
+			return sender.send(piece, reader.Behind())
 		}
 		if err := send(first); err != nil {
 			return err

@@ -28,7 +28,7 @@ func TestPagesCoverTheLog(t *testing.T) {
 	for query, longest := range map[string]int{"": 1000, "&limit=700": 700, "&limit=10000": 1513} {
 		var got []api.Record
 		for next, last := uint64(0), uint64(1); next <= last; {
-			page := decode[api.Page](t, d.get(fmt.Sprintf("%s?from=%d%s", api.PathRecords, next, query), readToken).body)
+			page := decode[api.Page](t, d.get(fmt.Sprintf("%s?epoch=7&from=%d%s", api.PathRecords, next, query), readToken).body)
 			if n := len(page.Records); n == 0 || n > longest {
 				t.Fatalf("%q: a page has %d records", query, n)
 			}
@@ -44,7 +44,7 @@ func TestLookup(t *testing.T) {
 	d := open(t, config.Limits{})
 	d.fake.Commit(servicetest.Writes(3, 20))
 	want := d.fake.Records()[1]
-	got := decode[api.Record](t, d.get(api.PathLookup+"?gateway=shop-17&min_position=2&id="+want.ID.String(), readToken).body)
+	got := decode[api.Record](t, d.get(api.PathLookup+"?gateway=shop-17&epoch=7&min_position=2&id="+want.ID.String(), readToken).body)
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
@@ -56,20 +56,20 @@ func TestReadErrors(t *testing.T) {
 	d.fake.Trim(4)
 	id := api.ID{9}.String()
 	for path, want := range map[string]api.Error{
-		"/v1/records?form=3":                {Reason: api.Malformed, Field: "form"},
-		"/v1/records?from=5&from=6":         {Reason: api.Malformed, Field: "from"},
-		"/v1/records?from=":                 {Reason: api.Malformed, Field: "from"},
-		"/v1/records?from=-1":               {Reason: api.Malformed, Field: "from"},
-		"/v1/records?limit=10001":           {Reason: api.Malformed, Field: "limit"},
-		"/v1/records?from=4":                {Reason: api.Trimmed, FirstPosition: 5},
-		"/v1/records?min_position=11":       {Reason: api.CatchingUp},
-		"/v1/tail?from=4":                   {Reason: api.Trimmed, FirstPosition: 5},
-		"/v1/tail?limit=4":                  {Reason: api.Malformed, Field: "limit"},
-		"/v1/tail?min_position=11":          {Reason: api.CatchingUp},
-		"/v1/lookup?gateway=a":              {Reason: api.Malformed, Field: "id"},
-		"/v1/lookup?gateway=a&id=7":         {Reason: api.Malformed, Field: "id"},
-		"/v1/lookup?gateway=a%20b&id=" + id: {Reason: api.Malformed, Field: "gateway"},
-		"/v1/lookup?gateway=a&id=" + id:     {Reason: api.NotFound},
+		"/v1/records?form=3":                  {Reason: api.Malformed, Field: "form"},
+		"/v1/records?from=5&from=6":           {Reason: api.Malformed, Field: "from"},
+		"/v1/records?from=":                   {Reason: api.Malformed, Field: "from"},
+		"/v1/records?from=-1":                 {Reason: api.Malformed, Field: "from"},
+		"/v1/records?limit=10001":             {Reason: api.Malformed, Field: "limit"},
+		"/v1/records?epoch=7&from=4":          {Reason: api.Trimmed, FirstPosition: 5},
+		"/v1/records?epoch=7&min_position=11": {Reason: api.CatchingUp},
+		"/v1/tail?epoch=7&from=4":             {Reason: api.Trimmed, FirstPosition: 5},
+		"/v1/tail?limit=4":                    {Reason: api.Malformed, Field: "limit"},
+		"/v1/tail?epoch=7&min_position=11":    {Reason: api.CatchingUp},
+		"/v1/lookup?gateway=a":                {Reason: api.Malformed, Field: "id"},
+		"/v1/lookup?gateway=a&id=7":           {Reason: api.Malformed, Field: "id"},
+		"/v1/lookup?gateway=a%20b&id=" + id:   {Reason: api.Malformed, Field: "gateway"},
+		"/v1/lookup?gateway=a&id=" + id:       {Reason: api.NotFound},
 	} {
 		a := d.get(path, readToken)
 		got := decode[api.Error](t, a.body)
@@ -105,7 +105,7 @@ func (d *testServer) openTail(query string) func() []byte {
 func TestTailReplaysFollowsAndEndsWithACause(t *testing.T) {
 	d := open(t, config.Limits{})
 	d.fake.Commit(servicetest.Writes(1000, 160))
-	next := d.openTail("?from=3")
+	next := d.openTail("?epoch=7&from=3")
 	for position := 3; position <= 1020; position++ {
 		if position > 1000 {
 			d.fake.Commit(servicetest.Writes(1, position))

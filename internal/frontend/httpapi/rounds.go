@@ -233,9 +233,7 @@ func (r *rounds) answer(answered []*client, now time.Time) {
 			unheard++
 		}
 	}
-	if r.server.Cores != nil {
-		r.server.Cores.Answered(len(answered), unheard)
-	}
+	r.server.countAnswers(len(answered), unheard)
 	r.share(answered, (*workspace).answer)
 	r.settle(answered, now)
 }
@@ -247,17 +245,29 @@ func (r *rounds) read(now time.Time) {
 	if r.server.Cores != nil {
 		r.server.Cores.Behind(now.Sub(r.queue[0].since))
 	}
-	if now.Sub(r.queue[0].since) > behindAfter && r.server.isTLSEdge() {
-		r.server.accepts.slow(now, behindAfter, handshakeEvery/time.Duration(len(r.server.rounds)))
+	if now.Sub(r.queue[0].since) > behindAfter {
+		r.server.flood.noteBehind(now)
+		if r.server.isTLSEdge() {
+			r.server.accepts.slow(now, behindAfter, handshakeEvery/time.Duration(len(r.server.rounds)))
+		}
 	}
-	r.readFrom(&r.queue, now)
+	if gone := r.readFrom(&r.queue, now); gone > 0 {
+		r.server.countAnswers(gone, gone)
+	}
 }
 
-func (r *rounds) readFrom(q *queue, now time.Time) {
+// readFrom counts the connections that it has closed unread, since their clients had given up.
+func (r *rounds) readFrom(q *queue, now time.Time) (gone int) {
 	r.taken = q.take(r.taken[:0], groupSize*r.coresFor(len(*q)), now)
 	r.share(r.taken, (*workspace).submit)
+	for _, c := range r.taken {
+		if c.stage == ended && c.socket.Reset() && now.Sub(c.since) > behindAfter {
+			gone++
+		}
+	}
 	r.settle(r.taken, now)
 	clear(r.taken)
+	return gone
 }
 
 // coresFor uses another core only for a whole group, since waking one is costly.

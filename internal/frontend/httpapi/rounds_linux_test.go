@@ -271,7 +271,7 @@ func TestOnlyAConnectionThatHasLongBeenIdleIsSwept(t *testing.T) {
 	check(t, err)
 	defer listener.Close()
 	budget := limits.New(config.Limits{Connections: 3})
-	accepting := clientListener{budget.Listen(sockets.Listen(listener), 0), new(Server)}
+	accepting := clientListener{budget.Listen(sockets.Listen(listener, nil), 0), new(Server)}
 	r, err := newRounds(&Server{}, 2)
 	check(t, err)
 	defer r.set.Close()
@@ -300,7 +300,7 @@ func TestAConnectionsWaitToBeAcceptedCountsAsLoad(t *testing.T) {
 	check(t, err)
 	defer listener.Close()
 	var cores watchedCores
-	accepting := clientListener{limits.New(config.Limits{Connections: 1}).Listen(sockets.Listen(listener), 0), &Server{Options: Options{Cores: &cores}}}
+	accepting := &pacedListener{Listener: sockets.Listen(listener, nil), server: &Server{Options: Options{Cores: &cores}}}
 	(&testServer{t: t, addr: listener.Addr().String()}).dial(rawWrite(goodWrite))
 	time.Sleep(100 * time.Millisecond)
 	accepted, err := accepting.Accept()

@@ -54,6 +54,8 @@ type Options struct {
 	AwaitTurn func()
 	Cores     Cores
 	Log       *slog.Logger
+	// NoSockets says that the listener's connections are not the system's, which rounds need.
+	NoSockets bool
 }
 
 // Server is the HTTP front end.
@@ -71,12 +73,14 @@ type Server struct {
 	rounds    []*rounds
 	dealt     atomic.Uint64
 	accepts   acceptPace
+	flood     flood
 	newcomers newcomers
 	failures  *rate.Sometimes
 
 	// running ends at Shutdown, and with it every read that waits.
-	running context.Context
-	stop    context.CancelFunc
+	running  context.Context
+	stop     context.CancelFunc
+	farewell farewell
 }
 
 // route is one path. Its handler answers, or returns the error to answer with.
@@ -84,6 +88,8 @@ type route struct {
 	method, path string
 	role         api.Role // empty if it needs no token
 	handle       func(*fasthttp.RequestCtx) error
+	// checksBearer routes leave the role to their handler, since they also serve some who have no token.
+	checksBearer bool
 	// writes routes fail with an api.Result rather than an api.Error.
 	writes bool
 	// bare routes take no parameters. The others check their own, but for those that monitors and browsers use.
@@ -117,21 +123,22 @@ func NewEdge(writes submit.Forwarder, validators http.RoundTripper, withMetrics 
 func newServer(target submit.Target, o Options) *Server {
 	s := &Server{target: target, Options: o, routes: map[string]*route{}, failures: limits.LogPace()}
 	s.running, s.stop = context.WithCancel(context.Background())
+	s.farewell.open, s.farewell.begin = context.WithCancel(s.running)
 
 	const get, post = http.MethodGet, http.MethodPost
 	scrape := fasthttpadaptor.NewFastHTTPHandler(o.Metrics.Handler(o.Budget))
 	for _, r := range []*route{
 		{method: post, path: api.PathWrite, handle: s.write, writes: true},
 		{method: post, path: api.PathWrites, handle: s.writeBatch, writes: true},
-		{method: get, path: api.PathRecords, handle: s.records, role: api.RoleRead},
+		{method: get, path: api.PathRecords, handle: s.forReaders(s.records), role: api.RoleRead, checksBearer: true},
 		{method: get, path: api.PathLookup, handle: s.lookup, role: api.RoleRead},
 		{method: post, path: api.PathOwnLookup, handle: s.lookupOwn, bare: true},
 		{method: post, path: api.PathCheckIn, handle: s.checkIn, bare: true},
-		{method: get, path: api.PathTail, handle: s.tail, role: api.RoleRead},
+		{method: get, path: api.PathTail, handle: s.forReaders(s.tail), role: api.RoleRead, checksBearer: true},
 		{method: get, path: api.PathConsumers, handle: s.consumers, role: api.RoleRead},
 		{method: post, path: api.PathClaim, handle: s.claim, role: api.RoleRead, bare: true},
 		{method: post, path: api.PathSave, handle: s.save, role: api.RoleRead, bare: true},
-		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead, bare: true},
+		{method: get, path: api.PathStatus, handle: s.status, role: api.RoleRead, bare: true, checksBearer: true},
 		{method: get, path: api.PathOutbox, handle: s.outbox, role: api.RoleRead},
 		{method: get, path: api.PathUnsettled, handle: s.unsettled, role: api.RoleRead},
 		{method: get, path: api.PathInfo, handle: s.info},
@@ -176,6 +183,9 @@ func newServer(target submit.Target, o Options) *Server {
 }
 
 func (s *Server) startRounds(count, coresEach int) {
+	if s.NoSockets {
+		return
+	}
 	for range count {
 		if r, err := newRounds(s, coresEach); err == nil {
 			s.rounds = append(s.rounds, r)
@@ -189,23 +199,25 @@ func (s *Server) startRounds(count, coresEach int) {
 // Serve answers the connections of l. It returns nil once Shutdown has been called.
 func (s *Server) Serve(l net.Listener) error {
 	if len(s.rounds) > 0 {
-		paced := &pacedListener{Listener: sockets.Listen(l), pace: &s.accepts}
-		if l = paced; s.isTLSEdge() && s.Cores != nil {
-			paced.yield = s.Cores.Yield
+		var opening []byte
+		if s.TLS == nil {
+			opening = singleWrite
 		}
+		l = &pacedListener{Listener: sockets.Listen(l, opening), server: s}
 	}
 	if s.TLS != nil {
 		l = limits.ListenTLS(l, s.TLS)
 	}
 	limited := clientListener{s.Budget.Listen(l, surplusConnections), s}
 	// fasthttp forgets a Shutdown that comes before Serve.
-	defer context.AfterFunc(s.running, func() { limited.Close() })()
+	defer context.AfterFunc(s.farewell.open, func() { limited.Close() })()
 	return s.http.Serve(limited)
 }
 
 // Shutdown stops listening, ends every tail and waits for the requests in
 // progress to be answered, or for ctx to end.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.farewell.bid(ctx, &s.Budget.Connections)
 	s.stop()
 	for _, r := range s.rounds {
 		select { // first, since it may still pass requests to fasthttp
@@ -225,7 +237,7 @@ func (s *Server) serve(ctx *fasthttp.RequestCtx) {
 	r := s.find(ctx.Path())
 	conn(ctx).single, conn(ctx).lingers = false, false
 	surplus := conn(ctx).Surplus()
-	if surplus {
+	if s.farewell.closes(r != nil && r.writes) || surplus {
 		ctx.SetConnectionClose()
 	}
 	switch {
@@ -309,7 +321,7 @@ func (s *Server) checkAccess(ctx *fasthttp.RequestCtx, r *route) error {
 			return cause
 		}
 	}
-	if r.role == "" || r.path == api.PathStatus { // which checks the token itself
+	if r.role == "" || r.checksBearer {
 		return nil
 	}
 	err := bearer.Authorize(s.svc, authorization(ctx), r.role)

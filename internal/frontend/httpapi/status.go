@@ -36,7 +36,15 @@ func (s *Server) members(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	return s.answerJSON(ctx, api.Members{LogID: s.svc.Info().LogID, Members: members})
+	listed := api.Members{LogID: s.svc.Info().LogID, Members: []api.Member{}}
+	for _, m := range members {
+		if m.Replica {
+			listed.Replicas = append(listed.Replicas, m)
+		} else {
+			listed.Members = append(listed.Members, m)
+		}
+	}
+	return s.answerJSON(ctx, listed)
 }
 
 func (s *Server) health(ctx *fasthttp.RequestCtx) error {

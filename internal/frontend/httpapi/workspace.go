@@ -72,6 +72,10 @@ func (w *workspace) submit(clients []*client) {
 func (w *workspace) submitGroup(clients []*client) {
 	w.text, w.decoded = w.text[:0], w.decoded[:0]
 	for _, c := range clients {
+		if c.abandoned && c.socket.Reset() {
+			c.stage = ended
+			continue
+		}
 		text, err := w.receive(c)
 		switch {
 		case len(text) == 0 && errors.Is(err, sockets.ErrEmpty):
@@ -136,7 +140,7 @@ func (w *workspace) take(c *client, text []byte) bool {
 
 func (w *workspace) answer(clients []*client) {
 	s, response := w.server, &w.response
-	stopping := s.running.Err() != nil
+	stopping := len(clients) > 0 && s.farewell.closes(true)
 	for _, c := range clients {
 		s.learn(c, c.batch.Results)
 		response.Header.Reset()

@@ -16,7 +16,7 @@ import (
 const lengthFrom, checksumAt, recordsAt = 12, 17, 61
 
 // recordOverhead is more than a record takes besides its payload, even with a batch of its own.
-const recordOverhead = recordsAt + api.MaxNameBytes + 300
+const recordOverhead = recordsAt + api.MaxNameBytes + 400
 
 // noTime is the protocol's timestamp for a record that has none.
 const noTime = -1
@@ -85,16 +85,30 @@ func putHeader(batch []byte, header *kmsg.RecordBatch) {
 
 // appendHeaders gives each value as the text that it has in JSON.
 func appendHeaders(dst []byte, r *api.Record, epoch uint64) []byte {
-	const count = 5
+	const usual, ofBundle = 5, 3
 	var text [36]byte
-	dst = binary.AppendVarint(dst, count)
+	if r.Bundle.Count == 0 {
+		dst = binary.AppendVarint(dst, usual)
+	} else {
+		dst = binary.AppendVarint(dst, usual+ofBundle)
+	}
 	dst = appendSized(appendSized(dst, "id"), api.AppendID(text[:0], &r.ID))
 	dst = appendSized(appendSized(dst, "position"), strconv.AppendUint(text[:0], r.Position, 10))
 	dst = appendSized(appendSized(dst, "epoch"), strconv.AppendUint(text[:0], epoch, 10))
 	dst = appendSized(appendSized(dst, "key_version"), strconv.AppendUint(text[:0], uint64(r.KeyVersion), 10))
-	length := base64.StdEncoding.EncodedLen(len(r.Signature))
-	dst = append(binary.AppendVarint(appendSized(dst, "signature"), int64(length)), make([]byte, length)...)
-	base64.StdEncoding.Encode(dst[len(dst)-length:], r.Signature)
+	dst = appendBase64(appendSized(dst, "signature"), r.Signature)
+	if b := &r.Bundle; b.Count > 0 {
+		dst = appendSized(appendSized(dst, "bundle_index"), strconv.AppendUint(text[:0], uint64(b.Index), 10))
+		dst = appendSized(appendSized(dst, "bundle_count"), strconv.AppendUint(text[:0], uint64(b.Count), 10))
+		dst = appendBase64(appendSized(dst, "bundle_seed"), b.Seed[:])
+	}
+	return dst
+}
+
+func appendBase64(dst, value []byte) []byte {
+	length := base64.StdEncoding.EncodedLen(len(value))
+	dst = append(binary.AppendVarint(dst, int64(length)), make([]byte, length)...)
+	base64.StdEncoding.Encode(dst[len(dst)-length:], value)
 	return dst
 }
 

@@ -15,7 +15,7 @@ import (
 const maxNoteBytes = 256
 
 func (c *conn) commitOffsets(r *kmsg.OffsetCommitRequest) kmsg.Response {
-	response, failure := r.ResponseKind().(*kmsg.OffsetCommitResponse), c.commit(r, c.token, &c.told)
+	response, failure := r.ResponseKind().(*kmsg.OffsetCommitResponse), c.commit(r, c.identity)
 	for _, asked := range r.Topics {
 		topic := kmsg.OffsetCommitResponseTopic{Topic: asked.Topic}
 		for _, p := range asked.Partitions {
@@ -27,14 +27,14 @@ func (c *conn) commitOffsets(r *kmsg.OffsetCommitRequest) kmsg.Response {
 }
 
 // commit saves all of the offsets, or refuses all.
-func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string, told *toldOffsets) (failure code) {
+func (s *Server) commit(r *kmsg.OffsetCommitRequest, who identity) (failure code) {
 	if len(r.Topics) != 1 || shardsOf(r.Topics[0].Topic) == 0 {
 		return unknownTopicOrPartition
 	}
 	var g *group
 	topic := r.Topics[0]
 	if r.Generation < 0 { // from a client that picks its own partitions
-		g, failure = s.openGroup(r.Group, shardsOf(topic.Topic), s.firstUnread(topic), token)
+		g, failure = s.openGroup(r.Group, shardsOf(topic.Topic), s.firstUnread(topic), who)
 	} else {
 		g, failure = s.groupOfMember(r.Group)
 	}
@@ -42,7 +42,7 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string, told *toldOff
 		return failure
 	}
 	// This also waits for what the client may have read at a validator that is further on.
-	if err := s.mayWork(token, r.Group); err != nil {
+	if err := s.mayWork(who, r.Group); err != nil {
 		return s.codeOfGroup(r.Group, err)
 	}
 	if failure = g.with(func(m *members, now time.Time) code { return m.mayCommit(now, r) }); failure != noError {
@@ -69,7 +69,7 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string, told *toldOff
 		}
 	}
 	if r.Generation < 0 { // a member has joined since any move
-		if err := s.checkKnowsOfMove(g.name, c, told); err != nil {
+		if err := s.checkKnowsOfMove(g.name, c, who.move); err != nil {
 			return s.codeOfGroup(r.Group, err)
 		}
 	}
@@ -83,9 +83,10 @@ func (s *Server) commit(r *kmsg.OffsetCommitRequest, token string, told *toldOff
 
 // firstUnread is the lowest position that a commit leaves to be read, or zero if it names none.
 func (s *Server) firstUnread(topic kmsg.OffsetCommitRequestTopic) (first uint64) {
+	numbering := numberingOf(s.svc.Info())
 	for _, p := range topic.Partitions {
-		if p.Offset > oldestOffset { // a group makes its consumer only in the first epoch, where offsets are positions
-			first = min(cmp.Or(first, uint64(p.Offset)), uint64(p.Offset))
+		if position, ok := numbering.readThrough(p.Offset, leastGap); ok { // even past what this validator has applied
+			first = min(cmp.Or(first, position+1), position+1)
 		}
 	}
 	return first
@@ -94,10 +95,7 @@ func (s *Server) firstUnread(topic kmsg.OffsetCommitRequestTopic) (first uint64)
 // fetchOffsets never says that a partition has none, since most clients would then start at the log's end.
 func (c *conn) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 	response, topics := r.ResponseKind().(*kmsg.OffsetFetchResponse), r.Topics
-	consumer, failure := c.awaitConsumer(r, c.token)
-	if failure == noError {
-		c.told = toldOf(r.Group, consumer)
-	}
+	consumer, failure := c.awaitConsumer(r, c.identity)
 	if topics == nil && consumer.Shards > 0 { // which asks for all
 		topics = []kmsg.OffsetFetchRequestTopic{{Topic: topicWith(consumer.Shards)}}
 		for i := range int32(consumer.Shards) {
@@ -124,9 +122,9 @@ func (c *conn) fetchOffsets(r *kmsg.OffsetFetchRequest) kmsg.Response {
 }
 
 // awaitConsumer says notCoordinator only if that is true, since librdkafka then asks again only after a rebalance.
-func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest, token string) (api.ConsumerStatus, code) {
+func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest, who identity) (api.ConsumerStatus, code) {
 	for began := time.Now(); ; {
-		consumer, failure := s.readableConsumer(r, token)
+		consumer, failure := s.readableConsumer(r, who)
 		if g := s.group(r.Group); failure != notCoordinator || g == nil {
 			return consumer, failure
 		} else if time.Since(began) > api.LeaseTime || !pause.For(g.alive, failurePause) {
@@ -137,10 +135,10 @@ func (s *Server) awaitConsumer(r *kmsg.OffsetFetchRequest, token string) (api.Co
 }
 
 // readableConsumer fails for the whole group if a trim or an epoch has stopped any of its shards.
-func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api.ConsumerStatus, code) {
+func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, who identity) (api.ConsumerStatus, code) {
 	if !api.ValidName(r.Group) {
 		return api.ConsumerStatus{}, invalidGroupID
-	} else if err := s.mayWork(token, r.Group); err != nil { // or its client would read, and only log that its commits fail
+	} else if err := s.mayWork(who, r.Group); err != nil { // or its client would read, and only log that its commits fail
 		return api.ConsumerStatus{}, s.codeOfGroup(r.Group, err)
 	}
 	consumer, err := s.consumer(r.Group)
@@ -156,9 +154,6 @@ func (s *Server) readableConsumer(r *kmsg.OffsetFetchRequest, token string) (api
 		err = api.Errorf(api.ConsumerStopped, "a trim or a new epoch has stopped it; see `weir consumer list`")
 	} else if err == nil && slices.ContainsFunc(r.Topics, isOther) {
 		err = errOtherTopic(consumer.Shards)
-	}
-	if err == nil {
-		err = s.heedOffsets(r, consumer)
 	}
 	return consumer, s.codeOfGroup(r.Group, err)
 }

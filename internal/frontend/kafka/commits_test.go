@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -77,11 +78,51 @@ func TestACommitOfOffsetZeroGoesBackToTheOldestRecordAndNeverForward(t *testing.
 	})
 }
 
+// The consumer must begin there, or the group would skip the trimmed records unwarned.
+func TestAFirstCommitNamesItsPositionOnEitherSideOfAGrowth(t *testing.T) {
+	for _, readThrough := range []uint64{10, 20, 21, 30} {
+		withPort(t, 60, func(p *port) {
+			p.grownAt = 20
+			p.trim(50)
+			p.logIn().commit(numberingOf(p.Info()).after(readThrough))
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if p.createdFrom != readThrough+1 {
+				t.Errorf("a commit through position %d makes the consumer from %d", readThrough, p.createdFrom)
+			}
+		})
+	}
+}
+
 func TestAGroupThatMayHaveBeenUndoneGetsNoOffset(t *testing.T) {
 	withPort(t, 3, func(p *port) {
 		p.restored = true
 		if offset, failure := p.logIn().committed(); failure != groupStopped {
 			t.Errorf("got offset %d and error %d", offset, failure)
+		}
+	})
+}
+
+func TestAGroupsClientsNameTheLastRestoresEpoch(t *testing.T) {
+	withPort(t, 3, func(p *port) {
+		p.logIn().commit(2)
+		const restore = api.LeastDatedEpoch + 5
+		named := fmt.Sprint("epoch:", restore)
+		refuses := func(user string) {
+			c := p.logInAs(user)
+			if _, asked := c.committed(); [...]code{asked, c.commit(3), c.join().ErrorCode} != [...]code{groupStopped, groupStopped, groupStopped} {
+				t.Errorf("epoch %d takes the user %s", p.Info().Epoch, user)
+			}
+		}
+		refuses(named) // as after that restore has been given up
+		p.datedEpoch = restore
+		for _, user := range []string{"weir", "move:77", "epoch:1", "epoch:soon", named + "0"} {
+			refuses(user)
+		}
+		for _, user := range []string{named, "move:77," + named} {
+			if offset, failure := p.logInAs(user).committed(); offset != 2 {
+				t.Errorf("the user %s got offset %d and error %d", user, offset, failure)
+			}
 		}
 	})
 }
@@ -196,31 +237,25 @@ func TestOnlyAClientThatHasHeardOfAMoveCommitsAfterIt(t *testing.T) {
 		idle.commit(11)
 		time.Sleep(2 * emptyLife)
 		p.mu.Lock()
-		p.shards = slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(4), Moved: 77}}, 2)
+		p.shards = slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(4), Moved: 99}}, 2)
+		p.shards[busy].Moved = 77
 		p.mu.Unlock()
-		if got := [...]code{idle.commit(12), p.logIn().commit(12), p.logIn().commit(5)}; got != [...]code{groupStopped, groupStopped, noError} {
-			t.Errorf("commits on the old connection, on a new one, and at the move's own offset got the errors %v", got)
+		refusesStale := func(when string) {
+			if idle.commit(12) != groupStopped {
+				t.Errorf("%s, the old connection could commit", when)
+			}
+			for _, user := range []string{"weir", "move:76", "move:100", "move:last"} {
+				stale := p.logInAs(user)
+				offset, _ := stale.committed()
+				if p.fetch(stale, newFetch, busy, offset); stale.commit(12) != groupStopped {
+					t.Errorf("%s, the user %s could commit", when, user)
+				}
+			}
 		}
-		readFrom := func(offset int64) {
-			fetch := fetchOf("weir-2", 2)
-			fetch.Topics[0].Partitions[busy].FetchOffset = offset
-			p.logIn().ask(fetch)
-		}
-		if readFrom(5); p.logIn().commit(12) != groupStopped {
-			t.Error("a reader that never asked for the group's offsets let a stale client commit")
-		}
-		if offset, _ := p.logIn().committed(); offset != 5 || idle.commit(12) != groupStopped {
-			t.Errorf("another client was given offset %d, or that let the old one commit", offset)
-		}
-		stale := p.logIn()
-		stale.committed()
-		if readFrom(11); stale.commit(12) != groupStopped {
-			t.Error("a client that asked for its offset, and read on from its own, could commit")
-		}
-		if readFrom(5); idle.commit(12) != groupStopped {
-			t.Error("once another client had read from the move, the old connection could commit")
-		}
-		p.commitLeadsTo(p.logIn(), 7, 7) // as the other does once it has reconnected
+		refusesStale("after the move")
+		p.commitLeadsTo(p.logInAs("move:77"), 6, 6)
+		p.commitLeadsTo(p.logInAs("epoch:1,move:99"), 7, 7)
+		refusesStale("once a new client had committed")
 	})
 }
 
@@ -294,7 +329,7 @@ func TestACommitIsReadAsKmsgReadsIt(t *testing.T) {
 func TestAClientThatAsksForAllOffsetsCanFollowAMove(t *testing.T) {
 	withPort(t, 20, func(p *port) {
 		p.shards = slices.Repeat([]api.ShardStatus{{Cursor: p.End().At(4), Moved: 77}}, 2)
-		c := p.logIn()
+		c := p.logInAs("move:77")
 		offset := c.ask(&kmsg.OffsetFetchRequest{Version: 5, Group: "fraud"}).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[busy].Offset
 		p.commitLeadsTo(c, p.fetch(c, newFetch, busy, offset).next, 21)
 	})

@@ -47,14 +47,12 @@ type conn struct {
 
 	login   loginStep
 	loginBy time.Time
-	token   string
+	identity
 
 	// bareToken and askedForLatest tell which earliest offset its client can bear.
 	bareToken, askedForLatest bool
-	// mayBeLibrdkafka limits its markers.
-	mayBeLibrdkafka bool
-	// told is what its client was last shown to know of its group's offsets.
-	told toldOffsets
+	// getsMarkers is about its last fetch. isSarama allows them in any version, and mayBeLibrdkafka limits them.
+	getsMarkers, isSarama, mayBeLibrdkafka bool
 
 	partitions map[api.Shard]*partition
 	// ahead, if set, is to run once the response has been sent.
@@ -189,9 +187,10 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 	case *kmsg.ListOffsetsRequest:
 		return c.listOffsets(r, h.KafkaPython), nil
 	case *kmsg.FetchRequest:
+		c.getsMarkers = r.Version >= markersFrom || c.isSarama || h.Sarama
 		return c.fetch(r)
 	case *kmsg.JoinGroupRequest:
-		return c.joinGroup(r, c.token), nil
+		return c.joinGroup(r, c.identity), nil
 	case *kmsg.SyncGroupRequest:
 		return c.syncGroup(r), nil
 	case *kmsg.HeartbeatRequest:

@@ -92,6 +92,14 @@ func (p *port) logIn() client {
 	return c
 }
 
+func (p *port) logInAs(user string) client {
+	c := p.dial()
+	if c.ask(login[0]); c.ask(&kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00" + user + "\x00" + servicetest.ReadToken)}) == nil {
+		p.t.Fatal("the login failed")
+	}
+	return c
+}
+
 func (p *port) logInBare() client {
 	c, bare := p.dial(), "\x00\x00"+servicetest.ReadToken
 	c.ask(&kmsg.SASLHandshakeRequest{Mechanism: mechanism})

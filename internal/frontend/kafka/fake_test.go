@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,11 +26,18 @@ type fake struct {
 	keyElsewhere bool
 	// restored begins an epoch at the log's end, in which no consumer can make itself.
 	restored bool
+	// datedEpoch, unless zero, is the present one, which a restore has begun.
+	datedEpoch uint64
+	// grownAt, unless zero, is the last position before the epoch of a growth.
+	grownAt uint64
 	// barred is why no token may work the consumer.
-	barred error
+	barred       error
+	notesWriters bool
 
 	mu     sync.Mutex
 	shards []api.ShardStatus
+	// createdFrom is the CreateFrom of the claim that made the consumer.
+	createdFrom uint64
 	// released is the last save that ended a lease.
 	released api.Save
 	// lackedKey is whether the consumer has been listed as trimmed for want of the key.
@@ -54,8 +62,10 @@ func (f *fake) archiveAll() {
 
 func (f *fake) Info() api.Info {
 	info := f.Fake.Info()
-	if f.restored {
+	if info.Epoch = cmp.Or(f.datedEpoch, info.Epoch); f.restored || f.datedEpoch != 0 {
 		info.Recoveries = []api.Recovery{{Epoch: info.Epoch, FromEpoch: api.FirstEpoch, KeptThrough: f.End().Position}}
+	} else if f.grownAt != 0 {
+		info.Recoveries = []api.Recovery{{Epoch: info.Epoch, FromEpoch: api.FirstEpoch, KeptThrough: f.grownAt, Cut: true, InLog: true, Lossless: true}}
 	}
 	return info
 }
@@ -75,13 +85,21 @@ func (f *fake) ListConsumers(_ context.Context, name string) ([]api.ConsumerStat
 	} else if f.shards == nil && name != "" {
 		return nil, errNoConsumer
 	}
-	return []api.ConsumerStatus{{Shards: uint32(len(f.shards)), Each: slices.Clone(f.shards)}}, nil
+	return []api.ConsumerStatus{{Name: "fraud", Shards: uint32(len(f.shards)), Each: slices.Clone(f.shards)}}, nil
 }
 
 func (f *fake) NoteKafkaReadFailed(context.Context) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.ports["v1"] = node.KafkaPort{Address: f.ports["v1"].Address, Failing: true}
+}
+
+// PassTrimmed knows nothing of trimmed records unless notesWriters is set.
+func (f *fake) PassTrimmed(shard api.Shard, position uint64) (uint64, error) {
+	if f.notesWriters && shard.Index != 0 {
+		return max(position, f.first-1), nil
+	}
+	return position, nil
 }
 
 func (f *fake) MayWork(_, _ string) error { return f.barred }
@@ -99,7 +117,7 @@ func (f *fake) Claim(_ context.Context, wanted ...api.Claim) (given []api.Lease,
 	if f.shards == nil && f.restored {
 		return nil, errNoConsumer
 	} else if oldest, _ := f.OldestServed(); f.shards == nil {
-		f.shards = slices.Repeat([]api.ShardStatus{{Cursor: f.End().At(oldest - 1)}}, len(wanted))
+		f.shards, f.createdFrom = slices.Repeat([]api.ShardStatus{{Cursor: f.End().At(oldest - 1)}}, len(wanted)), wanted[0].CreateFrom
 	}
 	for _, c := range wanted {
 		given = append(given, api.Lease{Shard: c.Shard, Epoch: servicetest.Epoch, Cursor: f.shards[c.Shard].Cursor})
@@ -115,9 +133,6 @@ func (f *fake) Save(_ context.Context, saves ...api.Save) ([]api.Lease, error) {
 			f.released = s
 		}
 		shard := &f.shards[s.Shard]
-		if shard.Cursor.Position != s.Cursor.Position {
-			shard.Moved, shard.Heeded = 0, api.HeededByNone
-		}
 		shard.Cursor, shard.Passed, shard.Note = s.Cursor, s.Passed, s.Note
 	}
 	return nil, nil
@@ -130,15 +145,6 @@ func (f *fake) CheckBrokersRead(context.Context, string) error {
 	return nil
 }
 
-func (f *fake) Heed(_ context.Context, heeds ...api.Heed) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, h := range heeds {
-		f.shards[h.Shard].Heeded = h.Step
-	}
-	return nil
-}
-
 func (f *fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed error) (feed.Scanner, error) {
 	if f.keyElsewhere {
 		return nil, api.Errorf(api.Repairing, "ask a validator that has the key")
@@ -148,7 +154,7 @@ func (f *fake) FetchArchived(_ context.Context, _ uint64, _ api.Filter, trimmed 
 		return nil, err
 	}
 	time.Sleep(f.downloadTime)
-	return f.archive, nil
+	return &fake{Fake: f.archive}, nil
 }
 
 func (f *fake) OldestServed() (uint64, error) {

@@ -65,13 +65,14 @@ func (c *conn) fetch(r *kmsg.FetchRequest) (kmsg.Response, error) {
 			f.answer.ErrorCode = c.codeOfRead(f.err)
 			continue
 		}
-		if f.answer.RecordBatches = f.fetched(); len(f.fetched()) == 0 && r.Version >= markersFrom {
+		if f.answer.RecordBatches = f.fetched(); len(f.fetched()) == 0 && c.getsMarkers {
 			f.answer.RecordBatches = c.markPlace(f)
 		}
 		// A client knows that it has caught up only if the end is its own next offset.
 		end := f.next
 		if f.reader.Next <= f.end {
 			end = f.batcher.numbering.after(f.end)
+			c.gaps.note(f.partition)
 			c.ahead = func() { c.readAhead(parts, r) }
 		}
 		f.answer.ErrorCode = noError
@@ -139,8 +140,6 @@ func (c *conn) open(parts []*fetching) {
 		}
 	}
 	c.keepOnly(kept)
-	var heeds []api.Heed
-	var heeding []*fetching
 	list := sync.OnceValues(func() ([]api.ConsumerStatus, error) { return c.svc.ListConsumers(c.running, "") })
 	for _, f := range parts {
 		if f.partition != nil {
@@ -153,15 +152,6 @@ func (c *conn) open(parts []*fetching) {
 		if consumers, f.err = list(); f.err == nil {
 			f.partition, f.err = c.openPartition(f.shard, f.asked.FetchOffset, consumers)
 		}
-		if f.err != nil {
-			continue
-		} else if own := c.heedsOf(f.partition, consumers); len(own) > 0 {
-			heeds, heeding = append(heeds, own...), append(heeding, f)
-		}
-	}
-	err := c.svc.Heed(c.running, heeds...) // before any record goes out, so that its commit finds this done
-	for _, f := range heeding {
-		f.err = err
 	}
 }
 
@@ -194,13 +184,20 @@ func (c *conn) fill(parts []*fetching, r *kmsg.FetchRequest, deadline time.Time)
 		for _, f := range parts {
 			f.end = last
 		}
-		if prepared || !c.readThrough(last, parts, &bytes, r) {
+		if prepared {
+			return
+		}
+		whole, failed := c.readThrough(last, parts, &bytes, r), slices.ContainsFunc(parts, func(f *fetching) bool { return f.err != nil })
+		// kafka-go takes an early answer with nothing in it for a broken connection.
+		if !whole && bytes == 0 && !failed && !c.getsMarkers && time.Now().Before(deadline) {
+			continue
+		} else if !whole {
 			return
 		}
 		if bytes > 0 {
 			c.drained = time.Now()
 		}
-		if bytes >= int(r.MinBytes) || slices.ContainsFunc(parts, func(f *fetching) bool { return f.err != nil }) {
+		if bytes >= int(r.MinBytes) || failed {
 			return
 		}
 		if !pause.For(c.running, min(time.Until(deadline), drainEvery)) || time.Now().After(deadline) {
@@ -236,8 +233,12 @@ func (c *conn) readThrough(last uint64, parts []*fetching, bytes *int, r *kmsg.F
 	if len(archived) == 0 {
 		return c.readAbreast(last, live, bytes, limit)
 	}
-	whole = c.readAbreast(last, live, bytes, limit/2)
-	return c.readAbreast(last, archived, bytes, limit) && whole
+	caughtUp := c.readAbreast(last, slices.Clone(live), bytes, limit/2)
+	whole = c.readAbreast(last, archived, bytes, limit) && caughtUp
+	if newest, _ := c.svc.Applied(); caughtUp && newest > last { // or what has committed meanwhile would wait for the next download too
+		whole = c.readAbreast(newest, live, bytes, limit) && whole
+	}
+	return whole
 }
 
 // readAbreast always reads on in the partition that is furthest behind.

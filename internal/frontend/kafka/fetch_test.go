@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
 func TestAnAnswerKeepsWithinTheClientsLimitUnlessItHasOneRecord(t *testing.T) {
@@ -55,5 +57,46 @@ func TestASearchOfTheArchiveHoldsNoLivePartition(t *testing.T) {
 		if len(got) != 1 || got[0].NumRecords != 6 {
 			t.Errorf("the live partition got %d batches", len(got))
 		}
+	})
+}
+
+func TestARecordThatCommitsDuringADownloadIsInThatAnswer(t *testing.T) {
+	withPort(t, 2000, func(p *port) {
+		p.archiveAll()
+		p.trim(1990)
+		p.downloadTime = time.Second
+		r := fetchOf("weir-2", 2)
+		r.Topics[0].Partitions[busy].FetchOffset = 1995
+		c, records := p.logIn(), int32(0)
+		time.AfterFunc(p.downloadTime/2, func() { p.Commit(servicetest.Writes(3, 10)) })
+		for _, batch := range batchesIn(t, c.ask(r).(*kmsg.FetchResponse).Topics[0].Partitions[busy].RecordBatches) {
+			records += batch.NumRecords
+		}
+		if records != 9 {
+			t.Errorf("the live partition got %d records", records)
+		}
+	})
+}
+
+// kafka-go gets no markers, and connects again after an empty answer that comes early, or any that comes late.
+func TestAClientThatGetsNoMarkersCrossesASlowArchiveThatHasNothingForIt(t *testing.T) {
+	const records = 8000
+	withPort(t, records, func(p *port) {
+		p.archiveAll()
+		p.trim(records)
+		p.downloadTime = 150 * time.Millisecond
+		r := fetchOf("weir-2", 1)
+		r.Version, r.Topics[0].Partitions[0].Partition, r.Topics[0].Partitions[0].FetchOffset = oldFetch, quiet, 1
+		for range 20 {
+			c, began := p.logIn(), time.Now()
+			answer := c.ask(r).(*kmsg.FetchResponse).Topics[0].Partitions[0]
+			if c.Close(); time.Since(began) < time.Duration(r.MaxWaitMillis)*time.Millisecond {
+				t.Errorf("an empty answer came after %v", time.Since(began))
+			}
+			if answer.ErrorCode == noError && answer.HighWatermark == 1 { // it has caught up
+				return
+			}
+		}
+		t.Error("twenty connections did not reach the end")
 	})
 }

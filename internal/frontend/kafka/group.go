@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,10 +108,10 @@ func (g *group) with(use func(*members, time.Time) code) code {
 }
 
 // openGroup makes this validator the coordinator, and the consumer too if that is new.
-func (s *Server) openGroup(name string, shards uint32, createFrom uint64, token string) (*group, code) {
+func (s *Server) openGroup(name string, shards uint32, createFrom uint64, who identity) (*group, code) {
 	if !api.ValidName(name) {
 		return nil, invalidGroupID
-	} else if err := s.mayWork(token, name); err != nil {
+	} else if err := s.mayWork(who, name); err != nil {
 		return nil, s.codeOfGroup(name, err)
 	}
 	s.mu.Lock()
@@ -119,7 +120,7 @@ func (s *Server) openGroup(name string, shards uint32, createFrom uint64, token 
 		g = &group{name: name, shards: shards, createFrom: createFrom, opened: make(chan struct{}), commits: make(chan commit), members: members{charge: s.charge}}
 		g.alive, g.end = context.WithCancel(s.running)
 		s.groups[name] = g
-		s.working.Go(func() { s.coordinate(g, token) })
+		s.working.Go(func() { s.coordinate(g, who.token) })
 	}
 	s.mu.Unlock()
 	switch <-g.opened; {
@@ -134,11 +135,16 @@ func (s *Server) openGroup(name string, shards uint32, createFrom uint64, token 
 }
 
 // mayWork is linearizable.
-func (s *Server) mayWork(token, group string) error {
+func (s *Server) mayWork(who identity, group string) error {
 	if err := s.svc.Await(s.running, 0); err != nil {
 		return err
 	}
-	return s.svc.MayWork(token, group)
+	if err := s.svc.MayWork(who.token, group); err != nil {
+		return err
+	} else if err := state.CheckWorkersEpoch(s.svc.Info(), api.Claim{Consumer: group, Epoch: who.epoch}); err != nil {
+		return fmt.Errorf("%w; a Kafka client has its epoch in its SASL user name, as epoch:NUMBER", err)
+	}
+	return nil
 }
 
 func errOtherTopic(shards uint32) error {

@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -20,6 +21,29 @@ const (
 	awaitsToken
 	loggedIn
 )
+
+// identity is what a login says of its client. The protocol has no other place for an epoch or a move.
+type identity struct {
+	token string
+	// move is the last api.ShardStatus.Moved from before the client began.
+	move uint64
+	// epoch is as in api.Claim.
+	epoch uint64
+}
+
+// identityOf takes a user name such as epoch:NUMBER,move:NUMBER, of which either part may be left out. Any other says nothing.
+func identityOf(user, token string) identity {
+	who := identity{token: token}
+	for part := range strings.SplitSeq(user, ",") {
+		switch key, value, _ := strings.Cut(part, ":"); key {
+		case "epoch":
+			who.epoch, _ = strconv.ParseUint(value, 10, 64) // or else a restored log refuses it, and says what to give
+		case "move":
+			who.move, _ = strconv.ParseUint(value, 10, 64) // likewise for a moved group
+		}
+	}
+	return who
+}
 
 var errLoginOrder = errors.New("the client's SASL requests are out of order")
 
@@ -68,10 +92,10 @@ func (c *conn) takeBareToken(frame io.Reader) error {
 	return c.send(make([]byte, 4)) // an empty frame
 }
 
-// logIn takes the message of RFC 4616, whose two names it ignores.
+// logIn takes the message of RFC 4616, whose user name gives no rights.
 func (c *conn) logIn(message []byte) error {
 	if parts := strings.Split(string(message), "\x00"); len(parts) == 3 {
-		c.token = parts[2]
+		c.identity = identityOf(parts[1], parts[2])
 	}
 	err := c.svc.Authorize(c.token, api.RoleRead)
 	if err == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// markersFrom is the first version of Fetch that gets markers. kafka-go and kafka-python 2.0,
+	// markersFrom is the first version of Fetch that gets markers, but for sarama. kafka-go and kafka-python 2.0,
 	// which use older ones, would hand a marker to the program as a record.
 	markersFrom = 11
 
@@ -50,6 +50,7 @@ func (c *conn) meetClient(h header, frame io.Reader) error {
 	if h.Version >= namesFrom {
 		r := kmsg.ApiVersionsRequest{Version: namesFrom}
 		c.mayBeLibrdkafka = r.ReadFrom(afterTags(start)) != nil || !slices.Contains(notLibrdkafka, r.ClientSoftwareName)
+		c.isSarama = r.ClientSoftwareName == "sarama"
 	}
 	return err
 }

@@ -11,9 +11,13 @@ const (
 	// no client finds its offset out of range, and resets it unasked. Its first fetch gives it a real one.
 	oldestOffset = 0
 
-	// Each epoch's offsets lie at least leastGap above its parent's, which is more records than one can undo.
-	// The rest of the gap comes from its random number, and keeps two restores of one backup apart.
+	// The offsets of an epoch with no date lie at least leastGap above its parent's, which is more records than
+	// one can undo. The rest of the gap comes from its random number, and keeps two restores of one backup apart.
 	leastGap, gapSpread = 1 << 46, 1 << 48
+
+	// A dated epoch's offsets rise with its date, faster than a log grows, so they lie above those of a restore that it replaced.
+	// They begin above those of a dozen undated epochs, and stay exact as doubles until the year 2059.
+	leastDatedOffset, offsetsPerMicrosecond = 1 << 52, 4
 )
 
 // beforeOldest is the position that a client at oldestOffset has read through.
@@ -33,9 +37,20 @@ type numberedEpoch struct {
 
 func numberingOf(info api.Info) numbering {
 	n := numbering{{epoch: info.Epoch}}
+	dated := uint64(leastDatedOffset)
+	byDate := func(epoch uint64) uint64 { return dated + (epoch-api.LeastDatedEpoch)*offsetsPerMicrosecond }
+	if len(info.Recoveries) > 0 && api.EpochIsDated(info.Recoveries[0].FromEpoch) { // the log has forgotten its earliest epochs
+		n[0].base = byDate(info.Recoveries[0].FromEpoch)
+	}
 	for i, r := range info.Recoveries {
+		base := n[i].base + leastGap + r.Epoch%gapSpread
+		if api.EpochIsDated(r.Epoch) {
+			base = byDate(r.Epoch)
+		} else {
+			dated = max(dated, base+leastGap)
+		}
 		n[i].epoch = r.FromEpoch
-		n = append(n, numberedEpoch{r.Epoch, r.KeptThrough + 1, n[i].base + leastGap + r.Epoch%gapSpread})
+		n = append(n, numberedEpoch{r.Epoch, r.KeptThrough + 1, base})
 	}
 	return n
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // Each log is restored from a random earlier one. Its records are numbers that no other record has.
@@ -19,7 +18,10 @@ func TestAnOffsetIsTakenOnlyByALogThatHoldsAllThatCameBeforeIt(t *testing.T) {
 	}
 	random, logs := rand.New(rand.NewPCG(1, 2)), []log{{api.Info{Epoch: api.FirstEpoch}, []int{-1, -2, -3, -4, -5}}}
 	for i := range 60 {
-		parent, epoch := logs[random.IntN(len(logs))], state.NewEpoch(random.Uint64())
+		parent, epoch := logs[random.IntN(len(logs))], 1<<52+random.Uint64N(1<<52)
+		if i >= 20 { // by a clock that is often wrong
+			epoch = api.NextEpoch(1.8e15+random.Int64N(1e12), random.Uint64(), parent.Epoch)
+		}
 		kept := random.IntN(len(parent.records) + 1)
 		recoveries := append(slices.Clip(parent.Recoveries), api.Recovery{Epoch: epoch, FromEpoch: parent.Epoch, KeptThrough: uint64(kept)})
 		logs = append(logs, log{api.Info{Epoch: epoch, Recoveries: recoveries}, append(parent.records[:kept:kept], 3*i, 3*i+1, 3*i+2)})
@@ -97,4 +99,36 @@ func TestTheEarliestOffsetIsRealUnlessTheClientMayMoveAStoredOneUpToIt(t *testin
 			t.Errorf("after a trim, the earliest offsets were %v", got)
 		}
 	})
+}
+
+// sarama compares a stored offset with the latest, and programs in JavaScript turn offsets into doubles.
+func TestALaterEpochsOffsetsLieAboveAllEarlierOnesAndAreExactAsDoubles(t *testing.T) {
+	const records, second, decade = 1_000_000, 1e6, 3e14
+	random, logs := rand.New(rand.NewPCG(1, 2)), []api.Info{{Epoch: api.FirstEpoch}}
+	now, highest := int64(1.8e15), int64(0)
+	for i := range 1000 {
+		parent := logs[random.IntN(len(logs))]
+		epoch := api.NextEpoch(now, 0, parent.Epoch)
+		if now += second + random.Int64N(decade/200); i < 10 {
+			epoch = 1<<52 + random.Uint64N(1<<52)
+		}
+		log := api.Info{Epoch: epoch, Recoveries: append(slices.Clip(parent.Recoveries), api.Recovery{Epoch: epoch, FromEpoch: parent.Epoch})}
+		n := numberingOf(log)
+		if api.EpochIsDated(epoch) && n.offset(1) <= highest || n.offset(records) >= 1<<53 {
+			t.Fatalf("epoch %d has offset %d, and an earlier one had %d", epoch, n.offset(1), highest)
+		}
+		logs, highest = append(logs, log), max(highest, n.offset(records))
+	}
+}
+
+func TestRandomEpochsKeepTheirOffsetsBelowADatedOne(t *testing.T) {
+	const drawn = 1<<53 - 1
+	var info api.Info
+	for i := range uint64(40) {
+		info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: drawn - i, KeptThrough: i})
+	}
+	info.Recoveries = append(info.Recoveries, api.Recovery{Epoch: api.LeastDatedEpoch + 1, KeptThrough: 40})
+	if n := numberingOf(info); n.offset(1) != 1<<46+1<<48 || n.offset(41) < n.offset(40)+leastGap {
+		t.Errorf("the offsets of positions 1, 40 and 41 are %d, %d and %d", n.offset(1), n.offset(40), n.offset(41))
+	}
 }

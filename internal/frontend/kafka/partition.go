@@ -24,8 +24,8 @@ type partition struct {
 	// batches has what is yet to be sent, if anything. It answers a fetch at the offset from, and ends just before next.
 	batches    *[]byte
 	from, next int64
-	// openedAfter is the position that the client had read through then.
-	openedAfter uint64
+	// gap is where it was opened, until it finds a record.
+	gap *gapStart
 	// mayFollowRecord is false while the client is sure to have none in its queue, even on an earlier connection.
 	mayFollowRecord func() bool
 	// markedEnd is when a marker last took it to the log's end.
@@ -63,22 +63,37 @@ func (c *conn) openPartition(shard api.Shard, offset int64, consumers []api.Cons
 	case end.Epoch != info.Epoch || !ok && info.EpochUnconfirmed:
 		return nil, errEpochUnsure
 	case offset == oldestOffset:
-		if position, err = c.beforeOldest(); err != nil {
+		if position, err = c.startAtOldest(shard); err != nil {
 			return nil, err
 		}
 	case !ok:
 		return nil, errUndone
 	}
-	p.openedAfter, p.mayFollowRecord = position, sync.OnceValue(func() bool { return offset != oldestOffset && c.mayHaveRecordAt(shard, position) })
+	p.mayFollowRecord = sync.OnceValue(func() bool { return offset != oldestOffset && c.mayHaveRecordAt(shard, position) })
+	p.gap = &gapStart{shard, info.Epoch, position}
 	p.reader, err = feed.Open(c.running, c.svc, c.options.Budget, feed.Request{
 		Token: c.token, Filter: api.Filter{Shard: shard}, Encode: p.encode,
-		Start: service.Start{From: p.quietThrough(position, consumers) + 1, Epoch: info.Epoch, MinPosition: end.Position},
+		Start: service.Start{From: p.quietThrough(c.gaps.through(*p.gap), consumers) + 1, Epoch: info.Epoch, MinPosition: end.Position},
 	})
 	if err != nil {
 		return nil, err
 	}
 	c.partitions[shard] = p
 	return p, nil
+}
+
+// startAtOldest is the position for a fetch at oldestOffset. A client that gets no markers keeps that offset until
+// its first record, so it may have had it since before a trim. It sends just what a new one does.
+func (c *conn) startAtOldest(shard api.Shard) (uint64, error) {
+	position, err := c.beforeOldest()
+	if err != nil || position == 0 || c.getsMarkers {
+		return position, err
+	}
+	if passed, err := c.svc.PassTrimmed(shard, 0); err != nil || passed > 0 {
+		return position, err
+	}
+	return 0, api.Errorf(api.Trimmed, "a client with a Fetch below version %d cannot start at the earliest offset once its partition has been trimmed; "+
+		"have it join a group, or start at offset %d, which is the oldest record's", markersFrom, numberingOf(c.svc.Info()).after(position))
 }
 
 // quietThrough moves a position on if a group knows that the shard has nothing after it, even in what has been trimmed since.
@@ -104,7 +119,11 @@ func (c *conn) nextPiece(p *partition) (*[]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.reader.Next = p.quietThrough(p.reader.Next-1, consumers) + 1
+	passed, err := c.svc.PassTrimmed(p.shard, p.quietThrough(p.reader.Next-1, consumers))
+	if err != nil {
+		return nil, err
+	}
+	p.reader.Next = passed + 1
 	if piece, failure = c.servedPiece(p); api.ReasonOf(failure) == api.Trimmed {
 		for _, consumer := range consumers {
 			if c.mayReadFor(consumer, p.shard, p.reader.Next-1) {
@@ -118,6 +137,11 @@ func (c *conn) nextPiece(p *partition) (*[]byte, error) {
 // mayReadFor reports whether a fetch that goes on after a position could be a consumer's. It names no group.
 func (c *conn) mayReadFor(consumer api.ConsumerStatus, shard api.Shard, position uint64) bool {
 	return consumer.Shards == shard.Of && standsAt(consumer.Each[shard.Index], position) && c.svc.MayWork(c.token, consumer.Name) == nil
+}
+
+// standsAt reports whether a shard's cursor is as good as at a position.
+func standsAt(shard api.ShardStatus, position uint64) bool {
+	return shard.Cursor.Position-shard.Passed <= position && position <= shard.Cursor.Position
 }
 
 // servedPiece sends no client to look for records that only a validator with no Kafka port can read.
@@ -147,6 +171,7 @@ func (c *conn) read(p *partition, left room) (bytes int, err error) {
 	} else if len(*piece) == 0 {
 		return 0, nil
 	}
+	p.gap = nil
 	p.batcher.seal(*piece)
 	if size := len(p.fetched()) + len(*piece); size > cap(p.fetched()) {
 		larger := limits.GetBuffer(size)

@@ -64,19 +64,43 @@ func TestAFetchThatFailsKeepsNoReader(t *testing.T) {
 }
 
 func TestAClientWithNoRecordYetIsToldOfATrim(t *testing.T) {
-	for version, reconnects := range map[int16]bool{oldFetch: false, newFetch: true} {
-		withPort(t, 0, func(p *port) {
-			c := p.logIn()
-			place := p.fetch(c, version, busy, oldestOffset).next
-			p.Commit(servicetest.Writes(30, 10))
-			if p.trim(20); reconnects {
-				c = p.logIn()
-			}
-			if got := p.fetch(c, version, busy, place); got.failure != offsetLost {
-				t.Errorf("version %d got %+v", version, got)
-			}
-		})
+	for _, version := range []int16{oldFetch, newFetch} {
+		for _, reconnects := range []bool{false, true} {
+			withPort(t, 0, func(p *port) {
+				c := p.logIn()
+				place := p.fetch(c, version, busy, oldestOffset).next
+				p.Commit(servicetest.Writes(30, 10))
+				if p.trim(20); reconnects {
+					c = p.logIn()
+				}
+				if got := p.fetch(c, version, busy, place); got.failure != offsetLost {
+					t.Errorf("version %d got %+v; reconnected: %v", version, got, reconnects)
+				}
+			})
+		}
 	}
+}
+
+func TestAnOldFetchStartsAtTheOldestRecordIfItCannotHaveMissedAny(t *testing.T) {
+	withPort(t, 30, func(p *port) {
+		p.notesWriters = true
+		p.trim(20)
+		sarama := p.logInWith("sarama") // which takes markers, and so never stays at that offset
+		got := []fetched{p.fetch(p.logIn(), oldFetch, quiet, oldestOffset), p.fetch(sarama, oldFetch, busy, oldestOffset), p.fetch(sarama, oldFetch, quiet, oldestOffset)}
+		if want := []fetched{{}, {records: 10, next: 31}, {markers: 1, next: 31}}; !slices.Equal(got, want) {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	})
+}
+
+func TestATrimStopsOnlyThePartitionsWhoseRecordsItTook(t *testing.T) {
+	withPort(t, 30, func(p *port) {
+		p.notesWriters = true
+		p.trim(20)
+		if got := [...]code{p.fetch(p.logIn(), newFetch, quiet, 2).failure, p.fetch(p.logIn(), newFetch, busy, 2).failure}; got != [...]code{noError, offsetLost} {
+			t.Errorf("the quiet and the busy partition got the errors %v", got)
+		}
+	})
 }
 
 func TestAQuietPartitionOutlastsATrimOfWhatItHasPassed(t *testing.T) {

@@ -32,9 +32,9 @@ func subscribedShards(r *kmsg.JoinGroupRequest) uint32 {
 	return shardsOf(subscription.Topics[0])
 }
 
-func (s *Server) joinGroup(r *kmsg.JoinGroupRequest, token string) kmsg.Response {
+func (s *Server) joinGroup(r *kmsg.JoinGroupRequest, who identity) kmsg.Response {
 	answer := make(chan kmsg.JoinGroupResponse, 1)
-	response := kmsg.JoinGroupResponse{ErrorCode: s.join(r, token, answer)}
+	response := kmsg.JoinGroupResponse{ErrorCode: s.join(r, who, answer)}
 	if response.ErrorCode == noError {
 		response = <-answer
 	}
@@ -44,7 +44,7 @@ func (s *Server) joinGroup(r *kmsg.JoinGroupRequest, token string) kmsg.Response
 	return &response
 }
 
-func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg.JoinGroupResponse) code {
+func (s *Server) join(r *kmsg.JoinGroupRequest, who identity, answer chan<- kmsg.JoinGroupResponse) code {
 	arrived, shards := time.Now(), subscribedShards(r)
 	if session, _ := timeoutsOf(r); session < shortestSession || session > longestSession {
 		return invalidSessionTimeout
@@ -57,7 +57,7 @@ func (s *Server) join(r *kmsg.JoinGroupRequest, token string, answer chan<- kmsg
 			return failure
 		}
 	}
-	g, failure := s.openGroup(r.Group, shards, 0, token)
+	g, failure := s.openGroup(r.Group, shards, 0, who)
 	if g == nil {
 		return failure
 	}

@@ -36,8 +36,8 @@ type header struct {
 	Key         kmsg.Key
 	Version     int16
 	Correlation uint32
-	// KafkaPython is set if the name is that library's default.
-	KafkaPython bool
+	// Each is set if the name is that library's default.
+	KafkaPython, Sarama bool
 }
 
 func readHeader(frame io.Reader) (h header, err error) {
@@ -45,7 +45,8 @@ func readHeader(frame io.Reader) (h header, err error) {
 	h = header{Key: kmsg.Key(fields.int16()), Version: fields.int16(), Correlation: uint32(fields.int32())}
 	const prefix = "kafka-python"
 	length := int(fields.int16())
-	h.KafkaPython = string(fields.bytes(min(length, len(prefix)))) == prefix
+	name := string(fields.bytes(min(length, len(prefix))))
+	h.KafkaPython, h.Sarama = name == prefix, name == "sarama"
 	fields.skip(length - len(prefix))
 	return h, fields.err
 }

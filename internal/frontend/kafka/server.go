@@ -36,10 +36,9 @@ type Service interface {
 	MayWork(token, consumer string) error
 	// CheckBrokersRead fails if a consumer's next records are in an archive that only others can read, and has it listed as trimmed.
 	CheckBrokersRead(ctx context.Context, consumer string) error
-	// Heed returns once the steps are in the log.
-	Heed(ctx context.Context, heeds ...api.Heed) error
-	// First and PassOthers are reader.Reader's.
+	// First, PassTrimmed and PassOthers are reader.Reader's.
 	First() uint64
+	PassTrimmed(shard api.Shard, position uint64) (uint64, error)
 	PassOthers(positions []uint64, stopped []bool) (more bool)
 }
 
@@ -63,6 +62,7 @@ type Server struct {
 	warnings rate.Sometimes
 	// failures paces the calls of NoteKafkaReadFailed.
 	failures rate.Sometimes
+	gaps     gaps
 
 	mu     sync.Mutex
 	groups map[string]*group

@@ -27,6 +27,7 @@ type Budget struct {
 	// disconnected, so it is kept apart from Bytes, with the same limit.
 	Transit Quota
 	Readers Quota
+	Owners  Owners
 	// Questions counts what an edge is passing on beside writes, pages and tails. Writers and consumers need those, so tails must not use them up.
 	Questions Quota
 	// Listings and Profiles count the lists of gateways and the profiles that are being
@@ -36,8 +37,11 @@ type Budget struct {
 	// Live paces the readers near the end of the log and History the rest, so
 	// that a tail never waits behind a replay, and neither takes every core.
 	Live, History *Lane
+	Shards        Convoy
 	// Search paces those who sift the history for one gateway's records.
 	Search *Lane
+	// Laggards orders the tails of single gateways that are behind.
+	Laggards Sweep
 
 	maxSurplus int
 	// These hold Connections and Links.
@@ -67,12 +71,14 @@ func NewFor(cores int, l config.Limits) *Budget {
 		Bytes:       Quota{limit: l.BufferedBytes},
 		Transit:     Quota{limit: l.BufferedBytes},
 		Readers:     Quota{limit: int64(l.Readers)},
+		Owners:      Owners{Quota: Quota{limit: int64(l.Connections+1) / 2}, bytes: Quota{limit: l.BufferedBytes / 2}, open: map[string]int{}},
 		Questions:   Quota{limit: int64(l.Readers)},
 		Listings:    Quota{limit: 16},
 		Profiles:    Quota{limit: 4},
 		Live:        newLane(slots, 0),
 		History:     newLane(slots, historyShare*slots/cores-1),
 		Search:      search,
+		Laggards:    Sweep{free: max(1, cores/2)},
 		maxSurplus:  math.MaxInt,
 	}
 }
@@ -81,6 +87,7 @@ func NewFor(cores int, l config.Limits) *Budget {
 // Listener takes only to turn them away. It must come before Listen.
 func (b *Budget) CapConnections(admitted, surplus int) {
 	b.Connections.limit, b.maxSurplus = min(b.Connections.limit, int64(admitted)), surplus
+	b.Owners.limit = (b.Connections.limit + 1) / 2
 }
 
 // YieldReadsTo has readers call yield after each millisecond of their work. It must come before any read.
@@ -91,6 +98,17 @@ func (b *Budget) YieldReadsTo(yield func()) {
 // CapGRPC lowers the limits on Links and Calls, for a server whose limit on connections counts on HTTP ones that rest.
 func (b *Budget) CapGRPC(most int) {
 	b.Links.limit, b.Calls.limit = min(b.Links.limit, int64(most)), min(b.Calls.limit, int64(most))
+}
+
+// CapOwners lowers the limit on Owners, for an edge, which holds a connection to a validator for each.
+func (b *Budget) CapOwners(most int) { b.Owners.limit = min(b.Owners.limit, int64(most)) }
+
+// ForReads is the quota of the pages and tails that an edge passes on. As at a validator, gateways take no place of a token's.
+func (b *Budget) ForReads(showsPass bool) *Quota {
+	if showsPass {
+		return &b.Owners.Quota
+	}
+	return &b.Readers
 }
 
 // What a client is told when a quota is spent.

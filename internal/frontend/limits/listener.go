@@ -197,11 +197,11 @@ type Conn struct {
 	net.Conn
 	Standing shield.Standing
 
-	came                             time.Time
-	seats                            []seat
-	visit                            *visit // nil unless it is surplus
-	heard                            bool
-	linger, dismissed, closed, freed atomic.Bool
+	came                                    time.Time
+	seats                                   []seat
+	visit                                   *visit     // nil unless it is surplus
+	reading                                 sync.Mutex // for the guard of TLS, since a lingering Close reads beside the server
+	heard, linger, dismissed, closed, freed atomic.Bool
 }
 
 // visit is the short stay of a surplus connection.
@@ -216,26 +216,37 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.dismissed.Load() {
 		return 0, io.EOF
 	}
+	g := guardOf(c.Conn)
+	if g != nil {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+	}
 	if c.Surplus() {
 		c.visit.awaited.Store(true)
 		defer c.visit.awaited.Store(false)
 	}
+	if g != nil {
+		if err := g.shake(c.Conn.(*tls.Conn)); err != nil {
+			return 0, err
+		}
+	}
 	n, err := c.Conn.Read(p)
-	if g := guardOf(c.Conn); g != nil && n > 0 {
-		if g.unexplained = 0; !c.heard && !g.endHandshake() {
+	if g != nil && n > 0 {
+		if g.unexplained = 0; !c.Heard() && !g.endHandshake() {
 			return 0, net.ErrClosed
 		}
 	}
-	c.heard = c.heard || n > 0
+	if n > 0 && !c.Heard() {
+		c.heard.Store(true)
+	}
 	return n, err
 }
 
 // Socket returns the connection that lies under any TLS.
 func (c *Conn) Socket() net.Conn { return socketOf(c.Conn) }
 
-// Heard reports whether the client has sent anything. Only the goroutine that
-// reads may ask.
-func (c *Conn) Heard() bool { return c.heard }
+// Heard reports whether the client has sent anything.
+func (c *Conn) Heard() bool { return c.heard.Load() }
 
 // Surplus reports whether c came past the limit, and is to be turned away.
 func (c *Conn) Surplus() bool { return c.visit != nil }

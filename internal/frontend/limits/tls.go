@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// mostUnexplainedBytes is how much a client may send that gives no plain text: a handshake and then the largest record.
+	// mostUnexplainedBytes is how much a client may send that gives no plain text: a hello and the largest record, to which
+	// TLS 1.3 may pad even the end of a handshake.
 	// Left alone, crypto/tls gathers a handshake message of up to 256 KiB, even after the handshake.
 	mostUnexplainedBytes = 24 << 10
 	// mostHandshakes bounds a port's connections that have yet to send plain text, each of which may take ten times what a resting one does.
@@ -57,8 +58,21 @@ type guarded struct {
 	net.Conn
 	listener *guardListener
 	place    *list.Element // in shaking, under its lock
-	// unexplained counts the bytes since the last plain text.
+	// unexplained counts the bytes since the handshake, or the last plain text.
 	unexplained int
+	shaken      bool
+}
+
+// shake gives the first text an allowance of its own, once the handshake has succeeded.
+func (g *guarded) shake(secured *tls.Conn) error {
+	if g.shaken {
+		return nil
+	}
+	if err := secured.Handshake(); err != nil { //nolint:noctx // the connection's deadline ends it
+		return err
+	}
+	g.shaken, g.unexplained = true, 0
+	return nil
 }
 
 func (g *guarded) Read(p []byte) (int, error) {

@@ -2,14 +2,47 @@ package limits
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/internal/config"
 )
+
+// crypto/tls cannot pad, so a long hello stands in for a handshake that ends with a padded record.
+func TestAPaddedHandshakeLeavesRoomForAFullRecord(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	for helloKiB, passes := range map[int]bool{6 + 16: true, 26: false} {
+		tcp, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		l := New(config.Limits{Connections: 10}).Listen(ListenTLS(tcp, certified.TLS), 0)
+		defer l.Close()
+		go func() {
+			offered := append(slices.Repeat([]string{strings.Repeat("x", 255)}, 4*(helloKiB-2)), "http/1.1")
+			if near, err := tls.Dial("tcp", tcp.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: offered, DynamicRecordSizingDisabled: true}); err == nil {
+				defer near.Close()
+				_, _ = near.Write(make([]byte, 16<<10)) // the reader reports a failure
+				_, _ = io.Copy(io.Discard, near)
+			}
+		}()
+		far, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer far.Close()
+		if _, err := far.Read(make([]byte, 1)); passes && err != nil || !passes && !errors.Is(err, errUnexplained) {
+			t.Errorf("after a hello of %d KiB, the first read gave %v", helloKiB, err)
+		}
+	}
+}
 
 func TestANewHandshakeEndsTheOldestAndNoConnectionThatHasSpoken(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)

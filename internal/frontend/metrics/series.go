@@ -17,7 +17,7 @@ var phases = []api.Phase{
 var failures = map[api.Outcome][]api.Reason{
 	api.Refused: {
 		api.OverCapacity, api.OverShare, api.LookupsBusy, api.NoLeader, api.NoSpace, api.CatchingUp,
-		api.OutOfOrder, api.WrongEpoch, api.UpgradeNeeded,
+		api.OutOfOrder, api.WrongEpoch, api.UpgradeNeeded, api.Late,
 	},
 	api.Unknown: {api.LeaderLost, api.TimedOut},
 	api.Invalid: {
@@ -77,6 +77,10 @@ func (s sink) flow(f *api.FlowStatus) {
 	s.gauge("fair_share_bytes_per_second", "The share of a gateway of weight 1; 0 is no limit.", f.FairBytesPerSecond)
 	s.gauge("commits_per_second", "The cluster's recent rate of committed writes.", f.CommitsPerSecond)
 	s.gauge("commit_delay_seconds", "The recent time to commit, at the leader.", f.CommitDelayMS/1000)
+	s.gauge("capacity_used_ratio", "The part of the narrowest measured limit that is committing.", f.CapacityUsed)
+	for _, limit := range [...]api.Limit{api.LimitDisks, api.LimitCores, api.LimitLeader, api.LimitLinks} {
+		s.flag("capacity_limit", "1 for the stage that is that limit.", f.Limit == limit, "stage", string(limit))
+	}
 	s.gauge("commits_stalled_seconds", "How long the log has waited with no commit; 0 unless that is over 5 s.", f.StalledSeconds)
 	s.gauge("backlog_writes", "Accepted, uncommitted writes in the whole cluster.", float64(f.Backlog))
 	s.gauge("backlog_bytes", "Accepted, uncommitted bytes in the whole cluster.", float64(f.BacklogBytes))
@@ -134,6 +138,7 @@ func (s sink) budget(b *limits.Budget) {
 	s.quota("buffered_bytes", "buffered_bytes", "Request bytes held in memory.", &b.Bytes)
 	s.quota("grpc_transit_bytes", "grpc_transit_bytes", "Bytes partly received or not yet sent over gRPC.", &b.Transit)
 	s.quota("readers", "readers", "Reads and tails in progress.", &b.Readers)
+	s.quota("own_readers", "own_readers", "Reads and tails in progress under gateways' passes.", &b.Owners.Quota)
 }
 
 func (s sink) quota(name, limit, help string, q *limits.Quota) {

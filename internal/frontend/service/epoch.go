@@ -81,9 +81,7 @@ func (s Start) History(ctx context.Context, svc Service) (h History, err error) 
 	}
 	if h.read, h.known = s.Cursor, s.Cursor; s.Cursor.IsZero() {
 		info := svc.Info()
-		if h.unnamed = s.Epoch == 0 && info.Epoch != api.FirstEpoch; h.unnamed && svc.Tolerates(api.OutdatedEpoch) {
-			return History{}, nil
-		}
+		h.unnamed = s.Epoch == 0 && info.Epoch != api.FirstEpoch
 		if h.known = (api.Cursor{Log: info.LogID, Epoch: cmp.Or(s.Epoch, api.FirstEpoch), Position: max(s.From, 1) - 1}); s.From != 0 {
 			h.read = h.known
 		}

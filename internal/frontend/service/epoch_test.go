@@ -46,7 +46,6 @@ type branch struct {
 func (b *branch) Info() api.Info                     { return b.state.Info() }
 func (b *branch) Applied() (uint64, <-chan struct{}) { return uint64(len(b.committed)), nil }
 func (*branch) Await(context.Context, uint64) error  { return nil }
-func (*branch) Tolerates(api.Outdated) bool          { return false }
 
 func (b *branch) step(random *rand.Rand) {
 	at := random.IntN(3)
@@ -84,13 +83,13 @@ func (b *branch) fork(t *testing.T, random *rand.Rand) *branch {
 	var err error
 	if kind < 2 {
 		snapshot, err = snapshot.Force(state.Forcing{
-			Index: index, Epoch: state.NewEpoch(random.Uint64()), End: last.Position, EndTerm: last.Term, KeptThrough: uint64(v.commit),
+			Index: index, Epoch: api.NextEpoch(0, random.Uint64()), End: last.Position, EndTerm: last.Term, KeptThrough: uint64(v.commit),
 			Members: []*wire.Member{{Name: "a", Voter: 1}},
 		})
 		child.state.Restore(snapshot)
 	} else {
 		child.state.Restore(snapshot)
-		command, _ := proto.Marshal(state.BeginEpoch(random.Uint64(), uint64(v.commit), last))
+		command, _ := proto.Marshal(state.BeginEpoch(api.NextEpoch(0, random.Uint64()), uint64(v.commit), last))
 		_, err = child.state.Apply(&raftpb.Entry{Index: &index, Type: raftpb.EntryNormal.Enum(), Data: record.CommandData(command)})
 	}
 	if err != nil {

@@ -71,11 +71,11 @@ type Service interface {
 	Applied() (last uint64, more <-chan struct{})
 	// End returns the cursor of the last position applied.
 	End() api.Cursor
-	// Tolerates reports whether an authorized request may pass, since the log's upgrade is incomplete.
-	Tolerates(what api.Outdated) bool
 
 	// Authorize checks a bearer token against the role that a request needs.
 	Authorize(token string, need api.Role) error
+	// Admit checks a gateway's pass, which is good only for a feed.Request.
+	Admit(pass *api.Pass) (*Owner, error)
 	// MayProfile refuses where a token that has been removed could still look valid.
 	MayProfile(ctx context.Context) error
 	Admin(ctx context.Context, command *api.Command, caller Caller) (api.CommandResult, error)

@@ -97,6 +97,7 @@ func (s *Set[T]) Poll(visit func(T)) {
 			m := s.members[event.Fd]
 			m.socket.readable = true
 			m.socket.hungUp = m.socket.hungUp || event.Events&^unix.EPOLLIN != 0
+			m.socket.reset = event.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0
 			visit(m.value)
 		}
 	}
@@ -136,13 +137,16 @@ func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
 	return int(n), nil
 }
 
-// Silence is the time since an attached socket was connected, or since bytes last reached it,
-// whether or not they were read. It is zero if the system does not say.
+// tcpClosed is the state of a connection that has been reset.
+const tcpClosed = unix.BPF_TCP_CLOSE
+
+// Silence is the time since a socket was connected, or since bytes last reached it, whether or not
+// they were read. It is zero if the system does not say. It also brings Reset up to date.
 func (s *Socket) Silence() (silence time.Duration) {
 	if raw, err := s.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				silence = time.Duration(info.Last_data_recv) * time.Millisecond
+				silence, s.reset = time.Duration(info.Last_data_recv)*time.Millisecond, info.State == tcpClosed
 			}
 		})
 	}

@@ -5,6 +5,7 @@ package sockets
 import (
 	"errors"
 	"iter"
+	"net"
 	"time"
 )
 
@@ -24,6 +25,9 @@ func (*Set[T]) Close()               {}
 
 func receive(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
 func send(int, []byte) (int, error)    { return 0, errors.ErrUnsupported }
+
+func acceptWaiting(*net.TCPListener) *Socket { return nil }
+func (*Socket) beginsWith([]byte) bool       { return false }
 
 // Silence is not known.
 func (*Socket) Silence() time.Duration { return 0 }

@@ -42,12 +42,15 @@ type Socket struct {
 	local, remote net.Addr
 	attached      stream // nil while it is detached
 
-	// moving is held while attached or fd changes, for the sake of CloseRead.
+	// moving is held while attached or fd changes, for the sake of Close and CloseRead.
 	moving sync.Mutex
 	fd     int
+	// bare is set until it first has the options that the runtime gives a connection. Single answers need none of them.
+	bare bool
 	// readable is false once a read has emptied the socket. hungUp keeps it true, since
 	// the end of the stream may have come with the last bytes.
 	readable, hungUp bool
+	reset            bool
 	// unsent is what a Write could not send while detached.
 	unsent []byte
 	// These count the present turn's bytes read, and its writes.
@@ -61,18 +64,7 @@ type Socket struct {
 	joined  *[]byte
 }
 
-type listener struct{ net.Listener }
-
-// Listen makes a TCP listener return Sockets.
-func Listen(l net.Listener) net.Listener { return listener{l} }
-
-func (l listener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if tcp, ok := c.(stream); ok {
-		return &Socket{local: c.LocalAddr(), remote: c.RemoteAddr(), attached: tcp}, nil
-	}
-	return c, err
-}
+var noDeadline time.Time
 
 // Detach takes the socket from the runtime. No other call may be under way. After an
 // error, such as a lack of descriptors, it is still attached.
@@ -99,7 +91,14 @@ func (s *Socket) Detach() error {
 func (s *Socket) Attach(deadline time.Time) error {
 	unsent := s.unsent
 	s.moving.Lock()
-	s.attached, s.unsent = os.NewFile(uintptr(s.fd), "socket"), nil
+	file := os.NewFile(uintptr(s.fd), "socket")
+	s.attached, s.unsent = file, nil
+	if s.bare && file != nil { // a closed socket has no file
+		if c, err := net.FileConn(file); err == nil { // without a spare descriptor, it does without them
+			s.attached, s.bare = c.(stream), false
+			file.Close()
+		}
+	}
 	s.moving.Unlock()
 	// This also fails if the runtime could not take it.
 	if err := s.attached.SetWriteDeadline(deadline); err != nil || len(unsent) == 0 {
@@ -109,11 +108,17 @@ func (s *Socket) Attach(deadline time.Time) error {
 	return err
 }
 
+// Detached reports whether the socket is out of the runtime's care.
+func (s *Socket) Detached() bool { return s.attached == nil }
+
 // Readable reports whether a detached socket may have something to read.
 func (s *Socket) Readable() bool { return s.readable }
 
 // HungUp reports whether a Set has seen the other end close.
 func (s *Socket) HungUp() bool { return s.hungUp }
+
+// Reset reports whether a Set or Silence has seen that no answer can reach the other end.
+func (s *Socket) Reset() bool { return s.reset }
 
 // Blocked reports whether a detached socket holds bytes that only Attach can send.
 func (s *Socket) Blocked() bool { return len(s.unsent) > 0 }
@@ -210,13 +215,13 @@ func (s *Socket) addToJoined(p []byte) bool {
 
 // Close closes the socket, which must not be in a Set.
 func (s *Socket) Close() error {
-	if s.attached != nil {
-		return s.attached.Close()
-	}
 	s.moving.Lock()
-	defer s.moving.Unlock()
-	fd := s.fd
+	attached, fd := s.attached, s.fd
 	s.fd = -1
+	s.moving.Unlock()
+	if attached != nil {
+		return attached.Close()
+	}
 	return syscall.Close(fd)
 }
 
@@ -235,10 +240,21 @@ func (s *Socket) CloseRead() (err error) {
 	return errors.Join(controlErr, err)
 }
 
-// SyscallConn fails while the socket is detached.
+// descriptor is a detached socket, which has nobody to wait for it.
+type descriptor int
+
+func (d descriptor) Control(use func(uintptr)) error {
+	use(uintptr(d))
+	return nil
+}
+
+func (descriptor) Read(func(uintptr) bool) error  { return errors.ErrUnsupported }
+func (descriptor) Write(func(uintptr) bool) error { return errors.ErrUnsupported }
+
+// SyscallConn allows only Control while the socket is detached.
 func (s *Socket) SyscallConn() (syscall.RawConn, error) {
 	if s.attached == nil {
-		return nil, errors.ErrUnsupported
+		return descriptor(s.fd), nil
 	}
 	return s.attached.SyscallConn()
 }

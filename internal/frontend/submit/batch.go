@@ -170,7 +170,7 @@ func (b *Batch) Release() {
 func Failure(cause *api.Error) api.Result {
 	return api.Result{
 		Outcome: cause.Reason.Outcome(), Reason: cause.Reason, RetryAfterMS: cause.RetryAfterMS,
-		Field: cause.Field, Message: cause.Message,
+		Field: cause.Field, Message: cause.Message, Scope: cause.Scope,
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"github.com/weirlog/weir/internal/lab/scenario"
 )
 
+const spareEvery = 250 * time.Millisecond
+
 // apply makes a fault happen, and returns what undoes it, if anything does.
 func (p *faults) apply(ctx context.Context, f *fault) (undo func() error, err error) {
 	c, nodes := p.cluster, f.nodes
@@ -24,12 +26,16 @@ func (p *faults) apply(ctx context.Context, f *fault) (undo func() error, err er
 		return restart, c.Wipe(nodes...)
 	case scenario.Restart:
 		return restart, p.stop(ctx, nodes...)
+	case scenario.RestartInTurn:
+		return nil, p.restartInTurn(ctx, nodes)
 	case scenario.OldDisk:
 		return restart, each(f.copies, func(old cluster.DiskCopy) error { return c.RestoreDisk(old, f.InPlace) })
 	case scenario.Corrupt:
 		return restart, each(nodes, func(i int) error { return c.Corrupt(i, f.seed) })
 	case scenario.Pause:
 		return func() error { return c.Resume(ctx, nodes...) }, c.Pause(nodes...)
+	case scenario.Withhold:
+		return p.withhold(ctx, f), nil
 	case scenario.Isolate:
 		return func() error { return c.Rejoin(ctx, nodes) }, c.Isolate(ctx, nodes, f.OneWay)
 	case scenario.SlowDisk:
@@ -77,6 +83,22 @@ func (p *faults) stop(ctx context.Context, nodes ...int) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return p.cluster.Stop(ctx, nodes...)
+}
+
+// restartInTurn goes on to the next validator once the last is current again, as an orchestrator does.
+func (p *faults) restartInTurn(ctx context.Context, nodes []int) error {
+	for _, i := range nodes {
+		p.bench.say("       at %.1fs: restarting %s", p.bench.now().Seconds(), p.cluster.Name(i))
+		if err := errors.Join(p.stop(ctx, i), p.cluster.Restart(i)); err != nil {
+			return err
+		}
+		for !p.bench.site.validators.all()[i].passes(ctx, api.PathSpare) {
+			if !p.until(ctx, p.bench.now()+spareEvery) {
+				return fmt.Errorf("the load ended before %s was current again", p.cluster.Name(i))
+			}
+		}
+	}
+	return nil
 }
 
 func (p *faults) copyDisks(f *fault) error {

@@ -43,6 +43,7 @@ func (r *run) audit(ctx context.Context, faults *faults) {
 	await(ctx, patience, func() bool { return r.monitor.allCurrent(healed) })
 
 	retained, whole := r.readToEnd(ctx)
+	r.readers.own.finish(ctx)
 	r.readers.stop()
 	if whole {
 		r.log.Finish()

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/child"
@@ -48,6 +49,7 @@ type run struct {
 	log        *check.Log
 	generator  *load.Generator
 	monitor    *monitor
+	stages     stageWatch
 	readers    *readers
 	questions  *questions
 	cpuBefore  time.Duration // its own, when the load began
@@ -70,12 +72,21 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if err := r.site.register(ctx, gateways); err != nil {
 		return nil, fmt.Errorf("register the gateways: %w", err)
 	}
+	if err := r.site.configure(ctx, population); err != nil {
+		return nil, fmt.Errorf("allow bundles, or set deadlines: %w", err)
+	}
 	last, err := r.site.validators.lastPosition(ctx)
 	if err != nil {
 		return nil, err
 	}
 	ledger := population.NewLedger(&r.violations)
 	r.log = check.NewLog(ledger, last+1, r.Remote != nil)
+	r.log.VerifyBundles(func(records []api.Record) error {
+		if _, ours := population.Key(records[0].Gateway, &records[0].ID); !ours {
+			return nil
+		}
+		return api.VerifyBundle(r.site.info.Signatures, new(population.PublicKey(records[0].Gateway)), r.site.info.LogID, records)
+	})
 	if r.site.part.Of > 1 {
 		ledger.KeepSums()
 	}
@@ -86,7 +97,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	r.questions = newQuestions(r.site, ledger)
 	generation := load.Options{
 		Population: population, LogID: r.site.info.LogID, Epoch: r.site.info.Epoch, Main: r.site.mainRoute, Edges: r.site.edgeRoute,
-		Connections: connectionBudget(r.scenario), Ledger: ledger, Observer: observer{r.readers, r.questions},
+		Connections: connectionBudget(r.scenario, r.site.part.Of), Ledger: ledger, Observer: observer{r.readers, r.questions},
 	}
 	if r.Remote == nil { // or else the distances are real
 		generation.RoundTrips = r.scenario.Cluster.RoundTrips()
@@ -94,6 +105,8 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if r.generator, err = load.New(generation); err != nil {
 		return nil, err
 	}
+	r.readers.own = newOwnTails(ctx, r.readers, population)
+	defer r.readers.own.stop()
 	r.warm(ctx)
 	r.site.warmingCPU = r.site.proxyCPU()
 	if err := r.chooseStart(); err != nil {
@@ -110,7 +123,7 @@ type observer struct {
 }
 
 // connectionBudget is the file descriptors left once readers have theirs.
-func connectionBudget(s *scenario.Scenario) int {
+func connectionBudget(s *scenario.Scenario, parts int) int {
 	const own, least, most = 512, 64, 50_000
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
@@ -120,7 +133,7 @@ func connectionBudget(s *scenario.Scenario) int {
 	if slices.ContainsFunc(s.Gateways, func(g scenario.Group) bool { return g.LookupsPerSecond > 0 }) {
 		taken += 2 * lookupWorkers // as many again may be idle
 	}
-	return max(int(min(limit.Cur, most))-taken-s.Readers-s.ReplayReaders-s.SearchReaders-s.StalledReaders, least)
+	return max(int(min(limit.Cur, most))-taken-s.Readers-s.ReplayReaders-s.SearchReaders-s.StalledReaders-s.OwnTails()/parts, least)
 }
 
 func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }
@@ -174,6 +187,9 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	r.monitor = newMonitor(r.site, r.start)
 	faults := newFaults(r)
 	background.Go(func() { r.monitor.run(ctx) })
+	if r.site.part.Index == 0 {
+		background.Go(func() { r.stages.watch(ctx, &r.site.validators, r.start) })
+	}
 	background.Go(func() { r.questions.run(ctx) })
 	background.Go(func() { faults.run(ctx) })
 	r.readers.start(ctx)
@@ -212,10 +228,12 @@ func (r *run) measurements(faults *faults) *report.Run {
 	m.Faults, m.Activity, m.Chunks = faults.events(), r.generator.Activity(), r.log.Chunks()
 	m.Sums = r.questions.ledger.Sums()
 	r.monitor.fill(m)
+	r.stages.fill(m)
 	m.Cluster.LastPosition = r.log.Next() - 1
 	r.readers.fill(m)
 	r.questions.fill(m)
 	r.site.fill(m)
+	r.noteReplicas()
 	if r.site.local != nil && r.site.local.Err() != nil {
 		r.violations.Add(check.Crash, "%v", r.site.local.Err())
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
@@ -17,7 +18,7 @@ type source func(ctx context.Context, turn int, from uint64, visit func([]api.Re
 
 // oneValidator is the source that asks the validator whose turn it is.
 func (r *readers) oneValidator(ctx context.Context, turn int, from uint64, visit func([]api.Record) bool) error {
-	return r.site.validators.at(turn).tail(ctx, from, r.readsOnlyIDs(), visit)
+	return r.site.validators.at(turn).tail(ctx, from, r.site.info.Epoch, r.readsOnlyIDs(), visit)
 }
 
 // readsOnlyIDs is true of a part with no reader of its own. Other parts vouch for the bytes.
@@ -33,7 +34,7 @@ func (r *run) tailsByClient() bool {
 // goClient is the source that leaves the choice of validators to package client, as a user's reader does.
 // A local cluster's distances lie only between validators, so there it is told of one region alone.
 func (r *readers) goClient(ctx context.Context, turn int, from uint64, visit func([]api.Record) bool) (err error) {
-	all, regions := r.site.validators.all(), r.scenario.Cluster.Regions
+	all, regions := slices.DeleteFunc(slices.Clone(r.site.validators.all()), func(v *validator) bool { return slices.Contains(r.site.replicas, v) }), r.scenario.Cluster.Regions
 	var addresses []string
 	for i, v := range all {
 		if r.Remote != nil || regions.Of(i) == regions.Of(turn%len(all)) {

@@ -13,13 +13,15 @@ type jobs[T any] struct {
 }
 
 // add drops the job if too many are waiting.
-func (e *jobs[T]) add(job T) {
+func (e *jobs[T]) add(job T) (added bool) {
 	e.pending.Add(1)
 	select {
 	case e.queue <- job:
+		return true
 	default:
 		e.skipped.Add(1)
 		e.pending.Add(-1)
+		return false
 	}
 }
 

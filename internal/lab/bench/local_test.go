@@ -61,3 +61,38 @@ phases: [{name: load, for: 2s, rate: 3000}]
 		t.Errorf("notes: %q", r.Notes)
 	}
 }
+
+func TestABusyHostAndASlowDiskShowInTheReport(t *testing.T) {
+	o := options(t, `
+name: busy
+cluster: {validators: 3, disk: {sync: 1ms, mib_per_s: 0.25}}
+gateways: [{count: 50, ids: derived, retry: none, timeout: 1m}]
+phases: [{name: light, for: 3s, rate: 50}, {name: rush, for: 4s, rate: 3000}]
+faults: [{at: 0s, do: withhold, nodes: [follower], part: 0.25, pauses: [2ms, 20ms]}]
+`, nil)
+	o.Cluster.Binary = clustertest.Binary(t)
+	r := run(t, o)
+	wantClean(t, r)
+	waits := r.Phases["rush"].Waits
+	if r.Faults[0].Withheld == 0 || waits == nil || len(waits.Validators) != 3 || waits.Limit == "" {
+		t.Fatalf("the fault was %+v, and the waits %+v", r.Faults[0], waits)
+	}
+	if syncing := waits.Stages[len(waits.Stages)-1]; syncing.MeanMS < 1 {
+		t.Errorf("the disks took less than their syncs: %+v", syncing)
+	}
+}
+
+func TestOwnTailsOutlastTheirReplica(t *testing.T) {
+	o := options(t, `
+name: own
+cluster: {validators: 1, replicas: 2}
+gateways: [{count: 40, zipf: 0.9, batch: 10, timeout: 1m, own_tails: 20}]
+phases: [{name: load, for: 3s, rate: 1000}, {name: after, for: 5m, rate: 10, until_settled: true}]
+faults: [{at: 1s, do: kill, nodes: [2], for: 500ms}]
+`, nil)
+	o.Cluster.Binary = clustertest.Binary(t)
+	r := run(t, o)
+	if wantClean(t, r); r.OwnTailDelayP99 == nil {
+		t.Error("no own tail got a record")
+	}
+}

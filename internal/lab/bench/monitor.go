@@ -51,12 +51,7 @@ func (m *monitor) run(ctx context.Context) {
 			m.poll(ctx, func(time.Time) { _ = front.get(ctx, api.PathHealth, new(struct{})) }) // only its timing matters
 		})
 	}
-	for polled := 0; ctx.Err() == nil; pause.For(ctx, samplePeriod) {
-		for _, v := range m.validators.all()[polled:] {
-			pollers.Go(func() { m.poll(ctx, func(now time.Time) { m.ask(ctx, v, now) }) })
-			polled++
-		}
-	}
+	m.validators.watchEach(ctx, func(v *validator, _ int) { m.poll(ctx, func(now time.Time) { m.ask(ctx, v, now) }) })
 	pollers.Wait()
 }
 

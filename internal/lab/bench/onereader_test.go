@@ -6,6 +6,8 @@ import (
 	"io"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/client/grpctransport"
@@ -18,6 +20,7 @@ import (
 
 // BenchmarkOneReader has the Go client read a log of JSON transfers from its start, over TLS.
 func BenchmarkOneReader(b *testing.B) {
+	const shards = 8
 	must := func(err error) {
 		if b.Helper(); err != nil {
 			b.Fatal(err)
@@ -56,14 +59,29 @@ phases: [{name: fill, for: 6s, rate: 800000}]
 				b.ReportMetric(float64(filled.LastPosition)*float64(b.N)/b.Elapsed().Seconds(), "records/s")
 			})
 		}
-		run("tail", func() error {
-			for page, err := range reader.Follow(b.Context(), client.Query{From: 1}) {
+		follow := func(from uint64, filter api.Filter) error {
+			for page, err := range reader.Follow(b.Context(), client.Query{From: from, Filter: filter}) {
 				if err != nil || page.Next > filled.LastPosition {
 					return err
 				}
 			}
 			return io.ErrUnexpectedEOF
-		})
+		}
+		run("tail", func() error { return follow(1, api.Filter{}) })
+		// These count the records that they pass over too. The first two shards have a wallet each.
+		run("wallet", func() error { return follow(1, api.Filter{Shard: api.Shard{Index: 0, Of: shards}}) })
+		run("shops", func() error { return follow(1, api.Filter{Shard: api.Shard{Index: shards - 1, Of: shards}}) })
+		workers := func(apart uint64) error {
+			var workers errgroup.Group
+			for i := range uint32(shards) {
+				workers.Go(func() error {
+					return follow(1+apart*uint64(shards-1-i), api.Filter{Shard: api.Shard{Index: i, Of: shards}})
+				})
+			}
+			return workers.Wait()
+		}
+		run("workers", func() error { return workers(0) })
+		run("scattered", func() error { return workers(filled.LastPosition / 50) })
 		run("pages", func() (err error) {
 			for page := (api.Page{Next: 1}); err == nil && page.Next <= filled.LastPosition; {
 				page, err = reader.Read(b.Context(), client.Query{From: page.Next, Limit: api.MaxPageRecords})

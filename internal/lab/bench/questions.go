@@ -11,11 +11,14 @@ import (
 	"github.com/weirlog/weir/internal/lab/check"
 	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/lab/report"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 const (
 	readBackWorkers, lookupWorkers, checkInWorkers = 128, 1024, 64
 	lookupQueue, checkInQueue                      = 4096, 1024
+	// Each gateway has one question open at most, and each takes a connection. With 12,000 the generator falls behind: see journal/deadlines.md.
+	expiryWorkers, expiryQueue = 4096, state.MaxDeadlines
 )
 
 // questions makes the gateways' requests that are no writes: read-backs of writes that have just
@@ -28,6 +31,7 @@ type questions struct {
 	readBacks jobs[load.Receipt]
 	lookups   jobs[timedLookup]
 	checkIns  jobs[api.CheckIn]
+	expiries  jobs[expiry]
 
 	mu         sync.Mutex
 	counts     report.Counts
@@ -39,10 +43,16 @@ type timedLookup struct {
 	due time.Time
 }
 
+type expiry struct {
+	request *api.CheckIn
+	done    func([]api.Fate)
+}
+
 func newQuestions(s *site, ledger *check.Ledger) *questions {
 	q := &questions{site: s, ledger: ledger}
 	q.readBacks.queue, q.lookups.queue = make(chan load.Receipt, lookupQueue), make(chan timedLookup, lookupQueue)
 	q.checkIns.queue = make(chan api.CheckIn, checkInQueue)
+	q.expiries.queue = make(chan expiry, expiryQueue)
 	return q
 }
 
@@ -55,11 +65,34 @@ func (q *questions) LookUp(lookup load.Lookup) { q.lookups.add(timedLookup{looku
 // CheckIn implements part of load.Observer.
 func (q *questions) CheckIn(request api.CheckIn) { q.checkIns.add(request) }
 
+// Expire implements part of load.Observer.
+func (q *questions) Expire(request api.CheckIn, done func([]api.Fate)) {
+	if !q.expiries.add(expiry{&request, done}) {
+		go done(nil)
+	}
+}
+
+func (q *questions) expire(ctx context.Context, e *expiry) {
+	var result api.CheckInResult
+	if q.post(ctx, api.PathCheckIn, e.request, &result) != nil {
+		result.Fates = nil
+	}
+	e.done(result.Fates)
+}
+
 func (q *questions) run(ctx context.Context) {
 	var kinds sync.WaitGroup
 	kinds.Go(func() { q.readBacks.serve(ctx, readBackWorkers, q.readBack) })
 	kinds.Go(func() { q.lookups.serve(ctx, lookupWorkers, q.lookUp) })
 	kinds.Go(func() { q.checkIns.serve(ctx, checkInWorkers, q.checkIn) })
+	kinds.Go(func() {
+		select { // most runs need none of these workers
+		case first := <-q.expiries.queue:
+			kinds.Go(func() { q.expire(ctx, &first) })
+			q.expiries.serve(ctx, expiryWorkers, q.expire)
+		case <-ctx.Done():
+		}
+	})
 	kinds.Wait()
 }
 

@@ -38,6 +38,7 @@ type readers struct {
 	replayed    atomic.Int64
 	replayRate  float64
 	searchers   searchers
+	own         *ownTails
 
 	highestAck atomic.Uint64
 	acks       []ackTime
@@ -81,6 +82,7 @@ func (r *readers) expect(position uint64) {
 
 func (r *readers) start(ctx context.Context) {
 	ctx, r.cancel = context.WithCancel(ctx)
+	r.own.timing.Store(true)
 	part := r.site.part
 	// The checker's memory stays small only while somebody reads.
 	for i := range max(part.Share(r.scenario.Readers), 1) {
@@ -97,7 +99,12 @@ func (r *readers) start(ctx context.Context) {
 			from = r.goClient
 		}
 		r.workers.Go(func() {
-			r.read(ctx, from, t.checker, turn, math.MaxUint64, func(records []api.Record) { r.delivered(t, records) })
+			r.read(ctx, from, t.checker, turn, math.MaxUint64, func(records []api.Record) {
+				if i == 0 {
+					r.own.compare(records)
+				}
+				r.delivered(t, records)
+			})
 			t.checker.Flush()
 		})
 	}
@@ -136,12 +143,18 @@ func (r *readers) delivered(t *tailReader, records []api.Record) {
 	}
 }
 
-func (r *readers) time(t *tailReader, position uint64) {
-	var delay time.Duration // none, if the reader has it before the gateway
+// delayOf is the time since a timed position was acknowledged. It is none if the reader has that before the gateway.
+func (r *readers) delayOf(position uint64) (delay time.Duration, ok bool) {
 	if slot := &r.acks[position/timedEvery%timedSlots]; slot.position.Load() >= position {
-		delay = r.now() - time.Duration(slot.at.Load())
-	} else if r.site.part.Of > 1 {
-		return // it may be another part's write
+		return r.now() - time.Duration(slot.at.Load()), true
+	}
+	return 0, r.site.part.Of == 1 // or else it may be another part's write
+}
+
+func (r *readers) time(t *tailReader, position uint64) {
+	delay, ok := r.delayOf(position)
+	if !ok {
+		return
 	}
 	if t.delay.AddWait(delay); int64(delay) > t.longest.Load() {
 		t.longest.Store(int64(delay))
@@ -212,7 +225,7 @@ func (r *readers) replay(ctx context.Context, i int) {
 // stall opens a tail and leaves it unread.
 func (r *readers) stall(ctx context.Context, turn int) {
 	for ; pause.For(ctx, resumeAfter); turn++ {
-		if body, _, err := r.site.validators.at(turn).Open(ctx, tailPath(0), nil); err == nil {
+		if body, _, err := r.site.validators.at(turn).Open(ctx, tailPath(0, r.site.info.Epoch), nil); err == nil {
 			<-ctx.Done()
 			body.Close()
 		}
@@ -244,6 +257,7 @@ func (r *readers) stop() {
 func (r *readers) fill(m *report.Run) {
 	m.Counts.ReplayPerSecond = r.replayRate
 	m.Counts.SearchPerSecond = math.Round(r.searchers.rate())
+	m.OwnTailDelay.Merge(&r.own.delay)
 	for _, t := range r.tails {
 		m.TailDelay.Merge(&t.delay)
 	}

@@ -67,7 +67,7 @@ func (p *faults) inRegion(ctx context.Context, name string) (nodes []scenario.No
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i := range p.cluster.Size() {
-		if regions.Of(i) == region && !p.absent(i) {
+		if p.bench.scenario.Cluster.RegionOf(i) == region && !p.absent(i) {
 			nodes = append(nodes, scenario.Node(i+1))
 		}
 	}

@@ -58,7 +58,7 @@ func (r *run) join(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer admin.Close()
+	s.admin = admin
 	if s.info, err = admin.Info(ctx); err != nil {
 		return fmt.Errorf("reach the cluster: %w", err)
 	}
@@ -73,11 +73,16 @@ func (r *run) join(ctx context.Context) error {
 		r.note("the log is not a lab, so the gateways kept their keys secret, and signing took many times the CPU")
 	}
 	s.token, s.part, s.grpc, s.caFile = cfg.Token, r.Remote.Part, r.Remote.GRPC, r.Remote.CA
+	s.command = func(ctx context.Context, command api.Command) error { return insist(ctx, admin, command) }
 	s.register = func(ctx context.Context, gateways []api.NewGateway) error {
-		if err := register(ctx, cfg, gateways); err != nil || len(gateways) == 0 {
-			return err
+		for chunk := range slices.Chunk(gateways, api.MaxNewGateways) {
+			if err := s.command(ctx, api.Command{AddGateways: chunk}); err != nil {
+				return err
+			}
 		}
-		s.validators.awaitGateway(ctx, gateways[len(gateways)-1].Name)
+		if len(gateways) > 0 {
+			s.validators.awaitGateway(ctx, gateways[len(gateways)-1].Name)
+		}
 		return nil
 	}
 	return nil
@@ -111,22 +116,12 @@ func (f *fleet) awaitGateway(ctx context.Context, name string) {
 	waits.Wait()
 }
 
-// register keeps trying, since all parts register at once and the cluster
+// insist keeps trying, since all parts register at once and the cluster
 // takes only so many commands at a time.
-func register(ctx context.Context, cfg client.Config, gateways []api.NewGateway) error {
-	admin, err := client.New(cfg)
-	if err != nil {
-		return err
-	}
-	defer admin.Close()
-	for chunk := range slices.Chunk(gateways, api.MaxNewGateways) {
-		await(ctx, patience, func() bool {
-			_, err = admin.Admin(ctx, api.Command{AddGateways: chunk})
-			return err == nil || cluster.IsFinal(err)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+func insist(ctx context.Context, admin *client.Client, command api.Command) (err error) {
+	await(ctx, patience, func() bool {
+		_, err = admin.Admin(ctx, command)
+		return err == nil || cluster.IsFinal(err)
+	})
+	return err
 }

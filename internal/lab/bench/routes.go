@@ -92,10 +92,6 @@ func (r *run) startProxies(ctx context.Context) (load.Route, error) {
 }
 
 func (r *run) startEdges(ctx context.Context) (load.Route, error) {
-	if r.site.info.Level == 0 {
-		r.note("validators of release 0.4.0 take no writes from edges, so those writes went straight to the validators")
-		return r.directRoute(load.HTTP), nil
-	}
 	r.say("Starting %d edges.", r.scenario.Edges)
 	return r.startFronts(ctx, &r.site.edges, "edge", proxy.Edge, r.scenario.Edges)
 }
@@ -132,16 +128,16 @@ func (r *run) startFronts(ctx context.Context, started *[]*proxy.Process, role s
 		fronts := r.site.fronts.all()
 		front := fronts[len(fronts)-1]
 		route.Endpoints = append(route.Endpoints, load.Endpoint{Address: p.Addr(), TLS: front.http.TLS, Region: region})
-		if kind == proxy.Edge && !await(ctx, patience, func() bool { return front.isReady(ctx) }) {
+		if kind == proxy.Edge && !await(ctx, patience, func() bool { return front.passes(ctx, api.PathReady) }) {
 			return route, errors.Join(fmt.Errorf("%s %d reaches no validator", role, i), p.Err())
 		}
 	}
 	return route, nil
 }
 
-func (v *validator) isReady(ctx context.Context) bool {
+func (v *validator) passes(ctx context.Context, probe string) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	body, _, err := v.Open(ctx, api.PathReady, nil)
+	body, _, err := v.Open(ctx, probe, nil)
 	return err == nil && body.Close() == nil
 }

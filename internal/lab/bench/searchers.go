@@ -24,7 +24,7 @@ func (r *readers) search(ctx context.Context, turn int) {
 		var page api.Page
 		began := time.Now()
 		// The answer needs no leader, so all the time goes to the search.
-		target := fmt.Sprintf("%s?gateway=%s&from=%d&min_position=%d", api.PathRecords, gateway, from, from)
+		target := fmt.Sprintf("%s?gateway=%s&from=%d&min_position=%d&epoch=%d", api.PathRecords, gateway, from, from, r.site.info.Epoch)
 		if err := r.site.validators.at(turn).get(ctx, target, &page); err != nil {
 			if from = r.log.Next(); api.ReasonOf(err) != api.Trimmed {
 				turn++

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/load"
 	"github.com/weirlog/weir/internal/lab/proxy"
@@ -26,8 +27,11 @@ type site struct {
 	token      string
 	part       load.Part
 	validators fleet
-	fronts     fleet // the proxies and edges, whoever runs them
-	register   func(context.Context, []api.NewGateway) error
+	// replicas are the last of the validators.
+	replicas []*validator
+	fronts   fleet // the proxies and edges, whoever runs them
+	register func(context.Context, []api.NewGateway) error
+	command  func(context.Context, api.Command) error
 	// grpc and caFile are for edges.
 	grpc   []string
 	caFile string
@@ -36,6 +40,7 @@ type site struct {
 
 	dir            string
 	local          *cluster.Cluster // nil for a cluster that runs elsewhere
+	admin          *client.Client   // and this for one that runs here
 	proxies, edges []*proxy.Process
 	// warmingCPU is what those had used before the load began, mostly on handshakes.
 	warmingCPU time.Duration
@@ -61,7 +66,10 @@ func (r *run) openSite(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.route(ctx)
+	if err := r.route(ctx); err != nil {
+		return err
+	}
+	return r.addReplicas(ctx)
 }
 
 func (r *run) startCluster(ctx context.Context) error {
@@ -72,7 +80,7 @@ func (r *run) startCluster(ctx context.Context) error {
 	options.Bound.MaxBacklog, options.Retention.MaxBytes = spec.MaxBacklog, int64(spec.RetainMiB*mebibyte)
 	options.Disk, options.TLS, options.GRPC = spec.Disk, spec.TLS, r.scenario.Interface == scenario.GRPC || r.scenario.HasEdges()
 	options.Retention.RememberIDSeconds = (*int64)(spec.RememberIDs)
-	options.Regions = cluster.Regions{Names: spec.Regions.Names(), Of: spec.Regions.Of, RoundTrips: spec.RoundTrips(), MbitPerSecond: spec.RegionMbitPerSecond}
+	options.Regions = cluster.Regions{Names: spec.Regions.Names(), Of: spec.RegionOf, RoundTrips: spec.RoundTrips(), MbitPerSecond: spec.RegionMbitPerSecond}
 	archive, identity, err := r.newArchive()
 	if err != nil {
 		return err
@@ -84,6 +92,10 @@ func (r *run) startCluster(ctx context.Context) error {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	s.local, s.token, s.part, s.register = c, c.Token(), load.Whole, c.AddGateways
+	s.command = func(ctx context.Context, command api.Command) error {
+		_, err := c.Admin(ctx, command)
+		return err
+	}
 	s.grpc = c.GRPCAddrs()
 	_, s.caFile = c.TLS()
 	status, err := c.Status(ctx, 0)
@@ -121,6 +133,8 @@ func (r *run) closeSite() (err error) {
 	s.fronts.close()
 	if s.local != nil {
 		err = s.local.Close()
+	} else if s.admin != nil {
+		err = s.admin.Close()
 	}
 	if r.Keep && s.dir != "" {
 		r.say("The run's files are in %s.", s.dir)
@@ -163,4 +177,26 @@ func (s *site) fill(m *report.Run) {
 		total.LogBytes = max(total.LogBytes, usage.LogBytes)
 	}
 	m.Cluster.PeakRSSMiB, m.Cluster.LogBytes, m.Cluster.CPU = new(s.worstRSS()), &total.LogBytes, new(report.Seconds(total.CPU))
+}
+
+func (s *site) configure(ctx context.Context, population *load.Population) error {
+	var commands []api.Command
+	for _, name := range population.Bundlers() {
+		commands = append(commands, api.Command{SetBundles: &api.SetBundles{Name: name, Allowed: true}})
+	}
+	for _, set := range population.Deadlines() {
+		commands = append(commands, api.Command{SetDeadline: &set})
+	}
+	for _, command := range commands {
+		var err error
+		for range 1 + (s.part.Of-1)*(len(commands)+1) { // each command of another part can overtake this one once
+			if err = s.command(ctx, command); err == nil {
+				break
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

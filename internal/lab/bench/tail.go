@@ -30,14 +30,16 @@ import (
 
 var errNoRecord = errors.New("the tail holds something that is no record")
 
-func tailPath(from uint64) string { return api.PathTail + "?from=" + strconv.FormatUint(from, 10) }
+func tailPath(from, epoch uint64) string {
+	return api.PathTail + "?from=" + strconv.FormatUint(from, 10) + "&epoch=" + strconv.FormatUint(epoch, 10)
+}
 
 // tail is a source for one validator. With idsOnly, records may lack their payloads and signatures.
-func (v *validator) tail(ctx context.Context, from uint64, idsOnly bool, visit func([]api.Record) bool) error {
+func (v *validator) tail(ctx context.Context, from, epoch uint64, idsOnly bool, visit func([]api.Record) bool) error {
 	if v.conn != nil {
-		return v.tailGRPC(ctx, from, idsOnly, visit)
+		return v.tailGRPC(ctx, from, epoch, idsOnly, visit)
 	}
-	body, _, err := v.Open(ctx, tailPath(from), nil)
+	body, _, err := v.Open(ctx, tailPath(from, epoch), nil)
 	if err != nil {
 		return err
 	}
@@ -70,6 +72,10 @@ func decodeLine(line []byte, r *api.Record) (err error) {
 	for rest := line[1:]; len(rest) > 0 && err == nil; {
 		var key, value []byte
 		key, rest, _ = bytes.Cut(rest, []byte(":"))
+		if end := bytes.IndexByte(rest, '}') + 1; string(key) == `"bundle"` && end < len(rest) {
+			err, rest = json.Unmarshal(rest[:end], &r.Bundle), rest[end+1:]
+			continue
+		}
 		if text, quoted := bytes.CutPrefix(rest, []byte(`"`)); quoted {
 			value, rest, _ = bytes.Cut(text, []byte(`"`))
 		} else if end := bytes.IndexAny(rest, ",}"); end >= 0 {
@@ -113,12 +119,13 @@ const (
 	recordID        = 3
 	recordPayload   = 5
 	recordSignature = 6
+	recordBundle    = 11
 )
 
-func (v *validator) tailGRPC(ctx context.Context, from uint64, idsOnly bool, visit func([]api.Record) bool) error {
+func (v *validator) tailGRPC(ctx context.Context, from, epoch uint64, idsOnly bool, visit func([]api.Record) bool) error {
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+v.Token))
 	defer cancel()
-	request := &weirpb.FilteredTailRequest{From: from, PackedLevel: packedtail.Level, IdsOnly: idsOnly}
+	request := &weirpb.FilteredTailRequest{From: from, Epoch: epoch, PackedLevel: packedtail.Level, IdsOnly: idsOnly}
 	stream, err := weirpb.NewWeirClient(v.conn).TailFiltered(ctx, request, grpc.ForceCodecV2(writepb.RawCodec{}))
 	if err != nil {
 		return err
@@ -203,6 +210,11 @@ func decodeMessage(message []byte, r *api.Record) error {
 			r.Payload = f.Bytes
 		case f.IsBytes(recordSignature):
 			r.Signature = f.Bytes
+		case f.IsBytes(recordBundle):
+			var cause *api.Error
+			if r.Bundle, cause = writepb.ParseBundle(f.Bytes); cause != nil {
+				return cause
+			}
 		}
 	}
 	if f.Broken {

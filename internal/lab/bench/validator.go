@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/lab/cluster"
 	"github.com/weirlog/weir/internal/lab/load"
@@ -70,7 +71,7 @@ func (f *fleet) add(url, grpcAddress string, security *tls.Config, token string)
 	v := &validator{http: address, Endpoint: endpoint.Endpoint{URL: strings.TrimSuffix(url, "/"), Token: token, Transport: &http.Transport{
 		DialContext:     (&net.Dialer{Timeout: answerTimeout}).DialContext,
 		TLSClientConfig: address.TLS, TLSHandshakeTimeout: answerTimeout,
-		MaxIdleConnsPerHost: readBackWorkers, IdleConnTimeout: 20 * time.Second, DisableCompression: true,
+		MaxIdleConnsPerHost: expiryWorkers, IdleConnTimeout: 20 * time.Second, DisableCompression: true,
 	}}}
 	if grpcAddress != "" {
 		v.grpc.Address = grpcAddress
@@ -91,6 +92,19 @@ func (f *fleet) all() []*validator {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.Clip(f.list)
+}
+
+// watchEach runs watch for every validator, with its number from 1, and for each that joins before ctx ends.
+func (f *fleet) watchEach(ctx context.Context, watch func(v *validator, number int)) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	for watched := 0; ctx.Err() == nil; pause.For(ctx, samplePeriod) {
+		for _, v := range f.all()[watched:] {
+			watched++
+			number := watched
+			watchers.Go(func() { watch(v, number) })
+		}
+	}
 }
 
 // at returns a validator for any turn from 0.

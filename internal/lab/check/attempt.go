@@ -18,6 +18,14 @@ func Digest(gateway string, id *api.ID, payload, signature []byte) uint64 {
 	return xxh3.HashStringSeed(gateway, digest)
 }
 
+// digestOf leaves out a bundle's signature, since a retry may have been bundled otherwise.
+func digestOf(r *api.Record) uint64 {
+	if r.Bundle.Count > 0 {
+		return Digest(r.Gateway, &r.ID, r.Payload, nil)
+	}
+	return Digest(r.Gateway, &r.ID, r.Payload, r.Signature)
+}
+
 // noDigest is that of a record whose bytes were not read.
 const noDigest = 0
 

@@ -178,7 +178,7 @@ func (l *Ledger) ReadBack(a *Attempt, found *api.Record) {
 		l.report(BadReadBack, a.Key, "was acknowledged at %d, and then not found", a.Position)
 	case found.Position != a.Position:
 		l.report(BadReadBack, a.Key, "was acknowledged at %d, and read back at %d", a.Position, found.Position)
-	case !found.Trimmed && Digest(found.Gateway, &found.ID, found.Payload, found.Signature) != a.Digest:
+	case !found.Trimmed && digestOf(found) != a.Digest:
 		l.report(BadReadBack, a.Key, "was read back with other bytes")
 	}
 }

@@ -61,6 +61,7 @@ type Log struct {
 	ledger          *Ledger
 	first           uint64
 	shared, onlyIDs bool
+	verify          func([]api.Record) error
 	next            atomic.Uint64 // the first position that nobody has read
 
 	mu     sync.Mutex
@@ -151,6 +152,7 @@ type Reader struct {
 	next    uint64
 	chunk   Chunk
 	digests []uint64
+	bundle  openBundle
 }
 
 // Reader starts a pass at a position, which must not be past Next.
@@ -175,7 +177,7 @@ func (r *Reader) VisitAll(records []api.Record) {
 		}
 		if first > r.next {
 			r.log.ledger.violations.Add(Gap, "%s got position %d after %d", r.name, first, r.next-1)
-			r.chunk = Chunk{}
+			r.chunk, r.bundle = Chunk{}, openBundle{}
 		}
 		if first >= r.log.first {
 			for count < len(records) && records[count].Position == first+uint64(count) {
@@ -194,10 +196,10 @@ func (r *Reader) visitRow(records []api.Record) {
 		r.log.extend(records, r.digests)
 		return
 	}
+	r.followBundles(records)
 	r.digests = r.digests[:0]
 	for i := range records {
-		record := &records[i]
-		r.digests = append(r.digests, Digest(record.Gateway, &record.ID, record.Payload, record.Signature))
+		r.digests = append(r.digests, digestOf(&records[i]))
 	}
 	r.log.extend(records, r.digests)
 	for i, digest := range r.digests {
@@ -228,7 +230,7 @@ func (r *Reader) Trimmed(first uint64) {
 	if first <= r.next {
 		return
 	}
-	r.next, r.chunk = first, Chunk{}
+	r.next, r.chunk, r.bundle = first, Chunk{}, openBundle{}
 	l := r.log
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -25,6 +25,7 @@ const (
 	Gap              Kind = "gap"
 	OutOfOrder       Kind = "out_of_order"
 	BrokenOrder      Kind = "broken_order"
+	BrokenBundle     Kind = "broken_bundle"
 	ReadersDisagree  Kind = "readers_disagree"
 	BadReadBack      Kind = "bad_read_back"
 	BadTooOld        Kind = "bad_too_old"

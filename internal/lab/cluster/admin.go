@@ -52,10 +52,14 @@ func (c *Cluster) AddGateways(ctx context.Context, gateways []api.NewGateway) er
 			return err
 		}
 	}
-	last := gateways[len(gateways)-1].Name
+	return c.AwaitGateway(ctx, gateways[len(gateways)-1].Name)
+}
+
+// AwaitGateway waits until every running validator knows a gateway, and all earlier commands.
+func (c *Cluster) AwaitGateway(ctx context.Context, name string) error {
 	return c.each(c.serving(), func(n *node) error {
 		return c.retry(ctx, "find the new gateways on "+n.Name, func(ctx context.Context) error {
-			return c.call(ctx, n, api.PathGateways+"?name="+last, nil, new(api.GatewayPage))
+			return c.call(ctx, n, api.PathGateways+"?name="+name, nil, new(api.GatewayPage))
 		})
 	})
 }

@@ -128,7 +128,7 @@ func (c *Cluster) labConfig(n *node) *config.Lab {
 	lab := &config.Lab{
 		Disk: n.disk, DiskFull: n.diskFull, FailSyncs: n.failSyncs, MuteBulk: n.muteBulk,
 		Delay: c.options.RoundTrip / 2, PeerDelays: map[string]time.Duration{}, MbitPerSecond: n.mbitPerSecond,
-		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan,
+		Journal: n.journal(), SegmentBytes: c.options.SegmentBytes, IndexSpan: c.options.IndexSpan, OutboxTurn: c.options.OutboxTurn,
 	}
 	for _, peer := range c.nodes {
 		if fault, apart := max(n.roundTrip, peer.roundTrip), c.options.Regions.roundTrip(n, peer); fault+apart > 0 && peer != n {

@@ -39,6 +39,7 @@ type Options struct {
 	RoundTrip    time.Duration
 	SegmentBytes int64
 	IndexSpan    int
+	OutboxTurn   time.Duration
 
 	// Regions needs Lab too.
 	Regions Regions
@@ -79,7 +80,7 @@ func (o *Options) Check() error {
 		return fmt.Errorf("want a port from 1 to %d, got %d", 65535-peerOffset-MaxValidators, o.HTTPPort)
 	case o.Binary == "" || o.Dir == "":
 		return errors.New("a cluster needs a program and a folder")
-	case !o.Lab && (o.Disk != Disk{} || o.RoundTrip != 0 || o.Regions.Of != nil || o.SegmentBytes != 0 || o.IndexSpan != 0):
+	case !o.Lab && (o.Disk != Disk{} || o.RoundTrip != 0 || o.Regions.Of != nil || o.SegmentBytes != 0 || o.IndexSpan != 0 || o.OutboxTurn != 0):
 		return errNotLab
 	}
 	return nil

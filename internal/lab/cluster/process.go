@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/lab/child"
@@ -90,6 +91,22 @@ func (c *Cluster) Pause(nodes ...int) error {
 		n.program.Pause()
 		return nil
 	})
+}
+
+// Withhold stops validator i for a while, as a busy host would, and returns how long that was.
+// It leaves alone one that is down or paused.
+func (c *Cluster) Withhold(i int, length time.Duration) time.Duration {
+	n := c.node(i)
+	n.acting.Lock()
+	defer n.acting.Unlock()
+	if n.program.State() != child.Running {
+		return 0
+	}
+	began := time.Now()
+	n.program.Pause()
+	time.Sleep(length - time.Since(began))
+	n.program.Resume()
+	return time.Since(began)
 }
 
 // Resume sends SIGCONT, and tells the validators of faults that changed meanwhile.

@@ -80,25 +80,37 @@ func (w *write) appendPayload(dst []byte) []byte {
 
 // signer makes the bytes of a few writes at a time, in buffers that stay in the cache.
 type signer struct {
-	writes [quicksign.Lanes]api.Write
-	jobs   [quicksign.Lanes]quicksign.Job
-	names  [quicksign.Lanes][]byte
+	// ready is the part of room that is signed, and yet to be asked for.
+	ready    []api.Write
+	room     [max(quicksign.Lanes, api.UsualBundleWrites)]api.Write
+	jobs     [quicksign.Lanes]quicksign.Job
+	names    [quicksign.Lanes][]byte
+	payloads []byte // of a bundle
 }
 
 // sign returns a request's writes, which must be asked for in turn, and tells the ledger that they
 // are leaving. All of a write, the gateway's name too, is valid only until the next call.
 func (c *signer) sign(r *request, i int) *api.Write {
-	if i%quicksign.Lanes == 0 {
+	switch {
+	case len(c.ready) > 0:
+	case r.group.Bundles:
+		c.prepareBundle(r.owner, r.writes[i:])
+	default:
 		c.prepare(r.owner, r.writes[i:min(i+quicksign.Lanes, len(r.writes))])
 	}
-	s, w, out := r.owner, &r.writes[i], &c.writes[i%quicksign.Lanes]
+	s, w, out := r.owner, &r.writes[i], &c.ready[0]
+	c.ready = c.ready[1:]
 	if out.Outbox = (api.OutboxReport{}); i == 0 || r.writes[i-1].sender != w.sender {
 		out.Outbox = s.reportWith(w)
 	}
 	if w.Purpose == check.Forged {
 		out.Signature[w.Seq%api.SignatureBytes] ^= 1
 	}
-	w.Digest = check.Digest(out.Gateway, &out.ID, out.Payload, out.Signature)
+	own := out.Signature
+	if r.group.Bundles {
+		own = nil
+	}
+	w.Digest = check.Digest(out.Gateway, &out.ID, out.Payload, own)
 	s.options.Ledger.Sending(&w.Attempt)
 	if i == len(r.writes)-1 {
 		r.signed = true
@@ -108,14 +120,18 @@ func (c *signer) sign(r *request, i int) *api.Write {
 }
 
 func (c *signer) prepare(s *shard, writes []write) {
+	c.ready = c.room[:len(writes)]
 	for i := range writes {
-		w, out, job := &writes[i], &c.writes[i], &c.jobs[i]
+		w, out, job := &writes[i], &c.ready[i], &c.jobs[i]
 		c.names[i] = w.sender.appendName(c.names[i][:0])
-		out.Gateway, out.ID = unsafe.String(&c.names[i][0], len(c.names[i])), w.id()
-		job.Buffer = api.AppendSigned(slices.Grow(job.Buffer[:0], quicksign.Room)[:quicksign.Room], s.options.LogID, out.Gateway, out.ID, nil)
+		out.Gateway, out.ID, out.Bundle = unsafe.String(&c.names[i][0], len(c.names[i])), w.id(), api.Bundle{}
+		job.Buffer = api.AppendSigned(withRoom(job.Buffer), s.options.LogID, out.Gateway, out.ID, nil)
 		head := len(job.Buffer)
 		job.Buffer, job.Nonce = w.appendPayload(job.Buffer), w.sender.salt+uint64(w.Seq) // the payload comes last in what is signed
 		out.Payload, out.Signature = job.Buffer[head:], job.Signature[:]
 	}
 	s.options.Population.signing.sign(c.jobs[:len(writes)], func(i int) *identity { return &writes[i].sender.identity })
 }
+
+// withRoom empties a job's buffer.
+func withRoom(buffer []byte) []byte { return slices.Grow(buffer[:0], quicksign.Room)[:quicksign.Room] }

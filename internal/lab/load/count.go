@@ -166,7 +166,9 @@ func (s *shard) countAck(r *request, w *write, result *api.Result, now time.Dura
 		}
 	}
 	t := s.tally(r.group, r.region, now)
-	t.Settle.AddWait(now - w.arrived)
+	if t.Settle.AddWait(now - w.arrived); w.sender.timed != nil {
+		t.Verdict.AddWait(now - w.arrived)
+	}
 	if now-w.due <= *r.group.Timeout {
 		t.Goodput++
 	}

@@ -39,6 +39,8 @@ type Observer interface {
 	LookUp(Lookup)
 	// CheckIn sends a signed request, and ignores its answer.
 	CheckIn(api.CheckIn)
+	// Expire sends one that lists IDs. It calls done on another goroutine, with nil if there was no answer.
+	Expire(request api.CheckIn, done func([]api.Fate))
 }
 
 // Options configures a Generator.
@@ -143,7 +145,7 @@ func (g *Generator) Warm(ctx context.Context) {
 			inFlight = max(inFlight, min(p.requestsInFlight(r, proxyWait), mostWarm*len(r.Endpoints)))
 		}
 		for _, shard := range g.shards {
-			shards.Go(func() { shard.transports[r.index].warm(inFlight / len(g.shards)) })
+			shards.Go(func() { shard.transports[r.index].warm(ctx, inFlight/len(g.shards)) })
 		}
 	}
 	heap := p.peak(func(_ *group, rate float64) float64 { return rate * heapPerRate })

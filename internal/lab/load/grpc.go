@@ -3,15 +3,12 @@ package load
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 
 	"github.com/weirlog/weir/api/weirpb"
 	"github.com/weirlog/weir/internal/endpoint/congestion"
@@ -95,11 +92,7 @@ func (set *streamSet) send(r *request) bool {
 		return false
 	}
 	set.lastTag++
-	if e := (encoded{r, set.lastTag, set.encoder.encode(r, set.lastTag)}); r.ordered() && c.old.Load() {
-		set.workers.Go(func() { c.call(e) })
-	} else {
-		c.queue <- e
-	}
+	c.queue <- encoded{r, set.lastTag, set.encoder.encode(r, set.lastTag)}
 	return true
 }
 
@@ -108,7 +101,7 @@ func (*streamSet) flush() {}
 
 func (*streamSet) poll() bool { return false }
 
-func (set *streamSet) warm(int) {
+func (set *streamSet) warm(context.Context, int) {
 	var openers sync.WaitGroup
 	for _, c := range set.channels {
 		openers.Go(func() { c.openStream() })
@@ -131,8 +124,6 @@ type channel struct {
 	conn     *grpc.ClientConn
 	queue    chan encoded
 	stream   *stream
-	// old is set for a validator of release 0.4.0. It answers a request whole, and takes an ordered one only as a call of its own.
-	old atomic.Bool
 }
 
 func (c *channel) run() {
@@ -156,12 +147,10 @@ func (c *channel) openStream() bool {
 		return true
 	}
 	ctx, cancel := context.WithCancel(c.open)
-	method := weirpb.Weir_WriteInParts_FullMethodName
-	if c.old.Load() {
-		method = weirpb.Weir_WriteStream_FullMethodName
-	}
-	client, ok := c.begin(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
-	if !ok {
+	began := time.Now()
+	client, err := c.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, weirpb.Weir_WriteInParts_FullMethodName, rawCodec)
+	if err != nil {
+		c.route.shun(c.endpoint, time.Since(began))
 		cancel()
 		return false
 	}
@@ -169,40 +158,6 @@ func (c *channel) openStream() bool {
 	c.workers.Go(c.stream.receive)
 	c.workers.Go(c.stream.sweep)
 	return true
-}
-
-// begin starts a call, or shuns the endpoint.
-func (c *channel) begin(ctx context.Context, kind *grpc.StreamDesc, method string) (grpc.ClientStream, bool) {
-	began := time.Now()
-	client, err := c.conn.NewStream(ctx, kind, method, rawCodec)
-	if err != nil {
-		c.route.shun(c.endpoint, time.Since(began))
-	}
-	return client, err == nil
-}
-
-// call makes an ordered request.
-func (c *channel) call(e encoded) {
-	ctx, cancel := context.WithDeadline(c.open, c.shard.start.Add(e.deadline))
-	defer cancel()
-	client, ok := c.begin(ctx, &grpc.StreamDesc{}, weirpb.Weir_WriteOrdered_FullMethodName)
-	if !ok {
-		c.shard.carry(e.request)
-		return
-	}
-	var (
-		message []byte
-		answer  writepb.Answer
-	)
-	e.sent = c.shard.now()
-	switch {
-	case client.SendMsg(e.message) == nil && client.RecvMsg(&message) == nil && answer.Parse(message) == nil && answer.Last:
-		e.takePart(&answer.Part)
-	case c.shard.now() >= e.deadline:
-		e.finishAll(timedOut)
-	default:
-		e.finishAll(closed)
-	}
 }
 
 // stream is one life of a write stream. Whoever removes a request from pending
@@ -240,9 +195,15 @@ func (t *stream) receive() {
 	var (
 		message []byte
 		answer  writepb.Answer
-		err     error
+		fate    = closed
 	)
-	for err = t.client.RecvMsg(&message); err == nil && answer.Parse(message) == nil; err = t.client.RecvMsg(&message) {
+	for {
+		if err := t.client.RecvMsg(&message); writepb.Stopped(err) {
+			fate = stopped
+			break
+		} else if err != nil || answer.Parse(message) != nil {
+			break
+		}
 		t.mu.Lock()
 		r := t.pending[answer.Tag]
 		delete(t.pending, answer.Tag)
@@ -253,18 +214,13 @@ func (t *stream) receive() {
 			t.mu.Unlock()
 		}
 	}
-	unread := status.Code(err) == codes.Unimplemented && !t.old.Swap(true)
 	t.cancel()
 	t.mu.Lock()
 	pending := t.pending
 	t.pending = nil
 	t.mu.Unlock()
 	for _, r := range pending {
-		if unread {
-			t.shard.carry(r)
-		} else {
-			r.finishAll(closed)
-		}
+		r.finishAll(fate)
 	}
 }
 

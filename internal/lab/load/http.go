@@ -65,7 +65,13 @@ func appendWrite(dst []byte, w *api.Write) []byte {
 		dst = hex.AppendEncode(append(dst, '-'), part)
 	}
 	dst = appendBase64(append(dst, `","payload":"`...), w.Payload)
-	dst = appendBase64(append(dst, `","signature":"`...), w.Signature)
+	if len(w.Signature) > 0 {
+		dst = appendBase64(append(dst, `","signature":"`...), w.Signature)
+	}
+	if b := &w.Bundle; b.Count > 0 {
+		dst = strconv.AppendUint(append(dst, `","bundle":{"count":`...), uint64(b.Count), 10)
+		return append(appendBase64(append(dst, `,"seed":"`...), b.Seed[:]), `"}}`...)
+	}
 	return append(dst, `"}`...)
 }
 

@@ -205,6 +205,9 @@ func (s *shard) giveUp(r *request, failed int, now time.Duration) {
 			s.record(r, i, result)
 		}
 	}
+	for i := failed; i < len(r.writes) && r.results.at(i).Reason == api.Unbundle; i++ {
+		o.writes[r.link.first+i].unbundled = true
+	}
 	s.checkOvertaken(r, failed+1, behind.Outcome)
 	for _, later := range o.flying {
 		for i := range later.writes {

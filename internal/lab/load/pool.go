@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"math"
 	"slices"
 	"sync"
@@ -217,7 +218,7 @@ func (p *pool) shares() (shares []float64, sum float64) {
 	return shares, sum
 }
 
-func (p *pool) warm(inFlight int) {
+func (p *pool) warm(ctx context.Context, inFlight int) {
 	const spare = 4
 	shares, sum := p.shares()
 	all := min(float64(inFlight+spare*len(shares)), float64(p.limit*3/4)/sum)
@@ -226,6 +227,9 @@ func (p *pool) warm(inFlight int) {
 	for endpoint := range made {
 		dialers.Go(func() {
 			for range int(math.Round(all * shares[endpoint])) {
+				if ctx.Err() != nil {
+					return
+				}
 				c := p.route.dial(endpoint, true).connection
 				if c == nil {
 					return

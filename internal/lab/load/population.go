@@ -9,6 +9,7 @@ package load
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"strconv"
@@ -89,7 +90,7 @@ func newGroup(s *scenario.Scenario, index int, first uint32) group {
 	g := group{Group: &s.Gateways[index], index: index, first: first}
 	g.batchLimit = min(*g.Batch, api.MaxRequestBytes/wireBytes(g.MaxPayloadBytes()))
 	g.overGRPC = s.Interface == scenario.GRPC && g.Through == ""
-	g.derived = g.IDs != scenario.Random && (g.Ordered || *g.Outboxes > 1)
+	g.derived = g.IDs == scenario.Derived || g.IDs == scenario.Ordered && (g.Ordered || *g.Outboxes > 1)
 	if g.LookupsPerSecond > 0 {
 		g.sample = new(sample)
 	}
@@ -121,20 +122,33 @@ func (p *Population) deriveKeys() {
 	for some := range slices.Chunk(p.senders, len(p.senders)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
 			for i := range some {
-				some[i].key = p.signing.newKey(sha256.Sum256([]byte("weir-bench\x00" + some[i].name() + "\x00" + p.signing.Secret)))
+				some[i].key = p.signing.newKey(p.seed(some[i].name()))
 			}
 		})
 	}
 	workers.Wait()
 }
 
+func (p *Population) seed(gateway string) [api.KeyBytes]byte {
+	return sha256.Sum256([]byte("weir-bench\x00" + gateway + "\x00" + p.signing.Secret))
+}
+
+// gateways yields one sender of each.
+func (p *Population) gateways() iter.Seq[*sender] {
+	return func(yield func(*sender) bool) {
+		for i := range p.senders {
+			if g := &p.senders[i]; (i == 0 || g.group != p.senders[i-1].group || g.rank != p.senders[i-1].rank) && !yield(g) {
+				return
+			}
+		}
+	}
+}
+
 // Registrations lists the gateways as the cluster must know them.
 func (p *Population) Registrations() (list []api.NewGateway) {
-	for i := range p.senders {
-		if g := &p.senders[i]; i == 0 || g.group != p.senders[i-1].group || g.rank != p.senders[i-1].rank {
-			public := g.key.signer.PublicKey()
-			list = append(list, api.NewGateway{Name: g.name(), PublicKey: public[:], Weight: *g.group.Weight})
-		}
+	for g := range p.gateways() {
+		public := g.key.signer.PublicKey()
+		list = append(list, api.NewGateway{Name: g.name(), PublicKey: public[:], Weight: *g.group.Weight})
 	}
 	return list
 }

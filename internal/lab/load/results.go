@@ -1,6 +1,9 @@
 package load
 
-import "github.com/weirlog/weir/api"
+import (
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/writepb"
+)
 
 // ReasonNeverSent is for a write that the generator gave up before sending it. Its gateway
 // counts that as a timeout, but no validator ever had it.
@@ -19,6 +22,7 @@ var (
 	timedOut    = api.Result{Outcome: api.Unknown, Reason: reasonTimeout}
 	neverSent   = api.Result{Outcome: api.Unknown, Reason: ReasonNeverSent}
 	closed      = api.Result{Outcome: api.Unknown, Reason: reasonClosed}
+	stopped     = api.Result{Outcome: api.Refused, Reason: api.NoLeader, Scope: api.ScopeValidator, RetryAfterMS: writepb.ErrStopping.RetryAfterMS}
 	proxyError  = api.Result{Outcome: api.Unknown, Reason: reasonProxy}
 )
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
+	"github.com/weirlog/weir/internal/endpoint/nearest"
 	"github.com/weirlog/weir/internal/lab/payload"
 )
 
@@ -57,17 +58,44 @@ type route struct {
 	// open ends the probes.
 	open   context.Context
 	probes sync.WaitGroup
+	// avoiding guards each health's slowRest and slowEnds.
+	avoiding sync.Mutex
 }
 
 type health struct {
-	shunned, silent atomic.Bool
-	_               [56]byte     // keeps the next off their cache line
-	heard           atomic.Int64 // when it last answered
-	_               [56]byte
+	shunned, silent, slow atomic.Bool
+	slowRest              nearest.Rest
+	slowEnds              *time.Timer
+	_                     [56]byte     // keeps the next off their cache line
+	heard                 atomic.Int64 // when it last answered
+	_                     [56]byte
 }
 
 func (r *route) usable(endpoint int) bool {
 	return !r.health[endpoint].shunned.Load() && !r.health[endpoint].silent.Load()
+}
+
+func (r *route) quick(endpoint int) bool {
+	return r.usable(endpoint) && !r.health[endpoint].slow.Load()
+}
+
+// avoid takes a validator's word that it is slow, as the clients do.
+func (r *route) avoid(endpoint int, region []int) {
+	h := &r.health[endpoint]
+	if h.slow.Load() || !r.avoiding.TryLock() {
+		return
+	}
+	defer r.avoiding.Unlock()
+	if slices.ContainsFunc(region, func(other int) bool { return r.health[other].slowRest.Fresh(time.Now()) }) {
+		return
+	}
+	for _, other := range region {
+		r.health[other].slow.Store(other == endpoint)
+	}
+	if h.slowEnds != nil {
+		h.slowEnds.Stop()
+	}
+	h.slowEnds = time.AfterFunc(h.slowRest.Begin(time.Now()), func() { h.slow.Store(false) })
 }
 
 type dialResult struct {
@@ -149,9 +177,12 @@ func (w *way) pick(region, turn int) (endpoint int, ok bool) {
 	for _, among := range [...][]int{w.near[region], w.all} {
 		// Hashed, so that a shunned endpoint's turns do not all fall to its neighbour.
 		for try := 0; try < 4 && len(among) > 0; try++ {
-			if endpoint = among[payload.Mix(uint64(4*turn+try))%uint64(len(among))]; w.usable(endpoint) {
+			if endpoint = among[payload.Mix(uint64(4*turn+try))%uint64(len(among))]; w.quick(endpoint) {
 				return endpoint, true
 			}
+		}
+		if at := slices.IndexFunc(among, w.quick); at >= 0 {
+			return among[at], true
 		}
 		if at := slices.IndexFunc(among, w.usable); at >= 0 {
 			return among[at], true
@@ -166,6 +197,9 @@ func (w *way) learn(endpoint int, result *api.Result, sent, answered time.Durati
 		heard.Store(int64(answered))
 	} else if w.regional && result.Reason == reasonTimeout && time.Duration(heard.Load()) < (sent+answered)/2 {
 		w.awaitAnswer(endpoint)
+	}
+	if result.Slow && w.Direct {
+		w.avoid(endpoint, w.near[w.Endpoints[endpoint].Region])
 	}
 	// A proxy moves to another validator by itself, unless it has only those of its region.
 	unfit := result.Scope == api.ScopeValidator && (w.Direct || w.regional) || result.Reason == reasonProxy && w.regional

@@ -20,6 +20,7 @@ type sender struct {
 	wake           time.Duration
 	lane           *lane
 	order          *order // nil unless the group is ordered
+	timed          *timed // nil unless the group has a deadline
 	told           bool   // the next attempt answers a refusal's hint
 	stirred        bool
 	heavy          bool // its requests may be too many for one shard to sign and send
@@ -49,6 +50,8 @@ type write struct {
 	retries   int32
 	returning bool
 	behind    bool // it arrived behind leftovers
+	unbundled bool // it has been refused for its bundle
+	insists   bool // it is sent although it is overdue, since the log will judge it
 }
 
 // isNew reports whether the write is still in its sender's backlog, rather than
@@ -57,7 +60,9 @@ func (w *write) isNew() bool { return w.Purpose == check.Honest || w.Purpose == 
 
 func (s *shard) sendAgain(w *write) {
 	w.sender.again = append(w.sender.again, *w)
-	s.stir(w.sender)
+	if s.stir(w.sender); w.sender.timed != nil && !w.insists {
+		s.askBy(w.sender, w.overdueAt())
+	}
 }
 
 // pump sends as much of a sender's backlog as its policy allows.
@@ -65,6 +70,8 @@ func (s *shard) pump(g *sender, now time.Duration) {
 	if g.order != nil {
 		s.sendFreely(g, len(g.again), now)
 		s.sendInOrder(g, now)
+	} else if g.timed != nil && g.hasInTime(now) {
+		s.sendNewest(g, now)
 	} else if g.waiting() > 0 {
 		s.sendFreely(g, g.waiting(), now)
 	} else {
@@ -90,6 +97,8 @@ func (s *shard) sendFreely(g *sender, wanted int, now time.Duration) {
 			w := s.place(g)
 			if len(g.again) == 0 {
 				s.takeFresh(g, w)
+			} else if g.timed != nil {
+				*w = pop(&g.again)
 			} else if *w = g.again[0]; len(g.again) > 1 {
 				g.again = g.again[1:]
 			} else {
@@ -151,7 +160,7 @@ func (s *shard) takeFresh(g *sender, w *write) {
 		w.turn = (turns.Add(1)-1)*uint32(part.Of) + uint32(part.Index)
 	}
 	w.Key = check.Key{Sender: g.index, Seq: g.unsent.seq}
-	w.behind, w.Interleaved = g.leftovers.delay(w.Seq), g.group.derived || *g.group.Outboxes > 1
+	w.behind, w.Interleaved = g.leftovers.delay(w.Seq), g.group.derived || *g.group.Outboxes > 1 || g.timed != nil
 	w.Last = w.lastTry()
 	if g.forged(w.Seq) {
 		w.Purpose = check.Forged
@@ -178,6 +187,8 @@ func (s *shard) hear(w *write, result *api.Result, now time.Duration) (wait time
 // react is what a sender does about the answer to a write that keeps no order.
 func (s *shard) react(r *request, w *write, result *api.Result, now time.Duration) {
 	g := w.sender
+	w.insists = w.insists && result.Reason != api.Late
+	w.unbundled = w.unbundled || result.Reason == api.Unbundle
 	if r.group.Retry.Policy == scenario.Hint {
 		wait, alone := s.hear(w, result, now)
 		if alone || g.pacer.Paced() {

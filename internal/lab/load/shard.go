@@ -32,7 +32,7 @@ type transport interface {
 	flush()
 	// poll takes in answers, and reports whether more may be waiting.
 	poll() bool
-	warm(inFlight int)
+	warm(ctx context.Context, inFlight int)
 	close()
 }
 
@@ -53,6 +53,7 @@ type shard struct {
 	arrivals       []queue[float64, *sender]     // by group: each sender's next expected count
 	wakes          queue[time.Duration, *sender] // when pacers allow more
 	delayed        queue[time.Duration, write]   // blind retries and resends
+	asks           queue[time.Duration, *sender] // when writes are overdue
 	packing        queue[time.Duration, *lane]   // when part-filled requests must go
 	stirred        []*sender                     // may have something to send
 	ready          []*request                    // for the loop to hand to a transport
@@ -76,16 +77,19 @@ func newShard(generator *Generator, index, count int) *shard {
 		arrivals: make([]queue[float64, *sender], len(p.groups)), spare: make([][]*request, len(p.groups)),
 		tallies: map[report.Slot]*report.Tally{}, recent: make([][2]stretch, classes),
 	}
-	// A stream is shared, so a message packs the writes of a whole group in a region.
+	// A stream is shared, so a message packs the writes of a whole group in a region. That would cut bundles short.
 	shared := make([]lane, classes)
 	for i := index; i < len(p.senders); i += count {
 		g := &p.senders[i]
 		g.wake, g.lane, g.heavy = never, &g.ownLane, g.share > 0.5/float64(count*p.part.Of)
-		if g.group.overGRPC {
+		if g.group.overGRPC && !g.group.Bundles {
 			g.lane = &shared[int(g.region)*len(p.groups)+g.group.index]
 		}
 		if g.group.Ordered {
 			g.order = &order{requests: pace.NewRequests(&g.pacer, *g.group.Timeout), turn: int(g.salt >> 32)}
+		}
+		if g.group.Deadline != 0 {
+			g.timed = &timed{askAt: never}
 		}
 		g.unborn.expectedCount = g.gap(0)
 		g.unsent = g.unborn
@@ -211,6 +215,11 @@ func (s *shard) step(now time.Duration) {
 				s.stir(g)
 			}
 		}
+		for s.asks.due(now) {
+			if at, g := s.asks.pop(); at == g.timed.askAt && !g.timed.asking {
+				s.ask(g, now)
+			}
+		}
 		pumped := 0
 		for ; pumped < len(s.stirred) && s.room(1) > 0; pumped++ {
 			s.stirred[pumped].stirred = false
@@ -236,7 +245,9 @@ func (s *shard) arrive(now time.Duration) {
 				break
 			}
 			s.countArrival(g, at)
-			g.advance(&g.unborn)
+			if g.advance(&g.unborn); g.timed != nil {
+				s.hold(g)
+			}
 			q.replaceFirst(g.unborn.expectedCount, g)
 			if g.wake == never {
 				s.stir(g)

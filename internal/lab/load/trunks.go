@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -143,7 +144,7 @@ func (t *trunk) sweep(now time.Duration) {
 	}
 }
 
-func (set *trunkSet) warm(int) {
+func (set *trunkSet) warm(context.Context, int) {
 	for endpoint := range set.trunks {
 		set.adopt(set.route.dial(endpoint, false))
 	}

@@ -163,7 +163,7 @@ func (s *singleWrites) connect(edge *Process, connections int) {
 	conns := make([]net.Conn, connections)
 	for i := range conns {
 		dials.Go(func() error {
-			socket, err := sockets.Listen(dialing{address: edge.Addr()}).Accept()
+			socket, err := sockets.Listen(dialing{address: edge.Addr()}, nil).Accept()
 			if err != nil {
 				return err
 			}

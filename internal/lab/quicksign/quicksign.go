@@ -9,11 +9,13 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
+
+	"github.com/weirlog/weir/internal/signature/digests"
 )
 
 const (
 	// Lanes is how many messages are best signed together.
-	Lanes = 8
+	Lanes = digests.Lanes
 	// Room is what a Job needs before its message, so that it can be hashed where it lies.
 	Room = 64
 	// nonceCount makes it rare for a nonce to come twice in one entry of the log, where it might compress.
@@ -65,18 +67,18 @@ type Job struct {
 func Sign(jobs []Job) {
 	var (
 		messages [Lanes][]byte
-		digests  [Lanes]digest
+		sums     [Lanes]digests.Digest
 	)
 	pool := nonces()
 	for i := range jobs {
 		j := &jobs[i]
 		*(*[32]byte)(j.Buffer), *(*[32]byte)(j.Buffer[32:]), messages[i] = pool[j.Nonce%nonceCount].point, j.Key.public, j.Buffer
 	}
-	hash(&digests, messages[:len(jobs)])
+	digests.Sum(&sums, messages[:len(jobs)])
 	for i := range jobs {
 		j := &jobs[i]
 		n := &pool[j.Nonce%nonceCount]
 		copy(j.Signature[:], n.point[:])
-		j.Key.secret.multiplyAdd(&digests[i], &n.scalar).put(j.Signature[32:])
+		j.Key.secret.multiplyAdd(&sums[i], &n.scalar).put(j.Signature[32:])
 	}
 }

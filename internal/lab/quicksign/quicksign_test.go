@@ -12,6 +12,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/weirlog/weir/internal/signature"
+	"github.com/weirlog/weir/internal/signature/digests"
 )
 
 func newJob(random *rand.ChaCha8, length int) (Job, ed25519.PrivateKey) {
@@ -41,7 +42,7 @@ func TestTheStandardLibraryAcceptsEveryLengthInAnyCompany(t *testing.T) {
 
 func TestScalarsAgreeWithTheLibraryAtTheirExtremes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	draw := func() (d digest, s *edwards25519.Scalar) {
+	draw := func() (d digests.Digest, s *edwards25519.Scalar) {
 		var bytes []byte
 		for i := range d {
 			d[i] = []uint64{0, 1, math.MaxUint64, order[i%4], random.Uint64()}[random.IntN(5)]

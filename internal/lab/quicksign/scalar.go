@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"filippo.io/edwards25519"
+
+	"github.com/weirlog/weir/internal/signature/digests"
 )
 
 // Package edwards25519 would take eight multiplications to bring a digest into its own
@@ -64,7 +66,7 @@ func addProduct(a, b, c, d, e uint64, s *scalar, word uint64) (_, _, _, _, _ uin
 }
 
 // multiplyAdd returns the factor's scalar times k, plus r, by Montgomery's method.
-func (f *factor) multiplyAdd(k *digest, r *scalar) scalar {
+func (f *factor) multiplyAdd(k *digests.Digest, r *scalar) scalar {
 	var a, b, c, d, e uint64
 	for i := range len(scalar{}) {
 		a, b, c, d, e = addProduct(a, b, c, d, 0, &f[0], k[i])

@@ -129,12 +129,14 @@ func (r *Run) compareLogs(other *Run) {
 func (r *Run) add(other *Run) {
 	r.Parts = append(r.Parts, other.Parts...)
 	r.Sums = append(r.Sums, other.Sums...)
+	r.Waits = append(r.Waits, other.Waits...)
 	r.ByPhase.merge(&other.ByPhase)
 	r.BySecond.merge(&other.BySecond)
 	r.Violations = append(r.Violations, other.Violations...)
 	r.Notes = append(r.Notes, other.Notes...)
 	r.Activity.Merge(&other.Activity)
 	r.TailDelay.Merge(&other.TailDelay)
+	r.OwnTailDelay.Merge(&other.OwnTailDelay)
 	r.LookupWait.Merge(&other.LookupWait)
 	for i := range min(len(r.Costs), len(other.Costs)) {
 		r.Costs[i] = Cost{r.Costs[i].CPU + other.Costs[i].CPU, max(r.Costs[i].PeakRSSMiB, other.Costs[i].PeakRSSMiB)}

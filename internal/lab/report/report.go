@@ -31,12 +31,14 @@ type Report struct {
 	BacklogMax  int64 `json:"backlog_max"`
 	BacklogSeen int64 `json:"backlog_by_gateways"`
 	Cluster
-	Settle       *float64  `json:"settle_s"`
-	Accuracy     *Accuracy `json:"outbox_accuracy,omitempty"`
-	LongestGapMS int64     `json:"longest_gap_ms"`
-	Acknowledged int64     `json:"acknowledged"`
-	TailDelayP99 *float64  `json:"tail_delay_p99_ms"`
-	LookupP99    *float64  `json:"lookup_p99_ms"`
+	Settle          *float64  `json:"settle_s"`
+	Accuracy        *Accuracy `json:"outbox_accuracy,omitempty"`
+	LongestGapMS    int64     `json:"longest_gap_ms"`
+	Unavailable     int       `json:"unavailable_s"`
+	Acknowledged    int64     `json:"acknowledged"`
+	TailDelayP99    *float64  `json:"tail_delay_p99_ms"`
+	OwnTailDelayP99 *float64  `json:"own_tail_delay_p99_ms"`
+	LookupP99       *float64  `json:"lookup_p99_ms"`
 	Stored
 	Counts
 
@@ -62,14 +64,17 @@ type Phase struct {
 	Stored
 	Figures
 	Regions map[string]Figures `json:"regions,omitempty"`
+	Waits   *Waits             `json:"waits,omitempty"`
 }
 
 // Second is the figures of one second, counted from 0.
 type Second struct {
-	Second   int      `json:"second"`
-	Phase    string   `json:"phase"`
-	Outboxes int64    `json:"outboxes"`
-	Reported Reported `json:"reported"`
+	Second   int    `json:"second"`
+	Phase    string `json:"phase"`
+	Outboxes int64  `json:"outboxes"`
+	// Unavailable is set if light gateways were not served.
+	Unavailable bool     `json:"unavailable,omitempty"`
+	Reported    Reported `json:"reported"`
 	// These two are of the generator and the checker.
 	GeneratorCores  float64 `json:"generator_cores"`
 	GeneratorRSSMiB int64   `json:"generator_rss_mib"`
@@ -88,7 +93,7 @@ func Build(run *Run) *Report {
 	r := &Report{
 		Header: run.Header, Cluster: run.Cluster, Counts: run.Counts, Valid: true,
 		Violations: append([]string{}, run.Violations...), Notes: append(append([]string{}, run.Notes...), run.lostDetail()...),
-		TailDelayP99: run.TailDelay.Millis(0.99), LookupP99: run.LookupWait.Millis(0.99), Phases: map[string]Phase{},
+		TailDelayP99: run.TailDelay.Millis(0.99), OwnTailDelayP99: run.OwnTailDelay.Millis(0.99), LookupP99: run.LookupWait.Millis(0.99), Phases: map[string]Phase{},
 	}
 	if len(run.Parts) < run.PartCount {
 		r.Raw = run
@@ -97,7 +102,9 @@ func Build(run *Run) *Report {
 	r.addSeconds(run)
 	r.addStored()
 	r.addCores()
+	r.addWaits(run)
 	r.addGaps(run)
+	r.addAvailability(run)
 	r.addBacklog(run)
 	if r.Raw == nil && run.Widened == 0 { // a part has only some of the outboxes
 		r.Accuracy = accuracyOf(run)

@@ -213,3 +213,20 @@ func TestFilesHoldWhatIsPromised(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondIsUnavailableIfLightGatewaysMissOverOneWriteInAHundred(t *testing.T) {
+	second := func(at, phase int, firstTries, goodput int64) *Cell {
+		cell := &Cell{Slot: Slot{Second: at, Phase: phase}, Tally: Tally{Offered: 11_000, Goodput: goodput}}
+		cell.Demand.add(bucketOf(10), 1000)
+		cell.Demand.add(bucketOf(10_000), 10_000)
+		cell.FirstTryDemand.add(bucketOf(10), uint64(firstTries))
+		return cell
+	}
+	// In the second one, so little commits that by its own share no gateway would be light.
+	run := newRun(second(0, 0, 990, 5000), second(1, 0, 10, 10), second(2, 1, 0, 0))
+	run.Faults = []Event{{At: 0, Until: 0}, {At: 2.1, Until: 2.2}}
+	r := Build(run)
+	if r.Seconds[0].Unavailable || r.Unavailable != 2 || r.Faults[0].Unavailable != 2 || r.Faults[1].Unavailable != 1 {
+		t.Errorf("%d seconds were unavailable, and by fault %d and %d", r.Unavailable, r.Faults[0].Unavailable, r.Faults[1].Unavailable)
+	}
+}

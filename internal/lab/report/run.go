@@ -39,10 +39,14 @@ type Run struct {
 	Widened        uint8  `json:"widened"`
 	Blurred        bool   `json:"blurred"`
 
-	Cluster    Cluster   `json:"cluster"`
-	Counts     Counts    `json:"counts"`
-	TailDelay  Histogram `json:"tail_delay"`
-	LookupWait Histogram `json:"lookup_wait"`
+	// Waits has an item for each phase. Of several parts, only the first has any.
+	Waits []Waits `json:"waits"`
+
+	Cluster      Cluster   `json:"cluster"`
+	Counts       Counts    `json:"counts"`
+	TailDelay    Histogram `json:"tail_delay"`
+	OwnTailDelay Histogram `json:"own_tail_delay"`
+	LookupWait   Histogram `json:"lookup_wait"`
 
 	Violations []string `json:"violations"`
 	Notes      []string `json:"notes"`
@@ -86,8 +90,12 @@ type Event struct {
 	At      float64  `json:"at_s"`
 	Until   float64  `json:"until_s"`
 	// GapMS is the longest gap from the fault until just after its undoing.
-	GapMS int64  `json:"gap_ms"`
-	Error string `json:"error,omitempty"`
+	GapMS int64 `json:"gap_ms"`
+	// Unavailable counts the seconds, over the same time, in which light gateways were not served.
+	Unavailable int `json:"unavailable_s"`
+	// Withheld is the mean part of the time for which a withhold really stopped its targets.
+	Withheld float64 `json:"withheld,omitempty"`
+	Error    string  `json:"error,omitempty"`
 }
 
 func (e Event) String() string { return strings.TrimSpace(e.Do + " " + strings.Join(e.Targets, ",")) }

@@ -48,6 +48,7 @@ func (r *Report) Summary(out io.Writer) error {
 			summarizeRow(table, name+"@"+region, Phase{Figures: phase.Regions[region]})
 		}
 	}
+	r.summarizeWaits(table)
 	if err := table.Flush(); err != nil {
 		return err
 	}
@@ -55,8 +56,12 @@ func (r *Report) Summary(out io.Writer) error {
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	line("")
 	for _, f := range r.Faults {
-		line("fault       %s at %.1f s: longest gap %d ms", f, f.At, f.GapMS)
+		line("fault       %s at %.1f s: longest gap %d ms; unavailable for %d s", f, f.At, f.GapMS, f.Unavailable)
+		if f.Withheld > 0 {
+			line("            they were stopped for %.1f%% of the time", 100*f.Withheld)
+		}
 	}
+	line("unavailable %d s, in which under %.0f%% of light gateways' writes committed at the first try", r.Unavailable, 100*availablePart)
 	line("backlog     at most %d of %d; drained in %s", r.BacklogMax, r.BacklogBound, show("%.2f s", r.Drain))
 	if r.Settle != nil {
 		line("outboxes    settled in %.1f s", *r.Settle)
@@ -82,6 +87,9 @@ func (r *Report) Summary(out io.Writer) error {
 		cores = max(cores, *cmp.Or(phase.GeneratorCores, &cores))
 	}
 	line("the lab     %.0f s of CPU in the generator and readers, with %.1f cores in their busiest phase; %.0f s in its proxies", r.GeneratorCPU, cores, r.ProxyCPU)
+	if r.OwnTailDelayP99 != nil {
+		line("own tails   had their records with a p99 of %.0f ms after the acknowledgement", *r.OwnTailDelayP99)
+	}
 	if r.Lookups+r.LookupsUnavailable > 0 {
 		line("lookups     %d checked, with a p99 of %s; %d unavailable, and %d skipped", r.Lookups, show("%.1f ms", r.LookupP99), r.LookupsUnavailable, r.LookupsSkipped)
 	}

@@ -46,6 +46,9 @@ type Tally struct {
 	Settle  Histogram `json:"settle,omitzero"`
 	// Resend is the waits of acknowledged writes that were sent again, refusals included.
 	Resend Histogram `json:"resend,omitzero"`
+	// Verdict is the waits of writes with a deadline, from their arrival to their commit or their expiry.
+	Verdict Histogram `json:"verdict,omitzero"`
+	Expired int64     `json:"expired,omitempty"`
 }
 
 // DemandUnit turns bytes a second into whole numbers fine enough for the
@@ -72,6 +75,7 @@ func (t *Tally) Merge(other *Tally) {
 	t.Returns += other.Returns
 	t.ReturnsAccepted += other.ReturnsAccepted
 	t.Goodput += other.Goodput
+	t.Expired += other.Expired
 	for reason, count := range other.Reasons {
 		t.AddReason(reason, count)
 	}
@@ -83,6 +87,7 @@ func (t *Tally) Merge(other *Tally) {
 	t.Lag.Merge(&other.Lag)
 	t.Settle.Merge(&other.Settle)
 	t.Resend.Merge(&other.Resend)
+	t.Verdict.Merge(&other.Verdict)
 }
 
 // Figures is the gateways' view of a stretch of time. Counts are per second.
@@ -95,6 +100,7 @@ type Figures struct {
 	Invalid  float64 `json:"invalid"`
 	Goodput  float64 `json:"goodput"`
 	Resends  float64 `json:"resends"`
+	Expired  float64 `json:"expired"`
 
 	AckP50       *float64 `json:"ack_p50_ms"`
 	AckP99       *float64 `json:"ack_p99_ms"`
@@ -103,6 +109,8 @@ type Figures struct {
 	RefusalP99   *float64 `json:"refusal_p99_ms"`
 	SettleP99    *float64 `json:"settle_p99_ms"`
 	ResendP99    *float64 `json:"resend_p99_ms"`
+	VerdictP99   *float64 `json:"verdict_p99_ms"`
+	VerdictP999  *float64 `json:"verdict_p999_ms"`
 	GeneratorP99 *float64 `json:"generator_lag_p99_ms"`
 
 	FirstTry         *float64 `json:"first_try"`
@@ -131,8 +139,9 @@ func (t *Tally) figures(seconds, fairShare float64) Figures {
 		RefusalP50: t.Refusal.Millis(0.5), RefusalP99: t.Refusal.Millis(0.99),
 		SettleP99: t.Settle.Millis(0.99), GeneratorP99: t.Lag.Millis(0.99),
 		Resends: rate(int64(t.Resend.below(math.Inf(1)))), ResendP99: t.Resend.Millis(0.99),
+		Expired: rate(t.Expired), VerdictP99: t.Verdict.Millis(0.99), VerdictP999: t.Verdict.Millis(0.999),
 		FirstTry:         fraction(float64(t.FirstTry), float64(t.Offered)),
-		LightFirstTry:    fraction(t.FirstTryDemand.below(fairShare/2), t.Demand.below(fairShare/2)),
+		LightFirstTry:    t.lightFirstTry(fairShare),
 		AcceptedOnReturn: fraction(float64(t.ReturnsAccepted), float64(t.Returns)),
 		Reasons:          map[api.Reason]float64{},
 	}

@@ -27,6 +27,9 @@ type Fault struct {
 	CopiedAt       *time.Duration `yaml:"copied_at"`
 	InPlace        bool           `yaml:"in_place"`
 	Proxies        []int          `yaml:"proxies"`
+	// Part of the time is withheld, in pauses that last from the first of Pauses to the second.
+	Part   float64         `yaml:"part"`
+	Pauses []time.Duration `yaml:"pauses"`
 }
 
 // Action is a kind of fault.
@@ -37,6 +40,7 @@ const (
 	Kill            Action = "kill"
 	PowerLoss       Action = "power_loss"
 	Pause           Action = "pause"
+	Withhold        Action = "withhold"
 	Isolate         Action = "isolate"
 	SlowDisk        Action = "disk"
 	Delay           Action = "delay"
@@ -47,6 +51,7 @@ const (
 	Corrupt         Action = "corrupt"
 	KillProxy       Action = "kill_proxy"
 	Restart         Action = "restart"
+	RestartInTurn   Action = "restart_in_turn"
 	MoveLeader      Action = "move_leader"
 	AddValidator    Action = "add_validator"
 	RemoveValidator Action = "remove_validator"
@@ -60,12 +65,14 @@ var (
 	actionKeys = map[Action]keys{
 		Kill: onNodes, PowerLoss: onNodes, Pause: onNodes, DiskFull: onNodes,
 		Wipe: onNodes, Corrupt: onNodes, Restart: onNodes,
+		Withhold:        {[]string{"nodes", "part", "pauses"}, []string{"for"}},
 		Isolate:         {[]string{"nodes"}, []string{"for", "one_way"}},
 		SlowDisk:        {[]string{"nodes"}, []string{"for", "sync", "mib_per_s", "syncs_per_s"}},
 		Delay:           {[]string{"nodes", "round_trip"}, []string{"for"}},
 		CapLinks:        {[]string{"nodes", "mbit_per_s"}, []string{"for"}},
 		OldDisk:         {[]string{"nodes", "copied_at"}, []string{"for", "in_place"}},
 		KillProxy:       {[]string{"proxies"}, []string{"for"}},
+		RestartInTurn:   {[]string{"nodes"}, nil},
 		MoveLeader:      {nil, []string{"nodes"}},
 		AddValidator:    {},
 		RemoveValidator: {[]string{"nodes"}, nil},

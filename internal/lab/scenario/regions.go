@@ -71,6 +71,14 @@ func (r Regions) Validators() (total int) {
 	return total
 }
 
+// RegionOf is Regions.Of, but deals the replicas, which follow the validators, out to the regions in turn.
+func (c *Cluster) RegionOf(member int) int {
+	if replica := member - c.Validators; replica >= 0 && replica < c.Replicas {
+		return replica % c.Regions.Count()
+	}
+	return c.Regions.Of(member)
+}
+
 // RoundTrips returns the round trip between each two regions.
 func (c *Cluster) RoundTrips() [][]time.Duration {
 	table := make([][]time.Duration, len(c.Regions))

@@ -47,6 +47,7 @@ const (
 // Cluster describes the validators.
 type Cluster struct {
 	Validators int           `yaml:"validators"`
+	Replicas   int           `yaml:"replicas"`
 	MaxBacklog int64         `yaml:"max_backlog"`
 	Signatures api.Scheme    `yaml:"signatures"`
 	Disk       config.Disk   `yaml:"disk"`
@@ -89,7 +90,10 @@ type Group struct {
 	Weight           *float64       `yaml:"weight"`
 	Outboxes         *int           `yaml:"outboxes"`
 	Ordered          bool           `yaml:"ordered"`
+	Bundles          bool           `yaml:"bundles"`
+	Deadline         time.Duration  `yaml:"deadline"`
 	LookupsPerSecond float64        `yaml:"lookups_per_s"`
+	OwnTails         int            `yaml:"own_tails"`
 
 	payloads payloads
 }
@@ -118,6 +122,7 @@ type IDs string
 // The kinds of ID.
 const (
 	Ordered IDs = "ordered"
+	Derived IDs = "derived"
 	Random  IDs = "random"
 )
 
@@ -175,6 +180,14 @@ func (s *Scenario) GatewayCount() (total int) {
 	return total
 }
 
+// OwnTails counts the gateways that follow their own records.
+func (s *Scenario) OwnTails() (total int) {
+	for i := range s.Gateways {
+		total += s.Gateways[i].OwnTails
+	}
+	return total
+}
+
 // SenderCount is the number of outboxes in all groups.
 func (s *Scenario) SenderCount() (total int) {
 	for i := range s.Gateways {
@@ -217,6 +230,7 @@ func (s *Scenario) Scaled(factor float64) *Scenario {
 		g := &c.Gateways[i]
 		if g.LookupsPerSecond *= factor; *g.Count >= smallGroup || factor > 1 {
 			g.Count = new(max(1, int(math.Round(float64(*g.Count)*factor))))
+			g.OwnTails = min(int(math.Ceil(float64(g.OwnTails)*factor)), *g.Count)
 		}
 	}
 	for i := range c.Phases {

@@ -109,6 +109,7 @@ func (s *Scenario) validate(root *yaml.Node) error {
 func (c *Cluster) validate(p place) {
 	c.validateRegions(p)
 	within(p.key("validators"), c.Validators, 1, maxValidators)
+	within(p.key("replicas"), c.Replicas, 0, max(maxValidators-c.Validators, 0))
 	notNegative(p.key("max_backlog"), c.MaxBacklog)
 	oneOf(p.key("signatures"), c.Signatures, api.Synthetic, api.Ed25519)
 	notNegative(p.key("disk").key("sync"), c.Disk.Sync)
@@ -134,7 +135,7 @@ func (s *Scenario) validateGroup(p place, index int) {
 	within(p.key("zipf"), g.Zipf, 0, 10)
 	g.openPayloads(p, s.folder)
 	within(p.key("batch"), *g.Batch, 1, api.MaxRequestWrites)
-	oneOf(p.key("ids"), g.IDs, Ordered, Random)
+	oneOf(p.key("ids"), g.IDs, Ordered, Derived, Random)
 	within(p.key("timeout"), *g.Timeout, time.Millisecond, 10*time.Minute)
 	within(p.key("resend").key("fraction"), g.Resend.Fraction, 0, 1)
 	notNegative(p.key("resend").key("after"), g.Resend.After)
@@ -145,7 +146,13 @@ func (s *Scenario) validateGroup(p place, index int) {
 	p.key("weight").require(*g.Weight > 0 && !math.IsInf(*g.Weight, 0), "must be above zero, not %v", *g.Weight)
 	p.key("ordered").require(!g.Ordered || g.Retry.Policy == Hint, "needs retry: hint, since an outbox keeps each write until it commits")
 	p.key("ordered").require(!g.Ordered || g.BadSignatures == 0, "cannot go with bad_signatures, since an outbox stops at the first")
+	if g.Deadline != 0 {
+		within(p.key("deadline"), g.Deadline, api.ShortestDeadline, api.LongestDeadline)
+		p.key("deadline").require(g.Retry.Policy == Hint && !g.Ordered && g.IDs != Random, "needs retry: hint, IDs that have a time, and no order")
+		p.key("deadline").require(g.BadSignatures+g.Conflicts+g.Resend.Fraction == 0, "cannot go with bad_signatures, conflicts or resend")
+	}
 	notNegative(p.key("lookups_per_s"), g.LookupsPerSecond)
+	within(p.key("own_tails"), g.OwnTails, 0, *g.Count)
 	s.Cluster.validateRegion(p.key("region"), g.Region)
 	endpoints := cmp.Or(s.Proxies, s.Cluster.Validators)
 	if g.Through != "" {
@@ -176,6 +183,9 @@ func (s *Scenario) validatePhases(list place) {
 	list.require(s.Duration() <= maxDuration, "must last at most %v in all", maxDuration)
 }
 
+// longestWithheld bounds how long another fault on the same validator waits.
+const longestWithheld = 2 * time.Second
+
 func (s *Scenario) validateFault(p place, f *Fault) {
 	oneOf(p.key("do"), f.Do, slices.Sorted(maps.Keys(actionKeys))...)
 	takes, known := actionKeys[f.Do]
@@ -186,6 +196,7 @@ func (s *Scenario) validateFault(p place, f *Fault) {
 		"nodes": len(f.Nodes) > 0, "for": f.For != 0, "one_way": f.OneWay, "sync": f.Sync != 0,
 		"mib_per_s": f.MiBPerSecond != 0, "copied_at": f.CopiedAt != nil, "in_place": f.InPlace, "proxies": len(f.Proxies) > 0,
 		"syncs_per_s": f.SyncsPerSecond != 0, "round_trip": f.RoundTrip != 0, "mbit_per_s": f.MbitPerSecond != 0,
+		"part": f.Part != 0, "pauses": len(f.Pauses) > 0,
 	}
 	if region := p.key("region"); f.Region != "" {
 		region.require(!set["nodes"], "cannot go with nodes")
@@ -207,6 +218,13 @@ func (s *Scenario) validateFault(p place, f *Fault) {
 	notNegative(p.key("syncs_per_s"), f.SyncsPerSecond)
 	notNegative(p.key("round_trip"), f.RoundTrip)
 	notNegative(p.key("mbit_per_s"), f.MbitPerSecond)
+	p.key("part").require(f.Part >= 0 && f.Part < 1, "must be above 0 and below 1, not %v", f.Part)
+	if len(f.Pauses) > 0 {
+		p.key("pauses").require(len(f.Pauses) == 2 && slices.IsSorted(f.Pauses), "must be the shortest and the longest, such as [2ms, 80ms]")
+		for _, pause := range f.Pauses {
+			within(p.key("pauses"), pause, time.Millisecond, longestWithheld)
+		}
+	}
 	if f.CopiedAt != nil {
 		within(p.key("copied_at"), *f.CopiedAt, 0, f.At)
 	}
@@ -222,7 +240,7 @@ func (s *Scenario) validateFault(p place, f *Fault) {
 	}
 	nodes := p.key("nodes")
 	for _, node := range f.Nodes {
-		nodes.require(int(node) <= validators, "lists %d, but there are %d validators", node, validators)
+		nodes.require(int(node) <= validators+s.Cluster.Replicas, "lists %d, but there are %d validators", node, validators+s.Cluster.Replicas)
 		if node == Follower {
 			followers++
 		}

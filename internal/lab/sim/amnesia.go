@@ -100,11 +100,11 @@ func (p *process) checkProof(pulse *wire.Pulse) {
 	p.life.spoiled, p.life.forgotten, p.life.promised = false, nil, promises{}
 }
 
-// storedCounter is the counter that a start would find.
-func (m *machine) storedCounter() uint64 {
+// stored is the state that a start would find.
+func (m *machine) stored() logstore.State {
 	_, found, err := logstore.Preview(m.drive.disk.Clone(), logstore.Options{SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes})
 	if err != nil {
 		m.failf("reading a copy of %s's disk: %v", m, err)
 	}
-	return found.State.Counter
+	return found.State
 }

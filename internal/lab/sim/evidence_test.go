@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // These cases go beyond a minority of old disks, where only something outside the folders can show the loss.
@@ -123,70 +121,6 @@ func TestTheMarkerOfAReplacedDiskCondemnsNoLaterFolder(t *testing.T) {
 	})
 }
 
-func foundBelowLevel4(w *world) {
-	w.beginOnOldRelease()
-	w.found()
-}
-
-func (w *world) finishUpgrade() {
-	for _, m := range w.machines {
-		m.kill()
-		m.installed = record.NewestLevel
-	}
-}
-
-func TestBelowLevel4AVolumeThatWasMountedAnewIsUnproved(t *testing.T) {
-	scheduleFrom(t, foundBelowLevel4, 3, func(w *world, holder *machine, followers []*machine) {
-		moved, missed := followers[0], followers[1]
-		moved.kill()
-		moved.mount++
-		moved.start()
-		w.write(moved, 1)
-		comeBack := moved.leaveHost()
-		w.passWhile("it is not proved", func() bool { return !moved.proved })
-		w.separate([]*machine{missed}, never)
-		w.write(holder, 2)
-		comeBack()
-		moved.mount++
-		w.isolate(moved, missed)
-		w.expectNoCommit(missed)
-		w.finishUpgrade()
-	})
-}
-
-func TestAWordThatADiskIsTheNewestEndsWithItsStart(t *testing.T) {
-	newest := &wire.Vouch{Newest: true}
-	scheduleFrom(t, foundBelowLevel4, 3, func(w *world, holder *machine, followers []*machine) {
-		m, missed := followers[0], followers[1]
-		w.stopForWork([]*machine{missed})
-		m.backUp()
-		m.losePower(w.now)
-		w.pass(time.Second)
-		w.passWhile("it is not proved", func() bool { return !m.process.node.Vouch(newest).Done })
-		w.write(m, 1)
-		m.backUp()
-		w.write(holder, 2)
-
-		m.rollBackVolume(1)
-		w.isolate(m, missed)
-		if w.pass(time.Second); m.process.node.Vouch(newest).Refusal == "" {
-			w.failf("a folder behind its marker passes for the newest")
-		}
-		m.rollBack()
-		m.losePower(w.now)
-		w.expectNoCommit(missed)
-
-		w.finishUpgrade()
-		w.healAll()
-		w.pass(2 * time.Second)
-		w.blackOut(never)
-		w.isolate(m)
-		if w.pass(time.Second); m.process.node.Vouch(newest).Refusal == "" {
-			w.failf("the word is taken after the upgrade")
-		}
-	})
-}
-
 func TestAPeerThatWasRemovedHoldsNobodyUp(t *testing.T) {
 	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 		removed, emptied := followers[0], followers[1]
@@ -205,19 +139,4 @@ func TestAPeerThatWasRemovedHoldsNobodyUp(t *testing.T) {
 		w.mend(members)
 		w.write(leader, 1)
 	}, listEveryPeer)
-}
-
-func TestBelowLevel4AVoterThatSawALaterStartVoidsAFormerHostsMarker(t *testing.T) {
-	scheduleFrom(t, foundBelowLevel4, 3, func(w *world, holder *machine, followers []*machine) {
-		moved, missed := followers[0], followers[1]
-		comeBack := moved.leaveHost()
-		w.passWhile("it is not proved", func() bool { return !moved.proved })
-		w.pass(time.Second)
-		w.stopForWork([]*machine{missed})
-		w.write(holder, 2)
-		comeBack()
-		w.isolate(moved, missed)
-		w.expectNoCommit(missed)
-		w.finishUpgrade()
-	})
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/api"
 )
 
 // withAFarSite plays a script on clusters whose first validator is far from the rest, one of which leads.
@@ -94,5 +96,27 @@ func TestAFollowerOfAFarLeaderComesBackAfterItsLinkWasThin(t *testing.T) {
 		w.thin([]*machine{near}, 100, w.now+8*time.Second)
 		w.pass(30 * time.Second)
 		w.expectSteadyService()
+	})
+}
+
+// Its writes take far longer to come and be answered than the majority takes to commit.
+func TestAStoppingLeaderWaitsForTheWritesOfAFarValidator(t *testing.T) {
+	withAFarSite(t, func(w *world, far *machine) {
+		const requests, gap = 200, 10 * ms
+		answered, old := 0, w.leader().process
+		for i := range requests {
+			w.after(time.Duration(i)*gap, func() {
+				w.request(far.process, nil, []*attempt{w.newWrite(w.load.gateways[0]).attempt()}, func(results []api.Result) {
+					if answered++; results[0].Outcome == api.Unknown {
+						w.failf("write %d was left %+v", i, results[0])
+					}
+				})
+			})
+		}
+		w.pass(requests * gap / 2)
+		old.onLoop(old.node.Shutdown)
+		if w.pass(2 * requests * gap); w.leader() == nil || w.leader() == old.machine || answered != requests {
+			w.failf("%s leads, and %d writes have been answered", w.leader(), answered)
+		}
 	})
 }

@@ -221,6 +221,7 @@ func (w *world) members() []*machine {
 func (w *world) healAll() {
 	w.mend(w.machines)
 	w.await("every member is current", func() string {
+		w.allowGrowth()
 		return cmp.Or(w.operator.busy(), firstObstacle(w.members(), (*process).outOfPlace))
 	})
 	w.await("the log is at the newest level", func() string {

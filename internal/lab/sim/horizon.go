@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // timedID is a UUIDv7 whose time depends on the sort of gateway.
@@ -65,8 +64,6 @@ func (l *ledger) onTooOld(p *process, of *write, through uint64) {
 
 func (w *world) changeRetention() {
 	retention := drawRetention(w.random)
-	if w.ledger.state.Level() >= record.Level3 {
-		retention.RememberIDSeconds = new(pick[int64](w.random, 0, 0, 1, 2, api.Forever))
-	}
+	retention.RememberIDSeconds = new(pick[int64](w.random, 0, 0, 1, 2, api.Forever))
 	w.sendOnce(&api.Command{SetRetention: retention.Change()}, nil)
 }

@@ -40,7 +40,8 @@ type write struct {
 	// receipted is set once an attempt has been told that it was the one to commit.
 	receipted bool
 	// tooOld, once that has been answered, is the last position that it may have.
-	tooOld *uint64
+	tooOld  *uint64
+	expired *expiry
 }
 
 // content is a payload or a void, sent under an ID.
@@ -68,13 +69,13 @@ type ledger struct {
 	w        *world
 	contents []*content
 	voids    voids
+	bundles  map[[api.SignatureBytes]byte]*bundle
 
 	// state and marks follow the committed entries, from index 0.
 	state     *state.State
 	marks     []record.Mark
 	configs   []config
 	lastBatch record.Description
-	foundedAt record.Level
 	// quorum is the smallest majority that the cluster has had.
 	quorum int
 	// copies is the same for a majority of all validators, which is more while some have not rejoined after a recovery.
@@ -104,7 +105,7 @@ func newLedger(w *world) ledger {
 	return ledger{
 		w: w, state: &state.State{}, marks: []record.Mark{{}}, quorum: math.MaxInt, copies: math.MaxInt,
 		at: map[uint64]*write{}, leaders: map[uint64]uint64{}, proposed: map[logEnd]time.Duration{},
-		deferred: map[uint64][]func(){},
+		deferred: map[uint64][]func(){}, bundles: map[[api.SignatureBytes]byte]*bundle{},
 	}
 }
 
@@ -173,6 +174,7 @@ func (l *ledger) commit(c *content, position uint64, witness string) {
 		l.w.failf("%s shows another payload at position %d", witness, position)
 	}
 	c.winner = c
+	l.checkExpiry(c, witness)
 	l.checkVoid(c.write, c == c.void, witness)
 	l.checkFate(c)
 }
@@ -190,7 +192,6 @@ func (l *ledger) observe(p *process) {
 			return
 		}
 		l.state.Restore(p.node.State.Snapshot())
-		l.foundedAt = l.state.Level()
 		l.onCluster()
 	}
 	l.highestApplied = max(l.highestApplied, p.node.State.Index())
@@ -260,6 +261,7 @@ func (l *ledger) append(e *raftpb.Entry) {
 	if level := l.state.Level(); level > before.Level() {
 		l.checkAllRead(level)
 	}
+	var entry []api.Record
 	for position, r := range l.recordsOf(e).From(0) {
 		if mark.Position++; position != mark.Position {
 			l.w.failf("position %d follows position %d", position, mark.Position-1)
@@ -268,10 +270,15 @@ func (l *ledger) append(e *raftpb.Entry) {
 		if r.KeyVersion <= g.Retired {
 			l.w.failf("position %d is signed with key %d of %s, which was retired earlier in the log", position, r.KeyVersion, g.Name)
 		}
-		l.checkRecord(&api.Record{Position: position, Gateway: g.Name, ID: r.ID, Payload: r.Payload, Signature: r.Signature, Void: r.Void}, theLog)
+		l.checkFloors(position, r)
+		entry = append(entry, api.Record{
+			Position: position, Gateway: g.Name, ID: r.ID, KeyVersion: r.KeyVersion, Payload: r.Payload, Signature: r.Signature, Void: r.Void, Bundle: r.Bundle,
+		})
+		l.checkRecord(&entry[len(entry)-1], theLog)
 		l.checkOrder(l.at[position])
 		l.at[position].winner.proposed = l.proposed[logEnd{mark.Term, mark.Index}]
 	}
+	l.checkBundles(entry)
 	l.marks = append(l.marks, mark)
 }
 
@@ -311,6 +318,10 @@ func (l *ledger) checkRecord(r *api.Record, witness string) {
 	}
 	if len(found) != 1 || found[0].id != r.ID || found[0].gateway.name != r.Gateway || !bytes.Equal(found[0].payload, r.Payload) {
 		l.w.failf("%s shows a record at position %d that no gateway sent", witness, r.Position)
+	}
+	b := l.bundles[[api.SignatureBytes]byte(r.Signature)]
+	if b == nil && r.Bundle != (api.BundlePlace{}) || b != nil && (r.Bundle.Bundle != api.Bundle{Count: uint16(len(b.contents)), Seed: b.seed} || b.contents[r.Bundle.Index] != found[0]) {
+		l.w.failf("%s gives position %d the place %+v, which it was not signed in", witness, r.Position, r.Bundle)
 	}
 	l.commit(found[0], r.Position, witness)
 }

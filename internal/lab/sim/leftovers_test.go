@@ -36,3 +36,25 @@ func TestIDFilesThatOutliveTheirLogAreNotBelieved(t *testing.T) {
 		})
 	}
 }
+
+// A peer's checkpoint would let it copy the other branch, and keep the sealed IDs of its own.
+func TestAForkedFolderThatLosesItsCheckpointTakesNoneOfAnotherBranch(t *testing.T) {
+	afterALostBranch(t, func(_ *world, forked, _ *machine) { forked.process.trimThrough(25) }, func(w *world, forked *machine, others []*machine) {
+		if w.stopForWork([]*machine{forked}); !forked.holdsFile("ids-tombstone") {
+			w.failf("the schedule missed its mark: nothing is sealed")
+		}
+		for range 40 { // elections, which take the others' checkpoints past the start of its log
+			w.stopForWork(others)
+			w.mend(others)
+			w.pass(time.Second)
+		}
+		w.pass(8 * time.Second)
+		if err := forked.drive.disk.Remove("state-checkpoint"); err != nil {
+			w.failf("%v", err)
+		}
+		w.mend(w.machines)
+		if w.pass(20 * time.Second); !strings.Contains(forked.process.node.Status().Waiting, "move the folder aside") {
+			w.failf("%s goes on with the IDs of writes that the log lacks:\n%s", forked, w.describe())
+		}
+	})
+}

@@ -36,6 +36,7 @@ type key struct {
 type load struct {
 	gateways []*gateway
 	outbox   []*content
+	bundles  []*bundle
 	// waiting counts the unanswered requests at each process.
 	waiting map[*process]int
 }
@@ -45,6 +46,7 @@ type attempt struct {
 	*content
 	key    key
 	forged bool
+	bundle *bundle // nil if it is signed singly
 	// committedBefore and keyKnown are the truth at the time it was sent.
 	committedBefore, keyKnown bool
 
@@ -96,10 +98,14 @@ func (w *world) startLoad(until time.Duration) {
 	p := w.anyRunning()
 	switch {
 	case p == nil:
+	case w.plan.deadlines && w.chance(0.3):
+		w.useDeadline(p)
 	case w.chance(0.2):
 		w.readLatest(p, func(bool) {})
 	case w.chance(0.15):
 		w.sendOrdered(pick(w.random, w.load.gateways...))
+	case w.plan.bundles && w.chance(0.5):
+		w.sendBundles(p)
 	default:
 		attempts := make([]*attempt, pick(w.random, 1, 1, 2, 4, 12))
 		for i := range attempts {
@@ -176,8 +182,10 @@ func (w *world) request(p *process, order *api.Order, attempts []*attempt, answe
 		a.committedBefore = a.position != 0
 		a.keyKnown = w.ledger.state.Gateways.ByName(a.gateway.name).Key(a.key.version) != nil
 	}
+	w.signBundles(attempts, writes)
 	answer := func() {
 		w.load.waiting[p]--
+		w.checkBundleAnswers(p, attempts, results)
 		for i, a := range attempts {
 			w.onResult(p, a, results[i])
 		}
@@ -226,7 +234,7 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 	case r.Outcome == api.Refused || r.Outcome == api.Unknown:
 		// Overload is refused on the spot, before the write can wait for anything.
 		overload := r.Reason == api.OverCapacity || r.Reason == api.OverShare
-		truthful = truthful && r.RetryAfterMS > 0 && (!overload || a.ruledOut)
+		truthful = truthful && (r.RetryAfterMS > 0 || r.Reason == api.Unbundle && a.bundle != nil || r.Reason == api.Late && w.plan.deadlines) && (!overload || a.ruledOut)
 		if len(w.load.outbox) < maxOutbox && w.chance(0.7) {
 			w.load.outbox = append(w.load.outbox, a.content)
 		}
@@ -245,6 +253,8 @@ func (w *world) onResult(p *process, a *attempt, r api.Result) {
 		})
 	case r.Reason == api.UnknownKey:
 		truthful = !a.keyKnown
+	case r.Reason == api.Malformed:
+		truthful = a.bundle != nil && a.bundle.hasAnIDTwice()
 	default:
 		truthful = r.Reason == api.BadSignature && a.forged
 	}

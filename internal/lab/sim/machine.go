@@ -32,17 +32,15 @@ type machine struct {
 
 	// installed is the level that its release reads.
 	installed record.Level
-	// knowsNoProofs has it elect and lead as release 0.4.0 does.
-	knowsNoProofs bool
 	// certified is the date of its certificate.
 	certified int64
+	// unlisted is set while it runs at another address than the log lists.
+	unlisted bool
 	// archived is what it finds in the archive, if a script sets that.
 	archived record.Mark
 
 	drive  drive
 	marker *marker.Marker
-	// mount tells the mounts of its volume apart, if a script sets it.
-	mount  uint64
 	proved bool // as its process last said, in this boot
 	// formerStart is the start that a marker on a former host has brought back, if one has.
 	formerStart uint64
@@ -138,19 +136,19 @@ func (m *machine) start() {
 	}
 	origin := time.Unix(1_800_000_000, 0).Add(m.between(0, time.Second))
 	m.runs++
-	m.process, p.run, p.startCounter = p, m.runs, m.storedCounter()
+	m.process, p.run, p.startCounter = p, m.runs, m.stored().Counter
 	var err error
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, Regions: regions, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
-		TimeOfDay: m.timeOfDay, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, Mount: m.mount, TrustOwnDisk: m.plan.trustOwnDisk || m.knowsNoProofs,
+		TimeOfDay: m.timeOfDay, ClockSettled: m.clockOffset == 0, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, Uptime: func() time.Duration { return time.Hour + m.now }, TrustOwnDisk: m.plan.trustOwnDisk,
 		AskArchive: func(*wire.Cluster) {
 			p.after(ms, func() { p.onLoop(func() { p.node.OnArchiveEnd(m.archived, m.archived, nil) }) })
 		},
-		PackBytes: m.plan.packBytes, WorkerBytes: m.plan.workerBytes,
+		PackBytes: m.plan.packBytes, WorkerBytes: m.plan.workerBytes, LightRate: m.plan.lightRate,
 		AheadBytes: aheadBytes, SegmentBytes: m.plan.segmentBytes, SectorBytes: memdisk.TearBytes,
 		IndexSpan: m.plan.indexSpan, SpareBytes: spareBytes,
-		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed, WatchClients: time.Second,
+		ReplayBytes: int(4 * m.plan.segmentBytes), Reads: m.installed, HoldLevel: time.Second,
 		BatchCacheBytes: int(2 * m.plan.segmentBytes), // so small in most runs that reads reach the disk
 	})
 	switch {

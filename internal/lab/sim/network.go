@@ -8,6 +8,7 @@ import (
 	"github.com/weirlog/weir/internal/network/transport"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/node"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // detour is the extra time, one way, between two sites.
@@ -101,7 +102,7 @@ func (s *socket) open() {
 	p.after(0, func() {
 		p.onLoop(func() {
 			p.links[peer.number] = s
-			p.node.OnCredential(peer.name, node.Credential{Dated: peer.certified, Listed: func() bool { return !peer.isTwin }})
+			p.node.OnCredential(peer.name, node.Credential{Dated: peer.certified, Listed: func() bool { return !peer.isTwin && !peer.unlisted }})
 			p.node.OnLinkUp(peer.name)
 		})
 	})
@@ -133,13 +134,17 @@ func (p *process) Send(peer string, lane wire.Lane, m *wire.Message) {
 	if p.checkSpeech(to, m); s == nil || s.closed || p.now < path.cutUntil[lane] {
 		return
 	}
-	if m.Run != nil && p.now < path.bypassUntil {
-		for _, route := range m.Run.PassTo {
+	if (m.Run != nil || m.Order != nil) && p.now < path.bypassUntil {
+		for _, route := range m.Run.GetPassTo() {
 			passed := proto.CloneOf(m)
 			passed.Run.PassTo = route.PassTo
 			p.Send(route.Name, lane, passed)
 		}
 		return
+	}
+	if m.Pulse.GetWantsBodies() && p.installed < record.NewestLevel { // the last release knows of none
+		m = proto.CloneOf(m)
+		m.Pulse.WantsBodies = false
 	}
 	arrival := max(p.now, path.stallUntil) + p.between(p.plan.latency, p.plan.latency*5/4)
 	if p.plan.distant[p.number] != p.plan.distant[to.number] {
@@ -178,10 +183,8 @@ func (s *socket) receive(lane wire.Lane, m *wire.Message) {
 		if m = new(wire.Message); err != nil || proto.Unmarshal(encoded, m) != nil {
 			p.failf("a message from %s does not survive encoding", peer)
 		}
-	}
-	if m.Pulse != nil && (p.knowsNoProofs || peer.knowsNoProofs) {
+	} else if m.Body != nil || len(m.Forward.GetPacked()) > 0 { // the receiver writes to these
 		m = proto.CloneOf(m)
-		m.Pulse.Start, m.Pulse.Unproved, m.Pulse.Admits = nil, false, nil
 	}
 	p.onLoop(func() {
 		p.hear(peer.machine, m)

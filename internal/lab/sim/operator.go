@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const operatorPatience = time.Second
@@ -54,7 +53,7 @@ func (w *world) found() {
 	})
 	w.insist(&api.Command{AddGateways: w.newGateways()})
 	retention := w.plan.retention
-	if retention.RememberIDSeconds == nil && w.ledger.state.Level() >= record.Level4 {
+	if retention.RememberIDSeconds == nil {
 		retention.RememberIDSeconds = new(int64(0)) // no run lasts the days of the default
 	}
 	w.insist(&api.Command{SetRetention: retention.Change()})
@@ -156,6 +155,7 @@ func (w *world) addValidator() {
 	w.operator.adding[m.number] = !replica
 	m.keepDown(w.between(w.now, min(w.now+time.Second, w.faultsEnd)))
 	w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: &replica}})
+	w.at(w.between(w.now, w.faultsEnd), w.allowGrowth)
 }
 
 // removeValidator leaves the machine running, as a forgetful operator would.

@@ -60,6 +60,11 @@ func (w *world) submitOrdered(l *line, order api.Order, group []*content) {
 	for i, c := range group {
 		attempts[i] = w.spoil(c.attempt())
 	}
+	if w.plan.bundles && w.chance(0.7) {
+		from := w.random.IntN(len(group))
+		to := from + 1 + w.random.IntN(len(group)-from)
+		copy(attempts[from:], w.attemptBundle(w.newBundle(group[from:to])))
+	}
 	w.request(p, &order, attempts, func(results []api.Result) {
 		failed := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome != api.Committed })
 		for i, r := range results {

@@ -19,6 +19,8 @@ type plan struct {
 	indexSpan    int
 	// These are so few in most runs that ingresses pack Forwards, and workers open them.
 	packBytes, workerBytes int
+	// lightRate is so low in many runs that entries and bodies go through relays.
+	lightRate float64
 	// trustOwnDisk is never drawn, since it is not safe beside rollbacks.
 	trustOwnDisk bool
 	// listsEveryPeer puts each new machine into the configurations of the older ones too.
@@ -41,8 +43,10 @@ type plan struct {
 
 	payloadBytes int
 	// allDated gives every write a UUIDv7, which lets the index hold its runs in memory.
-	allDated   bool
-	requestGap time.Duration // the mean, in a rush
+	allDated bool
+	// These two are never drawn, so that each seed can be played both ways.
+	bundles, deadlines bool
+	requestGap         time.Duration // the mean, in a rush
 
 	foundingFaults int
 	storm          time.Duration
@@ -97,6 +101,7 @@ func drawPlan(random *rand.Rand) plan {
 	}
 	p.allDated = random.IntN(3) == 0
 	p.packBytes, p.workerBytes = pick(random, 1, 400, 0), pick(random, 1, 400, 0)
+	p.lightRate = pick[float64](random, 1, 1, 0)
 	return p
 }
 

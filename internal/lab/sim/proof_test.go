@@ -169,6 +169,20 @@ func TestARolledBackVoterCommitsNoOverriddenEntry(t *testing.T) {
 	}, func(p *plan) { p.bound.MaxBacklog = 100 })
 }
 
+// Its marker proves it, so it would believe a heartbeat whose commit index rests on what the other host acknowledged.
+func TestAFormerHostCommitsNoOverriddenEntry(t *testing.T) {
+	scheduleSeeds(t, 30, (*world).found, 3, func(w *world, moved *machine, others []*machine) {
+		w.appendAlone(moved, 10)
+		comeBack := moved.leaveHost()
+		w.write(others[0], 1)
+		w.mend(w.machines)
+		w.pass(2 * time.Second)
+		w.startLoad(w.now + time.Second)
+		w.plan.latency = 10 * ms // so that a heartbeat comes before the word that its marker is void
+		comeBack()
+	}, func(p *plan) { p.bound.MaxBacklog = 100 })
+}
+
 // The voter that missed the writes was never rebooted. It must still know that the former host's marker is void.
 func TestAFormerHostsMarkerIsVoid(t *testing.T) {
 	for name, unanimous := range map[string]bool{"after a leader's admission": false, "after a unanimous election": true} {
@@ -224,7 +238,7 @@ func TestASnapshotOfAVoterThatWasAloneLeadsNobody(t *testing.T) {
 				for _, other := range without(w.machines, m) {
 					other.start()
 					w.insist(&api.Command{AddValidator: &api.AddValidator{Name: other.name, Address: other.address()}})
-					w.passUntil("changing members: PROMOTE")
+					w.awaitVote(other)
 					w.pass(2 * time.Second)
 				}
 			}
@@ -277,11 +291,15 @@ func TestVouchingForOldCopiesProvesNothing(t *testing.T) {
 }
 
 // vouch repeats an operator's word, as the command does.
-func (w *world) vouch(at *machine, without ...*machine) (answer *wire.VouchAnswer) {
+func (w *world) vouch(at *machine, without ...*machine) *wire.VouchAnswer {
 	request := &wire.Vouch{Rights: &wire.Rights{TokenSha256: founderToken[:], KeysConfirmed: true}}
 	for _, m := range without {
 		request.Without = append(request.Without, m.name)
 	}
+	return w.repeatVouch(at, request)
+}
+
+func (w *world) repeatVouch(at *machine, request *wire.Vouch) (answer *wire.VouchAnswer) {
 	w.await("the vouch is answered", func() string {
 		if answer = at.process.node.Vouch(request); !answer.Done && answer.Refusal == "" {
 			return "it says: " + answer.Waiting

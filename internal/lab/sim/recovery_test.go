@@ -49,10 +49,12 @@ func eachSeed(t *testing.T, leftOut []string, script func(*world), mustReach ...
 func playScript(seed uint64, leftOut []string, script func(*world)) (Report, error) {
 	random := newRandom(seed)
 	p := drawPlan(random)
+	p.bundles, p.deadlines = *withBundles, *withDeadlines
 	p.faults = slices.DeleteFunc(append(p.faults, faultNamed("partition")), func(f fault) bool { return slices.Contains(leftOut, f.name) })
 	w := newWorld(random, p, storyWriter())
 	return w.play(func() {
 		w.found()
+		w.allowBundles()
 		script(w)
 	})
 }

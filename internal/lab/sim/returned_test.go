@@ -10,7 +10,6 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/protocol/node"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
 
@@ -22,14 +21,30 @@ func (w *world) addAgain(m *machine) {
 
 func (w *world) add(m *machine) {
 	w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address()}})
-	w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(m.name).GetVoter() == 0 })
+	w.awaitVote(m)
 	w.pass(2 * time.Second)
+}
+
+func (w *world) awaitVote(m *machine) {
+	w.await("it has a vote", func() string {
+		if w.allowGrowth(); w.ledger.roster().Member(m.name).GetVoter() == 0 {
+			return "it has none"
+		}
+		return ""
+	})
 }
 
 func (w *world) removeAndStop(machines ...*machine) {
 	for _, m := range machines {
 		w.insist(&api.Command{RemoveValidator: &api.Named{Name: m.name}})
-		w.passWhile("it is listed", func() bool { return w.ledger.roster().Member(m.name) != nil })
+		listed, patience := func() bool { return w.ledger.roster().Member(m.name) != nil }, w.now+10*time.Second
+		if w.passWhile("it is listed", func() bool { return listed() && w.now < patience }); listed() {
+			if !w.saysItAwaitsEpoch(m) { // or an election could hide a stall
+				w.failf("%s stays, and the leader does not ask for an epoch:\n%s", m.name, w.describe())
+			}
+			w.insist(&api.Command{Grow: true})
+			w.passWhile("it is listed in a new epoch", listed)
+		}
 		w.pass(2 * time.Second)
 		w.stopForWork([]*machine{m})
 	}
@@ -97,7 +112,7 @@ func TestFoldersThatListNewcomersWithNoVotesWaitForThose(t *testing.T) {
 				m.start()
 				w.insist(&api.Command{AddValidator: &api.AddValidator{Name: m.name, Address: m.address(), Replica: new(false)}})
 				w.await("it may vote", w.operator.busy)
-				w.passWhile("it has no vote", func() bool { return w.ledger.roster().Member(m.name).GetVoter() == 0 })
+				w.awaitVote(m)
 			}
 			w.write(leader, 2)
 			w.blackOut(never)
@@ -236,17 +251,16 @@ func TestANameReturnsOnlyAtItsListedAddress(t *testing.T) {
 		back := followers[0]
 		w.removeAndStop(back)
 		back.wipe()
+		back.unlisted = true
 		w.mend(w.machines)
 		w.pass(time.Second)
-		for _, m := range without(w.machines, back) {
-			m.process.node.OnCredential(back.name, node.Credential{Listed: func() bool { return false }})
-		}
 		w.insist(&api.Command{AddValidator: &api.AddValidator{Name: back.name, Address: back.address()}})
 		w.await("it is listed", w.operator.busy)
 		if w.pass(3 * time.Second); back.process.node.Status().Phase != api.PhaseEmpty {
 			w.failf("a process at another address got the log")
 		}
 		back.kill()
+		back.unlisted = false
 	})
 }
 

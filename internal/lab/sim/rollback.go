@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 // canRollBack reports whether only a minority would then have old or lost disks: of the
@@ -75,7 +75,7 @@ func (w *world) rollBackInBlackout(victims []*machine, until time.Duration) {
 // leaveAndReturn runs a snapshot of the volume on another host for a time. Then the first host
 // comes back, whose marker still matches its own, older volume.
 func (m *machine) leaveAndReturn(until time.Duration) {
-	if m.ledger.foundedAt < record.Level4 || m.process == nil || m.process.said == nil {
+	if m.process == nil || m.process.said == nil {
 		return
 	}
 	// An old disk must be a minority of the voters at the time of its snapshot too.
@@ -89,9 +89,18 @@ func (m *machine) leaveAndReturn(until time.Duration) {
 	})
 }
 
+func (m *machine) savedStart() uint64 {
+	local, err := wire.DecodeLocal(m.stored().Local)
+	if err != nil {
+		m.failf("reading %s's identity: %v", m, err)
+	}
+	return local.Start.GetId()
+}
+
 func (m *machine) leaveHost() (comeBack func()) {
-	start, marker := m.process.said.Start.Id, m.marker
+	marker := m.marker
 	m.reboot()
+	start := m.savedStart() // its last pulse may have named one that it had yet to save
 	m.backUp()
 	left := m.past.backups[len(m.past.backups)-1]
 	m.keepDown(m.now)

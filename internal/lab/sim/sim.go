@@ -27,9 +27,12 @@ type Report struct {
 
 // Run plays one seed. The error names the first broken promise. If story is not
 // nil, it gets the faults and the validators' logs as they happen.
-func Run(seed uint64, story io.Writer) (Report, error) {
+func Run(seed uint64, story io.Writer) (Report, error) { return run(seed, story, func(*plan) {}) }
+
+func run(seed uint64, story io.Writer, adjust func(*plan)) (Report, error) {
 	random := newRandom(seed)
 	w := newWorld(random, drawPlan(random), story)
+	adjust(&w.plan)
 	return w.play(func() {
 		if w.chance(1.0 / 3) {
 			w.beginOnOldRelease()
@@ -39,6 +42,7 @@ func Run(seed uint64, story io.Writer) (Report, error) {
 			}
 		}
 		w.found()
+		w.allowBundles()
 		w.upgrade()
 		w.storm()
 		w.healMajority()

@@ -33,6 +33,7 @@ var mustReach = []string{
 	"over_capacity", "over_share", "no_leader", "no_space", "leader_lost", "backlog over half the bound",
 	"ordered request that followed another", "out_of_order",
 	"linearizable read", "lookup below the trim point", "a follower relayed entries", "a follower gave missing entries", "append during a sync",
+	"a follower was sent only the order", "a follower relayed a body", "a body was late",
 	"too_old", "too_old for a write that had not committed", "lookup behind the horizon", "horizon behind the trim point",
 	"lookup of an ID that was only in memory",
 	"late command answered as before", "late command refused", "twin kept out", "twin let in", "new twin of an old release",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -56,4 +57,32 @@ func TestOnEquallySlowDisksTheLeaderStays(t *testing.T) {
 			w.failf("%s led, %s leads, and a disk was blamed %d times", leader, w.leader(), blamed)
 		}
 	}, slowDisks, func(p *plan) { p.evenSyncs = true })
+}
+
+// A faulty leader's successor campaigns before it has stored the log, so a fault then finds it with entries and a term in memory alone.
+func TestAHungLeadersSuccessorMayFailAsItCampaigns(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(w *world, successor *machine){
+		"its disk hangs": func(_ *world, successor *machine) { successor.drive.hungUntil = never },
+		"it loses power": func(w *world, successor *machine) { successor.cutPower(); w.after(100*ms, successor.start) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			schedule(t, 5, func(w *world, _ *machine, _ []*machine) {
+				w.slowSyncs(200 * ms)
+				old := w.leader()
+				term, others := old.process.node.Status().Term, without(w.machines, old)
+				old.drive.hungUntil = never
+				campaigns := func(m *machine) bool { return m.process.node.Status().Term > term }
+				w.offerUntil(2*slowCapacity, others, func() bool { return slices.ContainsFunc(others, campaigns) })
+				fail(w, others[slices.IndexFunc(others, campaigns)])
+				failedAt := w.now
+				w.offerUntil(2*slowCapacity, others, func() bool { return w.leader() != nil && w.leader() != old })
+				if took := w.now - failedAt; took > 5*time.Second {
+					w.failf("%s led after %v", w.leader(), took)
+				}
+				w.plan.syncDelay = 10 * ms
+			}, slowDisks)
+		})
+	}
 }

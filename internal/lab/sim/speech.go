@@ -10,6 +10,8 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
+const gaveUncommitted = "a follower gave entries that it did not know to have committed"
+
 // checkSpeech checks what a validator says against the truth.
 func (p *process) checkSpeech(to *machine, m *wire.Message) {
 	switch {
@@ -20,10 +22,23 @@ func (p *process) checkSpeech(to *machine, m *wire.Message) {
 		return
 	case m.Run != nil && p.ledger.leaders[m.Run.Term] == p.said.GetRun():
 		m = &wire.Message{Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: &m.Run.Term, Index: &m.Run.AfterIndex, Entries: m.Run.Entries}}
+	case m.Order != nil:
+		p.reach("a follower was sent only the order")
+		named := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: &m.Order.Term, Index: new(m.Order.Places[0].Index - 1)}
+		for _, place := range m.Order.Places {
+			named.Entries = append(named.Entries, &raftpb.Entry{Term: &m.Order.Term, Index: &place.Index})
+		}
+		m = &wire.Message{Raft: named}
+	case m.Body != nil && m.Body.Origin != p.name:
+		p.reach("a follower relayed a body")
+	case m.Missing.GetEarly():
+		p.reach("a body was late")
 	case m.Run != nil && !m.Run.Answer:
 		p.reach("a follower relayed entries")
 	case len(m.Run.GetEntries()) > 0:
-		p.reach("a follower gave missing entries")
+		if p.reach("a follower gave missing entries"); m.Run.AfterIndex+uint64(len(m.Run.Entries)) > m.Run.Commit {
+			p.reach(gaveUncommitted)
+		}
 	case m.Pulse != nil && !p.dismisses(to): // a pulse to a removed validator says nothing of its sender
 		p.checkPulse(m.Pulse)
 	}
@@ -79,6 +94,9 @@ type session struct {
 }
 
 func (p *process) checkForward(f *wire.Forward) {
+	if slices.ContainsFunc(f.FoundAt, func(position uint64) bool { return position != 0 }) {
+		p.reach("an ingress found a resend")
+	}
 	if len(f.Packed) > 0 {
 		p.reach("packed Forward")
 	}

@@ -11,22 +11,32 @@ type voids struct {
 	bySignature map[[api.SignatureBytes]byte]*content
 	// starts is set for the first two bytes of each, which spares nearly all tests of the map.
 	starts *[1 << 16]bool
+	// bundled has the signatures that a void shares, which each row of its bundle repeats.
+	bundled map[[api.SignatureBytes]byte]bool
 }
 
 func (v *voids) add(signature [api.SignatureBytes]byte, c *content) {
 	if v.starts == nil {
 		v.bySignature, v.starts = map[[api.SignatureBytes]byte]*content{}, new([1 << 16]bool)
+		v.bundled = map[[api.SignatureBytes]byte]bool{}
 	}
 	v.bySignature[signature], v.starts[binary.LittleEndian.Uint16(signature[:])] = c, true
 }
 
+func (v *voids) addBundled(signature [api.SignatureBytes]byte, c *content) {
+	v.add(signature, c)
+	v.bundled[signature] = true
+}
+
 func (v *voids) in(data []byte) (found []*content) {
+	var last [api.SignatureBytes]byte
 	for ; v.starts != nil && len(data) >= api.SignatureBytes; data = data[1:] {
 		if !v.starts[binary.LittleEndian.Uint16(data)] {
 			continue
 		}
-		if c := v.bySignature[[api.SignatureBytes]byte(data)]; c != nil {
-			found = append(found, c)
+		signature := [api.SignatureBytes]byte(data)
+		if c := v.bySignature[signature]; c != nil && (signature != last || !v.bundled[signature]) {
+			found, last = append(found, c), signature
 		}
 	}
 	return found

@@ -17,10 +17,9 @@ const (
 	// turn is how long one connection has a capped line before the next, so that a heartbeat does not wait for a whole batch.
 	turn = time.Millisecond
 	// burstTurns makes up for sleeps that end late.
-	burstTurns  = 8
-	packetBytes = 1500
-	// queueBytes is about what may wait for the line on each connection, beyond its sender's own buffer.
-	queueBytes = 256 << 10
+	burstTurns    = 8
+	packetBytes   = 1500
+	mostTurnBytes = 256 << 10
 )
 
 // Cap is one line from each region to each other, which all their connections share. It stands at
@@ -37,7 +36,7 @@ type Cap struct {
 
 // NewCap returns lines of one rate. The caller must Close it.
 func NewCap(network *Network, regions int, bytesPerSecond float64) *Cap {
-	c := &Cap{network: network, turnBytes: int(min(max(bytesPerSecond*turn.Seconds(), packetBytes), queueBytes))}
+	c := &Cap{network: network, turnBytes: int(min(max(bytesPerSecond*turn.Seconds(), packetBytes), mostTurnBytes))}
 	c.open, c.stop = context.WithCancel(context.Background())
 	burst := int(min(max(bytesPerSecond*turn.Seconds(), packetBytes)*burstTurns, 1<<30))
 	for from := range regions {
@@ -101,13 +100,13 @@ func (c *Cap) passOn(caller *net.TCPConn, to, port int) {
 	c.carry(ctx, caller, called, c.lines[from][to])
 }
 
-// carry returns when either connection ends.
+// carry returns when either connection ends. It leaves the sockets' buffers alone: Linux drops what
+// passes one that was shrunk, and the connection then stalls for seconds.
 func (c *Cap) carry(ctx context.Context, from, to *net.TCPConn, line *rate.Limiter) {
 	if line == nil {
 		_, _ = io.Copy(to, from) // an error only ends it
 		return
 	}
-	_ = from.SetReadBuffer(queueBytes) // a larger one only queues more
 	for buffer := make([]byte, c.turnBytes); ; {
 		n, err := from.Read(buffer)
 		if err != nil || line.WaitN(ctx, n) != nil {

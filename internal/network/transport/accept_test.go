@@ -46,7 +46,7 @@ func TestABurstOfConnectionsHoldsNoMoreDescriptorsThanItsBound(t *testing.T) {
 	for range burst {
 		defer must(net.Dial("tcp", listener.Addr().String())).Close()
 	}
-	transport := &Transport[message]{options: Options[message]{MaxHandshakes: bound, Log: slog.New(slog.DiscardHandler)}, tls: new(tls.Config), listener: listener, ctx: ctx}
+	transport := &Transport[message]{options: Options[message]{Network: tcp{}, MaxHandshakes: bound, Log: slog.New(slog.DiscardHandler)}, tls: new(tls.Config), listener: listener, ctx: ctx}
 	transport.faults.Store(&faults{})
 	transport.acceptLoop()
 	transport.workers.Wait()

@@ -8,19 +8,10 @@ import (
 	"net"
 	"sync"
 	"syscall"
-	"time"
 
-	"github.com/weirlog/weir/internal/endpoint"
 	"github.com/weirlog/weir/internal/endpoint/congestion"
 	"github.com/weirlog/weir/internal/network/pki"
-	"github.com/weirlog/weir/internal/network/rawconn"
 )
-
-// deadAfter is how long the other host may acknowledge nothing before the
-// kernel gives a connection up.
-const deadAfter = 5 * time.Second
-
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
 
 // conn is one lane's TLS connection.
 type conn struct {
@@ -32,34 +23,34 @@ type conn struct {
 
 // pending is a connection that closes when its handshake's context ends, unless it has been kept.
 type pending struct {
-	tcp     *net.TCPConn
+	conn    net.Conn
 	settled sync.Once
 }
 
 func newPending(ctx context.Context, c net.Conn) *pending {
-	p := &pending{tcp: c.(*net.TCPConn)}
+	p := &pending{conn: c}
 	context.AfterFunc(ctx, p.close)
 	return p
 }
 
 // close returns only once the descriptor is free, or has been kept.
-func (p *pending) close() { p.settled.Do(func() { p.tcp.Close() }) }
+func (p *pending) close() { p.settled.Do(func() { p.conn.Close() }) }
 
 func (p *pending) keep() { p.settled.Do(func() {}) }
 
 // secure completes TLS, as tls.Client or tls.Server, and returns the peer's name.
 func (t *Transport[M]) secure(ctx context.Context, p *pending, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, string, error) {
-	capped := cappedConn{rawconn.Wrap(p.tcp), &t.faults}
-	s := &socket{cappedConn: capped, in: capped}
-	c := &conn{tls: side(s, t.tls), socket: s, keep: p.keep}
-	// Keep-alive probes cover only an idle connection.
-	if err := endpoint.LimitResending(p.tcp, deadAfter); err != nil {
+	prepared, err := t.options.Network.Prepare(p.conn)
+	if err != nil {
 		return nil, "", err
 	}
+	capped := cappedConn{prepared, &t.faults}
+	s := &socket{cappedConn: capped, in: capped}
+	c := &conn{tls: side(s, t.tls), socket: s, keep: p.keep}
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return nil, "", err
 	}
-	congestion.AvoidPauses(p.tcp)
+	congestion.AvoidPauses(p.conn)
 	name, err := pki.PeerName(c.tls.ConnectionState().PeerCertificates[0])
 	return c, name, err
 }

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/weirlog/weir/internal/network/rawconn"
 	"github.com/weirlog/weir/internal/network/wire"
 )
 
@@ -80,7 +79,7 @@ func newCap(bytesPerSecond float64) *rate.Limiter {
 
 // cappedConn is a socket under whatever cap the faults have at the moment.
 type cappedConn struct {
-	*rawconn.Conn
+	Conn
 	faults *atomic.Pointer[faults]
 }
 

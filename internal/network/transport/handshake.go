@@ -144,8 +144,9 @@ func (p *peer[M]) onDialled(run uint64) {
 }
 
 func (p *peer[M]) connect(ctx context.Context, address string) (*conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := p.transport.options.Network.Dial(dialling, address)
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,8 @@ type Options[M proto.Message] struct {
 	Name    string
 	Address string
 	TLS     config.PeerTLS
+	// Network is the host's if nil.
+	Network Network
 	// MaxHandshakes lowers the number of unfinished inbound handshakes, unless it is zero.
 	MaxHandshakes int
 	// New returns an empty message to decode into.
@@ -94,12 +96,14 @@ func Listen[M proto.Message](o Options[M]) (*Transport[M], error) {
 	// Small first records help a browser paint sooner, and only cost us.
 	tlsConfig.DynamicRecordSizingDisabled = true
 
-	ctx, cancel := context.WithCancel(context.Background())
-	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(ctx, "tcp", o.Address)
+	if o.Network == nil {
+		o.Network = tcp{}
+	}
+	listener, err := o.Network.Listen(o.Address)
 	if err != nil {
-		cancel()
 		return nil, fmt.Errorf("listen.peer: %w", err)
 	}
+	ctx, cancel := context.WithCancel(context.Background())
 	t := &Transport[M]{
 		options: o, tls: tlsConfig, listener: listener, run: randomID(),
 		ctx: ctx, cancel: cancel,

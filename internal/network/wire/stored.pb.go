@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{33, 0}
+	return file_stored_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Mark is a record.Mark.
@@ -665,6 +665,7 @@ type Cluster struct {
 	RememberSeconds   int64          `protobuf:"varint,71,opt,name=remember_seconds,json=rememberSeconds,proto3" json:"remember_seconds,omitempty"`
 	Horizon           *PastTrim      `protobuf:"bytes,72,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Remembered        []*PastTrim    `protobuf:"bytes,73,rep,name=remembered,proto3" json:"remembered,omitempty"`
+	LostIds           *LostIDs       `protobuf:"bytes,176,opt,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`                                 // only a salvage sets this, at any level
 	PastCommands      []*PastCommand `protobuf:"bytes,50,rep,name=past_commands,json=pastCommands,proto3" json:"past_commands,omitempty"`                   // the latest that had tickets, oldest first
 	RaisedLevel       uint32         `protobuf:"varint,40,opt,name=raised_level,json=raisedLevel,proto3" json:"raised_level,omitempty"`                     // see Cluster.Level
 	UpgradedUnixMilli int64          `protobuf:"varint,41,opt,name=upgraded_unix_milli,json=upgradedUnixMilli,proto3" json:"upgraded_unix_milli,omitempty"` // see api.Info.UpgradedAt
@@ -684,6 +685,9 @@ type Cluster struct {
 	DateSteps     []*DateStep     `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"`              // the latest, oldest first; noted only at level 3
 	PastConsumers []*PastConsumer `protobuf:"bytes,141,rep,name=past_consumers,json=pastConsumers,proto3" json:"past_consumers,omitempty"` // the latest that were removed, oldest first; from level 5 on
 	KeyHolders    *KeyHolders     `protobuf:"bytes,142,opt,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`          // from level 5 on
+	FewestToFork  uint32          `protobuf:"varint,190,opt,name=fewest_to_fork,json=fewestToFork,proto3" json:"fewest_to_fork,omitempty"` // old disks of this epoch, as of the last change of members; from level 6 on
+	EpochDue      bool            `protobuf:"varint,191,opt,name=epoch_due,json=epochDue,proto3" json:"epoch_due,omitempty"`               // the next leader is to begin a lossless epoch; from level 6 on
+	Elders        []string        `protobuf:"bytes,192,rep,name=elders,proto3" json:"elders,omitempty"`                                    // have counted as voters ever since this epoch had more than one; from level 6 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +869,13 @@ func (x *Cluster) GetRemembered() []*PastTrim {
 	return nil
 }
 
+func (x *Cluster) GetLostIds() *LostIDs {
+	if x != nil {
+		return x.LostIds
+	}
+	return nil
+}
+
 func (x *Cluster) GetPastCommands() []*PastCommand {
 	if x != nil {
 		return x.PastCommands
@@ -966,6 +977,27 @@ func (x *Cluster) GetPastConsumers() []*PastConsumer {
 func (x *Cluster) GetKeyHolders() *KeyHolders {
 	if x != nil {
 		return x.KeyHolders
+	}
+	return nil
+}
+
+func (x *Cluster) GetFewestToFork() uint32 {
+	if x != nil {
+		return x.FewestToFork
+	}
+	return 0
+}
+
+func (x *Cluster) GetEpochDue() bool {
+	if x != nil {
+		return x.EpochDue
+	}
+	return false
+}
+
+func (x *Cluster) GetElders() []string {
+	if x != nil {
+		return x.Elders
 	}
 	return nil
 }
@@ -1198,6 +1230,67 @@ func (x *PastTrim) GetAgeSeconds() int64 {
 	return 0
 }
 
+// LostIDs says that a UUIDv7 which the index lacks is too old, if its time is in one of some spans.
+type LostIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []int64                `protobuf:"varint,1,rep,packed,name=spans,proto3" json:"spans,omitempty"` // the first and the last millisecond of each, in rising order
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`  // the last that such an ID may have
+	Gateways      uint32                 `protobuf:"varint,3,opt,name=gateways,proto3" json:"gateways,omitempty"`  // how many there were; later ones have lost nothing
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostIDs) Reset() {
+	*x = LostIDs{}
+	mi := &file_stored_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostIDs) ProtoMessage() {}
+
+func (x *LostIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostIDs.ProtoReflect.Descriptor instead.
+func (*LostIDs) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LostIDs) GetSpans() []int64 {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *LostIDs) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LostIDs) GetGateways() uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return 0
+}
+
 // IDLimit says that a gateway's UUIDv7s are too old if they are no higher.
 type IDLimit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1209,7 +1302,7 @@ type IDLimit struct {
 
 func (x *IDLimit) Reset() {
 	*x = IDLimit{}
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1314,7 @@ func (x *IDLimit) String() string {
 func (*IDLimit) ProtoMessage() {}
 
 func (x *IDLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[11]
+	mi := &file_stored_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1327,7 @@ func (x *IDLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDLimit.ProtoReflect.Descriptor instead.
 func (*IDLimit) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{11}
+	return file_stored_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IDLimit) GetGateway() uint32 {
@@ -1266,7 +1359,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1371,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[12]
+	mi := &file_stored_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1384,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{12}
+	return file_stored_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Archive) GetLocation() string {
@@ -1356,7 +1449,7 @@ type ArchiveProgress struct {
 
 func (x *ArchiveProgress) Reset() {
 	*x = ArchiveProgress{}
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1461,7 @@ func (x *ArchiveProgress) String() string {
 func (*ArchiveProgress) ProtoMessage() {}
 
 func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[13]
+	mi := &file_stored_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1474,7 @@ func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
 func (*ArchiveProgress) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{13}
+	return file_stored_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveProgress) GetEpoch() uint64 {
@@ -1458,7 +1551,7 @@ type ArchiveProblem struct {
 
 func (x *ArchiveProblem) Reset() {
 	*x = ArchiveProblem{}
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1563,7 @@ func (x *ArchiveProblem) String() string {
 func (*ArchiveProblem) ProtoMessage() {}
 
 func (x *ArchiveProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[14]
+	mi := &file_stored_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1576,7 @@ func (x *ArchiveProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProblem.ProtoReflect.Descriptor instead.
 func (*ArchiveProblem) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{14}
+	return file_stored_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ArchiveProblem) GetReason() string {
@@ -1515,7 +1608,7 @@ type ArchiveReport struct {
 
 func (x *ArchiveReport) Reset() {
 	*x = ArchiveReport{}
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1620,7 @@ func (x *ArchiveReport) String() string {
 func (*ArchiveReport) ProtoMessage() {}
 
 func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[15]
+	mi := &file_stored_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1633,7 @@ func (x *ArchiveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReport.ProtoReflect.Descriptor instead.
 func (*ArchiveReport) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{15}
+	return file_stored_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveReport) GetVersion() uint64 {
@@ -1597,7 +1690,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1702,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[16]
+	mi := &file_stored_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1715,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{16}
+	return file_stored_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Backup) GetId() []byte {
@@ -1649,14 +1742,15 @@ type Recovery struct {
 	LastTerm      uint64                 `protobuf:"varint,55,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastPosition  uint64                 `protobuf:"varint,56,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	InLog         bool                   `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
-	Entry         *Mark                  `protobuf:"bytes,110,opt,name=entry,proto3" json:"entry,omitempty"` // that began it, if in_log; the entry itself leaves this out
+	Lossless      bool                   `protobuf:"varint,190,opt,name=lossless,proto3" json:"lossless,omitempty"` // from level 6 on
+	Entry         *Mark                  `protobuf:"bytes,110,opt,name=entry,proto3" json:"entry,omitempty"`        // that began it, if in_log; the entry itself leaves this out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1762,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[17]
+	mi := &file_stored_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1775,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{17}
+	return file_stored_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1733,6 +1827,13 @@ func (x *Recovery) GetInLog() bool {
 	return false
 }
 
+func (x *Recovery) GetLossless() bool {
+	if x != nil {
+		return x.Lossless
+	}
+	return false
+}
+
 func (x *Recovery) GetEntry() *Mark {
 	if x != nil {
 		return x.Entry
@@ -1752,13 +1853,14 @@ type Checkpoint struct {
 	DateDisorder  *DateDisorder          `protobuf:"bytes,65,opt,name=date_disorder,json=dateDisorder,proto3" json:"date_disorder,omitempty"`
 	TrimmedTimes  *TrimmedTimes          `protobuf:"bytes,66,opt,name=trimmed_times,json=trimmedTimes,proto3" json:"trimmed_times,omitempty"`
 	Consumers     []*Consumer            `protobuf:"bytes,140,rep,name=consumers,proto3" json:"consumers,omitempty"` // sorted by name; from level 4 on
+	Deadlines     *Deadlines             `protobuf:"bytes,200,opt,name=deadlines,proto3" json:"deadlines,omitempty"` // from level 6 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1872,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[18]
+	mi := &file_stored_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1885,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{18}
+	return file_stored_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -1849,20 +1951,263 @@ func (x *Checkpoint) GetConsumers() []*Consumer {
 	return nil
 }
 
+func (x *Checkpoint) GetDeadlines() *Deadlines {
+	if x != nil {
+		return x.Deadlines
+	}
+	return nil
+}
+
+// Deadlines has every gateway that has a deadline or floors, in the order of their numbers.
+type Deadlines struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateways      []*GatewayDeadline     `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Start         *DeadlineStart         `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deadlines) Reset() {
+	*x = Deadlines{}
+	mi := &file_stored_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deadlines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deadlines) ProtoMessage() {}
+
+func (x *Deadlines) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deadlines.ProtoReflect.Descriptor instead.
+func (*Deadlines) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Deadlines) GetGateways() []*GatewayDeadline {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Deadlines) GetStart() *DeadlineStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+// GatewayDeadline is one gateway's.
+type GatewayDeadline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Millis        uint32                 `protobuf:"varint,2,opt,name=millis,proto3" json:"millis,omitempty"`        // zero for none
+	Floors        []int64                `protobuf:"varint,3,rep,packed,name=floors,proto3" json:"floors,omitempty"` // a state.Floors
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayDeadline) Reset() {
+	*x = GatewayDeadline{}
+	mi := &file_stored_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayDeadline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayDeadline) ProtoMessage() {}
+
+func (x *GatewayDeadline) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayDeadline.ProtoReflect.Descriptor instead.
+func (*GatewayDeadline) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GatewayDeadline) GetGateway() uint32 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *GatewayDeadline) GetMillis() uint32 {
+	if x != nil {
+		return x.Millis
+	}
+	return 0
+}
+
+func (x *GatewayDeadline) GetFloors() []int64 {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+// DeadlineStart exempts the IDs of payments that the beginning of this epoch may have undone.
+type DeadlineStart struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AfterUnixMilli int64                  `protobuf:"varint,1,opt,name=after_unix_milli,json=afterUnixMilli,proto3" json:"after_unix_milli,omitempty"` // only later IDs have a deadline
+	LeastUnixMilli int64                  `protobuf:"varint,2,opt,name=least_unix_milli,json=leastUnixMilli,proto3" json:"least_unix_milli,omitempty"` // to which a leader may correct that
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeadlineStart) Reset() {
+	*x = DeadlineStart{}
+	mi := &file_stored_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlineStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlineStart) ProtoMessage() {}
+
+func (x *DeadlineStart) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlineStart.ProtoReflect.Descriptor instead.
+func (*DeadlineStart) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DeadlineStart) GetAfterUnixMilli() int64 {
+	if x != nil {
+		return x.AfterUnixMilli
+	}
+	return 0
+}
+
+func (x *DeadlineStart) GetLeastUnixMilli() int64 {
+	if x != nil {
+		return x.LeastUnixMilli
+	}
+	return 0
+}
+
+// RaiseFloors changes nothing in another epoch.
+type RaiseFloors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Gateways      []*GatewayDeadline     `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"` // with the floors to add, and no millis; only in a request to the leader
+	Start         *DeadlineStart         `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Spans         []int64                `protobuf:"zigzag64,4,rep,packed,name=spans,proto3" json:"spans,omitempty"` // what the entry has in their place; see state.PackFloors
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFloors) Reset() {
+	*x = RaiseFloors{}
+	mi := &file_stored_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFloors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFloors) ProtoMessage() {}
+
+func (x *RaiseFloors) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFloors.ProtoReflect.Descriptor instead.
+func (*RaiseFloors) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RaiseFloors) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RaiseFloors) GetGateways() []*GatewayDeadline {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *RaiseFloors) GetStart() *DeadlineStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RaiseFloors) GetSpans() []int64 {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // Consumer is a named reader.
 type Consumer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	HoldRetention bool                   `protobuf:"varint,2,opt,name=hold_retention,json=holdRetention,proto3" json:"hold_retention,omitempty"`
 	Shards        []*Shard               `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	Tokens        []string               `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"` // the names of those that may work it, besides admins'; with none, as below level 5, any may
+	Tokens        []string               `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"` // the names of those that may work it, besides admins'; with none, which level 6 ends, any may
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2219,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2232,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{19}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Consumer) GetName() string {
@@ -1939,14 +2284,19 @@ type Shard struct {
 	Untouched   bool   `protobuf:"varint,12,opt,name=untouched,proto3" json:"untouched,omitempty"`                         // likewise
 	Heeded      uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                               // likewise
 	// A Kafka client was turned away, since its next record is in an archive whose key no broker had. A claim or a resume clears this.
-	LackedKey     bool `protobuf:"varint,14,opt,name=lacked_key,json=lackedKey,proto3" json:"lacked_key,omitempty"`
+	LackedKey bool `protobuf:"varint,14,opt,name=lacked_key,json=lackedKey,proto3" json:"lacked_key,omitempty"`
+	// From level 6 on, the from and skip_unread of an operator's move, until the next claim. A worker's own cursor must agree.
+	MovedTo         uint64 `protobuf:"varint,20,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	MovedPastUnread bool   `protobuf:"varint,21,opt,name=moved_past_unread,json=movedPastUnread,proto3" json:"moved_past_unread,omitempty"`
+	// Its lease was given while any token might work the consumer. The holder's next save adds its token to those that may.
+	OpenLease     bool `protobuf:"varint,22,opt,name=open_lease,json=openLease,proto3" json:"open_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2308,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2321,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{20}
+	return file_stored_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Shard) GetPosition() uint64 {
@@ -2072,6 +2422,27 @@ func (x *Shard) GetLackedKey() bool {
 	return false
 }
 
+func (x *Shard) GetMovedTo() uint64 {
+	if x != nil {
+		return x.MovedTo
+	}
+	return 0
+}
+
+func (x *Shard) GetMovedPastUnread() bool {
+	if x != nil {
+		return x.MovedPastUnread
+	}
+	return false
+}
+
+func (x *Shard) GetOpenLease() bool {
+	if x != nil {
+		return x.OpenLease
+	}
+	return false
+}
+
 // ShardUpdates change nothing in another epoch.
 type ShardUpdates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2083,7 +2454,7 @@ type ShardUpdates struct {
 
 func (x *ShardUpdates) Reset() {
 	*x = ShardUpdates{}
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2466,7 @@ func (x *ShardUpdates) String() string {
 func (*ShardUpdates) ProtoMessage() {}
 
 func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2479,7 @@ func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdates.ProtoReflect.Descriptor instead.
 func (*ShardUpdates) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{21}
+	return file_stored_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardUpdates) GetEpoch() uint64 {
@@ -2125,14 +2496,14 @@ func (x *ShardUpdates) GetUpdates() []*ShardUpdate {
 	return nil
 }
 
-// ShardUpdate is a claim, an api.Heed, a note of lacked_key, or else a save under a fence.
+// ShardUpdate is a claim, a step in heeding a move, a note of lacked_key, or else a save under a fence.
 type ShardUpdate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Consumer string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Fence    uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	Passed   uint64                 `protobuf:"varint,5,opt,name=passed,proto3" json:"passed,omitempty"`
+	Passed   uint64                 `protobuf:"varint,5,opt,name=passed,proto3" json:"passed,omitempty"` // from level 6 on, a claim with no own position moves a shard that is among those positions to their end
 	Release  bool                   `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
 	Claim    *ShardClaim            `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
 	// These count from level 5 on. Below it they are ignored, as release 0.5.0 ignores them.
@@ -2140,16 +2511,16 @@ type ShardUpdate struct {
 	ReadsArchive  bool   `protobuf:"varint,9,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"` // so a save may go back there
 	CutShort      bool   `protobuf:"varint,10,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`            // with release: see api.Save
 	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`                                     // see api.Save
-	Move          uint64 `protobuf:"varint,12,opt,name=move,proto3" json:"move,omitempty"`                                    // see api.Heed
-	Heeded        uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`                                // likewise
-	LackedKey     bool   `protobuf:"varint,14,opt,name=lacked_key,json=lackedKey,proto3" json:"lacked_key,omitempty"`         // see Shard
+	Move          uint64 `protobuf:"varint,12,opt,name=move,proto3" json:"move,omitempty"`                                    // with heeded, a step that a Kafka client took after that move; only old logs have these
+	Heeded        uint32 `protobuf:"varint,13,opt,name=heeded,proto3" json:"heeded,omitempty"`
+	LackedKey     bool   `protobuf:"varint,14,opt,name=lacked_key,json=lackedKey,proto3" json:"lacked_key,omitempty"` // see Shard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2532,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2545,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{22}
+	return file_stored_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardUpdate) GetConsumer() string {
@@ -2287,7 +2658,7 @@ type KeyHolders struct {
 
 func (x *KeyHolders) Reset() {
 	*x = KeyHolders{}
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2670,7 @@ func (x *KeyHolders) String() string {
 func (*KeyHolders) ProtoMessage() {}
 
 func (x *KeyHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2683,7 @@ func (x *KeyHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolders.ProtoReflect.Descriptor instead.
 func (*KeyHolders) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{23}
+	return file_stored_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KeyHolders) GetMembers() []string {
@@ -2343,7 +2714,7 @@ type ShardClaim struct {
 
 func (x *ShardClaim) Reset() {
 	*x = ShardClaim{}
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2726,7 @@ func (x *ShardClaim) String() string {
 func (*ShardClaim) ProtoMessage() {}
 
 func (x *ShardClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2739,7 @@ func (x *ShardClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClaim.ProtoReflect.Descriptor instead.
 func (*ShardClaim) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24}
+	return file_stored_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardClaim) GetWorker() string {
@@ -2424,7 +2795,7 @@ type DateDisorder struct {
 
 func (x *DateDisorder) Reset() {
 	*x = DateDisorder{}
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2807,7 @@ func (x *DateDisorder) String() string {
 func (*DateDisorder) ProtoMessage() {}
 
 func (x *DateDisorder) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2820,7 @@ func (x *DateDisorder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
 func (*DateDisorder) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25}
+	return file_stored_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DateDisorder) GetThrough() uint64 {
@@ -2472,13 +2843,14 @@ type TrimmedTimes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
 	Summary       []byte                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"` // a timeindex.Summary
+	Writers       *TrimmedWriters        `protobuf:"bytes,3,opt,name=writers,proto3" json:"writers,omitempty"` // with none, any gateway may have written any of them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrimmedTimes) Reset() {
 	*x = TrimmedTimes{}
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2862,7 @@ func (x *TrimmedTimes) String() string {
 func (*TrimmedTimes) ProtoMessage() {}
 
 func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2875,7 @@ func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
 func (*TrimmedTimes) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{26}
+	return file_stored_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrimmedTimes) GetThrough() uint64 {
@@ -2516,6 +2888,66 @@ func (x *TrimmedTimes) GetThrough() uint64 {
 func (x *TrimmedTimes) GetSummary() []byte {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *TrimmedTimes) GetWriters() *TrimmedWriters {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// TrimmedWriters says whose the trimmed records were, so that a trim stops no reader of a shard that had none.
+type TrimmedWriters struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	UnknownThrough uint64                 `protobuf:"varint,1,opt,name=unknown_through,json=unknownThrough,proto3" json:"unknown_through,omitempty"` // any gateway may have records through this position
+	Lasts          []*TrimmedWriters_Last `protobuf:"bytes,2,rep,name=lasts,proto3" json:"lasts,omitempty"`                                          // of all that may have later ones, the latest first
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TrimmedWriters) Reset() {
+	*x = TrimmedWriters{}
+	mi := &file_stored_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimmedWriters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimmedWriters) ProtoMessage() {}
+
+func (x *TrimmedWriters) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimmedWriters.ProtoReflect.Descriptor instead.
+func (*TrimmedWriters) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *TrimmedWriters) GetUnknownThrough() uint64 {
+	if x != nil {
+		return x.UnknownThrough
+	}
+	return 0
+}
+
+func (x *TrimmedWriters) GetLasts() []*TrimmedWriters_Last {
+	if x != nil {
+		return x.Lasts
 	}
 	return nil
 }
@@ -2535,7 +2967,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2979,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2992,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{27}
+	return file_stored_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -2616,13 +3048,14 @@ type Command struct {
 	Rights        *Rights        `protobuf:"bytes,54,opt,name=rights,proto3" json:"rights,omitempty"`                                    // with begin_epoch
 	ShardUpdates  *ShardUpdates  `protobuf:"bytes,140,opt,name=shard_updates,json=shardUpdates,proto3" json:"shard_updates,omitempty"`   // from level 4 on
 	KeyHolders    *KeyHolders    `protobuf:"bytes,142,opt,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`         // from level 5 on, and with the raise to it
+	RaiseFloors   *RaiseFloors   `protobuf:"bytes,200,opt,name=raise_floors,json=raiseFloors,proto3" json:"raise_floors,omitempty"`      // from level 6 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +3067,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +3080,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{28}
+	return file_stored_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Command) GetJson() []byte {
@@ -2748,6 +3181,13 @@ func (x *Command) GetKeyHolders() *KeyHolders {
 	return nil
 }
 
+func (x *Command) GetRaiseFloors() *RaiseFloors {
+	if x != nil {
+		return x.RaiseFloors
+	}
+	return nil
+}
+
 // Rights says who may use a new epoch. What it goes on from may lack a removal or a
 // revocation, so the old tokens and keys grant nothing.
 type Rights struct {
@@ -2761,7 +3201,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +3213,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +3226,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{29}
+	return file_stored_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Rights) GetTokenSha256() []byte {
@@ -2819,13 +3259,14 @@ type Guard struct {
 	TokenSha256   []byte                 `protobuf:"bytes,4,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`        // of the token that sent it; stored from level 3 on
 	MarksNewcomer bool                   `protobuf:"varint,5,opt,name=marks_newcomer,json=marksNewcomer,proto3" json:"marks_newcomer,omitempty"` // see Member.new_in_epoch
 	ReadsArchive  bool                   `protobuf:"varint,6,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`    // some validator does; commands about consumers heed it from level 5 on
+	UnixMilli     int64                  `protobuf:"varint,7,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`             // the validators' time, with a command that declares a spelling
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3278,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3291,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{30}
+	return file_stored_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -2895,6 +3336,13 @@ func (x *Guard) GetReadsArchive() bool {
 	return false
 }
 
+func (x *Guard) GetUnixMilli() int64 {
+	if x != nil {
+		return x.UnixMilli
+	}
+	return 0
+}
+
 // Ticket is a command's place in the order in which commands were begun.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2907,7 +3355,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3367,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3380,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{31}
+	return file_stored_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -2971,7 +3419,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3431,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3444,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{32}
+	return file_stored_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -3049,13 +3497,14 @@ type MemberChange struct {
 	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`                        // the learner's
 	Replaces      uint64                 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`                                  // the member's voter when this was proposed
 	CertifiedFrom int64                  `protobuf:"varint,160,opt,name=certified_from,json=certifiedFrom,proto3" json:"certified_from,omitempty"` // with ADD_LEARNER, for Member.certified_from
+	Lagging       uint32                 `protobuf:"varint,190,opt,name=lagging,proto3" json:"lagging,omitempty"`                                  // with REMOVE, the other elders that are not known to hold every earlier change; from level 6 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[33]
+	mi := &file_stored_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3516,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[33]
+	mi := &file_stored_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3529,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{33}
+	return file_stored_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -3118,20 +3567,82 @@ func (x *MemberChange) GetCertifiedFrom() int64 {
 	return 0
 }
 
-type GatewayPage_Gateway struct {
+func (x *MemberChange) GetLagging() uint32 {
+	if x != nil {
+		return x.Lagging
+	}
+	return 0
+}
+
+type TrimmedWriters_Last struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Weight        float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Keys          []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"` // 32 bytes each, oldest first
-	Retired       uint32                 `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
-	IdLimit       []byte                 `protobuf:"bytes,5,opt,name=id_limit,json=idLimit,proto3" json:"id_limit,omitempty"` // from level 3 on
+	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // it has no trimmed record after this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *TrimmedWriters_Last) Reset() {
+	*x = TrimmedWriters_Last{}
+	mi := &file_stored_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimmedWriters_Last) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimmedWriters_Last) ProtoMessage() {}
+
+func (x *TrimmedWriters_Last) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimmedWriters_Last.ProtoReflect.Descriptor instead.
+func (*TrimmedWriters_Last) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *TrimmedWriters_Last) GetGateway() uint32 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *TrimmedWriters_Last) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+type GatewayPage_Gateway struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Weight           float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	Keys             []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"` // 32 bytes each, oldest first
+	Retired          uint32                 `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
+	IdLimit          []byte                 `protobuf:"bytes,5,opt,name=id_limit,json=idLimit,proto3" json:"id_limit,omitempty"`                               // from level 3 on
+	Spelling         uint32                 `protobuf:"varint,7,opt,name=spelling,proto3" json:"spelling,omitempty"`                                           // an api.StatedSpelling, from level 6 on
+	Bundles          bool                   `protobuf:"varint,8,opt,name=bundles,proto3" json:"bundles,omitempty"`                                             // from level 6 on
+	SpelledUnixMilli int64                  `protobuf:"varint,9,opt,name=spelled_unix_milli,json=spelledUnixMilli,proto3" json:"spelled_unix_milli,omitempty"` // when that spelling was declared
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[34]
+	mi := &file_stored_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3654,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[34]
+	mi := &file_stored_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3667,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{27, 0}
+	return file_stored_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -3192,6 +3703,27 @@ func (x *GatewayPage_Gateway) GetIdLimit() []byte {
 		return x.IdLimit
 	}
 	return nil
+}
+
+func (x *GatewayPage_Gateway) GetSpelling() uint32 {
+	if x != nil {
+		return x.Spelling
+	}
+	return 0
+}
+
+func (x *GatewayPage_Gateway) GetBundles() bool {
+	if x != nil {
+		return x.Bundles
+	}
+	return false
+}
+
+func (x *GatewayPage_Gateway) GetSpelledUnixMilli() int64 {
+	if x != nil {
+		return x.SpelledUnixMilli
+	}
+	return 0
 }
 
 var File_stored_proto protoreflect.FileDescriptor
@@ -3249,7 +3781,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xa9\v\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xb7\f\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -3278,7 +3810,8 @@ const file_stored_proto_rawDesc = "" +
 	"\ahorizon\x18H \x01(\v2\x13.weir.wire.PastTrimR\ahorizon\x123\n" +
 	"\n" +
 	"remembered\x18I \x03(\v2\x13.weir.wire.PastTrimR\n" +
-	"remembered\x12;\n" +
+	"remembered\x12.\n" +
+	"\blost_ids\x18\xb0\x01 \x01(\v2\x12.weir.wire.LostIDsR\alostIds\x12;\n" +
 	"\rpast_commands\x182 \x03(\v2\x16.weir.wire.PastCommandR\fpastCommands\x12!\n" +
 	"\fraised_level\x18( \x01(\rR\vraisedLevel\x12.\n" +
 	"\x13upgraded_unix_milli\x18) \x01(\x03R\x11upgradedUnixMilli\x123\n" +
@@ -3297,7 +3830,10 @@ const file_stored_proto_rawDesc = "" +
 	"date_steps\x18! \x03(\v2\x13.weir.wire.DateStepR\tdateSteps\x12?\n" +
 	"\x0epast_consumers\x18\x8d\x01 \x03(\v2\x17.weir.wire.PastConsumerR\rpastConsumers\x127\n" +
 	"\vkey_holders\x18\x8e\x01 \x01(\v2\x15.weir.wire.KeyHoldersR\n" +
-	"keyHolders\"4\n" +
+	"keyHolders\x12%\n" +
+	"\x0efewest_to_fork\x18\xbe\x01 \x01(\rR\ffewestToFork\x12\x1c\n" +
+	"\tepoch_due\x18\xbf\x01 \x01(\bR\bepochDue\x12\x17\n" +
+	"\x06elders\x18\xc0\x01 \x03(\tR\x06elders\"4\n" +
 	"\x04Pass\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\":\n" +
@@ -3313,7 +3849,11 @@ const file_stored_proto_rawDesc = "" +
 	"\n" +
 	"unix_milli\x18\x02 \x01(\x03R\tunixMilli\x12\x1f\n" +
 	"\vage_seconds\x18\x03 \x01(\x03R\n" +
-	"ageSeconds\"9\n" +
+	"ageSeconds\"W\n" +
+	"\aLostIDs\x12\x14\n" +
+	"\x05spans\x18\x01 \x03(\x03R\x05spans\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +
+	"\bgateways\x18\x03 \x01(\rR\bgateways\"9\n" +
 	"\aIDLimit\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\fR\x05limit\"\xf0\x01\n" +
@@ -3349,7 +3889,7 @@ const file_stored_proto_rawDesc = "" +
 	"lost_track\x18\x06 \x01(\bR\tlostTrack\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06folder\x18\x02 \x01(\tR\x06folder\"\xf4\x01\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"\x91\x02\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -3358,8 +3898,9 @@ const file_stored_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x1b\n" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
-	"\x06in_log\x189 \x01(\bR\x05inLog\x12%\n" +
-	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\x85\x03\n" +
+	"\x06in_log\x189 \x01(\bR\x05inLog\x12\x1b\n" +
+	"\blossless\x18\xbe\x01 \x01(\bR\blossless\x12%\n" +
+	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xba\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -3370,12 +3911,28 @@ const file_stored_proto_rawDesc = "" +
 	"\x0fdate_unix_milli\x18\x0f \x01(\x03R\rdateUnixMilli\x12<\n" +
 	"\rdate_disorder\x18A \x01(\v2\x17.weir.wire.DateDisorderR\fdateDisorder\x12<\n" +
 	"\rtrimmed_times\x18B \x01(\v2\x17.weir.wire.TrimmedTimesR\ftrimmedTimes\x122\n" +
-	"\tconsumers\x18\x8c\x01 \x03(\v2\x13.weir.wire.ConsumerR\tconsumersJ\x04\b\x10\x10\x11J\x04\b(\x10)\"\x87\x01\n" +
+	"\tconsumers\x18\x8c\x01 \x03(\v2\x13.weir.wire.ConsumerR\tconsumers\x123\n" +
+	"\tdeadlines\x18\xc8\x01 \x01(\v2\x14.weir.wire.DeadlinesR\tdeadlinesJ\x04\b\x10\x10\x11J\x04\b(\x10)\"s\n" +
+	"\tDeadlines\x126\n" +
+	"\bgateways\x18\x01 \x03(\v2\x1a.weir.wire.GatewayDeadlineR\bgateways\x12.\n" +
+	"\x05start\x18\x02 \x01(\v2\x18.weir.wire.DeadlineStartR\x05start\"[\n" +
+	"\x0fGatewayDeadline\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\rR\agateway\x12\x16\n" +
+	"\x06millis\x18\x02 \x01(\rR\x06millis\x12\x16\n" +
+	"\x06floors\x18\x03 \x03(\x03R\x06floors\"c\n" +
+	"\rDeadlineStart\x12(\n" +
+	"\x10after_unix_milli\x18\x01 \x01(\x03R\x0eafterUnixMilli\x12(\n" +
+	"\x10least_unix_milli\x18\x02 \x01(\x03R\x0eleastUnixMilli\"\xa1\x01\n" +
+	"\vRaiseFloors\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
+	"\bgateways\x18\x02 \x03(\v2\x1a.weir.wire.GatewayDeadlineR\bgateways\x12.\n" +
+	"\x05start\x18\x03 \x01(\v2\x18.weir.wire.DeadlineStartR\x05start\x12\x14\n" +
+	"\x05spans\x18\x04 \x03(\x12R\x05spans\"\x87\x01\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
 	"\x06shards\x18\x03 \x03(\v2\x10.weir.wire.ShardR\x06shards\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xf0\x02\n" +
+	"\x06tokens\x18\x04 \x03(\tR\x06tokens\"\xd6\x03\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x18\n" +
@@ -3392,7 +3949,11 @@ const file_stored_proto_rawDesc = "" +
 	"\tuntouched\x18\f \x01(\bR\tuntouched\x12\x16\n" +
 	"\x06heeded\x18\r \x01(\rR\x06heeded\x12\x1d\n" +
 	"\n" +
-	"lacked_key\x18\x0e \x01(\bR\tlackedKey\"V\n" +
+	"lacked_key\x18\x0e \x01(\bR\tlackedKey\x12\x19\n" +
+	"\bmoved_to\x18\x14 \x01(\x04R\amovedTo\x12*\n" +
+	"\x11moved_past_unread\x18\x15 \x01(\bR\x0fmovedPastUnread\x12\x1d\n" +
+	"\n" +
+	"open_lease\x18\x16 \x01(\bR\topenLease\"V\n" +
 	"\fShardUpdates\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\aupdates\x18\x02 \x03(\v2\x16.weir.wire.ShardUpdateR\aupdates\"\x87\x03\n" +
@@ -3428,22 +3989,32 @@ const file_stored_proto_rawDesc = "" +
 	"createFrom\"B\n" +
 	"\fDateDisorder\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
-	"\ahighest\x18\x02 \x01(\x03R\ahighest\"B\n" +
+	"\ahighest\x18\x02 \x01(\x03R\ahighest\"w\n" +
 	"\fTrimmedTimes\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\fR\asummary\"\xc7\x02\n" +
+	"\asummary\x18\x02 \x01(\fR\asummary\x123\n" +
+	"\awriters\x18\x03 \x01(\v2\x19.weir.wire.TrimmedWritersR\awriters\"\xad\x01\n" +
+	"\x0eTrimmedWriters\x12'\n" +
+	"\x0funknown_through\x18\x01 \x01(\x04R\x0eunknownThrough\x124\n" +
+	"\x05lasts\x18\x02 \x03(\v2\x1e.weir.wire.TrimmedWriters.LastR\x05lasts\x1a<\n" +
+	"\x04Last\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\rR\agateway\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xab\x03\n" +
 	"\vGatewayPage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\bgateways\x18\x02 \x03(\v2\x1e.weir.wire.GatewayPage.GatewayR\bgateways\x12*\n" +
 	"\x11limits_only_since\x18\x03 \x01(\x04R\x0flimitsOnlySince\x12\x1b\n" +
 	"\tpart_from\x18\x04 \x01(\rR\bpartFrom\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\x1a\x84\x01\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x1a\xe8\x01\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\rR\aretired\x12\x19\n" +
-	"\bid_limit\x18\x05 \x01(\fR\aidLimitJ\x04\b\x06\x10\a\"\xf0\x04\n" +
+	"\bid_limit\x18\x05 \x01(\fR\aidLimit\x12\x1a\n" +
+	"\bspelling\x18\a \x01(\rR\bspelling\x12\x18\n" +
+	"\abundles\x18\b \x01(\bR\abundles\x12,\n" +
+	"\x12spelled_unix_milli\x18\t \x01(\x03R\x10spelledUnixMilliJ\x04\b\x06\x10\a\"\xac\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12#\n" +
 	"\x04trim\x18\x02 \x01(\v2\x0f.weir.wire.MarkR\x04trim\x12&\n" +
@@ -3461,11 +4032,12 @@ const file_stored_proto_rawDesc = "" +
 	"\x06rights\x186 \x01(\v2\x11.weir.wire.RightsR\x06rights\x12=\n" +
 	"\rshard_updates\x18\x8c\x01 \x01(\v2\x17.weir.wire.ShardUpdatesR\fshardUpdates\x127\n" +
 	"\vkey_holders\x18\x8e\x01 \x01(\v2\x15.weir.wire.KeyHoldersR\n" +
-	"keyHolders\"m\n" +
+	"keyHolders\x12:\n" +
+	"\fraise_floors\x18\xc8\x01 \x01(\v2\x16.weir.wire.RaiseFloorsR\vraiseFloors\"m\n" +
 	"\x06Rights\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
 	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\x12\x19\n" +
-	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\xd1\x01\n" +
+	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\xf0\x01\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -3474,7 +4046,9 @@ const file_stored_proto_rawDesc = "" +
 	"unticketed\x12!\n" +
 	"\ftoken_sha256\x18\x04 \x01(\fR\vtokenSha256\x12%\n" +
 	"\x0emarks_newcomer\x18\x05 \x01(\bR\rmarksNewcomer\x12#\n" +
-	"\rreads_archive\x18\x06 \x01(\bR\freadsArchive\"J\n" +
+	"\rreads_archive\x18\x06 \x01(\bR\freadsArchive\x12\x1d\n" +
+	"\n" +
+	"unix_milli\x18\a \x01(\x03R\tunixMilli\"J\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -3486,13 +4060,14 @@ const file_stored_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12\x1f\n" +
 	"\vkey_version\x18\x06 \x01(\rR\n" +
-	"keyVersion\"\xf5\x01\n" +
+	"keyVersion\"\x90\x02\n" +
 	"\fMemberChange\x120\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1c.weir.wire.MemberChange.StepR\x04step\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x1a\n" +
 	"\breplaces\x18\x04 \x01(\x04R\breplaces\x12&\n" +
-	"\x0ecertified_from\x18\xa0\x01 \x01(\x03R\rcertifiedFrom\"B\n" +
+	"\x0ecertified_from\x18\xa0\x01 \x01(\x03R\rcertifiedFrom\x12\x19\n" +
+	"\alagging\x18\xbe\x01 \x01(\rR\alagging\"B\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vADD_LEARNER\x10\x00\x12\x10\n" +
 	"\fDROP_LEARNER\x10\x01\x12\v\n" +
@@ -3513,7 +4088,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -3527,31 +4102,38 @@ var file_stored_proto_goTypes = []any{
 	(*PastConsumer)(nil),        // 9: weir.wire.PastConsumer
 	(*DateStep)(nil),            // 10: weir.wire.DateStep
 	(*PastTrim)(nil),            // 11: weir.wire.PastTrim
-	(*IDLimit)(nil),             // 12: weir.wire.IDLimit
-	(*Archive)(nil),             // 13: weir.wire.Archive
-	(*ArchiveProgress)(nil),     // 14: weir.wire.ArchiveProgress
-	(*ArchiveProblem)(nil),      // 15: weir.wire.ArchiveProblem
-	(*ArchiveReport)(nil),       // 16: weir.wire.ArchiveReport
-	(*Backup)(nil),              // 17: weir.wire.Backup
-	(*Recovery)(nil),            // 18: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 19: weir.wire.Checkpoint
-	(*Consumer)(nil),            // 20: weir.wire.Consumer
-	(*Shard)(nil),               // 21: weir.wire.Shard
-	(*ShardUpdates)(nil),        // 22: weir.wire.ShardUpdates
-	(*ShardUpdate)(nil),         // 23: weir.wire.ShardUpdate
-	(*KeyHolders)(nil),          // 24: weir.wire.KeyHolders
-	(*ShardClaim)(nil),          // 25: weir.wire.ShardClaim
-	(*DateDisorder)(nil),        // 26: weir.wire.DateDisorder
-	(*TrimmedTimes)(nil),        // 27: weir.wire.TrimmedTimes
-	(*GatewayPage)(nil),         // 28: weir.wire.GatewayPage
-	(*Command)(nil),             // 29: weir.wire.Command
-	(*Rights)(nil),              // 30: weir.wire.Rights
-	(*Guard)(nil),               // 31: weir.wire.Guard
-	(*Ticket)(nil),              // 32: weir.wire.Ticket
-	(*PastCommand)(nil),         // 33: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 34: weir.wire.MemberChange
-	(*GatewayPage_Gateway)(nil), // 35: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 36: raftpb.ConfState
+	(*LostIDs)(nil),             // 12: weir.wire.LostIDs
+	(*IDLimit)(nil),             // 13: weir.wire.IDLimit
+	(*Archive)(nil),             // 14: weir.wire.Archive
+	(*ArchiveProgress)(nil),     // 15: weir.wire.ArchiveProgress
+	(*ArchiveProblem)(nil),      // 16: weir.wire.ArchiveProblem
+	(*ArchiveReport)(nil),       // 17: weir.wire.ArchiveReport
+	(*Backup)(nil),              // 18: weir.wire.Backup
+	(*Recovery)(nil),            // 19: weir.wire.Recovery
+	(*Checkpoint)(nil),          // 20: weir.wire.Checkpoint
+	(*Deadlines)(nil),           // 21: weir.wire.Deadlines
+	(*GatewayDeadline)(nil),     // 22: weir.wire.GatewayDeadline
+	(*DeadlineStart)(nil),       // 23: weir.wire.DeadlineStart
+	(*RaiseFloors)(nil),         // 24: weir.wire.RaiseFloors
+	(*Consumer)(nil),            // 25: weir.wire.Consumer
+	(*Shard)(nil),               // 26: weir.wire.Shard
+	(*ShardUpdates)(nil),        // 27: weir.wire.ShardUpdates
+	(*ShardUpdate)(nil),         // 28: weir.wire.ShardUpdate
+	(*KeyHolders)(nil),          // 29: weir.wire.KeyHolders
+	(*ShardClaim)(nil),          // 30: weir.wire.ShardClaim
+	(*DateDisorder)(nil),        // 31: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 32: weir.wire.TrimmedTimes
+	(*TrimmedWriters)(nil),      // 33: weir.wire.TrimmedWriters
+	(*GatewayPage)(nil),         // 34: weir.wire.GatewayPage
+	(*Command)(nil),             // 35: weir.wire.Command
+	(*Rights)(nil),              // 36: weir.wire.Rights
+	(*Guard)(nil),               // 37: weir.wire.Guard
+	(*Ticket)(nil),              // 38: weir.wire.Ticket
+	(*PastCommand)(nil),         // 39: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 40: weir.wire.MemberChange
+	(*TrimmedWriters_Last)(nil), // 41: weir.wire.TrimmedWriters.Last
+	(*GatewayPage_Gateway)(nil), // 42: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 43: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
@@ -3559,51 +4141,60 @@ var file_stored_proto_depIdxs = []int32{
 	1,  // 2: weir.wire.Start.entry:type_name -> weir.wire.Mark
 	4,  // 3: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 4: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	36, // 5: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	43, // 5: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 6: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 7: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
 	11, // 8: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
 	11, // 9: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
-	33, // 10: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
-	18, // 11: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
-	17, // 12: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
-	13, // 13: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
-	8,  // 14: weir.wire.Cluster.passes:type_name -> weir.wire.Pass
-	3,  // 15: weir.wire.Cluster.starts:type_name -> weir.wire.Start
-	10, // 16: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
-	9,  // 17: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
-	24, // 18: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
-	14, // 19: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
-	15, // 20: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 21: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
-	14, // 22: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
-	15, // 23: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 24: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
-	7,  // 25: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	26, // 26: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	27, // 27: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	20, // 28: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
-	21, // 29: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
-	23, // 30: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
-	25, // 31: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
-	35, // 32: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 33: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	31, // 34: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	12, // 35: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	18, // 36: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	16, // 37: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 38: weir.wire.Command.starts:type_name -> weir.wire.Start
-	30, // 39: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	22, // 40: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
-	24, // 41: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
-	32, // 42: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	32, // 43: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 44: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	12, // 10: weir.wire.Cluster.lost_ids:type_name -> weir.wire.LostIDs
+	39, // 11: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	19, // 12: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
+	18, // 13: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
+	14, // 14: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
+	8,  // 15: weir.wire.Cluster.passes:type_name -> weir.wire.Pass
+	3,  // 16: weir.wire.Cluster.starts:type_name -> weir.wire.Start
+	10, // 17: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	9,  // 18: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
+	29, // 19: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
+	15, // 20: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	16, // 21: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 22: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	15, // 23: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	16, // 24: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 25: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
+	7,  // 26: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	31, // 27: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	32, // 28: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	25, // 29: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
+	21, // 30: weir.wire.Checkpoint.deadlines:type_name -> weir.wire.Deadlines
+	22, // 31: weir.wire.Deadlines.gateways:type_name -> weir.wire.GatewayDeadline
+	23, // 32: weir.wire.Deadlines.start:type_name -> weir.wire.DeadlineStart
+	22, // 33: weir.wire.RaiseFloors.gateways:type_name -> weir.wire.GatewayDeadline
+	23, // 34: weir.wire.RaiseFloors.start:type_name -> weir.wire.DeadlineStart
+	26, // 35: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	28, // 36: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	30, // 37: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	33, // 38: weir.wire.TrimmedTimes.writers:type_name -> weir.wire.TrimmedWriters
+	41, // 39: weir.wire.TrimmedWriters.lasts:type_name -> weir.wire.TrimmedWriters.Last
+	42, // 40: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 41: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	37, // 42: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	13, // 43: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	19, // 44: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	17, // 45: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 46: weir.wire.Command.starts:type_name -> weir.wire.Start
+	36, // 47: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	27, // 48: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	29, // 49: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
+	24, // 50: weir.wire.Command.raise_floors:type_name -> weir.wire.RaiseFloors
+	38, // 51: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	38, // 52: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 53: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -3617,7 +4208,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,8 @@ const (
 	resultOutcome, resultPosition, resultDuplicate, resultReason          = 1, 2, 3, 4
 	resultRetryAfter, resultPace, resultField, resultMessage, resultScope = 5, 6, 7, 8, 15
 
+	resultBundles, resultSlow = 9, 10
+
 	paceTag = resultPace<<3 | byte(protowire.Fixed64Type)
 )
 
@@ -59,6 +61,8 @@ func encodeResult(b []byte, r *api.Result) []byte {
 	if r.Field != "" || r.Message != "" { // one string that is not UTF-8 would make a client discard the whole answer
 		b = pf.AppendBytes(pf.AppendBytes(b, resultField, strings.ToValidUTF8(r.Field, "?")), resultMessage, strings.ToValidUTF8(r.Message, "?"))
 	}
+	b = pf.AppendVarint(b, resultBundles, protowire.EncodeBool(r.Bundles))
+	b = pf.AppendVarint(b, resultSlow, protowire.EncodeBool(r.Slow))
 	return append(pf.AppendBytes(b, resultScope, r.Scope), Void(r.Void)...)
 }
 
@@ -136,6 +140,10 @@ func (a *Answer) parseResult(message []byte, r *api.Result) (whole bool) {
 			r.Message = Reuse(&a.texts.message, f.Bytes)
 		case f.IsVarint(fieldVoid):
 			r.Void = f.Varint != 0
+		case f.IsVarint(resultBundles):
+			r.Bundles = f.Varint != 0
+		case f.IsVarint(resultSlow):
+			r.Slow = f.Varint != 0
 		}
 	}
 	return !f.Broken

@@ -3,6 +3,8 @@
 package writepb
 
 import (
+	"math"
+
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -20,6 +22,8 @@ const (
 
 	writeGateway, writeID, writePayload, writeSignature, writeKeyVersion      = 1, 2, 3, 4, 5
 	writeOutboxWaiting, writeOutboxOldest, writeOutboxSource, writeOutboxTime = 6, 7, 8, 9
+
+	writeOutboxSpelling = 10
 
 	// A Write, a Result and a Record all have this one.
 	fieldVoid = 40
@@ -58,16 +62,20 @@ func AppendStarts(dst, starts []byte) []byte {
 }
 
 // MaxWriteBytes is the most that AppendWrite adds beside the payload, if the name and the signature are well formed.
-const MaxWriteBytes = api.MaxNameBytes + api.SignatureBytes + 80
+const MaxWriteBytes = api.MaxNameBytes + api.SignatureBytes + 80 + MaxBundleBytes
 
 // AppendWrite adds a write to a request.
 func AppendWrite(dst []byte, w *api.Write) []byte {
-	var scratch [48]byte
+	var scratch [48 + MaxBundleBytes]byte
 	rest := append(pf.AppendVarint(scratch[:0], writeKeyVersion, uint64(w.KeyVersion)), Void(w.Void)...)
 	if report := &w.Outbox; report.Given {
 		rest = protowire.AppendVarint(append(rest, writeOutboxWaiting<<3), uint64(report.Waiting)) // even if it is zero
 		rest = pf.AppendVarint(pf.AppendVarint(rest, writeOutboxOldest, uint64(report.OldestMS)), writeOutboxSource, uint64(report.Source))
 		rest = pf.AppendVarint(rest, writeOutboxTime, uint64(report.TimeUS))
+	}
+	rest = pf.AppendVarint(rest, writeOutboxSpelling, uint64(w.Outbox.Spelling))
+	if w.Bundle.Count > 0 {
+		rest = AppendBundle(rest, api.BundlePlace{Bundle: w.Bundle})
 	}
 	size := pf.SizeBytes(len(w.Gateway)) + pf.SizeBytes(len(w.ID)) + pf.SizeBytes(len(w.Payload)) + pf.SizeBytes(len(w.Signature)) + len(rest)
 	dst = pf.AppendBytes(pf.AppendBytes(pf.AppendLength(dst, requestWrites, size), writeGateway, w.Gateway), writeID, w.ID[:])
@@ -127,6 +135,9 @@ func SurveyRequest(message []byte) (s Survey, err error) {
 
 // NextWrite cuts the first write out of a request that SurveyRequest has passed, or out of the rest of one.
 func NextWrite(message []byte) (write, rest []byte) {
+	if write, rest = pf.CutBytes(message, requestWrites); write != nil {
+		return write, rest
+	}
 	f := pf.Scanner{Rest: message}
 	for f.Next() && !f.IsBytes(requestWrites) {
 	}
@@ -135,7 +146,12 @@ func NextWrite(message []byte) (write, rest []byte) {
 
 // ParseWrite fills in a zero write, which then points into the message.
 func ParseWrite(message []byte, w *api.Write) (cause *api.Error) {
-	var id []byte
+	// Every encoder begins with these, in this order. The loop would take them too, more slowly.
+	gateway, message := pf.CutBytes(message, writeGateway)
+	id, message := pf.CutBytes(message, writeID)
+	w.Gateway = unsafe.String(unsafe.SliceData(gateway), len(gateway))
+	w.Payload, message = pf.CutBytes(message, writePayload)
+	w.Signature, message = pf.CutBytes(message, writeSignature)
 	f := pf.Scanner{Rest: message}
 	for f.Next() {
 		switch {
@@ -151,6 +167,10 @@ func ParseWrite(message []byte, w *api.Write) (cause *api.Error) {
 			w.KeyVersion = uint32(f.Varint)
 		case f.IsVarint(fieldVoid):
 			w.Void = f.Varint != 0
+		case f.IsBytes(fieldBundle):
+			if w.Bundle, cause = parseBundleOfWrite(f.Bytes); cause != nil {
+				return cause
+			}
 		case f.IsVarint(writeOutboxWaiting):
 			w.Outbox.Given, w.Outbox.Waiting = true, uint32(f.Varint)
 		case f.IsVarint(writeOutboxOldest):
@@ -159,6 +179,8 @@ func ParseWrite(message []byte, w *api.Write) (cause *api.Error) {
 			w.Outbox.Source = uint32(f.Varint)
 		case f.IsVarint(writeOutboxTime):
 			w.Outbox.TimeUS = int64(f.Varint)
+		case f.IsVarint(writeOutboxSpelling):
+			w.Outbox.Spelling = api.StatedSpelling(min(f.Varint, math.MaxUint8))
 		}
 	}
 	if f.Broken {

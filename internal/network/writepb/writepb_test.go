@@ -19,13 +19,20 @@ func FuzzARequestIsWhatGeneratedCodeReads(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte, n uint32, flag bool) {
 		head := Head{Tag: uint64(n) << 20, Order: api.Order{Sequence: api.ID{1}, Offset: n, Epoch: 3}, Ordered: true}
 		w := api.Write{Gateway: strings.Repeat("g", api.MaxNameBytes), ID: api.ID{2}, Payload: payload, Signature: make([]byte, api.SignatureBytes), KeyVersion: n, Void: flag}
-		w.Outbox = api.OutboxReport{Given: true, Waiting: n, OldestMS: n, Source: n, TimeUS: int64(n) << 20}
+		if flag {
+			w.Bundle = api.Bundle{Count: api.MaxBundleWrites, Seed: api.Seed{3}}
+		}
+		w.Outbox = api.OutboxReport{Given: true, Waiting: n, OldestMS: n, Source: n, TimeUS: int64(n) << 20, Spelling: api.StatedSpelling(n)}
 		want := &weirpb.StreamedWriteRequest{
 			Tag: head.Tag, Writes: weirpb.FromWrites(0, []api.Write{w}).GetWrites(), Sequence: head.Sequence[:], Offset: n, Epoch: 3, Ordered: true,
 		}
 		message, got := AppendWrite(AppendHead(nil, head), &w), new(weirpb.StreamedWriteRequest)
 		if err := proto.Unmarshal(message, got); err != nil || !proto.Equal(got, want) || len(AppendWrite(nil, &w)) > len(payload)+MaxWriteBytes {
 			t.Fatalf("got %v, %v; want %v", got, err, want)
+		}
+		var parsed api.Write
+		if encoded, _ := NextWrite(message); ParseWrite(encoded, &parsed) != nil || parsed.Bundle != w.Bundle {
+			t.Fatalf("the bundle %+v came back as %+v", w.Bundle, parsed.Bundle)
 		}
 		if survey, err := SurveyRequest(message); err != nil || survey != (Survey{Head: head, Writes: 1}) {
 			t.Fatalf("got %+v, %v", survey, err)
@@ -38,7 +45,7 @@ func FuzzAnAnswerIsWhatGeneratedCodeWrites(f *testing.F) {
 	f.Add(strings.Repeat("café ", 40), uint32(70_001), true)
 	f.Fuzz(func(t *testing.T, text string, n uint32, flag bool) {
 		result := &weirpb.Result{
-			Outcome: weirpb.Outcome(1 + n%4), Position: uint64(n) << 30, Duplicate: flag, Void: flag, Reason: "over_share",
+			Outcome: weirpb.Outcome(1 + n%4), Position: uint64(n) << 30, Duplicate: flag, Void: flag, Bundles: flag, Reason: "over_share",
 			RetryAfterMs: int64(n), Pace: float64(n) / 3, Scope: "validator", Field: "id", Message: strings.ToValidUTF8(text, "?"),
 		}
 		part := &weirpb.WritePart{Tag: 9, Epoch: 2, Runs: []*weirpb.Run{{Count: 1, Result: result}, {First: 1, Count: 1, Result: result}}, Last: true}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
 )
@@ -50,6 +50,8 @@ type Options struct {
 	Path string
 	// Rely makes this the backup that retention follows, in place of any other.
 	Rely bool
+	// Once answers ErrUndecided: retention is not to wait for this backup. Where that is not asked, it changes nothing.
+	Once bool
 	// Sizes and LeastCheckBytes are zero for the defaults.
 	Sizes           archive.Sizes
 	LeastCheckBytes int64
@@ -62,10 +64,10 @@ type Result struct {
 	// Copied counts the records that this run added, and Repaired the files that it replaced.
 	Copied   uint64 `json:"copied"`
 	Repaired int    `json:"repaired"`
-	// Relied is set if retention follows this backup. If not, Follows describes the one that it does.
+	// Relied is set if retention follows this backup. If not, Follows describes any that it does.
 	Relied  bool   `json:"relied"`
 	Follows string `json:"follows,omitempty"`
-	// HoldsArchived is set if retention waits for this backup, although the log has an archive.
+	// HoldsArchived is set if retention waits for this backup unasked, although the log has an archive.
 	HoldsArchived bool `json:"-"`
 }
 
@@ -75,7 +77,9 @@ type run struct {
 	cluster  *cluster
 	progress *folder.Progress
 
-	label folder.Label
+	// passed is set if retention is to go on as if this backup did not exist.
+	passed bool
+	label  folder.Label
 	// held is the label's manifest, and listed its objects as last counted.
 	held   *archive.Manifest
 	listed map[string]int

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -86,6 +86,9 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	now, err := r.clusterNow(ctx)
 	if err != nil {
+		return err
+	}
+	if err := r.checkIntent(now); err != nil {
 		return err
 	}
 	born, err := r.born()

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/disk"

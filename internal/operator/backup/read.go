@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"

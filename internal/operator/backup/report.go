@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/weirlog/weir/api"
@@ -18,6 +19,25 @@ func (r *run) reportTo(cluster *wire.Cluster, position uint64) *api.BackupReport
 // inherits is for a log that release 0.1.0 kept, which knows how far its backup reaches, but not which that is.
 func inherits(cluster *wire.Cluster, label folder.Label) bool {
 	return cluster.Backup.GetFolder() == "" && cluster.BackedUp > 0 && !label.Extra
+}
+
+// ErrUndecided ends a first run that could be a timer's or the only one. Retention must wait for the former, and would wait for ever for the latter.
+var ErrUndecided = errors.New("this log has an archive and a retention, which waits for no backup yet; " +
+	"give --rely if a timer will keep this backup current, or --rely=false for a copy that retention may pass")
+
+// checkIntent comes before the run has changed anything.
+func (r *run) checkIntent(cluster *wire.Cluster) error {
+	retention := state.Retention(cluster)
+	trims := retention.MaxBytes > 0 || retention.MaxSeconds > 0
+	if r.passed = trims && cluster.Archive != nil && retention.OnlyBackedUp == nil && !r.Rely; r.passed && !r.Once {
+		return ErrUndecided
+	}
+	return nil
+}
+
+// isFollowed reports whether retention goes by this backup, once it has this report.
+func (r *run) isFollowed(cluster *wire.Cluster, report *api.BackupReport) bool {
+	return !r.passed && state.Follows(cluster, report)
 }
 
 // lowerReport takes back what the cluster believes of this folder beyond a position. A
@@ -68,7 +88,7 @@ func (r *run) holdRetention(ctx context.Context) error {
 		held = min(r.holds(), cluster.BackedUp)
 	}
 	report := r.reportTo(cluster, held)
-	if !state.Follows(cluster, report) || state.Names(cluster, report) {
+	if !r.isFollowed(cluster, report) || state.Names(cluster, report) {
 		return nil
 	}
 	return r.send(ctx, api.Command{ReportBackup: report})
@@ -81,11 +101,13 @@ func (r *run) report(ctx context.Context) error {
 		return err
 	}
 	report := r.reportTo(cluster, r.result.Last)
-	if r.result.Relied = state.Follows(cluster, report); !r.result.Relied {
-		r.result.Follows = fmt.Sprintf("%s, which reaches position %d", state.NameBackup(cluster), cluster.BackedUp)
+	if r.result.Relied = r.isFollowed(cluster, report); !r.result.Relied {
+		if !state.Follows(cluster, report) {
+			r.result.Follows = fmt.Sprintf("%s, which reaches position %d", state.NameBackup(cluster), cluster.BackedUp)
+		}
 		return nil
 	}
-	r.result.HoldsArchived = cluster.Archive != nil && !cluster.TrimPastBackup
+	r.result.HoldsArchived = cluster.Archive != nil && !cluster.TrimPastBackup && !r.Rely
 	return r.send(ctx, api.Command{ReportBackup: report})
 }
 

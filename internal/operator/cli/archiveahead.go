@@ -5,18 +5,19 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
+	"github.com/weirlog/weir/internal/storage/bucket"
 )
 
 // CheckArchiveBeforeRecovery fails if a restore of the archive would lose less.
-func CheckArchiveBeforeRecovery(ctx context.Context, out io.Writer, r *folder.Recovery) error {
+func CheckArchiveBeforeRecovery(ctx context.Context, out io.Writer, open bucket.Opener, r *folder.Recovery) error {
 	if r.Cluster.Archive == nil {
 		return nil
 	}
 	before := &wire.Cluster{Archive: r.Cluster.Archive, IndexKey: r.Cluster.IndexKey, Epoch: r.Before.Epoch, Recoveries: r.Cluster.Recoveries}
-	committed, furthest, err := archive.LastCommitted(ctx, before)
+	committed, furthest, err := archive.LastCommitted(ctx, open, before)
 	if err != nil {
 		return sayArchiveUnread(out, err.Error())
 	}

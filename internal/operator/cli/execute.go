@@ -21,6 +21,9 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 	root.SetFlagErrorFunc(explainFlag)
 	started := false
 	prepare(root, &started)
+	// To give up a blocked write would leave half of a line, which a slow reader would take for a whole one.
+	out := root.OutOrStdout()
+	defer context.AfterFunc(ctx, func() { widen(out) })()
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/operator/folder"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -100,7 +102,7 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 	for _, loss := range s.Losses {
 		if loss.Through.Position > loss.After.Position {
 			forgotten = true
-			fmt.Fprintf(&text, "Lost        positions %d to %d, which now hold empty records of the gateway %s\n", loss.After.Position+1, loss.Through.Position, s.StandIn)
+			fmt.Fprintf(&text, "Lost        positions %d to %d, which now hold voids of the gateway %s\n", loss.After.Position+1, loss.Through.Position, s.StandIn)
 		}
 	}
 	if s.LostEnd > 0 {
@@ -109,10 +111,16 @@ func PrintLosses(w io.Writer, r *folder.Recovery) error {
 	for _, gap := range s.LostIDs {
 		verdict := "a UUIDv7 that may be one of them gets too_old"
 		if !gap.DatesKnown {
-			verdict = "some may be dated too late to be barred, and could commit twice"
+			verdict = "their times are lost too, so any that was dated ahead could commit twice"
 		}
 		fmt.Fprintf(&text, "Lost        the IDs of the trimmed positions %d to %d; %s\n", gap.First, gap.Last, verdict)
 		fmt.Fprintf(&text, "Barred      UUIDv7s dated through %s, even those that never committed\n", gap.Through.UTC().Format(time.RFC3339Nano))
+		for span := range slices.Chunk(gap.Later, 2) {
+			fmt.Fprintf(&text, "Barred      those dated from %s through %s, unless their gateway is added later\n", api.FormatTime(time.UnixMilli(span[0])), api.FormatTime(time.UnixMilli(span[1])))
+		}
+	}
+	for span := range slices.Chunk(s.Unbarred, 2) {
+		fmt.Fprintf(&text, "Not barred  those dated from %s through %s, so a lost one could commit twice\n", api.FormatTime(time.UnixMilli(span[0])), api.FormatTime(time.UnixMilli(span[1])))
 	}
 	if text.Len() == 0 {
 		text.WriteString("Lost        nothing\n")

@@ -135,6 +135,7 @@ func TestANameThatOnlyLooksTheSameIsNoSecondJob(t *testing.T) {
 	job := []string{"write", "pay", "--created", "2026-01-31T18:00:00Z", "--job"}
 	u.ok(append(job, "l\u00f6hne")...)
 	u.fails(cli.ExitUsage, "--exact-name", append(job, "lo\u0308hne")...)
+	u.fails(cli.ExitUsage, "--exact-name", append(job, "919108F7-52D1-4320-9BAC-F847DB4148A8")...)
 	u.fails(cli.ExitUsage, "--exact-name", append(job, "l\u00f6hne\ufe0f")...)
 	u.wantLogToHold("pay\n")
 	u.prints("committed at position 2", append(job, "lo\u0308hne", "--exact-name")...)
@@ -242,7 +243,7 @@ func TestAJobWhoseKeyWasRetiredIsFinishedUnderTheNext(t *testing.T) {
 }
 
 func TestAJobBeyondTheHorizonStopsInDoubt(t *testing.T) {
-	u := newOperator(t, cluster.Options{Validators: 1})
+	u := newOperator(t, cluster.Options{Validators: 1, Lab: true})
 	u.expect(0, "first\n", payroll...)
 	u.ok("retention", "--remember-ids", "0", "--yes")
 	first := u.records()[0].ID.String()

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -48,6 +49,25 @@ func (s *Signing) Key(c *Connection) (client.Key, error) {
 		return key, Usagef("the gateway's name, %q, is not %s", key.Gateway, api.NameRule)
 	}
 	return key, nil
+}
+
+// OrderSigner returns a key file of the gateway that signs its order, or "". It looks where an
+// earlier key is likely to be, given the path of a new one, so that a rotation does not end that unnoticed.
+func OrderSigner(gateway, newPath string) string {
+	folder := filepath.Dir(newPath)
+	paths := []string{os.Getenv("WEIR_KEY")}
+	entries, _ := os.ReadDir(folder) // saving the new key will say what is wrong
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, gateway) && strings.HasSuffix(name, ".key") {
+			paths = append(paths, filepath.Join(folder, name))
+		}
+	}
+	for _, path := range paths {
+		if key, err := client.LoadKey(path); err == nil && key.SignsOrder && key.Gateway == gateway {
+			return path
+		}
+	}
+	return ""
 }
 
 // ReplaceKey rewrites a key file, leaving a whole key there at every moment.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -134,16 +133,7 @@ func describeFormat(f *api.FormatStatus) string {
 	}
 	text += fmt.Sprintf("; UPGRADE INCOMPLETE: it rises to level %d", f.Newest)
 	if len(f.WaitsFor) > 0 {
-		text += " once these run the newer release and are in reach: " + strings.Join(f.WaitsFor, ", ")
-	} else if len(f.HeldBy) == 0 {
-		text += " once every validator has run for a minute"
+		return text + " once these run the newer release and are in reach: " + strings.Join(f.WaitsFor, ", ")
 	}
-	if len(f.HeldBy) == 0 {
-		return text
-	}
-	var requests []string
-	for _, r := range f.HeldBy {
-		requests = append(requests, fmt.Sprintf("%s from %s at %s", r.What, cmp.Or(r.Gateway, "a reader"), r.Validator))
-	}
-	return text + "; it is held back by requests that it would refuse (" + strings.Join(requests, ", ") + "), so mend those clients and run `weir upgrade finish`"
+	return text + " once every validator has run for a minute"
 }

@@ -30,8 +30,10 @@ func TestOutputCountsAsReadOnlyOnceItsReaderHasTakenIt(t *testing.T) {
 				reader.Close()
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-			if err := AwaitRead(ctx, writer); !errors.Is(err, c.want) {
-				t.Errorf("a %s with %+v gave %v", kind, c, err)
+			unread, want := len("record"), len("record")-c.takes
+			err = AwaitRead(ctx, writer, func(bytes int) { unread = bytes })
+			if exact := kind == "pipe" && errors.Is(err, context.DeadlineExceeded); !errors.Is(err, c.want) || unread < want || exact && unread != want {
+				t.Errorf("a %s with %+v gave %v, with %d bytes unread", kind, c, err, unread)
 			}
 			cancel()
 			reader.Close()

@@ -8,4 +8,4 @@ import (
 )
 
 // AwaitRead waits only on Linux.
-func AwaitRead(context.Context, io.Writer) error { return nil }
+func AwaitRead(context.Context, io.Writer, func(int)) error { return nil }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"strconv"
@@ -24,6 +25,8 @@ type Lines struct {
 	mu     sync.Mutex
 	buffer *bufio.Writer
 	timer  *time.Timer // set while a flush is due
+	// written counts the bytes that Write has been given.
+	written int64
 }
 
 // NewLines returns Lines that write to w. The caller flushes them at the end.
@@ -36,6 +39,7 @@ func (l *Lines) Write(p []byte) (int, error) {
 		// The buffer keeps an error, and gives it to the next call.
 		l.timer = time.AfterFunc(flushAfter, func() { l.Flush() })
 	}
+	l.written += int64(len(p))
 	return l.buffer.Write(p)
 }
 
@@ -78,6 +82,16 @@ func (f RecordFormat) Printer(w io.Writer) *RecordPrinter {
 	return &RecordPrinter{Lines: NewLines(w), format: f, escape: !f.Raw || IsTerminal(w)}
 }
 
+// PrintUntil is a Print that fails once ctx has ended, so that a signal need not wait for the rest of a page.
+func (p *RecordPrinter) PrintUntil(ctx context.Context) func(*api.Record) error {
+	return func(r *api.Record) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return p.Print(r)
+	}
+}
+
 // Print prints one record.
 func (p *RecordPrinter) Print(r *api.Record) error {
 	if p.format.JSON {
@@ -117,11 +131,16 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 
 func (p *RecordPrinter) printJSON(r *api.Record) error {
 	if r.Payload == nil || r.Signature == nil || r.Cursor.IsZero() { // these print otherwise than the API sends them
-		// The record is embedded by value: behind a pointer, this encoder gets omitempty wrong.
+		// The record is embedded by value: behind a pointer, this encoder gets omitempty wrong. It ignores omitzero.
+		var place *api.BundlePlace
+		if r.Bundle.Count > 0 {
+			place = new(r.Bundle)
+		}
 		return json.NewEncoder(p.Lines).Encode(&struct {
 			api.Record
-			Epoch uint64 `json:"epoch"`
-		}{*r, r.Epoch})
+			Bundle *api.BundlePlace `json:"bundle,omitempty"`
+			Epoch  uint64           `json:"epoch"`
+		}{*r, place, r.Epoch})
 	}
 	line := p.encoder.Append(p.line[:0], r)
 	line = append(line[:len(line)-len("}")], `,"epoch":`...)

@@ -12,7 +12,7 @@ import (
 
 // Follow visits the records that a query picks as they commit, up to a limit unless that is zero. With
 // rewind, it goes back to the first position that a new epoch has given out again, where it would otherwise fail.
-func Follow(ctx context.Context, c *client.Client, query client.Query, rewind bool, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
+func Follow(ctx context.Context, c *client.Client, source Source, query client.Query, rewind bool, limit uint64, notes io.Writer, visit func(*api.Record) error) error {
 	noteUndated := notingUndated(notes)
 	// A tail outlasts any outage, so a wrong address has to show first.
 	if _, err := c.Info(ctx); err != nil {
@@ -20,7 +20,7 @@ func Follow(ctx context.Context, c *client.Client, query client.Query, rewind bo
 	}
 	visited := uint64(0)
 	return Resuming(query, rewind, notes, func(query client.Query) error {
-		for page, err := range c.Follow(ctx, query) {
+		for page, err := range source.Follow(ctx, query) {
 			if err != nil {
 				return err
 			}

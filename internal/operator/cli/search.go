@@ -15,7 +15,8 @@ import (
 )
 
 // TimesHelp explains the flags for ranges.
-const TimesHelp = `--since and --until test when a record committed, by the validators' clocks.
+const TimesHelp = `--since and --until test a record's time, at which the leader gave it its position.
+If a majority failed just then, it committed only after the outage.
 --created-since and --created-until test the time in its ID, which its gateway signed.
 A time is a date, such as 2030-01-31, or RFC 3339, such as 2030-01-31T17:00:00+01:00.
 One with no zone is UTC, and a date means its first instant. A range includes its start
@@ -29,8 +30,8 @@ const undatedSkip = "skip"
 
 // DeclareRanges declares the flags that ParseFilter reads, but for --gateway.
 func DeclareRanges(flags *pflag.FlagSet) {
-	flags.String("since", "", "print only records that committed from this `time` on; with no zone it is UTC")
-	flags.String("until", "", "print only records that committed before this `time`")
+	flags.String("since", "", "print only records that are dated from this `time` on; with no zone it is UTC")
+	flags.String("until", "", "print only records that are dated before this `time`")
 	flags.String("created-since", "", "print only records whose IDs were created from this `time` on")
 	flags.String("created-until", "", "print only records whose IDs were created before this `time`")
 	flags.String("undated", "", "`include` or skip the records that lack the time which a range tests (default: skip and report them)")

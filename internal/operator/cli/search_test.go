@@ -70,6 +70,14 @@ func TestReadsByTimeAndGatewayAgreeEverywhere(t *testing.T) {
 		u.fails(cli.ExitUsage, "no zone is UTC", with("--since", "January")...)
 		u.fails(cli.ExitUsage, "--gateway is empty", with("--gateway", "")...)
 	}
+	for _, own := range [][]string{{"--key", "cafe.key"}, {"--key", "cafe.key", "--grpc"}} {
+		merchant := u.with("WEIR_TOKEN=none")
+		merchant.printsOnly("cafe 2,cafe 4,", slices.Concat([]string{"read"}, own)...)
+		merchant.printsOnly("cafe 4,", slices.Concat([]string{"read", "--since", at[2]}, own)...)
+		merchant.printsOnly("cafe 2,cafe 4,", slices.Concat([]string{"tail", "--from", "1", "--limit", "2"}, own)...)
+		merchant.fails(cli.ExitDenied, "bad_signature", slices.Concat([]string{"tail", "--gateway", "shop"}, own)...)
+		merchant.fails(cli.ExitUsage, "--last", slices.Concat([]string{"read", "--last", "1"}, own)...)
+	}
 	for query, want := range map[string]string{
 		"gateway=": `"field":"gateway"`, "since=2030-01-31T17:00:00+01:00": "%2B", "since=2030-01-31&until=2030-01-31": `"field":"until"`,
 		"until=1999-01-01": `{"records":[],"next":6,"last":5`,

@@ -68,7 +68,7 @@ func newOverview(answers []Answer[api.Status]) (*Overview, error) {
 	refused := map[string]float64{}
 	for _, name := range slices.Sorted(maps.Keys(views)) {
 		view := views[name]
-		if o.Leader == "" && len(o.Awaited) == 0 && slices.Contains(view.Awaited, o.Validator) { // release 0.4.0 cannot know that
+		if o.Leader == "" && len(o.Awaited) == 0 && slices.Contains(view.Awaited, o.Validator) {
 			o.Waiting, o.Awaited = view.Waiting, view.Awaited
 		}
 		o.Versions[name] = view.Version
@@ -121,6 +121,9 @@ func (o *Overview) Print(w io.Writer) error {
 	row("State", o.state())
 	if o.Ready {
 		row("Commits", fmt.Sprintf("%s a second, each taking %.1f ms", Number(o.Flow.CommitsPerSecond), o.Flow.CommitDelayMS))
+		if o.Flow.Limit != "" {
+			row("Capacity", fmt.Sprintf("%.0f%% in use; the limit is the %s", 100*o.Flow.CapacityUsed, o.Flow.Limit))
+		}
 		row("Limit now", o.limit())
 		row("Backlog", o.backlog())
 	}
@@ -196,6 +199,11 @@ func (o *Overview) state() string {
 		state = "OVER CAPACITY: gateways above their share are refused, and told when to return"
 	case o.Flow.Slack:
 		state = "taking writes, but holding back so that a validator can catch up"
+	}
+	for _, v := range o.Validators {
+		if v.Name == o.Leader && v.Slow != "" {
+			state += "; THE LEADER IS SLOW: " + v.Slow
+		}
 	}
 	for _, p := range problems {
 		state += "; " + strings.ToUpper(p.Title)
@@ -296,6 +304,10 @@ func (o *Overview) PrintValidators(w io.Writer) error {
 			health = cmp.Or(o.Waits[v.Name], v.Why)
 		} else if !v.Current {
 			health = cmp.Or(v.Why, o.Waits[v.Name], "not current") + describeCatchUp(&v.PeerStatus)
+		} else if v.Why != "" {
+			health += ", but " + v.Why
+		} else if v.Slow != "" {
+			health += ", but a slow leader: " + v.Slow
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			Printable(strings.TrimPrefix(v.Region+"/"+v.Name, "/")), Printable(cmp.Or(v.Address, "-")), Printable(role), behind, sync, trip, Printable(cmp.Or(v.Version, "-")), Printable(health))

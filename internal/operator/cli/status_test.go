@@ -16,7 +16,7 @@ func TestStatusInARush(t *testing.T) {
 			Bound: api.Bound{MaxBacklog: 100_000, MaxBacklogBytes: 128 << 20},
 			Flow: api.FlowStatus{
 				OverCapacity: true, WindowBytes: 512 << 10, FairBytesPerSecond: 1126,
-				CommitsPerSecond: 40_120, CommitDelayMS: 21.5, Backlog: 1800, BacklogBytes: 450 << 10,
+				CommitsPerSecond: 40_120, CommitDelayMS: 21.5, CapacityUsed: 0.98, Limit: api.LimitDisks, Backlog: 1800, BacklogBytes: 450 << 10,
 			},
 			Ingress: api.IngressStatus{MostRefused: refused},
 			Storage: api.StorageStatus{LogBytes: 3 << 30, FreeBytes: 200 << 30},
@@ -40,6 +40,7 @@ func TestStatusInARush(t *testing.T) {
 	}
 	const want = `State      OVER CAPACITY: gateways above their share are refused, and told when to return
 Commits    40,120 a second, each taking 21.5 ms
+Capacity   98% in use; the limit is the disks
 Limit now  512 KiB in flight; 1.1 KiB a second for a gateway of weight 1
 Backlog    1,800 of at most 100,000 writes, 450 KiB of at most 128 MiB
 Refused    big (1,240/s), small (50/s)

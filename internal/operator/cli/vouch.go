@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/transport"
@@ -25,13 +26,16 @@ const (
 // It shows the token before an epoch can begin, since nobody could administer one that began as the command was interrupted.
 func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouch *wire.Vouch, present folder.Present, token string) error {
 	var before uint64
-	request := &wire.Vouch{Without: vouch.Without, DropArchived: vouch.DropArchived}
+	request := &wire.Vouch{Without: vouch.Without, DropArchived: vouch.DropArchived, After: vouch.After}
 	for deadline := time.Now().Add(vouchWait); ; {
 		answer, err := sendVouch(ctx, cfg, request)
 		if err != nil {
 			return err
 		}
 		switch before = cmp.Or(before, answer.Epoch); {
+		case answer.Done && !api.EpochPrecedes(vouch.After, answer.Epoch):
+			return fmt.Errorf("the cluster is in epoch %d, which does not follow %d; %s may run an older release, so upgrade every validator, and repeat this",
+				answer.Epoch, vouch.After, cfg.Name)
 		case answer.Done && answer.Epoch == before:
 			_, err := fmt.Fprintln(out, "The cluster has a leader and needs no vouch, so this began no epoch, and changed no token or key.")
 			return err
@@ -56,21 +60,6 @@ func GoOnWithout(ctx context.Context, out io.Writer, cfg *config.Validator, vouc
 			}
 		case time.Now().After(deadline) || !pause.For(ctx, vouchEvery):
 			return fmt.Errorf("%s has no leader yet, and it is safe to repeat this: %s", cfg.Name, answer.Waiting)
-		}
-	}
-}
-
-// VouchForNewest proves the present start of this host's running validator.
-func VouchForNewest(ctx context.Context, out io.Writer, cfg *config.Validator) error {
-	for deadline := time.Now().Add(vouchWait); ; {
-		switch answer, err := sendVouch(ctx, cfg, &wire.Vouch{Newest: true}); {
-		case err != nil:
-			return err
-		case answer.Done:
-			_, err := fmt.Fprintf(out, "The disk of %s is proved, until its host next reboots.\n", cfg.Name)
-			return err
-		case time.Now().After(deadline) || !pause.For(ctx, vouchEvery):
-			return fmt.Errorf("%s is not proved yet, and it is safe to repeat this: %s", cfg.Name, answer.Waiting)
 		}
 	}
 }

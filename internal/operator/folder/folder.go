@@ -223,3 +223,10 @@ func (s Simulated) Draw() uint64 {
 	_, _ = rand.Read(bytes[:]) // it never fails
 	return binary.LittleEndian.Uint64(bytes[:])
 }
+
+func (s Simulated) now() time.Time {
+	if s.Now != nil {
+		return s.Now()
+	}
+	return time.Now()
+}

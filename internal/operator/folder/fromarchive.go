@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/protocol/upkeep"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -57,11 +57,14 @@ func RestoreArchive(ctx context.Context, a *archive.Archive, dir disk.FS, o Rest
 		c.Trim = wire.MarkOf(source.start)
 	}
 	r.founder.restoredFrom = o.Location
+	for _, earlier := range a.Earlier {
+		r.founder.OtherEpochs = append(slices.Clip(r.founder.OtherEpochs), earlier.Epoch)
+	}
 	if err := r.planEpoch(ctx, current, what, o); err != nil {
 		return nil, err
 	}
 	// Only the new epoch moves, since the old cluster is also watched for where it uploaded. An import may be of a level with no archives.
-	if c := r.Cluster; o.Location != "" && !o.Unarchived && state.CheckArchive(c.Level()) == nil {
+	if c := r.Cluster; o.Location != "" && !o.Unarchived && c.Level() >= record.Level4 {
 		c.Archive = a.SettingAt(o.Location, c.Archive)
 	}
 	return r, r.restoreInto(ctx, dir, what, o, progress)

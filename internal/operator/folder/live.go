@@ -13,8 +13,8 @@ import (
 	"syscall"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/archive"
 )
 
 // Inquirer asks the validator at a peer address for its standing.

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/protocol/reader"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"

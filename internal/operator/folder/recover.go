@@ -38,6 +38,8 @@ type Founder struct {
 	Gone []string
 	// AcceptTooOld begins the epoch in spite of ErrBarsUndone.
 	AcceptTooOld bool
+	// OtherEpochs are known from elsewhere than the data. The new one follows them too, whatever the clock says.
+	OtherEpochs []uint64
 
 	Now time.Time
 	// restoredFrom is the location of the archive that is restored, if any.
@@ -258,7 +260,7 @@ func (r *Recovery) force(ctx context.Context, current state.Snapshot) (err error
 	}
 	r.snapshot, err = current.Force(state.Forcing{
 		Index: r.End.Index + 1, End: r.End.Position, KeptThrough: r.KeptThrough,
-		Epoch: state.NewEpoch(founder.Simulated.Draw()), EndTerm: endTerm,
+		Epoch: state.NextEpoch(old, founder.Simulated.now(), founder.Simulated.Draw(), founder.OtherEpochs...), EndTerm: endTerm,
 		Members: members,
 	})
 	r.Cluster = r.snapshot.Checkpoint.GetCluster()

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/operator/archive"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
@@ -28,7 +28,7 @@ type RestoreOptions struct {
 	Unarchived bool
 	// Salvage restores all that is intact in a damaged backup, instead of failing.
 	Salvage bool
-	// AcceptDoubles salvages in spite of ErrLostIDs.
+	// AcceptDoubles salvages in spite of ErrLostIDs, and without the bars of ErrBarsFuture unless AcceptTooOld keeps them.
 	AcceptDoubles bool
 	// Copied, unless nil, is the last step after which the restore can still be repeated.
 	Copied func() error

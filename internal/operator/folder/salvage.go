@@ -24,25 +24,24 @@ type Loss struct{ After, Through record.Mark }
 
 // Salvaged is what a salvage could not save.
 type Salvaged struct {
-	// Losses are filled with empty records of the gateway StandIn.
+	// Losses are filled with voids of the gateway StandIn.
 	Losses  []Loss
 	StandIn string
 	// LostBefore is the first position restored, if earlier records were wanted and only their IDs are left.
 	LostBefore uint64
 	// LostEnd counts the entries that the backup once had after the last that is saved.
 	LostEnd uint64
-	// LostIDs are of trimmed records. Their retries are too old, as far as limits can stand for them.
+	// LostIDs are of trimmed records. Their retries are too old, if they are UUIDv7s.
 	LostIDs []BarredIDs
+	// Unbarred has the first and the last millisecond of each span in which AcceptDoubles lets lost IDs commit again.
+	Unbarred []int64
 }
 
-// BarredIDs are lost ones. Any UUIDv7 that may be among them is too old, if it is not dated after Through.
+// BarredIDs are lost ones. Any UUIDv7 that may be among them is too old, as are all that are dated through Through, or in the spans of Later.
 type BarredIDs struct {
 	ids.Gap
 	Through time.Time
 }
-
-// barsAhead is how far past a salvage the limits for lost IDs may reach. They bar new IDs as well.
-const barsAhead = 10 * time.Minute
 
 // salvage is a damaged backup as a Source. It gives every intact entry, and
 // stand-ins for the others, so that every record keeps its position.
@@ -101,9 +100,12 @@ func (s *salvage) plan(ctx context.Context, r *Recovery, o RestoreOptions, progr
 	r.term = max(r.term, s.end.Term+1)
 	r.Before.First = min(r.Before.First, s.start.Position+1)
 	r.Before.Last, r.Before.Committed, r.Before.LastTerm, r.Before.LastEntry = s.end.Position, s.end.Position, s.end.Term, s.end.Index
-	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index}
+	r.Salvaged = &Salvaged{Losses: s.losses, StandIn: s.standIns.gateway, LostEnd: reached - s.end.Index, Unbarred: what.lostIDs.unbarred}
 	for _, gap := range what.lostIDs.gaps {
 		r.Salvaged.LostIDs = append(r.Salvaged.LostIDs, BarredIDs{gap, time.UnixMilli(gap.BarredThrough(what.lostIDs.unixMilli))})
+		if len(gap.Later) > 0 {
+			current = current.WithLostIDs(gap.Later, gap.Last, what.lostIDs.gateways)
+		}
 	}
 	if len(s.losses) > 0 {
 		key := s.standIns.signer.PublicKey()
@@ -151,7 +153,8 @@ func (f *Folder) newSalvage(allHistory bool) (*salvage, error) {
 		start = trimmed // if the log cannot be followed that far, all of it is searched
 	}
 	return &salvage{
-		Source: asSource{Folder: f}, saved: f.Snapshot, sealed: f.index.Sealed(), lostIDs: f.index.Gaps, start: start, last: f.Log.Last(),
+		Source: asSource{Folder: f}, saved: f.Snapshot, sealed: f.index.Sealed(), start: start, last: f.Log.Last(),
+		lostIDs:       func(first, last uint64, _ int64) ([]ids.Gap, error) { return f.index.Gaps(first, last) },
 		keepsCommands: func(Loss) (bool, error) { return false, nil },
 		scavenge: func(index uint64) ([]logstore.Found, error) {
 			entries, err := f.Log.Entries(index, math.MaxUint64, readBytes)
@@ -199,7 +202,7 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 	last.Restore(current)
 	latest := cmp.Or(last.Date().UnixMilli, o.Now.UnixMilli())
 	for _, loss := range append([]Loss{{Through: what.start}}, what.skipped...) {
-		gaps, err := s.lostIDs(loss.After.Position+1, loss.Through.Position, max(latest, last.Disorder().GetHighest(), o.Now.Add(barsAhead).UnixMilli()))
+		gaps, err := s.lostIDs(loss.After.Position+1, loss.Through.Position, latest) // and not the present, which differs in a repeat
 		if err != nil {
 			return lost, err
 		}
@@ -209,7 +212,14 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 		return lost, nil
 	}
 	if i := slices.IndexFunc(lost.gaps, func(gap ids.Gap) bool { return !gap.Barred }); i >= 0 && !o.AcceptDoubles {
-		return lost, fmt.Errorf("%w, at positions %d to %d, and cannot show that each was a UUIDv7 with a true date", ErrLostIDs, lost.gaps[i].First, lost.gaps[i].Last)
+		return lost, fmt.Errorf("%w, at positions %d to %d, and cannot show that each was a UUIDv7", ErrLostIDs, lost.gaps[i].First, lost.gaps[i].Last)
+	}
+	for i := range lost.gaps {
+		unbarred, err := weighBars(&lost.gaps[i], o)
+		if err != nil {
+			return lost, err
+		}
+		lost.unbarred = append(lost.unbarred, unbarred...)
 	}
 	next, err := s.dateAfter(what.base())
 	lost.gateways, lost.unixMilli = last.Gateways.Count(), max(cmp.Or(next, latest), last.Disorder().GetHighest())
@@ -289,7 +299,8 @@ func (s *salvage) lossAt(index uint64) (Loss, bool) {
 
 func (s *salvage) Entries(ctx context.Context, from uint64) ([]*raftpb.Entry, error) {
 	if loss, lost := s.lossAt(from); lost {
-		return []*raftpb.Entry{s.standIns.entry(loss, from)}, ctx.Err()
+		e, err := s.standIns.entry(loss, from)
+		return []*raftpb.Entry{e}, errors.Join(err, ctx.Err())
 	}
 	entries, _, err := s.intactFrom(from)
 	if err == nil && (len(entries) == 0 || entries[0].GetIndex() != from) {

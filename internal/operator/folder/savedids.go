@@ -62,6 +62,7 @@ func (r *Recovery) checkReach(reach uint64) error {
 // lostIDs is what a salvage puts in place of the IDs that it cannot save.
 type lostIDs struct {
 	gaps     []ids.Gap
+	unbarred []int64
 	gateways int
 	// unixMilli is a date by which their records had committed.
 	unixMilli int64

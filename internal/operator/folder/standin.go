@@ -12,9 +12,8 @@ import (
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// standIns makes the records that hold the positions of lost ones. They are ordinary
-// records with no payload, of a gateway whose key is revoked from the start, so
-// nothing that reads the log needs to know of them.
+// standIns makes the records that hold the positions of lost ones. They are voids, which
+// every reader knows to move no money, of a gateway whose key is revoked from the start.
 type standIns struct {
 	gateway string
 	// number is the gateway's. It is known once the state at the backup's end is.
@@ -31,23 +30,26 @@ func newStandIns(cluster *wire.Cluster) standIns {
 }
 
 // entry spreads the lost positions evenly over the lost entries.
-func (s standIns) entry(loss Loss, index uint64) *raftpb.Entry {
+func (s standIns) entry(loss Loss, index uint64) (*raftpb.Entry, error) {
 	e := &raftpb.Entry{Index: new(index), Term: new(loss.Through.Term), Type: raftpb.EntryNormal.Enum()}
 	entries, positions := loss.Through.Index-loss.After.Index, loss.Through.Position-loss.After.Position
 	each := (positions + entries - 1) / entries
 	first := loss.After.Position + (index-loss.After.Index-1)*each + 1
 	last := min(first+each-1, loss.Through.Position)
 	if first > last {
-		return e
+		return e, nil
 	}
-	e.Data = make([]byte, record.RowsHeaderBytes)
+	packer := record.NewPacker(record.Level4)
 	for position := first; position <= last; position++ {
-		r := record.Record{Key: record.Key{Gateway: s.number}, KeyVersion: 1}
+		r := record.Record{Key: record.Key{Gateway: s.number}, KeyVersion: 1, Void: true}
 		binary.BigEndian.PutUint64(r.ID[8:], position)
-		signature := s.signer.Sign(api.AppendSigned(nil, s.logID, s.gateway, r.ID, nil))
+		signature := s.signer.Sign(api.AppendSignedVoid(nil, s.logID, s.gateway, r.ID))
 		r.Signature = signature[:]
-		e.Data = r.Append(e.Data)
+		packer.Add(&r)
 	}
-	record.PutRowsHeader(e.Data, first, uint32(last-first+1))
-	return e
+	draft, err := packer.Finish(record.Quick)
+	if err == nil {
+		e.Data = draft.Place(first, record.Date{})
+	}
+	return e, err
 }

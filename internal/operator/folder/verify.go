@@ -144,10 +144,9 @@ func (v *verifier) checkEntry(e *raftpb.Entry, after uint64) error {
 	if err != nil {
 		return err
 	}
-	var signed []byte
+	v.checkSignatures(batch, records)
 	indexed := v.index.Covered()
 	for position, r := range records.From(0) {
-		signed = v.checkSignature(signed[:0], position, r)
 		if position <= indexed && position%lookupEvery == 1 {
 			v.checkLookup(position, r)
 		}
@@ -155,24 +154,36 @@ func (v *verifier) checkEntry(e *raftpb.Entry, after uint64) error {
 	return nil
 }
 
-// checkSignature returns its scratch space, to be used again.
-func (v *verifier) checkSignature(scratch []byte, position uint64, r *record.Record) []byte {
-	gateway, cluster := v.state.Gateways.ByNumber(r.Gateway), v.cluster()
-	if gateway == nil || gateway.Key(r.KeyVersion) == nil {
-		v.notef("position %d names key %d of gateway number %d, which the log does not hold", position, r.KeyVersion, r.Gateway)
-		return scratch
+// checkSignatures relies on a batch's holding its bundles whole, or it would not have opened.
+func (v *verifier) checkSignatures(batch *record.Batch, records record.Records) {
+	var signed []byte
+	cluster := v.cluster()
+	for i := range batch.Heads {
+		from, to := batch.SignedWith(i)
+		if i > from {
+			continue
+		}
+		position := batch.First + uint64(from)
+		r := records.At(position)
+		gateway := v.state.Gateways.ByNumber(r.Gateway)
+		if gateway == nil || gateway.Key(r.KeyVersion) == nil {
+			v.notef("position %d names key %d of gateway number %d, which the log does not hold", position, r.KeyVersion, r.Gateway)
+			continue
+		}
+		v.signatures.Add(1)
+		switch signed = records.AppendSigned(signed[:0], position, api.LogID(cluster.LogId), gateway.Name); {
+		case api.Verify(api.Scheme(cluster.Signatures), gateway.Key(r.KeyVersion), signed, r.Signature):
+		case r.Bundle.Count > 0:
+			v.notef("the bundle at positions %d to %d has a bad signature (gateway %s, first ID %s)", position, batch.First+uint64(to-1), gateway.Name, r.ID)
+		default:
+			v.notef("position %d has a bad signature (gateway %s, ID %s)", position, gateway.Name, r.ID)
+		}
 	}
-	v.signatures.Add(1)
-	scratch = append(r.AppendSignedHead(scratch, api.LogID(cluster.LogId), gateway.Name), r.Payload...)
-	if !api.Verify(api.Scheme(cluster.Signatures), gateway.Key(r.KeyVersion), scratch, r.Signature) {
-		v.notef("position %d has a bad signature (gateway %s, ID %s)", position, gateway.Name, r.ID)
-	}
-	return scratch
 }
 
 func (v *verifier) checkLookup(position uint64, r *record.Record) {
 	v.lookups.Add(1)
-	switch match, err := v.index.FindSigned(&record.Record{Key: r.Key, Void: r.Void, Payload: r.Payload}, false); {
+	switch match, err := v.index.FindSigned(&record.Record{Key: r.Key, Void: r.Void, Legs: r.Legs, Payload: r.Payload}, false); {
 	case errors.Is(err, ids.ErrRebuilding): // it was indexed only in memory
 	case err != nil:
 		v.notef("position %d cannot be found by its ID: %v", position, err)

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -70,26 +70,31 @@ func (v *verifier) checkArchived(ctx context.Context, a *archive.Archive, from u
 		}
 		v.verdict.LogBytes += int64(part.Bytes)
 		for _, e := range part.Entries {
-			workers.Go(func() error { v.note(v.checkSignatures(e)); return nil })
+			workers.Go(func() error { v.note(v.checkArchivedEntry(e)); return nil })
 		}
 	}
 	return cmp.Or(workers.Wait(), err)
 }
 
-func (v *verifier) checkSignatures(e *raftpb.Entry) error {
-	var signed []byte
-	return eachRecord(e, func(position uint64, r *record.Record) error {
-		signed = v.checkSignature(signed[:0], position, r)
-		return nil
-	})
+func (v *verifier) checkArchivedEntry(e *raftpb.Entry) error {
+	batch, records, err := openRecords(e)
+	if err == nil {
+		v.checkSignatures(batch, records)
+	}
+	return err
+}
+
+func openRecords(e *raftpb.Entry) (*record.Batch, record.Records, error) {
+	batch, err := record.Open(e)
+	if err != nil {
+		return nil, record.Records{}, err
+	}
+	records, err := batch.Records()
+	return batch, records, err
 }
 
 func eachRecord(e *raftpb.Entry, visit func(position uint64, r *record.Record) error) error {
-	batch, err := record.Open(e)
-	if err != nil {
-		return err
-	}
-	records, err := batch.Records()
+	_, records, err := openRecords(e)
 	if err != nil {
 		return err
 	}

@@ -4,11 +4,13 @@ package layout_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/internal/lab/child"
 	"github.com/weirlog/weir/internal/lab/cluster/clustertest"
@@ -63,6 +65,19 @@ func (o *operator) restart(p *child.Program) {
 	}
 }
 
+// awaitListener gives a validator the moment to start that a person's typing would.
+func (o *operator) awaitListener(address string) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			conn.Close()
+			return
+		} else if time.Now().After(deadline) {
+			o.t.Fatal(err)
+		}
+	}
+}
+
 // place reserves three ports in a row, and returns an argument for init.
 func (o *operator) place(name string) string {
 	port, err := o.ports.ReserveRow(3)
@@ -94,6 +109,7 @@ func TestPrintedStepsMakeAClusterThatGrowsAndChangesItsCA(t *testing.T) {
 	o.follow(o.weir("init", "--add", fourth))
 	o.weir("write", "--key", "shop.key", "--grpc", "after")
 	_, address, _ := strings.Cut(fourth, "=")
+	o.awaitListener(address)
 	if got := o.weir("read", "--endpoint", "https://"+address, "--timeout", "1m"); !strings.Contains(got, "before") || !strings.Contains(got, "after") {
 		t.Errorf("v4 has:\n%s", got)
 	}

@@ -42,12 +42,12 @@ type Machine interface {
 	Apply(e *raftpb.Entry) *raftpb.ConfChangeV2
 	// Roll is nil unless a unanimous election is both needed and possible.
 	Roll(now time.Time) *Roll
-	// Census is nil unless the present start has taken one.
-	Census() *Census
 	// SetStart changes this validator's start, and saves that with the next change on disk.
 	SetStart(*wire.Start)
-	// EntryNaming returns the data of an entry that admits some starts.
-	EntryNaming(starts []*wire.Start, newEpoch *wire.Rights) []byte
+	// EntryNaming returns the data of an entry that admits the starts on a roll.
+	EntryNaming(*Roll) []byte
+	// EpochDue reports whether the applied state asks for a lossless epoch.
+	EpochDue() bool
 }
 
 // Options starts a Raft. The Writer must be idle.
@@ -58,6 +58,8 @@ type Options struct {
 	Machine Machine
 	Random  *rand.Rand
 	Log     *slog.Logger
+	// LightRate is that of spread.New.
+	LightRate float64
 
 	Conf    *raftpb.ConfState
 	Applied record.Mark
@@ -110,7 +112,7 @@ func Start(o Options) (*Raft, error) {
 	r := &Raft{Options: o, id: o.Peers.Self.RaftID, term: hard.Term, commit: o.Applied.Index, last: o.Applied}
 	r.sentAfter = map[uint64]record.Mark{}
 	r.storage = &storage{
-		log: w.log, host: w.host, now: w.now, conf: o.Conf, readsOld: r.sendsEntries,
+		log: w.log, host: w.host, conf: o.Conf,
 		hard: &raftpb.HardState{Term: new(hard.Term), Vote: new(hard.Vote), Commit: new(o.Applied.Index)},
 		base: w.log.Base(), last: o.Applied.Index,
 		terms: slices.DeleteFunc(w.log.Terms(), func(m record.Mark) bool { return m.Index > o.Applied.Index }),
@@ -121,7 +123,7 @@ func Start(o Options) (*Raft, error) {
 	r.epochs = epochsOf(o.Peers.Self.Epoch, o.Recoveries)
 	r.noteEntries(o.Tail)
 	r.Tail = nil
-	r.spread = spread.New(o.Peers, spreadLog{r})
+	r.spread = spread.New(o.Peers, spreadLog{r}, o.LightRate)
 	r.spread.OnLeaderChange(r.term)
 
 	var err error
@@ -215,9 +217,6 @@ func (r *Raft) UncommittedWrites() (writes int64) {
 
 // Propose appends an entry and returns its index, unless Raft drops it. The data must never change.
 func (r *Raft) Propose(data []byte) (index uint64, ok bool) {
-	if r.sendsEntries() {
-		return r.proposed(func() error { return r.node.Propose(data) }, nil)
-	}
 	// Raft would copy the data, and needs its size only to pace its own appends.
 	return r.proposed(func() error { return r.node.Propose(nil) }, data)
 }
@@ -241,8 +240,14 @@ func (r *Raft) proposed(propose func() error, data []byte) (index uint64, ok boo
 	return r.last.Index, true
 }
 
-// TransferTo asks a voter to take over.
-func (r *Raft) TransferTo(id uint64) { r.node.TransferLeader(id) }
+// TransferTo asks a voter to take over, once it has stored the whole log. If that is urgent, it need
+// only have received the log, and stores its new term in the same sync. Should its disk then hang, there is no way back.
+func (r *Raft) TransferTo(id uint64, urgent bool) {
+	r.node.TransferLeader(id)
+	if p := r.Peers.WithID(id); urgent && p != nil && p.Pulse.Term == r.term && wire.CompareEnds(p.Pulse.Last(), r.last) == 0 && r.Matches()[id] < r.last.Index {
+		r.deliver(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(r.id), To: &id, Term: new(r.term)})
+	}
+}
 
 // Advance does all that is due: it sends, writes and applies.
 func (r *Raft) Advance(now time.Time, candidacy Candidacy) {
@@ -253,7 +258,6 @@ func (r *Raft) Advance(now time.Time, candidacy Candidacy) {
 	r.nameStarts()
 	r.reads.advance(now, r)
 	r.drainReady()
-	r.storage.expireChunks(now)
 }
 
 func (r *Raft) drainReady() {
@@ -342,7 +346,10 @@ func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries [
 		first := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.term })
 		r.firstOfTerm = entries[first].GetIndex()
 		if roll := r.campaign.roll; roll != nil {
+			roll.Lossless = roll.NewEpoch == nil && r.epochDue()
 			r.admitRoll(roll, entries[first])
+		} else if r.epochDue() {
+			entries[first].Data = r.Machine.EntryNaming(&Roll{Lossless: true})
 		}
 	}
 	if r.term != oldTerm || r.leader != oldLeader {
@@ -400,6 +407,8 @@ func (r *Raft) deliver(m *raftpb.Message) {
 	}
 	switch peer := r.Peers.WithID(m.GetTo()); {
 	case peer == nil:
+	case m.GetType() == raftpb.MsgHeartbeat && r.Voided(peer) != nil:
+		// Its commit index rests on what another host acknowledged, and this one would believe it.
 	case m.GetType() == raftpb.MsgApp:
 		r.sendAppend(peer, m)
 	case m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() && r.Writer.Stalled() > maxSyncWait && peer.SyncDelay() <= maxSyncWait:

@@ -13,6 +13,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/rank"
+	"github.com/weirlog/weir/internal/protocol/voting"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -36,6 +37,8 @@ const (
 type Candidacy struct {
 	// Unfit makes it the last to campaign. Abstaining stops it altogether.
 	Unfit, Abstaining bool
+	// Outlived has it resign, and stand only in a unanimous election.
+	Outlived bool
 }
 
 // election is the election timer. Raft's own is never run on a follower: it
@@ -83,6 +86,8 @@ func (r *Raft) keepTime(now time.Time) {
 		e.turnsFrom = later(e.turnsFrom, e.unfitAt.Add(2*r.turnLength()))
 	}
 	switch {
+	case r.Leading() && r.candidacy.Outlived, r.Established() && r.epochDue():
+		r.followIn(r.term + 1)
 	case r.Leading():
 		if now.Sub(e.beatAt) >= timeout/heartbeatsPerTimeout {
 			e.beatAt = now
@@ -101,10 +106,10 @@ func (r *Raft) keepTime(now time.Time) {
 
 func (r *Raft) campaignInTurn(now time.Time) {
 	switch e, roll := &r.election, r.Machine.Roll(now); {
-	case roll == nil && !r.Proved():
+	case !r.allows(voting.Request{Act: voting.Stand, Unanimous: roll != nil}), roll == nil && r.candidacy.Outlived:
 		e.turnsFrom = now.Add(settleTime) // so that the turns begin when the last voter comes
 	case !now.Before(e.turnsFrom.Add(r.turn(now, roll != nil))):
-		if roll != nil && roll.NewEpoch != nil {
+		if roll != nil && roll.NewEpoch != nil || r.epochDue() {
 			r.passUnknownTerms()
 		}
 		_ = r.node.Campaign() // it cannot fail

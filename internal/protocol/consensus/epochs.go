@@ -21,7 +21,12 @@ type epochs struct {
 	ids []uint64
 	// began is how each of the others did.
 	began []*wire.Recovery
+	// lossless is the index of the last entry that begins such an epoch. Those undo nothing, and are not among the others.
+	lossless uint64
 }
+
+// epochDue reports whether the state asks for a lossless epoch, and no later entry begins one.
+func (r *Raft) epochDue() bool { return r.epochs.lossless <= r.Applied.Index && r.Machine.EpochDue() }
 
 func (e *epochs) add(began *wire.Recovery) {
 	e.ids, e.began = append(e.ids, began.Epoch), append(e.began, began)
@@ -39,10 +44,10 @@ func (e *epochs) lastEntry() record.Mark {
 func epochsOf(base uint64, recoveries []*wire.Recovery) epochs {
 	e := epochs{ids: []uint64{base}}
 	for _, began := range recoveries {
-		if began.InLog {
-			e.add(began)
-		} else {
+		if !began.InLog {
 			e = epochs{ids: e.ids[:1]}
+		} else if !began.Lossless {
+			e.add(began)
 		}
 	}
 	return e

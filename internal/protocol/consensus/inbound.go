@@ -62,7 +62,7 @@ func (r *Raft) passesGuards(now time.Time, from *peers.Peer, m *raftpb.Message, 
 	if !r.takes(from, m) {
 		return false
 	}
-	if r.admitByCensus(from, m); !r.mayHear(from, m, namedStart) || r.endangersEpoch(from, m) {
+	if !r.mayHear(from, m, namedStart) || r.endangersEpoch(from, m) {
 		return false
 	}
 	if r.proofs.forgot = r.proofs.forgot || r.provesLoss(m); r.proofs.forgot {

@@ -1,14 +1,6 @@
 package consensus
 
-// A validator that starts without its marker may be on a snapshot of its disk, and so may have
-// forgotten votes and entries. Its wire.Start then goes through three stages:
-//
-//  1. Unadmitted. It acknowledges nothing, heartbeats included, and takes no part in an ordinary election.
-//  2. Admitted. A leader has committed, without it, a new entry that names this start. It follows that
-//     leader and later ones. A unanimous election admits it too: see unanimous.go.
-//  3. Proved. Its disk holds that entry, and so all that it could have forgotten.
-//
-// Every clause here is needed. test/model finds the loss that follows from leaving one out.
+// This file gathers the facts by which package voting decides what a start may do.
 
 import (
 	"slices"
@@ -19,6 +11,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/protocol/voting"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -36,9 +29,15 @@ type proofs struct {
 }
 
 // Proved reports whether this validator's disk is known to hold all that it ever acknowledged.
-func (r *Raft) Proved() bool {
+func (r *Raft) Proved() bool { return r.Peers.Self.Start.ProvedBy(r.lastOnDisk()) }
+
+func (r *Raft) lastOnDisk() record.Mark {
 	term, _ := r.storage.Term(r.storage.last) // the last entry has one
-	return r.Peers.Self.Start.ProvedBy(record.Mark{Index: r.storage.last, Term: term})
+	return record.Mark{Index: r.storage.last, Term: term}
+}
+
+func (r *Raft) allows(request voting.Request) bool {
+	return voting.Allows(&voting.Disk{Start: r.Peers.Self.Start, Last: r.lastOnDisk(), Term: r.term}, &request)
 }
 
 // NoteStarts takes starts that void the earlier ones of their Raft IDs.
@@ -60,7 +59,12 @@ func (r *Raft) noteEntries(entries []*raftpb.Entry) {
 		} else if e.GetIndex() <= r.proofs.promotion { // which has been overridden
 			r.proofs.promotion = 0
 		}
-		if began := state.EpochIn(e); began != nil && e.GetIndex() > r.StateIndex {
+		if e.GetIndex() <= r.epochs.lossless { // which has been overridden
+			r.epochs.lossless = 0
+		}
+		if began := state.EpochIn(e); began.GetLossless() {
+			r.epochs.lossless = e.GetIndex()
+		} else if began != nil && e.GetIndex() > r.StateIndex {
 			r.epochs.add(began)
 		}
 	}
@@ -100,7 +104,7 @@ func (r *Raft) nameStarts() {
 		if _, member := r.Matches()[start.RaftId]; !member {
 			continue
 		}
-		if index, ok := r.Propose(r.Machine.EntryNaming([]*wire.Start{start.At(nil)}, nil)); ok {
+		if index, ok := r.Propose(r.Machine.EntryNaming(&Roll{Starts: []*wire.Start{start.At(nil)}})); ok {
 			r.proofs.admitting[start.RaftId] = start.At(&wire.Mark{Index: index, Term: r.term})
 		}
 	}
@@ -123,33 +127,28 @@ func (r *Raft) LastAdmission() (index uint64) {
 	return index
 }
 
-// OnAdmission takes a peer's Admission. One of an earlier term is void, since this start may have voted since.
+// OnAdmission takes a peer's Admission.
 func (r *Raft) OnAdmission(admitted *wire.Start) {
-	own := r.Peers.Self.Start
-	if admitted.GetId() == own.Id && admitted.Entry.GetTerm() >= r.term && !r.Proved() && wire.CompareEnds(admitted.Entry.Value(), own.Entry.Value()) > 0 {
-		r.Machine.SetStart(own.At(admitted.Entry))
+	if admitted != nil && r.allows(voting.Request{Act: voting.BeAdmitted, Start: admitted.Id, Entry: admitted.Entry.Value()}) {
+		r.Machine.SetStart(r.Peers.Self.Start.At(admitted.Entry))
 	}
 }
 
 // mayHear reports whether Raft may have a message. namedStart is the one that came with it.
 func (r *Raft) mayHear(from *peers.Peer, m *raftpb.Message, namedStart uint64) bool {
-	own := r.Peers.Self.Start
-	if r.Voided(from) != nil {
-		return false
-	}
+	request := voting.Request{Act: voting.Listen, Term: m.GetTerm(), From: from.Pulse.GetStart(), Latest: r.proofs.named[from.Pulse.GetRaftId()]}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return namedStart == own.Id || namedStart == 0 && (r.Proved() || r.censusFor(from).allows(m))
+		request.Act, request.Unanimous, request.Start = voting.Vote, namedStart != 0, namedStart
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		return r.campaign.roll != nil || r.Proved()
+		request.Act, request.Unanimous = voting.Stand, r.campaign.roll != nil
 	case raftpb.MsgTimeoutNow:
-		return r.Proved()
+		request.Act = voting.Stand
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		// To the leader of an earlier term, Raft only says that it is deposed.
-		return m.GetTerm() < r.term || own.Admitted() && m.GetTerm() >= own.Entry.Term
+		request.Act = voting.Follow
 	default:
-		return own.Admitted()
 	}
+	return r.allows(request)
 }
 
 // Forgot reports whether the leader has seen this Raft ID acknowledge an entry that it does not

@@ -69,7 +69,7 @@ func TestSyncsAreNotSpacedOnOtherDisks(t *testing.T) {
 }
 
 func TestSyncsThatAreUnevenOnlyInSizeAreNotSpaced(t *testing.T) {
-	var s Spacing
+	var s Gauge
 	now := time.Unix(1e9, 0)
 	for i := range 100 {
 		bytes := 1000 + i%4*i%7*100_000
@@ -83,7 +83,7 @@ func TestSyncsThatAreUnevenOnlyInSizeAreNotSpaced(t *testing.T) {
 
 func TestAThrottleShowsItsQuotaAndOnlyTheGapThatHoldsSyncsBack(t *testing.T) {
 	for bytes, want := range map[int][2]time.Duration{10 << 10: {40 * ms, widestGap}, UnspacedBytes: {ms, 12 * ms}} {
-		var s Spacing
+		var s Gauge
 		now := time.Unix(1e9, 0)
 		for i := range 1000 {
 			if s.Start(now, bytes); i%10 == 9 {
@@ -92,10 +92,10 @@ func TestAThrottleShowsItsQuotaAndOnlyTheGapThatHoldsSyncsBack(t *testing.T) {
 			now = now.Add(2 * ms)
 			s.Finish(now)
 		}
-		if gap, _ := s.Gap(); gap < want[0] || gap > want[1] {
+		if gap := s.Gap(); gap < want[0] || gap > want[1] {
 			t.Errorf("with syncs of %d bytes the gap is %v, want %v", bytes, gap, want)
 		}
-		if got := s.Quota() / float64(100*bytes); got < 0.99 || got > 1.01 {
+		if got := s.Cap(now) / float64(100*bytes); got < 0.99 || got > 1.01 {
 			t.Errorf("the quota is %.2f times the truth", got)
 		}
 	}

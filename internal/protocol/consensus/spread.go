@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,10 +24,13 @@ func (r *Raft) Receive(now time.Time, from *peers.Peer, m *wire.Message) {
 		if r.spread.Receive(now, from, m) && r.leader != raft.None && !r.Leading() {
 			r.hearLeader(now, &raftpb.Message{Term: &r.term})
 		}
-	} else if !r.spread.Holds(now, from, m.Raft) {
+	} else {
 		r.step(now, from, m.Raft, m.NamedStart)
 	}
 }
+
+// Spread is what carries entries, and the bodies that become them.
+func (r *Raft) Spread() *spread.Layer { return r.spread }
 
 func (r *Raft) takeReady() {
 	if r.node.HasReady() {
@@ -55,29 +57,23 @@ func (r *Raft) noteMatch(through record.Mark) {
 	}
 }
 
-// sendAppend sends one of Raft's own appends, if it is a probe or is for an older release.
+// sendAppend sends one of Raft's own appends, if it is a probe.
 func (r *Raft) sendAppend(to *peers.Peer, m *raftpb.Message) {
 	probing := false
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		probing = probing || id == m.GetTo() && p.State == tracker.StateProbe
 	})
-	if !probing && spread.Serves(to) {
+	if !probing {
 		return
 	}
 	// Raft sends a probe again at each heartbeat until it is answered, so on a thin link the copies would
 	// queue for minutes. If the first was lost, an empty one gets the answer as well.
-	if after := (record.Mark{Index: m.GetIndex(), Term: m.GetTerm()}); probing && r.sentAfter[m.GetTo()] == after {
+	if after := (record.Mark{Index: m.GetIndex(), Term: m.GetTerm()}); r.sentAfter[m.GetTo()] == after {
 		m.Entries = nil
 	} else if len(m.Entries) > 0 {
 		r.sentAfter[m.GetTo()] = after
 	}
-	m.Entries = readableAt(to.Pulse.Reads(), m.Entries)
 	r.Peers.Send(to.Name, wire.Bulk, &wire.Message{Raft: m})
-}
-
-// sendsEntries reports whether any peer gets its entries in Raft's own appends.
-func (r *Raft) sendsEntries() bool {
-	return slices.ContainsFunc(r.Peers.Linked(), func(p *peers.Peer) bool { return p.Trusted() && p.Pulse.Phase != "" && !spread.Serves(p) })
 }
 
 // spreadLog is a spread.Log.
@@ -131,6 +127,10 @@ func (l spreadLog) Append(now time.Time, after record.Mark, entries []*raftpb.En
 
 func (l spreadLog) Read(first, through uint64, maxBytes int, done func(afterTerm uint64, entries []*raftpb.Entry)) {
 	s := l.storage
+	if !l.Leading() && first > l.Applied.Index && first <= l.matched() {
+		done(l.termAt(first-1), l.unappliedFrom(first, min(through, l.matched()), maxBytes))
+		return
+	}
 	end, firstRecent := min(through, l.matched(), s.last)+1, s.firstRecent()
 	if !l.Leading() {
 		end = min(end, l.Applied.Index+1) // later ones on the disk may be about to be overridden
@@ -148,6 +148,18 @@ func (l spreadLog) Read(first, through uint64, maxBytes int, done func(afterTerm
 			entries, _ = s.log.Entries(first, min(end, firstRecent), maxBytes)
 		}, func() { done(afterTerm, entries) })
 	}
+}
+
+// unappliedFrom prefers what waits for the disk, since that overrides what is on it.
+func (l spreadLog) unappliedFrom(first, through uint64, maxBytes int) (entries []*raftpb.Entry) {
+	for index := first; index <= through && maxBytes > 0; index++ {
+		e := l.Writer.queued(index)
+		if e == nil {
+			e = l.storage.recent[index-l.storage.firstRecent()]
+		}
+		entries, maxBytes = append(entries, e), maxBytes-len(e.Data)-entryOverhead
+	}
+	return entries
 }
 
 func (l spreadLog) Followers(visit func(p *peers.Peer, match uint64, matching bool)) {

@@ -3,7 +3,6 @@ package consensus
 import (
 	"slices"
 	"sort"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,10 +17,6 @@ const (
 	keptApplied = 16 << 20
 	// mostDropped of older ones may wait to be freed. The collector doubles that swing in the process's memory.
 	mostDropped = 1 << 20
-
-	chunkBytes = 2 << 20
-	maxChunks  = 24
-	chunkLife  = 2 * time.Second
 )
 
 // storage is raft.Storage over the durable log. Raft calls it on the loop, so
@@ -29,7 +24,6 @@ const (
 type storage struct {
 	log  *logstore.Log
 	host host.Host
-	now  func() time.Time
 
 	hard *raftpb.HardState
 	conf *raftpb.ConfState
@@ -43,17 +37,6 @@ type storage struct {
 	droppedBytes int
 	appliedBytes int // of the applied ones in recent
 	recentBytes  int
-
-	// readsOld reports whether Raft may need entries that are only on disk.
-	readsOld func() bool
-	chunks   []*chunk
-}
-
-// chunk is older entries, read for a follower of an older release that is catching up.
-type chunk struct {
-	first   uint64
-	entries []*raftpb.Entry // nil while they are being read
-	usedAt  time.Time
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -82,9 +65,8 @@ func (s *storage) Term(index uint64) (uint64, error) {
 	return s.terms[i-1].Term, nil
 }
 
-// Entries answers "none yet" for entries that are only on disk, and starts to
-// read them. Raft then sends an empty append, and asks again at the follower's
-// next answer. That is outside its documented contract, so a test holds it.
+// Entries answers "none" for entries that are only on disk, which followers fetch for themselves.
+// Raft then sends an empty append. That is outside its documented contract, so a test holds it.
 func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= s.base.Index {
 		return nil, raft.ErrCompacted
@@ -93,13 +75,7 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo >= firstRecent {
 		return limit(s.recent[lo-firstRecent:hi-firstRecent], maxSize), nil
 	}
-	c := s.chunkAt(lo, firstRecent)
-	if c == nil || c.entries == nil {
-		return nil, nil
-	}
-	end := c.first + uint64(len(c.entries))
-	s.chunkAt(end, firstRecent)
-	return limit(c.entries[lo-c.first:min(hi, end)-c.first], maxSize), nil
+	return nil, nil
 }
 
 func (s *storage) firstRecent() uint64 { return s.last + 1 - uint64(len(s.recent)) }
@@ -112,50 +88,6 @@ func limit(entries []*raftpb.Entry, maxSize uint64) []*raftpb.Entry {
 		}
 	}
 	return slices.Clip(entries)
-}
-
-// chunkAt returns the chunk that holds an index, and starts to read one if there is none.
-func (s *storage) chunkAt(index, firstRecent uint64) *chunk {
-	if index >= firstRecent || !s.readsOld() {
-		return nil
-	}
-	for _, c := range s.chunks {
-		if index == c.first && c.entries == nil {
-			return c
-		}
-		if index >= c.first && index < c.first+uint64(len(c.entries)) {
-			c.usedAt = s.now()
-			return c
-		}
-	}
-	if len(s.chunks) == maxChunks {
-		oldest := slices.MinFunc(s.chunks, func(a, b *chunk) int { return a.usedAt.Compare(b.usedAt) })
-		if oldest.entries == nil {
-			return nil
-		}
-		s.forget(oldest)
-	}
-	c := &chunk{first: index, usedAt: s.now()}
-	s.chunks = append(s.chunks, c)
-	var entries []*raftpb.Entry
-	s.host.Go(host.Readers, func() {
-		// The log store lists damage for repair, and a trim shows in the next pulse.
-		entries, _ = s.log.Entries(index, firstRecent, chunkBytes)
-	}, func() {
-		// Its life starts now, or a read that took longer than that would never be used.
-		if c.entries, c.usedAt = entries, s.now(); len(entries) == 0 {
-			s.forget(c)
-		}
-	})
-	return c
-}
-
-func (s *storage) forget(c *chunk) {
-	s.chunks = slices.DeleteFunc(s.chunks, func(other *chunk) bool { return other == c })
-}
-
-func (s *storage) expireChunks(now time.Time) {
-	s.chunks = slices.DeleteFunc(s.chunks, func(c *chunk) bool { return c.entries != nil && now.Sub(c.usedAt) > chunkLife })
 }
 
 // add takes entries that have become durable.

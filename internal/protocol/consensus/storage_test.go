@@ -5,25 +5,15 @@ import (
 	"runtime"
 	"slices"
 	"testing"
-	"time"
 	"weak"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/disk/memdisk"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 )
-
-// heldJobs is a host that runs its jobs only when told to.
-type heldJobs struct {
-	host.Host
-	jobs []func()
-}
-
-func (h *heldJobs) Go(_ host.Worker, work, done func()) { h.jobs = append(h.jobs, work, done) }
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -33,7 +23,7 @@ func must(t testing.TB, err error) {
 }
 
 // coldStorage holds applied entries on disk, and none of them in memory.
-func coldStorage(t *testing.T, h host.Host, last uint64, voters ...uint64) *storage {
+func coldStorage(t *testing.T, last uint64, voters ...uint64) *storage {
 	t.Helper()
 	log, _, err := logstore.Open(memdisk.New(), logstore.Options{})
 	must(t, err)
@@ -41,7 +31,7 @@ func coldStorage(t *testing.T, h host.Host, last uint64, voters ...uint64) *stor
 		must(t, log.Append([]*raftpb.Entry{{Index: new(index + 1), Term: new(uint64(1))}}, logstore.State{Term: 1}))
 	}
 	return &storage{
-		log: log, host: h, now: time.Now, readsOld: func() bool { return true }, last: last, terms: []record.Mark{{Index: 1, Term: 1}},
+		log: log, last: last, terms: []record.Mark{{Index: 1, Term: 1}},
 		conf: &raftpb.ConfState{Voters: voters}, hard: &raftpb.HardState{Term: new(uint64(1)), Commit: new(last)},
 	}
 }
@@ -49,10 +39,9 @@ func coldStorage(t *testing.T, h host.Host, last uint64, voters ...uint64) *stor
 // Raft does not document that Storage.Entries may return no entries and no
 // error. The leader's loop relies on that never to wait for the disk, so a
 // release of the library that stops allowing it must fail here.
-func TestEntriesMayAnswerNoneYet(t *testing.T) {
+func TestEntriesMayAnswerNone(t *testing.T) {
 	const leader, follower, last = 1, 2, 5
-	h := &heldJobs{}
-	s := coldStorage(t, h, last, leader, follower)
+	s := coldStorage(t, last, leader, follower)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: leader, Storage: s, Applied: last, ElectionTick: heartbeatsPerTimeout, HeartbeatTick: 1,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflightMessages, Logger: raftLogger{slog.New(slog.DiscardHandler)},
@@ -83,33 +72,7 @@ func TestEntriesMayAnswerNoneYet(t *testing.T) {
 
 	sent := hear(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Index: probe.Index, Reject: new(true)})
 	if sent == nil || sent.GetIndex() != 0 || len(sent.Entries) != 0 {
-		t.Fatalf("while the entries are being read, the leader sent %v; want an empty append after index 0", sent)
-	}
-	if len(h.jobs) == 0 {
-		t.Fatal("no read was started")
-	}
-	for _, job := range h.jobs {
-		job()
-	}
-	sent = hear(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum()})
-	if entries := sent.GetEntries(); len(entries) < last || entries[0].GetIndex() != 1 {
-		t.Fatalf("once they have been read, the leader sent %v; want entries 1 to %d", sent, last)
-	}
-}
-
-func TestEntriesThatWereSlowToReadAreKeptUntilAskedFor(t *testing.T) {
-	h, now := &heldJobs{}, time.Unix(1e9, 0)
-	s := coldStorage(t, h, 5, 1)
-	s.now = func() time.Time { return now }
-	_, err := s.Entries(1, 6, maxMessageBytes)
-	must(t, err)
-	now = now.Add(5 * chunkLife)
-	for _, job := range h.jobs {
-		job()
-	}
-	s.expireChunks(now.Add(chunkLife))
-	if entries, err := s.Entries(1, 6, maxMessageBytes); len(entries) != 5 {
-		t.Fatalf("got %d of the 5 entries that were read, and %v", len(entries), err)
+		t.Fatalf("for entries that are only on disk, the leader sent %v; want an empty append after index 0", sent)
 	}
 }
 

@@ -1,8 +1,5 @@
 package consensus
 
-// While the proved voters are no majority, a leader needs the vote of every voter. A committed entry is on a
-// majority, and only a minority may have forgotten it, so some voter refuses any candidate that lacks it.
-
 import (
 	"slices"
 
@@ -18,8 +15,14 @@ type Roll struct {
 	// Starts has the present start of each, the candidate's included. They are named before any is asked,
 	// so that no vote counts beside one that was cast before that voter could have forgotten something.
 	Starts []*wire.Start
+	// Stuck is the Raft IDs of those that are asked to vote whatever their logs hold. See voting.Stuck.
+	Stuck []uint64
 	// NewEpoch is set if an operator has let the election do without a proof. The winner begins an epoch with these rights.
 	NewEpoch *wire.Rights
+	// Lossless has the winner begin an epoch for a growth.
+	Lossless bool
+	// After, unless zero, is an epoch that the new one must follow.
+	After uint64
 }
 
 // startOf is zero for an ID that is not on the roll, and for no roll.
@@ -49,9 +52,6 @@ func grantsVote(m *raftpb.Message) bool {
 func (r *Raft) countable(vote *raftpb.Message) []*raftpb.Message {
 	c := &r.campaign
 	if c.roll == nil {
-		if len(vote.GetContext()) > 0 { // release 0.4.0 so marks the vote of a log with a damaged end
-			return nil
-		}
 		return []*raftpb.Message{vote}
 	}
 	held, term := &c.votes, r.node.BasicStatus().GetTerm()
@@ -68,8 +68,18 @@ func (r *Raft) countable(vote *raftpb.Message) []*raftpb.Message {
 	return *held
 }
 
+const takenForStuck = "stuck"
+
+// TakesForStuck reports whether a candidate has counted the voter that it asks among those that have lost data.
+func TakesForStuck(request *raftpb.Message) bool {
+	return string(request.GetContext()) == takenForStuck
+}
+
 // askForVote sends a request for a vote or a pre-vote, unless there is a roll and the peer is not on it.
 func (r *Raft) askForVote(to *peers.Peer, request *raftpb.Message) {
+	if roll := r.campaign.roll; roll != nil && slices.Contains(roll.Stuck, request.GetTo()) {
+		request.Context = []byte(takenForStuck)
+	}
 	if named := r.campaign.roll.startOf(request.GetTo()); named != 0 || r.campaign.roll == nil {
 		r.Peers.Send(to.Name, wire.Control, &wire.Message{Raft: request, NamedStart: named})
 	}
@@ -79,8 +89,13 @@ func (r *Raft) askForVote(to *peers.Peer, request *raftpb.Message) {
 // have forgotten, and an index and a term must still name one entry. The random part does the same for a forgotten epoch.
 func (r *Raft) passUnknownTerms() {
 	if first := r.last.Term + state.EpochTerms; r.term < first {
-		r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(first + r.Random.Uint64N(state.EpochTerms))})
+		r.followIn(first + r.Random.Uint64N(state.EpochTerms))
 	}
+}
+
+// followIn makes this validator a follower in a later term, with no leader.
+func (r *Raft) followIn(term uint64) {
+	r.give(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: new(r.id), Term: new(term)})
 }
 
 // giveUpProof goes to the disk with a vote in a unanimous election. Nobody then counts in an ordinary one
@@ -108,7 +123,7 @@ func (r *Raft) answerRoll(request *raftpb.Message) {
 // admitRoll fills in the empty entry with which Raft begins a term, before any copy of it has left.
 // Were it the second entry, the first alone could override an absent voter's log, with no new epoch.
 func (r *Raft) admitRoll(roll *Roll, first *raftpb.Entry) {
-	first.Data = r.Machine.EntryNaming(roll.Starts, roll.NewEpoch)
+	first.Data, r.candidacy.Outlived = r.Machine.EntryNaming(roll), false
 	for _, start := range roll.Starts {
 		r.proofs.admitting[start.RaftId] = start.At(&wire.Mark{Index: first.GetIndex(), Term: first.GetTerm()})
 	}

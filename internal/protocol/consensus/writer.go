@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -98,14 +99,44 @@ func (w *Writer) Delay() time.Duration {
 	return max(w.lastDelay, min(w.Stalled(), w.now().Sub(w.startedAt)))
 }
 
-// LastSync is when the last write that succeeded began and ended.
-func (w *Writer) LastSync() (began, ended time.Time) { return w.startedAt, w.finishedAt }
-
-// Gap is how far apart the syncs are being kept, for a throttled disk, and how much of that each takes.
-func (w *Writer) Gap() (gap, sync time.Duration) {
+// LastSync is when the last write that succeeded began and ended. A bare sync counts.
+func (w *Writer) LastSync() (began, ended time.Time) {
 	w.handoff.mu.Lock()
 	defer w.handoff.mu.Unlock()
-	return w.handoff.spacing.Gap()
+	if g := &w.handoff.gauge; g.timedAt.After(w.finishedAt) {
+		return g.timedAt.Add(-flow.Duration(g.lastBare)), g.timedAt
+	}
+	return w.startedAt, w.finishedAt
+}
+
+// Cost is what a sync should take however little it holds, and what the bytes of the latest add to that.
+func (w *Writer) Cost() (bare, forBytes time.Duration) {
+	w.handoff.mu.Lock()
+	defer w.handoff.mu.Unlock()
+	g := &w.handoff.gauge
+	if d := g.Disk(w.now()); d.Rate > 0 {
+		return d.BareSync, flow.Duration(g.bytes / d.Rate)
+	}
+	return 0, 0
+}
+
+// TimeBareSyncs lets it spend a sync now and then on measuring the disk. stagger is a Gauge's.
+func (w *Writer) TimeBareSyncs(stagger float64) {
+	w.handoff.timesBare, w.handoff.gauge.Stagger = true, stagger
+}
+
+// SpareElection puts bare syncs off while it is set, since each would delay a vote.
+func (w *Writer) SpareElection(electing bool) { w.handoff.electing.Store(electing) }
+
+// Disk is what it has measured of the disk.
+func (w *Writer) Disk() flow.Disk {
+	w.handoff.mu.Lock()
+	d := w.handoff.gauge.Disk(w.now())
+	w.handoff.mu.Unlock()
+	if d.Delay = w.Delay(); w.handoff.proves.Load() {
+		d.BareSync *= 2
+	}
+	return d
 }
 
 // SetLocal has local saved with the next change, whatever that is.

@@ -15,4 +15,22 @@ func toward(average, sample, elapsed, memory float64) float64 {
 	return sample + (average-sample)*kept(elapsed, memory)
 }
 
-func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+// Duration converts seconds.
+func Duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+// Meter measures bytes a second, over about the last Memory.
+type Meter struct {
+	Memory time.Duration
+	rate   float64
+	last   time.Time
+}
+
+// At is the rate at a time.
+func (m *Meter) At(now time.Time) float64 {
+	return m.rate * kept(max(now.Sub(m.last), 0).Seconds(), m.Memory.Seconds())
+}
+
+// Add counts bytes.
+func (m *Meter) Add(now time.Time, bytes int) {
+	m.rate, m.last = m.At(now)+float64(bytes)/m.Memory.Seconds(), now
+}

@@ -1,8 +1,11 @@
 package flow
 
 import (
-	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/weirlog/weir/internal/base/prefetch"
 )
 
 const (
@@ -34,35 +37,89 @@ var fading = func() (left [512]float32) {
 	return left
 }()
 
+// guardedBucket is one line of the processor's cache.
+type guardedBucket struct {
+	mu sync.Mutex
+	bucket
+}
+
+type bucketPage [pageBuckets]guardedBucket
+
+// bucketStore is shared by a Gate and its forks.
+type bucketStore struct {
+	// pages are by gateway number.
+	pages atomic.Pointer[[]*bucketPage]
+
+	mu sync.Mutex // guards the growth of pages, and the map
+	// repeats has the second buckets. Each is guarded by its gateway's first.
+	repeats map[uint32]*bucket
+}
+
+func newBucketStore() *bucketStore {
+	s := &bucketStore{repeats: map[uint32]*bucket{}}
+	s.pages.Store(new([]*bucketPage))
+	return s
+}
+
+// find returns nil if the gateway's page has yet to be made.
+func (s *bucketStore) find(gateway uint32) *guardedBucket {
+	if pages := *s.pages.Load(); int(gateway/pageBuckets) < len(pages) {
+		return &pages[gateway/pageBuckets][gateway%pageBuckets]
+	}
+	return nil
+}
+
+func (s *bucketStore) grow(gateway uint32) *guardedBucket {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pages := *s.pages.Load()
+	for len(pages) <= int(gateway/pageBuckets) {
+		pages = append(pages, new(bucketPage))
+	}
+	s.pages.Store(&pages)
+	return s.find(gateway)
+}
+
+// bucket keeps a gateway's bucket for this Gate, until it asks for another's or calls LetGo.
+// So a run of one gateway's writes takes one lock, and nobody ever holds two.
 func (g *Gate) bucket(gateway uint32) *bucket {
-	if int(gateway/pageBuckets) >= len(g.pages) {
-		g.grow(gateway)
+	if g.held == nil || g.heldFor != gateway {
+		g.take(gateway)
 	}
-	return &g.pages[gateway/pageBuckets][gateway%pageBuckets]
+	return &g.held.bucket
 }
 
-func (g *Gate) grow(gateway uint32) {
-	for len(g.pages) <= int(gateway/pageBuckets) {
-		g.pages = append(g.pages, new([pageBuckets]bucket))
+func (g *Gate) take(gateway uint32) {
+	g.LetGo()
+	b := g.buckets.find(gateway)
+	if b == nil {
+		b = g.buckets.grow(gateway)
+	}
+	b.mu.Lock()
+	g.held, g.heldFor = b, gateway
+	g.catchUpWith(&b.bucket)
+}
+
+// catchUpWith moves on the clock of a fork that is older than a bucket's last charge, which would otherwise seem a debt.
+func (g *Gate) catchUpWith(b *bucket) {
+	if b.chargedAt > g.clock {
+		g.clock = b.chargedAt
 	}
 }
 
-// Prefetch brings gateways' buckets into the processor's cache. A loop that only reads them fetches many at once.
-func (g *Gate) Prefetch(gateways []uint32) {
-	var fetched uint32
-	for _, gateway := range gateways {
-		fetched += g.touch(gateway)
+// LetGo frees the bucket that was used last. A Gate that has forks must call it before its goroutine waits for anything.
+func (g *Gate) LetGo() {
+	if g.held != nil {
+		g.held.mu.Unlock()
+		g.held = nil
 	}
-	runtime.KeepAlive(fetched)
 }
 
-// touch reads both ends of a bucket, which may lie in two lines of the cache.
-func (g *Gate) touch(gateway uint32) uint32 {
-	if int(gateway/pageBuckets) >= len(g.pages) {
-		return 0
+// Prefetch brings a gateway's bucket into the processor's cache.
+func (g *Gate) Prefetch(gateway uint32) {
+	if b := g.buckets.find(gateway); b != nil {
+		prefetch.ForWriting(b)
 	}
-	b := &g.pages[gateway/pageBuckets][gateway%pageBuckets]
-	return uint32(b.emptyAt) + b.fadedAt
 }
 
 // SetWeight takes a gateway's weight, which is 1 until then.
@@ -117,7 +174,7 @@ func (g *Gate) capDebt(b *bucket) {
 
 // fade brings a gateway's use up to date.
 func (g *Gate) fade(b *bucket) {
-	if age := g.step - b.fadedAt; age > 0 {
+	if age := g.stepsSince(b.fadedAt); age > 0 {
 		b.use *= fading[min(age, uint32(len(fading)-1))]
 		b.fadedAt = g.step
 		// What it wrote before it was told the fair rate is not held against it.

@@ -33,6 +33,8 @@ type catchUp struct {
 	// first is when it was first seen to be behind.
 	first             step
 	needed, straggler bool
+	// wasFar is set if it has lacked more than a restart would miss.
+	wasFar bool
 }
 
 // step is a moment at which a validator was seen to have advanced. The time is

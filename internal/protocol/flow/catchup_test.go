@@ -37,7 +37,7 @@ func runRace(span, period time.Duration, intake func(elapsed time.Duration) floa
 
 // wantedAfterRestart reports whether there would be slack now, with a voter to spare.
 func (r *race) wantedAfterRestart(age time.Duration) bool {
-	r.RestartedAt, r.catchUps[0].needed = r.now.Add(-age), false
+	r.RestartedAt, r.laggard.LinkedAt, r.catchUps[0].needed = r.now.Add(-age), r.now, false // too new to count as stuck
 	r.Observe(r.now, []Laggard{r.laggard}, true)
 	return r.Wanted()
 }
@@ -155,7 +155,7 @@ func TestOnlyANearValidatorJustAfterARestartIsAStraggler(t *testing.T) {
 		race *race
 		age  time.Duration
 		want bool
-	}{{"near", near, 10 * time.Second, true}, {"near, but later", near, 2 * time.Minute, false}, {"far", far, 10 * time.Second, false}} {
+	}{{"near", near, 10 * time.Second, true}, {"near, but later", runRace(48*time.Second, time.Second, steady(1800)), 2 * time.Minute, false}, {"far", far, 10 * time.Second, false}} {
 		if got := c.race.wantedAfterRestart(c.age); got != c.want {
 			t.Errorf("%s, at a lag of %d: slack is %v", c.name, c.race.laggard.Lag, got)
 		}
@@ -164,22 +164,27 @@ func TestOnlyANearValidatorJustAfterARestartIsAStraggler(t *testing.T) {
 
 func TestAVoterThatCameBackAloneGetsSlackOnlyIfItNeedsIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		intake float64
-		back   time.Duration
-		want   bool
+		intake, lag uint64
+		// It came back so long ago, and was last current so long after that.
+		back, current time.Duration
+		want          float64
 	}{
-		"it does not gain": {1000, 10 * time.Second, true}, "it gains": {1400, 10 * time.Second, false},
-		"it has long been back": {1000, 2 * time.Minute, false},
+		"it was restarted, and does not gain": {1000, 5000, 10 * time.Second, -time.Second, gentleSlack},
+		"it gains":                            {1400, 5000, 10 * time.Second, -time.Second, 0},
+		"it has been current since":           {1000, 5000, 2 * time.Minute, time.Minute, 0},
+		"it was wiped":                        {1000, 100_000, 2 * time.Minute, -time.Second, mostSlack},
+		"it would need hours even so":         {1000, 2_000_000, 2 * time.Minute, -time.Second, 0},
 	} {
 		var s Slack
 		now := time.Unix(1e9, 0)
-		l := Laggard{Name: "v2", LinkedAt: now.Add(4*time.Second - c.back), Lag: 5000, Helpable: true}
-		for range 4 {
-			now, l.Position, l.Lag = now.Add(time.Second), l.Position+uint64(c.intake), l.Lag+1000-uint64(c.intake)
+		l := Laggard{Name: "v2", LinkedAt: now.Add(8*time.Second - c.back), Lag: c.lag, Helpable: true}
+		l.CurrentAt = l.LinkedAt.Add(c.current)
+		for range 8 {
+			now, l.Position, l.Lag = now.Add(time.Second), l.Position+c.intake, l.Lag+1000-c.intake
 			s.Observe(now, []Laggard{l}, true)
 		}
-		if s.Wanted() != c.want {
-			t.Errorf("where %s, slack is %v", name, s.Wanted())
+		if s.Part() != c.want {
+			t.Errorf("where %s, the slack is %v", name, s.Part())
 		}
 	}
 }

@@ -1,6 +1,6 @@
 package flow
 
-import "runtime"
+import "cmp"
 
 // Charge is the arguments of one Gate.Charge, and of the SetWeight before it.
 type Charge struct {
@@ -17,14 +17,13 @@ func (g *Gate) ChargeRun(gateway uint32, total float32, writes uint32) {
 }
 
 // ChargeAll is Charge for a batch. A run of one gateway's ordinary writes costs little more than one.
+// An amount of zero stands for a later record of a bundle, whose first has the whole charge.
 func (g *Gate) ChargeAll(charges []Charge) {
-	var fetched uint32
 	for i, c := range charges {
 		if i == 0 || c.Gateway != charges[i-1].Gateway {
-			fetched += g.touch(c.Gateway)
+			g.Prefetch(c.Gateway)
 		}
 	}
-	runtime.KeepAlive(fetched)
 	for i := 0; i < len(charges); {
 		c := charges[i]
 		b := g.bucket(c.Gateway)
@@ -32,9 +31,8 @@ func (g *Gate) ChargeAll(charges []Charge) {
 			g.reweigh(b, c.Weight)
 		}
 		total, last, large := c.Amount, c.Amount, float32(largeWrite*g.usualWrite(b))
-		for i++; i < len(charges) && charges[i].Gateway == c.Gateway && last < large; i++ {
-			last = charges[i].Amount
-			total += last
+		for i++; i < len(charges) && charges[i].Gateway == c.Gateway && (last < large || charges[i].Amount == 0); i++ {
+			total, last = total+charges[i].Amount, cmp.Or(charges[i].Amount, last)
 		}
 		g.charge(b, total, last)
 	}

@@ -68,8 +68,8 @@ func TestASlowedDiskIsNoticedWhateverTheLumps(t *testing.T) {
 		load := within(10*mib, 100*mib)
 		s.offer(load, 2*second)
 		s.sync, s.rate, s.mostHeld = 2*ms, within(mib, 8*mib), within(mib, 10*mib)
-		s.offer(load, 2*second+3*duration(s.mostHeld/s.rate))
-		s.offer(load, 2*duration(s.mostHeld/s.rate))
+		s.offer(load, 2*second+3*Duration(s.mostHeld/s.rate))
+		s.offer(load, 2*Duration(s.mostHeld/s.rate))
 		if s.longestWait > 3*DefaultTarget {
 			t.Errorf("seed %d: writes still wait %v, with %+v", seed, s.longestWait, s.Figures())
 		}
@@ -81,7 +81,7 @@ func TestAWindowForAFastDiskIsNotFilledOnceCommitsAreOverdue(t *testing.T) {
 	s.offer(20*mib, 2*second)
 	s.sync, s.rate = 2*ms, 2*mib
 	s.offer(20*mib, 20*second)
-	between(s, "the longest wait", s.longestWait, second, 3500*ms)
+	between(s, "the longest wait", s.longestWait, DefaultTarget, 400*ms)
 }
 
 func TestALongerRoundTripIsNotTakenForASlowSync(t *testing.T) {
@@ -175,4 +175,13 @@ func TestTheNextLeaderKeepsTheFairRateWhileOnlyLightGatewaysAreBack(t *testing.T
 	s.Controller = New(s.now, DefaultTarget, ms, Figures{Window: 10 * mib, Turnaround: 100 * ms, FairRate: 40 * mib})
 	s.offer(15*mib, 500*ms)
 	between(s, "the fair rate", s.Figures().FairRate, 39*mib, 41*mib)
+}
+
+// Registering gateways measures the disks, but earns no room.
+func TestALoadThatBeginsFromNothingGetsCreditByWhatTheDisksHaveMeasured(t *testing.T) {
+	s := newScript(t, 2*ms, 125*mib)
+	s.trip, s.knownTrip, s.disk = 40*ms, 40*ms, Disk{BareSync: s.sync, Rate: s.rate}
+	s.offer(0, second)
+	s.offer(36*mib, second)
+	s.wantNobodyLimited()
 }

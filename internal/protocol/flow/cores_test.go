@@ -26,7 +26,7 @@ func (d *intake) read(arrived float64) float64 {
 	return read
 }
 
-func (d *intake) wait() time.Duration { return duration(d.unread / max(d.rate, 1)) }
+func (d *intake) wait() time.Duration { return Duration(d.unread / max(d.rate, 1)) }
 
 func (d *intake) report(f *wire.Forward) {
 	f.CoreWaitMicros, f.RefusedRequests = d.wait().Microseconds(), uint32(f.StarvedBytes/TypicalWrite)

@@ -2,62 +2,61 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
-const (
-	// reportMemory is the turnarounds for which a disk's quickest report counts.
-	reportMemory = 10.0
-	// syncsInReport is how many syncs a busy disk's report spans at least: the one under way, and the entry's own.
-	syncsInReport = 1.5
-)
-
-// disks is what the validators report of their syncs. Commits alone cannot tell a slow sync, which is
-// worth a longer queue, from busy hosts and links, or either from a queue. Times are in seconds.
-type disks struct {
-	// delay is the middle validator's, queue and all, and quickest the same for the least of late. Zero is unknown.
-	delay, quickest float64
-	// slowestSync is the most that a bare sync can take. It is zero until a dip has ended.
-	slowestSync float64
-	// elsewhere is the mean delay of commits that the disks do not explain.
-	elsewhere float64
-	// waryFor is the seconds for which a queue there, as on a full link, is still remembered.
-	waryFor float64
+// Disk is what a voter has measured of its own. Commits alone cannot tell a slow
+// sync, which is worth a longer queue, from busy hosts and links, or either from a queue.
+type Disk struct {
+	// BareSync is what a sync takes however little it holds, and Rate the bytes a second beyond that. Zero is unknown.
+	BareSync time.Duration
+	Rate     float64
+	// Cap is the bytes a second that a throttle lets through, while it is full. Gap is kept between syncs for its sake,
+	// and one that does not stall takes SpacedSync of that.
+	Cap             float64
+	Gap, SpacedSync time.Duration
+	// Delay is how long a change takes to become durable, queue and all.
+	Delay time.Duration
 }
 
-// hear takes the reports, after some seconds.
-func (d *disks) hear(elapsed float64, usages []*Usage, c *capacity) {
-	var room [2][16]float64
-	delays, quickest := room[0][:0], room[1][:0]
-	for _, usage := range usages {
-		if delay := usage.SyncDelay.Seconds(); delay > 0 {
-			usage.quickestSync = min(toward(cmp.Or(usage.quickestSync, delay), delay, elapsed, reportMemory*c.turnaround()), delay)
-			delays, quickest = append(delays, delay), append(quickest, usage.quickestSync)
-		}
-	}
-	if d.delay, d.quickest = 0, 0; 2*len(delays) > len(usages) {
-		d.delay, d.quickest = middle(delays), middle(quickest)
-		d.slowestSync = min(d.slowestSync, d.delay)
+// Report puts it in a pulse.
+func (d Disk) Report(p *wire.Pulse) {
+	p.BareSyncMicros, p.SyncGapMicros, p.SyncDelayMicros = d.BareSync.Microseconds(), d.Gap.Microseconds(), d.Delay.Microseconds()
+	p.DiskRate, p.DiskCap, p.SpacedSyncMicros = float32(d.Rate), float32(d.Cap), d.SpacedSync.Microseconds()
+}
+
+// DiskOf returns the one that a pulse reports.
+func DiskOf(p *wire.Pulse) Disk {
+	return Disk{
+		BareSync: time.Duration(p.BareSyncMicros) * time.Microsecond, Rate: float64(p.DiskRate), Cap: float64(p.DiskCap),
+		Gap: time.Duration(p.SyncGapMicros) * time.Microsecond, Delay: time.Duration(p.SyncDelayMicros) * time.Microsecond,
+		SpacedSync: time.Duration(p.SpacedSyncMicros) * time.Microsecond,
 	}
 }
 
-func (d *disks) onCommits(s sample, c *capacity) {
-	if d.waryFor -= s.busy; c.limiting && d.delay > 0 && d.delay < c.quick() && c.recent.delay()-c.pauses() > c.wait() {
-		d.waryFor = useMemory
+// slowestNeeded has, for each measure, the worst among the best so many disks. Its Rate is what they store at a
+// mean delay of so many seconds. Those that report nothing are taken to be like the rest. It reorders the disks.
+func slowestNeeded(disks []Disk, needed int, delay float64) (d Disk, known bool) {
+	all := len(disks)
+	if disks = slices.DeleteFunc(disks, func(d Disk) bool { return d.Rate == 0 }); len(disks) == 0 {
+		return d, false
 	}
-	// Reports lag behind a burst or a stall.
-	if most := waitOfTarget * c.target; d.delay > 0 && s.busy < most {
-		d.elsewhere = toward(d.elsewhere, clamp(s.delay()-d.delay, -most/2, most), s.busy, standingMemory*c.turnaround())
+	rank := max(min(needed, all)*len(disks)+all-1, all)/all - 1
+	pick := func(slowness func(Disk) float64) Disk {
+		slices.SortFunc(disks, func(a, b Disk) int { return cmp.Compare(slowness(a), slowness(b)) })
+		return disks[rank]
 	}
-}
-
-// areQuick reports whether they have lately shown what a dip would.
-func (d *disks) areQuick(c *capacity) bool {
-	quick := d.quickest < dipDepth*c.wait() || c.capped() && d.quickest < c.turnaround()
-	return d.quickest > 0 && quick && d.elsewhere < shortWaits*c.wait()
-}
-
-func middle(values []float64) float64 {
-	slices.Sort(values)
-	return values[len(values)/2]
+	rate := func(d Disk) float64 { return d.Rate * max(1-syncsOfDelay*d.BareSync.Seconds()/delay, leastForBytes) }
+	return Disk{
+		BareSync:   pick(func(d Disk) float64 { return float64(d.BareSync) }).BareSync,
+		Rate:       rate(pick(func(d Disk) float64 { return -rate(d) })),
+		Cap:        pick(func(d Disk) float64 { return -cmp.Or(d.Cap, math.Inf(1)) }).Cap,
+		Gap:        pick(func(d Disk) float64 { return float64(d.Gap) }).Gap,
+		SpacedSync: pick(func(d Disk) float64 { return float64(d.SpacedSync) }).SpacedSync,
+		Delay:      pick(func(d Disk) float64 { return float64(d.Delay) }).Delay,
+	}, true
 }

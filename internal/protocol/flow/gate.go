@@ -25,8 +25,10 @@ type Gate struct {
 	clock   float64
 	clockAt time.Time
 	step    uint32 // of useStep
-	// pages hold the buckets, by gateway number.
-	pages   []*[pageBuckets]bucket
+	buckets *bucketStore
+	// held is the bucket of the gateway heldFor, unless it is nil.
+	held    *guardedBucket
+	heldFor uint32
 	senders Senders
 	// ingresses is how many the cluster has.
 	ingresses int
@@ -50,7 +52,7 @@ type Gate struct {
 
 // NewGate returns a gate that limits nobody.
 func NewGate(random *rand.Rand) *Gate {
-	return &Gate{random: random, figures: Figures{Turnaround: DefaultTarget, WriteBytes: TypicalWrite}, turnaround: DefaultTarget.Seconds()}
+	return &Gate{random: random, buckets: newBucketStore(), figures: Figures{Turnaround: DefaultTarget, WriteBytes: TypicalWrite}, turnaround: DefaultTarget.Seconds()}
 }
 
 // Set takes the leader's latest figures and credit.

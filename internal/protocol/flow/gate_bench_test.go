@@ -42,9 +42,11 @@ func BenchmarkCharge(b *testing.B) {
 
 func BenchmarkJudgeAndRefuse(b *testing.B) {
 	benchGate(b, func(g *Gate, gateways []uint32, _ []Charge) {
-		g.Prefetch(gateways)
 		for _, gateway := range gateways {
-			g.Judge(gateway, 0, TypicalWrite, Room{Held: 2 * mib, Batch: true})
+			g.Prefetch(gateway)
+		}
+		for _, gateway := range gateways {
+			g.Judge(gateway, 0, TypicalWrite, &Room{Held: 2 * mib, Batch: true})
 			g.Refuse(api.OverShare, gateway, TypicalWrite)
 		}
 	})

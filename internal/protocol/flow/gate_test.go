@@ -33,7 +33,7 @@ func limitingGate() (*Gate, time.Time) {
 }
 
 func verdict(g *Gate, gateway uint32, held float64) Verdict {
-	return g.Judge(gateway, 0, TypicalWrite, Room{Held: held}).Verdict
+	return g.Judge(gateway, 0, TypicalWrite, &Room{Held: held}).Verdict
 }
 
 func hint(g *Gate, gateway uint32) time.Duration {
@@ -127,7 +127,7 @@ func TestAGatewayIsBackBeforeItsBucketIsEmpty(t *testing.T) {
 	g.Set(now, Figures{Turnaround: 100 * ms, FairRate: rate, WriteBytes: TypicalWrite}, g.credit)
 	g.Charge(flooder, float32(g.depth(g.bucket(flooder))))
 	for range 100 {
-		if wait, empty := hint(g, flooder), duration(g.fill(g.bucket(flooder))/rate); wait > empty {
+		if wait, empty := hint(g, flooder), Duration(g.fill(g.bucket(flooder))/rate); wait > empty {
 			t.Fatalf("the hint is %v, and the bucket is empty after %v", wait, empty)
 		}
 	}
@@ -148,7 +148,7 @@ func TestAFlooderAtEveryIngressKeepsToALowFairRate(t *testing.T) {
 		taken := 0
 		for _, g := range gates {
 			g.Advance(now)
-			for ahead := 0.0; g.Judge(flooder, ahead, TypicalWrite, Room{}).Verdict == Admit; ahead += TypicalWrite {
+			for ahead := 0.0; g.Judge(flooder, ahead, TypicalWrite, &Room{}).Verdict == Admit; ahead += TypicalWrite {
 				taken++
 			}
 		}
@@ -172,7 +172,7 @@ func TestBatchesSavedUpForEveryIngressAtOnceAreRepaid(t *testing.T) {
 		now = now.Add(every)
 		g.Advance(now)
 		taken := 0
-		for g.Judge(idle, float64(taken)*TypicalWrite, TypicalWrite, Room{Batch: true}).Verdict == Admit {
+		for g.Judge(idle, float64(taken)*TypicalWrite, TypicalWrite, &Room{Batch: true}).Verdict == Admit {
 			taken++
 		}
 		for range 9 * taken {
@@ -208,7 +208,7 @@ func TestAGatewayWithLargeWritesWaitsOnlyForWhatItTook(t *testing.T) {
 			g.Charge(idle, size)
 		}
 		wait := hint(g, idle)
-		if repaid := duration(float64(atOnce) * size / rate); wait > repaid {
+		if repaid := Duration(float64(atOnce) * size / rate); wait > repaid {
 			t.Errorf("after %d at once the hint is %v, and they are repaid in %v", atOnce, wait, repaid)
 		}
 		if g.Advance(now.Add(time.Minute + wait)); verdict(g, idle, 0) != Admit {
@@ -231,7 +231,7 @@ func TestALongQueueOfChecksTakesTheLightestGatewaysLongest(t *testing.T) {
 		{80 * ms, 1, [4]Verdict{NoCredit, NoCredit, OverShare, OverShare}},
 	} {
 		for gateway, want := range c.wants {
-			if got := g.Judge(uint32(gateway), 0, TypicalWrite, Room{Checks: NewCheckQueue(c.wait, c.genuine)}).Verdict; got != want {
+			if got := g.Judge(uint32(gateway), 0, TypicalWrite, &Room{Checks: NewCheckQueue(c.wait, c.genuine)}).Verdict; got != want {
 				t.Errorf("at %v with %v genuine, gateway %d got verdict %d, want %d", c.wait, c.genuine, gateway, got, want)
 			}
 		}

@@ -16,6 +16,8 @@ func (c *Controller) Fill(grant *wire.Grant, usage *Usage) {
 	grant.WindowBytes, grant.TurnaroundMicros, grant.FixedMicros = int64(f.Window), f.Turnaround.Microseconds(), f.Fixed.Microseconds()
 	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
 	grant.Weight, grant.Packed, grant.Quota = float32(f.Weight), float32(f.Packed), float32(f.Quota)
+	used, limit := c.Headroom()
+	grant.CapacityUsed, grant.Limit = float32(used), string(limit)
 	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack > 0
 }
 

@@ -87,9 +87,9 @@ func (g *Gate) advisedRate(gateway uint32, amount, round float64) float64 {
 	// A gateway has one place of bounded length in the queue, or a flooder would lengthen everybody's wait.
 	joins, spacing := b.dueAt == 0 || int32(g.step-b.dueAt) >= 0, time.Duration(0)
 	if joins {
-		spacing = duration(min(work, checkAfter))
+		spacing = Duration(min(work, checkAfter))
 	}
-	turn := g.forShare.lengthen(g.clockAt, spacing, duration(longestHint)).Seconds()
+	turn := g.forShare.lengthen(g.clockAt, spacing, Duration(longestHint)).Seconds()
 	wait := min(max(checkAfter, work, turn), amount/fair)
 	if joins {
 		b.dueAt = g.step + uint32(min(wait, longestHint)/2/useStep.Seconds()) // jitter brings some back early
@@ -135,14 +135,14 @@ func (g *Gate) hintForShare(gateway uint32, amount float32) time.Duration {
 		}
 		wait, spread = max(drain, fade), spread/4+min(step/rate, trusted)
 	}
-	return duration(min(wait+g.random.Float64()*spread, longestHint))
+	return Duration(min(wait+g.random.Float64()*spread, longestHint))
 }
 
 // hintForCredit gives each gateway its own time to return, since after a burst or a stall there are
 // many. New writes keep coming too, so returns are spaced to take only a part of the ingress's rate.
 func (g *Gate) hintForCredit(gateway uint32, amount float32) time.Duration {
 	spacing := min(float64(amount)/max(returnRate*g.credit.Rate, 1), g.turnaround)
-	turn := g.forCredit.join(g.clockAt, gateway, duration(spacing))
+	turn := g.forCredit.join(g.clockAt, gateway, Duration(spacing))
 	if turn == longestQueue { // those that a full queue turns away must not return together
 		return time.Duration(g.random.Int64N(int64(turn)))
 	}
@@ -173,6 +173,7 @@ type returns struct {
 	joinedAt    time.Time
 	length      time.Duration // at that time
 	lastGateway uint32
+	added       time.Duration // since a fork
 }
 
 // join returns the wait for a gateway's turn. The writes of one request share a turn.
@@ -187,5 +188,6 @@ func (r *returns) join(now time.Time, gateway uint32, spacing time.Duration) tim
 // lengthen adds a turn, and returns the wait for it.
 func (r *returns) lengthen(now time.Time, spacing, longest time.Duration) time.Duration {
 	r.joinedAt, r.length = now, min(max(r.length-now.Sub(r.joinedAt), 0)+spacing, longest)
+	r.added += spacing
 	return r.length
 }

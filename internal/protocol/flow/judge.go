@@ -33,7 +33,7 @@ type Room struct {
 
 // Judge decides on a gateway's write. ahead is what the gateway is about to be
 // charged for earlier writes of the same request.
-func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
+func (g *Gate) Judge(gateway uint32, ahead, amount float64, r *Room) Offer {
 	b, fullness := g.bucket(gateway), r.Fullness
 	g.fade(b)
 	if !r.Checked && g.coreWait > fullness {
@@ -76,7 +76,8 @@ func (g *Gate) Judge(gateway uint32, ahead, amount float64, r Room) Offer {
 			o.Verdict, o.withinShare = OverShare, !dominant || fill <= paced
 		}
 	case r.Held+r.Coming < max(open, r.Idle) && (fullness < targetFullness || !g.limiting):
-	case dominant && g.step-b.aheadAt < aheadMemory && use > lightUse/4:
+	case dominant && g.stepsSince(b.aheadAt) < aheadMemory && use > lightUse/4,
+		dominant && r.Fullness > heavyFullness && !g.lighterThanMost(rank, 2*ranksToDouble): // the cut is too slow to keep one ceiling's room
 		o.Verdict, o.withinShare = OverShare, fill <= paced
 	case (r.Held < g.credit.Most || r.Held < g.credit.Light && g.lighterThanMost(rank, farLighter)) && float64(o.rank)+g.luck(gateway, r) < g.credit.Cut:
 	case r.Held < g.credit.Light && spared:
@@ -103,7 +104,7 @@ func (g *Gate) sparesRegular(b *bucket, ahead, amount float64, count bool) bool 
 		return false
 	}
 	use, sending := float64(b.use), float64(b.inFlight)+ahead
-	if use < amount/2 || use+sending > bucketWrites*amount || sending > use || ahead > 0 || g.step-b.aheadAt < aheadMemory {
+	if use < amount/2 || use+sending > bucketWrites*amount || sending > use || ahead > 0 || g.stepsSince(b.aheadAt) < aheadMemory {
 		return false
 	}
 	if count {
@@ -132,7 +133,7 @@ type draw struct {
 }
 
 // luck splits the rank that the cut falls in. A run has one draw, or an ordered request would never pass whole.
-func (g *Gate) luck(gateway uint32, r Room) float64 {
+func (g *Gate) luck(gateway uint32, r *Room) float64 {
 	switch {
 	case !r.Batch:
 		return g.random.Float64()

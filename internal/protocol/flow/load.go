@@ -20,12 +20,14 @@ type load struct {
 	offered float64
 	// paused is the demand as gateways were last refused, which fades as they have time to return.
 	paused float64
+	// Writes have been refused for starvedFor seconds, with no break of over two turnarounds. The last was sinceStarved ago.
+	starvedFor, sinceStarved float64
 	// following is the part of it that follows the fair rate.
 	following float64
 	byRank    histogram
 	burst     burst
 
-	// queue is the bytes that wait for the disks, and waits its length without what a burst explains.
+	// queue is the bytes that wait for the disks, and waits its length without what a burst or a stall explains.
 	queue, waits float64
 	// standing is the mean of that length over a few turnarounds, in which one stall counts for little.
 	standing float64
@@ -66,7 +68,7 @@ func (l *load) measure(elapsed float64, c *capacity, usages []*Usage) {
 		// little, and refuses by itself, so it does not set their pace. Swamped cores may read nothing.
 		coreWait += (usage.demand + 1) * math.Pow(min(usage.coreWait, slowedTurnarounds*c.turnaround()), 2)
 		transit := clamp(usage.stageWait-hostNoise, 0, stageWaits*waitOfTarget*c.target)
-		if c.stage.rate > 0 {
+		if c.stage.full {
 			transit = 0
 		}
 		usage.transit = toward(usage.transit, transit, elapsed, c.turnaround())
@@ -94,6 +96,11 @@ func (l *load) measure(elapsed float64, c *capacity, usages []*Usage) {
 	l.starved = toward(l.starved, starved, elapsed, memory)
 	if l.paused *= kept(elapsed, standingMemory*c.turnaround()); r.Starved > 0 {
 		l.paused = min(max(l.paused, l.wanted), pacedLoad*c.usable())
+	}
+	if l.starvedFor, l.sinceStarved = l.starvedFor+elapsed, l.sinceStarved+elapsed; l.starved > leastStarved*l.offered {
+		l.sinceStarved = 0
+	} else if l.sinceStarved > slowedTurnarounds*c.turnaround() {
+		l.starvedFor = 0
 	}
 	if r.Wanted > 0 {
 		l.following = toward(l.following, float64(r.Following)/float64(r.Wanted), elapsed, memory)
@@ -126,8 +133,11 @@ func (l *load) measureSizes(e Commit, c *capacity) {
 // commits, and more or less so as to mend the queue. It is over 1 if there is room for more.
 func (l *load) fits(c *capacity, waits float64) float64 {
 	fits := c.usable() * max(1+queueGain*(1-waits), leastTaken) / max(l.wanted, 1)
-	if c.quota.rate > 0 { // a short queue is then no sign of room
-		fits = min(fits, c.quota.rate/max(l.taken, 1))
+	if steady := c.steadyRate(); steady > 0 { // a short queue is then no sign of room
+		fits = min(fits, steady/max(l.taken, 1))
+	}
+	if l.burst.bytes > 0 && c.gap > timerNoise { // a throttle's rate is known only roughly, and the burst must be gone before the next
+		fits *= burstMargin
 	}
 	if l.fullness > targetFullness/2 { // a ceiling or the checks may be the tighter limit
 		taken := max(1-l.starved/max(l.wanted, 1), 0)

@@ -62,12 +62,12 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 		gentle := l.fits(c, 1+gentleMending*(l.waits-1)) * max(l.wanted, 1) / max(l.wanted, l.paused, 1)
 		fits = math.Pow(gentle, quickFollowing*l.obedience(c)) * math.Pow(fits, 1-l.obedience(c))
 	}
-	lag := lagRounds * (c.turnaround() + care*l.heavyBytes/min(l.usualWeight(), max(l.weight(), 1))/p.rate)
+	lag := lagRounds * (c.turnaround() + c.unsure() + care*l.heavyBytes/min(l.usualWeight(), max(l.weight(), 1))/p.rate)
 	if c.cores.rate > 0 && fits > 1 {
 		p.following = 1 // the gentlest rise, since refusals cost the cores their goodput
 	}
 	// No fair share is under an even share among all gateways, however slowly their buckets fill.
-	least, highest := clamp(fits*l.wanted, leastRate, c.usable())/max(weight, l.weight()), mostFairRate*c.usable()/min(l.weight(), 1)
+	least, highest := min(max(fits*l.wanted, leastRate), c.usable())/max(weight, l.weight()), mostFairRate*c.usable()/min(l.weight(), 1)
 	most := highest
 	if !p.lull() {
 		p.heaviest, p.age = max(p.heaviest*kept(step, useMemory), l.rateAt(nearlyAll)), p.age+step
@@ -78,12 +78,15 @@ func (p *pace) steer(step float64, c *capacity, l *load, weight float64) {
 		// Flooders feel a rate only once their buckets are full, and by then it would be far under the share that the cut has found.
 		least = clamp(min(p.rate, l.rateAt(fits)/mostFairRate), least, most)
 	}
+	if fits < 1 && p.rate > mostFairRate*p.heaviest && p.dominated(c, l) { // it is not yet slowing anybody
+		lag = c.turnaround()
+	}
 	p.rate *= math.Exp(clamp(math.Log(fits), -1, 1) * step / lag / max(p.following, leastFollowing))
 	p.rate = clamp(p.rate, least, most)
 
 	// Writes over their share are no demand, so room to spare is no lull while the rate holds gateways back.
 	// A few gateways that follow a rise show it in the demand long before it shows in their use.
-	held := (p.rate < heldBack*most || p.dominated(c, l) && l.wanted > risingLoad*l.offered) && !p.hold.holding
+	held := (p.rate < heldBack*most || p.dominated(c, l) && l.wanted > max(risingLoad*l.offered, c.usable()/2)) && !p.hold.holding
 	busy := fits < 1 || (held || l.waits > shortWaits) && l.burst.bytes == 0
 	if p.idleFor += step; busy && !p.lull() {
 		p.idleFor = 0

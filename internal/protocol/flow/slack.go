@@ -14,6 +14,10 @@ const (
 	frontMemory = 3.0
 	// mostSlack keeps goodput at three quarters. leastSlack keeps slack from ending and beginning again by turns.
 	leastSlack, mostSlack = 0.01, 0.22
+	// gentleSlack is the most for a voter that has only been restarted, and that the cluster can spare.
+	gentleSlack = 0.1
+	// longestCatchUp is how soon slack must bring back a voter that the cluster can spare. A longer one would cost a whole rush, and mend nothing in it.
+	longestCatchUp = 15 * time.Minute
 	// afterCatchUp is how long a validator may need for the work that it put off while it caught up.
 	afterCatchUp = 30 * time.Second
 )
@@ -92,7 +96,7 @@ func (s *Slack) Observe(now time.Time, behind []Laggard, spare bool) {
 	s.part = 0
 	for _, c := range needed {
 		if c == s.helped || s.helped != nil && c.worthSlack(now) {
-			s.part = max(s.part, s.partFor(now, c))
+			s.part = max(s.part, min(s.partFor(now, c), s.mostFor(now, c)))
 		}
 	}
 }
@@ -111,17 +115,28 @@ func (s *Slack) partFor(now time.Time, c *catchUp) float64 {
 	return clamp(1-(intake-float64(c.latest.lag)/left)/s.usual, leastSlack, mostSlack)
 }
 
-// straggles reports whether a validator is worth slack though the cluster can spare it.
-// After a power cut they come back seconds apart, and on equal disks that a rush keeps
-// full, the last would stay behind for as long as it lasts. One that is being helped stays a
-// straggler: in the midst of a long sync it seems to take in nothing, and to be far behind.
+func (s *Slack) mostFor(now time.Time, c *catchUp) float64 {
+	if c.needed || c.wasFar || s.allBack(now) {
+		return mostSlack
+	}
+	return gentleSlack
+}
+
+func (s *Slack) allBack(now time.Time) bool { return now.Sub(s.RestartedAt) <= afterRestart }
+
+// straggles reports whether a validator that has been away is worth slack though the cluster can spare it.
+// On equal disks that a rush keeps full, it would stay behind for as long as that lasts. One that is being
+// helped stays a straggler: in the midst of a long sync it seems to take in nothing, and to be far behind.
 func (s *Slack) straggles(now time.Time, c *catchUp) bool {
 	intake, gain := c.rates(now)
-	near := c.Stored || float64(c.latest.lag) <= intake*stragglerLag.Seconds()
-	allBack, isBack := now.Sub(s.RestartedAt) <= afterRestart, now.Sub(c.LinkedAt) <= afterRestart
+	lag := float64(c.latest.lag)
+	near := c.Stored || lag <= intake*stragglerLag.Seconds()
+	c.wasFar = c.wasFar || intake > 0 && !near
 	// One that came back alone is first left to catch up by itself, which costs the cluster nothing.
-	stuck := isBack && now.Sub(c.LinkedAt) > catchUpWindow && float64(c.latest.lag) > gain*unaidedCatchUp.Seconds()
-	c.straggler = c.returned() && near && (allBack || stuck) || c.straggler && c == s.helped && (allBack || isBack)
+	stuck := now.Sub(c.LinkedAt) > catchUpWindow && lag > gain*unaidedCatchUp.Seconds()
+	withinReach := near || lag <= (gain+mostSlack*(intake-gain))*longestCatchUp.Seconds()
+	c.straggler = c.returned() && (near && s.allBack(now) || stuck && withinReach) ||
+		c.straggler && c == s.helped && (c.returned() || s.allBack(now) || now.Sub(c.LinkedAt) <= afterRestart)
 	return c.straggler
 }
 

@@ -24,3 +24,15 @@ func TestSlackDoesNotKeepTheRateOfDisksThatHaveRecovered(t *testing.T) {
 	s.offer(40*mib, 65*second)
 	between(s, "goodput after a minute", s.offer(40*mib, 5*second), 0.65*s.rate, 0.78*s.rate)
 }
+
+// Under slack the entries are smaller and pack less well, so the disks seem slower.
+func TestHandoversUnderSlackKeepTheUsualRate(t *testing.T) {
+	s := inARush(t)
+	s.offer(20*mib, 3*second)
+	s.slack, s.rate = mostSlack, 0.88*s.rate
+	s.offer(20*mib, 3*second)
+	held := s.offer(20*mib, 3*second)
+	next := newScript(t, s.sync, s.rate)
+	next.Controller, next.slack = New(next.now, DefaultTarget, s.sync, s.Figures()), s.slack
+	between(next, "goodput", next.offer(20*mib, 5*second), 0.95*held, 1.05*held)
+}

@@ -3,14 +3,17 @@ package ingress
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/base/prefetch"
+	"github.com/weirlog/weir/internal/protocol/flow"
 )
 
 const (
-	// A commit is remembered for one or two generations, since its answer may be lost on the way.
+	// A commit is remembered for at least a generation, since its answer may be lost on the way.
 	generationTime, generationWrites = time.Second, 1 << 16
 	// mostInDoubt is a few sessions' worth. It matters only if they keep dying before a leader has settled them.
 	mostInDoubt = 1 << 18
@@ -19,114 +22,128 @@ const (
 // attempts is the writes accepted here that may yet commit, or have just done so. An HTTP library may send
 // one again by itself and show only the second answer, which therefore must not be a refusal.
 type attempts struct {
-	young, old map[attemptKey]attempt
-	youngSince time.Time
-	// carried of the young ones are from before youngSince.
-	carried int
+	attemptTable
+
+	// The steps guard the rest. The present generation began at since, and so many have been added in it.
+	since time.Time
+	added int
 	// inDoubt were sent in sessions that have died.
 	inDoubt []attemptKey
 }
 
-// attemptKey is the start of a signature.
+// attemptKey's high half comes from a signature, which is enough to tell that most refused writes are not held.
+// Its low half lets only the very bytes that were verified match, so a forgery learns nothing and costs no check.
 type attemptKey uint64
 
-type attempt struct {
-	// digest lets only the very bytes that were verified match, so a forgery learns nothing and costs no check.
-	digest uint64
-	copies int32
+var (
+	digestSeed   = maphash.MakeSeed()
+	signatureMix = rand.Uint64() | 1
+)
+
+// highHalfOf takes a signature of the right length.
+func highHalfOf(signature []byte) attemptKey {
+	return attemptKey(binary.LittleEndian.Uint64(signature) * signatureMix >> 32 << 32)
 }
 
-var digestSeed = maphash.MakeSeed()
-
-func attemptKeyOf(w *api.Write) attemptKey {
-	return attemptKey(binary.LittleEndian.Uint64(w.Signature))
-}
-
-func digestOf(w *api.Write) uint64 {
-	return maphash.Comparable(digestSeed, struct {
-		gateway, payload, signature uint64
-		id                          api.ID
-	}{maphash.String(digestSeed, w.Gateway), maphash.Bytes(digestSeed, w.Payload), maphash.Bytes(digestSeed, w.Signature), w.ID})
-}
-
-func newAttempts() attempts {
-	return attempts{young: map[attemptKey]attempt{}, old: map[attemptKey]attempt{}}
-}
-
-// find returns the generation that has a key, or else the young one.
-func (a *attempts) find(key attemptKey) (map[attemptKey]attempt, attempt) {
-	if found, ok := a.old[key]; ok {
-		return a.old, found
+// attemptKeyOf takes the writes under one signature.
+func attemptKeyOf(writes []api.Write) attemptKey {
+	first := &writes[0]
+	digest := maphash.String(digestSeed, first.Gateway) ^ maphash.Bytes(digestSeed, first.Signature)
+	if isBundle(first) {
+		digest ^= maphash.Comparable(digestSeed, first.Bundle)
 	}
-	return a.young, a.young[key]
-}
-
-func (a *attempts) add(key attemptKey, digest uint64) {
-	generation, found := a.find(key)
-	generation[key] = attempt{digest, found.copies + 1}
-}
-
-// withdraw takes an attempt that has committed nothing, and never will. It reports whether there is another.
-func (a *attempts) withdraw(key attemptKey) (others bool) {
-	generation, found := a.find(key)
-	if found.copies--; found.copies > 0 {
-		generation[key] = found
-	} else {
-		delete(generation, key)
+	for i := range writes {
+		w := &writes[i]
+		payload := maphash.Bytes(digestSeed, w.Payload)
+		if w.Void {
+			payload = ^payload
+		}
+		digest = maphash.Comparable(digestSeed, [...]uint64{digest, payload, binary.LittleEndian.Uint64(w.ID[:]), binary.LittleEndian.Uint64(w.ID[8:])})
 	}
-	return found.copies > 0
+	return highHalfOf(first.Signature) | attemptKey(uint32(digest)|1)
 }
 
-func (a *attempts) holds(w *api.Write) bool {
-	if len(w.Signature) != api.SignatureBytes {
-		return false
+// hold adds a request's verified candidates ahead of the step that may accept them.
+func (a *attempts) hold(s *scratch) {
+	for i := range s.candidates {
+		c := &s.candidates[i]
+		c.attempt = attemptKeyOf(s.writes(c.places))
 	}
-	_, found := a.find(attemptKeyOf(w))
-	return found.copies > 0 && found.digest == digestOf(w)
+	for i := range s.candidates {
+		prefetch.ForWriting(a.line(s.candidates[i].attempt))
+	}
+	s.heldIn = a.now()
+	for i := range s.candidates {
+		a.add(s.candidates[i].attempt)
+	}
+}
+
+// keepHeld begins that step. It gives them the present stamp, which age counts on.
+func (a *attempts) keepHeld(s *scratch) {
+	for i := 0; s.heldIn != a.now() && i < len(s.candidates); i++ {
+		if key := s.candidates[i].attempt; a.now()-s.heldIn < attemptGenerations {
+			a.renew(key, a.now())
+		} else {
+			a.add(key)
+		}
+	}
+}
+
+// takeBack undoes hold for one candidate, unless its entry may have gone stale. Another copy's must stay.
+func (a *attempts) takeBack(s *scratch, key attemptKey) {
+	if a.now()-s.heldIn < attemptGenerations {
+		a.remove(key)
+	}
 }
 
 func (a *attempts) doubt(key attemptKey) {
 	a.inDoubt = append(a.inDoubt[max(len(a.inDoubt)+1-mostInDoubt, 0):], key)
 }
 
-// age forgets the old generation when that is due, except for what is unsettled. There may be no session.
+// age begins a generation when that is due, and keeps what is unsettled for two more. There may be no session.
 func (a *attempts) age(now time.Time, s *session) {
-	if now.Sub(a.youngSince) < generationTime && len(a.young) < a.carried+generationWrites {
+	if now.Sub(a.since) < generationTime && a.added < generationWrites {
 		return
 	}
-	unsettled := slices.Clone(a.inDoubt)
+	stamp := a.now()
+	for _, key := range a.inDoubt {
+		a.renew(key, stamp)
+	}
 	if s != nil {
-		unsettled = s.appendUnsettled(unsettled)
-	}
-	kept := make([]attempt, len(unsettled))
-	for i, key := range unsettled {
-		_, kept[i] = a.find(key)
-	}
-	clear(a.old)
-	a.young, a.old = a.old, a.young
-	for i, key := range unsettled {
-		delete(a.old, key)
-		a.young[key] = kept[i]
-	}
-	a.youngSince, a.carried = now, len(a.young)
-}
-
-func (s *session) appendUnsettled(keys []attemptKey) []attemptKey {
-	for _, f := range slices.Concat(s.sent, s.closed, []*forward{s.open, s.openMaybeKnown}) {
-		for i := 0; f != nil && i < len(f.slots); i++ {
-			if !f.slots[i].settled {
-				keys = append(keys, f.slots[i].attempt)
+		for _, f := range slices.Concat(s.sent, s.closed, []*forward{s.open, s.openMaybeKnown}) {
+			if f != nil && !f.openedAt.After(a.since) { // the others have that stamp
+				a.renewUnsettled(f.slots, stamp)
 			}
 		}
 	}
-	return keys
+	a.advance()
+	a.since, a.added = now, 0
 }
 
-// keepInDoubt rewords the refusals that a request has had so far, where they would hide another attempt.
+func (a *attempts) renewUnsettled(slots []slot, stamp uint16) {
+	for i := range slots {
+		prefetch.ForWriting(a.line(slots[i].attempt))
+	}
+	for i := range slots {
+		if !slots[i].settled {
+			a.renew(slots[i].attempt, stamp)
+		}
+	}
+}
+
+// keepInDoubt rewords the refusals of those that a request has ruled out, where they would hide another attempt.
 func (a *attempts) keepInDoubt(s *scratch) {
-	for i := range s.Results {
-		if result := &s.Results[i]; onlyAsksForARetry(result) && a.holds(&s.Writes[i]) {
-			doubtRefusal(result)
+	s.ruledOut = slices.DeleteFunc(s.ruledOut, func(r ruledOut) bool {
+		return !onlyAsksForARetry(&s.Results[r.at]) || len(s.Writes[r.at].Signature) != api.SignatureBytes
+	})
+	for _, r := range s.ruledOut {
+		prefetch.ForReading(a.line(highHalfOf(s.Writes[r.at].Signature)))
+	}
+	for _, r := range s.ruledOut {
+		if a.mayHave(highHalfOf(s.Writes[r.at].Signature)) && a.has(attemptKeyOf(s.writes(r.places))) {
+			for at := r.at; at < r.end(); at++ {
+				doubtRefusal(&s.Results[at])
+			}
 		}
 	}
 }
@@ -139,4 +156,7 @@ func onlyAsksForARetry(r *api.Result) bool {
 // doubtRefusal keeps the hint, the pace and the scope.
 func doubtRefusal(r *api.Result) {
 	r.Outcome, r.Reason, r.Message = api.Unknown, api.TimedOut, "this attempt was refused, but another one may commit"
+	if r.RetryAfterMS == 0 { // an unbundle has none
+		r.RetryAfterMS = flow.Refusal(api.TimedOut).RetryAfterMS
+	}
 }

@@ -3,6 +3,8 @@ package ingress
 import (
 	"cmp"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -15,6 +17,8 @@ const (
 	logPatience = 50 * time.Millisecond
 	// maxEarlySpans is far more than gather in the second after which the log counts as behind.
 	maxEarlySpans = 1 << 14
+	// With mostDueCharges waiting, the applier takes them itself.
+	mostDueCharges = 1 << 15
 )
 
 // span is the positions from first until just before end.
@@ -32,8 +36,9 @@ type chargedPositions struct {
 	early []span
 }
 
-// addEarly reports whether a receipt is to charge for the position.
-func (c *chargedPositions) addEarly(now time.Time, position uint64) bool {
+// addEarly reports whether a receipt is to charge for a candidate's positions.
+func (c *chargedPositions) addEarly(now time.Time, positions span) bool {
+	position := positions.first
 	if c.awaited <= c.through {
 		c.awaited, c.awaitedSince = position, now
 	}
@@ -44,9 +49,9 @@ func (c *chargedPositions) addEarly(now time.Time, position uint64) bool {
 	case len(c.early) == maxEarlySpans || last >= 0 && position < c.early[last].end:
 		return false
 	case last >= 0 && position == c.early[last].end:
-		c.early[last].end++
+		c.early[last].end = positions.end
 	default:
-		c.early = append(c.early, span{position, position + 1})
+		c.early = append(c.early, positions)
 	}
 	return true
 }
@@ -67,24 +72,88 @@ func (c *chargedPositions) addLogged(logged span, charge func(span)) {
 	c.early = slices.DeleteFunc(c.early, func(early span) bool { return early.end <= logged.end })
 }
 
+// dueCharges carries the log's charges from the applier to whichever goroutine next uses the gate, since the applier has no time to spare.
+type dueCharges struct {
+	// making is Committed's own.
+	making []flow.Charge
+
+	any    atomic.Bool
+	mu     sync.Mutex
+	posted chargeList
+
+	taking sync.Mutex // guards the rest
+	taken  chargeList
+	parts  [][]flow.Charge
+	fork   flow.Fork
+}
+
+// chargeList has one charge for each record of some batches.
+type chargeList struct {
+	batches []loggedBatch
+	charges []flow.Charge
+}
+
+type loggedBatch struct {
+	span
+	at time.Time
+}
+
 // Committed takes each committed batch, from one goroutine, and charges its gateways,
 // whichever validator their writes entered by. It answers nothing: OnGrant does that.
 func (in *Ingress) Committed(now time.Time, batch *record.Batch) {
-	gateways := in.State.Gateways.View()
-	in.charges = in.charges[:0]
-	for i := range batch.Heads {
-		head := &batch.Heads[i]
-		weight := cmp.Or(gateways.Brief(head.Gateway).Weight, 1) // its registration may be yet to be applied
-		in.charges = append(in.charges, flow.Charge{Gateway: head.Gateway, Amount: float32(head.Size()) / weight, Weight: weight})
+	due, gateways := &in.due, in.State.Gateways.View()
+	charges := slices.Grow(due.making[:0], len(batch.Heads))[:len(batch.Heads)]
+	for i := 0; i < len(charges); {
+		gateway, size := batch.Heads[i].Gateway, 0
+		weight := cmp.Or(gateways.Brief(gateway).Weight, 1) // its registration may be yet to be applied
+		first, end := batch.SignedWith(i)
+		for ; i < end; i++ {
+			size, charges[i] = size+batch.Heads[i].Size(), flow.Charge{Gateway: gateway, Weight: weight}
+		}
+		charges[first].Amount = float32(size) / weight // a bundle is charged as it was judged, as one write
 	}
-	in.steps.Do(func() {
-		in.charged.addLogged(span{batch.First, batch.First + uint64(len(batch.Heads))}, func(due span) {
-			if !in.behind {
-				in.gate.Advance(now)
-				in.gate.ChargeAll(in.charges[due.first-batch.First : due.end-batch.First])
-			}
-		})
+	due.making = charges
+	due.mu.Lock()
+	due.posted.batches = append(due.posted.batches, loggedBatch{span{batch.First, batch.First + uint64(len(charges))}, now})
+	due.posted.charges = append(due.posted.charges, charges...)
+	full := len(due.posted.charges) >= mostDueCharges
+	due.any.Store(true)
+	if due.mu.Unlock(); full {
+		in.takeCharges(true)
+	}
+}
+
+// takeCharges runs between steps. Unless it must, it does not wait for another goroutine that is doing the same.
+func (in *Ingress) takeCharges(must bool) {
+	due := &in.due
+	if must {
+		due.taking.Lock()
+	} else if !due.any.Load() || !due.taking.TryLock() {
+		return
+	}
+	defer due.taking.Unlock()
+	due.mu.Lock()
+	due.taken, due.posted = due.posted, chargeList{due.taken.batches[:0], due.taken.charges[:0]}
+	due.any.Store(false)
+	due.mu.Unlock()
+	due.parts = due.parts[:0]
+	in.step(func() {
+		charges := due.taken.charges
+		for _, batch := range due.taken.batches {
+			in.charged.addLogged(batch.span, func(part span) {
+				if !in.behind {
+					due.parts = append(due.parts, charges[part.first-batch.first:part.end-batch.first])
+				}
+			})
+			in.gate.Advance(batch.at)
+			charges = charges[batch.end-batch.first:]
+		}
+		in.gate.Fork(&due.fork)
 	})
+	for _, part := range due.parts {
+		due.fork.ChargeAll(part)
+	}
+	due.fork.LetGo()
 }
 
 // chargeForOthers stands in for Committed while the local log is behind. With only
@@ -103,16 +172,16 @@ func (in *Ingress) chargeForOthers(c *wire.Charges) {
 	}
 }
 
-// charge takes a write that has been settled.
+// charge takes the first of a candidate's writes to be settled, and charges for them all.
 func (in *Ingress) charge(now time.Time, w *slot, verdict wire.Receipt_Verdict, position uint64) {
 	switch verdict {
 	case wire.Receipt_COMMITTED:
-		if in.behind || in.charged.addEarly(now, position) {
+		if first := position - uint64(w.nth); in.behind || in.charged.addEarly(now, span{first, first + uint64(w.count)}) {
 			in.gate.Charge(w.gateway, w.charge)
 		}
 	case wire.Receipt_OUT_OF_ORDER: // it is so only because another was refused
 	case wire.Receipt_NO_ROOM, wire.Receipt_NOT_PROPOSED, wire.Receipt_NOT_CHECKED:
-		in.account(w.novelty).Charge(w.gateway, w.charge)
+		accountOf(in.gate, w.novelty).Charge(w.gateway, w.charge)
 	default:
 		in.chargeRepeat(now, w)
 	}

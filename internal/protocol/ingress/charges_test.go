@@ -29,7 +29,7 @@ func TestEachPositionIsChargedOnceByItsReceiptOrTheLog(t *testing.T) {
 	var charged chargedPositions
 	random, times := rand.New(rand.NewPCG(1, 2)), make([]int, last+1)
 	for receipted, logged := uint64(0), uint64(0); logged < last; {
-		if receipted += 1 + random.Uint64N(3); receipted <= last && charged.addEarly(time.UnixMilli(int64(10*receipted)), receipted) {
+		if receipted += 1 + random.Uint64N(3); receipted <= last && charged.addEarly(time.UnixMilli(int64(10*receipted)), span{receipted, receipted + 1}) {
 			times[receipted]++
 		}
 		if random.IntN(10) == 0 {

@@ -25,8 +25,6 @@ const (
 	// which spreads that work over the validators, and spares the leader's link.
 	defaultPackBytes = 64 << 10
 	maxPacking       = 16
-	// With more than this many being packed, the cores are too busy to be thorough.
-	mostThorough = 3
 
 	busyReport = 10 * time.Millisecond
 	idleReport = 50 * time.Millisecond
@@ -41,7 +39,6 @@ type forward struct {
 
 	rows       []byte // nil once it is sent
 	chains     []*wire.Chain
-	level      record.Level
 	maybeKnown bool      // see maybeknown.go
 	since      time.Time // when it was opened, closed or sent
 	openedAt   time.Time
@@ -49,19 +46,7 @@ type forward struct {
 	// While packing is set, a worker has rows and packed.
 	packing atomic.Bool
 	packed  []byte
-}
-
-// slot is an accepted write.
-type slot struct {
-	request *request // nil once answered, which a timeout does without settling it
-	attempt attemptKey
-	at      int32
-	gateway uint32
-	size    int32
-	charge  float32
-	settled bool
-	novelty novelty
-	offer   flow.Offer
+	search  *search // see resends.go
 }
 
 // spares is the buffers of Forwards that are done with. A sync.Pool would lose them at each collection, and to other cores.
@@ -82,34 +67,6 @@ func takeSpare[T any](spare *[][]T) (buffer []T) {
 func keepSpare[T any](spare *[][]T, buffer []T, most int) {
 	if len(*spare) < most {
 		*spare = append(*spare, buffer[:0])
-	}
-}
-
-func (in *Ingress) openForward(maybeKnown bool, level record.Level, now time.Time) *forward {
-	s := in.session
-	open := &s.open
-	if maybeKnown {
-		open = &s.openMaybeKnown
-	}
-	if *open == nil {
-		*open = &forward{rows: takeSpare(&in.spares.rows), slots: takeSpare(&in.spares.slots), level: level, maybeKnown: maybeKnown, since: now, openedAt: now}
-		s.due = s.due || !s.expecting
-	}
-	return *open
-}
-
-// take accepts a write into an open Forward.
-func (s *session) take(f *forward, r *record.Record, accepted slot) {
-	if s.reserved.bytes > 0 && s.needsMostOfCeiling(int(accepted.size)) {
-		s.reserved.bytes = 0
-	}
-	f.rows = r.Append(f.rows)
-	f.slots = append(f.slots, accepted)
-	s.held = s.held.Plus(record.OneWrite(int(accepted.size)))
-	if len(f.rows) >= fullForward {
-		if s.close(&s.openMaybeKnown); !f.maybeKnown { // a request that may be known can be followed by a new one
-			s.close(&s.open)
-		}
 	}
 }
 
@@ -168,12 +125,15 @@ func (in *Ingress) advanceForwards(now time.Time) (next time.Time) {
 			in.endStage(now, s.closed[s.begun], host.Gathering)
 			in.pack(now, s.closed[s.begun])
 		}
-		f := s.closed[0]
-		if f.packing.Load() {
+		i := slices.IndexFunc(s.closed[:s.begun], func(f *forward) bool { return !f.search.isAwaited(now) })
+		if i < 0 || s.closed[i].packing.Load() {
 			break
 		}
-		s.closed, s.begun = slices.Delete(s.closed, 0, 1), s.begun-1
-		in.endStage(now, f, host.Packing)
+		f := s.closed[i]
+		s.closed, s.begun = slices.Delete(s.closed, i, i+1), s.begun-1
+		if in.endStage(now, f, host.Packing); f.search != nil {
+			f.openedAt = now // see stageWait
+		}
 		in.report(now, in.messageOf(f))
 	}
 	if !now.Before(s.reportAt()) {
@@ -195,17 +155,20 @@ func (in *Ingress) endStage(now time.Time, f *forward, stage host.Stage) {
 }
 
 // packs reports whether a Forward of so many bytes would be packed here.
-func (in *Ingress) packs(bytes int) bool { return in.session.grant.Pack && bytes >= in.PackBytes }
+func (in *Ingress) packs(bytes int) bool {
+	return in.session.grant.Pack && (bytes >= in.PackBytes || in.session.packsAll)
+}
 
 func (in *Ingress) pack(now time.Time, f *forward) {
-	if f.maybeKnown || !in.packs(len(f.rows)) {
+	if f.maybeKnown {
+		in.startSearch(now, f)
+		return
+	}
+	if !in.packs(len(f.rows)) {
 		return
 	}
 	in.session.packedAt = now
-	level, effort := record.Level(in.session.grant.Level), record.Quick
-	if in.session.begun < mostThorough {
-		effort = record.EffortFor(len(f.rows), in.session.commitDelay())
-	}
+	level, effort := record.Level(in.session.grant.Level), record.EffortFor(len(f.rows), in.session.begun, in.session.commitDelay())
 	f.packing.Store(true)
 	in.Go(func() {
 		if draft, err := record.Pack(level, [][]byte{f.rows}, effort); err == nil { // or else the rows go
@@ -219,7 +182,7 @@ func (in *Ingress) pack(now time.Time, f *forward) {
 // messageOf numbers the writes, which from now on may commit.
 func (in *Ingress) messageOf(f *forward) *wire.Forward {
 	s, count := in.session, len(f.slots)
-	m := &wire.Forward{First: s.next, Packed: f.packed, Chains: f.chains, Level: uint32(f.level)}
+	m := &wire.Forward{First: s.next, Packed: f.packed, Chains: f.chains, FoundAt: f.search.findings(), Level: s.grant.Level}
 	if f.packed == nil {
 		m.Records = bytes.Clone(f.rows)
 	}
@@ -237,7 +200,7 @@ func (in *Ingress) report(now time.Time, m *wire.Forward) {
 	s.sentAt, s.breaks = now, nil
 	m.Behind = in.behind && !in.refusing // a link that is too thin to take writes has no room for charges
 	s.demand.Report(m)
-	m.Fullness = float32(max(s.fullness(record.Amount{}), in.checkQueue(api.MaxRequestWrites).Fullness()))
+	m.Fullness = float32(max(s.fullness(record.Amount{}), in.checkQueue(api.MaxRequestWrites, checks.genuinePart()).Fullness()))
 	in.gate.SetFullness(now, float64(m.Fullness))
 	// Forgers obey no pace, so their part of the wait would only drive the others off the cores.
 	m.CoreWaitMicros = int64(checks.genuinePart() * float64(in.gate.CoreWait().Microseconds()))

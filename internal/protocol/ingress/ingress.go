@@ -6,11 +6,11 @@ package ingress
 import (
 	"cmp"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/base/serial"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
@@ -34,6 +34,10 @@ type Options struct {
 	Go func(work func())
 	// AreNew is the local ID index's.
 	AreNew func(heads []record.Head, isNew []bool)
+	// FindCopy returns the position of an applied record with the same ID and content, or else zero, as when it
+	// cannot tell. It may read the disk, so GoLookUp runs it on a worker. Both may be nil.
+	FindCopy func(r *record.Record) (position uint64)
+	GoLookUp func(work func())
 	// PackBytes is the least that is packed here. Zero means the default.
 	PackBytes int
 	// Refresh waits briefly until the state is known to be current, and reports
@@ -48,18 +52,24 @@ type Options struct {
 	OnOutboxReports func(at time.Time, reports []outboxes.Report)
 	// CoreWait is how long requests are waiting for a core before Submit. Nil means never.
 	CoreWait func() time.Duration
+	// DeadlineTime is the time of day by which deadlines pass. It is called only if a gateway has had one.
+	DeadlineTime func() time.Time
 }
 
 // Ingress is shared between the goroutines that call Submit or Committed,
-// and one of its own, which calls the rest. They all wait for each other's steps, so the validator's loop calls none.
+// and one of its own, which calls the rest. They all wait for each other's short steps, so the validator's loop calls none.
 type Ingress struct {
 	Options
 	packsLately atomic.Bool
+	searches    atomic.Int32 // that workers have
 	repeaters   repeaters
+	due         dueCharges
+	// These belong to the ingress's own goroutine.
+	answers []answer
+	waits   waits
 
-	steps   serial.Steps // guards the rest
+	mu      sync.Mutex // is held for each step, and guards the rest
 	gate    *flow.Gate
-	repeats flow.Repeats
 	session *session // nil while there is none
 	// refusalReason is why writes are refused while there is no session.
 	refusalReason api.Reason
@@ -81,57 +91,24 @@ type Ingress struct {
 	lastGrantAt time.Time
 	checks      checkLoad
 	tally       tally
-	finished    []*request    // to call once the step is over
-	advanced    []*request    // with results for their onPart
-	charges     []flow.Charge // Committed's
-	numbers     []uint32      // of gateways to prefetch
 	spares      spares
 	// sendsOtherIDs holds, by gateway, the last sources of reports that screenOldOutbox has cleared.
 	sendsOtherIDs map[uint32][]uint32
 }
 
-// request is one call of Submit that has accepted writes.
-type request struct {
-	results       []api.Result
-	unanswered    int
-	deadline      time.Time
-	done          func()
-	onPart        func([]int32)
-	known         []int32 // since the last onPart
-	outboxReports []outboxes.Report
-	favour        float64 // of the outbox that has sent it, if it is ordered
-}
-
 // New returns an Ingress that refuses everything until it has a session.
 func New(o Options) *Ingress {
 	o.PackBytes = cmp.Or(o.PackBytes, defaultPackBytes)
-	gate := flow.NewGate(o.Random)
 	return &Ingress{
-		Options: o, gate: gate, repeats: flow.NewRepeats(gate), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
-		sendsOtherIDs: map[uint32][]uint32{}, attempts: newAttempts(),
+		Options: o, gate: flow.NewGate(o.Random), refusalReason: api.CatchingUp, refusalScope: api.ScopeValidator,
+		sendsOtherIDs: map[uint32][]uint32{}, attempts: attempts{attemptTable: newAttemptTable()},
 	}
 }
 
-// answering runs a step, and then completes the requests that it has finished.
-func (in *Ingress) answering(step func()) {
-	var finished []*request
-	in.steps.Do(func() {
-		step()
-		in.tellParts()
-		finished, in.finished = in.finished, nil
-	})
-	for _, r := range finished {
-		in.passOutboxReports(r)
-		r.done()
-	}
-}
-
-func (in *Ingress) tellParts() {
-	for _, r := range in.advanced {
-		if r.unanswered > 0 {
-			r.onPart(r.known)
-		}
-		r.known = r.known[:0]
-	}
-	in.advanced = nil
+// step runs work that needs the ingress to itself. Every request waits for it, so it must do little for each write.
+func (in *Ingress) step(work func()) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	work()
+	in.gate.LetGo()
 }

@@ -34,7 +34,7 @@ func newRigWith(t testing.TB, scheme api.Scheme, ceiling int64) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := state.DecodePage(0, &wire.GatewayPage{Gateways: []*wire.GatewayPage_Gateway{{Name: "shop", Weight: 1, Keys: key[:]}}})
+	page, err := state.DecodePage(0, &wire.GatewayPage{Gateways: []*wire.GatewayPage_Gateway{{Name: "shop", Weight: 1, Keys: key[:], Bundles: true}, {Name: "stall", Weight: 1, Keys: key[:]}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -319,20 +319,8 @@ func wantDemandOfThreeDuplicates(t *testing.T, r *rig, writes int64) {
 	}
 }
 
-func TestBelowLevel4AVoidWaitsAndARawHashHoldsTheLevelBack(t *testing.T) {
-	r := newRig(t, 1000)
-	r.Refresh = func() bool { return true }
-	r.State.Cluster().RaisedLevel = uint32(record.Level3)
-	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, nil }), api.Refused, api.UpgradeNeeded)
-	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, []byte("pay") }), api.Invalid, api.Malformed)
-
-	hash := func(w *api.Write) { w.ID = api.ID([]byte("0123456789abcdef")) }
-	if want(t, r.write(hash), api.Invalid, api.BadSignature); r.State.TakeTolerated() != nil {
-		t.Error("a forgery holds the level back")
-	}
-	if want(t, r.writeSigned(hash), "", ""); r.State.TakeTolerated() == nil {
-		t.Error("a raw hash does not hold the level back")
-	}
+func TestAVoidHasNoPayload(t *testing.T) {
+	want(t, newRig(t, 1000).writeSigned(func(w *api.Write) { w.Void, w.Payload = true, []byte("pay") }), api.Invalid, api.Malformed)
 }
 
 // writeSigned is write with a signature that covers the change.
@@ -344,7 +332,7 @@ func (r *rig) writeSigned(change func(*api.Write)) *api.Result {
 	})
 }
 
-func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
+func TestAnOldOutboxIsRefused(t *testing.T) {
 	r := newRig(t, 1000)
 	send := func(mark string, source uint32, timeUS int64) *api.Result {
 		return r.writeSigned(func(w *api.Write) {
@@ -353,17 +341,6 @@ func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
 		})
 	}
 	const old = "\x0b\x0c"
-	r.State.Cluster().RaisedLevel = uint32(record.Level3)
-	if want(t, send(old, 7, 0), "", ""); r.State.TakeTolerated() == nil {
-		t.Error("it does not hold the level back")
-	}
-	r.grant.Level = uint32(record.Level4) // which this validator has yet to apply
-	r.give()
-	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
-	if r.advance(0); r.sent[len(r.sent)-1].Forward.Level != uint32(record.Level3) {
-		t.Error("the leader is not told that the first was accepted at level 3")
-	}
-	r.State.Cluster().RaisedLevel = uint32(record.Level4)
 	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
 	want(t, send(old, 7, 1), "", "") // once it is upgraded
 
@@ -372,10 +349,4 @@ func TestAnOldOutboxHoldsLevel4BackAndIsThenRefused(t *testing.T) {
 	want(t, send("no", 11, 0), "", "")
 	want(t, send(old, 9, 0), "", "")
 	want(t, send(old, 7, 0), api.Refused, api.UpgradeNeeded)
-}
-
-func TestOnlyACurrentValidatorAsksAVoidForAnUpgrade(t *testing.T) {
-	r := newRig(t, 1000)
-	r.State.Cluster().RaisedLevel = uint32(record.Level3)
-	want(t, r.writeSigned(func(w *api.Write) { w.Void, w.Payload = true, nil }), api.Refused, api.CatchingUp)
 }

@@ -1,7 +1,6 @@
 package ingress
 
 import (
-	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -24,15 +23,20 @@ type Situation struct {
 	Scope  api.Scope
 	// Behind is set while the local log is far behind the cluster's.
 	Behind bool
+	// Crowded is set while it leads in a rush, and its loop is often late.
+	Crowded bool
 	// Refusing stops new writes, though the session goes on.
 	Refusing bool
+	// PacksAll is set while even a small Forward is worth packing.
+	PacksAll bool
 	// Removed is set once the cluster no longer lists the validator.
 	Removed bool
 	// Timeout is the election timeout, which suits the nearest majority. RoundTrip is the
 	// distance to the leader, which may be far greater.
 	Timeout, RoundTrip time.Duration
 	// Senders is a pointer so that situations can be compared.
-	Senders *flow.Senders
+	Senders    *flow.Senders
+	Neighbours Neighbours
 }
 
 // opening is a request for a session. Each has a new ID, so a late answer to an
@@ -53,11 +57,18 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) {
 	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
 	in.tally.refused.age(now)
+	in.waits.judge(now, situation.Neighbours, situation.Behind || situation.Crowded)
 	in.attempts.age(now, in.session)
 	in.gate.SetSenders(situation.Senders)
 	in.gate.SetIngresses(len(in.State.Cluster().GetRoster().GetMembers()))
 
 	s := in.session
+	if s.holds() {
+		if in.hold(now, situation); s.holds() {
+			return time.Time{}
+		}
+		s = in.session
+	}
 	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout) {
 		in.abandon()
 		s = nil
@@ -73,7 +84,7 @@ func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) 
 	if in.CoreWait != nil {
 		coreWait = in.CoreWait()
 	}
-	s.roundTrip = situation.RoundTrip
+	s.roundTrip, s.packsAll = situation.RoundTrip, situation.PacksAll
 	in.gate.SetCoreWait(now, coreWait)
 	in.expire(now)
 	return in.advanceForwards(now)
@@ -98,8 +109,13 @@ func (in *Ingress) OnGrant(now time.Time, from string, grant *wire.Grant) {
 }
 
 func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
-	if in.session == nil && grant.Number == 1 && grant.Session == in.opening.id && from == in.opening.leader.Name {
-		in.session = &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now, gatheringSince: now}
+	if (in.session == nil || in.session.holds()) && grant.Number == 1 && grant.Session == in.opening.id && from == in.opening.leader.Name {
+		next := &session{id: grant.Session, leader: in.opening.leader, grant: &wire.Grant{}, sentAt: now, gatheringSince: now}
+		if in.session != nil {
+			in.session.passOn(next, grant)
+			in.abandon()
+		}
+		in.session = next
 		in.opening, in.unresolved = opening{}, record.Amount{}
 		in.tally.sessions++
 	}
@@ -111,7 +127,9 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 		in.abandon() // receipts were lost, and their credit with them
 		return
 	}
-	in.gate.Set(now, flow.FiguresOf(grant), flow.CreditOf(grant))
+	if grant = s.followHandover(now, grant); !s.holds() {
+		in.gate.Set(now, flow.FiguresOf(grant), flow.CreditOf(grant))
+	}
 	in.chargeForOthers(grant.Charges)
 	for _, receipt := range grant.Receipts {
 		if receipt.First > s.next || uint64(receipt.Count) > s.next-receipt.First {
@@ -124,8 +142,10 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 	if grant.Carried.GetWrites() == 0 {
 		in.attempts.inDoubt = nil
 	}
-	s.grant, s.heard = grant, now
-	s.waited = s.stageWait(now)
+	if s.setGrant(grant); s.holds() || grant.Number == 1 {
+		s.heldUntil = now
+	}
+	s.heard, s.waited = now, s.stageWait(now)
 	if grant.Stop == "" {
 		in.gate.OnService()
 	}
@@ -136,7 +156,7 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 func (in *Ingress) OnClose(id uint64) {
 	in.answering(func() {
 		if in.session != nil && in.session.id == id {
-			in.end()
+			in.lose()
 		}
 	})
 }
@@ -148,7 +168,7 @@ func (in *Ingress) OnLinkDown(peer string) {
 			in.opening = opening{}
 		}
 		if in.session != nil && in.session.leader.Name == peer {
-			in.end()
+			in.lose()
 		}
 	})
 }
@@ -162,29 +182,31 @@ func (in *Ingress) abandon() {
 // commit; the rest never will.
 func (in *Ingress) end() {
 	s := in.session
-	s.close(&s.openMaybeKnown)
-	s.close(&s.open)
 	in.session, in.unresolved = nil, s.grant.Carried.Value()
-	for nth, f := range slices.Concat(s.sent, s.closed) {
+	in.giveUpAll(s.sent, true)
+	in.giveUpAll(s.takeUnsent(), false)
+}
+
+func (in *Ingress) giveUpAll(forwards []*forward, sent bool) {
+	for _, f := range forwards {
 		for i := range f.slots {
 			if w := &f.slots[i]; !w.settled {
-				in.giveUp(w, nth < len(s.sent))
+				first := in.release(f, i)
+				in.finish(w, first, in.giveUp(w, sent))
 			}
 		}
 	}
 }
 
-func (in *Ingress) giveUp(w *slot, sent bool) {
-	in.account(w.novelty).Release(w.gateway, w.charge)
-	var result api.Result
+func (in *Ingress) giveUp(w *slot, sent bool) (result api.Result) {
 	if sent {
-		in.unresolved = in.unresolved.Plus(record.OneWrite(int(w.size)))
+		in.unresolved = in.unresolved.Plus(w.amount())
 		result = in.gate.Unknown(api.LeaderLost)
 	} else {
-		result = in.gate.Refuse(api.NoLeader, w.gateway, w.charge)
+		result = in.gate.Refuse(api.NoLeader, w.gateway, w.usualCharge())
 	}
 	result.Scope = in.refusalScope
-	in.finish(w, result)
+	return result
 }
 
 // Close answers what is waiting, when the validator stops.

@@ -1,75 +1,69 @@
 package ingress
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
-// One write that has to wait at the leader, or is dropped there, has its whole Forward unpacked and packed again.
-// So an ingress that packs sends those which it can foresee in Forwards of their own. A wrong guess costs only time.
+// indexAnswer is what this validator's index has said of a candidate's first ID. It is asked once at most, between steps.
+// That ID speaks for a bundle, since one that has committed has done so whole.
+type indexAnswer uint8
 
-// flagMaybeKnown flags the candidates that this validator's index may know. It runs between steps.
-func (in *Ingress) flagMaybeKnown(g *group) {
-	if !in.packsLately.Load() {
+const (
+	notAsked indexAnswer = iota
+	absent
+	maybePresent
+)
+
+func (a indexAnswer) maybeKnown() bool { return a == maybePresent }
+
+func (s *scratch) firstKey(c *candidate) record.Key {
+	return record.Key{Gateway: c.gateway, ID: s.Writes[c.at].ID}
+}
+
+// askIndex fills in the answers that some of a request's candidates lack.
+func (in *Ingress) askIndex(g *group, s *scratch, candidates []candidate) {
+	g.keys = g.keys[:0]
+	for i := range candidates {
+		if c := &candidates[i]; c.index == notAsked {
+			g.keys = append(g.keys, record.Head{Key: s.firstKey(c)})
+		}
+	}
+	if len(g.keys) == 0 {
 		return
 	}
-	g.keys = g.keys[:0]
-	for i := range g.requests {
-		s := &g.requests[i]
-		g.keys = s.appendKeys(g.keys, s.mayRepeat())
-	}
-	in.askIndex(g)
-	isNew := g.isNew
-	for i := range g.requests {
-		candidates := g.requests[i].mayRepeat()
-		for j := range candidates {
-			candidates[j].maybeKnown = !isNew[j]
-		}
-		isNew = isNew[len(candidates):]
-	}
-}
-
-func (s *scratch) appendKeys(keys []record.Head, candidates []candidate) []record.Head {
-	for _, c := range candidates {
-		keys = append(keys, record.Head{Key: record.Key{Gateway: c.gateway, ID: s.Writes[c.at].ID}})
-	}
-	return keys
-}
-
-// askIndex fills in the group's isNew for its keys.
-func (in *Ingress) askIndex(g *group) {
 	g.isNew = slices.Grow(g.isNew[:0], len(g.keys))[:len(g.keys)]
 	in.AreNew(g.keys, g.isNew)
-}
-
-// mayRepeat is only the first candidate of an ordered request, since what has committed of one is a prefix.
-func (s *scratch) mayRepeat() []candidate {
-	if s.Order != nil {
-		return s.candidates[:min(1, len(s.candidates))]
+	for i, isNew := 0, g.isNew; i < len(candidates); i++ {
+		if c := &candidates[i]; c.index == notAsked {
+			if c.index = maybePresent; isNew[0] {
+				c.index = absent
+			}
+			isNew = isNew[1:]
+		}
 	}
-	return s.candidates
 }
 
-// chainEnds remembers, by their hashes, the places in sequences at which recent requests have ended here.
-type chainEnds [1 << 14]uint64
-
-func (e *chainEnds) find(order *api.Order, beyond int) (slot *uint64, hash uint64) {
-	const odd = 0x9e3779b97f4a7c15
-	hash = binary.LittleEndian.Uint64(order.Sequence[:])*odd ^ binary.BigEndian.Uint64(order.Sequence[8:])
-	hash = (hash + uint64(order.Offset) + uint64(beyond)) * odd
-	return &e[hash>>32%uint64(len(e))], hash
+// flagMaybeKnown lets an ingress that packs send the writes that may be known in Forwards of their own. One write that has to
+// wait at the leader, or is dropped there, has its whole Forward unpacked and packed again. A wrong guess costs only time.
+func (in *Ingress) flagMaybeKnown(g *group, s *scratch) {
+	switch {
+	case !in.packsLately.Load():
+	case s.Order != nil: // what has committed of it is a prefix
+		in.askIndex(g, s, s.candidates[:min(1, len(s.candidates))])
+	default:
+		in.askIndex(g, s, s.candidates)
+	}
 }
 
-func (e *chainEnds) note(order *api.Order, accepted int) {
-	slot, hash := e.find(order, accepted)
-	*slot = hash
-}
-
-// mayBeEarly reports whether a request follows one that another validator may have yet to forward.
-func (e *chainEnds) mayBeEarly(order *api.Order) bool {
-	slot, hash := e.find(order, 0)
-	return order.Offset > 0 && *slot != hash
+// isSurelyNew takes a candidate that has its answer. An ID that the index lacks could still be that of a trimmed or a lost record.
+func (s *scratch) isSurelyNew(c *candidate, lost *wire.LostIDs) bool {
+	key, limit := s.firstKey(c), s.gateways.IDLimit(c.gateway)
+	mayBeForgotten := limit != (api.ID{}) && ids.UnderLimit(key, string(limit[:])) || api.IsRawHash(key.ID)
+	return c.index == absent && !mayBeForgotten && !state.MayBeLost(lost, key)
 }

@@ -44,19 +44,19 @@ func (m *mostRefused) cell(gateway uint32) *refusedCell {
 	return &m.cells[gateway%uint32(len(m.cells))]
 }
 
-// note returns for how many refusals this one is to stand as a sample, or zero.
-func (m *mostRefused) note(gateway uint32) (refusals uint32) {
+// note takes a candidate of so many writes. It returns for how many refusals that is to stand as a sample, or zero.
+func (m *mostRefused) note(gateway, writes uint32) (refusals uint32) {
 	cell := m.cell(gateway)
 	switch {
 	case cell.gateway == gateway:
-	case cell.lead > 0:
-		cell.lead--
+	case cell.lead >= writes:
+		cell.lead -= writes
 		return 0
 	default:
 		*cell = refusedCell{gateway: gateway}
 	}
-	cell.lead++
-	cell.count++
+	cell.lead += writes
+	cell.count += writes
 	if refusals = cell.count - cell.dueAt; refusals <= cell.dueAt/sampleGrowth {
 		return 0
 	}
@@ -91,7 +91,7 @@ func (m *mostRefused) age(now time.Time) {
 }
 
 func (in *Ingress) countRefusal(c *candidate, s *scratch) {
-	if refusals := in.tally.refused.note(c.gateway); refusals > 0 {
+	if refusals := in.tally.refused.note(c.gateway, uint32(c.count)); refusals > 0 {
 		s.samples = append(s.samples, sample{*c, refusals})
 	}
 }
@@ -105,10 +105,14 @@ func (in *Ingress) checkSamples(g *group, s *scratch) {
 	defer g.forgetVerifications()
 	g.addVerifications(in.State.Cluster(), s)
 	in.check(&g.verifications, g.each, true)
-	isNew := in.areSurelyNew(g, s, s.candidates)
-	in.steps.Do(func() {
+	in.askIndex(g, s, s.candidates)
+	lost := in.State.Cluster().GetLostIds()
+	for i := range s.candidates {
+		g.each[i].Genuine = g.each[i].Genuine && s.isSurelyNew(&s.candidates[i], lost)
+	}
+	in.step(func() {
 		for i, each := range s.samples {
-			in.tally.refused.learn(each, g.each[i].Genuine && isNew[i])
+			in.tally.refused.learn(each, g.each[i].Genuine)
 		}
 	})
 }

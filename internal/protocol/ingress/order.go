@@ -24,13 +24,13 @@ func (s *scratch) screenOrder() {
 	if gateway := s.candidates[0].gateway; len(s.numbers) > 1 {
 		s.keep(func(c *candidate) bool {
 			if c.gateway != gateway {
-				s.Results[c.at] = invalid(api.Malformed, "gateway", "must be the same for every write of an ordered request")
+				s.ruleOut(c, new(invalid(api.Malformed, "gateway", "must be the same for every write of an ordered request")))
 			}
 			return c.gateway == gateway
 		})
 	}
 	if s.Order.Offset > 0 && s.Order.Sequence == uuid.Nil {
-		s.ruleOutAll(invalid(api.Malformed, "order.sequence", "is needed with an offset"))
+		s.ruleOutFrom(0, invalid(api.Malformed, "order.sequence", "is needed with an offset"))
 	}
 }
 
@@ -39,7 +39,7 @@ const maxBreaks = 16
 
 // noteBreak tells the leader where a sequence of batches has ended, unless an earlier request has done so.
 func (in *Ingress) noteBreak(s *scratch) {
-	if s.Order == nil || s.accepted == len(s.Writes) || len(s.Writes) == 1 || s.Order.Sequence == uuid.Nil || s.Results[s.accepted].Reason == api.OutOfOrder {
+	if s.Order == nil || s.accepted == len(s.Writes) || len(s.Writes) == 1 || s.Order.Sequence == uuid.Nil || s.behindRefusal {
 		return
 	}
 	if session := in.session; session != nil && len(session.breaks) < maxBreaks {
@@ -53,35 +53,39 @@ func (s *scratch) keepPrefix() {
 	if s.Order == nil {
 		return
 	}
-	whole := 0
-	for whole < len(s.candidates) && int(s.candidates[whole].at) == whole {
-		whole++
+	whole, next := 0, int32(0)
+	for ; whole < len(s.candidates) && s.candidates[whole].at == next; whole++ {
+		next = s.candidates[whole].end()
 	}
-	refuseOutOfOrder(s.candidates[whole:], s.Results)
-	s.candidates = s.candidates[:whole]
+	s.ruleOutFrom(whole, outOfOrder)
 }
 
-func refuseOutOfOrder(candidates []candidate, results []api.Result) {
-	refusal := flow.Refusal(api.OutOfOrder)
-	for i := range candidates {
-		results[candidates[i].at] = refusal
-	}
+// keepInOrder is keep, but tests no candidate of an ordered request after one has failed.
+func (s *scratch) keepInOrder(passes func(*candidate) bool) {
+	broken := false
+	s.keep(func(c *candidate) bool {
+		if broken {
+			s.ruleOut(c, &outOfOrder)
+			return false
+		}
+		passed := passes(c)
+		broken = !passed && s.Order != nil
+		return passed
+	})
 }
 
-// chain adds a Forward's last write to the chain of its
-// request. A request that spans Forwards is a chain in each, joined by its sequence.
-func (in *Ingress) chain(f *forward, order *api.Order, at int32) {
+var outOfOrder = flow.Refusal(api.OutOfOrder)
+
+// chain marks the writes that are about to join a Forward. A request that spans Forwards is a chain in each, joined by its sequence.
+func (in *Ingress) chain(f *forward, order *api.Order, writes places) {
 	if order.Sequence == uuid.Nil {
 		for i := range order.Sequence {
 			order.Sequence[i] = byte(in.Random.Uint32())
 		}
 	}
-	if at == 0 || len(f.slots) == 1 {
-		f.chains = append(f.chains, &wire.Chain{
-			At: uint32(len(f.slots) - 1), Sequence: order.Sequence[:], Offset: uint64(order.Offset) + uint64(at),
-		})
-	}
-	f.chains[len(f.chains)-1].Count++
+	f.chains = append(f.chains, &wire.Chain{
+		At: uint32(len(f.slots)), Count: uint32(writes.count), Sequence: order.Sequence[:], Offset: uint64(order.Offset) + uint64(writes.at),
+	})
 }
 
 // hideLaterCommits makes the committed results a prefix. One that follows a failure is usually
@@ -94,7 +98,7 @@ func hideLaterCommits(results []api.Result) {
 			failed = true
 		} else if failed && results[i].Duplicate {
 			pace := results[i].Pace
-			results[i] = flow.Refusal(api.OutOfOrder)
+			results[i] = outOfOrder
 			results[i].Pace = pace
 		} else if failed {
 			results[i] = api.Result{Outcome: api.Unknown, Reason: api.TimedOut, Pace: results[i].Pace, Message: "another copy of this request overtook it"}
@@ -106,6 +110,6 @@ func hideLaterCommits(results []api.Result) {
 func shortenHint(results []api.Result) {
 	failed := slices.IndexFunc(results, func(r api.Result) bool { return r.Outcome != api.Committed })
 	if failed > 0 && results[failed].Reason == api.LookupsBusy {
-		results[failed].RetryAfterMS = flow.Refusal(api.OutOfOrder).RetryAfterMS
+		results[failed].RetryAfterMS = outOfOrder.RetryAfterMS
 	}
 }

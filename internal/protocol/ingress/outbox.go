@@ -7,16 +7,18 @@ import (
 	"github.com/weirlog/weir/internal/protocol/outboxes"
 )
 
-// holdOutboxReport keeps a write's report, if it has one, until the write is answered.
-func (r *request) holdOutboxReport(s *scratch, c *candidate) {
-	report := &s.Writes[c.at].Outbox
-	if !report.Given {
-		return
+// holdOutboxReports keeps the reports of a candidate's writes, until they are answered.
+func (r *request) holdOutboxReports(s *scratch, c *candidate) {
+	for at := c.at; at < c.end(); at++ {
+		report := &s.Writes[at].Outbox
+		if !report.Given {
+			continue
+		}
+		if r.outboxReports == nil { // a gateway's run of writes usually has one
+			r.outboxReports = make([]outboxes.Report, 0, min(len(s.numbers), len(s.candidates)))
+		}
+		r.outboxReports = append(r.outboxReports, outboxes.Report{Gateway: c.gateway, Write: at, OutboxReport: *report})
 	}
-	if r.outboxReports == nil { // a gateway's run of writes usually has one
-		r.outboxReports = make([]outboxes.Report, 0, min(len(s.numbers), len(s.candidates)))
-	}
-	r.outboxReports = append(r.outboxReports, outboxes.Report{Gateway: c.gateway, Write: c.at, OutboxReport: *report})
 }
 
 // passOutboxReports passes on the reports of the writes that are new. A signature does not

@@ -44,7 +44,7 @@ func (in *Ingress) tryRenumbered(v *verifications, count int, hasTurn bool) {
 	for i, try := range tries {
 		if again[i].Genuine {
 			v.each[try.verification].Genuine = true
-			try.candidate.useKey(try.version, &try.request.Writes[try.candidate.at])
+			try.candidate.useKey(try.version, try.request.writes(try.candidate.places))
 		}
 	}
 }

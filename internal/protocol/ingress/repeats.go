@@ -19,23 +19,22 @@ type novelty uint8
 const (
 	takenForNew novelty = iota
 	mayBeReplay
-	// ownRepeat may not be new, but shares its gateway's request with a write that is.
+	// ownRepeat may not be new, but shares its gateway's request or its bundle with a write that is.
 	ownRepeat
 )
 
 // account is a flow.Gate or its flow.Repeats.
 type account interface {
-	Judge(gateway uint32, ahead, amount float64, room flow.Room) flow.Offer
 	Hold(gateway uint32, amount float32)
 	Release(gateway uint32, amount float32)
 	Charge(gateway uint32, amount float32)
 }
 
-func (in *Ingress) account(n novelty) account {
+func accountOf(gate *flow.Gate, n novelty) account {
 	if n == mayBeReplay {
-		return in.repeats
+		return flow.NewRepeats(gate)
 	}
-	return in.gate
+	return gate
 }
 
 // repeaters has the second of each gateway's last repeat. Those that share a place only have more IDs looked at.
@@ -56,13 +55,19 @@ func (in *Ingress) flagRepeats(g *group, s *scratch, now time.Time) {
 	if !slices.ContainsFunc(s.numbers, func(gateway uint32) bool { return in.repeaters.has(second, gateway) }) {
 		return
 	}
-	isNew, repeat := in.areSurelyNew(g, s, s.candidates), mayBeReplay
-	if s.isOneSendersWrites() && slices.Contains(isNew, true) { // or replays would stop an outbox that begins with what it is unsure of
+	in.askIndex(g, s, s.candidates)
+	lost, repeat := in.State.Cluster().GetLostIds(), mayBeReplay
+	// Otherwise replays would stop an outbox that begins with what it is unsure of.
+	if s.isOneSendersWrites() && slices.ContainsFunc(s.candidates, func(c candidate) bool { return s.isSurelyNew(&c, lost) }) {
 		repeat = ownRepeat
 	}
 	for i := range s.candidates {
-		if c := &s.candidates[i]; !isNew[i] && in.repeaters.has(second, c.gateway) {
+		switch c := &s.candidates[i]; {
+		case !in.repeaters.has(second, c.gateway):
+		case !s.isSurelyNew(c, lost):
 			c.novelty = repeat
+		case c.count > 1: // only its first ID is known to be new
+			c.novelty = ownRepeat
 		}
 	}
 }
@@ -77,6 +82,6 @@ func (in *Ingress) chargeRepeat(now time.Time, w *slot) {
 	if w.novelty == ownRepeat {
 		in.gate.Charge(w.gateway, w.charge)
 	} else {
-		in.repeats.Charge(w.gateway, w.charge)
+		flow.NewRepeats(in.gate).Charge(w.gateway, w.charge)
 	}
 }

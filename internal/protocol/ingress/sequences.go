@@ -65,8 +65,8 @@ func (q *sequences) refuseBehindRefusal(s *scratch) {
 	q.mu.Lock()
 	r := q.refused[p.Sequence[0]]
 	if q.mu.Unlock(); r.Sequence == p.Sequence && p.Offset > r.Offset {
-		refuseOutOfOrder(s.candidates, s.Results)
-		s.candidates = s.candidates[:0]
+		s.behindRefusal = s.behindRefusal || len(s.candidates) > 0 && s.candidates[0].at == 0
+		s.ruleOutFrom(0, outOfOrder)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/flow"
@@ -19,11 +20,12 @@ func (s *session) stageWait(now time.Time) time.Duration {
 	}
 	count := func(f *forward) {
 		if f != nil && len(f.slots) > 0 {
-			wait = max(wait, now.Sub(f.openedAt)-unavoidable)
+			wait = max(wait, min(now.Sub(f.openedAt), now.Sub(s.heldUntil))-unavoidable)
 		}
 	}
-	if count(s.open); len(s.closed) > 0 {
-		count(s.closed[0])
+	count(s.open)
+	if i := slices.IndexFunc(s.closed, func(f *forward) bool { return f.search == nil }); i >= 0 { // a search holds up no new write
+		count(s.closed[i])
 	}
 	for i := len(s.sent) - 1; i >= 0 && s.sent[i].first >= *s.grant.Taken; i-- {
 		count(s.sent[i])

@@ -78,7 +78,7 @@ func TestRefusalsOfAnyNumberTakeFewSamples(t *testing.T) {
 		var m mostRefused
 		samples := 0
 		for i := range uint32(2_000_000) {
-			samples += int(min(m.note(1+i%gateways), 1))
+			samples += int(min(m.note(1+i%gateways, 1), 1))
 		}
 		if samples == 0 || samples > 1000 {
 			t.Errorf("%d gateways gave %d samples", gateways, samples)

@@ -35,21 +35,10 @@ type group struct {
 	keys  []record.Head
 	isNew []bool
 
-	in          *Ingress
-	screened    int
-	concludedAt time.Time
-	// If lists is set, settled gets the indexes of the first request's results that are known at once.
-	lists   bool
-	settled []int32
-	// These are its steps, bound once because binding allocates.
-	screenFunc, concludeFunc func()
+	admission admission
 }
 
-var groups = sync.Pool{New: func() any {
-	g := new(group)
-	g.screenFunc, g.concludeFunc = g.screen, g.conclude
-	return g
-}}
+var groups = sync.Pool{New: func() any { return new(group) }}
 
 // Submit is SubmitRequest for an unordered request.
 func (in *Ingress) Submit(writes []api.Write, results []api.Result, done func()) {
@@ -87,29 +76,38 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 			}
 			in.findAfresh(s)
 		}
+		s.screenSignedOrder()
+		s.screenOrder()
 		in.flagRepeats(g, s, began)
 		if !hasTurn { // it is alone, and may wait
 			s.place = in.sequences.enter(r.Order) // only now, so that nothing waits for its refresh
 		}
 	}
 
-	g.in, g.lists, g.settled = in, !hasTurn, settled
-	if in.steps.DoLast(g.screenFunc); g.screened > 0 {
+	if in.beforeCheck(g) {
 		in.verify(g, hasTurn)
 		for i := range g.requests {
-			if s := &g.requests[i]; len(s.candidates) < s.screened { // its new write may have been forged
+			s := &g.requests[i]
+			in.screenLate(g, s)                                               // like forgeries, these must not lower the fair rate
+			if s.genuine = s.amount().Writes; s.genuine < s.screened.Writes { // its new write may have been forged
 				in.flagRepeats(g, s, began)
 			}
+			in.flagMaybeKnown(g, s)
+			in.prepare(s)
+			in.concludeRuledOut(s) // before its answer may go
 		}
-		in.flagMaybeKnown(g)
 		in.sequences.awaitEarlier(g.requests[0].place)
-		in.steps.Do(g.concludeFunc)
+		in.afterCheck(g)
 	}
 
+	if !hasTurn {
+		settled = g.requests[0].appendSettled(settled)
+	}
 	for i := range g.requests {
 		s := &g.requests[i]
+		in.concludeRuledOut(s)
 		in.sequences.leave(s)
-		in.Timings.Note(host.Checking, g.concludedAt.Sub(began), s.accepted)
+		in.Timings.Note(host.Checking, g.admission.now.Sub(began), s.accepted)
 		if len(s.samples) > 0 {
 			in.checkSamples(g, s)
 		}
@@ -117,74 +115,89 @@ func (in *Ingress) admit(requests []Request, hasTurn bool, settled []int32) []in
 			s.Done()
 		}
 	}
-	settled = g.settled
 	g.recycle()
 	return settled
 }
 
 func (g *group) recycle() {
 	for i := range g.requests {
-		s := &g.requests[i]
-		clear(s.names)
-		*s = scratch{names: s.names, numbers: s.numbers, candidates: s.candidates[:0], refused: s.refused[:0], samples: s.samples[:0]}
+		g.requests[i].reset()
 	}
-	g.settled, g.in = nil, nil
 	groups.Put(g)
 }
 
-func (g *group) screen() {
-	now := g.in.Now()
-	g.in.gate.Advance(now)
-	g.screened = 0
-	for i := range g.requests {
-		g.screened += g.in.beforeCheck(&g.requests[i], now)
-	}
-	if g.screened == 0 {
-		g.conclude()
-	}
-}
-
-func (g *group) conclude() {
-	g.concludedAt = g.in.Now()
-	for i := range g.requests {
-		g.in.afterCheck(&g.requests[i], g.concludedAt)
-	}
-	for i := 0; g.lists && i < len(g.requests[0].Results); i++ {
-		if g.requests[0].Results[i].Outcome != "" {
-			g.settled = append(g.settled, int32(i))
+// beforeCheck reports whether any candidate is worth a signature check. If none is, it has concluded the requests.
+func (in *Ingress) beforeCheck(g *group) bool {
+	a := &g.admission
+	in.takeCharges(false)
+	a.now = in.Now()
+	in.step(func() {
+		in.gate.Advance(a.now)
+		for i := 0; in.session != nil && i < len(g.requests); i++ {
+			if s := &g.requests[i]; len(s.candidates) > 0 {
+				in.session.considerRequest(len(s.Writes))
+			}
 		}
+		in.fork(a)
+	})
+	var screened record.Amount
+	for i := range g.requests {
+		in.screen(a, &g.requests[i])
+		screened = screened.Plus(g.requests[i].screened)
 	}
+	a.gate.LetGo()
+	in.step(func() {
+		in.gate.Join(&a.fork)
+		in.checks.bytes += screened.Bytes
+		for i := 0; screened.Writes == 0 && i < len(g.requests); i++ {
+			in.conclude(&g.requests[i], a.now)
+		}
+	})
+	return screened.Writes > 0
 }
 
-// beforeCheck returns how many of the request's writes are worth a signature check.
-func (in *Ingress) beforeCheck(s *scratch, now time.Time) int {
-	s.screenOrder()
-	in.screen(s, now)
-	s.keepPrefix()
-	s.screened = len(s.candidates)
-	for i := range s.candidates {
-		s.screenedBytes += int64(s.candidates[i].size)
+// afterCheck accepts or refuses the verified candidates, and concludes the requests.
+func (in *Ingress) afterCheck(g *group) {
+	a := &g.admission
+	in.takeCharges(false)
+	a.now = in.Now()
+	in.step(func() {
+		for i := range g.requests {
+			in.screenOldOutbox(&g.requests[i])
+		}
+		in.fork(a)
+	})
+	for i := range g.requests {
+		in.takeShares(a, &g.requests[i])
 	}
-	in.checks.bytes += s.screenedBytes
-	return s.screened
+	a.gate.LetGo()
+	in.step(func() {
+		in.gate.Join(&a.fork)
+		in.look(a)
+		for i := range g.requests {
+			s := &g.requests[i]
+			in.attempts.keepHeld(s)
+			in.accept(a, s)
+			in.conclude(s, a.now)
+		}
+	})
 }
 
-func (in *Ingress) afterCheck(s *scratch, now time.Time) {
+// conclude is the end of a request's last step.
+func (in *Ingress) conclude(s *scratch, now time.Time) {
 	genuine := in.checks.genuinePart()
-	if s.screened > 0 {
-		genuine = float64(len(s.candidates)) / float64(s.screened)
-		in.checks.note(now, s.screened, len(s.candidates))
-		in.checks.bytes -= s.screenedBytes
-		level := in.level() // it may rise after the next step has gone by it
-		in.screenOldOutbox(s)
-		in.screenService(s)
-		in.sequences.refuseBehindRefusal(s)
-		if s.keepPrefix(); len(s.candidates) > 0 {
-			in.accept(s, level, now)
-		}
+	if screened := s.screened.Writes; screened > 0 {
+		genuine = float64(s.genuine) / float64(screened)
+		in.checks.note(now, int(screened), int(s.genuine))
+		in.checks.bytes -= s.screened.Bytes
+	}
+	for i := range s.unheld {
+		c := &s.unheld[i]
+		accountOf(in.gate, c.novelty).Release(c.gateway, c.charge)
 	}
 	in.noteBreak(s)
-	in.reportRefused(s, genuine)
-	in.tally.countFailures(s.Results)
-	in.attempts.keepInDoubt(s)
+	in.countRefused(s, genuine)
+	if s.accepted > 0 {
+		in.concludeRuledOut(s) // those refused since the check, which are few
+	}
 }

@@ -1,6 +1,9 @@
 package ingress
 
 import (
+	"math"
+	"sync"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 )
@@ -10,8 +13,10 @@ type tally struct {
 	accepted, forwarded, committed, duplicates, sessions uint64
 
 	peak    int64
-	failed  []failures // so few that a search is quicker than a map
 	refused mostRefused
+
+	mu     sync.Mutex // guards failed, which needs no step
+	failed failures
 }
 
 func (t *tally) count(r *api.Result) {
@@ -21,37 +26,49 @@ func (t *tally) count(r *api.Result) {
 	case r.Outcome == api.Committed:
 		t.committed++
 	default:
-		t.fail(r.Reason)
+		t.fail(failure{r.Reason, 1})
 	}
 }
 
-type failures struct {
+func (t *tally) fail(some ...failure) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range some {
+		t.failed.add(f.reason, f.count)
+	}
+}
+
+func (t *tally) failedByReason() map[api.Reason]uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	counts := map[api.Reason]uint64{}
+	for _, f := range t.failed {
+		counts[f.reason] = f.count
+	}
+	return counts
+}
+
+type failure struct {
 	reason api.Reason
 	count  uint64
 }
 
-func (t *tally) fail(reason api.Reason) {
-	for i := range t.failed {
-		if t.failed[i].reason == reason {
-			t.failed[i].count++
+// failures are so few that a search is quicker than a map.
+type failures []failure
+
+func (f *failures) add(reason api.Reason, count uint64) {
+	for i := range *f {
+		if each := &(*f)[i]; each.reason == reason {
+			each.count += count
 			return
 		}
 	}
-	t.failed = append(t.failed, failures{reason, 1})
-}
-
-// countFailures counts the results of a request that are known so far.
-func (t *tally) countFailures(results []api.Result) {
-	for i := range results {
-		if results[i].Outcome != "" {
-			t.count(&results[i])
-		}
-	}
+	*f = append(*f, failure{reason, count})
 }
 
 // Status reports on this ingress.
 func (in *Ingress) Status() (status api.IngressStatus) {
-	in.steps.Do(func() { status = in.status() })
+	in.step(func() { status = in.status() })
 	return status
 }
 
@@ -60,10 +77,7 @@ func (in *Ingress) status() api.IngressStatus {
 	status := api.IngressStatus{
 		Unresolved: in.unresolved.Writes, BacklogPeak: t.peak, Sessions: t.sessions,
 		Accepted: t.accepted, Forwarded: t.forwarded, Committed: t.committed, Duplicates: t.duplicates,
-		Failed: map[api.Reason]uint64{},
-	}
-	for _, f := range t.failed {
-		status.Failed[f.reason] = f.count
+		Failed: t.failedByReason(),
 	}
 	for _, cell := range t.refused.last {
 		status.MostRefused = append(status.MostRefused, api.RefusedGateway{
@@ -91,5 +105,6 @@ func flowStatus(grant *wire.Grant) api.FlowStatus {
 		Stopped: api.Reason(grant.Stop), OverCapacity: fairRate > 0, WindowBytes: grant.WindowBytes, FairBytesPerSecond: fairRate,
 		CommitsPerSecond: float64(grant.CommitRate), CommitDelayMS: float64(grant.CommitDelayMicros) / 1000,
 		Backlog: grant.Backlog.GetWrites(), BacklogBytes: grant.Backlog.GetBytes(), Slack: grant.Slack,
+		CapacityUsed: math.Round(1000*float64(grant.CapacityUsed)) / 1000, Limit: api.Limit(grant.Limit),
 	}
 }

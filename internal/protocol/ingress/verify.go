@@ -41,12 +41,14 @@ var (
 // verify drops the candidates whose signatures are wrong. It runs between steps.
 func (in *Ingress) verify(g *group, hasTurn bool) {
 	defer g.forgetVerifications()
+	doubted := !hasTurn && g.requests[0].Doubted
+	hasTurn = hasTurn || in.awaitTurnForBundles(&g.requests[0])
 	cluster := in.State.Cluster()
 	for i := range g.requests {
 		g.addVerifications(cluster, &g.requests[i])
 	}
 	checked := len(g.each)
-	if !hasTurn && g.requests[0].Doubted {
+	if doubted {
 		checked = in.checkUntilForged(&g.verifications)
 	} else {
 		in.check(&g.verifications, g.each, hasTurn)
@@ -57,11 +59,10 @@ func (in *Ingress) verify(g *group, hasTurn bool) {
 		s.keep(func(c *candidate) bool {
 			switch at++; {
 			case at >= checked:
-				s.Results[c.at], unchecked.Message = unchecked, "" // only the first has it, to keep the answer small
+				s.ruleOut(c, &unchecked)
+				unchecked.Message = "" // only the first has it, to keep the answer small
 			case !g.each[at].Genuine:
-				s.Results[c.at] = notGenuine(&s.Writes[c.at], s.gateways.Brief(c.gateway))
-			default:
-				c.digest = digestOf(&s.Writes[c.at])
+				s.ruleOut(c, new(notGenuine(&s.Writes[c.at], s.gateways.Brief(c.gateway))))
 			}
 			return g.each[at].Genuine
 		})
@@ -74,9 +75,14 @@ func (v *verifications) addVerifications(cluster *wire.Cluster, s *scratch) {
 		c := &s.candidates[i]
 		v.noteRenumbered(cluster, s, c)
 		w, from := &s.Writes[c.at], len(v.heads)
-		head := record.Record{Key: record.Key{ID: w.ID}, Void: w.Void}
-		v.heads = head.AppendSignedHead(v.heads, log, w.Gateway)
-		v.each = append(v.each, signature.Verification{Key: s.gateways.Key(c.gateway, c.keyVersion), Head: v.heads[from:], Body: w.Payload, Signature: w.Signature})
+		body := w.Payload
+		if isBundle(w) {
+			v.heads, body = api.AppendSignedBundle(v.heads, log, s.writes(c.places)), nil
+		} else {
+			head := record.Record{Key: record.Key{ID: w.ID}, Void: w.Void}
+			v.heads = head.AppendSignedHead(v.heads, log, w.Gateway)
+		}
+		v.each = append(v.each, signature.Verification{Key: s.gateways.Key(c.gateway, c.keyVersion), Head: v.heads[from:], Body: body, Signature: w.Signature})
 	}
 }
 
@@ -152,9 +158,9 @@ func (l *checkLoad) note(now time.Time, checked, genuine int) {
 func (l *checkLoad) genuinePart() float64 { return (l.genuine + 1) / (l.checked + 1) }
 
 // checkQueue is what a request of so many writes would meet.
-func (in *Ingress) checkQueue(writes int) flow.CheckQueue {
+func (in *Ingress) checkQueue(writes int, genuinePart float64) flow.CheckQueue {
 	if in.CheckWait == nil {
 		return flow.CheckQueue{}
 	}
-	return flow.NewCheckQueue(in.CheckWait(writes), in.checks.genuinePart())
+	return flow.NewCheckQueue(in.CheckWait(writes), genuinePart)
 }

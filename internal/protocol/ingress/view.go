@@ -22,6 +22,9 @@ type View struct {
 	// Drained is set once it is Refusing, and no write waits for its answer.
 	Drained bool
 	Flow    api.FlowStatus
+	// Wait is how long its slower writes take, or zero. Slow is what its commits say.
+	Wait time.Duration
+	Slow bool
 
 	grant     *wire.Grant
 	grantedAt time.Time
@@ -29,12 +32,12 @@ type View struct {
 
 // View describes the ingress as it is now.
 func (in *Ingress) View() (v View) {
-	in.steps.Do(func() { v = in.view() })
+	in.step(func() { v = in.view() })
 	return v
 }
 
 func (in *Ingress) view() View {
-	v := View{Drained: in.refusing, grant: in.lastGrant, grantedAt: in.lastGrantAt}
+	v := View{Drained: in.refusing, Wait: in.waits.known(), Slow: in.waits.slow, grant: in.lastGrant, grantedAt: in.lastGrantAt}
 	if s := in.session; s != nil {
 		v.Ready = !in.refusing && s.grant.Stop != string(api.CatchingUp)
 		v.Limiting = in.gate.Limiting() && s.grant.Stop != string(api.NoSpace)

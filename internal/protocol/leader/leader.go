@@ -16,6 +16,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/rank"
 	"github.com/weirlog/weir/internal/protocol/sequencer"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -35,7 +36,7 @@ type Raft interface {
 	Matches() map[uint64]uint64
 	Propose(data []byte) (index uint64, ok bool)
 	ProposeConfChange(*raftpb.ConfChangeV2) (index uint64, ok bool)
-	TransferTo(id uint64)
+	TransferTo(id uint64, urgent bool)
 	Barrier(deadline time.Time, done func(ok bool))
 	ConfirmLeader(deadline time.Time, done func(ok bool))
 }
@@ -49,14 +50,15 @@ type Options struct {
 	Send  func(peer string, lane wire.Lane, m *wire.Message)
 	// Random must be unpredictable, since it keys the tickets.
 	Random *rand.Rand
-	// Rest is rank.Meter.Rest.
-	Rest func(now time.Time, wasSlow bool)
+	Meter  *rank.Meter
 	// Fail stops the validator.
 	Fail func(error)
 	// View describes the validator and its peers. The Leader fills in Tenure.
 	View func(now time.Time) View
 	// NewSequencer is called once. firstDelay is how long the term's first entry took to commit.
 	NewSequencer func(now time.Time, firstDelay time.Duration) *sequencer.Sequencer
+	// Inherited is the last that an earlier leader has sent, or nil.
+	Inherited *wire.Sequences
 	// TrimDue returns where retention would have the log start, if that has moved.
 	TrimDue func(now time.Time) (through record.Mark, due bool)
 	// SavedTrim is the index of the trim point in the validator's checkpoint.
@@ -134,6 +136,8 @@ func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
 		l.onShardUpdates(now, command{from: from, request: m.CommandRequest.Request, stored: m.CommandRequest.Command})
 	case len(m.CommandRequest.GetCommand().GetIdLimits()) > 0:
 		l.onBarRequest(now, from, m.CommandRequest)
+	case m.CommandRequest.GetCommand().GetRaiseFloors() != nil:
+		l.onFloorRequest(from, m.CommandRequest)
 	case m.CommandRequest != nil:
 		l.onRequest(now, from, m.CommandRequest)
 	case m.Open != nil && m.Open.Term == l.term:
@@ -141,6 +145,9 @@ func (l *Leader) OnMessage(now time.Time, from string, m *wire.Message) {
 		l.opens = append(l.opens, opener{from, m.Open.Session})
 	case l.sequencer == nil:
 	case m.Forward != nil:
+		if m.Forward.Held.GetWrites() > 0 {
+			l.options.Meter.OnWrites(now, from)
+		}
 		l.sequencer.OnForward(now, from, m.Forward)
 	case m.Close != nil:
 		l.sequencer.OnClose(from, m.Close.Session)
@@ -168,13 +175,19 @@ func (l *Leader) Advance(now time.Time, applied uint64, timeout time.Duration) (
 	if l.firstDelay == 0 && raft.Established() {
 		l.firstDelay = now.Sub(l.began) + 1
 	}
-	if l.sequencer == nil && applied >= raft.FirstOfTerm() {
+	established := applied >= raft.FirstOfTerm()
+	if established && l.options.State.Level() < record.OldestLevelInService {
+		l.raiseLevel(l.view(now), record.OldestLevelInService) // so that nothing new is judged by the rules of an older level
+	} else if established && l.sequencer == nil {
 		l.sequencer = l.options.NewSequencer(now, l.firstDelay)
+		if left := l.options.Inherited; left.GetTerm()+1 == l.term {
+			l.sequencer.Continue(now, left.GetCommitted())
+		}
 	}
 	l.heldThrough = l.held.Advance(l.options.State.Cluster(), raft.Commit(), l.match)
 	l.answerQuestions(now)
 	l.answerWithheld()
-	if now.Sub(l.decidedAt) >= decideEvery {
+	if now.Sub(l.decidedAt) >= decideEvery || l.justDrained() {
 		l.decidedAt = now
 		l.decide(l.view(now))
 	}
@@ -206,6 +219,7 @@ func (l *Leader) view(now time.Time) *View {
 	v.Tenure = Tenure{Length: now.Sub(l.began), Drained: true}
 	if s := l.sequencer; s != nil {
 		v.Sequencing, v.Drained, v.CommitsStalled, v.LookupsFailing = true, s.Drained(), s.Stalled(now), s.LookupsFailing(now)
+		v.Unsettled = s.Unsettled()
 	} else {
 		v.Unapplied = l.unapplied(now, v.Durable)
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -13,6 +15,8 @@ import (
 const (
 	shardEntryEvery = 50 * time.Millisecond
 	expireEvery     = 250 * time.Millisecond
+	// longestRest between two entries leaves a worker most of its lease.
+	longestRest = api.LeaseTime / 5
 	// maxQueuedUpdates leaves room for a repeat of each shard's update.
 	maxQueuedUpdates = 2 * api.MaxTotalShards
 )
@@ -26,6 +30,8 @@ type leases struct {
 	waiting, proposed     []command
 	index                 uint64
 	proposedAt, expiredAt time.Time
+	// Until paidAt, the last entry has had more than its part of the disks.
+	paidAt time.Time
 	// renewed has the leases that were in force at expiredAt, or have been renewed since.
 	renewed map[leaseKey]time.Time
 }
@@ -74,6 +80,9 @@ func (l *Leader) proposeShardUpdates(now time.Time) {
 	if ls.index != 0 || l.handover.asked() || l.promoting && now.Before(l.commandsPauseEnds) || !ls.urgent && now.Sub(ls.proposedAt) < shardEntryEvery {
 		return
 	}
+	if now.Before(ls.paidAt) {
+		return
+	}
 	updates := ls.queued
 	if now.Sub(ls.expiredAt) >= expireEvery {
 		ls.renew(now, updates...)
@@ -83,7 +92,9 @@ func (l *Leader) proposeShardUpdates(now time.Time) {
 		return
 	}
 	ls.proposedAt, ls.urgent = now, false
-	if index, ok := l.propose(&wire.Command{ShardUpdates: &wire.ShardUpdates{Epoch: l.options.State.Cluster().Epoch, Updates: updates}}); ok {
+	entry := &wire.Command{ShardUpdates: &wire.ShardUpdates{Epoch: l.options.State.Cluster().Epoch, Updates: updates}}
+	if index, ok := l.propose(entry); ok {
+		ls.paidAt = now.Add(min(l.sequencer.RestAfter(proto.Size(entry)), longestRest))
 		ls.index, ls.proposed, ls.waiting, ls.queued = index, ls.waiting, nil, nil
 	}
 }

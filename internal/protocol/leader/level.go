@@ -14,21 +14,14 @@ func (l *Leader) raiseLevel(v *View, level record.Level) {
 	if level <= v.Cluster.Level() || v.Applied < l.levelChange {
 		return
 	}
-	command := &wire.Command{RaiseLevel: uint32(level)}
-	if level >= record.Level4 { // release 0.4.0 cannot read the field
-		command.RaisedUnixMilli = v.TimeOfDay.UnixMilli()
-	}
-	if level >= record.Level5 {
-		command.KeyHolders = v.KeyHolders
-	}
+	command := &wire.Command{RaiseLevel: uint32(level), RaisedUnixMilli: v.TimeOfDay.UnixMilli(), KeyHolders: v.KeyHolders}
 	if index, ok := l.propose(command); ok {
 		l.levelChange = index
-		l.sequencer.ExpectLevel(level)
 		l.options.Log.Info("the log moves to a newer format, which older releases cannot read", "level", level)
 	}
 }
 
-// raiseOnRequest works on an operator's request for a level, which no client holds back.
+// raiseOnRequest works on an operator's request for a level, which does not wait for any hold.
 // It answers once the log is there, and reports whether it has answered.
 func (l *Leader) raiseOnRequest(v *View, q *question) bool {
 	switch level := record.Level(q.decoded.RaiseLevel); {

@@ -40,7 +40,11 @@ func (l *Leader) changeMembers(v *View) {
 		if !due || step == wire.MemberChange_ADD_LEARNER && l.returns.mayBeIgnored(v, m.Name) {
 			continue
 		}
-		if step == wire.MemberChange_REMOVE && (trial == 0 || !v.majorityWithout(m, trial)) {
+		var lagging uint32
+		if step == wire.MemberChange_REMOVE {
+			lagging = state.Lagging(v.Cluster, m, func(name string) bool { return v.holds(name, trial) })
+		}
+		if step == wire.MemberChange_REMOVE && (trial == 0 || !v.majorityWithout(m, trial) || state.AwaitsEpochToLeave(v.Cluster, m, lagging)) {
 			// A removal cannot be undone, and only a new entry shows that a quiet disk still works.
 			if trial == 0 {
 				trial, _ = l.options.Raft.Propose(nil)
@@ -54,7 +58,7 @@ func (l *Leader) changeMembers(v *View) {
 				continue
 			}
 		}
-		change, err := state.ConfChange(step, m, learner, v.certifiedFrom(step, m))
+		change, err := state.ConfChange(step, m, learner, v.certifiedFrom(step, m), lagging)
 		if err != nil {
 			l.options.Fail(err)
 			return
@@ -87,7 +91,7 @@ func (v *View) nextStep(m *wire.Member) (step wire.MemberChange_Step, learner ui
 	case joining:
 		return wire.MemberChange_ADD_LEARNER, p.RaftId, true
 	case m.Learner != 0 && !m.Replica && p != nil && p.RaftId == m.Learner:
-		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.startsInTime(p) && v.mayVote(p)
+		return wire.MemberChange_PROMOTE, m.Learner, p.Applied.GetIndex() >= v.Cluster.Roster.Index && v.startsInTime(p) && v.mayVote(p) && !state.AwaitsGrowth(v.Cluster, m)
 	}
 	return 0, 0, false
 }
@@ -100,6 +104,15 @@ func (v *View) mayVote(p *Peer) bool {
 // startsInTime is false for a log that has lost its oldest files, and so must be copied again.
 func (v *View) startsInTime(p *Peer) bool {
 	return p.Base.GetIndex() <= max(v.Base, v.Cluster.Trim.GetIndex())
+}
+
+// holds reports whether a voter's disk is known to have the entry at an index.
+func (v *View) holds(name string, index uint64) bool {
+	p := v.peer(name)
+	if name == v.Name {
+		p = v.self()
+	}
+	return p != nil && p.Voter && p.Match >= index
 }
 
 // majorityWithout reports whether the cluster would go on committing without a member,

@@ -7,7 +7,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // checkReturn lets a removed name be used again only while every voter can hear of that.
@@ -53,7 +52,7 @@ func (r returns) mayBeIgnored(v *View, name string) bool {
 
 // certifiedFrom voids the certificates that a returning name had before the one with which it joins.
 func (v *View) certifiedFrom(step wire.MemberChange_Step, m *wire.Member) int64 {
-	if step != wire.MemberChange_ADD_LEARNER || !state.Returning(v.Cluster, m.Name) || v.Cluster.Level() < record.Level5 {
+	if step != wire.MemberChange_ADD_LEARNER || !state.Returning(v.Cluster, m.Name) {
 		return 0
 	}
 	return v.peer(m.Name).Certified

@@ -22,6 +22,7 @@ const (
 
 // review is a leader's running comparison of itself with the other voters.
 type review struct {
+	at time.Time
 	// outrankedSince is, for each criterion, when some voter began to be better by it.
 	outrankedSince [rank.Equal]time.Time
 	// excused is a delay that comes from the load, since the last leader gave way for the same.
@@ -35,7 +36,8 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 	if to, why := v.forcedHandover(); to != nil {
 		return to, rank.Equal, why
 	}
-	fault, own := v.Overdue(), v.standing()
+	fault, own, elapsed := v.Overdue(), v.standing(), v.Now.Sub(r.at)
+	r.at = v.Now
 	if v.Length < verdictAfter && v.voters(func(p *Peer) bool { return p.Resting }) > 0 {
 		r.excused = max(r.excused, 2*v.Delay)
 	}
@@ -52,13 +54,13 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		rank.Fitness:    {why: fault},
 		rank.Reach:      {why: "a voter that it cannot reach is left without a leader", patience: strandedTimeouts * v.Timeout},
 		rank.Staying:    {waived: true}, // see canFinishRemoval
-		rank.Quickness:  {"its links or its cores are slow", steady, calm},
+		rank.Quickness:  {v.Cause(), steadyFor, calm},
 		rank.Preference: {"another region is preferred", steady, calm || v.Moved},
 		rank.Nearness:   {"another voter is nearer to a majority", steady, calm || v.Moved || v.HandedOver && v.Length < calmFor},
 	} {
 		by, since := rank.Criterion(by), &r.outrankedSince[by]
 		better := func(p *Peer) bool {
-			own, theirs := own, p.standing()
+			own, theirs := own, v.standingOf(p)
 			// A follower's idle links prove nothing, and a long way may cost more than the delay.
 			if own.Delay <= r.excused || !theirs.Tried || theirs.Distance > own.Distance+own.Delay {
 				own.Delay = 0
@@ -66,15 +68,25 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 			order, decides := ranking.Compare(theirs, own)
 			return order < 0 && decides == by
 		}
-		if rule.waived || v.best(ranking, better) == nil {
-			*since = time.Time{}
+		outranked := !rule.waived && v.best(ranking, better) != nil
+		if by == rank.Quickness && !since.IsZero() {
+			*since = since.Add(discount(elapsed, outranked, v.Harmful))
+		}
+		if !outranked {
+			if by != rank.Quickness || rule.waived || !since.Before(v.Now) {
+				*since = time.Time{}
+			}
 			continue
 		}
 		*since = cmp.Or(*since, v.Now)
 		to := v.best(ranking, func(p *Peer) bool { return better(p) && (v.caughtUp(p) || by <= rank.Quickness) })
 		if to == nil || v.Now.Sub(*since) < rule.patience {
-			clear(r.outrankedSince[by+1:]) // a move for a lesser reason would soon be followed by this one
+			// A move for a lesser reason would soon be followed by this one. Slowness still adds up, since lossy links also break.
+			clear(r.outrankedSince[max(by, rank.Quickness)+1:])
 			break
+		}
+		if by == rank.Quickness {
+			to = v.quickest(ranking, to, better)
 		}
 		if by >= rank.Quickness {
 			r.calmUntil = v.Now.Add(calmFor)
@@ -82,6 +94,17 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		return to, by, rule.why
 	}
 	return nil, rank.Equal, ""
+}
+
+// discount is how much of some time does not count against a slow leader. A noisy delay dips now and then, so a lapse only takes a little back.
+func discount(elapsed time.Duration, outranked, harmful bool) time.Duration {
+	switch {
+	case !outranked:
+		return elapsed * 5 / 4
+	case !harmful:
+		return elapsed
+	}
+	return 0
 }
 
 // caughtUp reports whether a peer is close behind, and no slack is being given for the rest of its region.
@@ -94,12 +117,16 @@ func (v *View) caughtUp(p *Peer) bool {
 
 // forcedHandover is for a leader that cannot go on, however well it ranks.
 func (v *View) forcedHandover() (to *Peer, why string) {
+	if v.Stopping {
+		if to := v.lastToStop(); to != nil {
+			return to, "it is shutting down"
+		}
+	}
 	for _, duty := range []struct {
 		applies bool
 		why     string
 		fit     func(*Peer) bool
 	}{
-		{v.Stopping, "it is shutting down", anyone},
 		{v.leaving(v.Name), "it is being removed", v.canFinishRemoval},
 		{v.CommitsStalled > linksStall, "it reaches too few voters", func(p *Peer) bool { return int(p.Links) > v.voters(anyone) }},
 	} {
@@ -110,6 +137,23 @@ func (v *View) forcedHandover() (to *Peer, why string) {
 		}
 	}
 	return nil, ""
+}
+
+// lastToStop is, of the best successors, the farthest from this leader in the roster. A rolling restart
+// goes by that order, up or down, and would otherwise meet the lead again at each step.
+func (v *View) lastToStop() *Peer {
+	ranking := v.ranking()
+	place := func(name string) int { return slices.Index(v.Roster.Members, v.Roster.Member(name)) }
+	steps := func(p *Peer) int { return max(place(p.Name)-place(v.Name), place(v.Name)-place(p.Name)) }
+	last := v.best(ranking, anyone)
+	for i := range v.Peers {
+		if p := &v.Peers[i]; v.able(p) && p.Close && steps(p) > steps(last) {
+			if order, _ := ranking.Compare(v.standingOf(p), v.standingOf(last)); order == 0 {
+				last = p
+			}
+		}
+	}
+	return last
 }
 
 // canFinishRemoval reports whether a peer should take over from a leader that is being
@@ -126,7 +170,15 @@ func (v *View) standing() rank.Standing {
 	return rank.Standing{Name: v.Name, Unfit: v.Overdue() != "", Links: v.Links, Speed: rank.Speed{Distance: v.Distance, Delay: v.Delay}}
 }
 
-func (p *Peer) standing() rank.Standing { return rank.Of(p.Name, p.Pulse) }
+// standingOf has a whole region rest with a voter whose links out of it are slow, or the lead would go round that region.
+func (v *View) standingOf(p *Peer) rank.Standing {
+	standing, region := rank.Of(p.Name, p.Pulse), v.Roster.Member(p.Name).GetRegion()
+	restsThere := func(other *Peer) bool {
+		return other.RegionSlow && other.Resting && v.Roster.Member(other.Name).GetRegion() == region
+	}
+	standing.Resting = standing.Resting || v.RegionSlow && v.Roster.Member(v.Name).GetRegion() == region || v.voters(restsThere) > 0
+	return standing
+}
 
 // able reports whether a peer could take over now.
 func (v *View) able(p *Peer) bool {
@@ -140,7 +192,7 @@ func (v *View) ranking() *rank.Ranking {
 	field := []rank.Standing{v.standing()}
 	for i := range v.Peers {
 		if p := &v.Peers[i]; v.able(p) {
-			field = append(field, p.standing())
+			field = append(field, v.standingOf(p))
 		}
 	}
 	return rank.New(v.Roster, field)
@@ -149,12 +201,19 @@ func (v *View) ranking() *rank.Ranking {
 // successor is the best of the voters that pass a test, if there is one.
 func (v *View) successor(fit func(*Peer) bool) *Peer { return v.best(v.ranking(), fit) }
 
+// quickest is the best voter that passes a test, unless another is clearly quicker. A busy host's delay dips now and then.
+func (v *View) quickest(ranking *rank.Ranking, best *Peer, fit func(*Peer) bool) *Peer {
+	const noise = time.Millisecond
+	quicker := v.best(ranking, func(p *Peer) bool { return fit(p) && 2*v.standingOf(p).Delay+noise < v.standingOf(best).Delay })
+	return cmp.Or(quicker, best)
+}
+
 // best takes the longest log among equals.
 func (v *View) best(ranking *rank.Ranking, fit func(*Peer) bool) (best *Peer) {
 	for i := range v.Peers {
 		if p := &v.Peers[i]; v.able(p) && fit(p) {
 			if best = cmp.Or(best, p); p != best {
-				if order, _ := ranking.Compare(p.standing(), best.standing()); cmp.Or(order, cmp.Compare(best.Match, p.Match)) < 0 {
+				if order, _ := ranking.Compare(v.standingOf(p), v.standingOf(best)); cmp.Or(order, cmp.Compare(best.Match, p.Match)) < 0 {
 					best = p
 				}
 			}

@@ -31,7 +31,7 @@ type View struct {
 	Base uint64
 	// Reads is the highest level of the log that it reads.
 	Reads record.Level
-	// HoldsLevel is set while that level might shut out one of its clients.
+	// HoldsLevel is set until it has run for long enough that nobody is likely to take it back to an older release.
 	HoldsLevel bool
 	// KeyHolders is what the log should list.
 	KeyHolders *wire.KeyHolders
@@ -56,10 +56,10 @@ type View struct {
 // Tenure is how the term has gone.
 type Tenure struct {
 	Length time.Duration
-	// Sequencing is set once the first entry has been applied.
+	// Sequencing is set once the first entry has been applied, and the log's level is in service.
 	Sequencing bool
-	// Drained is set while no write waits for its receipt.
-	Drained bool
+	// Unsettled is set while a write is known to wait for its receipt, and Drained once every ingress has said that none does.
+	Unsettled, Drained bool
 }
 
 // Peer is a validator in reach.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/rank"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -16,14 +17,14 @@ import (
 func healthy() *View {
 	roster, conf := &wire.Roster{Index: 7}, &raftpb.ConfState{}
 	v := &View{
-		Name: "a", Roster: roster, Cluster: &wire.Cluster{Roster: roster, Conf: conf, RaisedLevel: uint32(record.Level4)},
-		Timeout: 400 * time.Millisecond, Last: 100, Durable: 90, Applied: 90, Reads: record.Level4, Votes: true, Links: 4,
-		Tenure: Tenure{Length: time.Minute, Sequencing: true},
+		Name: "a", Roster: roster, Cluster: &wire.Cluster{Roster: roster, Conf: conf, RaisedLevel: uint32(record.Level6)},
+		Timeout: 400 * time.Millisecond, Last: 100, Durable: 90, Applied: 90, Reads: record.Level6, Votes: true, Links: 4,
+		Tenure: Tenure{Length: time.Minute, Sequencing: true}, Speed: rank.Speed{Harmful: true},
 	}
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
 		id := uint64(i + 1)
 		roster.Members, conf.Voters = append(roster.Members, &wire.Member{Name: name, Voter: id}), append(conf.Voters, id)
-		pulse := &wire.Pulse{RaftId: id, CanLead: true, Trusts: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level4), Applied: &wire.Mark{Index: 90}}
+		pulse := &wire.Pulse{RaftId: id, CanLead: true, Trusts: true, Links: 4, RosterIndex: 7, ReadsLevel: uint32(record.Level6), Applied: &wire.Mark{Index: 90}}
 		v.Peers = append(v.Peers, Peer{Name: name, Pulse: pulse, Voter: true, Current: true, Close: true, Match: 95})
 	}
 	v.Peers = v.Peers[1:]
@@ -70,11 +71,12 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		return "stays"
 	}, []row{
 		{"all is well", func(*View) {}, "stays"},
-		{"it stops", func(v *View) { v.Stopping = true }, "c: it is shutting down"},
-		{"it stops, and the best is unfit", func(v *View) { v.Stopping, v.peer("c").Unfit = true, true }, "b: it is shutting down"},
-		{"it stops, and the best is behind", func(v *View) { v.Stopping, v.peer("c").Current = true, false }, "b: it is shutting down"},
-		{"it stops, and the best is leaving", func(v *View) { v.Stopping, v.Roster.Member("c").Leaving = true, true }, "b: it is shutting down"},
-		{"it stops, and the best does not hear it on both lanes", func(v *View) { v.Stopping, v.peer("c").Trusts = true, false }, "b: it is shutting down"},
+		{"it stops", func(v *View) { v.Stopping = true }, "e: it is shutting down"},
+		{"it stops, and the last in order lags", func(v *View) { v.Stopping, v.peer("e").Close = true, false }, "d: it is shutting down"},
+		{"it stops, and the best is unfit", func(v *View) { v.Stopping, v.peer("e").Unfit = true, true }, "d: it is shutting down"},
+		{"it stops, and the best is behind", func(v *View) { v.Stopping, v.peer("e").Current = true, false }, "d: it is shutting down"},
+		{"it stops, and the best is leaving", func(v *View) { v.Stopping, v.Roster.Member("e").Leaving = true, true }, "d: it is shutting down"},
+		{"it stops, and the best does not hear it on both lanes", func(v *View) { v.Stopping, v.peer("e").Trusts = true, false }, "d: it is shutting down"},
 		{"it stops alone", func(v *View) { v.Stopping, v.Peers = true, nil }, "stays"},
 		{"it is removed", func(v *View) { v.Roster.Member("a").Leaving = true }, "c: it is being removed"},
 		{"it is removed, and the best reaches few", func(v *View) { v.Roster.Member("a").Leaving, v.peer("c").Links = true, 2 }, "b: it is being removed"},
@@ -86,6 +88,8 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		{"its disk lags and nothing commits", func(v *View) { v.DiskStalled, v.CommitsStalled = second, second }, "c: its disk is stalled"},
 		{"its disk hangs", func(v *View) { v.DiskStalled = 2 * second }, "c: its disk is stalled"},
 		{"most disks hang", func(v *View) { v.DiskStalled, v.MedianSyncDelay = 2*second, second }, "stays"},
+		{"its disk hangs beside long queues", func(v *View) { v.DiskStalled, v.MedianSyncDelay, v.Lapped = 3*second, 2*second, true }, "c: its disk is stalled"},
+		{"its sync is long, as its last ones were", func(v *View) { v.DiskStalled, v.MedianSyncDelay, v.Lapped, v.Queued = 3*second, 2*second, true, true }, "stays"},
 		{"its index is full for a moment", func(v *View) { v.IndexFull = second }, "stays"},
 		{"its log awaits repair", func(v *View) { v.LogDamaged = second }, "stays"},
 		{"its log stays damaged", func(v *View) { v.LogDamaged = 6 * second }, "c: its log is damaged, and no peer has mended it"},
@@ -109,7 +113,23 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 		{"b is a little nearer", distances(30_000, 22_000), "stays"},
 		{"b is much nearer, and the lead has just moved", func(v *View) { distances(30_000, 10_000)(v); v.HandedOver, v.Length = true, 30*second }, "stays"},
 		{"it is slow, and nobody has been tried", func(v *View) { v.Delay = second / 10 }, "stays"},
-		{"it is slow, and b has been tried", func(v *View) { v.Delay, v.peer("b").Tried = second/10, true }, "in time, b: its links or its cores are slow"},
+		{"it is slow, and b has been tried", func(v *View) { v.Delay, v.peer("b").Tried = second/10, true }, "in time, b: its links are full or lose packets, or its host is busy"},
+		{"it is slow, and a voter lacks a link", func(v *View) {
+			v.Delay, v.peer("b").Tried, v.peer("e").Links = second/10, true, 3
+		}, "in time, b: its links are full or lose packets, or its host is busy"},
+		{"it is slow, and c less so", func(v *View) {
+			v.Delay, v.peer("b").Tried, v.peer("c").Tried, v.peer("c").DelayMicros = second/10, true, true, 8000
+		}, "in time, b: its links are full or lose packets, or its host is busy"},
+		{"it is slow, as any leader would be", func(v *View) { v.Delay, v.Harmful, v.peer("b").Tried = second, false, true }, "stays"},
+		{"it is a little slow, and b has been tried", func(v *View) { v.Delay, v.peer("b").Tried = second/100, true }, "stays"},
+		{"its region's links are slow, and c is beside it", func(v *View) {
+			v.Delay, v.RegionSlow, v.peer("b").Tried, v.peer("c").Tried = second/10, true, true, true
+			v.Roster.Member("a").Region, v.Roster.Member("c").Region = "fra", "fra"
+		}, "in time, b: its links to other regions are full or lose packets"},
+		{"b is preferred, and c rests for their region's links", func(v *View) {
+			preferB(v)
+			v.Roster.Member("c").Region, v.peer("c").Resting, v.peer("c").RegionSlow = "fra", true, true
+		}, "stays"},
 		{"it is as slow as the last leader", func(v *View) {
 			v.Delay, v.Length, v.peer("b").Tried, v.peer("c").Resting = second/10, 5*second, true, true
 		}, "stays"},
@@ -185,13 +205,13 @@ func TestAMembersNextStep(t *testing.T) {
 
 func TestTheLevelThatAllRead(t *testing.T) {
 	table(t, func(v *View) string { return fmt.Sprint(uint32(v.levelDue())) }, []row{
-		{"all are new", func(*View) {}, "4"},
-		{"one is old", func(v *View) { v.peer("d").ReadsLevel = 3 }, "3"},
-		{"a client of the leader holds it back", func(v *View) { v.HoldsLevel = true }, "3"},
-		{"a client of a follower does", func(v *View) { v.peer("d").HoldsLevel = true }, "3"},
-		{"one is out of reach", func(v *View) { v.Peers = v.Peers[1:] }, "3"},
-		{"one has not taken its place", func(v *View) { v.peer("d").RaftId = 9 }, "3"},
-		{"another process is learning in one's place", func(v *View) { v.Roster.Member("d").Learner = 9 }, "3"},
+		{"all are new", func(*View) {}, "6"},
+		{"one is old", func(v *View) { v.peer("d").ReadsLevel = 5 }, "5"},
+		{"the leader has just started", func(v *View) { v.HoldsLevel = true }, "5"},
+		{"a follower has", func(v *View) { v.peer("d").HoldsLevel = true }, "5"},
+		{"one is out of reach", func(v *View) { v.Peers = v.Peers[1:] }, "5"},
+		{"one has not taken its place", func(v *View) { v.peer("d").RaftId = 9 }, "5"},
+		{"another process is learning in one's place", func(v *View) { v.Roster.Member("d").Learner = 9 }, "5"},
 	})
 }
 

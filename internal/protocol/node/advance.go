@@ -56,19 +56,18 @@ func (n *Node) tick(now time.Time) {
 	n.retention.Tend(now, n.applied, n.writer.Durable().Commit, !n.running())
 	n.measureProgress(now)
 	n.watchLink(now)
-	n.scope = n.refusalScope(now)
-	n.tendHold(now)
+	n.scope, n.neighbours = n.refusalScope(now), n.hearNeighbours(now)
 	n.tendIdentity(now)
-	n.takeCensus(now)
 	n.learnMembers()
 	n.commands.Expire(now)
+	n.askForFloors(now)
 	n.tendShards(now)
 	n.fetch(now)
 	n.noteStuck(now)
 	n.keepUp(now)
 	n.tendOutboxes(now)
 	if n.running() {
-		n.candidacy = consensus.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero()}
+		n.candidacy = consensus.Candidacy{Unfit: n.unfit(now), Abstaining: !n.stopping.IsZero(), Outlived: n.outlived(now)}
 	}
 	n.noteLeader(now)
 	n.current.Store(n.knownLeader().Name != "" && !n.progress.behind(n.applied.Index))

@@ -11,39 +11,28 @@ import (
 type ArchiveKeys struct {
 	// Held is whether one of them has a key, and HeldByBroker whether that one has a Kafka port too.
 	Held, HeldByBroker bool
-	// Silent are those that have not said, which an older release never does. From level 5 on, the log speaks for them.
-	Silent  []*wire.Member
-	holders *wire.KeyHolders
-	heard   []string
+	holders            *wire.KeyHolders
 }
 
-// ArchiveKeys goes by the log for a member that is out of reach, or below level 5 by what was known before.
-func (n *Node) ArchiveKeys(before ArchiveKeys) ArchiveKeys {
-	keys, recorded := ArchiveKeys{holders: new(wire.KeyHolders)}, n.State.Level() >= record.Level5
-	if recorded {
-		before.holders = n.State.Cluster().KeyHolders
-	}
+// ArchiveKeys goes by the log for a member that is out of reach. A stored log below level 5 names
+// none, so such a member then counts as having a key: readers wait for it, and skip nothing.
+func (n *Node) ArchiveKeys() ArchiveKeys {
+	keys := ArchiveKeys{holders: new(wire.KeyHolders)}
+	logged, unknown := n.State.Cluster().GetKeyHolders(), n.State.Level() < record.Level5
 	for _, m := range n.peers.Roster().GetMembers() {
 		ports, says := n.options.ClientPorts, m.Name == n.options.Name
 		if p := n.peers.Named(m.Name); n.peers.Reachable(n.options.Now(), p) {
-			ports, says = p.ClientPorts, p.ClientPorts != nil && p.Pulse.Reads() >= record.Level5
+			ports, says = p.ClientPorts, p.ClientPorts != nil
 		}
 		hasKey, isBroker := ports.GetArchiveKey(), ports.GetKafka() != ""
 		if !says {
-			hasKey, isBroker = slices.Contains(before.holders.GetMembers(), m.Name), slices.Contains(before.holders.GetBrokers(), m.Name)
+			hasKey, isBroker = unknown || slices.Contains(logged.GetMembers(), m.Name), unknown || slices.Contains(logged.GetBrokers(), m.Name)
 		}
 		if hasKey {
 			keys.Held, keys.holders.Members = true, append(keys.holders.Members, m.Name)
 		}
 		if hasKey && isBroker {
 			keys.HeldByBroker, keys.holders.Brokers = true, append(keys.holders.Brokers, m.Name)
-		}
-		switch {
-		case recorded:
-		case says || slices.Contains(before.heard, m.Name):
-			keys.heard = append(keys.heard, m.Name)
-		default:
-			keys.Silent = append(keys.Silent, m)
 		}
 	}
 	return keys

@@ -7,7 +7,7 @@ import (
 	"github.com/weirlog/weir/internal/config"
 )
 
-// ClientPorts lists the members in reach, but for replicas and those that are leaving.
+// ClientPorts lists the members in reach, but for those that are leaving.
 func (n *Node) ClientPorts() []api.Member {
 	members := []api.Member{}
 	for _, m := range n.peers.Roster().GetMembers() {
@@ -17,8 +17,8 @@ func (n *Node) ClientPorts() []api.Member {
 		} else if m.Name != n.options.Name {
 			continue
 		}
-		if address := dialAddress(ports.GetHttp(), m.Address); address != "" && !m.Replica && !m.Leaving {
-			members = append(members, api.Member{Name: m.Name, HTTP: address, GRPC: dialAddress(ports.GetGrpc(), m.Address)})
+		if address := dialAddress(ports.GetHttp(), m.Address); address != "" && !m.Leaving {
+			members = append(members, api.Member{Name: m.Name, HTTP: address, GRPC: dialAddress(ports.GetGrpc(), m.Address), Replica: m.Replica})
 		}
 	}
 	return members

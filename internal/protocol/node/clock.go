@@ -12,12 +12,14 @@ import (
 const clockPatience = 2 * time.Minute
 
 // timeOfDay is what this validator makes of the voters' clocks. Read gives no time
-// while too few are in reach, or too few agree.
+// while too few agree. While too few are in reach, it goes on from their last agreement.
 type timeOfDay struct {
 	peers.Clock
 	options *Options
 	state   *state.State
 	peers   *peers.Table
+	// first is what this machine's clock showed at firstAt, when it was first compared.
+	first, firstAt time.Time
 	// agreedAt is when it last had the time that it needed, and warned whether it has said so since.
 	agreedAt time.Time
 	warned   bool
@@ -31,12 +33,27 @@ func (c *timeOfDay) best(now time.Time) time.Time {
 	return c.options.TimeOfDay().Add(now.Sub(c.options.Now()))
 }
 
+// steady is a time that a majority's clocks have reached, and that follows no jump until that is believed.
+func (c *timeOfDay) steady(now time.Time) time.Time {
+	if span, ok := c.Steady(now); ok {
+		return span.Earliest
+	}
+	return c.best(now)
+}
+
 // compare is told whether the state is recent enough to judge the clocks by.
 func (c *timeOfDay) compare(now time.Time, caughtUp bool) {
-	if caughtUp {
-		c.Expect(now, c.state.Date().UnixMilli)
-	}
 	own := c.options.TimeOfDay().Round(0)
+	if c.firstAt.IsZero() {
+		c.first, c.firstAt = own, now
+	}
+	if caughtUp {
+		var settled time.Time
+		if c.options.ClockSettled {
+			settled = c.first.Add(now.Sub(c.firstAt)) // a later step of the clock is a jump
+		}
+		c.Expect(now, c.state.Date().UnixMilli, settled)
+	}
 	var clocks []peers.Span
 	// After a recovery the one voter is no majority of the cluster.
 	if cluster := c.state.Cluster(); cluster != nil && !cluster.Regrowing {

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/weirlog/weir/api"
-	"github.com/weirlog/weir/internal/base/hint"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -53,14 +52,7 @@ func (n *Node) Command(command *wire.Command, done func(api.CommandResult, error
 	n.commands.Forward(n.options.Now(), n.knownLeader().Name, command, done)
 }
 
-var errLeaderCannotBar = hint.Errorf(api.LookupsBusy, hint.CatchUp,
-	"the log may have forgotten this ID, and a leader of an earlier release cannot rule out that it commits; ask again once that is upgraded")
-
 // Bar has the leader make sure that no further attempt at an ID commits.
 func (n *Node) Bar(key record.Key, done func(error)) {
-	if p := n.peers.Named(n.knownLeader().Name); p != nil && p.Pulse != nil && p.Pulse.Reads() < record.Level5 {
-		done(errLeaderCannotBar)
-		return
-	}
 	n.Command(leader.BarRequest(key), func(_ api.CommandResult, err error) { done(err) })
 }

@@ -18,6 +18,19 @@ type exchange struct {
 	// told is the loop's copy of the latest situation, and heard the ingress's.
 	told, heard ingress.Situation
 	view        atomic.Pointer[ingress.View]
+	lateness    lateness
+}
+
+// lateness is how long the ingress's messages wait for the loop. At a leader, every write waits so at each of its steps.
+type lateness struct {
+	mean    time.Duration
+	crowded bool
+}
+
+func (l *lateness) note(waited time.Duration) {
+	const memory, longest, crowded = 256, 20 * time.Millisecond, 600 * time.Microsecond
+	l.mean += (min(waited, longest) - l.mean) / memory
+	l.crowded = l.mean > crowded || l.crowded && l.mean > crowded/4
 }
 
 func run(step func()) { step() }
@@ -59,7 +72,12 @@ func (n *Node) hearIngress() { n.exchange.toLoop.Drain(run) }
 func (n *Node) sendForIngress(peer string, lane wire.Lane, m *wire.Message) {
 	posted := n.options.Now()
 	n.exchange.toLoop.Post(func() {
-		n.options.Timings.Note(host.Handing, n.options.Now().Sub(posted), 1)
+		waited := n.options.Now().Sub(posted)
+		n.options.Timings.Note(host.Handing, waited, 1)
+		n.exchange.lateness.note(waited)
+		if m.Forward != nil && n.running() {
+			n.raft.Spread().Offer(n.options.Now(), peer, m.Forward)
+		}
 		n.send(peer, lane, m)
 	})
 	n.options.Wake()

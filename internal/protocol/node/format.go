@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -27,12 +26,26 @@ func (n *Node) formatStatus(now time.Time) *api.FormatStatus {
 		if pulses[m.Name].Reads() < newest {
 			status.WaitsFor = append(status.WaitsFor, m.Name)
 		}
-		if seen := pulses[m.Name].GetOutdated(); seen != nil {
-			request := api.OutdatedRequest{What: api.Outdated(seen.What), Gateway: seen.Gateway, Validator: cmp.Or(seen.Validator, m.Name)}
-			if !slices.ContainsFunc(status.HeldBy, func(r api.OutdatedRequest) bool { return r.Validator == request.Validator }) {
-				status.HeldBy = append(status.HeldBy, request)
-			}
-		}
 	}
 	return status
+}
+
+// holdsLevel keeps the log's level from rising at first, so that an operator can still go back from a release that fails at once.
+func (n *Node) holdsLevel() bool {
+	if n.State.Level() >= n.options.Reads {
+		return false
+	}
+	now := n.options.Now()
+	n.holdsLevelUntil = cmp.Or(n.holdsLevelUntil, now.Add(n.options.HoldLevel))
+	return now.Before(n.holdsLevelUntil)
+}
+
+// outdatedPeers names the members that are ignored for their release.
+func (n *Node) outdatedPeers() (names []string) {
+	for _, p := range n.peers.Linked() {
+		if p.Outdated() && n.peers.Roster().Member(p.Name) != nil {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/weirlog/weir/internal/config"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // Found creates the log, with the Raft IDs that the founding validators are
@@ -70,9 +69,6 @@ func (n *Node) founding(request api.Found) (*state.Founding, error) {
 			id, f.Level = p.Pulse.RaftId, min(f.Level, p.Pulse.Reads())
 		}
 		f.Members = append(f.Members, &wire.Member{Name: name, Address: n.options.Seeds[name], Region: n.options.Regions[name], Voter: id})
-	}
-	if len(n.options.Regions) > 0 && f.Level < record.Level4 {
-		return nil, api.Errorf(api.Rejected, "the configuration names regions, and some validator runs a release that has none")
 	}
 	for _, bytes := range [][]byte{f.LogID[:], f.IndexKey[:]} {
 		for word := range slices.Chunk(bytes, 8) {

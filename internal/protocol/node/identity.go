@@ -34,7 +34,6 @@ type identity struct {
 	wentBack bool
 	// relinked is set once it has made its links anew for the return of its name.
 	relinked bool
-	census   census
 }
 
 func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error {
@@ -50,9 +49,8 @@ func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error 
 	}
 	n.lineage = lineage{logID: local.LogId, epoch: local.Epoch}
 	n.forks.load(local.ForkedFrom)
-	n.outsiders.saved, n.peerStarts = local.Outsiders, local.PeerStarts
+	n.outsiders.saved = local.Outsiders
 	n.OnConfiguredPeers(n.options.Seeds)
-	n.loadHold(local)
 	n.peers.JoinOnly(cmp.Or(local.Epoch, n.options.JoinEpoch))
 	n.retention.Clock.Start(n.options.Now(), local.AgeClockUnixNano, n.log.Segments(), n.options.TimeOfDay())
 	n.peers.Self.RaftID = local.RaftId
@@ -76,13 +74,11 @@ func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error 
 }
 
 func (n *Node) local(id uint64) []byte {
-	hold := &n.levelHold
 	local, err := (&wire.Local{
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, WentBack: n.identity.wentBack,
 		Run: n.peers.Self.Run, PreviousRun: n.previousRun, Start: n.peers.Self.Start,
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()), ForkedFrom: n.forks.saved,
-		Outsiders: n.outsiders.saved, PeerStarts: n.peerStarts,
-		HoldUntilUnix: hold.savedUnix, HoldWhat: hold.cause.GetWhat(), HoldGateway: hold.cause.GetGateway(), HoldValidator: hold.cause.GetValidator(),
+		Outsiders: n.outsiders.saved,
 	}).Encode()
 	if err != nil {
 		n.Fail(err)
@@ -143,8 +139,12 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 // SaveCommit is for a host that is about to Close, and whose workers have ended. A forced
 // recovery has clients undo all that the folder does not know to be committed.
 func (n *Node) SaveCommit() (err error) {
+	commit := n.applied.Index
+	if n.writer.Idle() { // or else the log may hold entries that committed ones were about to replace
+		commit = max(commit, n.writer.State().Commit)
+	}
 	if n.Err() == nil {
-		err = n.log.AppendCommit(n.applied.Index)
+		err = n.log.AppendCommit(commit)
 	}
 	return err
 }
@@ -169,11 +169,6 @@ func (n *Node) tendIdentity(now time.Time) {
 			n.writer.SetLocal(n.local(id))
 		}
 		n.writer.Flush()
-	}
-	if n.running() && !n.peers.Self.Start.Admitted() && n.othersAreAMajority(now) &&
-		slices.ContainsFunc(n.peers.Voters(now), func(p *peers.Peer) bool { return leads(p) && p.Pulse.Start == nil }) {
-		n.retire("its disk is unproved, and a leader of release 0.4.0 can admit it only under a new ID")
-		return
 	}
 	member := n.peers.Roster().Member(n.options.Name)
 	if member.Has(id) {

@@ -29,12 +29,39 @@ func (n *Node) situation() ingress.Situation {
 	situation := ingress.Situation{
 		Leader: leader, Reason: api.NoLeader, Timeout: n.peers.Timeout(), RoundTrip: n.peers.RoundTripTo(leader.Name),
 		Behind: n.progress.behind(n.applied.Index), Refusing: !n.stopping.IsZero() || n.congestion.Congested(),
-		Scope: n.scope, Senders: n.outboxes.Senders(n.tickedAt), Removed: n.Removed(),
+		Scope: n.scope, Neighbours: n.neighbours, Crowded: n.crowded(),
+		Senders: n.outboxes.Senders(n.tickedAt), Removed: n.Removed(), PacksAll: n.running() && n.raft.Spread().SparesLines(n.tickedAt),
 	}
 	if !n.running() || n.Unproved() || n.identity.wantsIn || n.congestion.Congested() {
 		situation.Reason = api.CatchingUp
 	}
 	return situation
+}
+
+// With fewer voters, each has so much of the cores for checks that a rush cannot spare it.
+const leastToSpareOne = 7
+
+// crowded reports whether a leader should leave gateways to its neighbours. It must not where their checks are the limit.
+func (n *Node) crowded() bool {
+	view := n.ingressView()
+	return n.leading != nil && n.exchange.lateness.crowded && view.Limiting && view.Flow.Limit != api.LimitCores && n.peers.Roster().Voters() >= leastToSpareOne
+}
+
+// hearNeighbours leaves out any that is behind, since it may refuse what it is sent.
+// It leaves out the leader too, whose own writes have the shortest way, and which has the least room for more.
+// In a small cluster's rush none has room.
+func (n *Node) hearNeighbours(now time.Time) (neighbours ingress.Neighbours) {
+	roster := n.peers.Roster()
+	if roster.Voters() < leastToSpareOne && n.ingressView().Limiting {
+		return neighbours
+	}
+	region, leader := roster.Member(n.options.Name).GetRegion(), n.knownLeader().Name
+	for _, p := range n.peers.Members(now) {
+		if p.Name != leader && roster.Member(p.Name).GetRegion() == region && !n.progress.behind(p.Pulse.Applied.GetIndex()) {
+			neighbours.Add(time.Duration(p.Pulse.WaitMicros)*time.Microsecond, p.Pulse.Slow)
+		}
+	}
+	return neighbours
 }
 
 // refusalScope says whether other validators may be taking writes while this one cannot.

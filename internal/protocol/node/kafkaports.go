@@ -24,8 +24,8 @@ func (n *Node) NoteKafkaReadFailed() { n.failsKafkaUntil = n.options.Now().Add(k
 
 func (n *Node) failsKafkaReads() bool { return n.options.Now().Before(n.failsKafkaUntil) }
 
-// KafkaPorts has those of the members that can serve readers, by name. It is the leader's list, unless that
-// is of an older release, so that validators agree on each group's coordinator whichever links are cut.
+// KafkaPorts has those of the members that can serve readers, by name. It is the leader's list, so
+// that validators agree on each group's coordinator whichever links are cut.
 func (n *Node) KafkaPorts() map[string]KafkaPort {
 	listed, found := n.kafkaPortsInReach(), map[string]KafkaPort{}
 	if p := n.peers.Named(n.knownLeader().Name); n.peers.Reachable(n.options.Now(), p) && len(p.Pulse.KafkaPorts) > 0 {

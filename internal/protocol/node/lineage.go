@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // lineage is the log and the base epoch that a folder's entries belong to. The checkpoint
@@ -31,8 +31,22 @@ func (n *Node) checkLineage(theirs *wire.Cluster) error {
 		return errors.New("it holds another log")
 	case theirs.BaseEpoch() != n.peers.Epoch(), n.lineage.epoch == 0 && !hasBeenIn(theirs, n.options.JoinEpoch):
 		return errors.New("it is in another epoch")
+	case consensus.StateForkedFrom(theirs, &wire.Pulse{Applied: n.lastSavedAsCommitted()}):
+		// No peer can see that once this folder has lost its state, and its sealed IDs would outlast its log.
+		return errors.New("its epoch has undone entries that this folder holds; move the folder aside, and start with an empty one")
 	}
 	return nil
+}
+
+// lastSavedAsCommitted reads nothing from the disk.
+func (n *Node) lastSavedAsCommitted() *wire.Mark {
+	last := &wire.Mark{Index: n.savedCommit(), Term: n.log.Base().Term}
+	for _, first := range n.log.Terms() {
+		if first.Index <= last.Index {
+			last.Term = first.Term
+		}
+	}
+	return last
 }
 
 // hasBeenIn is true for the epoch zero.
@@ -96,12 +110,3 @@ func (n *Node) Bypassed() bool { return n.bypassed.Load() }
 
 // BaseEpoch is that of the folder, or zero if it has had no log.
 func (n *Node) BaseEpoch() uint64 { return n.lineage.epoch }
-
-// hidesEpochFrom keeps a restored epoch that takes no writes from a peer that may run release 0.4.0 in another.
-// That release exits if it meets a higher epoch while it has no leader, though its own may be the live one.
-func (n *Node) hidesEpochFrom(p *peers.Peer) bool {
-	if !state.Restored(n.State.Cluster()) || n.State.Level() >= record.Level4 || n.takesWrites() || p.KnowsStarts() {
-		return false
-	}
-	return p.Pulse == nil || len(p.Pulse.LogId) > 0 && p.Pulse.Epoch != n.lineage.epoch
-}

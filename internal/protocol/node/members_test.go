@@ -32,7 +32,7 @@ func TestReplayAppliesAChangeOfMembersThatALaterOneProves(t *testing.T) {
 		record.PutRowsHeader(data, position+1, 1)
 		add(raftpb.EntryNormal, data)
 	}
-	change, err := state.ConfChange(wire.MemberChange_ADD_LEARNER, &wire.Member{Name: "b"}, 7, 0)
+	change, err := state.ConfChange(wire.MemberChange_ADD_LEARNER, &wire.Member{Name: "b"}, 7, 0, 0)
 	r.must(err)
 	data, err := proto.Marshal(change)
 	r.must(err)

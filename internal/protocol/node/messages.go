@@ -44,10 +44,14 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 		if n.raft.Receive(now, from, m); n.raft.Forgot() {
 			n.onForgot()
 		}
+	case m.NamedStart != 0:
+		n.voteWhileStuck(peer, m)
 	case m.Pulse != nil:
 		n.hearOfStart(from)
 	case m.Outboxes != nil:
 		n.onOutboxes(now, peer, m.Outboxes)
+	case m.Sequences != nil:
+		n.inherited = m.Sequences
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:
@@ -74,6 +78,9 @@ func (n *Node) dispatch(now time.Time, from string, m *wire.Message) {
 		n.commands.OnAnswer(m.CommandAnswer)
 	}
 	if n.leading != nil {
+		if m.Forward != nil {
+			n.raft.Spread().OnForward(now, from, m.Forward)
+		}
 		n.leading.OnMessage(now, from, m)
 	}
 }

@@ -46,7 +46,7 @@ func TestTheListSaysThatAValidatorsReleaseIsTooOld(t *testing.T) {
 	r.await("b is listed", func() bool { return r.State.Cluster().Roster.Member("b") != nil })
 	r.OnLinkUp("b")
 	r.OnMessage("b", wire.Bulk, &wire.Message{})
-	for reads, want := range map[record.Level]string{record.Level2: "older than 0.4.0", record.Level3: "older release", record.NewestLevel: "it is empty"} {
+	for reads, want := range map[record.Level]string{record.Level4: "older than 0.6.0", record.Level5: "older release", record.NewestLevel: "it is empty"} {
 		r.OnMessage("b", wire.Control, &wire.Message{Pulse: &wire.Pulse{RaftId: 7, Phase: string(api.PhaseEmpty), ReadsLevel: uint32(reads)}})
 		if why := r.peerStatus(r.now, r.peers.Roster().Member("b")).Why; !strings.Contains(why, want) {
 			t.Errorf("of one that reads level %d, it says %q", reads, why)

@@ -36,6 +36,7 @@ type rig struct {
 	folderErr    error
 	readsToFail  int // with EIO
 	readersStuck bool
+	applierStuck bool
 	upkeepStuck  bool
 	stuckUpkeep  []func()
 	free         int64
@@ -51,6 +52,7 @@ func (r *rig) Go(worker host.Worker, work, done func()) {
 	switch {
 	case worker == host.Upkeep && r.upkeepStuck:
 		r.stuckUpkeep = append(r.stuckUpkeep, work, done)
+	case worker == host.Applier && r.applierStuck:
 	case worker != host.Readers || !r.readersStuck:
 		r.jobs = append(r.jobs, work, done)
 	}

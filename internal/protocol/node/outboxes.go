@@ -6,12 +6,14 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // tendOutboxes passes gateways' reports on to the peers, and adds them up.
 func (n *Node) tendOutboxes(now time.Time) {
-	for _, reports := range [...]*wire.Outboxes{n.outboxes.Outgoing(now), n.outboxes.Resends.Outgoing(now)} {
+	n.followEpochOfOutboxes(now)
+	for _, reports := range [...]*wire.Outboxes{n.outboxes.Served(now), n.outboxes.Outgoing(now), n.outboxes.Turns.Outgoing(now)} {
 		if reports == nil {
 			continue
 		}
@@ -23,7 +25,18 @@ func (n *Node) tendOutboxes(now time.Time) {
 	n.copyReports(now)
 	if n.outboxes.Due(now) {
 		n.outboxes.Summarize(now, n.outboxesSituation(), n.gatewayName)
-		n.upkeep.SpareBacklogs(n.outboxes.Backlogs())
+	}
+}
+
+func (n *Node) followEpochOfOutboxes(now time.Time) {
+	if view := n.ingressView(); view.Ready {
+		if info := n.State.Info(); info.LosslessSince(n.outboxes.Epoch()) {
+			n.outboxes.Carry(info.Epoch)
+		}
+		n.outboxes.Follow(now, n.State.Cluster().GetEpoch(), view.Flow.Stopped == "" && !n.State.Cluster().GetKeysSuspended())
+		n.outboxes.Turns.Mixed = n.State.Level() < record.Level6
+	} else {
+		n.outboxes.Follow(now, 0, false)
 	}
 }
 
@@ -35,9 +48,7 @@ func (n *Node) outboxesSituation() outboxes.Situation {
 func (n *Node) copyReports(now time.Time) {
 	var inReach []outboxes.Voter
 	for _, p := range n.peers.Voters(now) {
-		if p.Pulse.Reads() >= record.Level4 { // release 0.4.0 would not answer
-			inReach = append(inReach, outboxes.Voter{Name: p.Name, LinkedAt: p.LinkedAt})
-		}
+		inReach = append(inReach, outboxes.Voter{Name: p.Name, LinkedAt: p.LinkedAt})
 	}
 	roster := n.peers.Roster()
 	n.outboxes.Copy(now, inReach, roster.Voters(), roster.Member(n.options.Name).GetVoter() != 0, func(peer string, m *wire.Outboxes) {
@@ -53,7 +64,8 @@ func (n *Node) gatewayName(number uint32) string {
 func (n *Node) onOutboxes(now time.Time, peer string, m *wire.Outboxes) {
 	n.hearIngress()
 	n.outboxes.OnPeerReports(now, m, n.State.Gateways.Count())
-	n.outboxes.Resends.OnPeerNotices(now, m, n.leading != nil)
+	n.outboxes.OnServed(m)
+	n.outboxes.Turns.OnPeerNotices(m, n.leading != nil)
 	switch {
 	case m.Question != 0:
 		n.peers.Send(peer, wire.Bulk, &wire.Message{Outboxes: n.outboxes.Answer(now, m, n.State.Gateways.Count())})
@@ -73,9 +85,7 @@ func (n *Node) GatherReports(gateway uint32, done func(now time.Time, table *out
 	n.hearIngress()
 	var asked []string
 	for _, p := range n.peers.Members(now) {
-		if p.Pulse.Reads() >= record.Level4 { // release 0.4.0 would not answer
-			asked = append(asked, p.Name)
-		}
+		asked = append(asked, p.Name)
 	}
 	question := n.outboxes.Inquiries.Begin(now, gateway, asked, func() { done(n.options.Now(), n.outboxes) })
 	if question == nil {
@@ -91,12 +101,18 @@ func (n *Node) GatherReports(gateway uint32, done func(now time.Time, table *out
 func (n *Node) CheckIn(gateway uint32, report api.OutboxReport) api.CheckInResult {
 	now := n.options.Now()
 	n.hearIngress()
+	n.followEpochOfOutboxes(now)
 	n.outboxes.Take(now, gateway, report)
 	last, _ := n.Reader.Applied()
 	return api.CheckInResult{
 		Time: api.TimeOf(n.clock.best(now).UnixMilli()), Last: last, LatestUS: n.outboxes.LatestUS(gateway, report.Source), Stopped: !n.outboxesSituation().Taking,
+		RememberIDSeconds: state.RememberSeconds(n.State.Cluster()),
 	}
 }
 
 // Reports returns the table of reports, and the time to use with it.
-func (n *Node) Reports() (now time.Time, table *outboxes.Table) { return n.options.Now(), n.outboxes }
+func (n *Node) Reports() (now time.Time, table *outboxes.Table) {
+	now = n.options.Now()
+	n.followEpochOfOutboxes(now)
+	return now, n.outboxes
+}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -63,8 +62,8 @@ func (n *Node) on(e event) {
 		var err error
 		n.raft, err = consensus.Start(consensus.Options{
 			Writer: n.writer, Peers: n.peers, Meter: &n.meter, Machine: machine{n}, Random: n.options.Random, Log: n.options.Log,
-			Conf: n.State.Cluster().Conf, Starts: slices.Concat(n.State.Cluster().Starts, n.peerStarts), Recoveries: n.State.Cluster().Recoveries, StateIndex: n.State.Index(),
-			Applied: n.applied, Tail: n.replay.tail,
+			Conf: n.State.Cluster().Conf, Starts: n.State.Cluster().Starts, Recoveries: n.State.Cluster().Recoveries, StateIndex: n.State.Index(),
+			Applied: n.applied, Tail: n.replay.tail, LightRate: n.options.LightRate,
 		})
 		if n.replay = (replay{}); err != nil {
 			n.Fail(err)

@@ -2,11 +2,11 @@ package node
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/marker"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // historyOf is zero for no cluster.
@@ -36,18 +36,31 @@ func (n *Node) markPlace() {
 	if m.SetPlace(place); n.takesWrites() && n.applied.Term == n.raft.Term() { // by when a vouch has begun its epoch
 		m.SetServed(place.History)
 	}
-	// If the volume moves away, the log usually records that, and so voids this marker. Where it cannot, the mount must show it.
-	if n.State.Level() < record.Level4 || n.soleVoter() {
-		m.SetMount(n.options.Mount)
-	} else {
-		m.SetMount(0)
+}
+
+// tendLease keeps a sole voter's marker from outlasting it for long. Any other's is voided by the log if its folder moves away.
+func (n *Node) tendLease() {
+	switch m := n.options.Marker; {
+	case n.running() && n.soleVoter() && !state.AwaitsRejoins(n.State.Cluster()), !n.running() && m.Leased():
+		m.Renew(n.options.Uptime())
+	default:
+		m.EndLease()
 	}
+}
+
+// leaseWait is how much longer a sole voter's former host may hold a marker that proves a copy of this folder.
+// It allows for a clock there that runs a seventh slower.
+func (n *Node) leaseWait(now time.Time) time.Duration {
+	if !n.options.Marker.Leased() || n.proved() {
+		return 0
+	}
+	return max(0, marker.Lease+marker.Lease/6-now.Sub(n.openedAt))
 }
 
 // outlivedByRestore reports whether another restore or recovery than the folder's own has since taken writes on this host.
 // The folder lacks all that committed there, and workers may have undone records for it, so only a new epoch may go on.
 func (n *Node) outlivedByRestore(cluster *wire.Cluster) bool {
-	return n.options.Marker.ServedOther(historyOf(cluster)) && cluster.Level() >= record.Level4 && !state.AwaitsRejoins(cluster)
+	return n.options.Marker.ServedOther(historyOf(cluster)) && !state.AwaitsRejoins(cluster)
 }
 
 // supersedesMarker reports whether the folder is no earlier state of the one that the marker speaks for.

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/logstore"
@@ -13,12 +14,12 @@ import (
 // judgeFolder decides whether this process goes on with the folder's last start, or begins an unproved one.
 func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery, saved *wire.Cluster) {
 	marker, self := n.options.Marker, &n.peers.Self
-	superseded, remounted := n.supersedesMarker(local, saved), marker.Remounted(n.options.Mount)
-	rebooted := marker.Blank() || superseded || remounted
+	superseded := n.supersedesMarker(local, saved)
+	rebooted := marker.Blank() || superseded || n.markerLapsed
 	// The folder may have been proved since it saved this, unless only under an ID that a vouch would take back.
 	n.identity.wentBack = local.WentBack && (local.MovedId != 0 || !local.Start.ProvedBy(n.log.Last()))
 	n.identity.wentBack = n.identity.wentBack || marker.Ahead(found.State.Counter) && !superseded
-	if !remounted {
+	if !n.markerLapsed {
 		n.previousRun = marker.Match(local.Run, local.PreviousRun, found.State.Counter)
 	}
 	matched := n.previousRun != 0
@@ -60,6 +61,7 @@ func (n *Node) showProof() {
 		n.options.Marker.Settle()
 	}
 	n.markPlace()
+	n.tendLease()
 	switch {
 	case n.unproved.Load() == unproved:
 	case unproved:
@@ -73,7 +75,6 @@ func (n *Node) showProof() {
 
 // hearOfStart acts on what a peer's pulse says of this validator's start.
 func (n *Node) hearOfStart(from *peers.Peer) {
-	n.noteStart(from)
 	switch self := &n.peers.Self; {
 	case self.RaftID == 0:
 	case !n.running() && !n.replayNeedsPeers(): // it will soon know whether the peer's log has forked from its own
@@ -92,16 +93,16 @@ func (m machine) SetStart(start *wire.Start) {
 	m.writer.SetLocal(m.local(start.RaftId))
 }
 
-// EntryNaming gives an empty entry below level 4. That proves a disk as well, but voids no former host's marker.
-func (m machine) EntryNaming(starts []*wire.Start, newEpoch *wire.Rights) []byte {
-	if m.State.Level() < record.Level4 {
-		return nil
-	}
+func (m machine) EpochDue() bool { return m.State.Cluster().EpochDue }
+
+func (m machine) EntryNaming(roll *consensus.Roll) []byte {
 	command := &wire.Command{}
-	if newEpoch != nil {
-		command = state.BeginEpoch(m.options.Random.Uint64(), m.applied.Position, m.log.Last())
+	if roll.Lossless {
+		command = state.BeginLosslessEpoch(m.nextEpoch(0), m.log.Last())
+	} else if roll.NewEpoch != nil {
+		command = state.BeginEpoch(m.nextEpoch(roll.After), m.applied.Position, m.log.Last())
 	}
-	command.Starts, command.Rights = starts, newEpoch
+	command.Starts, command.Rights = roll.Starts, roll.NewEpoch
 	data, err := proto.Marshal(command)
 	m.Fail(err)
 	return record.CommandData(data)

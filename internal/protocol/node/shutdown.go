@@ -29,15 +29,13 @@ func (n *Node) Drained() bool {
 	}
 	now := n.options.Now()
 	alone := len(n.peers.Voters(now)) == 0
-	succeeded := n.leading == nil && n.leader.Name != n.options.Name // the successor may need this vote
-	return n.ingressView().Drained && (succeeded || alone) || now.Sub(n.stopping) > n.longestDrain(now)
-}
-
-// longestDrain allows for a handover to any voter, which takes several round trips and syncs in a row.
-func (n *Node) longestDrain(now time.Time) time.Duration {
 	var roundTrip, sync time.Duration
 	for _, p := range n.peers.Voters(now) {
 		roundTrip, sync = max(roundTrip, p.RoundTrip), max(sync, p.SyncDelay())
 	}
-	return 5*n.peers.Timeout() + 4*roundTrip + 6*min(sync, longestSyncWait)
+	// The successor may need this vote, and a closed link may lose the last receipts on their way.
+	succeeded := n.leading == nil && n.leader.Name != n.options.Name && now.Sub(n.ledUntil) >= roundTrip
+	// A handover to any voter takes several round trips and syncs in a row.
+	longest := 5*n.peers.Timeout() + 4*roundTrip + 6*min(sync, longestSyncWait)
+	return n.ingressView().Drained && (succeeded || alone) || now.Sub(n.stopping) > longest
 }

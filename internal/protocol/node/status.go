@@ -52,6 +52,7 @@ func (n *Node) Status() api.Status {
 	for _, m := range n.listed() {
 		status.Validators = append(status.Validators, n.peerStatus(now, m))
 	}
+	n.nameSlowVoters(now, status.Validators)
 	status.Regions, status.PreferredRegions = describeRegions(&status), n.peers.Roster().GetPreferred()
 	return status
 }
@@ -89,7 +90,18 @@ func (n *Node) storageStatus() api.StorageStatus {
 }
 
 func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
-	status := api.PeerStatus{Name: m.Name, Address: m.Address, Region: m.Region, Replica: m.Replica, Voter: m.Voter != 0}
+	status := n.peerHealth(now, m)
+	if c := n.State.Cluster(); m.Leaving && c != nil {
+		up := func(name string) bool { return n.peerHealth(now, c.Roster.Member(name)).Current }
+		if state.AwaitsEpochToLeave(c, m, state.Lagging(c, m, up)) {
+			status.Why = strings.TrimPrefix(status.Why+", and "+api.AwaitsEpochToLeave, ", and ")
+		}
+	}
+	return status
+}
+
+func (n *Node) peerHealth(now time.Time, m *wire.Member) api.PeerStatus {
+	status := api.PeerStatus{Name: m.Name, Address: m.Address, Region: m.Region, Replica: m.Replica, Leaving: m.Leaving, Voter: m.Voter != 0}
 	p := n.peers.Named(m.Name)
 	switch {
 	case m.Name == n.options.Name:
@@ -113,6 +125,8 @@ func (n *Node) peerStatus(now time.Time, m *wire.Member) api.PeerStatus {
 		status.Why = "it takes this validator for one that was removed"
 	case p.Pulse.Reads() < state.LevelNeeded(n.State.Cluster()):
 		status.Why = "it runs an older release, which cannot read this log"
+	case state.AwaitsGrowth(n.State.Cluster(), m):
+		status.Why = api.AwaitsGrowth
 	case !p.In(api.PhaseLeader) && !p.In(api.PhaseFollower) && !p.In(api.PhaseReplica):
 		status.Why = "it is " + p.Pulse.Phase
 	case status.Voter && n.swappingIn(p.Pulse.RaftId):
@@ -152,6 +166,8 @@ func (n *Node) obstacle(now time.Time) string {
 		return "it is saving a new identity; if this lasts, its disk is full or stalled"
 	case n.epochObstacle() != "":
 		return n.epochObstacle()
+	case n.knownLeader().Name == "" && len(n.outdatedPeers()) > 0:
+		return "a release older than 0.6.0 runs on " + strings.Join(n.outdatedPeers(), ", ") + ", and cannot work beside this one; upgrade all validators to 0.6.0 first, or stop all and start them on this release"
 	case roster == nil && n.remains:
 		return "its checkpoint is damaged or missing, and it needs a peer that has one; with none, see `weir recover` and `weir restore`"
 	case roster == nil:
@@ -160,12 +176,12 @@ func (n *Node) obstacle(now time.Time) string {
 		return "the cluster does not list it: run `weir validator add " + n.options.Name + " " + n.options.Seeds[n.options.Name] + "`, or shut it down"
 	case !n.running() && n.replay.blockedAt != 0:
 		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.replay.blockedAt)
+	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:
+		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case n.transfers.AwaitsStart():
 		return "the leader's log starts past the trim point, so it waits for a voter that has the rest; start every voter, or remove those that are gone"
 	case n.transfers.LacksStart():
 		return fmt.Sprintf("it lacks the records before position %d, which no known trim has reached, and fetches its log again once the others can spare its vote", n.log.Base().Position+1)
-	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:
-		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case !n.running() && !n.reachesBase():
 		return "it is fetching a checkpoint or IDs from a peer"
 	case !n.running():

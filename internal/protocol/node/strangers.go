@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/voting"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -76,22 +77,20 @@ func (n *Node) successors() []string {
 	return slices.DeleteFunc(slices.Clone(configured), func(name string) bool { return roster.Member(name).GetVoter() != 0 })
 }
 
-// awaitedAmong takes the silent strangers, and the absent members that the folder lists with no vote. Any of them may have got one,
-// if a majority of the listed voters have forgotten that. It is within the promise only if those are a minority beside them.
-// That count assumes that no listed voter has left since, or holds a promotion that it has not applied, so any sign of that has them all awaited.
-// Otherwise only a stranger is waited for, and only if something suggests that it has joined.
-func (n *Node) awaitedAmong(silent, outsiders, successors []string, a *attendance) []string {
-	roster, absent := n.State.Cluster().Roster, slices.Concat(silent, a.voteless)
-	// A removed name that was left in the configuration is no sign of a newcomer.
-	replaced := slices.ContainsFunc(absent, func(name string) bool {
-		return slices.Contains(successors, name) || len(a.lost) > 0 && (roster.Member(name) != nil || !n.everListed(name))
-	})
-	if voters := roster.Voters(); replaced || n.raft.PromotesAfter(n.State.Index()) || 2*(voters/2+1) < voters+len(absent) {
-		return absent
+// absentees is the strangers that the members' pulses name, if they are silent here too, and then the absent members with no vote.
+func (n *Node) absentees(pulses []*wire.Pulse, voteless []string) (absent []voting.Absentee) {
+	var strangers, outsiders, successors []string
+	for _, p := range pulses {
+		strangers, outsiders, successors = append(strangers, p.GetStrangers()...), append(outsiders, p.GetOutsiders()...), append(successors, p.GetSuccessors()...)
 	}
-	// Below level 5 the folders may be of a release that noted no outsiders.
-	if n.State.Level() >= record.Level5 && slices.ContainsFunc(silent, func(name string) bool { return !slices.Contains(outsiders, name) }) {
-		return silent
+	slices.Sort(strangers)
+	strangers = slices.DeleteFunc(slices.Compact(strangers), func(name string) bool { return !n.isStranger(name) || !n.isSilent(name) })
+	for _, name := range append(strangers, voteless...) {
+		absent = append(absent, voting.Absentee{
+			Name: name, Stranger: n.isStranger(name), Removed: n.isStranger(name) && slices.Contains(n.State.Cluster().Removed, name),
+			// Below level 5 the folders may be of a release that noted no outsiders.
+			Outsider: slices.Contains(outsiders, name) || n.State.Level() < record.Level5, Successor: slices.Contains(successors, name),
+		})
 	}
-	return nil
+	return absent
 }

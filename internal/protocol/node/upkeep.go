@@ -43,15 +43,16 @@ func (n *Node) keepUp(now time.Time) {
 		Behind: n.progress.behind(n.applied.Index), SyncDelay: n.writer.Delay(), IndexPastLog: n.indexPastLog(),
 		Applied: n.applied, NeededByPeers: n.applied.Index, HasLeader: n.knownLeader().Name != "", Electing: n.progress.electing(),
 	}
+	n.writer.SpareElection(s.Electing)
 	s.EmptySync = flow.FiguresOf(n.ingressView().RecentGrant(now)).Fixed
 	s.TrimPoint, s.Horizon = n.retention.TrimPoint()
-	s.AwaitsBacklogs = !n.outboxes.KnowsBacklogs()
-	inPlace := n.votes() || n.reportedPhase() == api.PhaseReplica
+	s.Replica = n.reportedPhase() == api.PhaseReplica
+	inPlace := n.votes() || s.Replica
 	// Files that were set aside may take the room that it needs to catch up.
 	s.MayDropAside = s.Running && (inPlace && n.raft.CaughtUp() || s.ShortOfSpace && n.othersAreAMajority(now))
 	if cluster := n.State.Cluster(); cluster != nil {
 		s.Stagger = n.stagger(cluster)
-		s.Turn = upkeep.TurnAt(n.options.TimeOfDay(), s.Stagger, len(cluster.Roster.Members), n.intactVoters(now)-state.Copies(cluster, cluster.Roster, nil))
+		s.Turn, s.TurnLeft = upkeep.TurnAt(n.options.TimeOfDay(), s.Stagger, len(cluster.Roster.Members), n.intactVoters(now)-state.Copies(cluster, cluster.Roster, nil))
 	}
 	// Keeping the log for a peer behind the trim point lets it catch up in one transfer.
 	for _, p := range n.peers.Members(now) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/protocol/voting"
 )
 
 // vouchLasts is short, so that an operator's word speaks for no later outage. The command repeats it while it waits.
@@ -42,10 +42,7 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 	case n.State.Cluster() == nil:
 		answer.Refusal = answer.Waiting
 	case !n.running():
-	case request.Newest:
-		answer.Refusal = n.takeAsNewest()
-		answer.Done = n.proved()
-	case n.raft.Leader() != 0:
+	case n.raft.Leader() != 0 && !n.outlivedBy(request):
 		inReach := slices.DeleteFunc(slices.Clone(request.Without), func(name string) bool { return !n.peers.Reachable(now, n.peers.Named(name)) })
 		if n.progress.stalled() > 0 && len(inReach) > 0 {
 			answer.Refusal = "nothing commits, but only a validator that is out of reach can be done without; stop " + strings.Join(inReach, ", ") + ", and repeat this"
@@ -57,7 +54,7 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 		if recoveries := n.State.Cluster().Recoveries; len(recoveries) > 0 {
 			answer.KeptThrough = recoveries[len(recoveries)-1].KeptThrough
 		}
-	case n.vouchAwaitsArchive(now):
+	case !n.outlivedBy(request) && n.vouchAwaitsArchive(now): // or else the Roll waits, since a leader must go first
 	default:
 		if trouble := n.archiveEnd.trouble; trouble != nil {
 			answer.ArchiveTrouble = trouble.Error()
@@ -72,24 +69,9 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 
 // knowsOf includes the removed, since the vouch itself may have removed a name.
 func (n *Node) knowsOf(now time.Time, name string) bool {
-	return n.peers.Roster().Member(name) != nil || n.everListed(name) || n.options.Seeds[name] != "" ||
-		n.running() && slices.Contains(n.takeAttendance(now).missing, name)
-}
-
-// takeAsNewest proves this start on an operator's word. The word ends with the start, so it speaks for no later disk.
-func (n *Node) takeAsNewest() (refusal string) {
-	switch {
-	case n.proved():
-	case n.State.Level() >= record.Level4:
-		return "--newest is only for an upgrade from release 0.4.0, and that is complete; see `weir vouch --help`"
-	case n.lostData():
-		return "this folder is known to have lost data, so it is not the newest"
-	case n.writer.Idle():
-		n.options.Log.Warn("an operator has vouched that this disk is no snapshot")
-		machine{n}.SetStart(n.peers.Self.Start.At(wire.MarkOf(n.log.Last())))
-		n.writer.Flush()
-	}
-	return ""
+	cluster := n.State.Cluster()
+	return n.peers.Roster().Member(name) != nil || cluster.GetRoster().Member(name) != nil || slices.Contains(cluster.GetRemoved(), name) ||
+		n.options.Seeds[name] != "" || n.running() && slices.Contains(n.takeAttendance(now).Missing(), name)
 }
 
 func (n *Node) membersToVouchFor(now time.Time) (listed, inReach []string) {
@@ -106,16 +88,13 @@ func (n *Node) membersToVouchFor(now time.Time) (listed, inReach []string) {
 
 // vouchAdvice gives the whole command, since the status may be read on any host.
 func (n *Node) vouchAdvice(now time.Time, a *attendance) string {
-	if n.State.Level() < record.Level4 {
-		return "run `weir vouch --newest` on each host whose disk is surely no snapshot, and otherwise see `weir recover`"
-	}
 	members, _ := n.membersToVouchFor(now)
 	command := "weir vouch --members " + strings.Join(members, ",")
-	if a.archiveHoldsMore() && len(a.missing) == 0 && a.bereft != "" { // the status has then said what is lost
+	if a.archiveHoldsMore() && len(a.Missing()) == 0 && a.Bereft != "" { // the status has then said what is lost
 		command += " --drop-archived"
 	}
-	if len(a.missing) > 0 {
-		command += " --without " + strings.Join(a.missing, ",")
+	if len(a.Missing()) > 0 {
+		command += " --without " + strings.Join(a.Missing(), ",")
 	}
 	return fmt.Sprintf("run `%s` on the host of %s, leaving out of --members any that was removed. That begins an epoch, since writes may be lost", command, n.options.Name)
 }
@@ -128,25 +107,27 @@ func (n *Node) awaitsVouchForMove(now time.Time) bool {
 		return false
 	}
 	a := n.takeAttendance(now)
-	return !a.enoughPresent() && isMajority(a.lost, a.conf[0])
+	return voting.Decide(&a.Attendance) == voting.TooFew && a.MostVotersLost()
 }
 
 func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {
-	switch a := n.takeAttendance(now); {
-	case !a.needsAll():
+	a := n.takeAttendance(now)
+	if n.outlivedBy(request) {
+		a.distrustAll()
+	}
+	switch verdict := voting.Decide(&a.Attendance); {
+	case verdict == voting.Ordinary:
 	case n.awaitsVouchForMove(now):
 		return vouchForMove
-	case !a.enoughPresent():
+	case verdict == voting.TooFew:
 		return "only a minority of the voters can be done without; start more of them, or see `weir recover`"
-	case a.mostHaveLost():
+	case verdict == voting.MostHaveLost:
 		return n.obstacle(now)
-	case !covers(request, a.missing):
-		return "the cluster waits for " + strings.Join(a.missing, ", ") + "; start each, or name it with --without"
+	case !covers(request, a.Missing()):
+		return "the cluster waits for " + strings.Join(a.Missing(), ", ") + "; start each, or name it with --without"
 	case a.archiveHoldsMore() && !request.DropArchived:
 		return fmt.Sprintf("the archive holds entries that no voter in reach does: it ends at entry %d, with position %d. "+
 			"Bring back the newest folders, or restore the archive; to give those entries up, add --drop-archived", a.archived.Index, a.archived.Position)
-	case n.State.Level() < record.Level4 && (a.sole || len(a.missing) > 0 || a.bereft != ""):
-		return "no epoch can begin until the upgrade is complete; if these disks are surely no snapshots, run `weir vouch --newest` on each host"
 	}
 	return ""
 }

@@ -104,7 +104,7 @@ func (t *Table) appendRows(all *wire.Outboxes, now time.Time, gateway uint32) {
 		}
 		m.Gateways, m.Sources = append(m.Gateways, gateway), append(m.Sources, r.source)
 		m.Waiting, m.OldestMs = append(m.Waiting, r.waiting), append(m.OldestMs, r.oldestMS)
-		m.MadeUs, m.Flags = append(m.MadeUs, r.madeUS), append(m.Flags, uint32(r.flags&exchanged))
+		m.MadeUs, m.Flags = append(m.MadeUs, r.madeUS), append(m.Flags, uint32(t.flagsOf(r)&exchanged))
 		m.AgeMs = append(m.AgeMs, uint32(min((now.Sub(t.origin)-r.heard).Milliseconds(), math.MaxUint32)))
 	}
 }
@@ -112,17 +112,13 @@ func (t *Table) appendRows(all *wire.Outboxes, now time.Time, gateway uint32) {
 // OnPeerReports takes a peer's reports. It passes over gateways that are not registered here yet.
 func (t *Table) OnPeerReports(now time.Time, all *wire.Outboxes, registered int) {
 	for _, m := range [...]*wire.Outboxes{all, all.GetSecondhand()} {
-		for i := range min(len(m.GetGateways()), len(m.GetSources()), len(m.GetWaiting()), len(m.GetOldestMs()), len(m.GetAgeMs())) {
+		for i := range min(len(m.GetGateways()), len(m.GetSources()), len(m.GetWaiting()), len(m.GetOldestMs()), len(m.GetAgeMs()), len(m.GetMadeUs()), len(m.GetFlags())) {
 			if m.Gateways[i] == 0 || int64(m.Gateways[i]) > int64(registered) {
 				continue
 			}
 			heard := now.Add(-time.Duration(m.AgeMs[i]) * time.Millisecond)
 			next := row{heard: heard.Sub(t.origin), waiting: m.Waiting[i], oldestMS: m.OldestMs[i], source: m.Sources[i]}
-			if i < min(len(m.MadeUs), len(m.Flags)) {
-				next.madeUS, next.flags = m.MadeUs[i], flags(m.Flags[i])&exchanged
-			} else { // from release 0.4.0
-				next.madeUS = t.timeOfDay(heard).UnixMicro()
-			}
+			next.madeUS, next.flags = m.MadeUs[i], flags(m.Flags[i])&exchanged
 			t.merge(m.Gateways[i], next)
 		}
 	}

@@ -27,7 +27,7 @@ func (t *Table) Save(at time.Time, from uint32, name Namer) (saved []Saved, next
 	next = t.walk(from, func(gateway uint32) bool {
 		for r := range t.rows(gateway) {
 			if r.source != 0 || r.waiting > 0 || r.flags&hadBacklog != 0 {
-				saved = append(saved, Saved{name(gateway), r.source, r.waiting, r.oldestMS, r.madeUS, now.unixMicro - (now.sinceOrigin - r.heard).Microseconds(), r.flags &^ own})
+				saved = append(saved, Saved{name(gateway), r.source, r.waiting, r.oldestMS, r.madeUS, now.unixMicro - (now.sinceOrigin - r.heard).Microseconds(), t.flagsOf(r) &^ own})
 			}
 		}
 		return len(saved) < maxSent
@@ -43,8 +43,10 @@ func (t *Table) Recall(at time.Time, gateway uint32, s Saved) {
 	t.merge(gateway, row{madeUS: s.madeUS, heard: now.sinceOrigin - age, waiting: s.waiting, oldestMS: s.oldestMS, source: s.source, flags: s.flags & (exchanged | hadBacklog)})
 }
 
-// SavedHeader begins the file of a log's reports. Each report then has a line.
-func SavedHeader(log api.LogID) []byte { return fmt.Appendln(nil, "weir-reports", 1, log) }
+// SavedHeader begins the file of a log's reports, which were heard in an epoch or are doubted. Each report then has a line.
+func SavedHeader(log api.LogID, epoch uint64) []byte {
+	return fmt.Appendln(nil, "weir-reports", 2, log, epoch)
+}
 
 // Append appends the report's line.
 func (s *Saved) Append(file []byte) []byte {
@@ -54,11 +56,16 @@ func (s *Saved) Append(file []byte) []byte {
 	return fmt.Appendln(file, s.Gateway, s.source, s.waiting, s.oldestMS, s.madeUS, s.heardUS, s.flags)
 }
 
-// ParseSaved reads a file of reports.
-func ParseSaved(file []byte, log api.LogID) (saved []Saved, err error) {
-	rest, ok := bytes.CutPrefix(file, SavedHeader(log))
-	if !ok {
-		return nil, fmt.Errorf("it is not version 1 of the reports of log %s", log)
+// ParseSaved reads a file of reports, and doubts them unless it is of the present epoch. Version 1 names none.
+func ParseSaved(file []byte, log api.LogID, epoch uint64) (saved []Saved, err error) {
+	header, rest, _ := bytes.Cut(file, []byte("\n"))
+	var doubt flags
+	switch first := fmt.Sprint("weir-reports 1 ", log); {
+	case bytes.HasPrefix(file, SavedHeader(log, epoch)), string(header) == first && epoch == api.FirstEpoch:
+	case bytes.HasPrefix(header, fmt.Append(nil, "weir-reports 2 ", log, " ")), string(header) == first:
+		doubt = doubted
+	default:
+		return nil, fmt.Errorf("it is not version 1 or 2 of the reports of log %s", log)
 	}
 	lines := bufio.NewScanner(bytes.NewReader(rest))
 	for lines.Scan() {
@@ -66,6 +73,7 @@ func ParseSaved(file []byte, log api.LogID) (saved []Saved, err error) {
 		if _, err := fmt.Sscanln(lines.Text(), &s.Gateway, &s.source, &s.waiting, &s.oldestMS, &s.madeUS, &s.heardUS, &s.flags); err != nil {
 			return nil, fmt.Errorf("line %d: %w", len(saved)+2, err)
 		}
+		s.flags |= doubt
 		saved = append(saved, s)
 	}
 	return saved, lines.Err()

@@ -44,8 +44,6 @@ type summary struct {
 	// The last times, since the origin, at which no gateway could send, and at which some had to pause.
 	stoppedAt, pausedAt time.Duration
 	all, withoutLargest trend
-	backlogs, lagging   *map[uint32]int64
-	knowsBacklogs       bool
 }
 
 // pass is one walk over the counted gateways, which may take many steps.
@@ -54,11 +52,8 @@ type pass struct {
 	largest []sum // in falling order
 	rest    api.OutboxTotals
 	// silent is as largest, for the gateways that the totals leave out.
-	silent            []sum
-	silentGateways    int
-	backlogs, lagging map[uint32]int64
-	// partial means that reports were yet to be copied or recalled at some step.
-	partial bool
+	silent         []sum
+	silentGateways int
 }
 
 // trend is a total's recent values, oldest first.
@@ -85,16 +80,12 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 	if !situation.Taking || situation.OverCapacity {
 		s.pausedAt = at
 	}
-	p.partial = p.partial || t.Recalling || !t.HasMemory(now)
 	for step := 0; p.next < len(t.counted); step++ {
 		if step == rowsPerStep {
 			return
 		}
 		gateway, last := t.counted[p.next], len(t.counted)-1
 		sending, stopped := sum{gateway: gateway}, sum{gateway: gateway}
-		if len(t.others[gateway]) > 0 {
-			p.noteBacklog(gateway, t.rows(gateway), present)
-		}
 		for r := range t.rows(gateway) {
 			if s.isSilent(r, at) {
 				r.flags |= silent
@@ -122,9 +113,6 @@ func (t *Table) Summarize(now time.Time, situation Situation, name Namer) {
 		}
 	}
 	s.follow(at, &status)
-	if s.backlogs, s.lagging, s.knowsBacklogs = nil, nil, !p.partial; p.backlogs != nil {
-		s.backlogs, s.lagging = new(p.backlogs), new(p.lagging)
-	}
 	s.status, s.pass, s.due = status, pass{}, now.Add(summarizeEvery)
 }
 

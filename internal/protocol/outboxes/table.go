@@ -42,9 +42,9 @@ const (
 	forgotten                    // an operator has said that it is gone
 	own                          // this validator took the report
 	hadBacklog                   // so another validator may have saved a report that this one must outlast
-	retiredKey                   // it was signed by one, so more may be waiting
+	doubted                      // more may be waiting, since a retired key signed it, or it is from an earlier epoch
 
-	exchanged = silent | forgotten | retiredKey
+	exchanged = silent | forgotten | doubted
 )
 
 // compare orders two reports of one outbox. Of two with the same time, the one that hides less wins.
@@ -55,9 +55,7 @@ func (r *row) compare(other *row) int {
 // Table is driven by the validator's loop. It takes 40 bytes for each gateway that reports.
 type Table struct {
 	Inquiries Inquiries
-	Resends   Resends
-	// Recalling is set while saved reports are yet to come through Recall.
-	Recalling bool
+	Turns     Turns
 
 	origin    time.Time
 	timeOfDay func(now time.Time) time.Time
@@ -70,6 +68,7 @@ type Table struct {
 	// dropped is when the latest row that had to make room was heard, or zero.
 	dropped time.Duration
 
+	epochs
 	gossip
 	copying
 	senders
@@ -184,7 +183,7 @@ func (t *Table) Take(at time.Time, gateway uint32, report api.OutboxReport) {
 		waiting: report.Waiting, oldestMS: report.OldestMS, source: report.Source, flags: own,
 	}
 	if report.AtLeast {
-		next.flags |= retiredKey
+		next.flags |= doubted
 	}
 	r := t.place(gateway, &next)
 	if r == nil { // it must still show that writes wait

@@ -30,7 +30,7 @@ func (t *Table) Unsettled(at, deadline time.Time, after uint32, registered int, 
 		for r := range t.rows(gateway) {
 			isOutbox, age := r.source != 0 && r.flags&forgotten == 0, r.ageMS(now)
 			hasOutbox = hasOutbox || isOutbox
-			unheard := isOutbox && (age+reportMargin.Milliseconds() > sinceMS || r.flags&retiredKey != 0)
+			unheard := isOutbox && (age+reportMargin.Milliseconds() > sinceMS || t.flagsOf(r)&doubted != 0)
 			if unheard || (isOutbox || r.waiting > 0) && age+int64(r.oldestMS) >= sinceMS {
 				total.add(r, now)
 				open = append(open, t.describe(r, now))

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -13,8 +14,8 @@ const beatGaps = 350 * time.Millisecond
 // beats is what a link's beats have shown.
 type beats struct {
 	lastAt time.Time
-	// trips is the last two round trips. A process that runs in bursts reads several beats at once, of which the last has hardly waited.
-	trips    [2]time.Duration
+	// trips is the last round trips, the newest first.
+	trips    [KeptBeats]time.Duration
 	paddedAt time.Time
 }
 
@@ -46,7 +47,8 @@ func (t *Table) beat(now time.Time, p *Peer) *wire.Message {
 func (t *Table) onBeat(now time.Time, p *Peer, beat *wire.Beat) {
 	p.lastBeat, p.beats.lastAt = beat, now
 	if beat.HeldMicros > 0 {
-		p.beats.trips = [2]time.Duration{time.Duration(t.clockMicros(now)-beat.EchoMicros-beat.HeldMicros) * time.Microsecond, p.beats.trips[0]}
+		copy(p.beats.trips[1:], p.beats.trips[:])
+		p.beats.trips[0] = time.Duration(t.clockMicros(now)-beat.EchoMicros-beat.HeldMicros) * time.Microsecond
 	}
 	if len(beat.Padding) > 0 {
 		t.Send(p.Name, wire.Bulk, t.beat(now, p))
@@ -56,8 +58,20 @@ func (t *Table) onBeat(now time.Time, p *Peer, beat *wire.Beat) {
 // BulkDelay is how much longer than the Floor a message takes to go to a peer's loop and back, on the bulk lane.
 func (t *Table) BulkDelay(now time.Time, p *Peer) time.Duration {
 	unanswered, _ := t.BulkLag(now, p)
+	// A process that runs in bursts reads several beats at once, of which the last has hardly waited.
 	return max(p.beats.trips[0], p.beats.trips[1], unanswered-beatGaps, p.Floor()) - p.Floor()
 }
+
+// KeptBeats is how many round trips a link remembers.
+const KeptBeats = 8
+
+// Queue is the delay that none of the last so many beats has escaped. A full line shows in it, and a host's pauses hardly do.
+func (p *Peer) Queue(beats int) time.Duration {
+	return max(slices.Min(p.beats.trips[:beats])-p.leastTrip, 0)
+}
+
+// WorstDelay is the longest that any of the kept beats has met.
+func (p *Peer) WorstDelay() time.Duration { return max(slices.Max(p.beats.trips[:])-p.leastTrip, 0) }
 
 // SendPadding loads a peer's bulk lane.
 func (t *Table) SendPadding(now time.Time, p *Peer, bytes int) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	// longestLull is how long after the log's last date a new process's first reading may
 	// be without counting as a jump. A clock that is set to the wrong zone is off by more.
 	longestLull = time.Hour - 2*ClockTolerance
+	// heldUp is far above the jitter of a link and the drift between two pulses.
+	heldUp = 250 * time.Millisecond
 )
 
 // Span holds the readings of a majority's clocks at one moment. So while only a
@@ -32,6 +36,8 @@ func (s Span) add(d time.Duration) Span { return Span{s.Earliest.Add(d), s.Lates
 type Clock struct {
 	// shown is nil while no majority agrees, and agreed also while a jump is not yet believed.
 	shown, agreed atomic.Pointer[reading]
+	// lastAgreed is never nil again once there has been one.
+	lastAgreed atomic.Pointer[reading]
 	// believed is the last reading that was agreed, and jumped the first since then that did not follow from it.
 	believed, jumped *reading
 	// former is what was believed before the last jump. Clocks that return to it are believed at once.
@@ -66,20 +72,28 @@ func (c *Clock) Read(now time.Time) (span Span, ok bool) { return c.agreed.Load(
 // Shown is Read without the wait after a jump.
 func (c *Clock) Shown(now time.Time) (span Span, ok bool) { return c.shown.Load().movedTo(now) }
 
+// Steady is Read, but goes on from the last agreement while there is none.
+func (c *Clock) Steady(now time.Time) (span Span, ok bool) { return c.lastAgreed.Load().movedTo(now) }
+
 // Expect gives a new process the log's last date, which is zero if it has none. Clocks
-// are most often wrong at boot, so until then every reading counts as a jump.
-func (c *Clock) Expect(now time.Time, lastUnixMilli int64) {
+// are most often wrong at boot, so until then every reading counts as a jump. settled is this machine's
+// time if its boot is long past, or else zero. That explains a lull of any length.
+func (c *Clock) Expect(now time.Time, lastUnixMilli int64, settled time.Time) {
 	if c.believed != nil {
 		return
 	}
 	last := time.UnixMilli(lastUnixMilli)
-	if c.former = (&reading{Span{last, last}, now, longestLull}); lastUnixMilli == 0 {
+	if c.former = (&reading{Span{last, last}, now, max(longestLull, settled.Sub(last))}); lastUnixMilli == 0 {
 		c.former.lull = math.MaxInt64
 	}
 }
 
 // Set takes the clocks of the voters in reach, this validator's among them if it votes.
 func (c *Clock) Set(now time.Time, clocks []Span, majority int) {
+	// An entry that is dated now commits once a majority is back, and monotonic time has not been lost meanwhile.
+	if len(clocks) < majority && c.goesOn(now, clocks) {
+		return
+	}
 	var r *reading
 	if span, ok := closest(clocks, majority); ok {
 		r = &reading{Span: span, at: now}
@@ -88,7 +102,15 @@ func (c *Clock) Set(now time.Time, clocks []Span, majority int) {
 	if r != nil && !c.believe(r) {
 		r = nil
 	}
-	c.agreed.Store(r)
+	if c.agreed.Store(r); r != nil {
+		c.lastAgreed.Store(r)
+	}
+}
+
+// goesOn reports whether the agreed time is still near each of some clocks. It is not after a machine has slept.
+func (c *Clock) goesOn(now time.Time, clocks []Span) bool {
+	strays := func(s Span) bool { return !(&reading{Span: s, at: now}).followsFrom(c.agreed.Load()) }
+	return len(clocks) > 0 && !slices.ContainsFunc(clocks, strays)
 }
 
 func (c *Clock) believe(r *reading) bool {
@@ -120,6 +142,17 @@ func closest(clocks []Span, count int) (best Span, ok bool) {
 	return best, ok
 }
 
+// noteClock takes a pulse before it replaces the last. One that was held up, as while this process was paused,
+// shows less than the last did. The clock was set back only if the pulse cannot have been under way for so long.
+func (t *Table) noteClock(now time.Time, p *Peer, pulse *wire.Pulse) {
+	said, reached := time.UnixMicro(pulse.UnixMicros), p.clockReached.Add(now.Sub(p.pulseAt))
+	longest := now.Sub(t.origin) - time.Duration(pulse.EchoMicros)*time.Microsecond
+	if behind := reached.Sub(said); pulse.EchoMicros == 0 || behind < heldUp || behind > longest {
+		reached = said
+	}
+	p.clockReached = reached
+}
+
 // Clocks returns what the reachable voters' clocks can be showing now. A pulse
 // was sent before it arrived, and after the pulse of ours that it echoes.
 func (t *Table) Clocks(now time.Time) (clocks []Span) {
@@ -129,7 +162,7 @@ func (t *Table) Clocks(now time.Time) (clocks []Span) {
 		}
 		said, echoed := time.UnixMicro(p.Pulse.UnixMicros), t.origin.Add(time.Duration(p.Pulse.EchoMicros)*time.Microsecond)
 		least := now.Sub(p.pulseAt)
-		clocks = append(clocks, Span{said.Add(least), said.Add(max(least, now.Sub(echoed)))})
+		clocks = append(clocks, Span{p.clockReached.Add(least), said.Add(max(least, now.Sub(echoed)))})
 	}
 	return clocks
 }

@@ -3,6 +3,10 @@ package peers
 import (
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/weirlog/weir/internal/network/wire"
 )
 
 const day = 24 * time.Hour
@@ -36,7 +40,7 @@ func TestTheAgreedTimeNeedsAMajorityOfClocksCloseTogether(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var clock Clock
-			clock.Expect(noon, 0)
+			clock.Expect(noon, 0, time.Time{})
 			clock.Set(noon, clocksAt(noon, c.offsets...), c.majority)
 			later := noon.Add(time.Second)
 			span, ok := clock.Read(later)
@@ -72,12 +76,52 @@ func TestAJumpOfEveryClockIsBelievedOnlyOnceItHasLasted(t *testing.T) {
 		for i, step := range steps {
 			now = now.Add(step.after)
 			if i == 0 {
-				clock.Expect(now, noon.UnixMilli())
+				clock.Expect(now, noon.UnixMilli(), time.Time{})
 			}
 			clock.Set(now, clocksAt(now, step.offset), 1)
 			if span, ok := clock.Read(now); ok != step.agreed || ok && span.Earliest.Sub(now) != step.offset {
 				t.Errorf("%s, step %d: got %v, %v", name, i, span, ok)
 			}
 		}
+	}
+}
+
+func TestASettledClockExplainsALullButNoLaterTime(t *testing.T) {
+	for offset, want := range map[time.Duration]bool{0: true, time.Hour: false, -2 * day: false} {
+		var clock Clock
+		clock.Expect(noon, noon.Add(-day).UnixMilli(), noon)
+		clock.Set(noon, clocksAt(noon, offset), 1)
+		if _, agreed := clock.Read(noon); agreed != want {
+			t.Errorf("a majority that is %v ahead of a settled clock is believed: %t", offset, agreed)
+		}
+	}
+}
+
+func TestAPulseThatHasWaitedDoesNotSetAPeersClockBack(t *testing.T) {
+	const trip, pause = time.Millisecond, 2 * time.Second
+	for name, c := range map[string]struct{ step, held, want time.Duration }{
+		"it waited through a pause":  {held: pause},
+		"the clock was set back":     {step: -pause, want: -pause},
+		"it was set far back":        {step: -day, held: pause, want: -day - pause},
+		"the clock was set forwards": {step: day, want: day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			table := s.ends["a"].Table
+			// pulse is sent now, by a clock that is off by a step, and is read once it has been held.
+			pulse := func(step, held time.Duration) {
+				sent := proto.CloneOf(table.Named("b").Pulse)
+				sent.UnixMicros, sent.EchoMicros = s.now.Add(step).UnixMicro(), table.clockMicros(s.now.Add(-trip))
+				s.now = s.now.Add(held)
+				table.OnMessage(s.now, "b", wire.Bulk, &wire.Message{})
+				table.OnMessage(s.now, "b", wire.Control, &wire.Message{Pulse: sent})
+			}
+			pulse(0, 0)
+			pulse(c.step, c.held)
+			clocks := table.Clocks(s.now)
+			if len(clocks) != 1 || clocks[0].Earliest.Sub(s.now) != c.want || clocks[0].width() < 0 {
+				t.Errorf("at %v the clocks are %v, and the earliest should be off by %v", s.now, clocks, c.want)
+			}
+		})
 	}
 }

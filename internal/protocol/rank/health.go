@@ -29,6 +29,8 @@ type Health struct {
 
 	// Only a leader has the rest. Queued is set while its Queue explains DiskStalled.
 	Queued bool
+	// Lapped is set if one sync of its own has outlasted the others' whole delays by far. That shows a hung disk sooner.
+	Lapped bool
 	// Unapplied is set while it has committed its first entry, and not applied it.
 	Unapplied, CommitsStalled, LookupsFailing time.Duration
 }
@@ -41,7 +43,7 @@ type fault struct {
 }
 
 func (h *Health) faults() [6]fault {
-	stalled := Stalled(h.DiskStalled, h.MedianSyncDelay)
+	stalled := Stalled(h.DiskStalled, h.MedianSyncDelay) || h.Lapped && !h.Queued
 	return [...]fault{
 		{stalled, stalled && !h.Queued && (h.DiskStalled > toleratedLag || h.Unapplied > 0 || h.CommitsStalled > SlowDisk), "its disk is stalled"},
 		{h.IndexDamaged || h.IndexFull > 0, h.IndexDamaged || h.IndexFull > sessionsDue, "its ID index is damaged or behind"},

@@ -7,12 +7,22 @@ const (
 	syncsPerTurn, syncsPerWait = 2, 4
 	// mostRemembered leaves time to replace a leader whose disk stays hung when the others recover.
 	mostRemembered = 2 * time.Second
+	// A shorter sync than gaugedFrom is not judged by its bytes, since the gauge is wrong for a while after all disks have slowed.
+	gaugedFrom = 2500 * time.Millisecond
 )
 
 // Wait describes the oldest change that a disk has yet to store.
 type Wait struct {
 	// Length is all of it, and Turn the part since the disk last finished a sync. LastSync is how long that one took.
 	Length, Turn, LastSync time.Duration
+	// The sync under way should take Bare, and ForBytes more.
+	Bare, ForBytes time.Duration
+}
+
+// Lapped reports whether one sync has taken far longer than the other voters would need for it, given their usual delay.
+// That delay alone would hide a hung disk for seconds, since their syncs may hold far more bytes.
+func (w Wait) Lapped(others time.Duration) bool {
+	return others > 0 && (Stalled(w.Turn, others) || w.Turn > gaugedFrom && Stalled(w.Turn-w.ForBytes, max(w.Bare, others/syncsPerWait)))
 }
 
 // Queue tells a leader's place in a queue of slow syncs from a fault of its disk. The median alone

@@ -31,3 +31,21 @@ func TestWhichWaitsAQueueExplains(t *testing.T) {
 		}
 	}
 }
+
+func TestWhichSyncsShowAHungDisk(t *testing.T) {
+	const ms = time.Millisecond
+	for when, c := range map[string]struct {
+		Wait
+		others time.Duration
+		want   bool
+	}{
+		"it is small, and the others' hold seconds of bytes": {Wait{Turn: 2600 * ms, Bare: 600 * ms, ForBytes: 10 * ms}, 3500 * ms, true},
+		"it holds as many bytes":                             {Wait{Turn: 3500 * ms, Bare: 600 * ms, ForBytes: 2500 * ms}, 3500 * ms, false},
+		"the gauge has yet to learn that all have slowed":    {Wait{Turn: 2300 * ms, Bare: 10 * ms}, 2100 * ms, false},
+		"no other voter is heard":                            {Wait{Turn: time.Minute, Bare: 10 * ms}, 0, false},
+	} {
+		if got := c.Lapped(c.others); got != c.want {
+			t.Errorf("when %s: got %t", when, got)
+		}
+	}
+}

@@ -13,8 +13,8 @@ import (
 const (
 	// leastGain is the smallest saving in distance that is worth the pause of a handover.
 	leastGain = 10 * time.Millisecond
-	// leastDelay is more than a busy leader's queues add, and slowerBy more than voters differ by chance.
-	leastDelay = 25 * time.Millisecond
+	// leastDelay is more than a calm host's pauses add, and slowerBy more than voters differ by chance.
+	leastDelay = 10 * time.Millisecond
 	slowerBy   = 3
 )
 
@@ -32,7 +32,7 @@ type Standing struct {
 func Of(name string, p *wire.Pulse) Standing {
 	return Standing{Name: name, Unfit: p.Unfit, Links: int(p.Links), Speed: Speed{
 		Distance: time.Duration(p.DistanceMicros) * time.Microsecond, Delay: time.Duration(p.DelayMicros) * time.Microsecond,
-		Tried: p.Tried, Resting: p.Resting,
+		Tried: p.Tried, Resting: p.Resting, RegionSlow: p.RegionSlow,
 	}}
 }
 
@@ -64,7 +64,7 @@ func New(roster *wire.Roster, voters []Standing) *Ranking {
 	byDelay := slices.SortedFunc(slices.Values(voters), func(a, b Standing) int { return cmp.Compare(a.Delay, b.Delay) })
 	r.usualDelay = byDelay[(len(voters)-1)/2].Delay
 	for _, s := range voters {
-		if preference := r.preference(s); !s.Unfit && !r.slow(s) && s.Distance > 0 {
+		if preference := r.preference(s); !s.Unfit && !r.Slow(s) && s.Distance > 0 {
 			r.nearest[preference] = min(cmp.Or(r.nearest[preference], s.Distance), s.Distance)
 		}
 	}
@@ -89,13 +89,14 @@ func (r *Ranking) demerits(s Standing) [Equal]int {
 		Fitness:    count(s.Unfit),
 		Reach:      -s.Links,
 		Staying:    count(r.roster.Member(s.Name).GetLeaving()),
-		Quickness:  count(r.slow(s)),
+		Quickness:  count(r.Slow(s)),
 		Preference: preference,
 		Nearness:   count(s.Distance > nearest+max(leastGain, nearest/2)),
 	}
 }
 
-func (r *Ranking) slow(s Standing) bool {
+// Slow reports whether a voter rests, or adds far more delay than is usual.
+func (r *Ranking) Slow(s Standing) bool {
 	return s.Resting || s.Delay > max(leastDelay, slowerBy*r.usualDelay)
 }
 

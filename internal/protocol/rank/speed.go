@@ -1,6 +1,7 @@
 package rank
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,8 +12,6 @@ import (
 
 const (
 	sampleEvery = 100 * time.Millisecond
-	// samples is how many a median is taken of. So no pause that the election timeout allows counts.
-	samples = 15
 
 	// A trial that was passed is repeated sooner, since the links may narrow before the leader acts on it.
 	trialLasts, passLasts = 10 * time.Second, 2 * time.Second
@@ -30,26 +29,44 @@ const (
 type Speed struct {
 	// Distance is the round trip with no queues. It is zero if unknown.
 	Distance time.Duration
-	// Delay is what full links and waits for a core add to that.
+	// Delay is what lost packets, full links and waits for a core add to that. A leader's includes what its writes lose.
 	Delay time.Duration
+	// RegionSlow is set if it is slow or resting only for its links to other regions, which its neighbours probably share.
+	RegionSlow bool
+	// Harmful is set if another leader would surely escape the Delay. It is not in pulses.
+	Harmful bool
 	// Tried is set if its links have just carried the leader's load in under half of the leader's Delay.
 	Tried bool
 	// Resting is set for a time after it has failed as a leader, since a follower's load may not show the cause.
 	Resting bool
 }
 
+// Cause says in words why a validator is slow.
+func (s Speed) Cause() string {
+	if s.RegionSlow {
+		return "its links to other regions are full or lose packets"
+	}
+	return "its links are full or lose packets, or its host is busy"
+}
+
 // Tell puts the speed in a pulse.
 func (s Speed) Tell(p *wire.Pulse) {
 	p.DistanceMicros, p.DelayMicros, p.Tried, p.Resting = s.Distance.Microseconds(), s.Delay.Microseconds(), s.Tried, s.Resting
+	p.RegionSlow = s.RegionSlow
 }
 
 // Meter measures this validator's Speed, by the beats on its bulk lanes.
 type Meter struct {
 	Peers *peers.Table
 
-	speed             Speed
-	sampledAt, wokeAt time.Time
-	delays            [samples]time.Duration
+	speed                        Speed
+	sampledAt, watchedAt, wokeAt time.Time
+	links                        map[string]*lateness
+	pauses                       lateness
+	// writers has when each validator last had writes waiting for this one.
+	writers map[string]time.Time
+	// commandedAt is when the log last gained much with no writer, as in a registration.
+	commandedAt time.Time
 	// appended is the bytes that the log has gained since the last sample. Its rate is averaged over a short time and a long one.
 	appended       int
 	lately, mostly float64
@@ -85,7 +102,7 @@ func (m *Meter) Rest(now time.Time, wasSlow bool) {
 	} else {
 		m.rest = min(max(2*m.rest, longRest), longestRest)
 	}
-	m.restUntil = now.Add(m.rest)
+	m.restUntil, m.speed.Resting, m.speed.RegionSlow = now.Add(m.rest), true, m.speed.RegionSlow && wasSlow
 }
 
 // Advance takes the leader, which is nil unless it is a peer, and its delay.
@@ -94,6 +111,7 @@ func (m *Meter) Advance(now time.Time, leader *peers.Peer, leadersDelay time.Dur
 	if t.against > 0 && t.took == 0 {
 		m.awaitTrial(now)
 	}
+	m.watchLinks(now)
 	if now.Sub(m.sampledAt) >= sampleEvery {
 		m.sample(now)
 		outdated := t.took > 0 && (leadersDelay > 2*t.against || m.speed.Tried && now.Sub(t.began) > passLasts)
@@ -113,29 +131,39 @@ func (m *Meter) sample(now time.Time) {
 	}
 	elapsed := now.Sub(m.sampledAt).Seconds()
 	rate := float64(m.appended) / elapsed
+	if m.appended > largeCommands && len(m.writers) == 0 {
+		m.commandedAt = now
+	}
 	m.lately, m.mostly = rate+(m.lately-rate)*math.Exp(-elapsed/0.2), rate+(m.mostly-rate)*math.Exp(-elapsed/3)
 	m.sampledAt, m.appended = now, 0
 
-	var distances, trips, inRegion []time.Duration
-	roster := m.Peers.Roster()
+	var distances, delays, queues, inRegion []time.Duration
+	roster, voters, links := m.Peers.Roster(), m.Peers.Voters(now), map[string]*lateness{}
 	region := roster.Member(m.Peers.Self.Name).GetRegion()
-	for _, p := range m.Peers.Voters(now) {
-		delay := m.Peers.BulkDelay(now, p)
-		distances, trips = append(distances, p.Floor()), append(trips, p.Floor()+delay)
-		if roster.Member(p.Name).Region == region {
+	for _, p := range voters {
+		link := cmp.Or(m.links[p.Name], new(lateness))
+		link.note(m.Peers.BulkDelay(now, p))
+		delay := link.mean()
+		links[p.Name], distances, delays = link, append(distances, p.Floor()), append(delays, delay)
+		if queues = append(queues, link.queue()); roster.Member(p.Name).Region == region {
 			inRegion = append(inRegion, delay)
 		}
 	}
-	m.speed.Distance = m.toMajority(distances)
-	delay := m.toMajority(trips) - m.speed.Distance
+	m.links, m.speed.Distance = links, m.toMajority(distances)
+	delay, betweenRegions := m.toMajority(delays), false
 	if len(inRegion) > 0 { // a leader's entries leave through those
 		delay = max(delay, slices.Min(inRegion))
+		betweenRegions = region != "" && slowerBy*slices.Min(inRegion) < delay
 	}
-	copy(m.delays[:], m.delays[1:])
-	m.delays[samples-1] = delay
-	sorted := m.delays
-	slices.Sort(sorted[:])
-	m.speed.Delay = sorted[samples/2]
+	m.speed.Delay = max(delay, m.toll(now, voters, delay))
+	m.pauses.note(0)
+	m.speed.Harmful = symptoms{
+		delay: m.speed.Delay, late: delay, queue: m.toMajority(queues), pauses: m.pauses.mean(), logRate: m.mostly,
+		betweenRegions: betweenRegions, writes: len(m.writers) > 0, registering: now.Sub(m.commandedAt) < writersMemory,
+	}.harmful()
+	if !m.speed.Resting {
+		m.speed.RegionSlow = betweenRegions && m.speed.Delay > leastDelay
+	}
 }
 
 // toMajority is when enough of the peers have answered, or else the last of them.

@@ -5,17 +5,17 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sys/unix"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -81,13 +81,13 @@ func textPayload(noise *rand.ChaCha8) []byte {
 		randomBytes(noise, 8), noise.Uint64(), noise.Uint64(), noise.Uint64()%1e4)
 }
 
-// benchLog returns a way to open a log afresh, and to drop it from the page cache.
-func benchLog(b *testing.B, name string, records uint64, payload func(*rand.ChaCha8) []byte) (open func() *Reader, evict func()) {
+// benchLog returns a way to open a log afresh.
+func benchLog(b *testing.B, name string, fill func(disk.FS)) (open func() *Reader) {
 	path := filepath.Join(cmp.Or(*benchFolder, b.TempDir()), name)
 	dir, err := disk.OpenDir(path)
 	succeed(b, err)
 	b.Cleanup(func() { succeed(b, dir.Close()) })
-	fillLog(b, dir, records, payload)
+	fill(dir)
 
 	snapshot, err := state.Found(state.Founding{Members: []*wire.Member{{Name: "a", Voter: 1}}})
 	gateways := &wire.GatewayPage{}
@@ -98,21 +98,12 @@ func benchLog(b *testing.B, name string, records uint64, payload func(*rand.ChaC
 	succeed(b, err, pageErr)
 	s := &state.State{}
 	s.Restore(state.Snapshot{Checkpoint: snapshot.Checkpoint, Pages: []*state.Page{page}})
-	open = func() *Reader {
+	return func() *Reader {
 		log, _, err := logstore.OpenReadOnly(dir, logstore.Options{})
 		succeed(b, err)
 		r := NewArchive(log, s)
 		r.IndexTimes(dir, timeindex.DefaultBlock)
 		return r
-	}
-	return open, func() {
-		names, err := dir.List()
-		succeed(b, err)
-		for _, name := range names {
-			f, err := os.Open(filepath.Join(path, name))
-			succeed(b, err)
-			succeed(b, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
-		}
 	}
 }
 
@@ -120,7 +111,7 @@ func benchLog(b *testing.B, name string, records uint64, payload func(*rand.ChaC
 func BenchmarkSift(b *testing.B) {
 	records := min(*benchRecords, 5_000_000)
 	for name, payload := range map[string]func(*rand.ChaCha8) []byte{"noise": noisePayload, "text": textPayload} {
-		open, _ := benchLog(b, name, records, payload)
+		open := benchLog(b, name, func(dir disk.FS) { fillLog(b, dir, records, payload) })
 		r := open()
 		for kind, gateway := range map[string]string{"busy": "shop-1", "rare": "shop-2"} {
 			b.Run(name+"/"+kind, func(b *testing.B) {
@@ -140,4 +131,95 @@ func BenchmarkSift(b *testing.B) {
 		}
 		succeed(b, r.log.Close())
 	}
+}
+
+// BenchmarkIdleShard reads a shard that has no gateway, and should unpack nothing.
+func BenchmarkIdleShard(b *testing.B) {
+	open := benchLog(b, "text", func(dir disk.FS) { fillLog(b, dir, *benchRecords, textPayload) })
+	r, filter := open(), api.Filter{Shard: api.Shard{Index: benchGateways, Of: benchGateways + 1}}
+	b.ReportAllocs()
+	for b.Loop() {
+		for from := uint64(1); from <= *benchRecords; {
+			page, err := r.Scan(from, 512, filter, func(*api.Record) { b.Error("it has a record") })
+			from = page.Next
+			succeed(b, err)
+		}
+	}
+	succeed(b, r.log.Close())
+}
+
+// statementLog is as at the peak, but that its payloads are short: a batch has 800 records, of which 85% are two
+// wallets' and the rest are of 4,000 others. Gateway 3 has a hundred records in all, however long the log is.
+func statementLog(b *testing.B, dir disk.FS, records uint64) {
+	const batch, own = 800, 100
+	log, _, err := logstore.Open(dir, logstore.Options{})
+	succeed(b, err)
+	noise, drafts := rand.NewChaCha8([32]byte{}), make([]record.Draft, 257)
+	for i := range drafts {
+		rows := make([][]byte, batch)
+		for j := range rows {
+			r := record.Record{Signature: randomBytes(noise, api.SignatureBytes), Payload: fmt.Appendf(nil, `{"amount":"%d.00","currency":"EUR"}`, noise.Uint64()%1e4)}
+			if r.Key = (record.Key{Gateway: 1 + uint32(2*j/batch), ID: api.ID(randomBytes(noise, 16))}); j%100 >= 85 {
+				r.Gateway = 4 + uint32(noise.Uint64()%(benchGateways-3))
+			} else if i == 0 && j == 0 {
+				r.Gateway = 3
+			}
+			rows[j] = r.Append(nil)
+		}
+		drafts[i], err = record.Pack(record.Level3, rows, record.Quick)
+		succeed(b, err)
+	}
+	for last := log.Last(); last.Position < records; last = log.Last() {
+		index, draft := last.Index+1, drafts[1+last.Index%256]
+		if last.Index%(records/batch/own) == 0 {
+			draft = drafts[0]
+		}
+		data := draft.Place(last.Position+1, record.Date{UnixMilli: int64(index), Known: true})
+		succeed(b, log.Append([]*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: data}}, logstore.State{Term: 1}))
+		if index%256 == 0 {
+			succeed(b, log.Sync())
+		}
+	}
+	succeed(b, log.Sync(), log.Close())
+}
+
+// BenchmarkStatement reads a small merchant's records by a range of times that holds the whole log, from the page cache.
+func BenchmarkStatement(b *testing.B) {
+	open := benchLog(b, "statement", func(dir disk.FS) { statementLog(b, dir, *benchRecords) })
+	statement := func(b *testing.B, r *Reader) {
+		found := 0
+		for from := uint64(1); from <= *benchRecords; {
+			page, err := r.Scan(from, 512, api.Filter{Gateway: "shop-3", Since: api.TimeOf(1).Time}, func(*api.Record) { found++ })
+			from = page.Next
+			succeed(b, err)
+		}
+		b.ReportMetric(float64(found), "records")
+	}
+	afresh := func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			r := open()
+			b.StartTimer()
+			statement(b, r)
+			succeed(b, r.log.Close())
+		}
+	}
+	b.Run("unindexed", afresh)
+	r := open()
+	for from, inversion := uint64(1), (timeindex.Inversion{From: 1}); from+r.times.Block() <= *benchRecords; {
+		var err error
+		from, err = r.times.Fill(from, *benchRecords, math.MaxInt)
+		for succeed(b, err); inversion.Due(r.times, from-1); {
+			succeed(b, inversion.Step(r.times, 1, math.MaxInt))
+		}
+	}
+	b.Run("indexed", func(b *testing.B) {
+		r.batches = batches.New(r.log, 0) // so that no run finds the last one's batches
+		r.batches.SetReadable(r.log.Last().Index)
+		for b.Loop() {
+			statement(b, r)
+		}
+	})
+	succeed(b, r.log.Close())
+	b.Run("after a restart", afresh)
 }

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,6 +10,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/packedtail"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 // ExcerptCacheBytes is the most memory that an Excerpt keeps beside its entries.
@@ -27,12 +29,18 @@ func NewExcerpt(gateways *state.Gateways, entries []*raftpb.Entry, ends []uint64
 }
 
 // Scan is Reader.Scan. It goes on with a page, and stops after a position at the latest.
-func (e *Excerpt) Scan(page api.Page, through uint64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
+// nextTime is that of the first dated record after the excerpt, or zero.
+func (e *Excerpt) Scan(page api.Page, through uint64, nextTime int64, limit int, filter api.Filter, visit func(*api.Record)) (api.Page, error) {
 	only, err := NumberOf(e.gateways, filter.Gateway)
 	if err != nil {
 		return api.Page{}, err
 	}
 	s := scan{gateways: e.gateways, filter: filter, only: only, through: through, visit: visit, page: page, recordsLeft: limit}
+	s.findAround = func(position uint64) (timeindex.Around, uint64) {
+		around, reached := timeindex.FindAround(e.batches, nil, position, through)
+		around.Next = cmp.Or(around.Next, nextTime)
+		return around, reached
+	}
 	if err := s.read(e.batches); err != nil && s.page.Next == page.Next {
 		return api.Page{}, err
 	}

@@ -55,7 +55,12 @@ func (s *script) fillTimes(from uint64) {
 		from, err = s.times.Fill(max(from, s.log.Base().Position+1), last, 1<<20)
 		s.must(err)
 	}
-	s.must(s.times.Save(s.log.Last().Position))
+}
+
+func (s *script) invert(from uint64) {
+	for v := (timeindex.Inversion{From: from}); v.Due(s.times, s.log.Last().Position); {
+		s.must(v.Step(s.times, s.log.Base().Position+1, 500))
+	}
 }
 
 // restart forgets all that is in memory, but for the state.
@@ -98,6 +103,8 @@ func (s *script) history(random *rand.Rand, trims, notesTrims bool) (log []store
 			s.must(s.times.Prune(through.Position + 1))
 		} else if random.IntN(10) == 0 {
 			s.fillTimes(1 + random.Uint64N(uint64(len(log))))
+		} else if len(log)%7 == 0 {
+			s.invert(uint64(len(log)) / 2)
 		}
 	}
 	return log
@@ -138,6 +145,30 @@ func (q query) filter() api.Filter {
 	}
 }
 
+// mayHold reports whether the times on either side of a record with none leave room for the range.
+func (q query) mayHold(log []stored, position uint64) bool {
+	previous, next := int64(0), int64(math.MaxInt64)
+	for i, r := range log {
+		if r.time != 0 && uint64(i) < position {
+			previous = r.time
+		} else if r.time != 0 {
+			next = r.time
+			break
+		}
+	}
+	return next < previous || next >= q.time[0] && (q.time[1] == 0 || previous < q.time[1])
+}
+
+// startsAfterTrim reports whether the range begins after the first time that is kept, and that after all trimmed ones.
+func (q query) startsAfterTrim(log []stored, first uint64) bool {
+	at := slices.IndexFunc(log[first-1:], func(r stored) bool { return r.time != 0 })
+	if at < 0 || q.include {
+		return false
+	}
+	next := log[int(first)-1+at].time
+	return q.time[0] > next && !slices.ContainsFunc(log[:first-1], func(r stored) bool { return r.time > next })
+}
+
 // fullRead applies the test to every record from a position on.
 func (q query) fullRead(log []stored, from uint64) (positions []uint64, undated uint64) {
 	outside := func(at int64, bounds [2]int64) bool {
@@ -147,6 +178,7 @@ func (q query) fullRead(log []stored, from uint64) (positions []uint64, undated 
 	for position := max(from, 1); position <= uint64(len(log)); position++ {
 		switch r := log[position-1]; {
 		case q.gateway != 0 && q.gateway != r.gateway, outside(r.time, q.time), outside(r.created, q.created):
+		case !q.include && lacks(r.time, q.time) && !q.mayHold(log, position):
 		case !q.include && (lacks(r.time, q.time) || lacks(r.created, q.created)):
 			undated++
 		default:
@@ -174,6 +206,7 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 			other := newScript(t)
 			other.history(random, false, false)
 			other.fillTimes(1)
+			other.invert(1)
 			for _, name := range other.timesFiles() {
 				data, err := disk.ReadChecked(other.disk, name)
 				s.must(err)
@@ -186,9 +219,16 @@ func TestARangeEqualsAFullReadOfAllHistoryOrReportsATrim(t *testing.T) {
 			want, wantUndated := q.fullRead(log, from)
 			_, held := q.fullRead(log, max(from, s.First()))
 			if page, _ := s.Scan(max(from, 1), 1, q.filter(), func(*api.Record) {}); page.UndatedUnknown {
-				if unknown, wantUndated = unknown+1, held; seed%8 != 0 && q.gateway == 0 && from <= 1 && q.created == [2]int64{} {
+				if unknown, wantUndated = unknown+1, held; q.startsAfterTrim(log, s.First()) {
+					t.Fatalf("seed %d: %+v has no count, though no trimmed record can belong to it", seed, q)
+				}
+				gone, undated := log[:s.First()-1], func(r stored) bool { return r.time == 0 }
+				mixed := slices.ContainsFunc(gone, undated) && slices.ContainsFunc(gone, func(r stored) bool { return !undated(r) })
+				if !mixed && seed%8 != 0 && q.gateway == 0 && from <= 1 && q.created == [2]int64{} {
 					t.Fatalf("seed %d: %+v has no count, though every trim was noted", seed, q)
 				}
+			} else if q.startsAfterTrim(log, s.First()) { // even if the dates went back, and forward again
+				wantUndated = held
 			}
 			got, undated, err := s.search(from, 1+random.IntN(100), q.filter())
 			if meetsTrim := max(from, 1) < s.First(); meetsTrim && api.ReasonOf(err) == api.Trimmed {
@@ -310,15 +350,14 @@ func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestANarrowRangeReadsLittleOfALogWithStragglers(t *testing.T) {
-	const count, size = 3000, 100
+	const block, size = 512, 100
+	const count = block*block/size + 1 // which fills one file
 	s, random := newScript(t), rand.New(rand.NewPCG(1, 1))
 	var log []stored
 	for i := range int64(count) {
 		at := origin + i*second
 		records := slices.Repeat([]stored{{at, at, 1}}, size)
-		if i%2 == 0 { // five in each block
-			records[0].created -= random.Int64N(1 + i*second)
-		}
+		records[0].created -= random.Int64N(1 + i*second) // five in each block
 		s.commitStored(record.Date{UnixMilli: at, Known: true}, records)
 		log = append(log, records...)
 	}
@@ -327,7 +366,7 @@ func TestANarrowRangeReadsLittleOfALogWithStragglers(t *testing.T) {
 	s.log, _, err = logstore.OpenReadOnly(counted, logstore.Options{})
 	s.must(err)
 	cost := func(what string, q query, most float64) {
-		s.restart(counted, timeindex.DefaultBlock)
+		s.restart(counted, block)
 		*counted.bytes = 0
 		want, _ := q.fullRead(log, 0)
 		got, _, err := s.search(0, math.MaxInt32, q.filter())

@@ -27,6 +27,7 @@ type Reader struct {
 	index   atomic.Pointer[ids.Index]
 	times   *timeindex.Index
 	lasts   lastRecords
+	watches watches
 
 	ration
 	applied atomic.Pointer[progress]
@@ -46,6 +47,7 @@ type progress struct {
 // of batches in memory.
 func New(log *logstore.Log, s *state.State, cacheBytes int) *Reader {
 	r := &Reader{log: log, batches: batches.New(log, cacheBytes), state: s}
+	r.watches.begun, r.watches.kept = make(chan struct{}, 1), keptPositions
 	r.applied.Store(&progress{more: make(chan struct{})})
 	return r
 }
@@ -68,6 +70,16 @@ func (r *Reader) TimeIndex() *timeindex.Index { return r.times }
 
 // SetIndex enables Lookup.
 func (r *Reader) SetIndex(index *ids.Index) { r.index.Store(index) }
+
+// FindCopy returns the position of the committed record that a verified write repeats. Zero proves nothing.
+func (r *Reader) FindCopy(write *record.Record) (position uint64) {
+	if index := r.index.Load(); index != nil {
+		if match, err := index.FindCopy(write); err == nil && match.SamePayload {
+			return match.Position
+		}
+	}
+	return 0
+}
 
 // AreNew is the ID index's. Until that is set, none is known to be new.
 func (r *Reader) AreNew(heads []record.Head, isNew []bool) {
@@ -168,15 +180,13 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 	if g == nil || index == nil {
 		return api.Record{}, false, nil
 	}
-	match, err := index.Locate(record.Key{Gateway: g.Number, ID: id})
-	if errors.Is(err, ids.ErrDiskTaken) {
-		return api.Record{}, false, hint.Errorf(api.LookupsBusy, hint.Election, "%v", err)
-	}
-	if errors.Is(err, logstore.ErrTrimmed) { // which is no answer to a lookup
-		err = errors.New("it lacks old records, and has yet to fetch their IDs")
-	}
+	key := record.Key{Gateway: g.Number, ID: id}
+	match, err := r.locate(index, key)
 	if err != nil {
-		return api.Record{}, false, r.explain(err)
+		return api.Record{}, false, err
+	}
+	if err := r.state.LookupOfLost(key); match.Position == 0 && match.Forgotten == 0 && err != nil {
+		return api.Record{}, false, err
 	}
 	if match.Forgotten != 0 {
 		failure := api.Errorf(api.TooOld, "the log has forgotten this gateway's IDs of that age; if the write committed, it was before position %d, and may be in the backup", match.Forgotten+1)
@@ -191,6 +201,19 @@ func (r *Reader) Lookup(gateway string, id api.ID) (found api.Record, ok bool, e
 		return api.Record{Position: match.Position, Gateway: gateway, ID: id, Void: match.Void, Trimmed: true}, true, nil
 	}
 	return found, ok, err
+}
+
+func (r *Reader) locate(index *ids.Index, key record.Key) (ids.Match, error) {
+	match, err := index.Locate(key)
+	switch {
+	case err == nil:
+		return match, nil
+	case errors.Is(err, ids.ErrDiskTaken):
+		return match, hint.Errorf(api.LookupsBusy, hint.Election, "%v", err)
+	case errors.Is(err, logstore.ErrTrimmed): // which is no answer to a lookup
+		err = errors.New("it lacks old records, and has yet to fetch their IDs")
+	}
+	return match, r.explain(err)
 }
 
 func (r *Reader) explain(err error) error {

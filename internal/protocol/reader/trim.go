@@ -3,13 +3,27 @@ package reader
 import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // TrimMark returns where a trim through a position ends, rounded down to the end of a batch. It takes
-// no command that follows that, since a backup through the batch may lack it.
+// the commands that follow that only at the log's end, and if no backup may lack them.
 // It may read the disk.
 func (r *Reader) TrimMark(position uint64) (*wire.Mark, error) {
+	cluster, end := r.state.Cluster(), r.applied.Load().Mark
+	mark, err := r.batchEnd(position)
+	from := mark.Value()
+	if position == cluster.GetTrim().GetPosition() {
+		from = cluster.GetTrim().Value()
+	}
+	if err == nil && state.MayTrimBare(cluster, from, end) {
+		return wire.MarkOf(end), nil
+	}
+	return mark, err
+}
+
+func (r *Reader) batchEnd(position uint64) (*wire.Mark, error) {
 	last := r.Committed()
 	if position > last {
 		return nil, api.Errorf(api.Rejected, "the log ends at position %d", last)
@@ -24,7 +38,7 @@ func (r *Reader) TrimMark(position uint64) (*wire.Mark, error) {
 	}
 	if err == nil && mark.Position > position {
 		if mark, err = r.log.MarkAt(index - 1); err == nil {
-			return r.TrimMark(mark.Position)
+			return r.batchEnd(mark.Position)
 		}
 	}
 	if err != nil {

@@ -30,7 +30,7 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 // passTrimmed moves a scan on to the first position that may be read. Trimmed records are held to the
 // same rule as a block of the index: their summary must show what reading them would have given.
 func (r *Reader) passTrimmed(s *scan, first uint64) error {
-	trimmed, reached := r.timesThrough(first-1, seekBytes)
+	trimmed, reached := r.timesThrough(first-1, seekBytes, nil)
 	if reached < first-1 {
 		trimmed = r.unreadTimesThrough(first - 1)
 	}
@@ -39,7 +39,11 @@ func (r *Reader) passTrimmed(s *scan, first uint64) error {
 		// The summary reaches past the start of this backup, whose first time then says more.
 		trimmed = r.unreadTimesThrough(first - 1)
 	}
-	if passed, err := PassGone(&s.page, first, &trimmed, r.state.TrimmedTimes().GetThrough() < first, s.filter, s.only); passed {
+	var after timeindex.Around
+	if timeindex.Matters(&s.filter) {
+		after, _ = s.findAround(first)
+	}
+	if passed, err := PassGone(&s.page, first, after.Next, &trimmed, r.state.TrimmedTimes().GetThrough() < first, s.filter, s.only); passed {
 		return err
 	} else if reached < first-1 && !r.archive {
 		return errTimesUnread
@@ -48,7 +52,12 @@ func (r *Reader) passTrimmed(s *scan, first uint64) error {
 }
 
 // PassGone moves a page on to a position, if a summary of all before that allows it. An exact summary covers no later record.
-func PassGone(page *api.Page, first uint64, gone *timeindex.Summary, exact bool, filter api.Filter, gateway uint32) (passed bool, err error) {
+// nextTime is that of the first dated record from there on, or zero.
+func PassGone(page *api.Page, first uint64, nextTime int64, gone *timeindex.Summary, exact bool, filter api.Filter, gateway uint32) (passed bool, err error) {
+	if _, latest := gone.Ends(); gone.RulesOut(&filter, timeindex.Around{Next: nextTime}) && latest <= nextTime { // or the dates went back
+		page.Next = first
+		return true, nil
+	}
 	// A count is of no use for only some of the summary's records.
 	if undated, ok := gone.Skippable(&filter, gateway); ok && (undated == 0 || page.Next == 1 && exact) {
 		page.Next, page.Undated, page.UndatedUnknown = first, undated, gone.PartlyUnknown()
@@ -72,13 +81,14 @@ func (r *Reader) TrimmedTimes(through uint64) *wire.TrimmedTimes {
 
 // TrimmedTimesWithin is TrimmedTimes for a caller that may want to read less.
 func (r *Reader) TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes {
-	times, reached := r.timesThrough(through, min(maxBytes, trimBytes))
-	return &wire.TrimmedTimes{Through: reached, Summary: times.Append(nil)}
+	var w writers
+	times, reached := r.timesThrough(through, min(maxBytes, trimBytes), &w)
+	return &wire.TrimmedTimes{Through: reached, Summary: times.Append(nil), Writers: w.stored()}
 }
 
 // TimesOfExactly returns an encoded summary of the records through a position, which counts no later one. It may read the disk.
 func (r *Reader) TimesOfExactly(through uint64) []byte {
-	times, reached := r.timesThrough(through, trimBytes)
+	times, reached := r.timesThrough(through, trimBytes, nil)
 	if reached < through || r.state.TrimmedTimes().GetThrough() > through {
 		times = r.unreadTimesThrough(through)
 	}
@@ -86,21 +96,29 @@ func (r *Reader) TimesOfExactly(through uint64) []byte {
 }
 
 // timesThrough covers all records through a position, and perhaps later ones, unless maxBytes stops it at an earlier one.
-func (r *Reader) timesThrough(through uint64, maxBytes int) (all timeindex.Summary, reached uint64) {
+// It sets w to their writers, unless that is nil.
+func (r *Reader) timesThrough(through uint64, maxBytes int, w *writers) (all timeindex.Summary, reached uint64) {
 	var rest timeindex.Summary
 	var err error
 	known := r.state.TrimmedTimes()
+	var wrote timeindex.Wrote
+	if w != nil {
+		*w, wrote = writersOf(known), w.add
+	}
 	if known != nil {
 		all, err = timeindex.ParseSummary(known.Summary)
 	}
 	if err == nil {
-		rest, err = r.times.Summarize(known.GetThrough()+1, through, maxBytes)
+		rest, err = r.times.Summarize(known.GetThrough()+1, through, maxBytes, wrote)
 	}
 	if unfinished, ok := errors.AsType[timeindex.UnfinishedError](err); ok {
 		through = unfinished.Through
 	} else if err != nil && r.state.TrimmedTimes() != known { // the records were noted, and deleted, meanwhile
-		return r.timesThrough(through, maxBytes)
+		return r.timesThrough(through, maxBytes, w)
 	} else if err != nil {
+		if w != nil {
+			*w = writers{unknownThrough: through}
+		}
 		return r.unreadTimesThrough(through), through
 	}
 	all.Merge(&rest)

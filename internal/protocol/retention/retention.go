@@ -52,14 +52,7 @@ type Keeper struct {
 }
 
 // SegmentDate is the date for a segment that is closed now. Any goroutine may call it.
-func (k *Keeper) SegmentDate() time.Time {
-	date := k.Clock.Read(k.Now())
-	// The validator may still go back to release 0.2.0, which ages segments by the time of day.
-	if own := k.TimeOfDay(); k.State.Level() < record.Level3 && own.After(date) {
-		return own
-	}
-	return date
-}
+func (k *Keeper) SegmentDate() time.Time { return k.Clock.Read(k.Now()) }
 
 // Tend renews the vote, and logs a trim unless the validator is replaying its log.
 func (k *Keeper) Tend(now time.Time, applied record.Mark, durableCommit uint64, replaying bool) {
@@ -102,7 +95,7 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 		limits.Needed = checked
 		through = limits.TrimPoint(k.Log.Segments(), applied)
 	}
-	if through.Position <= cluster.Trim.GetPosition() {
+	if through.Position <= cluster.Trim.GetPosition() && !state.MayTrimBare(cluster, cluster.Trim.Value(), through) {
 		return through, false
 	}
 	why := "the log is larger than max_bytes"

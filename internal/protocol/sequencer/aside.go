@@ -19,10 +19,10 @@ type returning struct {
 }
 
 // fitsPart reports whether a run, with those before it, stays within one nth of
-// its validator's ceiling. A write by itself always does.
+// its validator's ceiling. A write or a bundle by itself always does.
 func fitsPart(before record.Amount, r *run, n int64) bool {
 	after, ceiling := before.Plus(r.size()), r.session.ceiling
-	return after.Writes == 1 || n*after.Writes <= ceiling.Writes && n*after.Bytes <= ceiling.Bytes
+	return before.Writes == 0 && r.isUnit() || n*after.Writes <= ceiling.Writes && n*after.Bytes <= ceiling.Bytes
 }
 
 // setAside fails unless it leaves half of the validator's ceiling to new writes.
@@ -51,7 +51,7 @@ func (s *Sequencer) pass(r *run) {
 		return
 	}
 	switch _, own := s.returning.ahead(r.key().Gateway); {
-	case r.count() > 1 && r.sizes.bytes > s.overshoot():
+	case !r.isUnit() && r.sizes.bytes > s.overshoot():
 		for _, w := range r.split() {
 			s.pass(w)
 		}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -34,6 +35,8 @@ type chain struct {
 	// Its first write has this offset in the sequence, and this number in the session.
 	offset, number uint64
 	arrived        time.Time
+	// started is its place among all the chains whose IDs have been checked.
+	started uint64
 	// delayed is set once a write's check has had to wait, and stopped once one has failed.
 	delayed, stopped bool
 }
@@ -56,6 +59,8 @@ type sequence struct {
 	refusedAt uint64
 	// returning counts its runs that wait for credit, which later ones must not overtake.
 	returning int
+	// waitsIn is the last walk that met a run of it which others must not overtake.
+	waitsIn uint64
 }
 
 type sequenceKey struct {
@@ -70,6 +75,8 @@ type chains struct {
 	sequences []*sequence
 	byKey     map[sequenceKey]*sequence
 	sweptAt   time.Time
+	started   uint64
+	walk      uint64
 }
 
 var errBadChain = errors.New("a chain does not fit its Forward")
@@ -121,11 +128,13 @@ func (q *sequence) refuseEarly(hopeless func(*chain) bool) {
 }
 
 func (s *Sequencer) startChain(now time.Time, c *chain) {
+	s.chains.started++
+	c.started = s.chains.started
 	for i := 0; i < len(c.runs); i++ {
 		r := c.runs[i]
-		if s.check(r); r.singles != nil {
-			c.runs = slices.Concat(c.runs[:i], r.singles, c.runs[i+1:])
-			i += r.count() - 1
+		if s.check(r); r.parts != nil {
+			c.runs = slices.Concat(c.runs[:i], r.parts, c.runs[i+1:])
+			i += len(r.parts) - 1
 		}
 	}
 	c.sequence.last = c.runs[len(c.runs)-1]
@@ -167,6 +176,9 @@ func (s *Sequencer) advanceChains(now time.Time) {
 func (s *Sequencer) advanceChain(now time.Time, c *chain) {
 	q := c.sequence
 	for ; len(c.runs) > 0; c.runs = c.runs[1:] {
+		if parts := c.runs[0].parts; parts != nil { // a bundle that has come loose
+			c.runs = slices.Concat(parts, c.runs[1:])
+		}
 		r := c.runs[0]
 		switch {
 		case r.stage == forOrder:
@@ -197,6 +209,13 @@ func (s *Sequencer) stopChain(c *chain) {
 	}
 }
 
+// mayWaitFor reports whether a run that holds its IDs could be waiting, through its chain, for another. That one
+// must then not wait for it. It takes a bundle, which holds none of its IDs while it waits, and so may be overtaken.
+func (r *run) mayWaitFor(other *run) bool {
+	return r.chain != nil && other.chain != nil && r.stage <= forOrder && !r.loose &&
+		cmp.Or(cmp.Compare(r.chain.started, other.chain.started), cmp.Compare(r.from, other.from)) > 0
+}
+
 // offset is the place of a chain's run in its sequence, and endOffset that of what follows.
 func (r *run) offset() uint64    { return r.chain.offset + r.number() - r.chain.number }
 func (r *run) endOffset() uint64 { return r.offset() + uint64(r.count()) }
@@ -209,11 +228,25 @@ func (r *run) breakOrder() {
 }
 
 // mustFollow reports whether any of some runs continues a sequence of earlier ones.
-func mustFollow(runs, earlier []*run) bool {
-	return slices.ContainsFunc(runs, func(r *run) bool {
-		return r.chain != nil && r.offset() > 0 &&
-			slices.ContainsFunc(earlier, func(e *run) bool { return e.chain != nil && e.chain.sequence == r.chain.sequence })
-	})
+func (all *chains) mustFollow(runs, earlier []*run) bool {
+	all.forgetWaiting()
+	all.noteWaiting(earlier)
+	return all.followWaiting(runs)
+}
+
+// forgetWaiting, noteWaiting and followWaiting are mustFollow for a walk along a queue.
+func (all *chains) forgetWaiting() { all.walk++ }
+
+func (all *chains) noteWaiting(runs []*run) {
+	for _, r := range runs {
+		if r.chain != nil {
+			r.chain.sequence.waitsIn = all.walk
+		}
+	}
+}
+
+func (all *chains) followWaiting(runs []*run) bool {
+	return slices.ContainsFunc(runs, func(r *run) bool { return r.chain != nil && r.offset() > 0 && r.chain.sequence.waitsIn == all.walk })
 }
 
 func (all *chains) sweep(now time.Time) {

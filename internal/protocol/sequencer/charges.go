@@ -25,13 +25,18 @@ func (s *session) noteCharges(r *run) {
 	if s.charges == nil {
 		s.charges = &wire.Charges{}
 	}
-	c, heads := s.charges, r.heads()
-	for i := 0; i < len(heads) && len(c.Gateways) < mostCharges; i++ {
-		h, last := &heads[i], len(c.Gateways)-1
-		if last < 0 || c.Gateways[last] != h.Gateway {
-			c.Gateways, c.Writes, c.Bytes, last = append(c.Gateways, h.Gateway), append(c.Writes, 0), append(c.Bytes, 0), last+1
+	c := s.charges
+	for from := r.from; from < r.to && len(c.Gateways) < mostCharges; {
+		_, to := r.batch.SignedWith(from)
+		first, last := &r.batch.Heads[from], len(c.Gateways)-1
+		// A bundle is one write, in an item of its own. Its ingress would otherwise forgive most of its charge.
+		if last < 0 || s.chargedBundle || first.Bundled() || c.Gateways[last] != first.Gateway {
+			c.Gateways, c.Writes, c.Bytes, last = append(c.Gateways, first.Gateway), append(c.Writes, 0), append(c.Bytes, 0), last+1
 		}
 		c.Writes[last]++
-		c.Bytes[last] += uint64(h.Size())
+		for i := from; i < to; i++ {
+			c.Bytes[last] += uint64(r.batch.Heads[i].Size())
+		}
+		s.chargedBundle, from = first.Bundled(), to
 	}
 }

@@ -23,45 +23,72 @@ func (s *Sequencer) check(r *run) {
 	if outdated { // it has waited, and an ID may have passed from the pending set to the index since that was asked
 		s.Index.AreNew(r.heads(), r.isNew[r.from:r.to])
 	}
-	if r.count() == 1 {
-		s.checkSingle(r, gateways)
+	if r.isUnit() {
+		s.checkUnit(r, gateways)
 		return
 	}
 	if !outdated && gateways == r.gateways || r.countPlain(r.from, r.to, gateways) == r.count() {
 		if holder, _ := s.pending.add(r); holder == nil {
-			s.gather(r)
+			s.gatherInOrder(r)
 			return
 		}
 	}
 	for _, w := range r.split() {
-		s.checkSingle(w, gateways)
+		s.checkUnit(w, gateways)
 	}
 }
 
-func (s *Sequencer) checkSingle(w *run, gateways *state.Registry) {
+func (s *Sequencer) checkUnit(w *run, gateways *state.Registry) {
 	if keyVerdict(&w.heads()[0], gateways) == wire.Receipt_RETIRED_KEY { // which its ingress has yet to learn
 		w.refuse(wire.Receipt_RETIRED_KEY)
 		return
 	}
-	key := w.key()
 	switch first, at := s.pending.add(w); {
 	case first == nil:
-		if w.isNew[w.from] && !underLimit(key, gateways) {
-			s.gather(w)
-		} else {
-			s.lookUp(w)
-		}
-	case first.index == 0 && len(s.retries[key]) >= maxRetriesOfID, first.aside && !w.setAside():
-		w.refuse(wire.Receipt_LOOKUPS_BUSY)
+		s.route(w, gateways)
+	case first == w:
+		w.refuse(wire.Receipt_TWICE_IN_BUNDLE)
 	case first.index == 0:
-		w.delay(forEarlierAttempt)
-		first.awaited, s.retries[key] = true, append(s.retries[key], w)
+		s.waitBehind(w, first, first.batch.Heads[at].Key)
+	case w.isBundle():
+		s.checkBehindProposal(w, first, at, gateways)
 	default:
 		s.onRepeat(w, first, at)
 	}
 }
 
-// onRepeat takes a write whose ID is that of one in a proposed entry.
+// route takes a unit that holds its IDs in the pending set.
+func (s *Sequencer) route(w *run, gateways *state.Registry) {
+	if w.foundByIngress() {
+		s.takeFindings(w, gateways)
+		return
+	}
+	for i := w.from; i < w.to; i++ {
+		if w.needsLookup(i, gateways) {
+			s.lookUp(w)
+			return
+		}
+	}
+	s.gather(w)
+}
+
+func (f *forward) needsLookup(i int, gateways *state.Registry) bool {
+	key := f.batch.Heads[i].Key
+	return !f.isNew[i] || underLimit(key, gateways) || state.MayBeLost(f.lost, key)
+}
+
+// waitBehind takes a unit of which one ID is held by an attempt that is not yet proposed.
+func (s *Sequencer) waitBehind(w, first *run, key record.Key) {
+	if len(s.retries[key]) >= maxRetriesOfID || w.waits >= maxRetriesOfID || first.mayWaitFor(w) || first.aside && !w.setAside() {
+		w.refuse(wire.Receipt_LOOKUPS_BUSY)
+		return
+	}
+	w.delay(forEarlierAttempt)
+	w.waits++
+	first.awaited, s.retries[key] = true, append(s.retries[key], w)
+}
+
+// onRepeat takes a write whose ID is that of one in a proposed entry, or a copy of a bundle there.
 func (s *Sequencer) onRepeat(w, first *run, at int) {
 	same, err := w.sameContent(first.forward, at)
 	if err != nil {
@@ -77,9 +104,9 @@ func (s *Sequencer) onRepeat(w, first *run, at int) {
 	w.stage, last.deferred = forCommit, append(last.deferred, w)
 }
 
-// sameSignature shows, without any payload, that a single write is a copy of another with its ID.
+// sameSignature shows, without any payload, that a run's first write is a copy of another, and its bundle a copy of the other's.
 func (r *run) sameSignature(other *forward, at int) bool {
-	return bytes.Equal(r.batch.Signature(r.from), other.batch.Signature(at))
+	return bytes.Equal(r.batch.Signature(r.from), other.batch.Signature(at)) && r.batch.Place(r.from).Index == other.batch.Place(at).Index
 }
 
 func (r *run) sameContent(other *forward, at int) (bool, error) {
@@ -88,19 +115,27 @@ func (r *run) sameContent(other *forward, at int) (bool, error) {
 	}
 	ours, ourErr := r.record(r.from)
 	theirs, theirErr := other.record(at)
-	return ours.Void == theirs.Void && bytes.Equal(ours.Payload, theirs.Payload), errors.Join(ourErr, theirErr)
+	return ours.SameContent(&theirs), errors.Join(ourErr, theirErr)
 }
 
-// gather takes writes whose IDs have proved to be new. A void or a raw hash is always a run by itself.
-func (s *Sequencer) gather(r *run) {
-	switch h := &r.heads()[0]; {
-	case h.Void && s.State.Level() < record.Level4: // its ingress has applied more than the leader
-		s.drop(r, wire.Receipt_NOT_CHECKED)
-	case api.IsRawHash(h.ID) && s.State.Level() >= record.Level4:
-		s.drop(r, wire.Receipt_NO_UUID)
-	case r.chain != nil:
-		s.holdForOrder(r)
+// gather takes a unit whose IDs have proved to be new.
+func (s *Sequencer) gather(w *run) {
+	switch {
+	case w.isBundle():
+		s.gatherBundle(w)
+	case api.IsRawHash(w.key().ID):
+		s.drop(w, wire.Receipt_NO_UUID)
+	case w.loose:
+		s.drop(w, wire.Receipt_UNBUNDLE)
 	default:
+		s.gatherInOrder(w)
+	}
+}
+
+func (s *Sequencer) gatherInOrder(r *run) {
+	if r.chain != nil {
+		s.holdForOrder(r)
+	} else {
 		s.pass(r)
 	}
 }
@@ -128,7 +163,7 @@ func (s *Sequencer) release(r *run) {
 func (s *Sequencer) settleCopies(first *run) {
 	if retries, waiting := s.retries[first.key()]; waiting {
 		s.retries[first.key()] = slices.DeleteFunc(retries, func(w *run) bool {
-			same := w.sameSignature(first.forward, first.from)
+			same := w.count() == first.count() && w.sameSignature(first.forward, first.from)
 			if same {
 				w.position = first.position
 				w.refuse(first.verdict)

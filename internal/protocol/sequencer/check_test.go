@@ -86,42 +86,22 @@ func TestWritesAreRefusedWhileTheirKeyMayChange(t *testing.T) {
 	c.expect("a", "#1 committed at 2")
 }
 
-func TestARawHashIsRefusedAtLevel4UnlessTheLogHoldsIt(t *testing.T) {
+func TestARawHashIsRefusedUnlessTheLogHoldsIt(t *testing.T) {
 	hashed := func(payload string) record.Record {
 		w, sum := writeOf(1, 0, payload), sha256.Sum256([]byte(payload))
 		w.ID = api.ID(sum[:16])
 		w.ID[8] &= 0x7f // one hash in eight is a UUID by chance
 		return w
 	}
-	c := newScriptAt(t, record.Level3)
-	c.send("a", hashed("early"))
-	c.applyAll()
-	c.s.State.Cluster().RaisedLevel = uint32(record.Level4)
+	c := newScript(t)
+	c.indexed[hashed("early").Key] = stored{9, "early", false} // from a stored log of level 3
 
 	versioned := hashed("versioned")
 	versioned.ID[6], versioned.ID[8] = 0x80, 0x80
 	c.send("b", hashed("late"), hashed("early"), versioned, writeOf(1, 7, "counter"))
 	c.endLookups()
 	c.commitAll()
-	c.expect("b", "#0 no_uuid", "#1 duplicate at 1", "#2 committed at 2", "#3 committed at 3")
-	c.expectLog("early", "versioned", "counter")
+	c.expect("b", "#0 no_uuid", "#1 duplicate at 9", "#2 committed at 1", "#3 committed at 2")
+	c.expectLog("versioned", "counter")
 	c.expectDrained()
-}
-
-func TestNoOldOutboxsWriteFollowsTheEntryOfLevel4(t *testing.T) {
-	marked := func(id uint64, payload string) record.Record {
-		w := writeOf(1, id, payload)
-		copy(w.ID[11:], "\x0b\x0c")
-		return w
-	}
-	c := newScriptAt(t, record.Level3)
-	c.send("a", marked(1, "before"))
-	c.forward("a", marked(2, "gathered"))
-	c.s.ExpectLevel(record.Level4)
-	c.send("a", marked(3, "late"), writeOf(1, 4, "unmarked"), marked(1, "before"))
-	c.ingresses["b"].level = record.Level4
-	c.send("b", marked(3, "from an upgraded outbox"))
-	c.commitAll()
-	c.expectLog("before", "unmarked", "from an upgraded outbox")
-	c.expectAll("#0 committed at 1", "#1 not_checked", "#2 not_checked", "#3 committed at 2", "#4 duplicate at 1")
 }

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"github.com/weirlog/weir/internal/base/oldids"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -21,7 +20,7 @@ func (s *Sequencer) siftRun(p *packing, r *run) {
 	switch verdict := s.judge(r); {
 	case verdict == wire.Receipt_COMMITTED:
 		p.runs = append(p.runs, r)
-	case r.count() > 1 && r.session.open():
+	case !r.isUnit() && r.session.open():
 		for _, w := range r.split() {
 			s.siftRun(p, w)
 		}
@@ -38,14 +37,12 @@ func (s *Sequencer) judge(r *run) wire.Receipt_Verdict {
 	if !r.session.open() {
 		return wire.Receipt_NOT_PROPOSED
 	}
-	if s.State.Cluster().GetKeysSuspended() { // which an ingress of release 0.4.0 cannot know
+	if s.State.Cluster().GetKeysSuspended() { // which its ingress may have yet to learn
 		return wire.Receipt_NOT_CHECKED
 	}
-	// Nothing of an outbox of release 0.4.0 may follow the entry of level 4, and only at that level does an ingress refuse it.
-	mayBeOld := record.Level(r.message.Level) < record.Level4 && s.level >= record.Level4
-	if gateways := s.State.Gateways.View(); r.count() == 1 || gateways != r.gateways || len(s.keyChanges) > 0 || mayBeOld {
+	if gateways := s.State.Gateways.View(); r.isUnit() || gateways != r.gateways || len(s.keyChanges) > 0 {
 		for _, h := range r.heads() {
-			if len(s.keyChanges) > 0 && s.keyChanges[gateways.Name(h.Gateway)] != 0 || mayBeOld && oldids.HasMagic(h.ID) {
+			if len(s.keyChanges) > 0 && s.keyChanges[gateways.Name(h.Gateway)] != 0 {
 				return wire.Receipt_NOT_CHECKED
 			}
 			if verdict := keyVerdict(&h, gateways); verdict != wire.Receipt_COMMITTED {
@@ -56,6 +53,9 @@ func (s *Sequencer) judge(r *run) wire.Receipt_Verdict {
 	if r.chain != nil && r.endOffset()-1 > r.chain.sequence.brokenAt {
 		return wire.Receipt_OUT_OF_ORDER
 	}
+	if s.anyLate(r) {
+		return wire.Receipt_LATE
+	}
 	return wire.Receipt_COMMITTED
 }
 
@@ -65,6 +65,8 @@ func keyVerdict(h *record.Head, gateways *state.Registry) wire.Receipt_Verdict {
 		return wire.Receipt_NOT_CHECKED
 	case h.KeyVersion <= uint32(g.Retired):
 		return wire.Receipt_RETIRED_KEY
+	case h.Bundled() && !gateways.AllowsBundles(h.Gateway): // which its ingress has yet to learn
+		return wire.Receipt_NOT_CHECKED
 	}
 	return wire.Receipt_COMMITTED
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/host"
+	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -49,12 +50,20 @@ type lookupJob struct {
 	writes  []*run
 	began   time.Time
 	results []lookupResult
+	lookups int // which it has made
 	done    bool
 }
 
+// lookupResult is for the last write of a unit that was looked up, at this place in its forward.
 type lookupResult struct {
+	at    int
 	match ids.Match
 	err   error
+}
+
+// stops reports whether it keeps a bundle out of the log, so that the rest need not be looked up just yet.
+func (r *lookupResult) stops() bool {
+	return r.err != nil || r.match.Position != 0 || r.match.Forgotten != 0
 }
 
 // LookupsFailing is how long lookups have kept failing, with no success among them, or have all hung.
@@ -70,13 +79,15 @@ func (s *Sequencer) LookupsFailing(now time.Time) time.Duration {
 	return s.lookups.failedAt.Sub(s.lookups.failingSince)
 }
 
-// lookUp queues a write that holds its ID in the pending set, or refuses it.
+// lookUp queues a unit that holds its IDs in the pending set, or refuses it.
 // Gateways take turns, so one that floods is refused long before the others.
 func (s *Sequencer) lookUp(w *run) {
 	l := &s.lookups
 	ahead, own := l.queue.ahead(w.key().Gateway)
 	wait := time.Duration(ahead/host.LookupWorkers) * l.lookupTime
-	if wait > expectedWait || !fitsPart(own, w, 4) || !w.setAside() {
+	// A bundle's writes keep the room that it had. Otherwise each repeat of a large one would get only the same few looked up.
+	hasRoom := w.loose && w.aside || fitsPart(own, w, 4)
+	if wait > expectedWait || !hasRoom || !w.setAside() {
 		s.refuseLookup(w)
 		return
 	}
@@ -84,14 +95,16 @@ func (s *Sequencer) lookUp(w *run) {
 	l.queue.push(w, s.now)
 }
 
-// refuseLookup refuses the write that holds an ID, and the retries behind it.
+// refuseLookup refuses the unit that holds some IDs, and the retries behind it.
 func (s *Sequencer) refuseLookup(first *run) {
 	s.pending.remove(first)
 	first.refuse(wire.Receipt_LOOKUPS_BUSY)
-	for _, w := range s.retries[first.key()] {
-		w.refuse(wire.Receipt_LOOKUPS_BUSY)
+	for _, h := range first.heads() {
+		for _, w := range s.retries[h.Key] {
+			w.refuse(wire.Receipt_LOOKUPS_BUSY)
+		}
+		delete(s.retries, h.Key)
 	}
-	delete(s.retries, first.key())
 }
 
 func (s *Sequencer) advanceLookups(now time.Time) {
@@ -135,20 +148,29 @@ func (s *Sequencer) dropOverdue(now time.Time) {
 
 func (s *Sequencer) startJob(now time.Time) {
 	l := &s.lookups
-	writes := make([]*run, min(l.queue.count, int(jobTime/l.lookupTime)+1, mostInOneJob))
-	ordered := make([]bool, len(writes))
-	for i := range writes {
-		writes[i] = l.queue.pop()
-		ordered[i] = writes[i].chain != nil
+	gateways := s.State.Gateways.View()
+	var writes []*run
+	var doubts [][]int // for each, its writes that need a lookup
+	for left := min(int(jobTime/l.lookupTime)+1, mostInOneJob); left > 0 && l.queue.count > 0; {
+		w, places := l.queue.pop(), []int(nil)
+		for i := w.from; i < w.to; i++ {
+			if w.count() == 1 || w.needsLookup(i, gateways) {
+				places = append(places, i)
+			}
+		}
+		writes, doubts, left = append(writes, w), append(doubts, places), left-len(places)
 	}
 	job := &lookupJob{writes: writes, began: now, results: make([]lookupResult, len(writes))}
 	l.running = append(l.running, job)
 	s.Go(host.Lookups, func() {
 		for i, w := range writes {
-			var r record.Record
 			result := &job.results[i]
-			if r, result.err = w.record(w.from); result.err == nil {
-				result.match, result.err = s.Index.FindSigned(&r, ordered[i])
+			for n := 0; n < len(doubts[i]) && !result.stops(); n++ {
+				var r record.Record
+				result.at, job.lookups = doubts[i][n], job.lookups+1
+				if r, result.err = w.record(result.at); result.err == nil {
+					result.match, result.err = s.Index.FindSigned(&r, w.chain != nil)
+				}
 			}
 		}
 	}, func() { job.done = true })
@@ -157,7 +179,7 @@ func (s *Sequencer) startJob(now time.Time) {
 func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 	l := &s.lookups
 	l.excusedAt = now
-	took := now.Sub(job.began) / time.Duration(len(job.results))
+	took := now.Sub(job.began) / time.Duration(max(job.lookups, 1))
 	l.lookupTime = max(l.lookupTime+(took-l.lookupTime)/(2*host.LookupWorkers), time.Microsecond)
 	for _, result := range job.results {
 		switch {
@@ -181,14 +203,23 @@ func (s *Sequencer) onLookup(w *run, result lookupResult) {
 		s.drop(w, wire.Receipt_LOOKUPS_BUSY)
 	case result.err != nil:
 		s.drop(w, wire.Receipt_NOT_CHECKED)
+	case w.isBundle():
+		s.onBundleLookup(w, result)
 	case result.match.Position != 0:
-		w.repeats(result.match)
-		w.settle()
-		s.settleCopies(w)
-		s.release(w)
+		s.onFound(w, result.match)
+	case state.MayBeLost(w.lost, w.key()): // which every leader of the epoch knows, so it needs no limit
+		w.position = max(w.lost.Position, result.match.Forgotten)
+		s.drop(w, wire.Receipt_TOO_OLD)
 	case result.match.Forgotten != 0 || underLimit(w.key(), s.State.Gateways.View()):
 		s.holdIfForgotten(w, result.match)
 	default:
 		s.gather(w)
 	}
+}
+
+func (s *Sequencer) onFound(w *run, match ids.Match) {
+	w.repeats(match)
+	w.settle()
+	s.settleCopies(w)
+	s.release(w)
 }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"math"
+	"sort"
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -11,20 +12,25 @@ import (
 )
 
 // run is consecutive writes of one Forward that share their fate, until they are both settled and indexed.
-// Nearly all writes are plainly new, and go from step to step in long runs. Any other is a run by itself.
+// Nearly all writes are plainly new, and go from step to step in long runs. Any other is a run by itself,
+// or with the rest of its bundle.
 type run struct {
 	*forward
 	from, to int    // among the forward's writes
 	chain    *chain // nil unless they are ordered
 	sizes    sizes
-	// singles takes its place once it has been split.
-	singles []*run
+	// parts takes its place once it has been split.
+	parts []*run
+	// loose marks the writes of a bundle that stays out of the log.
+	loose bool
 
 	stage stage
 	// aside is set while it holds no credit. See aside.go.
 	aside bool
 	// awaited is set if other attempts may wait for one of its IDs.
 	awaited bool
+	// waits counts the attempts that it has waited behind.
+	waits uint8
 	// verdict is COMMITTED, the zero value, until something keeps the writes out of the log.
 	// It is final only when they are settled.
 	verdict  wire.Receipt_Verdict
@@ -55,34 +61,51 @@ type sizes struct {
 
 func sizesOf(heads []record.Head, gateways *state.Registry) (s sizes) {
 	lastWeight, logWeight := 1.0, 0.0
-	for i := range heads {
-		bytes := heads[i].Size()
-		size, weight := float64(bytes), float64(cmp.Or(gateways.Brief(heads[i].Gateway).Weight, 1))
+	for i := 0; i < len(heads); {
+		gateway, bytes, squared := heads[i].Gateway, 0, int64(0)
+		for ; i < len(heads) && heads[i].Gateway == gateway; i++ {
+			size := heads[i].Size()
+			bytes, squared = bytes+size, squared+int64(size)*int64(size)
+		}
+		size, weight := float64(bytes), float64(cmp.Or(gateways.Brief(gateway).Weight, 1))
 		if weight != lastWeight {
 			lastWeight, logWeight = weight, math.Log(weight)
 		}
-		s = sizes{s.bytes + bytes, s.squared + size*size, s.charges + size/weight, s.weightLogs + size*logWeight}
+		s = sizes{s.bytes + bytes, s.squared + float64(squared), s.charges + size/weight, s.weightLogs + size*logWeight}
 	}
 	return s
 }
 
-// split returns a run for each of the writes, which are not yet proposed. The caller puts those in its place.
+// split returns a run for each single write or bundle. They are not yet proposed, and the caller puts them in its place.
 func (r *run) split() []*run {
-	singles, pointers := make([]run, r.count()), make([]*run, r.count())
-	for i := range singles {
-		w := &singles[i]
-		*w, pointers[i] = *r, w
-		w.from, w.to = r.from+i, r.from+i+1
-		w.sizes = sizesOf(w.heads(), r.gateways)
+	end := func(from int) int {
+		_, to := r.batch.SignedWith(from)
+		return to
 	}
-	r.singles = pointers
+	count := 0
+	for from := r.from; from < r.to; from = end(from) {
+		count++
+	}
+	return r.cutAt(count, end)
+}
+
+// cutAt makes so many parts, given where each ends.
+func (r *run) cutAt(count int, end func(from int) int) []*run {
+	parts, pointers, from := make([]run, count), make([]*run, count), r.from
+	for i := range parts {
+		w := &parts[i]
+		*w, pointers[i] = *r, w
+		w.from, w.to = from, end(from)
+		w.sizes, from = sizesOf(w.heads(), r.gateways), w.to
+	}
+	r.parts = pointers
 	return pointers
 }
 
 // holding is the run that now has one of its writes, by its place in the forward.
 func (r *run) holding(at int) *run {
-	if r.singles != nil {
-		return r.singles[at-r.from]
+	for r.parts != nil {
+		r = r.parts[sort.Search(len(r.parts), func(i int) bool { return r.parts[i].to > at })]
 	}
 	return r
 }
@@ -101,7 +124,7 @@ func (r *run) size() record.Amount {
 // keptOutOfLog reports whether it has proved to be a retry, or has been turned away.
 func (r *run) keptOutOfLog() bool { return r.verdict != wire.Receipt_COMMITTED }
 
-// repeats makes a single write a retry of the one that holds its ID.
+// repeats makes a single write a retry of the one that holds its ID, or a bundle a retry of its copy.
 func (r *run) repeats(holder ids.Match) {
 	switch r.position = holder.Position; {
 	case holder.SamePayload:

@@ -27,6 +27,7 @@ type session struct {
 	usage   flow.Usage
 
 	reported record.Amount // what the ingress last said that it holds
+	drain    drain
 
 	// ceiling was last granted in grant number ceilingSince. mayHold is the most
 	// that the ingress may hold, which stays higher until it confirms a lower ceiling.
@@ -34,8 +35,8 @@ type session struct {
 	ceilingSince     uint64
 
 	// spoiled counts the latest of its packed Forwards that had to be taken apart.
-	spoiled      int
-	packsAgainAt time.Time
+	spoiled                    int
+	spoiledSince, packsAgainAt time.Time
 
 	grants    uint64
 	grantedAt time.Time
@@ -45,6 +46,8 @@ type session struct {
 	// While the ingress says that it is behind, charges gather for its next grant.
 	behind  bool
 	charges *wire.Charges
+	// chargedBundle is set if the last item of charges is one.
+	chargedBundle bool
 }
 
 func (s *session) open() bool { return s.account.session == s }

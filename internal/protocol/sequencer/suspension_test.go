@@ -2,12 +2,10 @@ package sequencer
 
 import (
 	"testing"
-
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func TestTheLeaderOrdersNoWriteWhileTheKeysAreSuspended(t *testing.T) {
-	c := newScriptAt(t, record.Level3)
+	c := newScript(t)
 	c.s.State.Cluster().KeysSuspended = true
 	c.send("b", writeOf(1, 1, "through an old validator"))
 	c.s.State.Cluster().KeysSuspended = false

@@ -68,3 +68,17 @@ func TestAWriteIsRefusedIfItsLimitCannotBeProposed(t *testing.T) {
 	c.expect("a", "#0 not_proposed")
 	c.expectDrained()
 }
+
+func TestAnIDOfALostTimeIsTooOldAndRaisesNoLimit(t *testing.T) {
+	c := newScript(t)
+	c.s.State.Cluster().LostIds = &wire.LostIDs{Spans: []int64{500, 500, 2000, 3000}, Position: 45, Gateways: 1}
+	c.send("a", datedWrite(1, 499, "before"), datedWrite(1, 500, "lost"), datedWrite(1, 501, "between"), datedWrite(1, 2500, "lost too"),
+		datedWrite(2, 500, "a later gateway's"))
+	c.work()
+	c.commitAll()
+	c.expectLog("before", "between", "a later gateway's")
+	c.send("b", datedWrite(1, 3000, "lost"))
+	c.work()
+	c.expect("b", "#0 too_old at 45")
+	c.expectDrained()
+}

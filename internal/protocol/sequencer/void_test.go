@@ -50,10 +50,3 @@ func TestAVoidedWriteEndsAnOrderedRequest(t *testing.T) {
 	c.expect("a", "#1 voided at 1", "#2 out_of_order", "#0 committed at 2")
 	c.expectLog("", "first")
 }
-
-func TestALeaderProposesNoVoidBelowLevel4(t *testing.T) {
-	c := newScriptAt(t, record.Level3)
-	c.send("a", voidOf(1), writeOf(1, 2, "pay"))
-	c.commitAll()
-	c.expect("a", "#0 not_checked", "#1 committed at 1")
-}

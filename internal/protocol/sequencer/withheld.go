@@ -56,7 +56,7 @@ func (w *withheld) applies(r *run) bool {
 		return false
 	}
 	switch r.verdict {
-	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_VOIDED, wire.Receipt_TOO_OLD:
+	case wire.Receipt_DUPLICATE, wire.Receipt_CONFLICT, wire.Receipt_VOIDED, wire.Receipt_TOO_OLD, wire.Receipt_UNBUNDLE, wire.Receipt_LATE:
 		return true
 	default: // a broken order may betray a conflict
 		return r.verdict == wire.Receipt_OUT_OF_ORDER && len(w.receipts) > 0

@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -35,6 +36,14 @@ type cluster struct {
 	lost func(from, to *validator, m *wire.Message) bool
 	// tellsLinks has pulses name the peers that are out of reach.
 	tellsLinks bool
+	// origins take turns at packing the entries. A nil one stands for the leader's packing, as does having none.
+	origins []*validator
+	offered int
+	// window, unless zero, stands for flow control. It is how many entries may be uncommitted.
+	window int
+	// lineRate, unless zero, caps all that goes from one region to another on the bulk lanes.
+	lineRate   int
+	lineFreeAt map[string]time.Time
 
 	entries    []*raftpb.Entry
 	proposedAt []time.Time
@@ -61,13 +70,13 @@ type validator struct {
 
 // newCluster takes a letter for each validator's region. From a, b is 10 ms away and any other 30.
 func newCluster(t *testing.T, regions string, labelled bool) *cluster {
-	c := &cluster{T: t, now: time.Unix(1e9, 0), events: map[time.Time][]func(){}}
+	c := &cluster{T: t, now: time.Unix(1e9, 0), events: map[time.Time][]func(){}, lineFreeAt: map[string]time.Time{}}
 	c.heal()
 	roster := &wire.Roster{}
 	for i, region := range regions {
 		v := &validator{cluster: c, name: fmt.Sprint("v", i), region: string(region), diskRate: diskRate, linkRate: 10 * diskRate, last: 1, durable: 1, commit: 1, match: 1}
 		v.table = peers.New(c.now, peers.Self{Name: v.name, RaftID: uint64(i + 1), LogID: []byte{1}, Epoch: 1}, v, nil)
-		v.layer = New(v.table, v)
+		v.layer = New(v.table, v, 0)
 		v.layer.OnLeaderChange(term)
 		c.validators = append(c.validators, v)
 		roster.Members = append(roster.Members, &wire.Member{Name: v.name, Voter: uint64(i + 1)})
@@ -126,13 +135,43 @@ func (c *cluster) run(length time.Duration, rate int) {
 				v.step()
 			}
 		}
-		if leader, index := c.leader(), uint64(len(c.entries)+1); rate > 0 {
-			e := []*raftpb.Entry{{Index: &index, Term: new(uint64(term)), Data: entryData[:rate*[]int{1, 1, 7, 2, 4}[index%5]/3]}}
-			c.entries, c.proposedAt, c.logBytes = append(c.entries, e...), append(c.proposedAt, c.now), c.logBytes+size(e)
-			leader.last, leader.queued = index, leader.queued+size(e)
-			leader.layer.Send(c.now, e)
+		if rate > 0 && (c.window == 0 || len(c.entries)-int(c.leader().commit) < c.window) {
+			c.offer(rate)
 		}
 	}
+}
+
+func (c *cluster) offer(rate int) {
+	c.offered++
+	data := entryData[:rate*[]int{1, 1, 7, 2, 4}[(c.offered+1)%5]/3]
+	var origin *validator
+	if len(c.origins) > 0 {
+		origin = c.origins[c.offered%len(c.origins)]
+	}
+	if origin == nil {
+		c.propose(data)
+	} else if c.now.After(origin.stalledUntil) {
+		f := &wire.Forward{Session: 1, First: uint64(c.offered), Packed: data[c.offered%100:]} // so that bodies differ
+		if origin.layer.Offer(c.now, c.leader().name, f); origin == c.leader() {
+			c.onForward(origin, f)
+		} else {
+			origin.Send(c.leader().name, wire.Bulk, &wire.Message{Forward: f})
+		}
+	}
+}
+
+func (c *cluster) onForward(from *validator, f *wire.Forward) {
+	c.leader().layer.OnForward(c.now, from.name, f)
+	c.propose(f.Packed)
+}
+
+func (c *cluster) propose(data []byte) {
+	leader, index := c.leader(), uint64(len(c.entries)+1)
+	e := []*raftpb.Entry{{Index: &index, Term: new(uint64(term)), Data: data}}
+	c.entries, c.proposedAt, c.logBytes = append(c.entries, e...), append(c.proposedAt, c.now), c.logBytes+size(e)
+	leader.last, leader.queued = index, leader.queued+size(e)
+	leader.layer.Send(c.now, e)
+	leader.layer.Flush()
 }
 
 func (v *validator) step() {
@@ -149,10 +188,12 @@ func (v *validator) step() {
 	}
 	for _, p := range v.table.Linked() {
 		if at := v.now.UnixMilli(); at%150 == 0 || at%50 == 0 && (v == v.leader() || p.Name == v.leader().name) {
-			v.table.Pulse(v.now, p, &wire.Pulse{
-				Phase: string(api.PhaseFollower), Term: term, ReadsLevel: uint32(record.NewestLevel), LastIndex: v.last, Applied: &wire.Mark{Index: v.applied()},
+			pulse := &wire.Pulse{
+				Phase: string(api.PhaseFollower), Term: term, ReadsLevel: uint32(record.NewestLevel), LastIndex: v.last, LastTerm: term, Applied: &wire.Mark{Index: v.applied()},
 				NoLinkTo: v.outOfReach(),
-			})
+			}
+			v.layer.Tell(v.now, p.Name, pulse)
+			v.table.Pulse(v.now, p, pulse)
 		}
 	}
 	v.layer.Advance(v.now)
@@ -189,11 +230,15 @@ func (v *validator) SetPeers(map[string]string) {}
 
 func (v *validator) Send(peer string, lane wire.Lane, m *wire.Message) {
 	to := v.validators[peer[1]-'0']
-	bytes, delay := size(m.Run.GetEntries()), ms
+	bytes, delay := size(m.Run.GetEntries())+len(m.Body.GetData())+len(m.Forward.GetPacked()), ms
 	if pair := v.region + to.region; v.region != to.region {
 		v.crossedBytes += bytes
 		if delay = 15 * ms; pair == "ab" || pair == "ba" {
 			delay = 5 * ms
+		}
+		if v.lineRate > 0 && lane == wire.Bulk {
+			queue := max(v.lineFreeAt[pair].Sub(v.now), 0) + time.Duration(bytes)*ms/time.Duration(v.lineRate)
+			v.lineFreeAt[pair], delay = v.now.Add(queue), delay+queue
 		}
 	}
 	if lane == wire.Bulk {
@@ -207,6 +252,8 @@ func (v *validator) Send(peer string, lane wire.Lane, m *wire.Message) {
 		from := to.table.OnMessage(v.now, v.name, lane, m)
 		if m.Raft != nil {
 			v.onAcknowledged(v, m.Raft.GetIndex())
+		} else if m.Forward != nil {
+			v.onForward(v, m.Forward)
 		} else if from != nil && Carries(m) {
 			to.layer.Receive(v.now, from, m)
 		}
@@ -221,7 +268,10 @@ func (v *validator) Standing() Standing {
 }
 
 func (v *validator) Append(_ time.Time, after record.Mark, entries []*raftpb.Entry, commit uint64) {
-	if after.Index != v.last || !slices.Equal(entries, v.entries[v.last:][:len(entries)]) {
+	same := func(a, b *raftpb.Entry) bool {
+		return a == b || len(v.origins) > 0 && a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && bytes.Equal(a.Data, b.Data)
+	}
+	if after.Index != v.last || !slices.EqualFunc(entries, v.entries[v.last:][:len(entries)], same) {
 		v.Fatalf("%s holds %d entries, and is given %d after %d that are not the leader's", v.name, v.last, len(entries), after.Index)
 	}
 	v.last, v.queued = v.last+uint64(len(entries)), v.queued+size(entries)
@@ -232,7 +282,7 @@ func (v *validator) Append(_ time.Time, after record.Mark, entries []*raftpb.Ent
 
 func (v *validator) Read(first, through uint64, maxBytes int, done func(uint64, []*raftpb.Entry)) {
 	var entries []*raftpb.Entry
-	for index := first; index <= min(through, v.durable) && size(entries) < maxBytes; index++ {
+	for index := first; index <= min(through, v.last) && size(entries) < maxBytes; index++ {
 		entries = append(entries, v.entries[index-1])
 	}
 	v.after(2*ms, func() { done(term, entries) })

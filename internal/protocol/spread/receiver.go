@@ -24,19 +24,22 @@ const (
 
 // receiver is a follower's part, for one term. It puts the runs in order, and finds what is missing.
 type receiver struct {
-	links links
-	log   Log
+	links  links
+	log    Log
+	outlet *outlet
+	shelf  *shelf
 
 	// held is the runs that Raft cannot have yet, in the order of their starts.
 	held  []*wire.Run
 	bytes int
+	// unfilled is the places in the order whose bodies have not come, by index.
+	unfilled []unfilled
 
 	ends
 	// rises is when sent rose beyond due.
 	rises                 []rise
 	lateSince, lastLateAt time.Time
 	requests              requests
-	old                   oldAppends
 }
 
 // ends is what is known of the leader's log. It has sent the entries through sent. Those through
@@ -48,21 +51,27 @@ type rise struct {
 	at   time.Time
 }
 
-func newReceiver(l links, log Log) receiver {
-	return receiver{links: l, log: log, requests: newRequests(l)}
+func (l *Layer) newReceiver() receiver {
+	return receiver{links: l.links, log: l.log, outlet: &l.outlet, shelf: &l.shelf, requests: newRequests(l.links, &l.outlet)}
 }
 
 func (r *receiver) onRun(now time.Time, from string, run *wire.Run) {
 	r.commit, r.skipped = max(r.commit, run.Commit), max(r.skipped, run.Skipped)
 	if run.Answer {
 		r.requests.onAnswer(now, from, run)
-	} else if run.AfterIndex > r.sent {
-		r.sent, r.rises = run.AfterIndex, append(r.rises, rise{run.AfterIndex, now})
+	} else {
+		r.noteSent(now, run.AfterIndex)
 	}
 	if len(run.Entries) > 0 {
 		r.hold(run)
 	} else if s := r.log.Standing(); s.Leader != nil && !run.Answer {
 		r.log.Append(now, s.Matched, nil, r.commit) // its answer also makes up for a lost one
+	}
+}
+
+func (r *receiver) noteSent(now time.Time, index uint64) {
+	if index > r.sent {
+		r.sent, r.rises = index, append(r.rises, rise{index, now})
 	}
 }
 
@@ -105,10 +114,11 @@ func (r *receiver) advance(now time.Time) {
 		if entries == nil {
 			break
 		}
+		r.outlet.logged.Add(now, size(entries))
 		r.log.Append(now, s.Matched, entries, r.commit)
 	}
 	r.noteDue(now, s)
-	r.rejectOldGap(now, s)
+	r.askEarly(now, s)
 	if s.Leader == nil || s.Full {
 		return
 	}
@@ -126,7 +136,7 @@ func (r *receiver) noteDue(now time.Time, s Standing) {
 		patience = max(patience, min(r.lastLateAt.Sub(r.lateSince), r.links.Timeout()/2))
 	}
 	if s.Leader != nil {
-		patience += s.Leader.LeastTrip() / 2
+		patience += s.Leader.LeastTrip()/2 + r.outlet.lineDelay()
 	}
 	r.due = max(r.due, r.skipped, s.Matched.Index)
 	passed := 0

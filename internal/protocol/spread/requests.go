@@ -22,16 +22,22 @@ const (
 	// answerPatience doubles with each source that has been too slow, since this end may be at fault.
 	answerPatience = time.Second
 	maxDoublings   = 5
+	// Over thin lines, new writes queue behind the answers. So a request is for about
+	// lineTurn of the log, and the window shrinks once an answer takes mostLineWait.
+	lineTurn, mostLineWait = 30 * time.Millisecond, 250 * time.Millisecond
 )
 
 // requests asks peers for the entries that a follower lacks.
 type requests struct {
 	links   links
+	outlet  *outlet
 	sources sources
 	open    []request
 	// entries is how many make requestBytes.
 	entries, window uint64
 	overdue         int
+	// These sum up the entries of the last few answers.
+	recentCount, recentBytes float64
 }
 
 type request struct {
@@ -41,8 +47,8 @@ type request struct {
 	sentAt, at time.Time
 }
 
-func newRequests(l links) requests {
-	return requests{links: l, sources: sources{links: l, notUntil: map[string]time.Time{}}, entries: guessedEntries, window: firstWindow}
+func newRequests(l links, o *outlet) requests {
+	return requests{links: l, outlet: o, sources: sources{links: l, outlet: o, notUntil: map[string]time.Time{}}, entries: guessedEntries, window: firstWindow}
 }
 
 // advance asks for the entries that are due, and neither held nor asked for. It returns the last that it did ask for.
@@ -80,25 +86,28 @@ func (q *requests) advance(now time.Time, s Standing, held []*wire.Run, ends end
 }
 
 func (q *requests) sourceOf(now time.Time, s Standing, index uint64, ends ends) (source *peers.Peer, holds uint64) {
-	switch {
-	case index > ends.skipped: // so that the leader learns which relay has failed
+	// The leader must learn which relay has failed, and has at once what a commit is waiting for.
+	if index > ends.skipped && (index > ends.commit || !q.outlet.thinLines(now)) {
 		return q.sources.leader(now, s)
-	case ends.skipped >= ends.sent && ends.commit > index+maxWindow*q.entries: // no commit is about to need it
-		return q.sources.choose(now, s, index, ends.commit-s.Matched.Index)
 	}
-	return q.sources.choose(now, s, index, 0)
+	urgent := ends.skipped < ends.sent || ends.commit <= index+maxWindow*q.entries
+	return q.sources.choose(now, s, want{index, max(ends.commit, ends.due) - s.Matched.Index, urgent, q.open})
 }
 
 func (q *requests) expired(now time.Time, s Standing, r request) bool {
 	if q.links.Named(r.source.Name) != r.source || !q.links.Reachable(now, r.source) {
 		return true
 	}
-	if r.source == s.Leader {
-		// It is the last resort, so to ask again while the answer is queued on a thin link would only lengthen the queue.
+	// To ask again while the answer is queued, on the link of the last resort or on a thin line, would only lengthen the queue.
+	waited := now.Sub(r.at)
+	if r.source == s.Leader || q.outlet.thinLines(now) && !q.links.near(r.source) {
 		lag, _ := q.links.BulkLag(now, r.source)
-		return now.Sub(r.at)-lag > q.links.Timeout()
+		waited -= lag
 	}
-	if now.Sub(r.at) <= answerPatience<<min(q.overdue, maxDoublings)+r.source.RoundTrip {
+	if r.source == s.Leader {
+		return waited > q.links.Timeout()
+	}
+	if waited <= answerPatience<<min(q.overdue, maxDoublings)+r.source.RoundTrip {
 		return false
 	}
 	if q.sources.avoid(now, r.source.Name, slowSourcePause) {
@@ -112,13 +121,20 @@ func (q *requests) onAnswer(now time.Time, from string, answer *wire.Run) {
 	if at < 0 {
 		return
 	}
-	sentAt, prompt := q.open[at].sentAt, now.Sub(q.open[at].at) <= answerPatience
+	source, sentAt, prompt := q.open[at].source, q.open[at].sentAt, now.Sub(q.open[at].at) <= answerPatience
 	if q.open = slices.Delete(q.open, at, at+1); len(answer.Entries) == 0 {
 		q.sources.avoid(now, from, refusalPause)
 		return
 	}
-	q.entries = max(uint64(len(answer.Entries)*requestBytes/size(answer.Entries)), 1)
-	if prompt {
+	bytes := requestBytes
+	if q.outlet.thinLines(now) {
+		bytes = min(max(int(q.outlet.peakRate*lineTurn.Seconds()), requestBytes/8), requestBytes)
+	}
+	q.recentCount, q.recentBytes = q.recentCount*3/4+float64(len(answer.Entries)), q.recentBytes*3/4+float64(size(answer.Entries))
+	q.entries = max(uint64(q.recentCount*float64(bytes)/q.recentBytes), 1)
+	if q.outlet.thinLines(now) && (now.Sub(sentAt) > mostLineWait || q.links.near(source)) { // a neighbour's answers say nothing of a line
+		q.window = max(q.window-1, firstWindow)
+	} else if prompt {
 		q.window, q.overdue = min(q.window+1, maxWindow), 0
 	}
 	for i := range q.open {

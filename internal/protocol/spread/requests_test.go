@@ -10,7 +10,7 @@ import (
 func TestAnswersToLaterRequestsKeepNoLostOneOpen(t *testing.T) {
 	c := newCluster(t, "aaa", false)
 	follower := c.validators[1]
-	q, source := newRequests(follower.layer.links), follower.table.Named(c.leader().name)
+	q, source := newRequests(follower.layer.links, &follower.layer.outlet), follower.table.Named(c.leader().name)
 	q.open = []request{{first: 2, through: 2, source: source, sentAt: c.now, at: c.now}}
 	c.run(5*time.Second, 0)
 	q.open = append(q.open, request{first: 3, through: 3, source: source, sentAt: c.now, at: c.now})

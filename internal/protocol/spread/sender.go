@@ -26,6 +26,8 @@ const (
 type sender struct {
 	links  links
 	passer *passer
+	outlet *outlet
+	shelf  *shelf
 	log    Log
 
 	term, sent, commit uint64
@@ -37,6 +39,10 @@ type sender struct {
 	followers  []*follower
 	tree       tree
 	advancedAt time.Time
+
+	origins map[string]*origin
+	// spareBytes is what may be sent for early requests.
+	spareBytes int
 }
 
 // batch is the entries that were appended together.
@@ -47,6 +53,10 @@ type batch struct {
 	sentAt  time.Time
 	routes  []*wire.Route
 	askedBy []string
+	// origin has sent it as a body to the followers in bodyTo, which were told only its place.
+	origin *origin
+	bodyTo []string
+	resent bool
 }
 
 type follower struct {
@@ -59,6 +69,8 @@ type follower struct {
 	skipped    uint64
 	toldCommit uint64
 	toldAt     time.Time
+	// places is the order that it has yet to be sent.
+	places []*wire.Order_Place
 }
 
 func (s *sender) follower(name string) *follower {
@@ -89,18 +101,19 @@ func (s *sender) advance(now time.Time) {
 		f.peer = nil
 	}
 	s.log.Followers(func(p *peers.Peer, match uint64, matching bool) {
-		if Serves(p) {
-			f := s.follower(p.Name)
-			if f.link != p { // it may have lost all that it was sent
-				f.link, f.skipped = p, s.sent
-			}
-			f.peer, f.match, f.matching, f.noLinkTo = p, match, matching, p.Pulse.NoLinkTo
-			f.noteProgress(now, match, s.commit)
-			f.noteDelay(s.links.BulkDelay(now, p)+p.Floor()-p.LeastTrip(), now.Sub(s.advancedAt))
+		f := s.follower(p.Name)
+		if f.link != p { // it may have lost all that it was sent
+			f.link, f.skipped = p, s.sent
 		}
+		f.peer, f.match, f.matching, f.noLinkTo = p, match, matching, p.Pulse.NoLinkTo
+		f.noteProgress(now, match, s.commit)
+		f.noteDelay(s.links.BulkDelay(now, p)+p.Floor()-p.LeastTrip(), now.Sub(s.advancedAt))
 	})
-	s.advancedAt = now
+	if s.advancedAt = now; s.outlet.linesQueue() {
+		clear(s.origins) // none is at fault, and their entries would all cross the leader's lines
+	}
 	s.sendMore(now)
+	s.flush()
 	for _, f := range s.followers {
 		s.tell(now, f)
 	}
@@ -116,17 +129,47 @@ func (s *sender) sendMore(now time.Time) {
 			return
 		}
 		s.sent, s.sentBytes = endOf(b.run), s.sentBytes+size(b.run.Entries)
+		stays, returns := s.batches[0].run.AfterIndex, s.returnsAt(now)
 		audience := make([]*follower, 0, len(s.followers))
 		for _, f := range s.followers {
-			if s.links.Reachable(now, f.peer) && max(f.match, f.peer.Pulse.LastIndex) >= s.batches[0].run.AfterIndex {
+			needed := stays
+			if f.skipped >= b.run.AfterIndex {
+				needed = returns
+			}
+			if s.links.Reachable(now, f.peer) && max(f.match, f.peer.Pulse.LastIndex) >= needed {
 				audience, f.toldCommit = append(audience, f), s.commit
 			} else {
 				f.skipped = s.sent
 			}
 		}
-		b.run.Commit, b.sentAt, b.routes = s.commit, now, s.tree.route(now, s.passer, audience, b.run)
+		s.outlet.logged.Add(now, size(b.run.Entries))
+		b.run.Commit, b.sentAt, b.routes = s.commit, now, s.route(now, s.order(now, b, audience), b.run)
+		s.tree.noteLogged(s.followers, size(b.run.Entries))
 		s.passer.pass(now, b.run, b.routes)
 	}
+}
+
+// returnsAt is the entry that a follower must hold to be sent new ones again. Over thin lines
+// those slow the rest of its catch-up, so one that had only just made it would fall out again.
+func (s *sender) returnsAt(now time.Time) uint64 {
+	at := 0
+	if s.outlet.thinLines(now) {
+		at = sort.Search(len(s.batches)-1, func(i int) bool {
+			return endOf(s.batches[i].run) > s.commit || now.Sub(s.batches[i].sentAt) < keptFor/2
+		})
+	}
+	return s.batches[at].run.AfterIndex
+}
+
+// route is the way of a whole run.
+func (s *sender) route(now time.Time, audience []*follower, run *wire.Run) (routes []*wire.Route) {
+	if way := s.outlet.wayOfRun(now, size(run.Entries), len(audience)); way != direct && len(audience) > 0 {
+		return s.tree.route(now, s.passer, audience, run, way == relayed)
+	}
+	for _, f := range audience {
+		routes = append(routes, &wire.Route{Name: f.name})
+	}
+	return routes
 }
 
 // tell sends an empty run, by which a follower finds what it lacks. It brings news of a
@@ -169,8 +212,9 @@ func (s *sender) blame(now time.Time, from string, b *batch) {
 	if f := s.follower(from); f.failedWith == endOf(b.run) {
 		f.failed, f.blameLasts = nil, 0
 	}
-	b.askedBy = append(b.askedBy, from)
-	if name, _ := relayOf(from, &wire.Route{PassTo: b.routes}); name != "" && !slices.Contains(b.askedBy, name) {
+	if b.askedBy = append(b.askedBy, from); slices.Contains(b.bodyTo, from) {
+		b.origin.noteLate(now)
+	} else if name, _ := relayOf(from, &wire.Route{PassTo: b.routes}); name != "" && !slices.Contains(b.askedBy, name) {
 		s.follower(name).noteFailure(now, from, b)
 	}
 }

@@ -1,8 +1,10 @@
 // Package spread gets the leader's entries to its followers, in place of Raft's appends.
 //
-// The leader sends each new run of entries once, down a tree of relays that enters each region
-// at one follower. A follower puts the runs in order, and asks a peer for any that it lacks,
-// whether a relay was late or it has been away for an hour.
+// A validator that packs a Forward also sends that body to the followers. If it becomes an entry as it
+// is, the leader sends them only its place in the order. The leader sends any other entry whole, in a run:
+// straight to all while those are few, and otherwise down a tree of relays that enters each region at
+// one follower. A follower puts all this in order, and asks a peer for what it lacks, whether a body was
+// late or it has been away for an hour. So to lose a body costs only time.
 //
 // A run says what an append would: that these entries follow that one in the log of a term's
 // leader. That is true whoever brings it, so the follower gives it to Raft as the leader's append,
@@ -10,6 +12,7 @@
 package spread
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -50,27 +53,29 @@ type Layer struct {
 
 	term     uint64
 	sender   *sender // nil unless it leads
+	outlet   outlet
+	shelf    shelf
 	passer   passer
 	receiver receiver
 	server   server
+	// turn is for the relays of its own bodies.
+	turn int
 }
 
-// New returns a Layer that has heard of no term.
-func New(table *peers.Table, log Log) *Layer {
+// New returns a Layer that has heard of no term. While it sends under lightRate bytes a second, it spares no copies.
+// Zero means the default.
+func New(table *peers.Table, log Log, lightRate float64) *Layer {
 	l := &Layer{links: links{table}, log: log}
-	l.receiver = newReceiver(l.links, log)
+	l.outlet, l.receiver = newOutlet(l.links, cmp.Or(lightRate, defaultLightRate)), l.newReceiver()
 	l.passer = passer{links: l.links, spareBytes: mostResentBytes}
 	l.server = server{links: l.links, log: log, askers: map[string]*asker{}}
 	return l
 }
 
-// Serves reports whether a peer takes runs. Raft must send an older release each entry itself.
-func Serves(p *peers.Peer) bool { return p.Pulse.Reads() >= record.NewestBatchLevel }
-
 // OnLeaderChange takes each change of Raft's term or leader.
 func (l *Layer) OnLeaderChange(term uint64) {
 	if l.sender = nil; term != l.term {
-		l.term, l.receiver = term, newReceiver(l.links, l.log)
+		l.term, l.receiver = term, l.newReceiver()
 	}
 }
 
@@ -78,16 +83,40 @@ func (l *Layer) OnLeaderChange(term uint64) {
 func (l *Layer) Send(now time.Time, entries []*raftpb.Entry) {
 	if l.sender == nil {
 		last := entries[len(entries)-1].GetIndex()
-		l.sender = &sender{links: l.links, passer: &l.passer, log: l.log, term: l.term, sent: last}
+		l.sender = &sender{
+			links: l.links, passer: &l.passer, outlet: &l.outlet, shelf: &l.shelf, log: l.log, term: l.term, sent: last,
+			origins: map[string]*origin{}, spareBytes: mostEarlyBytes,
+		}
 		l.sender.advance(now)
 		return
 	}
 	l.sender.add(now, entries)
 }
 
+// Flush sends the order of the entries that Send has taken since the last call.
+func (l *Layer) Flush() {
+	if l.sender != nil {
+		l.sender.flush()
+	}
+}
+
+// Tell fills in its part of a pulse to a peer.
+func (l *Layer) Tell(now time.Time, peer string, pulse *wire.Pulse) {
+	pulse.HostDelayMicros = l.outlet.hostDelay.Microseconds()
+	if l.sender == nil {
+		pulse.WantsBodies = l.receiver.skipped < l.receiver.sent
+		return
+	}
+	pulse.WantsBodies, pulse.Lines = l.sender.wantsBodies(now, peer), l.outlet.describeLines(now)
+}
+
+// SparesLines reports whether the lines between regions have no room for a copy to each follower.
+// Even a small Forward is then worth packing, since as a body it crosses only the lines from its own region.
+func (l *Layer) SparesLines(now time.Time) bool { return l.outlet.sparesLines(now) }
+
 // Carries reports whether a message is for Receive.
 func Carries(m *wire.Message) bool {
-	return m.Run != nil || m.Passed != 0 || m.Missing != nil || m.ThinAppend != nil || m.Relayed != nil
+	return m.Run != nil || m.Passed != 0 || m.Missing != nil || m.Body != nil || m.Order != nil
 }
 
 // Receive takes a message from a trusted peer. It reports whether that shows the leader to be alive.
@@ -99,10 +128,19 @@ func (l *Layer) Receive(now time.Time, from *peers.Peer, m *wire.Message) (heard
 			l.receiver.onRun(now, from.Name, run)
 			return !run.Answer
 		}
+	case m.Body != nil:
+		l.onBody(now, m.Body)
+	case m.Order != nil:
+		if m.Order.Term == l.term {
+			l.receiver.onOrder(now, m.Order)
+			return true
+		}
+	case m.Missing.GetEarly():
+		if l.sender != nil {
+			l.sender.onEarlyRequest(now, from, m.Missing)
+		}
 	case m.Passed != 0:
 		l.passer.onReceipt(now, from.Name, m.Passed)
-	case m.Missing == nil:
-		l.receiveOld(now, from, m)
 	case l.sender == nil || !l.sender.onMissing(now, from.Name, m.Missing):
 		l.server.onMissing(from.Name, m.Missing)
 	}
@@ -111,6 +149,8 @@ func (l *Layer) Receive(now time.Time, from *peers.Peer, m *wire.Message) (heard
 
 // Advance does what is due. It must be called every few milliseconds.
 func (l *Layer) Advance(now time.Time) {
+	l.outlet.advance(now, l.log)
+	l.shelf.expire(now)
 	if l.passer.advance(now); l.sender != nil {
 		l.sender.advance(now)
 	} else {
@@ -118,12 +158,14 @@ func (l *Layer) Advance(now time.Time) {
 	}
 }
 
-// links is the bulk lanes to the peers.
+// links is the links to the peers.
 type links struct{ *peers.Table }
 
-func (l links) send(peer string, m *wire.Message) {
-	if p := l.Named(peer); p != nil && p.Trusted() && (m.Run == nil || Serves(p)) {
-		l.Send(peer, wire.Bulk, m)
+func (l links) send(peer string, m *wire.Message) { l.sendOn(wire.Bulk, peer, m) }
+
+func (l links) sendOn(lane wire.Lane, peer string, m *wire.Message) {
+	if p := l.Named(peer); p != nil && p.Trusted() {
+		l.Send(peer, lane, m)
 	}
 }
 

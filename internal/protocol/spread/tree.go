@@ -107,7 +107,8 @@ func (b branch) feed(f *follower) branch {
 	return branch{&f.relay, route}
 }
 
-func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.Run) []*wire.Route {
+// route makes a flat tree, in which that head passes the batch to all, only as far as it has room.
+func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.Run, flat bool) []*wire.Route {
 	l := p.links
 	unfit := func(f *follower) bool {
 		return !p.usable(now, f.name) || now.Sub(f.awaitedAt) > behindAfter+f.peer.LeastTrip() || l.Lagging(now, f.peer)
@@ -130,7 +131,7 @@ func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.R
 	for _, region := range others {
 		// Regions that no commit waits for get a second hop, which spares the links that every commit needs.
 		candidates := slices.Concat(feeders[atHome:], feeders[:atHome])
-		if reached < l.Roster().Majority() {
+		if flat || reached < l.Roster().Majority() {
 			candidates = feeders[:atHome]
 		}
 		first := t.headOf(region, unfit)
@@ -140,25 +141,30 @@ func (t *tree) route(now time.Time, p *passer, audience []*follower, run *wire.R
 			case f == first:
 			case head.cutFrom(f), head.keepsFailing(f) && head.blameLasts >= farBlame:
 				t.feederOf(f, candidates).feed(f)
+			case flat:
+				t.feederOf(f, []branch{feeders[0], head}).feed(f)
 			default:
 				head.feed(f)
 			}
 		}
 		feeders, reached = append(feeders, head), reached+votersIn(l, region)
 	}
-	t.charge(audience, feeders, run)
+	charge(feeders, run)
 	return root.route.PassTo
 }
 
-func (t *tree) charge(audience []*follower, feeders []branch, run *wire.Run) {
+// noteLogged takes the size of every batch, whichever way it has gone.
+func (t *tree) noteLogged(followers []*follower, bytes int) {
 	const kept = 1 - 1.0/loadMemory
-	bytes := float64(size(run.Entries))
-	t.load, t.leader.load = kept*t.load+bytes, kept*t.leader.load
-	for _, f := range audience {
+	t.load, t.leader.load = kept*(t.load+float64(bytes)), kept*t.leader.load
+	for _, f := range followers {
 		f.load *= kept
 	}
+}
+
+func charge(feeders []branch, run *wire.Run) {
 	for _, b := range feeders {
-		b.load += bytes * float64(len(b.route.PassTo))
+		b.load += float64(size(run.Entries) * len(b.route.PassTo))
 		if b.turns++; b.turns <= trialTurns {
 			b.triedThrough = endOf(run)
 		}

@@ -56,6 +56,10 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 		s.updateShards(stored.ShardUpdates)
 		return Applied{}, nil
 	}
+	if stored.RaiseFloors != nil {
+		s.raiseFloors(stored.RaiseFloors)
+		return Applied{}, nil
+	}
 	s.changed = s.index
 	if len(stored.Starts) > 0 || stored.BeginEpoch != nil {
 		if s.noteStarts(StartsIn(e)); stored.BeginEpoch != nil {
@@ -107,6 +111,9 @@ func (s *State) applyCommand(term uint64, stored *wire.Command) (applied Applied
 		}
 		if isAboutConsumer(applied.Ran) {
 			return s.changeConsumer(applied.Ran, stored.Guard.GetReadsArchive() && s.Level() >= record.Level5)
+		}
+		if applied.Ran.SetSpelling != nil {
+			return s.setSpelling(applied.Ran.SetSpelling, stored.Guard.GetUnixMilli())
 		}
 		return s.run(applied.Ran)
 	}
@@ -172,6 +179,15 @@ func (s *State) run(c *api.Command) (api.CommandResult, error) {
 			g.Weight = c.SetWeight.Weight
 			return done("gateway %s has weight %g", g.Name, g.Weight)
 		})
+	case c.SetDeadline != nil:
+		return s.setDeadline(c.SetDeadline)
+	case c.SetBundles != nil:
+		return s.changeGateway(c.SetBundles.Name, func(g *Gateway) (api.CommandResult, error) {
+			if g.Bundles = c.SetBundles.Allowed; g.Bundles {
+				return done("gateway %s may sign bundles", g.Name)
+			}
+			return done("gateway %s must sign each record", g.Name)
+		})
 	}
 	draft := s.draft()
 	result, err := s.changeCluster(draft, c)
@@ -210,6 +226,8 @@ func (s *State) changeCluster(draft *wire.Cluster, c *api.Command) (api.CommandR
 		SetRetention(draft, c.SetRetention)
 		MoveHorizon(draft, s.Date())
 		return done("retention is set")
+	case c.Grow:
+		return grow(draft)
 	case c.ConfirmKeys:
 		draft.KeysSuspended = false
 		return done("the gateways' keys are confirmed")

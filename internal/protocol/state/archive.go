@@ -80,14 +80,6 @@ func checkArchived(c *wire.Cluster, through *wire.Mark) error {
 	return nil
 }
 
-// CheckArchive refuses a setting that some validator could not apply.
-func CheckArchive(level record.Level) error {
-	if level < record.Level4 {
-		return api.Errorf(api.Rejected, "an archive needs the log at level 4, so finish the upgrade to release 0.5.0 first")
-	}
-	return nil
-}
-
 func (s *State) setArchive(draft *wire.Cluster, set *api.SetArchive) (api.CommandResult, error) {
 	switch old := draft.Archive; {
 	case old.GetLocation() == set.Location && slices.Equal(old.GetRecipients(), set.Recipients) && !set.Replace:

@@ -33,14 +33,6 @@ func NameBackup(c *wire.Cluster) string {
 	return fmt.Sprintf("the backup that was made in %q", c.Backup.Folder)
 }
 
-// CheckRole refuses a token that some validator could not apply.
-func CheckRole(c *api.Command, level record.Level) error {
-	if c.AddToken != nil && c.AddToken.Role == api.RoleBackup && level < record.Level4 {
-		return api.Errorf(api.Rejected, "the role backup needs the log at level 4, so finish the upgrade to release 0.5.0 first")
-	}
-	return nil
-}
-
 func reportBackup(draft *wire.Cluster, r *api.BackupReport) (api.CommandResult, error) {
 	if !Follows(draft, r) {
 		return reject("retention follows %s; set rely to replace that by this one", NameBackup(draft))

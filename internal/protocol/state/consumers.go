@@ -90,6 +90,9 @@ func (all Consumers) stopped(level record.Level, keptThrough uint64) (next Consu
 			if shard.First != 0 {
 				c.Shards[i].First = min(shard.First-1, keptThrough) + 1
 			}
+			if shard.MovedTo != 0 { // its worker has yet to heed the move
+				c.Shards[i].MovedTo, c.Shards[i].MovedPastUnread = min(shard.MovedTo-1, keptThrough)+1, shard.MovedPastUnread
+			}
 		}
 		next = append(next, c)
 	}
@@ -136,33 +139,21 @@ func validateConsumer(c *api.Command) error {
 	}
 }
 
-// CheckConsumer refuses a command that some validator could not apply, or that starts a consumer past the log's last position.
-func CheckConsumer(c *api.Command, level record.Level, last uint64) error {
-	switch _, from, ok := consumerIn(c); {
-	case ok && level < record.Level4:
-		return api.Errorf(api.Rejected, "consumers need the log at level 4, so finish the upgrade to release 0.5.0 first")
-	case len(workerTokensIn(c)) > 0 && level < record.Level5:
-		return api.Errorf(api.Rejected, "a consumer can name its tokens only from level 5 on, so finish the upgrade first")
-	case from > last+1:
+// CheckConsumer refuses a command that starts a consumer past the log's last position.
+func CheckConsumer(c *api.Command, last uint64) error {
+	if _, from, _ := consumerIn(c); from > last+1 {
 		return api.Errorf(api.Rejected, "the log ends at position %d", last)
 	}
 	return nil
 }
 
-// PreparePlacing returns what to propose for a command that adds or resumes a consumer. The state must be current.
-func (s *State) PreparePlacing(c *api.Command, readsArchive bool) (*api.Command, error) {
-	name, from, _ := consumerIn(c)
-	switch oldest, unknown := OldestServed(s.Cluster(), readsArchive); {
-	case unknown != nil && from < oldest && (from != 0 || c.AddConsumer != nil):
-		return nil, unknown
-	case s.Level() >= record.Level5:
-	case c.ResumeConsumer != nil:
-		return s.resumeForLevel4(*c.ResumeConsumer, readsArchive)
-	case from == 0 && oldest <= s.Cluster().Trim.GetPosition() && s.Consumers().Named(name) == nil:
-		return nil, api.Errorf(api.Rejected, "until the upgrade to level 5 is finished, say where it starts: give --from %d for the archive's first record, or --from %d for the log's",
-			oldest, s.Cluster().Trim.GetPosition()+1)
+// CheckPlacing refuses to add or resume a consumer at a place that may not be served. The state must be current.
+func (s *State) CheckPlacing(c *api.Command, readsArchive bool) error {
+	_, from, _ := consumerIn(c)
+	if oldest, unknown := OldestServed(s.Cluster(), readsArchive); from < oldest && (from != 0 || c.AddConsumer != nil) {
+		return unknown
 	}
-	return c, nil
+	return nil
 }
 
 func isAboutConsumer(c *api.Command) bool {
@@ -190,6 +181,7 @@ func (s *State) changeConsumer(c *api.Command, readsArchive bool) (api.CommandRe
 	}
 	next := copyOfConsumer(old)
 	if set := c.SetConsumer; len(set.Tokens) > 0 {
+		next = withOpenLeases(old, false)
 		next.Tokens = set.Tokens
 	} else {
 		next.HoldRetention = set.HoldRetention

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
-	const beforeArchive, trim, kept, present = 20, 100, 200, leastDrawnEpoch
+	const beforeArchive, trim, kept, present = 20, 100, 200, api.LeastDatedEpoch
 	holds := func(position uint64) api.ResumeConsumer {
 		return api.ResumeConsumer{Position: position, Epoch: api.FirstEpoch}
 	}
@@ -64,7 +64,7 @@ func TestAResumeSkipsRecordsOnlyWhenToldTo(t *testing.T) {
 func TestOneWorkersRecordResumesOnlyItsOwnShard(t *testing.T) {
 	s := founded(t)
 	s.setConsumers(Consumers{newConsumer(s.Cluster(), "books", 2, 51)})
-	s.beginEpoch(&wire.Recovery{Epoch: leastDrawnEpoch, KeptThrough: 50}, nil)
+	s.beginEpoch(&wire.Recovery{Epoch: api.LeastDatedEpoch, KeptThrough: 50}, nil)
 	resume := api.ResumeConsumer{Name: "books", Position: 40, Epoch: api.FirstEpoch}
 	if err := run(t, s, api.Command{ResumeConsumer: &resume}); api.ReasonOf(err) != api.Rejected {
 		t.Errorf("with no shard named, the answer was %v", err)
@@ -92,8 +92,8 @@ func withBooks(t *testing.T, level record.Level, positions ...uint64) *State {
 func resumeBooks(t *testing.T, s *State, r api.ResumeConsumer) (positions []uint64, answer string, err error) {
 	t.Helper()
 	r.Name = "books"
-	c, err := s.PreparePlacing(&api.Command{ResumeConsumer: &r}, true)
-	if err == nil {
+	c := &api.Command{ResumeConsumer: &r}
+	if err = s.CheckPlacing(c, true); err == nil {
 		var result api.CommandResult
 		result, err = s.changeConsumer(c, s.Level() >= record.Level5)
 		answer = result.Message
@@ -118,12 +118,9 @@ func TestAMoveTakesNoShardForwardUnlessToldTo(t *testing.T) {
 		want   []uint64
 		says   string // nothing, if it is rejected
 	}{
-		"back":                     {record.Level5, api.ResumeConsumer{From: 17}, []uint64{16, 3, 3}, "shards 1 to 2: left to go on at position 4"},
-		"forward":                  {record.Level5, api.ResumeConsumer{From: 30}, []uint64{20, 3, 3}, ""},
-		"both ways":                {record.Level5, api.ResumeConsumer{From: 17, SkipUnread: true}, []uint64{16, 16, 16}, "shards 1 to 2: positions 4 to 16 are given up"},
-		"back, in an upgrade":      {record.Level4, api.ResumeConsumer{From: 17}, []uint64{20, 3, 3}, ""},
-		"all back, in an upgrade":  {record.Level4, api.ResumeConsumer{From: 2}, []uint64{1, 1, 1}, "resumed: 3"},
-		"both ways, in an upgrade": {record.Level4, api.ResumeConsumer{From: 17, SkipUnread: true}, []uint64{16, 16, 16}, "resumed: 3"},
+		"back":      {record.Level5, api.ResumeConsumer{From: 17}, []uint64{16, 3, 3}, "shards 1 to 2: left to go on at position 4"},
+		"forward":   {record.Level5, api.ResumeConsumer{From: 30}, []uint64{20, 3, 3}, ""},
+		"both ways": {record.Level5, api.ResumeConsumer{From: 17, SkipUnread: true}, []uint64{16, 16, 16}, "shards 1 to 2: positions 4 to 16 are given up"},
 	} {
 		positions, answer, err := resumeBooks(t, withBooks(t, c.level, 20, 3, 3), c.resume)
 		if !slices.Equal(positions, c.want) || !strings.Contains(answer, c.says) || (err != nil) != (c.says == "") {
@@ -133,7 +130,7 @@ func TestAMoveTakesNoShardForwardUnlessToldTo(t *testing.T) {
 }
 
 func TestAMoveIsRefusedWhileAKafkaGroupHoldsTheShard(t *testing.T) {
-	for _, level := range []record.Level{record.Level4, record.Level5} {
+	for _, level := range []record.Level{record.Level5, record.Level6} {
 		s := withBooks(t, level, 20)
 		updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: KafkaWorker("a"), CreateShards: 1}})
 		if positions, _, err := resumeBooks(t, s, api.ResumeConsumer{From: 5}); err == nil || positions[0] != 20 {
@@ -147,10 +144,10 @@ func TestAMoveIsRefusedWhileAKafkaGroupHoldsTheShard(t *testing.T) {
 }
 
 func TestAStopEndsOnlyWithARecordAndSaysWhatToUndo(t *testing.T) {
-	for _, level := range []record.Level{record.Level4, record.Level5} {
+	for _, level := range []record.Level{record.Level5, record.Level6} {
 		s := withBooks(t, level, 2)
 		mustApply(t, s, trimThrough(5))
-		s.beginEpoch(&wire.Recovery{Epoch: leastDrawnEpoch, KeptThrough: 10}, nil)
+		s.beginEpoch(&wire.Recovery{Epoch: api.LeastDatedEpoch, KeptThrough: 10}, nil)
 		if _, _, err := resumeBooks(t, s, api.ResumeConsumer{SkipTrimmed: true}); err == nil || !strings.Contains(err.Error(), "the highest record") {
 			t.Errorf("at level %d, a skip that names no record got %v", level, err)
 		}
@@ -207,19 +204,6 @@ func TestAnOldShardsStartIsNotGuessed(t *testing.T) {
 	}
 }
 
-func TestANewConsumerLeavesNoArchiveOutAtLevel4(t *testing.T) {
-	s := withBooks(t, record.Level4, 0)
-	s.setConsumers(nil)
-	s.Cluster().Trim, s.Cluster().Archive = &wire.Mark{Position: 50}, &wire.Archive{Progress: &wire.ArchiveProgress{After: 5}}
-	if _, err := s.PreparePlacing(&api.Command{AddConsumer: &api.AddConsumer{Name: "books"}}, true); api.ReasonOf(err) != api.Rejected {
-		t.Errorf("an add that names no start got %v", err)
-	}
-	claim := &wire.ShardUpdate{Consumer: "books", Claim: &wire.ShardClaim{Worker: "w", ReadsArchive: true, CreateShards: 1}}
-	if err := s.PlaceSelfMade(claim); err != nil || updateBooks(t, s, claim).Position != 5 {
-		t.Errorf("a group made %v: %v", s.Consumers(), err)
-	}
-}
-
 func TestAMoveIsRefusedUntilAKafkaGroupHasEndedInGoodOrder(t *testing.T) {
 	s := withBooks(t, record.Level5, 20)
 	for _, cutShort := range []bool{true, false} {
@@ -243,26 +227,77 @@ func TestAPlainWorkersClaimVouchesForNoCursorOfAnotherSharding(t *testing.T) {
 
 func TestOnlyTheStepsOfAShardsLastMoveAreHeeded(t *testing.T) {
 	s := withBooks(t, record.Level5, 10)
-	move := func() uint64 {
-		if err := run(t, s, api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "books", From: 5}}); err != nil {
-			t.Fatal(err)
-		}
-		return s.Consumers().Shard("books", 0).Moved
+	heed := func(move uint64, step uint32) uint32 {
+		return updateBooks(t, s, &wire.ShardUpdate{Move: move, Heeded: step}).Heeded
 	}
-	heed := func(move uint64, step api.Heeded) api.Heeded {
-		return api.Heeded(updateBooks(t, s, &wire.ShardUpdate{Move: move, Heeded: uint32(step)}).Heeded)
-	}
-	first := move()
-	got := []api.Heeded{heed(first, api.HeededFetch), heed(first, api.HeededOffset)}
+	first := moveBooks(t, s)
+	got := []uint32{heed(first, 2), heed(first, 1)}
 	updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: "w"}})
-	got = append(got, heed(first, api.HeededFetch), heed(first, api.HeededOffset))
+	got = append(got, heed(first, 2), heed(first, 1))
 	if shard := s.Consumers().Shard("books", 0); shard.Position != 4 || shard.Worker != "w" {
 		t.Errorf("the steps changed the shard to %v", shard)
 	}
-	move()
-	got = append(got, heed(first, api.HeededOffset))
-	if want := []api.Heeded{api.HeededByNone, api.HeededOffset, api.HeededFetch, api.HeededFetch, api.HeededByNone}; !slices.Equal(got, want) {
+	moveBooks(t, s)
+	got = append(got, heed(first, 1))
+	if want := []uint32{0, 1, 2, 2, 0}; !slices.Equal(got, want) {
 		t.Errorf("the shard went through %v, and not %v", got, want)
+	}
+}
+
+func moveBooks(t *testing.T, s *State) (index uint64) {
+	if err := run(t, s, api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "books", From: 5}}); err != nil {
+		t.Fatal(err)
+	}
+	return s.Consumers().Shard("books", 0).Moved
+}
+
+func TestAShardRemembersItsLastMoveOnceItHasGoneOn(t *testing.T) {
+	s := withBooks(t, record.Level6, 10)
+	move := moveBooks(t, s)
+	updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: "w"}})
+	if shard := updateBooks(t, s, &wire.ShardUpdate{Position: 7}); shard.Moved != move {
+		t.Errorf("after the move at index %d, a save left %v", move, shard)
+	}
+	s.Cluster().Trim = &wire.Mark{Position: 9}
+	if err := run(t, s, api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "books", SkipTrimmed: true}}); err != nil {
+		t.Fatal(err)
+	} else if shard := s.Consumers().Shard("books", 0); shard.Moved != move || shard.Position != 9 {
+		t.Errorf("after the move at index %d, passing a trim left %v", move, shard)
+	}
+}
+
+func TestAMoveInALaterEpochHasAHigherNumberThanOneThatWasUndone(t *testing.T) {
+	var last uint64
+	for _, epoch := range []uint64{api.FirstEpoch, api.LeastDatedEpoch + 1e6, api.LeastDatedEpoch + 2e6} {
+		s := withBooks(t, record.Level6, 10)
+		s.Cluster().Epoch = epoch
+		books, _, err := resumed(s.Cluster(), s.Consumers().Named("books"), &api.ResumeConsumer{From: 5}, false, 7)
+		if err != nil || books.Shards[0].Moved <= last {
+			t.Fatalf("in epoch %d, after move %d, the same entry left %v, with %v", epoch, last, books, err)
+		}
+		last = books.Shards[0].Moved
+	}
+}
+
+func TestAMoveThatWasHeededInStepsAsksForNoLogin(t *testing.T) {
+	s := withBooks(t, record.Level6, 10)
+	move := moveBooks(t, s)
+	updateBooks(t, s, &wire.ShardUpdate{Move: move, Heeded: 1})
+	heeded := updateBooks(t, s, &wire.ShardUpdate{Move: move, Heeded: 2})
+	updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: "w"}})
+	if later := updateBooks(t, s, &wire.ShardUpdate{Position: 7}); LastMove(heeded) != 0 || LastMove(later) != 0 {
+		t.Errorf("the shard went from %v to %v", heeded, later)
+	}
+}
+
+func TestAClaimPassesOnlyTheTrimmedRecordsThatItsValidatorFoundToBeOthers(t *testing.T) {
+	for passed, want := range map[uint64]uint64{0: 10, 9: 10, 10: 20, 15: 20} {
+		s := withBooks(t, record.Level6, 10)
+		s.Consumers().Shard("books", 0).Passed, s.Cluster().Trim = 3, &wire.Mark{Position: 20}
+		shard := updateBooks(t, s, &wire.ShardUpdate{Position: 20, Passed: passed, Claim: &wire.ShardClaim{Worker: "w"}})
+		if shard.Position != want || shard.Position-shard.Passed != 7 || (shard.Fence != 0) != (want == 20) {
+			t.Errorf("a claim that knew of %d positions left %v", passed, shard)
+		}
 	}
 }
 
@@ -275,7 +310,7 @@ func TestAQuietShardsLastRecordIsAsGoodAsItsCursor(t *testing.T) {
 		s.Consumers().Shard("books", 0).Passed, s.Cluster().Trim = 20, &wire.Mark{Position: 20}
 		for range 2 {
 			draft := s.draft()
-			descend(draft, &wire.Recovery{Epoch: NewEpoch(draft.Epoch), KeptThrough: c.kept})
+			descend(draft, &wire.Recovery{Epoch: api.NextEpoch(0, 0, draft.Epoch), KeptThrough: c.kept})
 			s.cluster.Store(draft)
 			s.setConsumers(s.Consumers().stopped(s.Level(), c.kept))
 			if got, _, err := resumeBooks(t, s, api.ResumeConsumer{Position: c.named, Epoch: api.FirstEpoch}); got[0] != c.want || (err != nil) != c.rejected {

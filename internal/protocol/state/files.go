@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/weirlog/weir/api"
@@ -23,6 +25,8 @@ const (
 	checkpointFile = "state-checkpoint"
 	pagePrefix     = "state-gateways-"
 )
+
+const pageDecoders = 4
 
 // ErrNoCheckpoint means that the folder holds no whole snapshot.
 var ErrNoCheckpoint = errors.New("no usable checkpoint")
@@ -43,18 +47,35 @@ func Load(folder disk.FS) (Snapshot, error) {
 	if err := CheckFormat(snapshot.Checkpoint); err != nil {
 		return Snapshot{}, err
 	}
-	for number, version := range snapshot.Checkpoint.PageVersions {
-		var encoded wire.GatewayPage
-		if err := readMessage(folder, pageFile(number, version), &encoded); err != nil {
-			return Snapshot{}, err
-		}
-		page, err := DecodePage(number, &encoded)
-		if err != nil {
-			return Snapshot{}, err
-		}
-		snapshot.Pages = append(snapshot.Pages, page)
+	var err error
+	if snapshot.Pages, err = loadPages(folder, snapshot.Checkpoint.PageVersions); err != nil {
+		return Snapshot{}, err
 	}
 	return snapshot, nil
+}
+
+// loadPages decodes each page while it reads the next, since decoding takes about as long as a fast disk does.
+// Only the caller's goroutine touches the disk, and the result does not depend on the others' order.
+func loadPages(folder disk.FS, versions []uint64) ([]*Page, error) {
+	pages, failures := make([]*Page, len(versions)), make([]error, len(versions))
+	var decoders errgroup.Group
+	decoders.SetLimit(pageDecoders)
+	for number, version := range versions {
+		data, err := readFile(folder, pageFile(number, version))
+		if err != nil {
+			failures[number] = err
+			break
+		}
+		decoders.Go(func() error {
+			var encoded wire.GatewayPage
+			if failures[number] = proto.Unmarshal(data, &encoded); failures[number] == nil {
+				pages[number], failures[number] = DecodePage(number, &encoded)
+			}
+			return nil
+		})
+	}
+	_ = decoders.Wait() // the first failure by number is the one to give
+	return pages, cmp.Or(failures...)
 }
 
 // checkpointOf gives a checkpoint the LevelNeeded as its format, so that a release
@@ -75,11 +96,16 @@ func CheckFormat(c *wire.Checkpoint) error {
 	return nil
 }
 
-func readMessage(folder disk.FS, name string, into proto.Message) error {
+func readFile(folder disk.FS, name string) ([]byte, error) {
 	data, err := disk.ReadChecked(folder, name)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
-		return fmt.Errorf("%w: %w", ErrNoCheckpoint, err)
+		return nil, fmt.Errorf("%w: %w", ErrNoCheckpoint, err)
 	}
+	return data, err
+}
+
+func readMessage(folder disk.FS, name string, into proto.Message) error {
+	data, err := readFile(folder, name)
 	if err != nil {
 		return err
 	}

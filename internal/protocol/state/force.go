@@ -52,6 +52,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	}
 	forced := Snapshot{Checkpoint: checkpointOf(f.Index, cluster)}
 	forced.Checkpoint.Consumers = Consumers(s.Checkpoint.Consumers).stopped(cluster.Level(), f.KeptThrough)
+	forced.Checkpoint.Deadlines = withoutFloors(s.Checkpoint.Deadlines)
 	cutDates(forced.Checkpoint, s.Checkpoint, f.End)
 	for _, page := range s.Pages {
 		page = new(*page)

@@ -14,6 +14,12 @@ type Gateway struct {
 	Weight  float64
 	// IDLimit, unless zero, is the highest UUIDv7 that may have been answered too_old.
 	IDLimit api.ID
+	// Spelling is zero until one is declared.
+	Spelling api.StatedSpelling
+	// SpelledAt is when, in Unix milliseconds.
+	SpelledAt int64
+	// Bundles says that it is allowed them.
+	Bundles bool
 	keys    []byte
 }
 
@@ -39,5 +45,5 @@ func keyAmong(keys []byte, version uint32) *[api.KeyBytes]byte {
 // Public is the gateway as the API shows it.
 func (g *Gateway) Public() api.Gateway {
 	keys := slices.Collect(slices.Chunk(g.keys, api.KeyBytes))
-	return api.Gateway{Name: g.Name, Weight: g.Weight, Keys: keys, Retired: g.Retired}
+	return api.Gateway{Name: g.Name, Weight: g.Weight, Keys: keys, Retired: g.Retired, Spelling: g.Spelling, Bundles: g.Bundles}
 }

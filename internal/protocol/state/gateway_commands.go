@@ -101,3 +101,12 @@ func Retires(c *api.Command) string {
 	}
 	return ""
 }
+
+func (s *State) setSpelling(c *api.SetSpelling, unixMilli int64) (api.CommandResult, error) {
+	return s.changeGateway(c.Name, func(g *Gateway) (api.CommandResult, error) {
+		if g.Spelling != c.Spelling {
+			g.Spelling, g.SpelledAt = c.Spelling, max(g.SpelledAt, unixMilli)
+		}
+		return done("gateway %s has the spelling %s", g.Name, g.Spelling.Spelling())
+	})
+}

@@ -87,7 +87,7 @@ func (h consumerHistory) next() *wire.Command {
 	switch draw := h.IntN(24); draw {
 	case 0:
 		return &wire.Command{
-			BeginEpoch: &wire.Recovery{Epoch: NewEpoch(h.Uint64()), KeptThrough: h.position(), InLog: true}, Rights: &wire.Rights{TokenSha256: key(0)},
+			BeginEpoch: &wire.Recovery{Epoch: 1<<52 + h.Uint64()%(1<<52), KeptThrough: h.position(), InLog: true}, Rights: &wire.Rights{TokenSha256: key(0)},
 		}
 	case 1, 2:
 		through := h.position()

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -20,10 +21,31 @@ const (
 
 // RememberSeconds is how long an ID is remembered after its record is trimmed, or api.Forever.
 func RememberSeconds(c *wire.Cluster) int64 {
-	if !c.GetForgetsIds() {
+	switch {
+	case !c.GetForgetsIds():
 		return api.Forever
+	case c.Level() >= record.Level6:
+		return max(c.RememberSeconds, leastRemembered(c))
 	}
 	return c.RememberSeconds
+}
+
+// leastRemembered is in seconds. No validator knows what waits at the gateways, and a write that waits
+// is too old once a later ID is forgotten. A lab cannot wait a day to see that happen.
+func leastRemembered(c *wire.Cluster) int64 {
+	if c.GetLab() {
+		return 0
+	}
+	return int64(api.LeastRememberIDs.Seconds())
+}
+
+// CheckRemember refuses a retention that would forget IDs too soon.
+func CheckRemember(command *api.Command, c *wire.Cluster) error {
+	r := cmp.Or(command.SetRetention, command.PreviewRetention, &api.RetentionChange{})
+	if seconds := valueOr(r.RememberIDSeconds, api.Forever); seconds < 0 || seconds >= leastRemembered(c) {
+		return nil
+	}
+	return api.Errorf(api.Rejected, "IDs must be remembered for at least a day, or writes that still wait at gateways would become too old")
 }
 
 func setRemember(draft *wire.Cluster, seconds int64) {
@@ -45,7 +67,7 @@ func MoveHorizon(draft *wire.Cluster, date record.Date) {
 	if trim := draft.Trim.GetPosition(); RememberSeconds(draft) == 0 && trim > draft.Horizon.GetPosition() {
 		draft.Horizon = &wire.PastTrim{Position: trim, UnixMilli: date.UnixMilli}
 	}
-	for len(draft.Remembered) > 0 && draft.Remembered[0].AgeSeconds >= draft.RememberSeconds {
+	for len(draft.Remembered) > 0 && draft.Remembered[0].AgeSeconds >= RememberSeconds(draft) {
 		draft.Horizon, draft.Remembered = draft.Remembered[0], draft.Remembered[1:]
 	}
 }
@@ -55,7 +77,7 @@ func AgeIDsEvery(c *wire.Cluster) time.Duration {
 	if RememberSeconds(c) <= 0 || c.Trim.GetPosition() <= c.Horizon.GetPosition() {
 		return 0
 	}
-	return time.Duration(min(max(c.RememberSeconds/horizonSteps, 1), int64(longestUntold.Seconds()))) * time.Second
+	return time.Duration(min(max(RememberSeconds(c)/horizonSteps, 1), int64(longestUntold.Seconds()))) * time.Second
 }
 
 // ageIDs takes seconds that a leader has counted by its monotonic clock, so no time of day is involved.
@@ -68,7 +90,7 @@ func (s *State) ageIDs(seconds int64) {
 		past.AgeSeconds += seconds
 	}
 	trim, n := draft.Trim.Position, len(draft.Remembered)
-	if n == 0 || draft.Remembered[n-1].Position < trim && draft.Remembered[n-1].AgeSeconds >= draft.RememberSeconds/horizonSteps {
+	if n == 0 || draft.Remembered[n-1].Position < trim && draft.Remembered[n-1].AgeSeconds >= RememberSeconds(draft)/horizonSteps {
 		draft.Remembered = append(draft.Remembered, &wire.PastTrim{Position: trim, UnixMilli: s.Date().UnixMilli})
 	}
 	MoveHorizon(draft, s.Date())

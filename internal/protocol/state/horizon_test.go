@@ -68,6 +68,7 @@ func TestLevel4BeginsWithIDsRememberedForAtLeastSevenDays(t *testing.T) {
 func TestTheHorizonFollowsTheTrimsAfterTheirTime(t *testing.T) {
 	const remember = 1600
 	s := founded(t)
+	s.Cluster().Lab = true
 	mustRun(t, s, api.Command{SetRetention: &api.RetentionChange{RememberIDSeconds: new(int64(remember))}})
 	for second := uint64(10); second < 3*remember; second += 10 {
 		mustApply(t, s, trimThrough(second))
@@ -109,5 +110,41 @@ func TestAStateIsFetchedWhileLimitsKeepRising(t *testing.T) {
 	raise()
 	if err := a.OnPage(0, s.Gateways.Page(0).Encode()); err != nil || a.Next() == nil {
 		t.Fatalf("a page with later keys was taken: %v", err)
+	}
+}
+
+func TestOnlyALabForgetsAnIDWithinADay(t *testing.T) {
+	const day = 24 * 3600
+	for _, lab := range []bool{false, true} {
+		snapshot, err := Found(Founding{Found: api.Found{Lab: lab}, Level: record.Level5, Members: []*wire.Member{{Name: "a", Voter: 1}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := &State{}
+		s.Restore(snapshot)
+		for seconds, allowed := range map[int64]bool{0: lab, day - 1: lab, day: true, api.Forever: true} {
+			change := &api.RetentionChange{RememberIDSeconds: &seconds}
+			for _, command := range []api.Command{{SetRetention: change}, {PreviewRetention: change}} {
+				if err := CheckRemember(&command, s.Cluster()); (err == nil) != allowed {
+					t.Errorf("with lab %t, %d s gets %v", lab, seconds, err)
+				}
+			}
+		}
+
+		// A stored setting of level 5 replays as it ran, and rises with the level.
+		mustRun(t, s, api.Command{SetRetention: &api.RetentionChange{RememberIDSeconds: new(int64(0))}})
+		step := func(c *wire.Command, want uint64) {
+			t.Helper()
+			if mustApply(t, s, c); s.Cluster().Horizon.GetPosition() != want {
+				t.Fatalf("with lab %t, after %v the horizon is at %v, want %d", lab, c, s.Cluster().Horizon, want)
+			}
+		}
+		step(trimThrough(5), 5)
+		step(&wire.Command{RaiseLevel: uint32(record.Level6)}, 5)
+		within := map[bool]uint64{false: 5, true: 9}[lab]
+		step(trimThrough(9), within)
+		step(&wire.Command{AgeIdsSeconds: 1}, within)
+		step(&wire.Command{AgeIdsSeconds: day - 1}, within)
+		step(&wire.Command{AgeIdsSeconds: 1}, 9)
 	}
 }

@@ -21,6 +21,9 @@ func (s *State) raiseLevel(level record.Level, unixMilli int64) error {
 			draft.UpgradedUnixMilli = max(unixMilli, s.Date().UnixMilli)
 			rememberByDefault(draft)
 		}
+		if s.Level() < record.Level6 && level >= record.Level6 {
+			s.setConsumers(s.Consumers().closed())
+		}
 		draft.RaisedLevel = uint32(level)
 		s.cluster.Store(draft)
 	}

@@ -72,6 +72,7 @@ func checkBound(c *wire.Cluster) error {
 }
 
 func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, error) {
+	noteSize(draft)
 	roster, replica := draft.Roster, valueOr(r.Replica, false)
 	if m := roster.Member(r.Name); m != nil {
 		if r.Replica == nil && draft.Level() >= record.Level2 {
@@ -90,6 +91,10 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 	slices.SortFunc(roster.Members, byName)
 	if err := checkBound(draft); err != nil {
 		return api.CommandResult{}, err
+	}
+	if !replica && NeedsEpochToGrow(draft) {
+		return done("%s is listed at %s. So many can vote only in a new epoch, or old snapshots could pass for the cluster. "+
+			"List every newcomer, and then run `weir validator grow`", r.Name, r.Address)
 	}
 	return done("%s is listed at %s, and joins once it runs with an empty folder", r.Name, r.Address)
 }
@@ -123,15 +128,19 @@ func markLeaving(draft *wire.Cluster, name string) (api.CommandResult, error) {
 	if m == nil {
 		return reject("no validator is named %q", name)
 	}
+	noteSize(draft)
 	m.Leaving = true
 	if !slices.ContainsFunc(draft.Roster.Members, func(m *wire.Member) bool { return m.Voter != 0 && !m.Leaving }) {
 		return reject("%s is the last voter", name)
+	}
+	if AwaitsEpochToLeave(draft, m, 0) {
+		return done("%s can leave only in a new epoch, or old snapshots could pass for the cluster. Run `weir validator grow`", name)
 	}
 	return done("%s leaves as soon as the others have a healthy majority without it", name)
 }
 
 // ConfChange returns the Raft proposal for one step of a member's life.
-func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64, certifiedFrom int64) (*raftpb.ConfChangeV2, error) {
+func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64, certifiedFrom int64, lagging uint32) (*raftpb.ConfChangeV2, error) {
 	change := &raftpb.ConfChangeV2{}
 	add := func(kind raftpb.ConfChangeType, id uint64) {
 		if id != 0 {
@@ -154,7 +163,7 @@ func ConfChange(step wire.MemberChange_Step, m *wire.Member, learner uint64, cer
 		change.Changes = []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum()}}
 	}
 	var err error
-	change.Context, err = proto.Marshal(&wire.MemberChange{Step: step, Name: m.Name, RaftId: learner, Replaces: m.Voter, CertifiedFrom: certifiedFrom})
+	change.Context, err = proto.Marshal(&wire.MemberChange{Step: step, Name: m.Name, RaftId: learner, Replaces: m.Voter, CertifiedFrom: certifiedFrom, Lagging: lagging})
 	return change, err
 }
 
@@ -170,12 +179,16 @@ func (s *State) applyConfChange(data []byte) (Applied, error) {
 		return Applied{}, fmt.Errorf("entry %d changes a member in an unknown way; a newer release may have written it", s.index)
 	}
 	draft := s.draft()
+	noteSize(draft)
 	if !change.LeaveJoint() && !changeRoster(draft.Roster, &member) {
 		return Applied{}, nil
 	}
 	var err error
 	if draft.Conf, err = nextConf(draft.Conf, &change); err != nil {
 		return Applied{Err: err}, nil //nolint:nilerr // it fails on every validator alike, and changes nothing
+	}
+	if member.Step == wire.MemberChange_REMOVE && !s.Cluster().Roster.Member(member.Name).Replica {
+		noteRemoval(draft, &member)
 	}
 	draft.Roster.Index = s.index
 	noteRemoved(draft, s.Cluster().Roster.Members)

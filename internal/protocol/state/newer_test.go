@@ -24,7 +24,7 @@ func TestAnEntryThatIsUnderstoodInPartIsNotApplied(t *testing.T) {
 		return &raftpb.Entry{Data: record.CommandData(append(data, more...))}
 	}
 	change := func(step wire.MemberChange_Step, more []byte) *raftpb.Entry {
-		c, err := ConfChange(step, &wire.Member{Name: "a", Voter: 1}, 4, 0)
+		c, err := ConfChange(step, &wire.Member{Name: "a", Voter: 1}, 4, 0, 0)
 		c.Context = append(c.Context, more...)
 		data, marshalErr := proto.Marshal(c)
 		if err := errors.Join(err, marshalErr); err != nil {

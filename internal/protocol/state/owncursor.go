@@ -48,5 +48,21 @@ func (s *State) CheckFirstClaim(u *wire.ShardUpdate) error {
 		u.Shard, shard.Position, api.Cursor{Log: info.LogID, Epoch: info.Epoch, Position: shard.Position}, u.Consumer, u.Shard)
 }
 
+// FilterOf picks the records of a consumer's shard.
+func FilterOf(c *wire.Consumer, shard uint32) api.Filter {
+	return api.Lease{Shard: shard, Shards: uint32(len(c.GetShards()))}.Filter()
+}
+
+// CheckOwnTag refuses a cursor of any other filter, except at the shard's start. Even one of a larger
+// shard will not do, since the worker of its other part would apply those records again.
+func (s *State) CheckOwnTag(u *wire.ShardUpdate, cursor api.Cursor) error {
+	all := s.Consumers()
+	start := max(all.Shard(u.Consumer, u.Shard).GetFirst(), 1) - 1
+	if cursor.Tag == 0 || cursor.Position == 0 || cursor.Position == start || cursor.Tag == FilterOf(all.Named(u.Consumer), u.Shard).Tag() {
+		return nil
+	}
+	return errOtherSharding("it was read for another shard, number of shards or filter", u, start)
+}
+
 // startUnknown is true of a shard from below level 5 that may have been made at a later position, or read that far.
 func startUnknown(shard *wire.Shard) bool { return shard.GetFirst() == 0 && shard.GetPosition() != 0 }

@@ -28,7 +28,10 @@ type Page struct {
 	names       string
 	keys        []byte
 	weights     []float64
-	limits      []api.ID // is nil until a gateway has one
+	limits      []api.ID             // is nil until a gateway has one
+	spellings   []api.StatedSpelling // and so are these three
+	spelledAt   []int64
+	bundles     []bool
 	totalWeight float64
 }
 
@@ -60,6 +63,18 @@ func newPage(number int, version uint64, count int, gateway func(at int) Gateway
 			}
 			p.limits[at] = g.IDLimit
 		}
+		if g.Spelling != 0 {
+			if p.spellings == nil {
+				p.spellings, p.spelledAt = make([]api.StatedSpelling, count), make([]int64, count)
+			}
+			p.spellings[at], p.spelledAt[at] = g.Spelling, g.SpelledAt
+		}
+		if g.Bundles {
+			if p.bundles == nil {
+				p.bundles = make([]bool, count)
+			}
+			p.bundles[at] = true
+		}
 	}
 	p.names = names.String()
 	return p
@@ -87,11 +102,24 @@ func (p *Page) limit(at int) (limit api.ID) {
 	return limit
 }
 
-func (p *Page) gateway(at int) Gateway {
-	return Gateway{
-		Name: p.name(at), Number: p.first + uint32(at), Retired: uint32(p.briefs[at].Retired),
-		Weight: p.weights[at], IDLimit: p.limit(at), keys: p.keysOf(at),
+func (p *Page) spelling(at int) (spelling api.StatedSpelling) {
+	if p.spellings != nil {
+		spelling = p.spellings[at]
 	}
+	return spelling
+}
+
+func (p *Page) allowsBundles(at int) bool { return p.bundles != nil && p.bundles[at] }
+
+func (p *Page) gateway(at int) Gateway {
+	g := Gateway{
+		Name: p.name(at), Number: p.first + uint32(at), Retired: uint32(p.briefs[at].Retired),
+		Weight: p.weights[at], IDLimit: p.limit(at), Spelling: p.spelling(at), Bundles: p.allowsBundles(at), keys: p.keysOf(at),
+	}
+	if g.Spelling != 0 {
+		g.SpelledAt = p.spelledAt[at]
+	}
+	return g
 }
 
 // Encode converts the page for sending or storing.
@@ -114,7 +142,7 @@ func (p *Page) encode(begin, end int) *wire.GatewayPage {
 	encoded := &wire.GatewayPage{Version: p.Version, LimitsOnlySince: p.limitsOnlySince}
 	for at := begin; at < end; at++ {
 		g := p.gateway(at)
-		stored := &wire.GatewayPage_Gateway{Name: g.Name, Weight: g.Weight, Keys: g.keys, Retired: g.Retired}
+		stored := &wire.GatewayPage_Gateway{Name: g.Name, Weight: g.Weight, Keys: g.keys, Retired: g.Retired, Spelling: uint32(g.Spelling), SpelledUnixMilli: g.SpelledAt, Bundles: g.Bundles}
 		if g.IDLimit != (api.ID{}) {
 			stored.IdLimit = p.limits[at][:]
 		}
@@ -131,7 +159,7 @@ func DecodePage(number int, encoded *wire.GatewayPage) (*Page, error) {
 	}
 	page := newPage(number, encoded.Version, count, func(at int) Gateway {
 		stored := encoded.Gateways[at]
-		g := Gateway{Name: stored.Name, Retired: stored.Retired, Weight: stored.Weight, keys: stored.Keys}
+		g := Gateway{Name: stored.Name, Retired: stored.Retired, Weight: stored.Weight, Spelling: api.StatedSpelling(stored.Spelling), SpelledAt: stored.SpelledUnixMilli, Bundles: stored.Bundles, keys: stored.Keys}
 		copy(g.IDLimit[:], stored.IdLimit)
 		return g
 	})

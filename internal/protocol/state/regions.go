@@ -7,16 +7,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
-	"github.com/weirlog/weir/internal/storage/record"
 )
-
-// CheckRegions fails for a command about regions that some validator may be unable to read.
-func CheckRegions(c *api.Command, level record.Level) error {
-	if level < record.Level4 && (c.SetValidator != nil || c.PreferLeader != nil || c.AddValidator != nil && c.AddValidator.Region != "") {
-		return api.Errorf(api.Rejected, "regions need a log at level %d; finish the upgrade first", record.Level4)
-	}
-	return nil
-}
 
 // Lopsided takes the region of each voter. It returns a warning if the loss of one region would leave no majority.
 func Lopsided(regions []string) (warning string) {

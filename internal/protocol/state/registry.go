@@ -62,6 +62,20 @@ func (r *Registry) IDLimit(number uint32) (limit api.ID) {
 	return limit
 }
 
+// Spelling returns a gateway's Spelling.
+func (r *Registry) Spelling(number uint32) (spelling api.StatedSpelling) {
+	if page, at := r.find(number); page != nil {
+		spelling = page.spelling(at)
+	}
+	return spelling
+}
+
+// AllowsBundles reports whether a gateway may sign them.
+func (r *Registry) AllowsBundles(number uint32) bool {
+	page, at := r.find(number)
+	return page != nil && page.allowsBundles(at)
+}
+
 // Number returns the number of a name, or zero.
 func (r *Registry) Number(name string) uint32 {
 	hash := hashName(name)

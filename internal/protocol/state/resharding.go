@@ -22,12 +22,16 @@ func hadOtherShards(cluster *wire.Cluster, name string, shards uint32) bool {
 	return slices.ContainsFunc(cluster.PastConsumers, func(p *wire.PastConsumer) bool { return p.Name == name && p.Shards != shards })
 }
 
-// checkResharded refuses a cursor that can only be from another sharding, where it passed other gateways' records.
+// checkResharded refuses a cursor that can only be from another sharding, even if it has no tag to say so.
 func checkResharded(shard *wire.Shard, u *wire.ShardUpdate) error {
 	if !shard.Resharded || !u.Claim.OwnPosition || u.Position == 0 || u.Position == shard.Position {
 		return nil
 	}
-	return api.Errorf(api.ConsumerStopped, "consumer %s once had another number of shards, so the worker's cursor at position %d says nothing of shard %d, which starts after %d; "+
+	return errOtherSharding("the consumer once had another number of shards", u, shard.Position)
+}
+
+func errOtherSharding(why string, u *wire.ShardUpdate, start uint64) error {
+	return api.Errorf(api.ConsumerStopped, "%s, so the worker's cursor at position %d says nothing of shard %d, which starts after %d; "+
 		"undo the work after that position and empty the cursor, or if every old shard ended at the cursor, run `weir consumer resume %s --from %d --skip-unread`",
-		u.Consumer, u.Position, u.Shard, shard.Position, u.Consumer, u.Position+1)
+		why, u.Position, u.Shard, start, u.Consumer, u.Position+1)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/record"
 )
 
 func namesRecord(r *api.ResumeConsumer) bool { return !r.Cursor.IsZero() || r.Epoch != 0 }
@@ -25,6 +26,20 @@ func validateResume(r *api.ResumeConsumer) error {
 		return malformed("resume_consumer.skip_unread", "goes with from")
 	}
 	return nil
+}
+
+// WithoutTag returns a command with no tag in its cursor, unless that shows the record to be of another shard than the one to resume.
+func (s *State) WithoutTag(c *api.Command) (*api.Command, error) {
+	if c.ResumeConsumer == nil || c.ResumeConsumer.Cursor.Tag == 0 {
+		return c, nil
+	}
+	r := *c.ResumeConsumer
+	consumer, shard := s.Consumers().Named(r.Name), valueOr(r.Shard, 0)
+	if shards := uint32(len(consumer.GetShards())); shard < shards && (r.Shard != nil || shards == 1) && r.Cursor.CheckFilter(FilterOf(consumer, shard)) != nil {
+		return nil, api.Errorf(api.Rejected, "the cursor was read for another shard or filter than shard %d of consumer %s", shard, r.Name)
+	}
+	r.Cursor.Tag = 0
+	return &api.Command{ResumeConsumer: &r}, nil
 }
 
 // resumption is a resume, and the log that it meets.
@@ -48,7 +63,12 @@ func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsu
 			return nil, err
 		}
 		if r.From != 0 {
-			next.Moved = entry
+			next.Moved = moveNumber(cluster, entry)
+		} else if next != shard && cluster.Level() >= record.Level6 {
+			next.Moved = LastMove(shard)
+		}
+		if r.From != 0 && cluster.Level() >= record.Level6 {
+			next.MovedTo, next.MovedPastUnread = r.From, r.SkipUnread
 		}
 		notes.add(index, note)
 		reached = reached || next.Position+1 == r.From
@@ -58,6 +78,14 @@ func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsu
 		err = api.Errorf(api.Rejected, "that would only move forward, over records before position %d that have not been read; give --skip-unread to give them up", r.From)
 	}
 	return c, count + notes.String(), err
+}
+
+// moveNumber rises with each move. A new epoch gives indexes out again, and a client may still name a move that it has undone.
+func moveNumber(cluster *wire.Cluster, entry uint64) uint64 {
+	if cluster.Level() >= record.Level6 && api.EpochIsDated(cluster.Epoch) {
+		return cluster.Epoch + entry
+	}
+	return entry
 }
 
 // resumeEach replaces the shards that a resume picks, and says how many have changed.
@@ -200,6 +228,9 @@ func errNameRecord(which string) error {
 // appliedThrough returns the position of the record that a resume names, unless the log may differ up to there.
 func appliedThrough(r *api.ResumeConsumer, info api.Info, which string) (uint64, error) {
 	applied := cmp.Or(r.Cursor, api.Cursor{Log: info.LogID, Epoch: r.Epoch, Position: r.Position})
+	if applied.Tag != 0 { // a validator that knows of no tags has let it in, and can make nothing of its term
+		applied.Term = 0
+	}
 	switch _, descends := info.KeptSince(applied.Epoch); {
 	case applied.Log != info.LogID:
 		return 0, errors.New("cannot go on from a cursor of another log")

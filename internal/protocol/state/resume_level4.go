@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 )
@@ -38,23 +36,4 @@ func resumedAtLevel4(cluster *wire.Cluster, old *wire.Consumer, r *api.ResumeCon
 		}
 		return &wire.Shard{Position: position}, nil
 	})
-}
-
-// resumeForLevel4 converts a resume for a log at that level, and refuses one that would there do what it does not at level 5.
-func (s *State) resumeForLevel4(r api.ResumeConsumer, readsArchive bool) (*api.Command, error) {
-	if cluster, old := s.Cluster(), s.Consumers().Named(r.Name); old != nil {
-		// The log answers a resume that it rejects, which may be the repeat of one that has run.
-		if then, _, rejection := resumedAtLevel4(cluster, old, &r); rejection == nil {
-			now, _, err := resumed(cluster, old, &r, readsArchive, 0)
-			if err != nil {
-				return nil, err
-			}
-			if !slices.EqualFunc(then.Shards, now.Shards, func(a, b *wire.Shard) bool { return a.Position == b.Position }) {
-				return nil, api.Errorf(api.Rejected, "until the upgrade to level 5 is finished, that would skip records which can still be read; "+
-					"finish it, or move each shard with --shard and --from")
-			}
-		}
-	}
-	r.SkipUnread = false // which that level implies, and release 0.5.0 cannot read
-	return &api.Command{ResumeConsumer: &r}, nil
 }

@@ -20,6 +20,16 @@ func BackupLimit(c *wire.Cluster) uint64 {
 	return archiveLimit(c)
 }
 
+// leastBareEntries keeps a trim's own entry from calling for the next trim.
+const leastBareEntries = 1000
+
+// MayTrimBare reports whether a trim may go on from one mark to a later one, over entries that hold no record.
+// A backup's end, and the reading of an archive, are known only as positions, so they may lack those entries.
+func MayTrimBare(c *wire.Cluster, from, through record.Mark) bool {
+	return c.GetArchive() == nil && !waitsForBackup(c) &&
+		through.Position == from.Position && through.Position > 0 && through.Index >= from.Index+leastBareEntries
+}
+
 // Retention returns the settings in force.
 func Retention(c *wire.Cluster) api.Retention {
 	r := api.Retention{MaxBytes: c.GetRetainBytes(), MaxSeconds: c.GetRetainSeconds()}

@@ -32,7 +32,7 @@ func (s *State) CheckShardUpdate(epoch uint64, u *wire.ShardUpdate) error {
 
 func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpdate) error {
 	c, shard := all.Named(u.Consumer), all.Shard(u.Consumer, u.Shard)
-	switch refusal := checkToken(cluster, c, u); {
+	switch refusal := all.checkToken(cluster, u); {
 	case refusal != nil:
 		return refusal
 	case isRemark(u) && (epoch != cluster.GetEpoch() || shard == nil):
@@ -56,12 +56,14 @@ func (all Consumers) check(cluster *wire.Cluster, epoch uint64, u *wire.ShardUpd
 		return api.Errorf(api.ConsumerStopped, "a new epoch may have undone records that shard %d has applied; claim it with the worker's own cursor, "+
 			"or see `weir consumer resume --help`", u.Shard)
 	}
-	return cmp.Or(checkResharded(shard, u), checkStart(cluster, shard, u))
+	return cmp.Or(checkResharded(shard, u), checkMoved(cluster, shard, u), checkStart(cluster, shard, u))
 }
 
 // claimedPosition is the one after which a claim has its shard go on.
-func claimedPosition(shard *wire.Shard, u *wire.ShardUpdate) uint64 {
+func claimedPosition(cluster *wire.Cluster, shard *wire.Shard, u *wire.ShardUpdate) uint64 {
 	switch {
+	case !u.Claim.OwnPosition && cluster.Level() >= record.Level6 && u.Position-u.Passed <= shard.Position: // the trims since took only others' records
+		return max(shard.Position, u.Position)
 	case !u.Claim.OwnPosition:
 		return shard.Position
 	case u.Position == 0: // the worker has done nothing yet
@@ -70,9 +72,23 @@ func claimedPosition(shard *wire.Shard, u *wire.ShardUpdate) uint64 {
 	return u.Position
 }
 
+// checkMoved refuses a worker's own cursor that would undo an operator's move.
+func checkMoved(cluster *wire.Cluster, shard *wire.Shard, u *wire.ShardUpdate) error {
+	next := u.Position + 1
+	if shard.MovedTo == 0 || !u.Claim.OwnPosition || u.Position == 0 || next == shard.MovedTo || next < shard.MovedTo && !shard.MovedPastUnread {
+		return nil
+	}
+	cursor := api.Cursor{Log: api.LogID(cluster.LogId), Epoch: cluster.Epoch, Position: shard.MovedTo - 1}
+	failure := api.Errorf(api.ConsumerStopped, "an operator has moved shard %d to go on at position %d, but the worker's own cursor goes on at %d; "+
+		"undo any work after position %d and store %s as that cursor, or take the move back with `weir consumer resume %s --shard %d --from %d --skip-unread`",
+		u.Shard, shard.MovedTo, next, cursor.Position, cursor, u.Consumer, u.Shard, next)
+	failure.Cursor = cursor
+	return failure
+}
+
 // checkStart refuses a claim whose next record is not served.
 func checkStart(cluster *wire.Cluster, shard *wire.Shard, u *wire.ShardUpdate) error {
-	position := claimedPosition(shard, u)
+	position := claimedPosition(cluster, shard, u)
 	oldest, unknown := OldestServed(cluster, u.Claim.ReadsArchive)
 	if position+1 >= oldest {
 		return nil
@@ -90,10 +106,10 @@ func checkStart(cluster *wire.Cluster, shard *wire.Shard, u *wire.ShardUpdate) e
 	return failure
 }
 
-// mayCreate holds only in the first epoch. Later, the name could be that of a consumer which was undone, and must stop.
+// mayCreate holds only until an epoch may have lost writes. Later, the name could be that of a consumer which was undone, and must stop.
 func (all Consumers) mayCreate(cluster *wire.Cluster, u *wire.ShardUpdate) bool {
 	shards := u.Claim.CreateShards
-	return u.Shard < shards && shards <= api.MaxShards && cluster.GetEpoch() == api.FirstEpoch && cluster.Level() >= record.Level4 && all.fit(shards, selfMadePart)
+	return u.Shard < shards && shards <= api.MaxShards && neverLost(cluster) && cluster.Level() >= record.Level4 && all.fit(shards, selfMadePart)
 }
 
 func startOfSelfMade(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error) {
@@ -101,24 +117,12 @@ func startOfSelfMade(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error)
 	return min(oldest, cmp.Or(u.Claim.CreateFrom, oldest)), unknown
 }
 
-// storedStart is startOfSelfMade by the rule of the log's level. See PlaceSelfMade.
+// storedStart is startOfSelfMade by the rule of the log's level.
 func storedStart(cluster *wire.Cluster, u *wire.ShardUpdate) (uint64, error) {
 	if cluster.Level() < record.Level5 {
 		return OldestServed(cluster, false)
 	}
 	return startOfSelfMade(cluster, u)
-}
-
-// PlaceSelfMade has a claim that makes a consumer name its position, if the log's level would otherwise start it too late.
-func (s *State) PlaceSelfMade(u *wire.ShardUpdate) error {
-	if s.Level() >= record.Level5 || s.Consumers().Named(u.Consumer) != nil {
-		return nil
-	}
-	oldest, unknown := startOfSelfMade(s.Cluster(), u)
-	if oldest <= s.Cluster().Trim.GetPosition() {
-		u.Position, u.Claim.OwnPosition = oldest-1, true
-	}
-	return unknown
 }
 
 func errNoShard(c *wire.Consumer, u *wire.ShardUpdate) error {
@@ -152,7 +156,7 @@ func (s *State) ShardAfter(epoch uint64, u *wire.ShardUpdate) (*wire.Shard, erro
 // OnlyRenews reports whether a valid update leaves its shard as it is, and so needs no entry.
 func (all Consumers) OnlyRenews(u *wire.ShardUpdate) bool {
 	shard := all.Shard(u.Consumer, u.Shard)
-	return u.Claim == nil && !isRemark(u) && !u.Release && u.Position == shard.GetPosition() && bytes.Equal(u.Note, shard.GetNote())
+	return u.Claim == nil && !isRemark(u) && !u.Release && !shard.GetOpenLease() && u.Position == shard.GetPosition() && bytes.Equal(u.Note, shard.GetNote())
 }
 
 // ChangesHolder reports whether an update begins or ends a lease. A worker waits for those, so they are not held back to fill an entry.
@@ -180,6 +184,7 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 		} else if c == before.Named(u.Consumer) {
 			all = all.with(copyOfConsumer(c))
 		}
+		adoptSender(cluster, all.Named(u.Consumer), u)
 		shards := all.Named(u.Consumer).Shards
 		shards[u.Shard] = updated(cluster, shards[u.Shard], u, s.index)
 	}
@@ -193,8 +198,11 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First, Note: old.Note, Resharded: old.Resharded && !u.Claim.GetOwnPosition()}
 	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
 	if u.Claim.GetOwnPosition() {
-		next.Position, next.Passed, next.Note = claimedPosition(old, u), u.Passed, nil
-	} else if u.Claim == nil && (old.Untouched || u.Position >= min(old.Position, served-1)) {
+		next.Position, next.Passed, next.Note = claimedPosition(cluster, old, u), u.Passed, nil
+	} else if u.Claim != nil {
+		next.Position = claimedPosition(cluster, old, u)
+		next.Passed += next.Position - old.Position
+	} else if old.Untouched || u.Position >= min(old.Position, served-1) {
 		// A save that comes late may take the cursor back, which only repeats records, but only a group's first commit to one that is not served.
 		if next.Position, next.Passed = u.Position, u.Passed; cluster.Level() >= record.Level5 {
 			next.Note = u.Note
@@ -202,6 +210,8 @@ func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index 
 	}
 	if next.Position-next.Passed == old.Position-old.Passed {
 		next.Moved, next.Heeded, next.Untouched = old.Moved, old.Heeded, old.Untouched
+	} else if cluster.Level() >= record.Level6 { // a Kafka client from before the move stays shut out
+		next.Moved = LastMove(old)
 	}
 	next.LackedKey = old.LackedKey && u.Claim == nil && HeldByKafka(cluster, old)
 	if u.Claim != nil {

@@ -32,7 +32,7 @@ type State struct {
 	trimmedTimes atomic.Pointer[wire.TrimmedTimes]
 	cluster      atomic.Pointer[wire.Cluster]
 	consumers    atomic.Pointer[Consumers]
-	tolerated    atomic.Pointer[api.OutdatedRequest] // is this validator's own, and not replicated
+	deadlines    atomic.Pointer[Deadlines]
 	described    atomic.Pointer[described]
 }
 
@@ -87,6 +87,7 @@ func (s *State) Snapshot() Snapshot {
 	if s.Level() >= record.Level4 {
 		checkpoint.Term = s.term
 		checkpoint.Consumers = s.Consumers()
+		checkpoint.Deadlines = s.Deadlines().encode()
 	}
 	for _, p := range pages {
 		checkpoint.PageVersions = append(checkpoint.PageVersions, p.Version)
@@ -101,6 +102,7 @@ func (s *State) Restore(snapshot Snapshot) {
 	s.Gateways.restore(snapshot.Pages)
 	s.cluster.Store(snapshot.Checkpoint.Cluster)
 	s.setConsumers(snapshot.Checkpoint.Consumers)
+	s.restoreDeadlines(snapshot.Checkpoint.Deadlines)
 	s.disorder.Store(disorderOf(snapshot.Checkpoint))
 	s.trimmedTimes.Store(snapshot.Checkpoint.TrimmedTimes)
 	s.date.Store(snapshot.Checkpoint.DateUnixMilli)

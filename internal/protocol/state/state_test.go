@@ -182,7 +182,7 @@ func TestAStaleChangeOfMembersIsCancelled(t *testing.T) {
 	s := founded(t)
 	asSeen := s.Cluster().Roster.Member("a")
 	step := func(step wire.MemberChange_Step, learner uint64) bool {
-		change, err := ConfChange(step, asSeen, learner, 0)
+		change, err := ConfChange(step, asSeen, learner, 0, 0)
 		data, marshalErr := proto.Marshal(change)
 		applied, applyErr := s.Apply(&raftpb.Entry{Index: new(s.Index() + 1), Type: raftpb.EntryConfChangeV2.Enum(), Data: data})
 		if err := errors.Join(err, marshalErr, applyErr); err != nil {

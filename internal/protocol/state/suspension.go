@@ -23,10 +23,14 @@ func (s Snapshot) Grant(r *wire.Rights) {
 	s.Checkpoint.Format = uint32(LevelNeeded(s.Checkpoint.Cluster))
 }
 
-// LevelNeeded is what a release must read to use a state. It is the log's level, but
-// that a restore suspends the keys at any level, and release 0.4.0 would let them write.
+// LevelNeeded is what a release must read to use a state. It is the log's level, but that a restore
+// may suspend the keys or bar lost IDs at any level, and an older release would let those writes in.
+// It also dates its epoch, to which an older release would give other Kafka offsets, and a child that seems earlier.
 func LevelNeeded(c *wire.Cluster) record.Level {
-	if c.GetKeysSuspended() {
+	switch {
+	case c.GetLostIds() != nil, api.EpochIsDated(c.BaseEpoch()):
+		return max(c.Level(), record.Level6)
+	case c.GetKeysSuspended():
 		return max(c.Level(), record.Level4)
 	}
 	return c.Level()

@@ -18,3 +18,14 @@ func TestRelease040RefusesACheckpointWhoseKeysAreSuspended(t *testing.T) {
 		t.Errorf("once they are confirmed, the format is %d", format)
 	}
 }
+
+// That release would not know that the IDs are barred, and would commit one again.
+func TestRelease060RefusesACheckpointWithLostIDs(t *testing.T) {
+	s := founded(t)
+	s.Cluster().RaisedLevel = uint32(record.Level5)
+	salvaged := s.Snapshot().WithLostIDs([]int64{1, 2}, 7, 1)
+	s.Restore(salvaged)
+	if first, later := salvaged.Checkpoint.Format, s.Snapshot().Checkpoint.Format; min(first, later) < uint32(record.Level6) {
+		t.Errorf("the salvage's format is %d, and the next is %d", first, later)
+	}
+}

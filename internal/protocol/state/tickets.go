@@ -123,6 +123,12 @@ func subject(c *api.Command) string {
 		return "gateway " + c.RevokeGateway.Name
 	case c.SetWeight != nil:
 		return "gateway " + c.SetWeight.Name
+	case c.SetSpelling != nil:
+		return "gateway " + c.SetSpelling.Name
+	case c.SetBundles != nil:
+		return "gateway " + c.SetBundles.Name
+	case c.SetDeadline != nil:
+		return "the deadlines"
 	case c.AddToken != nil:
 		return "token " + c.AddToken.Name
 	case c.RemoveToken != nil:

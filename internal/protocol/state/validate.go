@@ -29,6 +29,10 @@ func Validate(c *api.Command) error {
 		return validateLength("rotate_gateway.public_key", c.RotateGateway.PublicKey, api.KeyBytes)
 	case c.SetWeight != nil:
 		return validateWeight("set_weight.weight", c.SetWeight.Weight)
+	case c.SetSpelling != nil && c.SetSpelling.Spelling == 0:
+		return malformed("set_spelling.spelling", "must be given")
+	case c.SetDeadline != nil:
+		return validateDeadline(c.SetDeadline)
 	case c.AddToken != nil:
 		return validateToken(c.AddToken)
 	case c.AddValidator != nil:

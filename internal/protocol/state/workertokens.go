@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -22,12 +24,52 @@ func senderOf(cluster *wire.Cluster, u *wire.ShardUpdate) (token *wire.Token, co
 	return token, true
 }
 
-// checkToken refuses an update whose token may not work a consumer, which is nil if it is new.
-func checkToken(cluster *wire.Cluster, c *wire.Consumer, u *wire.ShardUpdate) error {
-	if token, counts := senderOf(cluster, u); counts {
-		return MayWork(token, c)
+// CheckToken refuses an update whose token may not work its consumer. Any goroutine may call it.
+func (s *State) CheckToken(u *wire.ShardUpdate) error {
+	return s.Consumers().checkToken(s.Cluster(), u)
+}
+
+func (all Consumers) checkToken(cluster *wire.Cluster, u *wire.ShardUpdate) error {
+	if token, counts := senderOf(cluster, u); counts && (token == nil || !all.underOpenLease(u)) {
+		return MayWork(token, all.Named(u.Consumer))
 	}
 	return nil
+}
+
+// closed gives each consumer that any token might work the default of a new one. The workers that hold its shards go on.
+func (all Consumers) closed() Consumers {
+	for _, c := range all {
+		if len(c.Tokens) == 0 {
+			c = withOpenLeases(c, true)
+			c.Tokens = []string{c.Name}
+			all = all.with(c)
+		}
+	}
+	return all
+}
+
+// withOpenLeases returns a copy of a consumer, with wire.Shard.OpenLease set or cleared in each shard that is held.
+func withOpenLeases(c *wire.Consumer, open bool) *wire.Consumer {
+	c = copyOfConsumer(c)
+	for i, shard := range c.Shards {
+		if shard.Fence != 0 {
+			c.Shards[i] = proto.CloneOf(shard)
+			c.Shards[i].OpenLease = open
+		}
+	}
+	return c
+}
+
+func (all Consumers) underOpenLease(u *wire.ShardUpdate) bool {
+	shard := all.Shard(u.Consumer, u.Shard)
+	return shard.GetOpenLease() && u.Claim == nil && u.Fence == shard.Fence
+}
+
+// adoptSender has a consumer, which must be a copy, name the token of an update that has passed checkToken.
+func adoptSender(cluster *wire.Cluster, c *wire.Consumer, u *wire.ShardUpdate) {
+	if token, counts := senderOf(cluster, u); counts && MayWork(token, c) != nil {
+		c.Tokens = append(slices.Clip(c.Tokens), token.Name)
+	}
 }
 
 // MayWork fails unless a token may move a consumer's cursors. Either is nil if the state lacks it.

@@ -1,8 +1,10 @@
 package upkeep
 
 import (
+	"errors"
 	"time"
 
+	"github.com/weirlog/weir/internal/storage/batches"
 	"github.com/weirlog/weir/internal/storage/ids"
 )
 
@@ -35,12 +37,12 @@ const (
 
 // indexing is the job that writes the ID index.
 type indexing struct {
-	backlogs, lagging   *map[uint32]int64
 	payoff, perRecord   float64 // bytes earned by each record: for what is owed, and on top of that
 	earned              float64 // bytes, since the last step
 	recordBytes         int     // applied since the last step
 	readBack            bool    // the last step read old records
 	readSize, writeSize stepSize
+	hurriedSize         stepSize
 	steppedAt           time.Time
 	runs                int
 
@@ -91,9 +93,9 @@ func (u *Upkeep) indexDue(now time.Time, s *Situation) bool {
 	}
 	x, urgency, calm := &u.indexing, u.index.Urgency(), u.calm(now)
 	switch {
-	case urgency == ids.Idle || urgency == ids.Spare && !calm:
+	case urgency == ids.Idle || urgency == ids.Spare && (!calm || u.overrunsTurn(now, s) && !u.hurries):
 		return false
-	case urgency == ids.Pressing || calm:
+	case urgency == ids.Pressing || calm || u.hurries:
 		return true
 	}
 	return urgency == ids.Due && (x.writeDue(now, s) || x.readDue())
@@ -135,8 +137,11 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 		budget.Read = max(budget.Read, min(x.recordBytes/2, largestFastRead))
 	}
 	// Steps are gentle while writes could notice them and nothing is falling behind.
-	gentle := calm && now.Sub(u.appliedAt) < quietAfter && index.Urgency() != ids.Pressing
+	hurried := u.hurries
+	gentle := calm && now.Sub(u.appliedAt) < quietAfter && index.Urgency() != ids.Pressing && !hurried
 	switch {
+	case hurried:
+		budget.Read, budget.Write = max(x.hurriedSize.bytes(), indexStep), max(budget.Write, x.hurriedSize.bytes())
 	case gentle:
 		least := min(min(x.writeSize.bytes(), calmStep)*(1+x.runs/runsForALargerStep), indexStep)
 		budget.Write, budget.Read = min(max(least, int(x.earned)), largestStep), x.readSize.bytes()
@@ -146,10 +151,13 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 		budget.Write = 0
 	}
 	x.recordBytes, u.scrub.wentLast, u.checkpoints.wentLast = 0, false, false
-	syncDelay := s.SyncDelay
+	syncDelay, pastLog, early := s.SyncDelay, s.IndexPastLog, false
 	var spent ids.Spent
 	u.run("writing the ID index", func() (err error) {
 		spent, err = index.Step(budget)
+		if early = pastLog && errors.Is(err, batches.ErrNotApplied); early {
+			return nil // nothing is wrong, and the records will come
+		}
 		return err
 	}, func(ok bool) {
 		ended := u.options.Now()
@@ -157,13 +165,15 @@ func (u *Upkeep) stepIndex(now time.Time, s *Situation) {
 		if spent.Written > 0 {
 			syncDelay *= 2 // it waited for a sync of its own too
 		}
-		if spent.Read >= budget.Read {
+		if hurried && spent.Read >= budget.Read {
+			x.hurriedSize.fit(budget.Read, took, hurriedStep)
+		} else if spent.Read >= budget.Read {
 			x.readSize.fit(budget.Read, took, syncDelay)
 		} else if gentle && spent.Written == budget.Write {
 			x.writeSize.fit(budget.Write, took, syncDelay)
 		}
 		switch {
-		case !ok:
+		case !ok || early:
 			u.restUntil = ended.Add(troublePause)
 		case gentle && spent != ids.Spent{}:
 			u.rest(ended, took)

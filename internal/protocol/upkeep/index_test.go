@@ -4,6 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -108,5 +112,31 @@ func TestWithoutARetentionNothingIsSealedAndFlushesComeInSmallSteps(t *testing.T
 	r.writesPerTick = normalLoad
 	if c := r.run(5 * time.Second); c.indexWritten == 0 || c.largestWrite > indexStep/2 || r.index.Sealed() > 0 {
 		t.Errorf("upkeep cost %+v, and sealed through %d", c, r.index.Sealed())
+	}
+}
+
+// After a start the index may hold records that the log has yet to hear are committed.
+func TestSealingWaitsQuietlyForRecordsThatTheIndexKnowsFirst(t *testing.T) {
+	r := newRig(t, referenceDisk, 0)
+	r.writesPerTick = 100
+	r.run(100 * time.Millisecond)
+	applied := r.situation.Applied.Position
+	r.index.Add(applied+1, []record.Head{{Key: keyAt(applied + 1)}})
+	s := &r.situation
+	early := &raftpb.Entry{Index: new(s.Applied.Index + 1), Term: new(s.Applied.Term)}
+	write := record.Record{Key: keyAt(applied + 1), KeyVersion: 1, Signature: make([]byte, api.SignatureBytes)}
+	draft, err := record.Pack(r.level, [][]byte{write.Append(nil)}, record.Quick)
+	r.must(err)
+	early.Data = draft.Place(applied+1, record.Date{})
+	r.must(r.log.Append([]*raftpb.Entry{early}, logstore.State{Term: 1, Commit: s.Applied.Index}))
+
+	r.writesPerTick, s.IndexPastLog = 0, true
+	r.index.Seal(applied)
+	r.run(3 * time.Second) // which fails at any trouble
+	_, err = r.reader.OpenNext(early)
+	r.must(err)
+	s.IndexPastLog = false
+	if r.run(3 * time.Second); r.index.Sealed() < applied {
+		t.Fatalf("sealed through %d of %d", r.index.Sealed(), applied)
 	}
 }

@@ -17,6 +17,8 @@ const (
 type inspections struct {
 	endedAt  time.Time
 	logBytes int64
+	// unsealedBytes is the size of the trimmed files whose IDs are not yet sealed.
+	unsealedBytes int64
 	// damagedAt is when the log was first found to hold entries that await repair, or zero if it holds none.
 	damagedAt time.Time
 	// asideDropped is set once the files that the log store set aside are gone.
@@ -45,7 +47,7 @@ func (u *Upkeep) inspectionDue(now time.Time, _ *Situation) bool {
 func (u *Upkeep) inspect(now time.Time, s *Situation) {
 	i, log := &u.inspections, u.options.Log
 	dropAside := s.MayDropAside && !i.asideDropped
-	trimThrough := u.trimmable(s)
+	trimThrough := u.trimmable(now, s)
 	onPeersWord := trimThrough != 0 && trimThrough > u.SavedTrim()
 	if u.index != nil {
 		stats := u.index.Stats()
@@ -92,13 +94,11 @@ func (u *Upkeep) rotateForAge(now time.Time, s *Situation) {
 // Segments go only once the IDs in them are sealed and a checkpoint is past them.
 // It must hold the trim too, or a restart could take them for lost. Only a disk that may
 // have no room for the trim's entry acts on a peer's word, and keeps a note of that.
-func (u *Upkeep) trimmable(s *Situation) (through uint64) {
+func (u *Upkeep) trimmable(now time.Time, s *Situation) (through uint64) {
 	limit := min(s.TrimPoint.Index, s.Applied.Index)
-	if u.inspections.wantsTrim = 0; !s.Running || limit <= u.options.Log.Base().Index {
+	if u.inspections.wantsTrim, u.inspections.unsealedBytes = 0, 0; !s.Running || limit <= u.options.Log.Base().Index {
 		return 0
 	}
-	// A peer whose segments end elsewhere may have trimmed this far, and need the IDs.
-	u.index.Seal(min(s.TrimPoint.Position, s.Applied.Position))
 	sealed, segments := u.index.Sealed(), u.options.Log.Segments()
 	var past int64 // bytes below the trim point
 	for i, segment := range segments {
@@ -106,8 +106,11 @@ func (u *Upkeep) trimmable(s *Situation) (through uint64) {
 			segments = segments[:i]
 			break
 		}
-		past += segment.Bytes
+		if past += segment.Bytes; segment.Last.Position > sealed {
+			u.inspections.unsealedBytes += segment.Bytes
+		}
 	}
+	u.index.Seal(u.sealAtOnceThrough(now, s))
 	for _, segment := range segments {
 		last := segment.Last
 		held := last.Index > s.NeededByPeers && past <= max(u.options.State.Cluster().RetainBytes, leastHold) && !s.ShortOfSpace

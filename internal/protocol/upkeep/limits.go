@@ -1,9 +1,12 @@
 package upkeep
 
 import (
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/record"
 )
+
+func retains(c *wire.Cluster) bool { return c.GetRetainBytes() > 0 || c.GetRetainSeconds() > 0 }
 
 // Limits is a retention at one moment, in the log's own terms.
 type Limits struct {

@@ -121,7 +121,7 @@ func newRig(t *testing.T, bytesPerSecond float64, retainBytes int64) *rig {
 	snapshot, err := state.Found(state.Founding{Members: []*wire.Member{{Name: "a", Voter: 1}}})
 	r.must(err)
 	snapshot.Checkpoint.Cluster.RetainBytes, snapshot.Checkpoint.Cluster.ForgetsIds = retainBytes, false
-	snapshot.Checkpoint.Cluster.RememberSeconds = 0
+	snapshot.Checkpoint.Cluster.RememberSeconds, snapshot.Checkpoint.Cluster.Lab = 0, true
 	s := &state.State{}
 	s.Restore(snapshot)
 	reserved, err := reserve.Open(r, 0)

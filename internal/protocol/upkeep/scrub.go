@@ -73,7 +73,7 @@ func (u *Upkeep) dropPausedLead(now time.Time, s *Situation) {
 
 // scrubDue takes turns with the index, whose merges could otherwise use all the spare time.
 func (u *Upkeep) scrubDue(now time.Time, s *Situation) bool {
-	if !u.mayWork(now, s) || !u.calm(now) || s.Behind || now.Before(u.scrub.nextAt) {
+	if !u.mayReadOld(now, s) || now.Before(u.scrub.nextAt) {
 		return false
 	}
 	urgency := u.index.Urgency()

@@ -30,11 +30,6 @@ const (
 	trimPatience, quietPatience = 30 * time.Second, time.Second
 )
 
-// SpareBacklogs takes the next ids.Plan.Backlogs and ids.Plan.Lagging.
-func (u *Upkeep) SpareBacklogs(all, lagging *map[uint32]int64) {
-	u.indexing.backlogs, u.indexing.lagging = all, lagging
-}
-
 // planSealing has the index prepare for a retention's trims, from records that are still in
 // memory. Tombstones cost next to nothing. Whole IDs wait for the end of a rush if they can.
 func (u *Upkeep) planSealing(now time.Time, s *Situation) {
@@ -48,9 +43,6 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		Hold:       now.Sub(u.rushedAt) < holdAfterRush,
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
-	}
-	if !s.ShortOfSpace {
-		plan.Backlogs, plan.Lagging, plan.AwaitsBacklogs = x.backlogs, x.lagging, s.AwaitsBacklogs
 	}
 	if s.Horizon > cluster.GetHorizon().GetPosition() { // a peer has told of it
 		plan.HorizonMilli = u.options.State.Date().UnixMilli
@@ -67,12 +59,12 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		retained = bytes
 	}
 	switch {
-	case bytes == 0 && age == 0 || !s.Running || s.ShortOfSpace || s.IndexPastLog:
+	case !retains(cluster) || !s.Running || s.ShortOfSpace || s.IndexPastLog:
 	case plan.Tombstones:
 		plan.RunBytes = 1 + int(min(retained/runsInARetention, largestTombstoneRun))
 	case !rush:
 		plan.RunBytes = 1 + int(retained/runsInARetention)
-	case short:
+	case short && !u.putsOffSealing(now, s):
 		plan.RunBytes = 1 + int(retained/rushRunsInARetention)
 	}
 	u.index.SetPlan(plan)

@@ -14,9 +14,14 @@ import (
 const (
 	// New records are still in memory, so a step over them is short. It must keep up with any log.
 	newTimesStep = 128 << 20
+	// After a longer rest they would have left it, and the step that read them back would earn a longer rest still.
+	newTimesRest = 200 * time.Millisecond
 	// After a power cut the index lacks its newest blocks. In a rush each read of those waits behind a sync, so a
 	// long step would keep the worker from the ID index until that was full, and nothing more could be applied.
 	rushTimesStep = 512 << 10
+	// Every validator makes those reads at once, as a trim reaches the records. So while writes arrive, a step that gets
+	// through under coldBlocks is followed by a rest of coldRest times its length. Only the deletion of files waits.
+	coldBlocks, coldRest = 64, 7
 	// refillAfter is the least time between two passes over the log for blocks that the index lacks.
 	refillAfter = time.Minute
 )
@@ -55,12 +60,13 @@ func (u *Upkeep) timesAllowDeleting(position uint64) bool {
 }
 
 // noteTrimmedTimes goes before all other jobs, so that the checkpoint which saves a trim holds its times.
-// If that takes several steps, as where the index lacks the records, it leaves them half of the time.
+// If that takes several steps, as where the index lacks the records, it leaves them most of the time.
 func (u *Upkeep) noteTrimmedTimes(now time.Time, s *Situation) {
 	var times *wire.TrimmedTimes
 	through, before := trimmedThrough(s), u.options.State.TrimmedTimes()
-	maxBytes := math.MaxInt
-	if !u.calm(now) && !s.ShortOfSpace {
+	maxBytes, writing := math.MaxInt, u.takesTurns(now)
+	mayLack := u.timing.oldFrom <= u.timing.oldThrough
+	if (!u.calm(now) || writing && mayLack) && !s.ShortOfSpace {
 		maxBytes = rushTimesStep
 	}
 	u.run("noting the times of trimmed records", func() error {
@@ -71,7 +77,11 @@ func (u *Upkeep) noteTrimmedTimes(now time.Time, s *Situation) {
 			u.options.State.SetTrimmedTimes(times)
 		}
 		if ended := u.options.Now(); times.Through < through {
-			u.timing.trimmedStepAt = ended.Add(ended.Sub(now))
+			rest := ended.Sub(now)
+			if writing && times.Through < before.GetThrough()+coldBlocks*u.options.Times.TimeIndex().Block() {
+				rest *= coldRest
+			}
+			u.timing.trimmedStepAt = ended.Add(rest)
 		}
 	})
 }
@@ -92,35 +102,43 @@ func (u *Upkeep) newTimesDue(now time.Time, s *Situation) bool {
 func (u *Upkeep) indexNewTimes(now time.Time, s *Situation) {
 	u.fillTimes(&u.timing.newFrom, s.Applied.Position, newTimesStep, func() {
 		ended := u.options.Now()
-		u.timing.newStepAt = ended.Add(max(restRatio*ended.Sub(now), quietAfter))
+		took := ended.Sub(now)
+		u.timing.newStepAt = ended.Add(max(min(restRatio*took, newTimesRest), took, quietAfter))
 	})
 }
 
 func (u *Upkeep) oldTimesDue(now time.Time, s *Situation) bool {
 	t := &u.timing
 	return t.oldFrom != 0 && t.oldFrom <= t.oldThrough && !now.Before(t.oldStepAt) && s.HasLeader &&
-		u.mayWork(now, s) && u.calm(now) && !s.ShortOfSpace && !s.Behind && u.index.Urgency() != ids.Pressing
+		u.mayReadOld(now, s) && !s.ShortOfSpace && u.index.Urgency() != ids.Pressing
 }
 
 // indexOldTimes reads from the disk, so its steps are short. It leaves the other jobs half of the spare time.
 func (u *Upkeep) indexOldTimes(now time.Time, s *Situation) {
 	step, syncDelay, quiet := u.timing.oldStep.bytes(), s.SyncDelay, now.Sub(u.appliedAt) >= quietAfter
 	u.fillTimes(&u.timing.oldFrom, u.timing.oldThrough, step, func() {
-		ended := u.options.Now()
-		took := ended.Sub(now)
-		if u.timing.oldStep.fit(step, took, syncDelay); !quiet {
-			u.rest(ended, took)
-			took *= 2*restRatio + 1
-		}
-		u.timing.oldStepAt = ended.Add(took)
+		u.timing.oldStepAt = u.afterSpareStep(now, &u.timing.oldStep, syncDelay, quiet)
 	})
+}
+
+// afterSpareStep fits a job's next step to the one that has just ended, and returns when that may begin.
+func (u *Upkeep) afterSpareStep(began time.Time, step *stepSize, syncDelay time.Duration, quiet bool) time.Time {
+	ended := u.options.Now()
+	took := ended.Sub(began)
+	if step.fit(step.bytes(), took, syncDelay); !quiet {
+		u.rest(ended, took)
+		took *= 2*restRatio + 1
+	}
+	return ended.Add(took)
 }
 
 // fillTimes takes one step, and moves from on. A failure is no trouble, since reads only get slower.
 func (u *Upkeep) fillTimes(from *uint64, through uint64, maxBytes int, done func()) {
 	index, next := u.options.Times.TimeIndex(), *from
+	trimsSoon := retains(u.options.State.Cluster())
 	var err error
 	u.run("indexing times", func() error {
+		index.ExpectTrims(trimsSoon)
 		first := u.options.Log.Base().Position + 1
 		next, err = index.Fill(max(next, first), through, maxBytes)
 		if err = errors.Join(err, index.Prune(first)); errors.Is(err, disk.ErrFolderSync) {

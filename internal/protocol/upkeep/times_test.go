@@ -57,3 +57,25 @@ func TestTimesThatARushMustReadBackLeaveTheIDIndexItsTurns(t *testing.T) {
 		t.Error("no times were noted")
 	}
 }
+
+// meteredTimes adds up what coldTimes costs.
+type meteredTimes struct {
+	coldTimes
+	busy *time.Duration
+}
+
+func (m meteredTimes) TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes {
+	defer func(before time.Duration) { *m.busy += m.cost.busy - before }(m.cost.busy)
+	return m.coldTimes.TrimmedTimesWithin(through, maxBytes)
+}
+
+func TestTimesThatARushMustReadBackTakeLittleOfItsDisk(t *testing.T) {
+	r := newRig(t, referenceDisk, 8<<20)
+	r.reader.IndexTimes(r, timeindex.DefaultBlock)
+	var busy time.Duration
+	r.options.Times, r.writesPerTick, r.situation.Rush = meteredTimes{coldTimes{slowTimes{r}}, &busy}, rushLoad, true
+	const length = 10 * time.Second
+	if r.run(length); busy == 0 || busy > length/6 {
+		t.Errorf("they took %v of %v", busy, length)
+	}
+}

@@ -8,7 +8,7 @@ import (
 func TestTurnsLeaveAMajorityFreeAndComeToAll(t *testing.T) {
 	for members := 3; members <= 15; members++ {
 		spare, turns := members-(members/2+1), make([]time.Duration, members)
-		if TurnAt(time.Unix(1e9, 0), 0, members, spare) == NoTurns {
+		if turn, _ := TurnAt(time.Unix(1e9, 0), 0, members, spare); turn == NoTurns {
 			if members%2 == 1 {
 				t.Errorf("%d validators take no turns", members)
 			}
@@ -17,7 +17,7 @@ func TestTurnsLeaveAMajorityFreeAndComeToAll(t *testing.T) {
 		for at := time.Duration(0); at < turnsPeriod; at += time.Millisecond {
 			working := 0
 			for i := range members {
-				if TurnAt(time.Unix(1e9, 0).Add(at), float64(i)/float64(members), members, spare) == InTurn {
+				if turn, _ := TurnAt(time.Unix(1e9, 0).Add(at), float64(i)/float64(members), members, spare); turn == InTurn {
 					working, turns[i] = working+1, turns[i]+time.Millisecond
 				}
 			}

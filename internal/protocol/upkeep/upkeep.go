@@ -68,12 +68,12 @@ type Situation struct {
 	Running, MayDropAside bool
 	// Stalled is true while the log's writer is held up by the disk.
 	Stalled, ShortOfSpace bool
-	// AwaitsBacklogs is true while SpareBacklogs may not have been told of all.
-	AwaitsBacklogs bool
 	// HasLeader is false while an election may need the disk.
 	HasLeader bool
 	// Leads is true at the leader, whose disk's stalls set the pace of all.
 	Leads bool
+	// Replica is true at a member that never votes, whose disk holds up no commit.
+	Replica bool
 	// Electing is true for the first seconds of a handover or an election, whose syncs would queue behind any others.
 	Electing bool
 	// Behind is true while the validator needs its disk to catch up with the others.
@@ -91,6 +91,8 @@ type Situation struct {
 	// Stagger is this validator's place, from 0 to 1, in work that they take in turns.
 	Stagger float64
 	Turn    Turn
+	// TurnLeft is how long that lasts, while it is InTurn.
+	TurnLeft time.Duration
 }
 
 // outOfStep varies a period by up to a fifth, differently on each validator. They all see the same
@@ -111,6 +113,7 @@ var jobs = []job{
 	{(*Upkeep).checkpointDue, (*Upkeep).stepCheckpoint},
 	{(*Upkeep).stateFileDue, (*Upkeep).checkStateFile},
 	{(*Upkeep).oldTimesDue, (*Upkeep).indexOldTimes},
+	{(*Upkeep).inversionDue, (*Upkeep).invert},
 	{(*Upkeep).scrubDue, (*Upkeep).stepScrub},
 	{(*Upkeep).indexDue, (*Upkeep).stepIndex},
 }
@@ -125,6 +128,9 @@ type Upkeep struct {
 	restUntil time.Time
 	rushedAt  time.Time
 	slowAt    time.Time
+	awaitedAt time.Time // by a write, which the index could not judge
+	hurries   bool
+	longStep  lateStep
 	// appliedAt is the tick at which applied, the last entry's index, was first seen.
 	applied   uint64
 	appliedAt time.Time
@@ -133,10 +139,12 @@ type Upkeep struct {
 	checkpoints checkpoints
 	indexing    indexing
 	timing      timing
+	inverting   inverting
 	scrub       scrub
 	stateFiles  stateFiles
 	space       space
 	damage      damage
+	leastPutOff int64
 
 	// trouble is the failure of the job named troubledJob, until that succeeds.
 	trouble     error
@@ -145,7 +153,7 @@ type Upkeep struct {
 
 // New returns an Upkeep that only inspects until Install is called.
 func New(o Options) *Upkeep {
-	return &Upkeep{options: o, slowAt: o.Now(), scrub: scrub{passedAt: o.Now()}, stateFiles: stateFiles{checkedAt: o.Now()}}
+	return &Upkeep{options: o, leastPutOff: leastPutOff, slowAt: o.Now(), scrub: scrub{passedAt: o.Now()}, stateFiles: stateFiles{checkedAt: o.Now()}}
 }
 
 // Install takes the snapshot that the folder now holds, and the index.
@@ -191,6 +199,7 @@ func (u *Upkeep) Advance(now time.Time, s Situation) {
 	}
 	if u.index != nil {
 		u.watchDamage()
+		u.watchWarming(now, &s)
 		u.indexing.rate.measure(now)
 		u.planSealing(now, &s)
 		u.dropIdleSavings(now, &s)
@@ -213,6 +222,11 @@ func (u *Upkeep) mayWork(now time.Time, s *Situation) bool {
 		(!s.Electing || s.ShortOfSpace || u.index.Urgency() == ids.Pressing)
 }
 
+// mayReadOld is mayWork for reads of the log that no write needs.
+func (u *Upkeep) mayReadOld(now time.Time, s *Situation) bool {
+	return u.mayWork(now, s) && u.calm(now) && !s.Behind && !u.warming() && !u.overrunsTurn(now, s)
+}
+
 // calm reports whether the disk has time to spare.
 func (u *Upkeep) calm(now time.Time) bool { return now.Sub(u.rushedAt) >= calmAfter }
 
@@ -225,8 +239,10 @@ func (u *Upkeep) rest(ended time.Time, worked time.Duration) {
 func (u *Upkeep) run(what string, work func() error, done func(ok bool)) {
 	u.working = true
 	var err error
+	began := u.options.Now()
 	u.options.Go(host.Upkeep, func() { err = work() }, func() {
 		u.working = false
+		u.longStep.note(began, u.options.Now())
 		switch {
 		case errors.Is(err, logstore.ErrUnrepairable):
 			u.options.Fail(fmt.Errorf("%s: %w; once started again, the validator will rejoin by itself", what, err))

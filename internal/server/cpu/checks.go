@@ -17,7 +17,7 @@ import (
 
 // Work is counted in passes. A pass checks up to signature.Together() signatures.
 const (
-	// passesPerMillisecond is about what one core does.
+	// passesPerMillisecond is about what one core does: more for keys that have tables, and fewer for new ones.
 	passesPerMillisecond = 16
 	// piece is the most passes that one turn covers.
 	piece = 8
@@ -53,6 +53,7 @@ func passes(verifications int) int64 {
 
 // NewChecks returns Checks for all the process's cores.
 func NewChecks() (*Checks, error) {
+	signature.Prepare()
 	cores := threads.Most()
 	c := new(Checks)
 	// Rounds follow one another, so on many cores each must be longer.

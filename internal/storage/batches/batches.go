@@ -3,6 +3,7 @@
 package batches
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,6 +13,9 @@ import (
 
 // DefaultCacheBytes is for the newest batches, and as much again for those that replays have read.
 const DefaultCacheBytes = 16 << 20
+
+// ErrNotApplied fails a read past what is readable. The ID index may reach further, for a while after a start.
+var ErrNotApplied = errors.New("has not been applied")
 
 // Log is what a Store needs of a logstore.Log.
 type Log interface {
@@ -95,5 +99,11 @@ func (s *Store) Walk(from, through uint64, visit Visitor) error {
 
 // Read is Walk for a visitor that needs the payloads, which it decompresses ahead.
 func (s *Store) Read(from, through uint64, visit Visitor) error {
-	return (&cursor{Store: s, needsPayloads: true}).walk(from, through, visit)
+	return (&cursor{Store: s, needsPayloads: func(*record.Batch) bool { return true }}).walk(from, through, visit)
+}
+
+// ReadSome is Read for a visitor that needs the payloads of only some batches. It leaves them
+// all in the cache, for the readers of the other records.
+func (s *Store) ReadSome(from, through uint64, needs func(*record.Batch) bool, visit Visitor) error {
+	return (&cursor{Store: s, needsPayloads: needs, shares: true}).walk(from, through, visit)
 }

@@ -194,3 +194,19 @@ func TestAWalkVisitsOnlyTheBatchesThatHoldItsPositions(t *testing.T) {
 		t.Errorf("it visited the batches at %v", firsts)
 	}
 }
+
+func TestReadersOfSomeRecordsShareOneReadOfTheLog(t *testing.T) {
+	s := newScript(t, DefaultCacheBytes)
+	s.holds(slices.Repeat([]int{100}, 20)...)
+	read := func() (batches []*record.Batch) {
+		s.must(s.store.ReadSome(1, 2000, func(*record.Batch) bool { return true }, func(b *record.Batch) (uint64, error) {
+			batches = append(batches, b)
+			return GoOn, nil
+		}))
+		return batches
+	}
+	first, reads := read(), s.reads
+	if !slices.Equal(first, read()) || s.reads != reads {
+		t.Fatalf("the second reader opened batches of its own, in %d reads", s.reads-reads)
+	}
+}

@@ -1,7 +1,9 @@
 package batches
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/weirlog/weir/internal/storage/record"
 )
@@ -17,7 +19,8 @@ const (
 // cursor is one walk through consecutive entries.
 type cursor struct {
 	*Store
-	needsPayloads bool
+	needsPayloads func(*record.Batch) bool // nil if of none
+	shares        bool
 	// resumed is set once the walk has met a cached batch. It is then taken for one
 	// of a series, such as the pages of a replay, and reads ahead for the next.
 	resumed bool
@@ -78,11 +81,11 @@ func (c *cursor) open(index, from, through uint64) (*record.Batch, error) {
 	if len(c.ahead) == 0 {
 		readable := c.readable.Load()
 		if index > readable {
-			return nil, fmt.Errorf("position %d has not been applied", from)
+			return nil, fmt.Errorf("position %d %w", from, ErrNotApplied)
 		}
 		if batch := c.inMemory(index); batch != nil {
-			if c.resumed = true; c.needsPayloads && from < through {
-				decompressAll(c.recent.takePacked(index))
+			if c.resumed = true; c.needsPayloads != nil && from < through {
+				decompressAll(c.recent.takePacked(index, c.needsPayloads))
 			}
 			return batch, nil
 		}
@@ -119,8 +122,14 @@ func (c *cursor) fetch(index, readable uint64, bytes int) error {
 		}
 		c.ahead, memory = append(c.ahead, batch), memory+batch.MemoryBytes()
 	}
-	if c.needsPayloads {
-		decompressAll(c.ahead[1:])
+	if c.shares {
+		c.keep(c.ahead)
+		for i, batch := range c.ahead { // another reader may have fetched them meanwhile
+			c.ahead[i] = cmp.Or(c.cache.get(batch.Index), batch)
+		}
+	}
+	if c.needsPayloads != nil {
+		decompressAll(slices.DeleteFunc(slices.Clone(c.ahead[1:]), func(b *record.Batch) bool { return !c.needsPayloads(b) }))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package batches
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -18,6 +19,21 @@ var siftBuffers = sync.Pool{New: func() any { return new([readAhead]byte) }}
 // may have no Heads. Each is valid only during its visit, and none enters the cache.
 func (s *Store) Sift(from, through uint64, gateway uint32, visit Visitor) error {
 	return s.pass(from, through, func(e *raftpb.Entry) (*record.Batch, error) { return record.OpenFor(e, gateway) }, visit)
+}
+
+// SiftShared is Sift for a short stretch that is known to hold the gateway. Its
+// batches enter the cache, since readers of other gateways may be about to want them.
+func (s *Store) SiftShared(from, through uint64, gateway uint32, visit Visitor) error {
+	return s.pass(from, through, func(e *raftpb.Entry) (*record.Batch, error) {
+		if batch := s.cache.get(e.GetIndex()); batch != nil {
+			return batch, nil
+		}
+		batch, err := record.OpenFor(&raftpb.Entry{Index: new(e.GetIndex()), Type: e.GetType().Enum(), Data: bytes.Clone(e.GetData())}, gateway)
+		if err == nil && len(batch.Heads) > 0 {
+			s.cache.put(batch.Index, batch, batch.MemoryBytes())
+		}
+		return batch, err
+	}, visit)
 }
 
 // Skim is Walk for a visitor that keeps nothing of a batch.
@@ -46,7 +62,7 @@ func (s *Store) pass(from, through uint64, open func(*raftpb.Entry) (*record.Bat
 	for {
 		readable := s.readable.Load()
 		if index > readable {
-			return fmt.Errorf("position %d has not been applied", through)
+			return fmt.Errorf("position %d %w", through, ErrNotApplied)
 		}
 		if batch := s.inMemory(index); batch != nil {
 			if !goOn(batch) {

@@ -26,6 +26,9 @@ type Syncer interface {
 	Sync(ctx context.Context) error
 }
 
+// Opener is Open, or a stand-in for it.
+type Opener func(location string) (Bucket, error)
+
 // Open makes no request.
 func Open(location string) (Bucket, error) {
 	l, err := Parse(location)

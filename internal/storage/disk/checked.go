@@ -17,6 +17,8 @@ import (
 // damaged and replace them.
 const (
 	checkedMagic = "weirchk1"
+	// CheckedDataAt is where the data begins, for a reader of parts that have checksums of their own.
+	CheckedDataAt = int64(len(checkedMagic))
 	// MaxCheckedBytes is the most data that a checked file can hold.
 	MaxCheckedBytes = 1 << 30
 	// TempSuffix ends the name of a checked file while it is being written.

@@ -56,6 +56,16 @@ func OpenDirToRead(path string) (*Dir, error) {
 	return lock(path, unix.LOCK_SH)
 }
 
+// PeekDir is for a look at a small file, beside any writer. It locks nothing and must not be closed. It returns nil if there is no such folder.
+func PeekDir(path string) (*Dir, error) {
+	if _, err := os.Stat(path + "/."); errors.Is(err, fs.ErrNotExist) { // the dot makes a plain file fail
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &Dir{path: path, readOnly: true}, nil
+}
+
 // makeDurably makes path and its missing parents, and syncs each new name.
 func makeDurably(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -98,7 +108,11 @@ func (d *Dir) Open(name string) (File, error) {
 
 // OpenUncached implements FS.
 func (d *Dir) OpenUncached(name string) (File, error) {
-	f, err := d.open(name, os.O_RDONLY)
+	return uncached(d.open(name, os.O_RDONLY))
+}
+
+// uncached has a file that has just been opened bypass the page cache.
+func uncached(f File, err error) (File, error) {
 	if err != nil {
 		return nil, err
 	}

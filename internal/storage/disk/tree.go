@@ -2,7 +2,6 @@ package disk
 
 import (
 	"cmp"
-	"errors"
 	"io/fs"
 	"os"
 	"slices"
@@ -26,14 +25,7 @@ func (t Tree) Open(name string) (File, error) {
 
 // OpenUncached implements Drive.
 func (t Tree) OpenUncached(name string) (File, error) {
-	f, err := t.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	if f, err = bypassCache(f.(osFile)); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
+	return uncached(t.Open(name))
 }
 
 // List implements Drive. The largest come first, since a file system may keep small files among what it caches.

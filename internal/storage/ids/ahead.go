@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 )
 
 // maxGatheredSpans bounds the entries that wait in memory for the disk, at 32 bytes each.
@@ -21,7 +22,7 @@ const freshSeconds = 4
 // from the log in spare time, or when a trim reaches it.
 type ahead struct {
 	gathering *job
-	// gathered holds the runs that are yet to be written, in order. Only the first may have begun.
+	// gathered holds the runs that are yet to be written, in order. Only the first may have begun, but for those with helpers.
 	gathered []*job
 	// staged holds finished runs, in order, until those before them are in use. A
 	// tombstone waits for the horizon too.
@@ -41,7 +42,9 @@ func (x *Index) Gathered() uint64 { return x.aheadStatus.Load().unwritten }
 
 func (a *ahead) unwritten() (entries uint64) {
 	for _, j := range a.gathered {
-		if entries += j.size; j.writer != nil {
+		if entries += j.size; j.helper != nil {
+			entries -= j.helper.entries.Load()
+		} else if j.writer != nil {
 			entries -= j.writer.entries
 		}
 	}
@@ -80,11 +83,41 @@ func (a *ahead) survey(after uint64) (front shape, gap extent, end uint64) {
 
 // usable reports whether a primary run may follow the sealed ones now.
 func (x *Index) usable(s shape, v *view) bool {
-	return s.holds(v.sealed+1) && (s.kind == sealed || s.last <= x.plan.Load().forgetsThrough())
+	return s.holds(v.sealed+1) && (s.kind == sealed || s.last <= x.plan.Load().Horizon)
 }
 
 // gatherAhead collects the newest records. With trimWaits set, some are wanted at once.
-func (x *Index) gatherAhead(maxBytes int, trimWaits bool) (err error) {
+// It calls the rest of the step once: afterwards, or meanwhile if one core could not do both for so fast a log.
+func (x *Index) gatherAhead(maxBytes int, trimWaits bool, rest func()) (err error) {
+	a, j := &x.worker.ahead, x.toGather(trimWaits)
+	meanwhile := j != nil && j.kind == sealed && x.fast()
+	switch {
+	case meanwhile:
+		var gathering sync.WaitGroup
+		a.gathering = &job{shape: j.shape} // which stands in for it, as its end may move
+		gathering.Go(func() { _, err = j.gather(maxBytes) })
+		rest()
+		gathering.Wait()
+		a.gathering = j
+	case j != nil:
+		_, err = j.gather(maxBytes)
+	}
+	if err != nil {
+		a.gathering = nil
+	} else if j != nil && j.entries != nil {
+		if meanwhile {
+			err = x.handOver(j, len(a.gathered))
+		}
+		a.gathered, a.gathering = append(a.gathered, j), nil
+	}
+	if x.publishAhead(); !meanwhile {
+		rest()
+	}
+	return err
+}
+
+// toGather begins, shortens or gives up the run that is being gathered, and returns it if there is one.
+func (x *Index) toGather(trimWaits bool) *job {
 	a, v, covered, plan := &x.worker.ahead, x.view.Load(), x.Covered(), x.plan.Load()
 	fresh := func(position uint64) bool { return position+max(x.span/4, freshSeconds*plan.Rate) > covered }
 	if a.gathering == nil && plan.RunBytes > 0 && x.hasRoomAhead(a.unwritten()) {
@@ -109,12 +142,7 @@ func (x *Index) gatherAhead(maxBytes int, trimWaits bool) (err error) {
 	case trimWaits && x.usable(j.shape, v):
 		j.last = min(j.last, covered)
 	}
-	if _, err = j.gather(maxBytes); err != nil {
-		a.gathering = nil
-	} else if j.entries != nil {
-		a.gathered, a.gathering = append(a.gathered, j), nil
-	}
-	return err
+	return j
 }
 
 // newAheadJob may end before e does.
@@ -122,7 +150,7 @@ func (x *Index) newAheadJob(e extent) *job {
 	plan := x.plan.Load()
 	// Each run costs syncs of its own, so they grow while any wait for the disk.
 	j := x.newScanJob(shape{plan.kindAhead(), e}, plan.RunBytes*(1+len(x.worker.ahead.gathered)))
-	j.temp, j.ahead = "ahead-"+strconv.FormatUint(e.first, 10), true
+	j.temp = "ahead-" + strconv.FormatUint(e.first, 10)
 	return j
 }
 
@@ -130,9 +158,14 @@ func (x *Index) hasRoomAhead(unwritten uint64) bool { return unwritten < maxGath
 
 func (x *Index) writeAhead(b Budget) (spent Spent, err error) {
 	a := &x.worker.ahead
-	if j := a.gathered[0]; j.writer == nil && x.fitToSpace(j.extent) != j.extent {
+	switch j := a.gathered[0]; {
+	case j.helper != nil:
+		if b.Write > 0 || j.helper.ended.Load() {
+			err = x.takeBack(&a.gathered[0])
+		}
+	case j.writer == nil && x.fitToSpace(j.extent) != j.extent:
 		a.gathered[0] = nil
-	} else {
+	default:
 		spent, err = x.advance(&a.gathered[0], b)
 	}
 	if a.gathered[0] == nil {
@@ -169,7 +202,7 @@ func (x *Index) installStaged(at int) error {
 	s := a.staged[at]
 	a.staged = slices.Delete(a.staged, at, at+1)
 	r, err := x.readRunNamed(s, s.stagedName())
-	if err == nil && !x.misdated(r) && !x.passesBacklog(r) {
+	if err == nil && !x.misdated(r) {
 		r.name = s.fileName()
 		if err = x.publish(s.stagedName(), r.name); err == nil {
 			x.install(r)

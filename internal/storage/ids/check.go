@@ -1,6 +1,9 @@
 package ids
 
-import "github.com/weirlog/weir/internal/storage/record"
+import (
+	"github.com/weirlog/weir/internal/base/prefetch"
+	"github.com/weirlog/weir/internal/storage/record"
+)
 
 // IsNew is AreNew for one key.
 func (x *Index) IsNew(key record.Key) bool {
@@ -15,6 +18,9 @@ func (x *Index) AreNew(heads []record.Head, isNew []bool) {
 	v := x.view.Load()
 	for len(heads) > 0 {
 		count, all := min(len(heads), batchKeys), true
+		for i := range count { // the applier has just changed many of them, on another core
+			prefetch.ForReading(topOf(x.tops, heads[i].Gateway))
+		}
 		for i := range count {
 			isNew[i] = x.tops.ruleOut(sortKeyOf(heads[i].Key), v.untopped)
 			all = all && isNew[i]
@@ -39,23 +45,28 @@ func (x *Index) checkByHash(v *view, heads []record.Head, isNew []bool) {
 	}
 	for _, t := range v.tables {
 		for _, i := range undecided {
-			t.touch(probes[i].hash)
+			t.homeOf(probes[i].hash).Load()
 		}
 		for _, i := range undecided {
 			isNew[i] = isNew[i] && !t.mayHold(probes[i].hash)
 		}
 	}
+	// A sender's neighbouring keys are mostly of one cell, and then get one answer from each summary.
+	ends := make([]uint8, 0, batchKeys)
+	for n, i := range undecided {
+		if n+1 == len(undecided) || probes[i].keySketch() != probes[undecided[n+1]].keySketch() {
+			ends = append(ends, uint8(n+1))
+		}
+	}
+	exposed := make([]uint8, 0, batchKeys)
 	for _, g := range v.groups {
-		// A sender's neighbouring keys are mostly of one cell, and then get one answer from a summary.
-		exposed, previous, mayHold := make([]uint8, 0, batchKeys), ^keySketch(0), false
-		for _, i := range undecided {
-			p := &probes[i]
-			if m := p.keySketch(); m != previous {
-				previous, mayHold = m, g.summaryMayHold(p)
+		var from uint8
+		exposed = exposed[:0]
+		for _, end := range ends {
+			if g.summaryMayHold(&probes[undecided[from]]) {
+				exposed = append(exposed, undecided[from:end]...)
 			}
-			if mayHold {
-				exposed = append(exposed, i)
-			}
+			from = end
 		}
 		for _, i := range exposed {
 			g.filter.touch(probes[i].hash)

@@ -36,6 +36,7 @@ func (c derivedCollector) finish(j *job) {
 
 type sealedCollector struct {
 	first   uint64
+	fast    bool
 	entries []packedEntry
 }
 
@@ -48,11 +49,12 @@ type packedEntry struct {
 // limitOffset flags a packed limit.
 const limitOffset = math.MaxUint32
 
-// collect shares the digests of a fast log among several cores, or they would keep the worker from writing.
+// fastParts is how many cores share the digests and the sorting of a fast log, for which one is too slow.
+const fastParts = 4
+
 func (c *sealedCollector) collect(x *Index, e extent) (int, error) {
-	const fastParts = 4
 	size := e.count()
-	if x.fast() {
+	if c.fast = x.fast(); c.fast {
 		size = size/fastParts + 1
 	}
 	c.entries = extended(c.entries, int(e.last+1-c.first))
@@ -79,7 +81,7 @@ func (c *sealedCollector) collect(x *Index, e extent) (int, error) {
 
 func (c *sealedCollector) pack(s *secret, position uint64, r *record.Record) packedEntry {
 	k := sortKeyOf(r.Key)
-	return packedEntry{k.high, k.low, s.digest(k, r.Payload, r.Void), k.gateway, uint32(position - c.first)}
+	return packedEntry{k.high, k.low, s.digest(k, r), k.gateway, uint32(position - c.first)}
 }
 
 func (c *sealedCollector) append(e packedEntry) {
@@ -89,7 +91,11 @@ func (c *sealedCollector) append(e packedEntry) {
 
 func (c *sealedCollector) finish(j *job) {
 	first, entries := c.first, c.entries
-	sortPacked(entries)
+	stretch := len(entries)
+	if c.fast {
+		stretch = stretch/fastParts + 1
+	}
+	sortPacked(entries, make([]packedEntry, len(entries)), stretch)
 	if last := len(entries) - 1; last >= 0 {
 		j.watermarks = make(watermarks, 0, min(entries[last].gateway, watermarkedGateways)+1)
 	}
@@ -104,48 +110,67 @@ func (c *sealedCollector) finish(j *job) {
 
 // sortPacked deals the entries into piles by gateway, and a large pile by time. That keeps
 // the order of the log, in which a gateway's IDs mostly rise, and leaves little to sort.
-func sortPacked(entries []packedEntry) {
-	var spare []packedEntry
-	var sortPile func(pile []packedEntry)
-	sortPile = func(pile []packedEntry) {
-		const leastDealt, mostPileBits = 32, 11
-		if len(pile) < leastDealt || slices.IsSortedFunc(pile, packedEntry.compare) {
-			slices.SortFunc(pile, packedEntry.compare)
-			return
-		}
-		byGateway := slices.ContainsFunc(pile, func(e packedEntry) bool { return e.gateway != pile[0].gateway })
-		least, most := uint64(math.MaxUint64), uint64(0)
-		for i := range pile {
-			least, most = min(least, pile[i].rank(byGateway)), max(most, pile[i].rank(byGateway))
-		}
-		if least == most {
-			slices.SortFunc(pile, packedEntry.compare)
-			return
-		}
-		shift := max(bits.Len64(most-least)-min(mostPileBits, bits.Len(uint(len(pile)))), 0)
-		var room [1<<mostPileBits + 1]uint32
-		next := room[:(most-least)>>shift+2] // where each smaller pile's next entry goes
-		for i := range pile {
-			next[(pile[i].rank(byGateway)-least)>>shift+1]++
-		}
-		for i := 1; i < len(next); i++ {
-			next[i] += next[i-1]
-		}
-		spare = append(spare[:0], pile...)
-		for i := range spare {
-			at := &next[(spare[i].rank(byGateway)-least)>>shift]
-			pile[*at] = spare[i]
-			*at++
-		}
-		start := uint32(0)
-		for _, end := range next {
+//
+// The spare has as much room as the pile. Each stretch of so many entries gets a goroutine, unless that is all of them.
+func sortPacked(pile, spare []packedEntry, stretch int) {
+	const leastDealt = 32
+	if len(pile) < leastDealt || slices.IsSortedFunc(pile, packedEntry.compare) {
+		slices.SortFunc(pile, packedEntry.compare)
+		return
+	}
+	ends := deal(pile, spare)
+	if ends == nil {
+		slices.SortFunc(pile, packedEntry.compare)
+		return
+	}
+	sortPiles := func(start uint32, ends []uint32) {
+		for _, end := range ends {
 			if end-start > 1 {
-				sortPile(pile[start:end])
+				sortPacked(pile[start:end], spare[start:end], stretch)
 			}
 			start = end
 		}
 	}
-	sortPile(entries)
+	if len(pile) <= stretch {
+		sortPiles(0, ends)
+		return
+	}
+	var stretches sync.WaitGroup
+	defer stretches.Wait()
+	for start := uint32(0); len(ends) > 0; {
+		count, _ := slices.BinarySearch(ends[:len(ends)-1], start+uint32(stretch))
+		from, some := start, ends[:count+1]
+		stretches.Go(func() { sortPiles(from, some) })
+		start, ends = ends[count], ends[count+1:]
+	}
+}
+
+// deal makes smaller piles of one, in place, and returns where each ends. It gives nil if all are of one rank.
+func deal(pile, spare []packedEntry) (ends []uint32) {
+	const mostPileBits = 11
+	byGateway := slices.ContainsFunc(pile, func(e packedEntry) bool { return e.gateway != pile[0].gateway })
+	least, most := uint64(math.MaxUint64), uint64(0)
+	for i := range pile {
+		least, most = min(least, pile[i].rank(byGateway)), max(most, pile[i].rank(byGateway))
+	}
+	if least == most {
+		return nil
+	}
+	shift := max(bits.Len64(most-least)-min(mostPileBits, bits.Len(uint(len(pile)))), 0)
+	next := make([]uint32, (most-least)>>shift+2) // where each smaller pile's next entry goes
+	for i := range pile {
+		next[(pile[i].rank(byGateway)-least)>>shift+1]++
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	copy(spare, pile)
+	for i := range spare {
+		at := &next[(spare[i].rank(byGateway)-least)>>shift]
+		pile[*at] = spare[i]
+		*at++
+	}
+	return next
 }
 
 // rank agrees with compare: among all entries if it is by gateway, and otherwise among one gateway's.

@@ -20,8 +20,10 @@ func newFilter(keys, bits uint64) filter { return make(filter, keys*bits/8/filte
 func (f filter) locate(hash uint64) (block *filterBlock, bits uint64) {
 	bits = hash * 0x9e3779b97f4a7c15
 	bits = (bits ^ bits>>32) * 0xd6e8feb86659fd93
-	return &f[hash*uint64(len(f))>>hashBits], bits >> 16
+	return f.blockOf(hash), bits >> 16
 }
+
+func (f filter) blockOf(hash uint64) *filterBlock { return &f[hash*uint64(len(f))>>hashBits] }
 
 func (f filter) add(hash uint64) {
 	block, bits := f.locate(hash)
@@ -32,17 +34,11 @@ func (f filter) add(hash uint64) {
 }
 
 // addShared is add for a filter that other goroutines are reading.
-func (f filter) addShared(hash uint64) {
-	block, bits := f.locate(hash)
-	for i := range block {
-		atomic.OrUint64(&block[i], 1<<(bits&63))
-		bits >>= 6
-	}
-}
+func (f filter) addShared(hash uint64) { setShared(f.locate(hash)) }
 
 func (f filter) touch(hash uint64) {
 	if f != nil {
-		atomic.LoadUint64(&f[hash*uint64(len(f))>>hashBits][0])
+		atomic.LoadUint64(&f.blockOf(hash)[0])
 	}
 }
 

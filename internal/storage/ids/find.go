@@ -22,10 +22,12 @@ var ErrDiskTaken = fmt.Errorf("%w: writes leave the disk little time for old rec
 type Match struct {
 	// Position is 0 if the key was never added, or has been forgotten.
 	Position uint64
-	// SamePayload is also set if both writes are voids, and never if only one is.
+	// SamePayload is as record.Record.SameContent.
 	SamePayload bool
 	// Void is set if the write at Position is one.
 	Void bool
+	// SameBundle shows that the whole of the write's bundle is in the log. It may be unset even so.
+	SameBundle bool
 	// Forgotten is zero unless the key may have been. It is then the last position that
 	// the key may have had, and Limit is one that the key is under.
 	Forgotten uint64
@@ -35,23 +37,29 @@ type Match struct {
 // Find looks a key up, reading runs and the log as needed. It knows every Add
 // that returned before the call. It fails if damage could be hiding the key.
 func (x *Index) Find(key record.Key, payload []byte) (Match, error) {
-	return x.find(&lookup{key: key, payload: payload})
+	return x.find(&lookup{write: record.Record{Key: key, Payload: payload}})
 }
 
 // FindSigned is Find for a write whose signature has been verified. That covers
-// the gateway, the ID and the payload, so a record with the same signature is the
-// same write, and the rest of its entry need not be read.
+// the gateway, the ID and the payload, so a record with the same signature and the same
+// index in its bundle is the same write, and the rest of its entry need not be read.
 func (x *Index) FindSigned(r *record.Record, ordered bool) (Match, error) {
-	return x.find(&lookup{key: r.Key, payload: r.Payload, void: r.Void, signature: r.Signature, isWrite: true, ordered: ordered})
+	return x.find(&lookup{write: *r, isWrite: true, ordered: ordered})
+}
+
+// FindCopy is FindSigned for a caller that can leave the write to the leader. It has nothing read
+// back after a restart, or every validator would spend its disk on what only one needs.
+func (x *Index) FindCopy(r *record.Record) (Match, error) {
+	return x.find(&lookup{write: *r, isWrite: true, optional: true})
 }
 
 // Locate is Find for a reader, behind whom no new write waits.
 func (x *Index) Locate(key record.Key) (Match, error) {
-	return x.find(&lookup{key: key, onlyAsks: true})
+	return x.find(&lookup{write: record.Record{Key: key}, onlyAsks: true})
 }
 
 func (x *Index) find(l *lookup) (Match, error) {
-	l.Index, l.probe = x, x.probeFor(l.key)
+	l.Index, l.probe = x, x.probeFor(l.write.Key)
 	defer func() {
 		if l.endReads != nil {
 			l.endReads()
@@ -65,7 +73,7 @@ func (x *Index) find(l *lookup) (Match, error) {
 			return Match{}, ErrDiskTaken
 		}
 		if match.Position == 0 && l.lacking != nil {
-			if l.failures = append(l.failures, ErrRebuilding); !l.lacking.wanted.Swap(true) {
+			if l.failures = append(l.failures, ErrRebuilding); !l.optional && !l.lacking.wanted.Swap(true) {
 				x.update(func(*view) {})
 			}
 		}
@@ -96,18 +104,15 @@ func (x *Index) noteDamage(err error) {
 // lookup is one Find. It carries on past failures, since the key may be elsewhere.
 type lookup struct {
 	*Index
-	view      *view
-	key       record.Key
-	probe     probe
-	payload   []byte
-	void      bool
-	signature []byte // nil if there is none to go by
-	failures  []error
-	ifAbsent  Match // the answer if the key is not found
-	lacking   *run  // the oldest outline that may hold the key
-	filtered  bool  // a sharp filter says that the key is in the group being searched
+	view     *view
+	write    record.Record // whose Signature is nil if there is none to go by
+	probe    probe
+	failures []error
+	ifAbsent Match // the answer if the key is not found
+	lacking  *run  // the oldest outline that may hold the key
+	filtered bool  // a sharp filter says that the key is in the group being searched
 
-	onlyAsks, refused              bool
+	onlyAsks, optional, refused    bool
 	isWrite, ordered, tookPriority bool
 	endReads                       func() // set once the Source has allowed them
 }
@@ -179,7 +184,7 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	for ok := c.seek(key); ok && c.entry().sortKey == key && !c.entry().isLimit(); ok = c.next() {
 		e := c.entry()
 		if p.run.kind.primary() {
-			return Match{Position: e.place, SamePayload: e.digest == l.digest(key, l.payload, l.void), Void: l.isVoid(key, e.digest)}
+			return Match{Position: e.place, SamePayload: e.digest == l.digest(key, &l.write), Void: l.isVoid(key, e.digest)}
 		}
 		if !c.inPiece() {
 			continue
@@ -202,7 +207,7 @@ func (l *lookup) inPiece(p piece) (match Match) {
 	}
 	// The newest runs are read with no turn, so without filters a storm of questions would search them all.
 	if c.err == nil && (question && l.endReads == nil || !question && l.probe.cell < untimed) {
-		l.noteVainRead(p.run, key, c.sought)
+		l.noteVainRead(p.run, key, c.sought, l.filtered)
 	}
 	return Match{}
 }
@@ -211,16 +216,24 @@ func (l *lookup) inLog(e extent) Match {
 	if !l.mayRead(e.first) {
 		return Match{}
 	}
-	if e.count() == 1 && l.signature != nil && l.log.HoldsSignature(e.first, l.signature) {
-		return Match{Position: e.first, SamePayload: true, Void: l.void}
+	w := &l.write
+	if e.count() == 1 && w.Signature != nil && l.log.HoldsSignature(e.first, w.Signature, w.Bundle.Index) {
+		return Match{Position: e.first, SamePayload: true, Void: w.Void, SameBundle: w.Bundle.Count > 0}
 	}
-	var match Match
-	key, payload, void := l.key, l.payload, l.void
-	err := l.scan(e, func(position uint64, r *record.Record) {
-		if r.Key == key && match.Position == 0 {
-			match = Match{Position: position, SamePayload: r.Void == void && bytes.Equal(r.Payload, payload), Void: r.Void}
+	// Unpacking a batch takes ten times as long as reading its heads, so only the one that has the key is unpacked.
+	var found uint64
+	err := l.scanHeads(e, func(position uint64, h *record.Head, _ int64) {
+		if h.Key == w.Key && found == 0 {
+			found = position
 		}
 	})
+	var match Match
+	if found != 0 {
+		err = cmp.Or(err, l.scan(extent{found, found}, func(position uint64, r *record.Record) {
+			match = Match{Position: position, SamePayload: r.SameContent(w), Void: r.Void}
+			match.SameBundle = r.Bundle.Count > 0 && r.Bundle == w.Bundle && bytes.Equal(r.Signature, w.Signature)
+		}))
+	}
 	if err != nil {
 		l.failures = append(l.failures, err)
 	}

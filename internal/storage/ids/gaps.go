@@ -11,10 +11,12 @@ import (
 // A Gap is a range of positions whose saved IDs are damaged or missing.
 type Gap struct {
 	First, Last uint64
-	// Barred means that each of them is known to be a UUIDv7 that Bar will refuse.
+	// Barred means that each of them is known to be a UUIDv7 that will be refused.
 	Barred bool
-	// LatestID is a time in one of them, which Bar must reach too. With DatesKnown, none has a later one.
+	// LatestID is a time in one of them, which Bar must reach too. With DatesKnown, any later one is in
+	// the spans of Later, which the caller must bar.
 	LatestID   int64
+	Later      []int64
 	DatesKnown bool
 
 	// watermarks are those of the damaged run, if known says that they could be read.
@@ -22,8 +24,8 @@ type Gap struct {
 	known      bool
 }
 
-// Gaps lists those from first through last, for limits that may reach a date. Verify finds the damage.
-func (x *Index) Gaps(first, last uint64, unixMilli int64) (gaps []Gap, err error) {
+// Gaps lists those from first through last. Verify finds the damage.
+func (x *Index) Gaps(first, last uint64) (gaps []Gap, err error) {
 	v := x.view.Load()
 	for _, p := range v.tiling.within(extent{first, min(last, v.sealed)}) {
 		if !p.run.damaged.Load() {
@@ -35,9 +37,7 @@ func (x *Index) Gaps(first, last uint64, unixMilli int64) (gaps []Gap, err error
 		}
 		gap := Gap{First: p.first, Last: p.last, watermarks: keySketches, known: err == nil, DatesKnown: err == nil}
 		for _, watermark := range keySketches {
-			if watermark > watermarkAt(unixMilli) {
-				gap.DatesKnown = false
-			} else if watermark > 0 {
+			if watermark > 0 {
 				gap.LatestID = max(gap.LatestID, int64(limitBelow(watermark).high>>16))
 			}
 		}
@@ -80,11 +80,15 @@ func (g Gap) BarredThrough(unixMilli int64) int64 {
 	return int64(limitBelow(g.highest(unixMilli)).high >> 16)
 }
 
+// highest goes by the validators' clocks, which may have been a year ahead, only if it must.
 func (g Gap) highest(unixMilli int64) uint32 {
+	if g.DatesKnown {
+		unixMilli = 0
+	}
 	return watermarkAt(max(unixMilli, g.LatestID-clockSlackMillis))
 }
 
-// watermark leaves out any ID that is dated after LatestID, since a limit that high would bar the gateway's new IDs.
+// watermark leaves out any ID that is dated after LatestID.
 func (g Gap) watermark(gateway uint32, unixMilli int64) uint32 {
 	switch {
 	case !g.known:

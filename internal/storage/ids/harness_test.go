@@ -130,7 +130,7 @@ func (n *node) learnHorizon(p Plan) {
 
 func (n *node) TryRead(position uint64) (func(), bool) { return nil, position > n.coldThrough }
 
-func (n *node) HoldsSignature(uint64, []byte) bool { return false }
+func (n *node) HoldsSignature(uint64, []byte, uint16) bool { return false }
 
 func (n *node) trimTo(position uint64) {
 	n.mu.Lock()

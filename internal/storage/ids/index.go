@@ -7,8 +7,9 @@
 // a range of positions, so the folder needs no manifest. Groups summarise the runs in
 // memory, so that a new key is nearly always known to be new without a read.
 //
-// No goroutine of the package outlasts a call, and it reads no clock: the caller drives all
-// writing through Work. docs/format-ids.md has the figures and the file format.
+// The package reads no clock, and the caller drives all writing through Work. Only a
+// fast log has goroutines that outlast a call, and Close ends them.
+// docs/format-ids.md has the figures and the file format.
 package ids
 
 import (
@@ -44,9 +45,9 @@ type Source interface {
 	Scan(from, through uint64, visit func(position uint64, r *record.Record)) error
 	// ScanHeads is Scan without the payloads, and with the date of each record's batch.
 	ScanHeads(from, through uint64, visit func(position uint64, h *record.Head, unixMilli int64)) error
-	// HoldsSignature reports that the record at a position has this signature. It
+	// HoldsSignature reports that the record at a position has this signature and index in its bundle. It
 	// reads far less than Scan and checks nothing, so false proves nothing.
-	HoldsSignature(position uint64, signature []byte) bool
+	HoldsSignature(position uint64, signature []byte, index uint16) bool
 	// TryRead reports whether the disk has time for a question about a position.
 	// Unless done is nil, that holds for every position until it is called.
 	TryRead(position uint64) (done func(), ok bool)
@@ -95,6 +96,7 @@ type Index struct {
 	spare       atomic.Pointer[table] // empty, for the next span
 	added       atomic.Uint64         // the last position put in a table
 	target      atomic.Uint64         // the highest position that Seal asked for
+	refused     atomic.Uint64         // the highest position that Serve could not give
 	plan        atomic.Pointer[Plan]
 	aheadStatus atomic.Pointer[aheadStatus]
 	// vainReads counts the runs that Find has read for nothing since the last merge or load.
@@ -214,12 +216,10 @@ func (x *Index) full(v *view) bool {
 func (x *Index) fast() bool { return x.plan.Load().Rate > maxTable }
 
 // Seal asks Work to make primary data through a position.
-func (x *Index) Seal(through uint64) {
-	for {
-		target := x.target.Load()
-		if through <= target || x.target.CompareAndSwap(target, through) {
-			return
-		}
+func (x *Index) Seal(through uint64) { raise(&x.target, through) }
+
+func raise(n *atomic.Uint64, to uint64) {
+	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); old = n.Load() {
 	}
 }
 

@@ -231,7 +231,7 @@ type skippingLog struct{}
 
 func (skippingLog) TryRead(uint64) (func(), bool) { return nil, true }
 
-func (skippingLog) HoldsSignature(uint64, []byte) bool { return false }
+func (skippingLog) HoldsSignature(uint64, []byte, uint16) bool { return false }
 
 func (skippingLog) ScanHeads(_, _ uint64, _ func(uint64, *record.Head, int64)) error { return nil }
 

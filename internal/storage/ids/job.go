@@ -13,8 +13,7 @@ const fastScanGain = 16
 // A job makes one run, in steps.
 type job struct {
 	shape
-	temp  string
-	ahead bool // it was begun before a trim needed it
+	temp string
 	// gather, if set, is called once a step until it has set entries.
 	gather  func(maxBytes int) (read int, err error)
 	next    uint64 // the first position that gather has yet to read
@@ -22,13 +21,19 @@ type job struct {
 	size    uint64 // of entries, if they were gathered for a primary run
 	summary        // of a derived run
 	writer  *writer
+	helper  *helper // if set, it has the entries and the writer until it ends
 
 	sources tiling // what a merge reads
 	repairs *run   // what a rebuild replaces
 }
 
+func (j *job) tempName() string { return filePrefix + j.temp + tempSuffix }
+
 func abandon(slot **job) {
 	if j := *slot; j != nil && j.writer != nil {
+		if j.helper != nil {
+			j.helper.end()
+		}
 		j.writer.discard()
 	}
 	*slot = nil
@@ -51,8 +56,7 @@ func (x *Index) advance(slot **job, b Budget) (Spent, error) {
 
 // finish puts a job's run to use, or has it wait if it was made ahead.
 func (x *Index) finish(j *job) error {
-	mayPassBacklog := j.ahead && j.kind == tombstone && x.plan.Load().Backlogs != nil // which installStaged checks
-	early := !x.usable(j.shape, x.view.Load()) || x.misdated(j.writer.run) || mayPassBacklog
+	early := !x.usable(j.shape, x.view.Load()) || x.misdated(j.writer.run)
 	if early && j.kind.primary() && j.sources == nil && j.repairs == nil {
 		err := j.writer.commit(j.stagedName())
 		if err == nil {
@@ -77,7 +81,7 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 		return spent, nil
 	}
 	if j.writer == nil {
-		if j.writer, err = x.createWriter(j.shape, filePrefix+j.temp+tempSuffix); err != nil {
+		if j.writer, err = x.createWriter(j.shape, j.tempName()); err != nil {
 			return spent, err
 		}
 		if j.writer.summary = j.summary; j.kind == outline {

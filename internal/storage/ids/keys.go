@@ -70,9 +70,10 @@ func (k sortKey) bytes() (b [sortKeyBytes]byte) {
 }
 
 func (k sortKey) put(b *[sortKeyBytes]byte) {
-	binary.BigEndian.PutUint32(b[:], k.gateway)
-	binary.BigEndian.PutUint64(b[4:], k.high)
-	binary.BigEndian.PutUint64(b[12:], k.low)
+	// A hash loads these same words, and one that straddled two stores would stall it.
+	binary.BigEndian.PutUint64(b[:], uint64(k.gateway)<<32|k.high>>32)
+	binary.BigEndian.PutUint64(b[8:], k.high<<32|k.low>>32)
+	binary.BigEndian.PutUint32(b[16:], uint32(k.low))
 }
 
 func sortKeyFrom(b []byte) sortKey {
@@ -154,12 +155,14 @@ func (s *secret) hash(k sortKey) uint64 {
 
 // digest differs by key too, so that a run does not show which payloads are equal.
 // A void's is made under another secret, so that it is no payload's.
-func (s *secret) digest(k sortKey, payload []byte, void bool) uint64 {
+func (s *secret) digest(k sortKey, r *record.Record) uint64 {
 	key := s.digesting
-	if void {
+	if r.Void {
 		key = s.voiding
 	}
-	return sipKey{key[0] ^ k.high, key[1] ^ k.low}.sum(payload)
+	return sipKey{key[0] ^ k.high, key[1] ^ k.low}.sum(r.Payload) + uint64(r.Legs)
 }
 
-func (s *secret) isVoid(k sortKey, digest uint64) bool { return digest == s.digest(k, nil, true) }
+func (s *secret) isVoid(k sortKey, digest uint64) bool {
+	return digest == s.digest(k, &record.Record{Void: true})
+}

@@ -8,8 +8,9 @@ const (
 	mergeClasses = 3
 	// maxMergeRuns bounds a merge of runs that are too small to fill a size class.
 	maxMergeRuns = 32
-	// harmfulRuns is how many runs, short of the last class, make merging due. A million a second make that many in an hour.
-	harmfulRuns = 3600
+	// harmfulRuns is how many runs, short of the last class, make merging due. That costs a rush more than its
+	// sealing does, so a log that adds over a span a second may have those of harmfulSeconds.
+	harmfulRuns, harmfulSeconds = 3600, 3600
 	// vainReadBytes is how many bytes of merging are worth one read in vain.
 	vainReadBytes = 32
 	// smallMergeBytes is the size of a merge of tombstones that need not wait for spare time. Nor need one
@@ -69,7 +70,8 @@ func (x *Index) mergeDue(v *view) bool {
 	if v.smallTombstonesWait() {
 		return true
 	}
-	return v.smallRuns > harmfulRuns || int64(x.vainReads.Load())*vainReadBytes > v.toMerge.bytes()
+	most := max(harmfulRuns, harmfulSeconds*x.plan.Load().Rate/x.span)
+	return uint64(v.smallRuns) > most || int64(x.vainReads.Load())*vainReadBytes > v.toMerge.bytes()
 }
 
 func (v *view) smallTombstonesWait() bool {

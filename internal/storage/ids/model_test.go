@@ -100,6 +100,17 @@ func (m *model) act() {
 	}
 }
 
+// Work waits for the helpers, which a simulated crash would not end.
+func (m *model) Work(maxBytes int, spare bool) (written int, err error) {
+	written, err = m.node.Work(maxBytes, spare)
+	for _, j := range m.worker.ahead.gathered {
+		for j.helper != nil && !j.helper.ended.Load() {
+			<-j.helper.stepped
+		}
+	}
+	return written, err
+}
+
 func (m *model) replan() {
 	m.learnHorizon(Plan{RunBytes: m.rng.IntN(4) * m.rng.IntN(40*m.options.Span+1), Tombstones: m.rng.IntN(4) > 0, Patient: m.rng.IntN(2) == 0, Hold: m.rng.IntN(3) > 0, Rate: m.Covered() % 2 * 2 * maxTable})
 }

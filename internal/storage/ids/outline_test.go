@@ -48,6 +48,9 @@ func TestAfterARestartOnlyTheOutlinesThatLookupsNeedAreReadAgain(t *testing.T) {
 		t.Error("a later ID needs a lookup")
 	}
 	const position = writes / 3
+	if _, err := n.FindCopy(&record.Record{Key: n.history.key(position)}); !errors.Is(err, ErrRebuilding) || n.Awaited() {
+		t.Fatalf("an ingress's search got %v, and a rebuild is awaited: %v", err, n.Awaited())
+	}
 	if err := n.check(n.history.key(position), position); !errors.Is(err, ErrRebuilding) {
 		t.Fatalf("a retry got %v", err)
 	}

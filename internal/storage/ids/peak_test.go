@@ -65,7 +65,7 @@ func benchmarkPeak(b *testing.B, key func(uint64) record.Key, plan Plan) {
 	x, err := Open(folder, log, Options{})
 	must(b, err)
 	var before, after runtime.MemStats
-	var check, add, work time.Duration
+	var check, add, work, worker time.Duration
 	var undecided int
 	runtime.ReadMemStats(&before)
 	plan.Patient, plan.Hold, plan.Rate = true, true, 1_000_000
@@ -95,16 +95,17 @@ func benchmarkPeak(b *testing.B, key func(uint64) record.Key, plan Plan) {
 		if x.SetPlan(plan); plan.RunBytes > 0 {
 			x.Seal(trimmed)
 		}
+		began = time.Now()
 		for x.Urgency() >= Due {
 			_, err := x.Work(1<<20, false)
 			must(b, err)
 		}
-		work += cpuTime(b) - cpu
+		work, worker = work+cpuTime(b)-cpu, worker+time.Since(began)
 	}
 	runtime.ReadMemStats(&after)
 	for unit, total := range map[string]float64{
 		"check-ns/op": float64(check), "add-ns/op": float64(add), "upkeep-ns/op": float64(work), "undecided/M": 1e6 * float64(undecided),
-		"written/op": float64(x.Stats().BytesWritten), "allocated/op": float64(after.TotalAlloc - before.TotalAlloc),
+		"worker-ns/op": float64(worker), "written/op": float64(x.Stats().BytesWritten), "allocated/op": float64(after.TotalAlloc - before.TotalAlloc),
 	} {
 		b.ReportMetric(total/float64(b.N), unit)
 	}

@@ -7,13 +7,6 @@ type Plan struct {
 	// by HorizonMilli. No record up to there may be readable.
 	Horizon      uint64
 	HorizonMilli int64
-	// Backlogs, unless nil, has a time for some gateways, in Unix milliseconds. Their IDs
-	// from then on are kept whole, so that no limit passes a write that still waits.
-	Backlogs *map[uint32]int64
-	// Lagging has those of them that are spared even ahead of the horizon. The others are likely to have moved on by then.
-	Lagging *map[uint32]int64
-	// AwaitsBacklogs says that some backlogs may be missing. No further ID is forgotten meanwhile.
-	AwaitsBacklogs bool
 	// RunBytes, unless zero, has Work make a primary run of about every so many bytes of
 	// records before Seal asks for it. The log must hold all that the index covers.
 	RunBytes int
@@ -33,33 +26,6 @@ func (p *Plan) kindAhead() kind {
 		return tombstone
 	}
 	return sealed
-}
-
-// forgetsThrough is the last position whose ID this index may forget now.
-func (p *Plan) forgetsThrough() uint64 {
-	if p.AwaitsBacklogs {
-		return 0
-	}
-	return p.Horizon
-}
-
-// spares reports whether a key must be kept for its gateway's backlog.
-func (p *Plan) spares(k sortKey) bool { return overtakes(k, p.Backlogs) }
-
-// sparesAt is spares for a record that the horizon may not have reached.
-func (p *Plan) sparesAt(position uint64, k sortKey) bool {
-	if position > p.Horizon {
-		return overtakes(k, p.Lagging)
-	}
-	return p.spares(k)
-}
-
-func overtakes(k sortKey, backlogs *map[uint32]int64) bool {
-	if backlogs == nil {
-		return false
-	}
-	since, ok := (*backlogs)[k.gateway]
-	return ok && int64(k.high>>16) >= since
 }
 
 // SetPlan replaces the plan.

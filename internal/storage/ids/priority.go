@@ -23,21 +23,21 @@ func (x *Index) suspension() uint64 { return x.span/4 + 1 }
 func (l *lookup) hasPriority() bool {
 	p, now := &l.priorities, l.added.Load()
 	if l.ordered {
-		return now >= topOf(p.ordered[:], l.key.Gateway).Load()
+		return now >= topOf(p.ordered[:], l.write.Key.Gateway).Load()
 	}
-	return l.isWrite && now >= topOf(p.unordered, l.key.Gateway).Load() && p.paidAt.Load() < now+l.suspension()
+	return l.isWrite && now >= topOf(p.unordered, l.write.Key.Gateway).Load() && p.paidAt.Load() < now+l.suspension()
 }
 
 // notePriority takes what a lookup has found.
 func (l *lookup) notePriority(match Match) {
 	p, now, known := &l.priorities, l.added.Load(), match != (Match{})
 	if l.isWrite && (known || l.refused) {
-		topOf(p.unordered, l.key.Gateway).Store(now + l.suspension())
+		topOf(p.unordered, l.write.Key.Gateway).Store(now + l.suspension())
 	}
 	switch {
 	case !known || !l.tookPriority:
 	case l.ordered:
-		topOf(p.ordered[:], l.key.Gateway).Store(now + l.suspension())
+		topOf(p.ordered[:], l.write.Key.Gateway).Store(now + l.suspension())
 	default:
 		if paidAt := p.paidAt.Load(); paidAt < now {
 			p.paidAt.CompareAndSwap(paidAt, now)

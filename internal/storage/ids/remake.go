@@ -23,7 +23,7 @@ func (m *Remake) Add(position uint64, r *record.Record) (stored bool, err error)
 		return false, nil
 	}
 	x, key := m.index, sortKeyOf(r.Key)
-	m.entries = append(m.entries, entry{sortKey: key, place: position, digest: x.digest(key, r.Payload, r.Void)})
+	m.entries = append(m.entries, entry{sortKey: key, place: position, digest: x.digest(key, r)})
 	if position%x.span != 0 && position != m.gap.Last {
 		return false, nil
 	}

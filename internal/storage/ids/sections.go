@@ -15,6 +15,9 @@ import (
 const (
 	// vainReadsForFilter is how often a section is read for nothing before it is read whole, which is up to 170 pages.
 	vainReadsForFilter = 16
+	// Resends keep no filter for over a span of writes. So theirs count only if they come within so small a
+	// part of one, and the filter will then spare about as many reads as it costs.
+	resendsPartOfSpan = 8
 	// sectionBudget, times the span, is the bytes of all sections' filters. It has room for two runs of 16 spans.
 	sectionBudget = 48
 	// maxCountedSections bounds the counts of vain reads. Lookups that spread wider than this gain nothing by filters.
@@ -75,7 +78,12 @@ func (x *Index) sectionRulesOut(r *run, p probe, keeps bool) bool {
 // sectionMaker is shared by the lookups.
 type sectionMaker struct {
 	mu   sync.Mutex // also serialises changes to the runs' sections; never held across I/O
-	vain map[sectionName]int
+	vain map[sectionName]vainCount
+}
+
+type vainCount struct {
+	reads int
+	since uint64 // the last position added at the first of them
 }
 
 type sectionName struct {
@@ -84,17 +92,22 @@ type sectionName struct {
 }
 
 // noteVainRead counts a read that did not find a key, and makes a filter if the count is full.
-func (x *Index) noteVainRead(r *run, key sortKey, read keyRange) {
+func (x *Index) noteVainRead(r *run, key sortKey, read keyRange, resend bool) {
 	if r.kind != derived && r.kind != sealed || r.sectionOf(key) != nil {
 		return
 	}
 	m, name := &x.sections, sectionName{r.shape, read.low}
 	m.mu.Lock()
 	if m.vain == nil || len(m.vain) >= maxCountedSections {
-		m.vain = map[sectionName]int{}
+		m.vain = map[sectionName]vainCount{}
 	}
-	m.vain[name]++
-	due := m.vain[name] == vainReadsForFilter // for one lookup alone, since the count goes on rising while it reads
+	count, now := m.vain[name], x.added.Load()
+	if count.reads == 0 || resend && count.reads < vainReadsForFilter && count.since+x.span/resendsPartOfSpan < now {
+		count = vainCount{since: now}
+	}
+	count.reads++
+	m.vain[name] = count
+	due := count.reads == vainReadsForFilter // for one lookup alone, since the count goes on rising while it reads
 	m.mu.Unlock()
 	if !due {
 		return

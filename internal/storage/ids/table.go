@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+
+	"github.com/weirlog/weir/internal/base/prefetch"
 )
 
 // offsetBits is the part of a slot that holds 1 + position - first.
@@ -73,7 +75,7 @@ func (x *Index) prepareTable() {
 	x.spare.Store(t)
 }
 
-func (t *table) touch(hash uint64) { t.slots[t.home(hash)].Load() }
+func (t *table) homeOf(hash uint64) *atomic.Uint64 { return &t.slots[t.home(hash)] }
 
 func (t *table) mayHold(hash uint64) bool {
 	for range t.candidates(hash) {
@@ -95,7 +97,7 @@ func (t *table) after(i int) int {
 // add takes the keys that follow the last.
 func (t *table) add(probes []probe) {
 	for i := range probes {
-		t.touch(probes[i].hash)
+		prefetch.ForWriting(t.homeOf(probes[i].hash))
 	}
 	for i := range probes {
 		at := t.home(probes[i].hash)
@@ -104,7 +106,7 @@ func (t *table) add(probes []probe) {
 		}
 		t.last++
 		t.keySketches[t.last-t.first] = probes[i].keySketch()
-		t.slots[at].Store(probes[i].hash<<offsetBits | (t.last - t.first + 1))
+		storeShared(&t.slots[at], probes[i].hash<<offsetBits|(t.last-t.first+1))
 	}
 }
 
@@ -129,8 +131,10 @@ func (t *table) addTo(f filter) {
 		for i := range slots {
 			slot := slots[i].Load()
 			hashes[count] = slot >> offsetBits
-			f.touch(hashes[count])
 			count += int(min(slot, 1)) // a branch would be mispredicted for a third of them
+		}
+		for _, hash := range hashes[:count] {
+			prefetch.ForWriting(f.blockOf(hash))
 		}
 		for _, hash := range hashes[:count] {
 			f.addShared(hash)

@@ -3,7 +3,6 @@ package ids
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
@@ -82,25 +81,6 @@ func (x *Index) misdated(r *run) bool {
 	return datedAfter(r.highest, max(x.plan.Load().HorizonMilli, 0)-clockSlackMillis)
 }
 
-// passesBacklog reports that a tombstone was made ahead, and has a limit over a write that still waits.
-func (x *Index) passesBacklog(r *run) bool {
-	plan := x.plan.Load()
-	if r.kind != tombstone || plan.Backlogs == nil {
-		return false
-	}
-	c := x.newCursor(piece{run: r, extent: r.extent}, 1)
-	defer c.release()
-	for _, gateway := range slices.Sorted(maps.Keys(*plan.Backlogs)) {
-		if !plan.spares(sortKey{high: r.highest, gateway: gateway}) {
-			continue
-		}
-		if l := c.limit(gateway); plan.spares(sortKey{l.high, l.low, gateway}) {
-			return true
-		}
-	}
-	return false
-}
-
 // tombstoneCollector needs the payloads only of the records that it keeps.
 type tombstoneCollector struct {
 	*secret
@@ -136,7 +116,7 @@ func (c *tombstoneCollector) collect(x *Index, e extent) (read int, err error) {
 		if position <= plan.Horizon { // whose date may be the present, which no limit may pass
 			unixMilli = min(unixMilli, plan.HorizonMilli-clockSlackMillis)
 		}
-		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) || plan.sparesAt(position, k) {
+		if k := sortKeyOf(h.Key); h.Void || !forgettable(k, unixMilli) {
 			keep = append(keep, position)
 		} else if forget = append(forget, k); len(forget) == batchKeys {
 			c.raise(forget)
@@ -175,7 +155,6 @@ type forgetter struct {
 	stream
 	*secret
 	unixMilli int64
-	plan      *Plan
 	// These are of the gateway that is passing. Its limit may yet rise above the voids.
 	gateway uint32
 	limit   limit
@@ -189,7 +168,7 @@ type forgetter struct {
 const maxHeldVoids = 1 << 16
 
 func (x *Index) newForgetter(sources tiling, unixMilli int64) *forgetter {
-	return &forgetter{stream: x.newMerger(sources, sortKey{}), secret: &x.secret, unixMilli: unixMilli, plan: x.plan.Load()}
+	return &forgetter{stream: x.newMerger(sources, sortKey{}), secret: &x.secret, unixMilli: unixMilli}
 }
 
 func (f *forgetter) next() (e *entry, wanted, ok bool) {
@@ -211,7 +190,7 @@ func (f *forgetter) next() (e *entry, wanted, ok bool) {
 
 func (f *forgetter) take(e entry) {
 	switch f.gateway = e.gateway; {
-	case e.isLimit() || forgettable(e.sortKey, f.unixMilli) && !f.isVoid(e.sortKey, e.digest) && !f.plan.spares(e.sortKey):
+	case e.isLimit() || forgettable(e.sortKey, f.unixMilli) && !f.isVoid(e.sortKey, e.digest):
 		f.limit = f.limit.raisedTo(e.highest())
 		f.voids = slices.DeleteFunc(f.voids, func(void entry) bool { return f.limit.holds(void.sortKey) })
 	case forgettable(e.sortKey, f.unixMilli) && f.isVoid(e.sortKey, e.digest) && len(f.voids) < maxHeldVoids:
@@ -232,7 +211,7 @@ func (f *forgetter) endGateway() {
 // of one costs as much to read as the whole, so only a small one is taken in parts.
 func (x *Index) toForget(v *view) tiling {
 	p, plan := v.oldestSealed, x.plan.Load()
-	if p.run == nil || v.cramped.forgetting || p.first > plan.forgetsThrough() || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
+	if p.run == nil || v.cramped.forgetting || p.first > plan.Horizon || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
 		return nil
 	}
 	p.last = min(p.last, plan.Horizon)

@@ -3,6 +3,8 @@ package ids
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/weirlog/weir/internal/base/prefetch"
 )
 
 // maxTops keeps them in the processor's own cache. See journal/the-index-at-a-million.md.
@@ -20,10 +22,13 @@ func topOf[T any](tops []T, gateway uint32) *T { return &tops[int(gateway)&(len(
 // add also notes which keys were in order.
 func (t tops) add(probes []probe) {
 	for i := range probes {
+		prefetch.ForWriting(topOf(t, probes[i].gateway))
+	}
+	for i := range probes {
 		p := &probes[i]
 		top := topOf(t, p.gateway)
 		if p.inOrder = p.cell < untimed && p.high > top.Load(); p.inOrder {
-			top.Store(p.high)
+			storeShared(top, p.high)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (t *traffic) key(position uint64) record.Key {
 
 func (t *traffic) TryRead(uint64) (func(), bool) { return nil, true }
 
-func (t *traffic) HoldsSignature(uint64, []byte) bool { return false }
+func (t *traffic) HoldsSignature(uint64, []byte, uint16) bool { return false }
 
 func (t *traffic) ScanHeads(from, through uint64, visit func(uint64, *record.Head, int64)) error {
 	h := record.Head{PayloadBytes: uint32(len(t.payload))}

@@ -106,6 +106,9 @@ func (x *Index) Serve(message []byte) ([]byte, error) {
 	}
 }
 
+// Refused is the highest position that Serve was asked for before it had been sealed.
+func (x *Index) Refused() uint64 { return x.refused.Load() }
+
 func (x *Index) answer(v *view, q request) (reply, error) {
 	if pieces := v.tiling.overlapping(q.extent); q.first <= v.sealed && !q.continuesIn(pieces) {
 		// Following this index's own runs lets it read each of them once.
@@ -113,6 +116,7 @@ func (x *Index) answer(v *view, q request) (reply, error) {
 		q = request{shape: shape{p.run.kind, extent{q.first, min(q.last, p.last)}}, salt: p.run.salt}
 	}
 	if q.last > v.sealed {
+		raise(&x.refused, q.last)
 		return reply{}, fmt.Errorf("the ID index is sealed only through position %d, not %d", v.sealed, q.last)
 	}
 	r := reply{request: q, reached: q.after}

@@ -12,7 +12,7 @@ type shortLog []record.Record
 
 func (shortLog) TryRead(uint64) (func(), bool) { return nil, true }
 
-func (shortLog) HoldsSignature(uint64, []byte) bool { return false }
+func (shortLog) HoldsSignature(uint64, []byte, uint16) bool { return false }
 
 func (l shortLog) Scan(from, through uint64, visit func(uint64, *record.Record)) error {
 	for position := from; position <= through; position++ {

@@ -59,10 +59,7 @@ func (x *Index) toSeal(v *view) (s shape, due bool) {
 	plan, front := x.plan.Load(), x.aheadStatus.Load().front
 	s = shape{sealed, extent{v.sealed + 1, min(x.boundary(v.sealed+1), x.Covered())}}
 	if s.first <= plan.Horizon {
-		s.last = min(s.last, plan.Horizon)
-	}
-	if s.first <= plan.forgetsThrough() {
-		s.kind = tombstone
+		s.kind, s.last = tombstone, min(s.last, plan.Horizon)
 	}
 	waits := plan.Patient && plan.Tombstones && front.holds(s.first) && !x.usable(front, v)
 	return s, !waits && s.first <= min(s.last, x.target.Load())
@@ -117,12 +114,15 @@ func (x *Index) Step(b Budget) (Spent, error) {
 	x.abandonOvertaken()
 	b.Read, b.ReadNew = max(b.Read, 1), max(b.ReadNew, 1)
 	_, sealDue := x.toSeal(x.view.Load())
-	gatherErr := x.gatherAhead(b.ReadNew, sealDue)
-	x.publishAhead()
-	spent, err := x.step(b)
-	x.noteDamage(err)
-	// Tidying comes after the step too, since a full disk needs it most.
-	if err = errors.Join(err, gatherErr, x.tidy()); err != nil {
+	var spent Spent
+	var err error
+	gatherErr := x.gatherAhead(b.ReadNew, sealDue, func() {
+		spent, err = x.step(b)
+		x.noteDamage(err)
+		// Tidying comes after the step too, since a full disk needs it most.
+		err = errors.Join(err, x.tidy())
+	})
+	if err = errors.Join(err, gatherErr); err != nil {
 		return spent, fmt.Errorf("ID index: %w", err)
 	}
 	return spent, nil
@@ -135,6 +135,9 @@ func (x *Index) step(b Budget) (Spent, error) {
 	}
 	if installed, err := x.installUsable(); installed {
 		return Spent{}, err
+	}
+	if g := w.ahead.gathered; len(g) > 0 && g[0].helper != nil && g[0].helper.ended.Load() {
+		return x.writeAhead(b) // which needs only a name, and may spare a flush
 	}
 	scanDue := x.planScan(v, b.Spare)
 	// Keys that are about to be sealed need no derived run, unless sealing is failing.

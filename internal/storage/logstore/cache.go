@@ -138,7 +138,7 @@ func (l *Log) openClosed(h *header, final record.Mark) (*closedFile, contents, e
 	file := &closedFile{File: opened, header: h, final: final}
 	var found contents
 	if file.size, err = opened.Size(); err == nil {
-		found, err = file.readFooter(true)
+		found, err = file.readFooter()
 	}
 	if errors.Is(err, errUnreadable) {
 		found, err = l.rebuild(file)

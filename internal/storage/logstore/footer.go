@@ -124,12 +124,12 @@ type closedFile struct {
 }
 
 // readFooter returns the contents as the footer gives them.
-func (f *closedFile) readFooter(withSlots bool) (contents, error) {
+func (f *closedFile) readFooter() (contents, error) {
 	found, err := readSummary(f, f.size, f.seed)
 	if err == nil && found.last != f.final {
 		err = errUnreadable
 	}
-	if err == nil && withSlots {
+	if err == nil {
 		err = found.readIndex(f, f.seed)
 	}
 	return found.contents, err

@@ -137,13 +137,29 @@ func pathOf(cfg *config.Validator) (string, error) {
 	return filepath.Join(folder, fmt.Sprintf("%s-%x.marker", cfg.Name, sum[:8])), err
 }
 
+// CheckFolder reports why a configured runtime folder will not do. One that is missing is judged by where it would be made.
+func CheckFolder(configured string) error {
+	if configured == "" {
+		return nil
+	}
+	_, err := os.Stat(configured + "/.") // the dot makes a plain file fail
+	if parent := filepath.Dir(configured); errors.Is(err, fs.ErrNotExist) && parent != configured {
+		return CheckFolder(parent)
+	} else if err == nil {
+		err = checkInMemory(configured)
+	}
+	if err != nil {
+		return fmt.Errorf("runtime_dir: %w", err)
+	}
+	return nil
+}
+
 func runtimeFolder(configured string) (string, error) {
 	if configured != "" {
-		err := os.MkdirAll(configured, 0o700)
-		if err == nil {
-			err = checkInMemory(configured)
+		if err := CheckFolder(configured); err != nil {
+			return "", err
 		}
-		if err != nil {
+		if err := os.MkdirAll(configured, 0o700); err != nil {
 			return "", fmt.Errorf("runtime_dir: %w", err)
 		}
 		return configured, nil

@@ -36,17 +36,18 @@ func holding(t *testing.T, words ...uint64) *File {
 
 func TestEveryReleasesMarkerOpens(t *testing.T) {
 	for name, c := range map[string]struct {
-		words     []uint64
-		place     Place
-		remounted bool
+		words  []uint64
+		place  Place
+		lapsed bool
 	}{
 		"0.5.0":                 {words: []uint64{7, 100, 0}},
-		"0.6.0":                 {[]uint64{7, 100, 0, 7, 9, 11, 12, 13, 14, 15, 16, 17, 18}, somePlace, true},
+		"0.6.0":                 {[]uint64{7, 100, 0, 7, 9, 11, 12, 13, 14, 15, 16, 17, 18}, somePlace, false},
+		"0.7.0":                 {[]uint64{7, 100, 0, 7, 0, 11, 12, 13, 14, 15, 16, 17, 18, 0, 0, 0, 50}, somePlace, true},
 		"0.6.0, and then 0.5.0": {words: []uint64{7, 100, 0, 5, 9, 11, 12, 13, 14, 15, 16, 17, 18}},
 	} {
 		f := holding(t, c.words...)
-		if f.Match(7, 0, 100) != 7 || !f.Ahead(99) || f.Place() != c.place || f.Remounted(8) != c.remounted || f.Remounted(9) {
-			t.Errorf("%s: it has the counter %d, the mount %d and %+v", name, f.Counter(), f.mount.Load(), f.Place())
+		if f.Match(7, 0, 100) != 7 || !f.Ahead(99) || f.Place() != c.place || f.Lapsed(50) != c.lapsed || f.Lapsed(49) {
+			t.Errorf("%s: it has the counter %d, a lease until %d and %+v", name, f.Counter(), f.lapsesAt.Load(), f.Place())
 		}
 		if err := f.Close(); err != nil {
 			t.Error(err)

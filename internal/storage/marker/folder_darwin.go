@@ -24,3 +24,6 @@ func checkInMemory(folder string) error {
 	}
 	return nil
 }
+
+// uptimeClock runs on while the host sleeps.
+const uptimeClock = unix.CLOCK_MONOTONIC

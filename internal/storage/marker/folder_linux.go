@@ -23,3 +23,6 @@ func checkInMemory(folder string) error {
 	}
 	return nil
 }
+
+// uptimeClock runs on while the host is suspended.
+const uptimeClock = unix.CLOCK_BOOTTIME

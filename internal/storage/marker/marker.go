@@ -19,11 +19,13 @@ type Marker struct {
 
 	// Release 0.5.0 keeps only the words above. The rest count only while runAgain equals run.
 	runAgain atomic.Uint64
-	// mount, unless zero, is the only mount of the folder's file system on which the marker proves it.
+	// mount, unless zero, is the only mount on which the marker proves its folder. Release 0.6.0 set it in place of a lease.
 	mount atomic.Uint64
 	place place
 	// These are the last History in which a cluster took writes here.
 	servedLog, servedEpoch, servedRestores atomic.Uint64
+	// lapsesAt, unless zero, is the host's uptime from which the marker proves nothing.
+	lapsesAt atomic.Uint64
 }
 
 // Blank reports whether it speaks for no folder.
@@ -53,18 +55,14 @@ func (m *Marker) Clear() {
 	m.SetRun(0)
 	m.counter.Store(0)
 	m.mount.Store(0)
+	m.EndLease()
 }
-
-// SetMount ties the marker to one mount, or with zero to none.
-func (m *Marker) SetMount(mount uint64) { update(&m.mount, mount) }
-
-// Remounted reports whether it is tied to another mount, so that the volume may have run elsewhere since.
-func (m *Marker) Remounted(mount uint64) bool { return cmp.Or(m.mount.Load(), mount) != mount }
 
 // dropStale forgets what a process of release 0.5.0 has not kept up to date.
 func (m *Marker) dropStale() {
 	if run := m.run.Load(); m.runAgain.Load() != run {
 		m.mount.Store(0)
+		m.EndLease()
 		m.place.log.Store(0)
 		m.servedLog.Store(0)
 		m.runAgain.Store(run)

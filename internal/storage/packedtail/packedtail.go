@@ -17,6 +17,9 @@ import (
 // Level is that of the newest batches that Unpack reads.
 const Level = uint32(record.NewestBatchLevel)
 
+// MaxRecordBytes bounds what a page's batches unpack to, which may be a thousand times what they take as stored.
+const MaxRecordBytes = api.MaxPageBytes
+
 // NameEnd follows each of a Batch's names, none of which can hold it.
 const NameEnd = ","
 
@@ -31,6 +34,10 @@ type Form struct {
 	Level   uint32
 	Stripe  stripes.Stripe
 	IDsOnly bool
+	// Picks is set if it can leave out the records that its filter does not pick, which have empty names.
+	Picks bool
+	// Filter has no range of times.
+	Filter api.Filter
 }
 
 // Batch is weirpb.PackedBatch.
@@ -42,61 +49,96 @@ type Batch interface {
 
 // Unpack appends the records of some batches, on several cores. They share the batches' memory.
 func Unpack[B Batch](records []api.Record, packed []B) ([]api.Record, error) {
-	opened, count := make([]*record.Batch, len(packed)), 0
-	for i, p := range packed {
-		batch, err := record.Open(record.Data(p.GetEntry()))
-		if err == nil && (batch.Count == 0 || p.GetFrom() < batch.First || p.GetFrom() > batch.Last()) {
-			err = record.ErrMalformed
-		}
-		if err != nil {
-			return nil, explain(p, err)
-		}
-		opened[i], count = batch, count+int(batch.Last()+1-p.GetFrom())
+	return UnpackFor(api.Filter{}, records, packed)
+}
+
+// UnpackFor is Unpack for a tail that may have a filter.
+func UnpackFor[B Batch](filter api.Filter, records []api.Record, packed []B) ([]api.Record, error) {
+	all, count := make([]opened, len(packed)), 0
+	if err := forEach(packed, func(i int) error { return all[i].open(packed[i], !filter.IsZero()) }); err != nil {
+		return nil, err
 	}
+	for i := range all {
+		all[i].at, count = len(records)+count, count+all[i].count
+	}
+	records = slices.Grow(records, count)[:len(records)+count]
+	return records, forEach(packed, func(i int) error { return all[i].fill(records[all[i].at:]) })
+}
+
+func forEach[B Batch](packed []B, work func(i int) error) error {
 	var group sync.WaitGroup
 	failures := make([]error, len(packed))
-	records = slices.Grow(records, count)
 	for i, p := range packed {
-		into := records[len(records):][:opened[i].Last()+1-p.GetFrom()]
-		records = records[:len(records)+len(into)]
-		unpack := func() { failures[i] = explain(p, fill(into, opened[i], p.GetFrom(), p.GetGateways())) }
-		if i+1 < len(packed) && opened[i].StoredBytes >= leastParallelBytes {
-			group.Go(unpack)
+		do := func() { failures[i] = explain(p, work(i)) }
+		if i+1 < len(packed) && len(p.GetEntry()) >= leastParallelBytes {
+			group.Go(do)
 		} else {
-			unpack()
+			do()
 		}
 	}
 	group.Wait()
-	return records, errors.Join(failures...)
+	return errors.Join(failures...)
 }
 
-func fill(into []api.Record, batch *record.Batch, from uint64, names string) error {
-	records, err := batch.Records()
+// opened is a batch, of which so many records go to a place in the page.
+type opened struct {
+	batch     *record.Batch
+	from      uint64
+	names     string
+	at, count int
+}
+
+func (o *opened) open(p Batch, filtered bool) (err error) {
+	if o.batch, err = record.Open(record.Data(p.GetEntry())); err != nil {
+		return err
+	}
+	if o.from, o.names = p.GetFrom(), p.GetGateways(); o.batch.Count == 0 || o.from < o.batch.First || o.from > o.batch.Last() {
+		return record.ErrMalformed
+	}
+	matched := o.eachNamed(func(uint64, string) { o.count++ })
+	if !matched || !filtered && uint64(o.count) != o.batch.Last()+1-o.from {
+		return errNames
+	}
+	_, err = o.batch.Records()
+	return err
+}
+
+// eachNamed visits the records that have names, and reports whether there was just one name for each run of a gateway.
+func (o *opened) eachNamed(visit func(position uint64, name string)) (matched bool) {
+	heads, names := o.batch.Heads[o.from-o.batch.First:], o.names
+	var name string
+	for i := range heads {
+		if i == 0 || heads[i].Gateway != heads[i-1].Gateway {
+			if name, names, matched = strings.Cut(names, NameEnd); !matched {
+				return false
+			}
+		}
+		if name != "" {
+			visit(o.from+uint64(i), name)
+		}
+	}
+	return names == ""
+}
+
+func (o *opened) fill(into []api.Record) error {
+	records, err := o.batch.Records()
 	if err != nil {
 		return err
 	}
 	var committed api.Time
-	committed.Time, _ = batch.Date.Time()
-	var name string
-	var gateway uint32
-	for i := range into {
-		stored := records.At(from + uint64(i))
-		if i == 0 || stored.Gateway != gateway {
-			if name, names, _ = strings.Cut(names, NameEnd); name == "" {
-				return errNames
-			}
-		}
-		if gateway = stored.Gateway; stored.Payload == nil { // JSON would have null
+	committed.Time, _ = o.batch.Date.Time()
+	next := 0
+	o.eachNamed(func(position uint64, name string) {
+		stored := records.At(position)
+		if stored.Payload == nil { // JSON would have null
 			stored.Payload = []byte{}
 		}
-		into[i] = api.Record{
-			Position: from + uint64(i), Time: committed, Gateway: name, ID: stored.ID,
-			KeyVersion: stored.KeyVersion, Void: stored.Void, Payload: stored.Payload, Signature: stored.Signature,
+		into[next] = api.Record{
+			Position: position, Time: committed, Gateway: name, ID: stored.ID,
+			KeyVersion: stored.KeyVersion, Void: stored.Void, Bundle: stored.Bundle, Payload: stored.Payload, Signature: stored.Signature,
 		}
-	}
-	if names != "" {
-		return errNames
-	}
+		next++
+	})
 	return nil
 }
 

@@ -15,6 +15,7 @@ type Head struct {
 	PayloadBytes uint32
 	Void         bool
 
+	bundle uint16 // among the batch's, from 1
 	// These are offsets in the entry's data and in the batch's payloads.
 	signatureAt, payloadAt uint32
 }
@@ -29,7 +30,8 @@ type Batch struct {
 	// Heads[i] is of the record at position First+i. It must not be changed.
 	Heads []Head
 
-	data []byte
+	data    []byte
+	bundles []bundle
 	// The payloads are either part of data, or compressed.
 	payloads   []byte
 	compressed *compressedPayloads
@@ -45,7 +47,7 @@ func Open[T ~int32](e Entry[T]) (*Batch, error) {
 	if d.Kind != KindBatch {
 		return b, nil
 	}
-	if int64(d.Count) > int64(len(e.GetData())/api.SignatureBytes) {
+	if int64(d.Count) > int64(d.RecordBytes/fixedBytes) {
 		return nil, d.explain(ErrMalformed)
 	}
 	b.data, b.Heads = e.GetData(), make([]Head, d.Count)
@@ -61,7 +63,7 @@ func Open[T ~int32](e Entry[T]) (*Batch, error) {
 
 func (b *Batch) readRows() error {
 	b.Heads = b.Heads[:0]
-	if b.appendRows(RowsHeaderBytes) != nil || len(b.Heads) != int(b.Count) || slices.ContainsFunc(b.Heads, func(h Head) bool { return h.Void }) {
+	if b.appendRows(RowsHeaderBytes) != nil || len(b.Heads) != int(b.Count) || b.bundles != nil || slices.ContainsFunc(b.Heads, func(h Head) bool { return h.Void }) {
 		return ErrMalformed
 	}
 	return nil
@@ -72,19 +74,27 @@ func (b *Batch) appendRows(from int) (err error) {
 	Prefetch(b.data)
 	b.payloads = b.data
 	var r Record
+	var list bundler
 	for rest := b.data[from:]; len(rest) > 0; {
 		if rest, err = r.Cut(rest); err != nil {
 			return err
 		}
 		payloadAt := uint32(len(b.data) - len(rest) - len(r.Payload))
-		b.Heads = append(b.Heads, Head{r.Key, r.KeyVersion, uint32(len(r.Payload)), r.Void, payloadAt - api.SignatureBytes, payloadAt})
+		signatureAt, bundle := payloadAt-api.SignatureBytes, list.add(len(b.Heads), &r)
+		if bundle != 0 {
+			signatureAt -= uint32(bundleBytes)
+		}
+		b.Heads = append(b.Heads, Head{r.Key, r.KeyVersion, uint32(len(r.Payload)), r.Void, bundle, signatureAt, payloadAt})
+	}
+	if b.bundles = list.bundles; !list.whole() {
+		return errPartOfBundle
 	}
 	return nil
 }
 
 // MemoryBytes is the most memory that the batch comes to hold.
 func (b *Batch) MemoryBytes() int {
-	bytes := int(unsafe.Sizeof(*b)) + len(b.data) + len(b.Heads)*int(unsafe.Sizeof(Head{}))
+	bytes := int(unsafe.Sizeof(*b)) + len(b.data) + len(b.Heads)*int(unsafe.Sizeof(Head{})) + len(b.bundles)*bundleBytes
 	if b.compressed != nil {
 		bytes += b.compressed.size
 	}
@@ -108,10 +118,15 @@ type Records struct {
 
 // At returns the record at a position that the batch holds.
 func (r Records) At(position uint64) Record {
-	h := &r.batch.Heads[position-r.batch.First]
+	i := int(position - r.batch.First)
+	h := &r.batch.Heads[i]
 	signatureEnd, payloadEnd := h.signatureAt+api.SignatureBytes, h.payloadAt+h.PayloadBytes
+	place, legs := r.batch.Place(i), uint16(0)
+	if place.Index == 0 && place.Count > 1 && !h.Void && r.batch.Heads[i+1].ID == api.LegID(h.ID, 1, int(place.Count)) {
+		legs = place.Count - 1
+	}
 	return Record{
-		Key: h.Key, KeyVersion: h.KeyVersion, Void: h.Void,
+		Key: h.Key, KeyVersion: h.KeyVersion, Void: h.Void, Bundle: place, Legs: legs,
 		Signature: r.batch.data[h.signatureAt:signatureEnd:signatureEnd], Payload: r.payloads[h.payloadAt:payloadEnd:payloadEnd],
 	}
 }

@@ -62,17 +62,24 @@ func (c *column) cut(data []byte, count uint32) (rest []byte, err error) {
 // read fills values with those of the records from first on, and returns the greatest.
 func (c *column) read(values []uint64, first int) (greatest uint64) {
 	least, width, mask := c.least, c.width, uint64(1)<<c.width-1
-	bit := uint(first) * width
-	for i := range values {
-		var word uint64
-		if data := c.data[bit/8:]; len(data) >= 8 {
-			word = binary.LittleEndian.Uint64(data)
-		} else {
-			var padded [8]byte
-			copy(padded[:], data)
-			word = binary.LittleEndian.Uint64(padded[:])
+	if width == 0 {
+		for i := range values {
+			values[i] = least
 		}
-		values[i], bit = least+word>>(bit%8)&mask, bit+width
+		return least
+	}
+	bit := uint(first) * width
+	if data := c.data; (bit+uint(len(values))*width)/8+8 <= uint(len(data)) { // as it is unless the entry ends here
+		for i := range values {
+			value := least + binary.LittleEndian.Uint64(data[bit/8:bit/8+8])>>(bit%8)&mask
+			values[i], greatest, bit = value, max(greatest, value), bit+width
+		}
+		return greatest
+	}
+	for i := range values {
+		var padded [8]byte
+		copy(padded[:], c.data[bit/8:])
+		values[i], bit = least+binary.LittleEndian.Uint64(padded[:])>>(bit%8)&mask, bit+width
 		greatest = max(greatest, values[i])
 	}
 	return greatest

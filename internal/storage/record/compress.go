@@ -33,19 +33,26 @@ type Effort uint8
 const (
 	// Quick compresses some 170 MB of text a second.
 	Quick Effort = iota
+	// Brisk is Thorough for payloads that share an outline, which takes half as long again, and Quick for the rest.
+	Brisk
 	// Thorough takes three times as long over payloads that compress at all,
 	// and leaves about 30% less of those that have fields.
 	Thorough
 )
 
-// EffortFor is Thorough when commits are slow. Then the time is hardly
-// felt, and the disks or the links are what holds the log back.
-func EffortFor(recordBytes int, commitDelay time.Duration) Effort {
-	const leastBytes, perByte, partOfDelay = 4 << 10, 12 * time.Nanosecond, 12
-	if recordBytes >= leastBytes && time.Duration(recordBytes)*perByte <= commitDelay/partOfDelay {
-		return Thorough
+// EffortFor is the most that would be hardly felt in a commit's delay, if so many other batches that are being packed got it too.
+// When commits are slow, the disks or the links are what holds the log back.
+func EffortFor(recordBytes, others int, commitDelay time.Duration) Effort {
+	const leastBytes, partOfDelay = 4 << 10, 12
+	// These are the times beyond Quick's.
+	const thoroughPerByte, briskPerByte = 12 * time.Nanosecond, 3 * time.Nanosecond
+	switch bytes := time.Duration(recordBytes * (1 + others)); {
+	case recordBytes < leastBytes || bytes*briskPerByte > commitDelay/partOfDelay:
+		return Quick
+	case bytes*thoroughPerByte > commitDelay/partOfDelay:
+		return Brisk
 	}
-	return Quick
+	return Thorough
 }
 
 var fastEncoders, harderEncoders = &encoderPool{level: zstd.SpeedFastest}, &encoderPool{level: zstd.SpeedBetterCompression}
@@ -113,11 +120,17 @@ func (c *compressor) compress(level Level, payloads []byte, lengths []uint64, ef
 // smallest tries the forms that are worth the effort.
 func (c *compressor) smallest(level Level, payloads []byte, lengths []uint64, effort Effort) (stored []byte, flags byte) {
 	maySplit, isSplit := effort == Thorough && level >= Level3, false
-	if maySplit && len(payloads) > 2*sampleBytes {
+	if effort > Quick && level >= Level3 && len(lengths) >= leastRegular && isLargelyOutline(payloads[:lengths[0]]) &&
+		(maySplit || c.splitter.beginsRegular(payloads, lengths)) {
+		if maySplit, isSplit = false, c.compressSplit(payloads, lengths); isSplit && c.splitter.wasRegular(len(payloads), len(lengths)) {
+			return c.split.Bytes(), flagCompressed | flagSplit
+		}
+	}
+	if (maySplit || isSplit) && len(payloads) > 2*sampleBytes {
 		// A sample shows well enough what the quick way would leave, when splitting is far ahead of it.
 		c.fast = fastEncoders.encode(c.fast, payloads[:sampleBytes])
 		if quick := len(c.fast) * len(payloads) / sampleBytes; saves(quick, len(payloads), leastSaving) {
-			if maySplit, isSplit = false, c.compressSplit(payloads, lengths); isSplit && saves(c.split.Len(), quick, clearSaving) {
+			if maySplit, isSplit = false, isSplit || c.compressSplit(payloads, lengths); isSplit && saves(c.split.Len(), quick, clearSaving) {
 				return c.split.Bytes(), flagCompressed | flagSplit
 			}
 		}

@@ -6,7 +6,7 @@ import "time"
 const DateTolerance = time.Minute
 
 // Date is when a batch was given its place in the log, by the clock that a
-// majority of the voters agreed on. It committed a moment later.
+// majority of the voters agreed on. It committed later, perhaps after an outage.
 type Date struct {
 	// UnixMilli goes back only from Level3 on, and only by more than DateTolerance.
 	// A batch whose date is not Known repeats the last, which at first is zero.

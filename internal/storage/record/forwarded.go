@@ -10,6 +10,12 @@ func OpenRows(rows []byte) (*Batch, error) {
 	b := &Batch{data: rows, Heads: make([]Head, 0, len(rows)/usualBytes+1)}
 	err := b.appendRows(0)
 	b.Description = Description{Kind: KindBatch, Count: uint32(len(b.Heads)), RecordBytes: len(rows), StoredBytes: len(rows)}
+	if b.bundles != nil {
+		b.Level, b.RecordBytes = Level6, 0
+		for i := range b.Heads {
+			b.RecordBytes += b.Heads[i].Size()
+		}
+	}
 	return b, err
 }
 

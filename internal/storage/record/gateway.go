@@ -1,10 +1,6 @@
 package record
 
-import (
-	"slices"
-
-	"github.com/weirlog/weir/api"
-)
+import "slices"
 
 // OpenFor is Open for a reader of one gateway's records. A packed batch that holds
 // none of them comes back with no Heads, for the price of reading one column.
@@ -17,18 +13,18 @@ func OpenFor[T ~int32](e Entry[T], gateway uint32) (*Batch, error) {
 
 // lacksGateway is false for a malformed batch too, which Open then reports.
 func lacksGateway(data []byte, count, gateway uint32) bool {
-	columnsAt := packedHeaderBytes + int64(count)*api.SignatureBytes
-	if columnsAt > int64(len(data)) {
+	parts, err := layoutOf(data)
+	if err != nil || parts.columnsAt > len(data) {
 		return false
 	}
-	var gateways column // the first of them
-	if _, err := gateways.cut(data[columnsAt:], count); err != nil {
+	var gateways columnReader // the first of them
+	if _, err := gateways.cut(data[parts.columnsAt:], count, parts.bundles); err != nil {
 		return false
 	}
 	var room [64]uint64
 	for first := 0; first < int(count); first += len(room) {
 		values := room[:min(len(room), int(count)-first)]
-		if gateways.read(values, first) > fieldLimits[fieldGateway] || slices.Contains(values, uint64(gateway)) {
+		if gateways.read(values) > fieldLimits[fieldGateway] || slices.Contains(values, uint64(gateway)) {
 			return false
 		}
 	}

@@ -13,11 +13,11 @@ import (
 // glanceBytes is how much is read at once: about one block of the disk.
 const glanceBytes = 2 << 10
 
-// HoldsSignature reports whether the record at a position of an entry's data has
-// a signature. It reads as little as it can, and so cannot check what it reads.
-// Damage never makes it true, but false proves nothing.
-func HoldsSignature(data *io.SectionReader, position uint64, signature []byte) bool {
-	var header [RowsHeaderBytes]byte
+// HoldsSignature reports whether the record at a position of an entry's data has a signature, and an index
+// in the bundle that has it. That is zero for a record by itself. It reads as little as it can, and so cannot
+// check what it reads. Damage never makes it true of an entry that lacks the signature, but false proves nothing.
+func HoldsSignature(data *io.SectionReader, position uint64, signature []byte, index uint16) bool {
+	var header [packedHeaderBytes + 2]byte // which any record of either kind outlasts
 	if _, err := data.ReadAt(header[:], 0); err != nil || header[0] != tagRows && header[0] != tagPacked {
 		return false
 	}
@@ -25,13 +25,30 @@ func HoldsSignature(data *io.SectionReader, position uint64, signature []byte) b
 	if nth >= uint64(binary.LittleEndian.Uint32(header[countAt:])) {
 		return false
 	}
-	offset, ok := packedHeaderBytes+int64(nth)*api.SignatureBytes, true
+	var offset int64
+	var storedIndex uint16
+	var ok bool
 	if header[0] == tagRows {
 		offset, ok = walkToSignature(data, nth)
+	} else {
+		offset, storedIndex, ok = findSignature(data, header[:], int(nth))
 	}
 	var stored [api.SignatureBytes]byte
 	_, err := data.ReadAt(stored[:], offset)
-	return ok && err == nil && bytes.Equal(stored[:], signature)
+	return ok && err == nil && storedIndex == index && bytes.Equal(stored[:], signature)
+}
+
+// findSignature is for a packed batch, of which some first bytes have been read.
+func findSignature(data *io.SectionReader, front []byte, nth int) (offset int64, index uint16, ok bool) {
+	if size := layoutBytes(front); size > len(front) {
+		front = make([]byte, size)
+		if _, err := data.ReadAt(front, 0); err != nil {
+			return 0, 0, false
+		}
+	}
+	parts, err := layoutOf(front)
+	at, index := parts.signatureOf(nth)
+	return int64(at), index, err == nil
 }
 
 // walkToSignature goes from the start of one record to the next, and does not

@@ -16,11 +16,13 @@ const (
 	Level4 Level = 4
 	// Level5 is what release 0.6.0 adds: corrected rules for the replicated state, and no kind of batch.
 	Level5 Level = 5
+	// Level6 is what release 0.7.0 adds. docs/format-entries.md lists it.
+	Level6 Level = 6
 	// OldestLevelInService is that of the oldest release that may run beside this one.
-	// A stored log of a lower level is raised to it as soon as it has a leader.
-	OldestLevelInService = Level3
+	// A stored log of a lower level is raised to it before it takes a write or a command.
+	OldestLevelInService = Level5
 	// NewestLevel is the highest that this release reads.
-	NewestLevel = Level5
+	NewestLevel = Level6
 	// NewestBatchLevel is the highest that any batch needs.
-	NewestBatchLevel = Level4
+	NewestBatchLevel = Level6
 )

@@ -50,8 +50,11 @@ type Packer struct {
 	count, recordBytes int
 	fields             [headFields][]uint64
 	voids              []uint64 // as far as the last void
-	front, payloads    []byte   // front is all that comes before the payloads
-	compressor         compressor
+	bundler            bundler
+	columns            columnWriter
+	// front is all that comes before the payloads, but for the list of bundles.
+	front, list, payloads []byte
+	compressor            compressor
 }
 
 var packers = sync.Pool{New: func() any { return &Packer{} }}
@@ -60,6 +63,7 @@ var packers = sync.Pool{New: func() any { return &Packer{} }}
 func NewPacker(level Level) *Packer {
 	p := packers.Get().(*Packer)
 	p.level, p.count, p.recordBytes, p.voids, p.payloads = level, 0, 0, p.voids[:0], p.payloads[:0]
+	p.bundler, p.list = bundler{bundles: p.bundler.bundles[:0]}, p.list[:0]
 	p.front = append(append(p.front[:0], tagPacked), make([]byte, packedHeaderBytes-1)...)
 	if level < Level2 {
 		p.front = append(p.front[:0], tagRows)[:RowsHeaderBytes]
@@ -75,6 +79,7 @@ func (p *Packer) Add(r *Record) {
 	if r.Void {
 		p.voids = append(p.voidsSoFar(), 1)
 	}
+	p.bundler.add(p.count, r)
 	p.count, p.recordBytes = p.count+1, p.recordBytes+r.Size()
 	if p.level < Level2 {
 		p.front = r.Append(p.front)
@@ -83,7 +88,9 @@ func (p *Packer) Add(r *Record) {
 	for field, value := range fieldsOf(r) {
 		p.fields[field] = append(p.fields[field], value)
 	}
-	p.front = append(p.front, r.Signature...)
+	if r.Bundle.Index == 0 {
+		p.front = append(p.front, r.Signature...)
+	}
 	p.payloads = append(p.payloads, r.Payload...)
 }
 
@@ -97,8 +104,10 @@ func (p *Packer) Finish(effort Effort) (Draft, error) {
 	switch {
 	case p.count == 0 || p.recordBytes > MaxBatchBytes:
 		return Draft{}, fmt.Errorf("a batch cannot hold %d records of %d bytes in all", p.count, p.recordBytes)
-	case len(p.voids) > 0 && p.level < Level4:
+	case len(p.voids) > 0 && p.level < Level4, len(p.bundler.bundles) > 0 && p.level < Level6:
 		return Draft{}, ErrMalformed
+	case !p.bundler.whole():
+		return Draft{}, errPartOfBundle
 	case p.level < Level2:
 		return Draft{slices.Clone(p.front), uint32(p.count)}, nil
 	}
@@ -106,7 +115,10 @@ func (p *Packer) Finish(effort Effort) (Draft, error) {
 }
 
 func (p *Packer) packed(effort Effort) Draft {
-	for _, values := range p.fields {
+	for _, values := range p.fields[:fieldIDBytes8To11] {
+		p.front = p.columns.append(p.front, values, p.bundler.bundles)
+	}
+	for _, values := range p.fields[fieldIDBytes8To11:] { // which are random, so the other form is not worth a try
 		p.front = appendColumn(p.front, values)
 	}
 	binary.LittleEndian.PutUint32(p.front[recordBytesAt:], uint32(p.recordBytes))
@@ -115,6 +127,10 @@ func (p *Packer) packed(effort Effort) Draft {
 	if len(p.voids) > 0 {
 		p.front, flags = appendColumn(p.front, p.voidsSoFar()), flags|flagVoids
 	}
+	if len(p.bundler.bundles) > 0 {
+		p.list, flags = appendBundles(p.list, p.bundler.bundles), flags|flagBundles
+	}
 	p.front[flagsAt] = flags
-	return Draft{bytes.Join([][]byte{p.front, stored}, nil), uint32(p.count)} // which, unlike slices.Concat, clears nothing first
+	parts := [][]byte{p.front[:packedHeaderBytes], p.list, p.front[packedHeaderBytes:], stored}
+	return Draft{bytes.Join(parts, nil), uint32(p.count)} // which, unlike slices.Concat, clears nothing first
 }

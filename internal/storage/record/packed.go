@@ -10,11 +10,12 @@ import (
 // A packed batch, which needs Level2, stores its records field by field:
 //
 //	3 | first position (8) | count (4) | date (8) | flags (1) | record bytes (4)
-//	| signatures (64 each) | a column for each of headFields | with flagVoids, a column of 1 for each void | payloads
+//	| with flagBundles, the list in bundle.go | signatures (64 each)
+//	| a column for each of headFields | with flagVoids, a column of 1 for each void | payloads
 //
 // Only the payloads are ever compressed. So a validator applies a batch, and a
 // reader finds a gateway's records in it, without decompressing anything, and a
-// signature is at an offset that the position gives.
+// signature is at an offset that the position and the list give.
 const (
 	dateAt, flagsAt, recordBytesAt = RowsHeaderBytes, dateAt + 8, flagsAt + 1
 	packedHeaderBytes              = recordBytesAt + 4
@@ -23,6 +24,7 @@ const (
 	flagCompressed = 2
 	flagSplit      = 4 // only with flagCompressed
 	flagVoids      = 8
+	flagBundles    = 16
 
 	// MaxBatchBytes bounds a packed batch's record bytes, and so the memory that
 	// unpacking any entry can take.
@@ -60,7 +62,7 @@ func describePacked(data []byte) (Description, error) {
 		return Description{}, ErrMalformed
 	}
 	d, err := describeRows(data)
-	switch data[flagsAt] &^ (flagDated | flagVoids) {
+	switch data[flagsAt] &^ (flagDated | flagVoids | flagBundles) {
 	case 0, flagCompressed:
 		d.Level = Level2
 	case flagCompressed | flagSplit:
@@ -71,6 +73,9 @@ func describePacked(data []byte) (Description, error) {
 	if data[flagsAt]&flagVoids != 0 {
 		d.Level = Level4
 	}
+	if data[flagsAt]&flagBundles != 0 {
+		d.Level = Level6
+	}
 	d.Date = Date{UnixMilli: int64(binary.LittleEndian.Uint64(data[dateAt:])), Known: data[flagsAt]&flagDated != 0}
 	recordBytes := binary.LittleEndian.Uint32(data[recordBytesAt:])
 	if d.RecordBytes = int(recordBytes); recordBytes > MaxBatchBytes {
@@ -79,15 +84,15 @@ func describePacked(data []byte) (Description, error) {
 	return d, err
 }
 
-func (b *Batch) readPacked() (err error) {
-	columnsAt := packedHeaderBytes + len(b.Heads)*api.SignatureBytes
-	if columnsAt > len(b.data) {
+func (b *Batch) readPacked() error {
+	parts, err := layoutOf(b.data)
+	if err != nil || parts.columnsAt > len(b.data) {
 		return ErrMalformed
 	}
-	var columns [headFields]column
-	rest := b.data[columnsAt:]
+	var columns [headFields]columnReader
+	rest := b.data[parts.columnsAt:]
 	for i := range columns {
-		if rest, err = columns[i].cut(rest, b.Count); err != nil {
+		if rest, err = columns[i].cut(rest, b.Count, parts.bundles); err != nil {
 			return err
 		}
 	}
@@ -97,6 +102,9 @@ func (b *Batch) readPacked() (err error) {
 		}
 	}
 	payloadBytes, err := b.readHeads(&columns)
+	if b.bundles = parts.bundles; err == nil {
+		err = parts.placeSignatures(b.Heads)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -126,14 +134,14 @@ func (b *Batch) readVoids(data []byte) (rest []byte, err error) {
 }
 
 // readHeads decodes the columns a few rows at a time, which keeps them on the stack.
-func (b *Batch) readHeads(columns *[headFields]column) (payloadBytes int, err error) {
+func (b *Batch) readHeads(columns *[headFields]columnReader) (payloadBytes int, err error) {
 	const rows = 64
 	var values [headFields][rows]uint64
 	recordBytes := 0
 	for first := 0; first < len(b.Heads); first += rows {
 		heads := b.Heads[first:min(first+rows, len(b.Heads))]
 		for field := range columns {
-			if columns[field].read(values[field][:len(heads)], first) > fieldLimits[field] {
+			if columns[field].read(values[field][:len(heads)]) > fieldLimits[field] {
 				return 0, ErrMalformed
 			}
 		}
@@ -145,7 +153,7 @@ func (b *Batch) readHeads(columns *[headFields]column) (payloadBytes int, err er
 			if h.PayloadBytes = uint32(values[fieldPayloadBytes][i]); h.Void && h.PayloadBytes > 0 {
 				return 0, ErrMalformed
 			}
-			h.signatureAt, h.payloadAt = uint32(packedHeaderBytes+(first+i)*api.SignatureBytes), uint32(payloadBytes)
+			h.payloadAt = uint32(payloadBytes)
 			payloadBytes, recordBytes = payloadBytes+int(h.PayloadBytes), recordBytes+h.Size()
 		}
 	}

@@ -48,7 +48,7 @@ func (m maker) typical(count int, payload func() []byte) []Record {
 		id := api.ID(m.bytes(16))
 		binary.BigEndian.PutUint64(id[:], (1_800_000_000_000+m.Uint64N(1000))<<16|0x7000|m.Uint64N(1<<12))
 		id[8] = 0x80 | id[8]&0x3f
-		records[i] = Record{Key{1 + m.Uint32N(35_000), id}, 1, false, m.bytes(api.SignatureBytes), payload()}
+		records[i] = Record{Key: Key{1 + m.Uint32N(35_000), id}, KeyVersion: 1, Signature: m.bytes(api.SignatureBytes), Payload: payload()}
 	}
 	return records
 }
@@ -60,7 +60,7 @@ func (m maker) odd(count int) []Record {
 	for i := range records {
 		id := [][]byte{make([]byte, 16), bytes.Repeat([]byte{0xff}, 16), m.bytes(16)}[m.IntN(3)]
 		payload := [][]byte{{}, m.text(), m.noise(), make([]byte, m.IntN(3000))}[m.IntN(4)]
-		records[i] = Record{Key{number(), api.ID(id)}, number(), false, m.bytes(api.SignatureBytes), payload}
+		records[i] = Record{Key: Key{number(), api.ID(id)}, KeyVersion: number(), Signature: m.bytes(api.SignatureBytes), Payload: payload}
 	}
 	return records
 }
@@ -249,16 +249,18 @@ func FuzzOpen(f *testing.F) {
 		f.Add(packed(f, Level2, Quick, records).Data)
 	}
 	f.Add(packed(f, Level3, Thorough, m.typical(40, m.text)).Data)
+	f.Add(packed(f, Level6, Quick, m.inBundles(m.odd(9))).Data)
+	f.Add(packed(f, Level6, Quick, m.withMerchant(m.walletsBatch(20))).Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		batch, encoded, err := unpack(&raftpb.Entry{Data: data})
 		if err != nil || len(encoded) == 0 {
 			return
 		}
 		whole := bytes.Join(encoded, nil)
-		if len(encoded) != int(batch.Count) || len(whole) > batch.RecordBytes || batch.MemoryBytes() > 2*len(data)+MaxBatchBytes+1024 {
+		if len(encoded) != int(batch.Count) || sizeOfAll(batch) > batch.RecordBytes || batch.MemoryBytes() > 2*len(data)+MaxBatchBytes+1024 {
 			t.Fatalf("%d records of %d bytes are described as %+v", len(encoded), len(whole), batch.Description)
 		}
-		draft, err := Pack(Level3, encoded, Thorough)
+		draft, err := Pack(NewestLevel, encoded, Thorough)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -274,7 +276,7 @@ func TestASignatureIsFoundAtAGlanceInEveryFormat(t *testing.T) {
 		data := packed(t, level, Quick, records).Data
 		for position := uint64(40); position <= 71; position++ {
 			for i, r := range records {
-				held := HoldsSignature(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), position, r.Signature)
+				held := HoldsSignature(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), position, r.Signature, 0)
 				if held != (position == 41+uint64(i)) {
 					t.Fatalf("level %d: position %d and the signature of record %d gave %v", level, position, i, held)
 				}

@@ -6,10 +6,11 @@
 //	record: gateway number (uvarint) | key version (uvarint) | payload length (uvarint)
 //	        | ID (16) | signature (64) | payload
 //
-// A void has no payload, and voidLength in place of its length.
+// A void has no payload, and voidLength in place of its length. bundle.go has what a bundled record adds.
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -31,8 +32,12 @@ type Record struct {
 	Key
 	KeyVersion uint32
 	Void       bool // needs Level4
-	Signature  []byte
-	Payload    []byte
+	// Bundle needs Level6. Each record of a bundle has the same Signature.
+	Bundle api.BundlePlace
+	// Legs counts the further legs of the transfer that it begins. It follows from its batch, so Cut leaves it out.
+	Legs      uint16
+	Signature []byte
+	Payload   []byte
 }
 
 const (
@@ -46,7 +51,7 @@ const (
 // ErrMalformed reports bytes that are no record or entry.
 var ErrMalformed = errors.New("malformed record or entry")
 
-// Size is how many bytes Append adds.
+// Size is how many bytes Append adds for a record that is not bundled. One that is counts the same.
 func (r *Record) Size() int { return sizeOf(r.Gateway, r.KeyVersion, uint32(len(r.Payload)), r.Void) }
 
 func sizeOf(gateway, keyVersion, payloadBytes uint32, void bool) int {
@@ -60,7 +65,12 @@ func statedLength(payloadBytes uint32, void bool) uint32 {
 	return payloadBytes
 }
 
-// AppendSignedHead appends all that r's signature covers before the payload.
+// SameContent reports whether a write under r's ID is a repeat of it. A first leg alone is none, or it could be taken for paid.
+func (r *Record) SameContent(other *Record) bool {
+	return r.Void == other.Void && r.Legs == other.Legs && bytes.Equal(r.Payload, other.Payload)
+}
+
+// AppendSignedHead appends all that r's signature covers before the payload, unless it is bundled.
 func (r *Record) AppendSignedHead(dst []byte, log api.LogID, gateway string) []byte {
 	w := api.Write{Gateway: gateway, ID: r.ID, Void: r.Void}
 	return w.AppendSigned(dst, log)
@@ -70,9 +80,14 @@ func (r *Record) AppendSignedHead(dst []byte, log api.LogID, gateway string) []b
 func (r *Record) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(r.Gateway))
 	dst = binary.AppendUvarint(dst, uint64(r.KeyVersion))
-	dst = binary.AppendUvarint(dst, uint64(statedLength(uint32(len(r.Payload)), r.Void)))
-	dst = append(dst, r.ID[:]...)
-	dst = append(dst, r.Signature...)
+	length, bundled := statedLength(uint32(len(r.Payload)), r.Void), r.Bundle.Count > 0
+	if bundled {
+		length += bundledLength
+	}
+	dst = append(binary.AppendUvarint(dst, uint64(length)), r.ID[:]...)
+	if dst = append(dst, r.Signature...); bundled {
+		dst = appendBundle(dst, r.Bundle.Index, &r.Bundle.Bundle)
+	}
 	return append(dst, r.Payload...)
 }
 
@@ -86,16 +101,25 @@ func (r *Record) Cut(data []byte) (rest []byte, err error) {
 		}
 		head[i], data = value, data[n:]
 	}
+	payloadAt := fixedBytes
+	if head[2] >= bundledLength {
+		head[2], payloadAt = head[2]-bundledLength, fixedBytes+bundleBytes
+	}
 	if r.Void = head[2] == voidLength; r.Void {
 		head[2] = 0
 	}
-	if head[2] > api.MaxPayloadBytes || len(data) < fixedBytes+int(head[2]) {
+	if head[2] > api.MaxPayloadBytes || len(data) < payloadAt+int(head[2]) {
 		return nil, ErrMalformed
 	}
-	end := fixedBytes + int(head[2])
+	if r.Bundle = (api.BundlePlace{}); payloadAt > fixedBytes {
+		if r.Bundle.Index, r.Bundle.Bundle = parseBundle(data[fixedBytes:]); r.Bundle.Index >= r.Bundle.Count {
+			return nil, ErrMalformed
+		}
+	}
+	end := payloadAt + int(head[2])
 	r.Gateway, r.KeyVersion, r.ID = uint32(head[0]), uint32(head[1]), api.ID(data)
 	r.Signature = data[len(r.ID):fixedBytes:fixedBytes]
-	r.Payload = data[fixedBytes:end:end]
+	r.Payload = data[payloadAt:end:end]
 	return data[end:], nil
 }
 
@@ -110,4 +134,5 @@ func Prefetch(data []byte) {
 	runtime.KeepAlive(sum)
 }
 
-func uvarintSize(v uint32) int { return (bits.Len32(v|1) + 6) / 7 }
+// uvarintSize counts seven bits to a byte, with no division.
+func uvarintSize(v uint32) int { return (9*bits.Len32(v|1) + 64) >> 6 }

@@ -29,6 +29,8 @@ const (
 // span is where a value is in a buffer.
 type span struct{ at, length uint32 }
 
+func spanOf(start, end int) span { return span{uint32(start), uint32(end - start)} }
+
 func (s span) of(buffer []byte) []byte { return buffer[s.at : s.at+s.length] }
 
 // splitter is scratch space, in proportion to the largest batch. The zero value is ready.
@@ -42,6 +44,9 @@ type splitter struct {
 	// byName and byPlace give a value its field.
 	byName  map[string]int
 	byPlace []int
+	// followed counts the payloads that have fitted a template.
+	template template
+	followed int
 	// seen is a hash table of one field's new values, by their numbers from 1.
 	seen []uint32
 
@@ -63,13 +68,7 @@ type field struct {
 
 // run splits payloads that lie end to end. Its results are valid until the next call.
 func (s *splitter) run(payloads []byte, lengths []uint64) (split []byte, partEnds []int) {
-	s.text, s.found, s.fields = append(s.text[:0], payloads...), s.found[:0], append(s.fields[:0], field{})
-	s.byName, s.byPlace = map[string]int{}, s.byPlace[:0]
-	at := 0
-	for _, length := range lengths {
-		s.scan(payloads[:at+int(length)], at)
-		at += int(length)
-	}
+	s.findValues(payloads, lengths)
 	s.sort()
 
 	s.split, s.partEnds = binary.AppendUvarint(s.split[:0], uint64(len(s.fields))), s.partEnds[:0]
@@ -97,26 +96,42 @@ func (s *splitter) run(payloads []byte, lengths []uint64) (split []byte, partEnd
 	return s.split, append(s.partEnds, len(s.split))
 }
 
-// scan takes the values out of the payload that ends the data, and makes its outline.
-func (s *splitter) scan(data []byte, done int) {
-	outlineAt := len(s.text)
-	for in := newScanner(data, done); ; {
-		start, end, found := in.next()
-		s.text = append(binary.AppendUvarint(s.text, uint64(start-done)), data[done:start]...)
-		if done = end; !found {
-			break
+// findValues takes them out of as many payloads as there are lengths.
+func (s *splitter) findValues(payloads []byte, lengths []uint64) {
+	s.text, s.found, s.fields = append(s.text[:0], payloads...), s.found[:0], append(s.fields[:0], field{})
+	s.byName, s.byPlace = map[string]int{}, s.byPlace[:0]
+	s.template, s.followed = template{steps: s.template.steps[:0]}, 0
+	at := 0
+	for _, length := range lengths {
+		if data := payloads[:at+int(length)]; s.follow(data, at) {
+			s.followed++
+		} else {
+			s.scan(data, at)
 		}
-		number := s.fieldAt(&in)
-		s.text = binary.AppendUvarint(s.text, uint64(number))
-		s.add(number, start, end)
+		at += int(length)
 	}
-	s.text = append(s.text, outlineField)
-	s.add(outlineField, outlineAt, len(s.text))
 }
 
-func (s *splitter) add(number, start, end int) {
-	s.found = append(s.found, value{span{uint32(start), uint32(end - start)}, uint32(number)})
-	s.fields[number].count++
+// scan takes the values out of the payload that ends the data, and makes its outline.
+func (s *splitter) scan(data []byte, done int) {
+	outlineAt, in, t := len(s.text), newScanner(data, done), &s.template
+	for t.steps = t.steps[:0]; ; {
+		start, end, found := in.next()
+		t.end = spanOf(done, start)
+		s.text = append(binary.AppendUvarint(s.text, uint64(start-done)), data[done:start]...)
+		if !found {
+			break
+		}
+		number := uint32(s.fieldAt(&in))
+		s.text = binary.AppendUvarint(s.text, uint64(number))
+		t.steps = append(t.steps, templateStep{t.end, number, start > done && data[start-1] == '"'})
+		s.found, done = append(s.found, value{spanOf(start, end), number}), end
+	}
+	s.text = append(s.text, outlineField)
+	t.outline = spanOf(outlineAt, len(s.text))
+	if s.found = append(s.found, value{t.outline, outlineField}); in.isBinary { // whose value does not end at punctuation
+		*t = template{steps: t.steps[:0]}
+	}
 }
 
 // fieldAt is the field of the value that was just found. The last takes all that have no other.
@@ -137,6 +152,9 @@ func (s *splitter) fieldAt(in *scanner) int {
 }
 
 func (s *splitter) sort() {
+	for _, v := range s.found {
+		s.fields[v.field].count++
+	}
 	s.sorted = slices.Grow(s.sorted[:0], len(s.found))
 	free := s.sorted[:len(s.found)]
 	for i := range s.fields {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // checkSplit goes past compress, which would hide a fault by storing the payloads as they are.
@@ -171,4 +172,38 @@ func FuzzJoin(f *testing.F) {
 			t.Fatalf("the payloads grew to %d bytes", cap(payloads))
 		}
 	})
+}
+
+func TestBriskSplitsOnlyPayloadsThatShareAnOutline(t *testing.T) {
+	size := func(effort Effort, records []Record) int { return len(packed(t, NewestLevel, effort, records).Data) }
+	wallets := newMaker(5).walletsBatch(700)
+	if brisk, thorough := size(Brisk, wallets), size(Thorough, wallets); brisk != thorough {
+		t.Errorf("a wallet's batch takes %d bytes, where it could take %d", brisk, thorough)
+	}
+	for _, s := range shapes {
+		records := newMaker(6).shaped(300, s)
+		checkRoundTrip(t, NewestLevel, Brisk, records)
+		if brisk, quick := size(Brisk, records), size(Quick, records); brisk > quick || s.name == "reordered" && brisk != quick {
+			t.Errorf("%s takes %d bytes, and %d the quick way", s.name, brisk, quick)
+		}
+	}
+}
+
+func TestEffortFallsAsCommitsQuickenAndBatchesQueue(t *testing.T) {
+	for _, c := range []struct {
+		bytes, others int
+		delay         time.Duration
+		want          Effort
+	}{
+		{64 << 10, 0, 60 * time.Millisecond, Thorough},
+		{256 << 10, 0, 20 * time.Millisecond, Brisk}, // the peak
+		{256 << 10, 1, 20 * time.Millisecond, Brisk},
+		{256 << 10, 8, 20 * time.Millisecond, Quick},
+		{256 << 10, 0, 3 * time.Millisecond, Quick},
+		{1 << 10, 0, time.Second, Quick},
+	} {
+		if got := EffortFor(c.bytes, c.others, c.delay); got != c.want {
+			t.Errorf("%+v gets effort %d", c, got)
+		}
+	}
 }

@@ -25,8 +25,8 @@ type cover struct {
 
 func gatewayBit(number uint32) uint64 { return 1 << (number % 64) }
 
-// add keeps to the most intervals allowed by closing the narrowest gap.
-func (c *cover) add(v interval, most int) {
+// add keeps to the most intervals allowed by closing the narrowest gap. It returns v, joined with those near it.
+func (c *cover) add(v interval, most int) interval {
 	end := len(c.intervals) // most times belong to the last
 	for end > 0 && c.intervals[end-1].first > v.last+joinMS {
 		end--
@@ -37,7 +37,7 @@ func (c *cover) add(v interval, most int) {
 	}
 	if end == start+1 {
 		c.intervals[start] = v
-		return
+		return v
 	}
 	for c.intervals = slices.Replace(c.intervals, start, end, v); len(c.intervals) > most; {
 		all, narrowest := c.intervals, 1
@@ -49,6 +49,7 @@ func (c *cover) add(v interval, most int) {
 		all[narrowest-1].last = all[narrowest].last
 		c.intervals = slices.Delete(all, narrowest, narrowest+1)
 	}
+	return v
 }
 
 func (c *cover) addUndated(gateway uint32) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,7 +18,15 @@ import (
 const (
 	// FilePrefix starts the name of each of the index's files.
 	FilePrefix  = "times-"
-	fileVersion = 1
+	fileVersion = 2
+)
+
+// What a file has of a block. Version 1 has no writers.
+const (
+	hasNothing = iota
+	hasTimes
+	hasWriters
+	hasThinWriters
 )
 
 var errOtherHistory = errors.New("the file describes records that the log no longer holds")
@@ -41,29 +50,41 @@ func (x *Index) sealAt(position uint64) (s seal, err error) {
 	return s, err
 }
 
-// save forgets the unsaved blocks if it fails, so that a failing disk cannot fill the memory.
+// save begins a part's file, which saveMore writes. Both forget the unsaved blocks if they fail, so that a failing disk cannot fill the memory.
 func (x *Index) save(number uint64, p *part) error {
+	earlier := x.saveMore(math.MaxInt)
 	saved := *p
 	var err error
 	if saved.seal, err = x.sealAt(p.seal.position); err == nil {
-		err = disk.WriteChecked(x.fs, fileName(number), x.encode(&saved))
+		x.saving.number = number
+		x.saving.write, err = disk.NewCheckedWrite(fileName(number), x.encode(&saved))
 	}
 	if saved.unsavedBytes = 0; err != nil {
 		saved = part{}
 	}
 	x.put(number, &saved)
-	return err
+	return errors.Join(earlier, err)
 }
 
 func (x *Index) encode(p *part) (data []byte) {
 	for _, n := range [...]uint64{fileVersion, x.block, p.seal.position, p.seal.hash} {
 		data = binary.AppendUvarint(data, n)
 	}
-	for _, block := range p.blocks {
-		if block == nil {
-			data = append(data, 0)
-		} else {
-			data = block.Append(append(data, 1))
+	if !x.trimsSoon {
+		p = x.thinned(p)
+	}
+	for i, block := range p.blocks {
+		has := byte(hasWriters)
+		if p.thin[uint64(i)/x.quarterBlocks()] {
+			has = hasThinWriters
+		}
+		switch w := p.writers[i]; {
+		case block == nil:
+			data = append(data, hasNothing)
+		case w == nil:
+			data = block.Append(append(data, hasTimes))
+		default:
+			data = append(binary.AppendUvarint(block.Append(append(data, has)), uint64(len(w))), w...)
 		}
 	}
 	return data
@@ -75,13 +96,18 @@ func (x *Index) read(number uint64) (*part, error) {
 		return nil, err
 	}
 	d := decoder{rest: data}
-	d.expect(fileVersion)
+	d.number(fileVersion)
 	d.expect(x.block)
-	p := &part{seal: seal{d.any(), d.any()}, blocks: make([]*Summary, x.block)}
+	p := x.emptyPart()
+	p.seal = seal{d.any(), d.any()}
 	for i := range p.blocks {
-		if d.number(1) == 1 {
+		has := d.number(hasThinWriters)
+		if has >= hasTimes {
 			p.blocks[i] = new(d.summary())
 			p.whole.Merge(p.blocks[i])
+		}
+		if has >= hasWriters {
+			p.writers[i], p.thin[uint64(i)/x.quarterBlocks()] = d.bytes(), has == hasThinWriters
 		}
 	}
 	if d.end() != nil || x.partOf(p.seal.position) != number {
@@ -102,7 +128,10 @@ func (x *Index) Prune(first uint64) error {
 	}
 	x.mu.Lock()
 	maps.DeleteFunc(x.parts, func(number uint64, _ *part) bool { return number < below })
+	maps.DeleteFunc(x.inverses, func(number uint64, _ *inverse) bool { return number < below })
 	x.mu.Unlock()
-	x.prunedBelow = below
+	if x.prunedBelow = below; x.saving.number < below {
+		x.saving = saving{}
+	}
 	return disk.RemoveMatching(x.fs, func(name string) bool { return strings.HasPrefix(name, FilePrefix) && name < fileName(below) })
 }

@@ -22,7 +22,7 @@ type Log interface {
 	Walk(from, through uint64, visit batches.Visitor) error
 }
 
-// Index holds a Summary for each block, which is a fixed run of positions. A part is as
+// Index holds a Summary and the writers of each block, which is a fixed run of positions. A part is as
 // many blocks as a block has positions, and is one file. Any block may be missing, which
 // only means that it must be read. One goroutine at a time may change the index, while any others read it.
 type Index struct {
@@ -33,16 +33,25 @@ type Index struct {
 	mu    sync.Mutex
 	parts map[uint64]*part
 	kept  []uint64 // the parts that have their blocks, oldest first
+	// inverses has nil for a part that is known to have none.
+	inverses map[uint64]*inverse
+	missed   atomic.Bool
 	// lacking is set when blocks that Fill has passed turn out to be missing.
 	lacking atomic.Bool
 	// prunedBelow is the first part that Prune has left.
 	prunedBelow uint64
+	saving      saving
+	trimsSoon   bool
 }
 
 // part never changes once it is in the index.
 type part struct {
 	// blocks has nil for each that is missing. It is nil itself if it has left memory.
 	blocks []*Summary
+	// writers is like blocks, but also lacks those from a file of version 1.
+	writers []writers
+	// thin marks the quarters whose writers are good only for a range that reaches their end.
+	thin [quarters]bool
 	// whole covers the blocks, and is complete if none is missing.
 	whole    Summary
 	complete bool
@@ -51,9 +60,13 @@ type part struct {
 	unsavedBytes int
 }
 
+func (x *Index) emptyPart() *part {
+	return &part{blocks: make([]*Summary, x.block), writers: make([]writers, x.block)}
+}
+
 // New reads nothing yet. A block has so many positions.
 func New(fs disk.FS, log Log, block int) *Index {
-	return &Index{fs: fs, log: log, block: uint64(block), parts: map[uint64]*part{}}
+	return &Index{fs: fs, log: log, block: uint64(block), parts: map[uint64]*part{}, inverses: map[uint64]*inverse{}}
 }
 
 // Block is how many positions a block has.
@@ -74,9 +87,19 @@ type Stretch struct {
 // Next passes over the positions that a filter cannot pick, up to the last. It reads at most one file.
 func (x *Index) Next(from, last uint64, f *api.Filter, gateway uint32) Stretch {
 	s := Stretch{From: from}
-	// A count is of no use for only some of a summary's records.
+	var around Around
+	var aroundThrough uint64
 	skip := func(summary *Summary, positions, end uint64) bool {
 		undated, ok := summary.Skippable(f, gateway)
+		if summary.AllUndated() && Matters(f) {
+			if s.From > aroundThrough {
+				around, aroundThrough = x.Around(s.From, last)
+			}
+			if summary.RulesOut(f, around) {
+				undated, ok = 0, true
+			}
+		}
+		// A count is of no use for only some of a summary's records.
 		if ok = ok && (undated == 0 || s.From == end-positions+1 && end <= last); ok {
 			s.From, s.Undated = min(end, last)+1, s.Undated+undated
 		}
@@ -118,7 +141,7 @@ func (x *Index) load(number uint64) *part {
 	}
 	p, err := x.read(number)
 	if err != nil {
-		if p = (&part{blocks: make([]*Summary, x.block)}); old != nil && old.seal != (seal{}) {
+		if p = x.emptyPart(); old != nil && old.seal != (seal{}) {
 			x.lacking.Store(true)
 		}
 	}

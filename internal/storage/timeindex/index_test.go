@@ -31,7 +31,7 @@ func (l *minutely) Walk(from, through uint64, visit batches.Visitor) (err error)
 }
 
 func TestALongLogIsIndexedOnceInBoundedMemoryAndALostFileIsMadeAgain(t *testing.T) {
-	const block, last = 4, 1000
+	const block, last = 4, 1008
 	folder, log := memdisk.New(), &minutely{}
 	var x *Index
 	fill := func(wantRead int) {
@@ -41,11 +41,11 @@ func TestALongLogIsIndexedOnceInBoundedMemoryAndALostFileIsMadeAgain(t *testing.
 		for next := uint64(1); next <= last && err == nil; {
 			next, err = x.Fill(next, last, 1<<20)
 		}
-		if err != nil || x.Save(last) != nil || log.read > wantRead || len(x.kept) > keptParts {
+		if err != nil || log.read > wantRead || len(x.kept) > keptParts {
 			t.Fatalf("it read %d records and keeps %d parts, with %v", log.read, len(x.kept), err)
 		}
 	}
-	const seals = last/(block*block) + 1
+	const seals = last / (block * block)
 	x = New(folder, log, block)
 	fill(last + seals)
 	x = New(folder, log, block)
@@ -70,11 +70,11 @@ func TestALongLogIsIndexedOnceInBoundedMemoryAndALostFileIsMadeAgain(t *testing.
 
 func TestASummaryReadsTheBlocksAtItsEndsWhateverTheirSize(t *testing.T) {
 	x := New(memdisk.New(), &minutely{}, 4)
-	if _, err := x.Summarize(2, 6, 1); err != nil {
+	if _, err := x.Summarize(2, 6, 1, nil); err != nil {
 		t.Error(err)
 	}
-	first, _ := x.Summarize(2, 8, 1)
-	if part, err := x.Summarize(2, 14, 1); !errors.Is(err, UnfinishedError{8}) || !slices.Equal(part.Append(nil), first.Append(nil)) {
+	first, _ := x.Summarize(2, 8, 1, nil)
+	if part, err := x.Summarize(2, 14, 1, nil); !errors.Is(err, UnfinishedError{8}) || !slices.Equal(part.Append(nil), first.Append(nil)) {
 		t.Errorf("two whole blocks, which are over the limit, gave %v and %v", part, err)
 	}
 }

@@ -1,5 +1,5 @@
 // Package timeindex says which parts of the log a range of times cannot be in, so that
-// a read need not visit them. All of it derives from the records, and can be made again.
+// a read need not visit them, and whose records each holds. All of it derives from the records, and can be made again.
 package timeindex
 
 import (
@@ -45,32 +45,21 @@ func (s *Summary) PartlyUnknown() bool {
 	return len(s.time.intervals) > 0 && s.time.intervals[0].first == 0
 }
 
-// LatestIDBy is the latest time up to a limit that an ID may have, or zero if nothing is known. With all, no ID has a later time.
-func (s *Summary) LatestIDBy(limitMilli int64) (unixMilli int64, all bool) {
-	for _, v := range s.created.intervals {
-		if v.first > limitMilli || v == allTime {
-			return unixMilli, false
-		} else if v.last > limitMilli {
-			return limitMilli, false
-		}
-		unixMilli = v.last
-	}
-	return unixMilli, true
-}
-
 // Add takes some records of one batch.
 func (s *Summary) Add(heads []record.Head, date record.Date) {
 	if date.Known && len(heads) > 0 {
 		s.time.add(interval{date.UnixMilli, date.UnixMilli}, addedIntervals)
 	}
+	held := interval{1, 0} // of the IDs' times, which the cover is known to hold
 	for i := range heads {
 		if !date.Known {
 			s.time.addUndated(heads[i].Gateway)
 		}
-		if created, ok := api.IDTime(heads[i].ID); ok {
-			s.created.add(interval{created.UnixMilli(), created.UnixMilli()}, addedIntervals)
-		} else {
+		created, ok := api.IDTime(heads[i].ID)
+		if at := created.UnixMilli(); !ok {
 			s.created.addUndated(heads[i].Gateway)
+		} else if at < held.first || at > held.last {
+			held = s.created.add(interval{at, at}, addedIntervals)
 		}
 	}
 }
@@ -89,6 +78,7 @@ func (s *Summary) MayMatch(f *api.Filter, gateway uint32) bool {
 
 // Skippable reports whether a read with a filter can do without the records, and if so what
 // they add to its count of undated ones. The gateway is the filter's number, or zero if that is not known.
+// If they are AllUndated, ask RulesOut first.
 func (s *Summary) Skippable(f *api.Filter, gateway uint32) (undated uint64, ok bool) {
 	byTime, byID := f.TimeRange(), f.CreatedRange()
 	noTime, noCreated := s.time.mayLack(byTime, gateway), s.created.mayLack(byID, gateway)
@@ -97,6 +87,7 @@ func (s *Summary) Skippable(f *api.Filter, gateway uint32) (undated uint64, ok b
 		return 0, false
 	case !noTime && !s.time.mayPass(byTime), !noCreated && !s.created.mayPass(byID):
 		return 0, true
+	case noTime && !s.AllUndated(): // each counts only if the times around it meet the range
 	case f.Gateway != "" || f.Shard.Of > 1: // the counts are of all gateways
 	case byID.IsZero():
 		return s.time.undated, true
@@ -146,6 +137,14 @@ func (d *decoder) number(most uint64) uint64 {
 func (d *decoder) any() uint64 { return d.number(^uint64(0)) }
 
 func (d *decoder) expect(n uint64) { d.flawed = d.any() != n || d.flawed }
+
+func (d *decoder) bytes() (b []byte) {
+	size := d.any()
+	if d.flawed = d.flawed || size > uint64(len(d.rest)); !d.flawed {
+		b, d.rest = d.rest[:size], d.rest[size:]
+	}
+	return b
+}
 
 func (d *decoder) summary() (s Summary) {
 	d.expect(summaryVersion)

@@ -26,8 +26,17 @@ type Log struct {
 	*servicetest.Fake
 	// ProxyLimit, if set, is the most bytes of payload that a proxy passes in one request.
 	ProxyLimit atomic.Int64
-	// Searches counts the requests for a later ID.
-	Searches atomic.Int64
+	// Turn is the length of the turns after a restore. With zero the log states none, like a validator of release 0.6.0.
+	Turn atomic.Int64
+	// Remembers is for how many seconds it says that it remembers IDs.
+	Remembers atomic.Int64
+	// Spelling is the gateway's api.StatedSpelling.
+	Spelling atomic.Uint32
+	// SpelledAt is when it was declared, in Unix milliseconds.
+	SpelledAt atomic.Int64
+	// Bundled counts the writes that have committed in bundles, which the gateway is allowed unless Unbundles is set.
+	Bundled   atomic.Int64
+	Unbundles atomic.Bool
 	// CheckedIn is the last report that came with no write.
 	CheckedIn atomic.Pointer[api.OutboxReport]
 	// Withdrawn has the source and the time of the last withdrawal.
@@ -36,11 +45,16 @@ type Log struct {
 	mu      sync.Mutex
 	info    api.Info
 	reached map[api.ID]uint32 // by ordered sequence
+	places  map[api.ID]api.BundlePlace
+	legs    map[api.ID]int
 	down    bool
 	lookups int
-	resends outboxes.Resends
-	ahead   time.Duration
+	turns   outboxes.Turns
+	// servedAt is when turns last counted the time.
+	servedAt time.Time
+	ahead    time.Duration
 	horizon
+	deadline
 }
 
 // horizon is what trims have done to the log.
@@ -53,6 +67,8 @@ type horizon struct {
 // New returns an empty log that commits every write.
 func New() *Log {
 	l := &Log{Fake: servicetest.New(), info: api.Info{LogID: client.NewID(), Epoch: 1, Signatures: api.Ed25519, Level: 5}, reached: map[api.ID]uint32{}}
+	l.servedAt, l.places, l.legs = time.Now(), map[api.ID]api.BundlePlace{}, map[api.ID]int{}
+	l.Turn.Store(int64(100 * time.Millisecond))
 	l.OncePerID, l.Date = true, func(uint64) api.Time { return api.Time{Time: time.Now().Add(l.ahead)} }
 	return l
 }
@@ -75,7 +91,15 @@ func (l *Log) Cluster() client.Config {
 func (l *Log) SetDown(down bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.serve()
 	l.down = down
+}
+
+func (l *Log) serve() {
+	if !l.down {
+		l.turns.Serve(time.Since(l.servedAt))
+	}
+	l.servedAt = time.Now()
 }
 
 // Restore begins a new epoch that has only the first records.
@@ -83,6 +107,17 @@ func (l *Log) Restore(kept int) {
 	b := l.Copy()
 	b.records = b.records[:kept]
 	l.RestoreFrom(b)
+}
+
+// Grow begins a new epoch that loses nothing.
+func (l *Log) Grow() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.serve()
+	l.turns.Grow()
+	from := l.info.Epoch
+	l.info.Epoch = api.NextEpoch(0, rand.Uint64(), from)
+	l.info.Recoveries = append(slices.Clone(l.info.Recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: from, KeptThrough: uint64(len(l.Records())), Cut: true, Lossless: true})
 }
 
 // Backup is a copy of a log.
@@ -110,8 +145,9 @@ func (l *Log) RestoreFrom(b Backup, damaged ...int) {
 		records[position-1], kept = api.Record{}, position-1
 	}
 	l.Replace(records)
-	l.horizon = b.horizon
-	l.info.Epoch = 2 + rand.Uint64N(1<<52)
+	l.exemptThrough = time.Now()
+	l.horizon, l.turns, l.servedAt = b.horizon, outboxes.Turns{}, time.Now()
+	l.info.Epoch = api.NextEpoch(0, rand.Uint64(), l.info.Epoch)
 	l.info.Recoveries = append(slices.Clone(b.recoveries), api.Recovery{Epoch: l.info.Epoch, FromEpoch: b.epoch, KeptThrough: uint64(kept), Cut: len(damaged) == 0})
 }
 
@@ -141,7 +177,7 @@ func (h *horizon) bars(id api.ID) bool {
 	return id.Version() == 7 && bytes.Compare(id[:], h.limit[:]) <= 0
 }
 
-// Downgrade makes it a log of release 0.4.0, which takes no voids, and can search for an outbox's IDs.
+// Downgrade makes it a log of release 0.4.0.
 func (l *Log) Downgrade() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -152,14 +188,7 @@ func (l *Log) Downgrade() {
 func (l *Log) Upgrade() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.info.Level, l.info.UpgradedAt = 4, api.Time{Time: time.Now()}
-}
-
-// Raise follows Upgrade, and makes it a log of this release.
-func (l *Log) Raise() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.info.Level = 5
+	l.info.Level, l.info.UpgradedAt = 5, api.Time{Time: time.Now().Add(l.ahead)}
 }
 
 // Epoch returns the present one.
@@ -228,13 +257,23 @@ func (k link) Info(context.Context) (info api.Info, err error) {
 
 func (k link) CheckIn(_ context.Context, request api.CheckIn) (result api.CheckInResult, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) error {
+		if request.TimeUS == 0 {
+			l.expire(request.Expire, &result)
+			return nil
+		}
+		defer l.expire(request.Expire, &result)
 		if request.Moved {
 			l.Withdrawn.Store(new(request.Report()))
 		} else {
 			l.CheckedIn.Store(new(request.Report()))
 		}
 		result = api.CheckInResult{Last: uint64(len(l.Records())), Time: api.Time{Time: time.Now().Add(l.ahead)}}
-		result.OthersResending = l.resends.CheckIn(time.Now(), 1, &request)
+		l.serve()
+		result.Bundles, result.SpelledAt = !l.Unbundles.Load(), api.TimeOf(l.SpelledAt.Load())
+		result.RememberIDSeconds, result.Spelling = l.Remembers.Load(), api.StatedSpelling(l.Spelling.Load())
+		if l.turns.CheckIn(1, &request, time.Duration(l.Turn.Load()), &result); result.TurnMS == 0 {
+			result.Turn, result.ResendBelow = api.TurnUnstated, 0
+		}
 		return nil
 	})
 	return result, epoch, err
@@ -242,46 +281,67 @@ func (k link) CheckIn(_ context.Context, request api.CheckIn) (result api.CheckI
 
 func (k link) LookupOwn(ctx context.Context, request api.OwnLookup) (found api.Record, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) (err error) {
-		switch {
-		case request.LaterFrom != 0:
-			found, err = l.search(request)
-		case l.bars(request.ID):
-			err = &api.Error{Reason: api.TooOld, FirstPosition: l.forgotten + 1}
-		default:
-			l.lookups++
-			if found, err = l.Lookup(ctx, request.Gateway, request.ID, 0); err == nil && found.Position <= l.trimmed {
-				found.Payload, found.Trimmed = nil, true
-			}
+		if l.bars(request.ID) {
+			return &api.Error{Reason: api.TooOld, FirstPosition: l.forgotten + 1}
+		}
+		l.lookups++
+		if found, err = l.Lookup(ctx, request.Gateway, request.ID, 0); err == nil && found.Position <= l.trimmed {
+			found.Payload, found.Trimmed = nil, true
+		} else if err == nil {
+			found.Bundle = l.places[found.ID]
 		}
 		return err
 	})
 	return found, epoch, err
 }
 
-// search finds a later ID that bears the mark of an outbox of release 0.4.0, or any that has been trimmed.
-func (l *Log) search(request api.OwnLookup) (api.Record, error) {
-	l.Searches.Add(1)
-	records := l.Records()
-	for _, r := range records[min(request.LaterFrom-1, uint64(len(records))):] {
-		tag := string(request.ID[13:])
-		marked := string(r.ID[11:13]) == "\x0b\x0c" && (tag == "\x00\x00\x00" || tag == string(r.ID[13:]))
-		if r.Trimmed = r.Position <= l.trimmed; r.Position >= request.LaterFrom && bytes.Compare(r.ID[:], request.ID[:]) > 0 && (marked || r.Trimmed) {
-			return r, nil
-		}
-	}
-	return api.Record{}, api.Errorf(api.NotFound, "no later ID")
-}
-
 func (l *Log) take(w api.Write) (result api.Result) {
-	switch {
-	case w.Void && l.info.Level == 0:
-		return api.Result{Outcome: api.Refused, Reason: api.UpgradeNeeded, RetryAfterMS: 1000}
-	case l.bars(w.ID):
+	if stated := w.Outbox.Spelling; stated != 0 && stated.Spelling() != api.StatedSpelling(l.Spelling.Load()).Spelling() {
+		return api.Result{Outcome: api.Invalid, Reason: api.Rejected, Field: "spelling"}
+	}
+	if l.bars(w.ID) {
 		return api.Result{Outcome: api.Invalid, Reason: api.TooOld, Position: l.forgotten}
+	}
+	if !w.Void && l.fate(w.ID) == api.FateExpired {
+		return api.Result{Outcome: api.Refused, Reason: api.Late}
 	}
 	results := make([]api.Result, 1)
 	l.Submit([]api.Write{w}, results, func() {})
+	results[0].Bundles = results[0].Outcome == api.Committed && !l.Unbundles.Load()
 	return results[0]
+}
+
+// taker returns take for a request's writes, which must be given in turn. It unbundles as a real log does, but
+// a test's Judge may still commit part of a bundle.
+func (l *Log) taker(writes []api.Write) func(i int) api.Result {
+	known := func(w api.Write) bool {
+		_, err := l.Lookup(context.Background(), w.Gateway, w.ID, 0)
+		return err == nil || l.bars(w.ID)
+	}
+	start, end, spoilt := 0, 0, false
+	return func(i int) api.Result {
+		if count := int(writes[i].Bundle.Count); count > 0 {
+			start, end, spoilt = i, i+count, slices.ContainsFunc(writes[i:i+count], known)
+		}
+		if i < end && (l.Unbundles.Load() || spoilt && !known(writes[i])) {
+			return api.Result{Outcome: api.Refused, Reason: api.Unbundle}
+		}
+		result, legs := l.take(writes[i]), 0
+		if count := int(writes[i].Bundle.Count); count > 1 && !writes[i].Void && writes[i+1].ID == api.LegID(writes[i].ID, 1, count) {
+			legs = count - 1
+		}
+		if result.Duplicate && legs != l.legs[writes[i].ID] {
+			return api.Result{Outcome: api.Invalid, Reason: api.Conflict, Position: result.Position}
+		}
+		if result.Outcome == api.Committed && !result.Duplicate {
+			l.legs[writes[i].ID] = legs
+			if delete(l.places, writes[i].ID); i < end {
+				l.places[writes[i].ID] = api.BundlePlace{Index: uint16(i - start), Bundle: writes[start].Bundle}
+				l.Bundled.Add(1)
+			}
+		}
+		return result
+	}
 }
 
 func (l *Log) tooLarge(writes []api.Write) bool {
@@ -301,8 +361,9 @@ func (k link) Write(ctx context.Context, writes []api.Write) (results []api.Resu
 		if client.EpochOf(ctx) != strconv.FormatUint(l.info.Epoch, 10) {
 			return api.Errorf(api.WrongEpoch, "the log is in another epoch")
 		}
-		for _, w := range writes {
-			results = append(results, l.take(w))
+		take := l.taker(writes)
+		for i := range writes {
+			results = append(results, take(i))
 		}
 		return nil
 	})
@@ -316,9 +377,10 @@ func (k link) WriteOrdered(_ context.Context, order api.Order, writes []api.Writ
 			return endpoint.ErrProxyLimit
 		}
 		results = slices.Repeat([]api.Result{{Outcome: api.Refused, Reason: api.OutOfOrder, RetryAfterMS: 1}}, len(writes))
+		take := l.taker(writes)
 		for i := range writes {
 			if order.Epoch == l.info.Epoch && l.reached[order.Sequence] == order.Offset+uint32(i) {
-				if results[i] = l.take(writes[i]); results[i].Outcome == api.Committed {
+				if results[i] = take(i); results[i].Outcome == api.Committed {
 					l.reached[order.Sequence]++
 					continue
 				}

@@ -1,4 +1,4 @@
-// Package refindex says which of the outbox's chunks may hold a reference, with one small read.
+// Package refindex says which of the outbox's chunks may hold a reference, mostly with no read.
 // An index is made from the chunks, so damage to it costs only time.
 package refindex
 
@@ -59,6 +59,8 @@ type Index struct {
 	file    disk.File
 	damaged bool
 	bucket  [bucketBytes]byte
+	// sketches has one for each bucket, once the first has been seen.
+	sketches []sketch
 }
 
 // New returns an index for chunks of so many rows, which must then be opened or built.
@@ -93,6 +95,7 @@ func (x *Index) Build(fill func(add func(hash uint64, chunk uint32)) error) erro
 	for i := range x.buckets {
 		bucket := table[i*bucketBytes:]
 		binary.LittleEndian.PutUint32(bucket[bucketBytes-4:], x.checksum(i, bucket))
+		x.note(i, bucket)
 	}
 	if err := mirror.WriteOne(x.folder, x.Name(), table); err != nil {
 		return err
@@ -112,6 +115,9 @@ func (x *Index) Damaged() bool { return x.damaged }
 // Chunks returns those that may hold a reference. Where the index cannot tell, that is all of them.
 func (x *Index) Chunks(hash uint64) (chunks []uint32, err error) {
 	number, bucket, intact := x.bucketOf(hash), x.bucket[:], false
+	if x.sketches != nil && x.sketches[number].lacks(uint32(hash)) {
+		return nil, nil
+	}
 	if x.file != nil {
 		if _, err := mirror.ReadAt(x.folder, x.file, bucket, int64(number)*bucketBytes); err != nil {
 			return nil, err
@@ -125,6 +131,7 @@ func (x *Index) Chunks(hash uint64) (chunks []uint32, err error) {
 		}
 		return chunks, nil
 	}
+	x.note(number, bucket)
 	for i := range count {
 		if entry := binary.LittleEndian.Uint32(bucket[4+4*i:]); (entry^uint32(hash))&^chunkMask == 0 {
 			chunks = append(chunks, x.First+entry&chunkMask)

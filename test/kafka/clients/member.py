@@ -11,7 +11,7 @@ consumer = Consumer({
     "security.protocol": "SASL_SSL",
     "ssl.ca.location": os.environ["CA"],
     "sasl.mechanism": "PLAIN",
-    "sasl.username": "weir",
+    "sasl.username": os.environ["LOGIN"],
     "sasl.password": os.environ["TOKEN"],
     "session.timeout.ms": 6000,
     "heartbeat.interval.ms": 1000,

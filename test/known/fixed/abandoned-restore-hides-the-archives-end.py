@@ -22,7 +22,7 @@ cluster.must(*(["recover", "--yes"] if recover else ["restore", ROOT / "nightly"
 if "--control" not in sys.argv:
     first.start()
     time.sleep(4)
-    need(first.call("/v1/info")[1].get("epoch_unconfirmed"), "the first attempt's epoch is not unconfirmed")
+    need(wait(lambda: first.call("/v1/info")[1].get("epoch_unconfirmed"), 20), "the first attempt's epoch is not unconfirmed")
     first.stop(signal.SIGTERM)
 
 # The operator remembers that the archive holds more. No other validator has started, and no key was confirmed.

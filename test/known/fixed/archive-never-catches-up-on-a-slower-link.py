@@ -10,7 +10,7 @@ RATE = 1 << 19
 def seaweed():
     folder = ROOT / "weed"
     folder.mkdir()
-    first = random.randrange(30000, 32000, 10)
+    first = random.randrange(31000, 32000, 10)  # its sockets in /tmp are named by these, so no other script draws from this range
     (folder / "s3.json").write_text(json.dumps({"identities": [{"name": "weir", "credentials": [{"accessKey": "test", "secretKey": "test"}], "actions": ["Admin"]}]}))
     flags = [f"-s3.config={folder}/s3.json"]
     for i, part in enumerate(["master", "volume", "filer", "s3"]):

@@ -20,11 +20,11 @@ cluster.fill(5)
 def start(broker):
     settings = ["security.protocol=SASL_PLAINTEXT", "sasl.mechanism=PLAIN", "sasl.username=weir", f"sasl.password={cluster.token}", "group.instance.id=host1"]
     return {g: spawn("kcat", "-b", broker.kafka, "-G", g, "-u", "-d", "protocol", *(f"-X{s}" for s in settings), "-f", "record %o\n", "weir-1",
-                     stdout=(out := open(ROOT / g, "w")), stderr=out) for g in GROUPS}
+                     stdout=open(ROOT / g, "w"), stderr=open(ROOT / f"{g}.log", "w")) for g in GROUPS}
 
 
 def said(group):
-    return (ROOT / group).read_text()
+    return (ROOT / group).read_text() + (ROOT / f"{group}.log").read_text()  # in one file, a line of the log can split a record's
 
 
 def kill(members):

@@ -1,5 +1,6 @@
 """The disks fill during a rush, and then the load ends. Once the remembered IDs expire there is room again, so writes must resume (R19, C19, F7).
 --control: the rush ends before the disks fill.
+--untrimmed: the newest records stay. That can meet an open bug, in which a merged file of expired IDs is kept whole for their sake.
 --trim: there is no retention, and the operator follows the runbook with `weir trim`, after which writes must resume within 60 s."""
 import types
 
@@ -27,12 +28,17 @@ if "--control" in sys.argv:
     time.sleep(5)
 else:
     need(wait(lambda: flow().get("over_capacity"), 30), "the load is no rush")
-for v in c:  # something else takes the disks to 8 MiB past the mark of 256 MiB
-    tool("fallocate", "-l", shutil.disk_usage(v.data).free - 248 * MIB, v.data.parent / "other")
+for v in c:  # something else takes the disks further past the mark of 256 MiB than the trims that are still due can make up
+    leave_free(v.data.parent, 160)
 need(wait(lambda: flow().get("stopped") == "no_space", 10), "the disks did not count as full")
 rush.process.kill()
 rush.polling = False
-time.sleep(5)
+await_rest(c)
+if not TRIM and "--untrimmed" not in sys.argv:  # a file of IDs goes only once all its records are trimmed, and here one merged file may hold every ID
+    c.must("trim", "--through", c.leader().status()["last_position"], "--yes")
+    await_rest(c)
+for v in c:  # and then to 8 MiB past it
+    leave_free(v.data.parent, 248)
 need(not commits(), "the disks are not full")
 
 if TRIM:

@@ -1,11 +1,11 @@
-"""All three validators run this release, with the default settings, and the log has yet to reach level 4. v1's volume moves to another host, and a write
+"""All three validators run this release, with the default settings, and the log has yet to reach level 6. v1's volume moves to another host, and a write
 commits on v1 and v2. A snapshot from the move is then mounted on the former host, while v2 is down. One old disk is a minority, so the write must survive.
 
 With --control the former host has been rebooted."""
 import cluster as library
 from lab import *
 
-library.WEIR = WEIR_0_4_0
+library.WEIR = WEIR_0_6_0
 c = Cluster(3)
 v1, v2, v3 = c
 volume, snapshot, disk = ROOT / "volume.image", ROOT / "snapshot.image", ROOT / "disk"
@@ -38,7 +38,7 @@ c.fill(3)
 time.sleep(1)
 v3.stop(signal.SIGTERM)
 paid = c.write(b"paid", among=[v1, v2])
-need(paid["outcome"] == "committed" and v2.call("/v1/info")[1].get("level", 0) < 4, "no write committed below level 4")
+need(paid["outcome"] == "committed" and v2.call("/v1/info")[1].get("level", 0) < 6, "no write committed below level 6")
 
 v1.stop(), v2.stop()
 tool("umount", disk)

@@ -1,11 +1,11 @@
-"""Below level 4, v1 runs on another host and takes a write, while its volume stays mounted on the first. It then starts there on the folder as it was
+"""Below level 6, v1 runs on another host and takes a write, while its volume stays mounted on the first. It then starts there on the folder as it was
 at the move, while v2 is down. The write must survive.
 
 With --control the former host has been rebooted."""
 import cluster as library
 from lab import *
 
-library.WEIR = WEIR_0_4_0
+library.WEIR = WEIR_0_6_0
 c = Cluster(3)
 v1, v2, v3 = c
 c.found()
@@ -29,7 +29,7 @@ c.fill(3)
 time.sleep(1)
 v3.stop(signal.SIGTERM)
 paid = c.write(b"paid", among=[v1, v2])
-need(paid["outcome"] == "committed" and v2.call("/v1/info")[1].get("level", 0) < 4, "no write committed below level 4")
+need(paid["outcome"] == "committed" and v2.call("/v1/info")[1].get("level", 0) < 6, "no write committed below level 6")
 
 v1.stop(), v2.stop()
 snapshot.roll_back()

@@ -24,6 +24,7 @@ for name in "v4", "v5", "v6", "v7":
     v.configure(runtime_dir=f"/dev/shm/{name}")
     v.start()
     c.must("validator", "add", name, f"127.0.0.1:{v.port + 2}")
+    grow(c)
     need(c.whole(), f"{name} got no vote")
 paid = c.write(b"paid by seven")
 need(paid["outcome"] == "committed", "the grown cluster took no write")

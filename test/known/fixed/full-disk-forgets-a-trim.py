@@ -30,6 +30,7 @@ for v in full, leader, *others:
 tool("mount", "-o", "remount,nr_inodes=10000", full.data.parent)
 full.start(), unaware.start()
 reason = lambda: full.call("/v1/records?from=1&min_position=1")[1].get("reason")
+need(wait(reason, 30), "the follower did not start")
 wait(lambda: reason() == "trimmed", 4)
 need(reason() in ("trimmed", "repairing"), f"a read got {full.call('/v1/records?from=1&min_position=1')}")
 figure = f"a read of a trimmed record got {reason()}"

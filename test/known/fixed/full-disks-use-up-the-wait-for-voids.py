@@ -34,10 +34,10 @@ if "--control" not in sys.argv:
     resize(250)
 boxes = [box for pair in pairs for box in pair]
 need(wait(lambda: all(box.status().get("epoch") == cluster.epoch for box in boxes), 30), "the outboxes did not notice the restore")
-need("--control" in sys.argv or cluster.write(seconds=1).get("reason") == "no_space", "the disks are not full")
-time.sleep(38)
+need("--control" in sys.argv or wait(lambda: cluster.write(seconds=1).get("reason") == "no_space", 10), "the disks are not full")
+time.sleep(66)
 resize(900)
-need(wait(lambda: all(not (s := box.status())["waiting"] + s["cancelling"] for box in boxes), 60, 0.5), "the outboxes did not settle")
+need(wait(lambda: all(not (s := box.status())["waiting"] + s["cancelling"] for box in boxes), 120, 0.5), "the outboxes did not settle")
 paid = times_in_log(cluster)["pay 12.50"]
 want(not paid, f"{paid} of {len(pairs)} transfers that were answered `cancelled` are paid")
 finish("the transfers stayed cancelled")

@@ -24,14 +24,14 @@ def forget(through):
 
 
 ahead = 0 if "--control" in sys.argv else 9000
-c = Cluster(3).found()
+c = Cluster(3, lab={}).found()
 need(c.whole(), "the cluster did not become whole")
 
 # IDs are forgotten with the trim, and the write is made after that.
 c.must("retention", "--remember-ids", "0", "--yes")
 fast = now() + ahead
 forget(c.write(b"from a fast clock", id_at(fast))["position"])
-need(not ahead or now() < fast - 500, "the restart took too long")
+need_luck(not ahead or now() < fast - 500, "the restart took too long")
 fresh = c.write(b"new", id_at(now()))
 print("made after the trim:", fresh)
 want(fresh["outcome"] == "committed", f"a write that was made after the trim got {fresh.get('reason')}")

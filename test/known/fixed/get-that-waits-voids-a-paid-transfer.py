@@ -6,7 +6,7 @@ With --control the GET has no wait. With --old both outboxes are 0.5.0."""
 from lab import *
 
 program = WEIR_0_5_0 if "--old" in sys.argv else WEIR
-cluster = Cluster(3).found()
+cluster = Cluster(3, lab={}).found()
 line = Proxy(cluster)
 first, second = Outbox(cluster, "--endpoint", line.url, "--check-every", "3s", name="first"), Outbox(cluster, "--check-every", "3s", name="second")
 for box in first, second:

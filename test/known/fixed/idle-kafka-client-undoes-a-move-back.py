@@ -14,9 +14,9 @@ cluster.found()
 need(cluster.whole(), "the cluster did not become whole")
 
 
-def start():
+def start(user="weir"):
     client = kafka.KafkaConsumer(bootstrap_servers=[v.kafka for v in cluster], group_id="fraud", enable_auto_commit=False, consumer_timeout_ms=4000,
-                                 security_protocol="SASL_PLAINTEXT", sasl_mechanism="PLAIN", sasl_plain_username="weir", sasl_plain_password=cluster.token)
+                                 security_protocol="SASL_PLAINTEXT", sasl_mechanism="PLAIN", sasl_plain_username=user, sasl_plain_password=cluster.token)
     client.assign([kafka.TopicPartition("weir-1", 0)])
     return client
 
@@ -30,13 +30,13 @@ def handle(client):
 cluster.fill(10)
 client = start()
 need(wait(lambda: 10 in handle(client), 30), "the client did not get ten records")
-need(wait(lambda: cluster.weir("consumer", "resume", "fraud", "--from", 5).returncode == 0, 40, 1), "the idle consumer could not be moved")
+user = move_group(cluster, "fraud", 5)
 cluster.fill(1)
 try:
     got = [] if "--control" in sys.argv else handle(client)
 except kafka.errors.GroupAuthorizationFailedError:
     got = []
 client.close()
-got += handle(start())
+got += handle(start(user))
 want(5 in got, f"after the move back to position 5, the group got only {got}")
 finish("the group read again from position 5")

@@ -2,17 +2,14 @@
 with `join_epoch`. An idle outbox has all three in its profile. It has paid one transfer with 200, and cancelled one that waits at the gateway's other outbox.
 It must notice the restore within --check-every, and send both again. That flag is short only so that the script need not wait.
 
-With --control v3 is not started. With --old all are release 0.5.0."""
-import cluster as validators
+With --control v3 is not started."""
 from lab import *
 
-if "--old" in sys.argv:
-    validators.WEIR = WEIR_0_5_0
-cluster = Cluster(3).found()
+cluster = Cluster(3, lab={"outbox_turn": "4s"}).found()
 line = Proxy(cluster[:2])
 idle, other = Outbox(cluster, "--check-every", "3s", name="idle"), Outbox(cluster, "--check-every", "3s", "--endpoint", line.url, name="other")
 for box in idle, other:
-    need(box.start(program=validators.WEIR) and box.put(f"hello-{box.port}", query="?wait=9s")[0] == 200, f"an outbox does not work: {box.last_words()}")
+    need(box.start() and box.put(f"hello-{box.port}", query="?wait=9s")[0] == 200, f"an outbox does not work: {box.last_words()}")
 cluster.must("backup", ROOT / "backup")
 need(idle.put("sale-1", b"pay 12.50", "?wait=9s")[0] == 200, "the sale was not paid")
 line.before = lambda path, body: (502, {}, b"bad gateway")

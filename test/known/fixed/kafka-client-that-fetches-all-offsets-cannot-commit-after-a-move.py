@@ -30,7 +30,7 @@ func must[T any](value T, err error) T {
 
 func main() {
 	ctx := context.Background()
-	client := must(kgo.NewClient(kgo.SeedBrokers(os.Args[1]), kgo.SASL(plain.Auth{User: "weir", Pass: os.Args[2]}.AsMechanism())))
+	client := must(kgo.NewClient(kgo.SeedBrokers(os.Args[1]), kgo.SASL(plain.Auth{User: os.Args[4], Pass: os.Args[2]}.AsMechanism())))
 	ask := kmsg.NewPtrOffsetFetchRequest()
 	if ask.Group = "fraud"; os.Args[3] == "named" {
 		ask.Topics = []kmsg.OffsetFetchRequestTopic{{Topic: "weir-1", Partitions: []int32{0}}}
@@ -51,17 +51,17 @@ cluster.found()
 cluster.must("consumer", "add", "fraud", "--shards", 1)
 
 
-def job():
-    said = subprocess.check_output([ROOT / "job", address, cluster.token, "named" if "--control" in sys.argv else "all"], text=True, timeout=30)
+def job(user="weir"):
+    said = subprocess.check_output([ROOT / "job", address, cluster.token, "named" if "--control" in sys.argv else "all", user], text=True, timeout=30)
     print(said)
     return said
 
 
 cluster.fill(10)
 need(job().endswith("10 commit: <nil>"), "the job did not commit ten records")
-need(wait(lambda: cluster.weir("consumer", "resume", "fraud", "--from", 5).returncode == 0, 40, 1), "the idle consumer could not be moved")
+user = move_group(cluster, "fraud", 5)
 for _ in range(3):
     cluster.fill(1)
-    said = job()
+    said = job(user)
 want(said.endswith("<nil>"), f"the job followed the move, but its third run still gave: {said}")
 finish("the job's commits were taken")

@@ -20,12 +20,12 @@ for v in cluster:
 cluster.must("restore", backup, "--config", cluster[0].config, *["--all-history"] * ("--control" not in sys.argv))
 for v in cluster:
     v.start()
-for programs.WEIR in WEIR_0_4_0, WEIR:
-    for v in cluster:
-        need(cluster.whole(), "the cluster is not whole")
-        v.stop(signal.SIGTERM)
-        v.start()
-        time.sleep(1)
+need(cluster.whole(), "the cluster is not whole")
+for v in cluster:
+    v.stop(signal.SIGTERM)
+programs.WEIR = WEIR
+for v in cluster:
+    v.start()
 need(cluster.whole(), "the upgraded cluster is not whole")
 cluster.must("upgrade", "finish")
 

@@ -37,7 +37,7 @@ store = http.server.ThreadingHTTPServer(("127.0.0.1", next(ports)), Store)
 store.handle_error = lambda *_: None
 threading.Thread(target=store.serve_forever, daemon=True).start()
 os.environ |= {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
-c = Cluster(3).found()
+c = Cluster(3, lab={}).found()
 for _ in range(6):
     c.fill(5)
     last = c.write()

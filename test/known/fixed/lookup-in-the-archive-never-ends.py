@@ -39,7 +39,7 @@ threading.Thread(target=store.serve_forever, daemon=True).start()
 os.environ |= {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
 if "--old" in sys.argv:
     sys.modules["cluster"].WEIR = WEIR_0_5_0
-c = Cluster(3).found()
+c = Cluster(3, lab={}).found()
 now = new_id().int >> 80 << 80
 written = {}
 for _ in range(124 * 4):
@@ -52,7 +52,7 @@ c.must("retention", "--remember-ids", "0", "--yes")
 need(wait(lambda: c.weir("trim", "--through", len(written), "--yes").returncode == 0, 60), "the trim failed")
 
 large = [body for name, body in sorted(objects.items()) if "/records/" in name and len(body) > 1 << 20]
-need(len(large) == 8, f"the archive has {len(large)} large objects")
+need_luck(len(large) == 8, f"the archive has {len(large)} large objects")  # a second validator may have uploaded them too
 holder = large[3 if "--control" in sys.argv else 7]
 id = next(id for piece, id in reversed(written.items()) if piece in holder)
 v = c.leader()

@@ -1,12 +1,12 @@
-"""In a rolling upgrade, a follower of this release says that a write is too old to commit. The leader, of 0.5.0, then commits it.
+"""In a rolling upgrade, a follower of this release says that a write is too old to commit. The leader, of 0.6.0, then commits it.
 
 With --control the leader is of this release too."""
 from lab import *
 import cluster as rig
 
 if "--control" not in sys.argv:
-    rig.WEIR = WEIR_0_5_0
-c = Cluster(3).found()
+    rig.WEIR = WEIR_0_6_0
+c = Cluster(3, lab={}).found()
 need(c.whole(), "the cluster did not become whole")
 c.must("retention", "--remember-ids", "2s", "--yes")  # stands for the default of seven days
 late = new_id()  # a transfer that waits at its gateway
@@ -21,7 +21,7 @@ follower.stop(signal.SIGTERM)
 rig.WEIR = WEIR
 follower.start()
 need(c.whole() and wait(follower.ready, 20), "the follower did not come back")
-need(c.leader() is leader, "the leader changed")
+need_luck(c.leader() is leader, "the leader changed")
 
 proof = c.secret.sign(b"weir-lookup-v1\0" + c.log_id.bytes + b"\x04shop" + late.bytes)
 lookup = {"gateway": "shop", "id": str(late), "signature": base64.b64encode(proof).decode()}

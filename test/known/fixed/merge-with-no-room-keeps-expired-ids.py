@@ -8,7 +8,7 @@ from rush import *
 MIB, SPAN, FULL = 1 << 20, 480_000, 136
 c = Cluster(3, lab={})
 for v in c:  # small files, a shorter span and a low bound only keep the test short
-    v.data = small_disk(ROOT / v.name, 700) / "data"
+    v.data = small_disk(ROOT / v.name, 1400) / "data"
     v.configure(data=str(v.data), lab={"journal": str(ROOT / f"{v.name}.journal"), "segment_bytes": 8 * MIB, "index_span": SPAN})
 need(c.found("--signatures", "synthetic").whole(), "the cluster did not become whole")
 key, sha = public_bytes(c.secret), lambda data: hashlib.sha256(data).digest()
@@ -20,33 +20,19 @@ flow = lambda: c.leader().status().get("flow", {})
 storage = lambda v: wait(v.status, 10)["storage"]
 commits = lambda: c[0].write()["outcome"] == "committed"
 
-
-def leave_free(mib, name):
-    for v in c:
-        tool("fallocate", "-l", shutil.disk_usage(v.data).free - mib * MIB, v.data.parent / name)
-
-
-def files_rest():
-    files = lambda: [sorted((f.name, f.stat().st_size) for f in v.data.glob("ids-*")) for v in c]
-    try:
-        before = files()
-        time.sleep(5)
-        return before == files()
-    except FileNotFoundError:
-        return False
-
-
 rush = Rush(c, [dict(name="g", mode="obey", count=20, batch=1000, size=8, window=3, rate=10000, to=420)])
 written = lambda: c[0].status().get("last_position", 0)
 need(wait(lambda: written() > 14 * SPAN, 380, 0.2), "too few writes committed")
 if "--control" not in sys.argv:
-    leave_free(FULL + 60, "other")
+    for v in c:
+        leave_free(v.data.parent, FULL + 60)
 need(wait(lambda: written() > 16.5 * SPAN, 60, 0.2), "too few writes committed")
 rush.process.kill()
 rush.polling = False
 need(wait(lambda: commits() and not flow().get("over_capacity"), 60), "the rush did not end")
-need(wait(files_rest, 90), "the index did not come to rest")
-leave_free(FULL - 20, "more")
+await_rest(c)
+for v in c:
+    leave_free(v.data.parent, FULL - 20)
 need(wait(lambda: flow().get("stopped") == "no_space", 10) and not flow().get("over_capacity"), "the disks did not count as full")
 
 before = storage(c[0])["index_bytes"]

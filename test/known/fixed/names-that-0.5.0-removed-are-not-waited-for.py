@@ -24,6 +24,7 @@ for v in rest:
     v.start()
     need(wait(lambda: c.weir("validator", "add", v.name, f"127.0.0.1:{v.port + 2}").returncode == 0, 30, 1), f"{v.name} was not added")
     c.append(v)
+    grow(c)
     need(c.whole(), f"{v.name} got no vote")
 paid = c.write(b"paid")
 need(paid["outcome"] == "committed", "no write committed")

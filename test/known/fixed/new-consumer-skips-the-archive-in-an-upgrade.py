@@ -1,4 +1,4 @@
-"""Two validators run this release and one 0.5.0, so the log is at level 4. The archive serves positions 1 to 50, and the log holds 51 to 60.
+"""Two validators run this release and one 0.6.0, so the log is at level 5. The archive serves positions 1 to 50, and the log holds 51 to 60.
 A new Kafka group that assigns its partition and commits nothing, and a consumer that is added then, silently start at 51.
 
 --control finishes the upgrade first. --old upgrades nothing, and tries only the Kafka client.
@@ -8,7 +8,7 @@ import cluster as rig
 from confluent_kafka import Consumer, TopicPartition
 
 old, control = "--old" in sys.argv, "--control" in sys.argv
-rig.WEIR = WEIR_0_5_0
+rig.WEIR = WEIR_0_6_0
 cluster = Cluster()
 for v in cluster[:2]:
     v.kafka = f"127.0.0.1:{next(ports)}"

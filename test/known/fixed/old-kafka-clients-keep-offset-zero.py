@@ -2,7 +2,7 @@
 
 kafka-python 2.0, with no group, reads an empty partition from its beginning and stores its position. It starts again there
 after 30 records have committed and 20 are trimmed. --control gives it one record at first.
---renamed gives it another `client_id`, and --trimmed starts it in a log that has been trimmed. --latest-first shows the part that is still open.
+--renamed gives it another `client_id`, and --trimmed starts it in a log that has been trimmed. --latest-first asks for the latest offset first.
 """
 from lab import *
 import kafka

@@ -17,9 +17,9 @@ cluster.found()
 need(cluster.whole(), "the cluster did not become whole")
 cluster.fill(10)
 cluster.must("consumer", "add", "fraud", "--shards", 2, "--from", 5 if control else 9)
-control or cluster.must("consumer", "resume", "fraud", "--from", 5)
+user = "weir" if control else move_group(cluster, "fraud", 5)
 client = kafka.KafkaConsumer(bootstrap_servers=[v.kafka for v in cluster], group_id="fraud", enable_auto_commit=False, consumer_timeout_ms=1000, api_version=(2, 4, 0),
-                             security_protocol="SASL_PLAINTEXT", sasl_mechanism="PLAIN", sasl_plain_username="weir", sasl_plain_password=cluster.token)
+                             security_protocol="SASL_PLAINTEXT", sasl_mechanism="PLAIN", sasl_plain_username=user, sasl_plain_password=cluster.token)
 client.assign([kafka.TopicPartition("weir-2", p) for p in (0, 1)])
 got, errors = [], collections.Counter()
 

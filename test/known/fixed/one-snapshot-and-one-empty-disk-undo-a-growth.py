@@ -30,6 +30,7 @@ for name in "v4", "v5":
     give_runtime(v)
     v.start()
     c.must("validator", "add", name, f"127.0.0.1:{v.port + 2}")
+    grow(c)
     need(wait(lambda: v.status().get("phase") in ("follower", "leader"), 30), f"{name} got no vote")
 paid = c.write(b"paid by five", among=[v1, v2])
 need(paid["outcome"] == "committed", "the grown cluster took no write")

@@ -32,6 +32,7 @@ v2.stop(signal.SIGTERM)
 v4.start()
 need(wait(lambda: v4.status().get("phase") in ("follower", "leader"), 30), "v4 got no vote")
 c.must("validator", "remove", "v3", "--yes")
+grow(c)  # since v2 is down
 need(wait(lambda: v3.status().get("phase") == "removed", 30), "v3 was not removed")
 v3.stop(signal.SIGTERM)
 shutil.rmtree(v3.data)

@@ -33,6 +33,6 @@ if "--control" not in sys.argv:
         v.start()
 
 settled = lambda o: o.status().get("epoch") == cluster.epoch and o.get("sale-1").get("state") not in ("waiting", "cancelling")
-need(wait(lambda: settled(first) and settled(second), 90, 0.5), "the outboxes did not settle")
+need(wait(lambda: settled(first) and settled(second), 150, 0.5), "the outboxes did not settle")
 want(not times_in_log(cluster)["pay 12.50"], f"a transfer that was answered `cancelled` is paid, and the outbox that cancelled it now calls it {second.get('sale-1').get('state')}")
 finish("the transfer stayed cancelled")

@@ -1,5 +1,5 @@
 """A gateway's two outboxes are behind proxies. One transfer waits at the first, and the second pays later ones. Then no writes of either pass,
-and both report what waits. With `--remember-ids 0`, the later ones are trimmed, and the validators restart in turn.
+and both report what waits. With the least `--remember-ids`, the later ones are trimmed, and the validators restart in turn.
 The cluster knows of the backlog, so all must still be paid.
 
 With --control nothing waits at the second."""
@@ -7,7 +7,7 @@ import outbox as library
 from lab import *
 
 cluster = Cluster(3).found()
-cluster.must("retention", "--remember-ids", "0", "--yes")
+cluster.forget_soonest()
 lines = Proxy(cluster), Proxy(cluster)
 no_writes = lambda path, body: (502, {}, b"bad gateway") if path.startswith("/v1/write") else None
 slow, fast = (Outbox(cluster, "--endpoint", line.url, "--check-every", "1s", name=name) for line, name in zip(lines, ("slow", "fast")))
@@ -25,7 +25,7 @@ library.CREATED = first
 need(wait(lambda: f"shop ({1 if '--control' in sys.argv else 2}" in cluster.must("status"), 40, 0.5), "the status did not show the transfers: " + cluster.must("status"))
 time.sleep(20)
 cluster.must("trim", "--through", 5, "--yes")
-need(wait(lambda: all(list(v.data.glob(f"ids-tombstone-*-{5:016}")) for v in cluster), 70, 0.5), "the horizon did not pass the later transfers")
+cluster.await_horizon(5)
 for v in cluster:
     v.stop(signal.SIGTERM)
     v.start()

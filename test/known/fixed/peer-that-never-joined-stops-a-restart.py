@@ -21,8 +21,9 @@ elif "--old" not in sys.argv:
     library.WEIR = WEIR
     for v in c:
         v.stop(signal.SIGTERM)
+    for v in c:
         v.start()
-        need(wait(v.ready, 30) and c.whole(), f"{v.name} did not come back")
+    need(c.whole(), "the cluster did not come back")
 c.fill(5)
 for v in c:
     v.stop()

@@ -16,7 +16,8 @@ leader = c.leader()
 odd, other = [v for v in c if v is not leader][::-1 if "--control" in sys.argv else 1]
 start_odd = lambda: odd.start("unshare", "--mount", "sh", "-c", f'mount --bind {local} {vault} && exec "$@"', "sh")
 odd.stop(signal.SIGTERM), start_odd()
-need(c.whole() and c.leader() is leader, "the leader changed")
+need(c.whole(), "the validator did not come back")
+need_luck(c.leader() is leader, "the leader changed")
 
 c.fill(5)
 c.weir("archive", "set", f"file://{vault}", "--no-encryption")

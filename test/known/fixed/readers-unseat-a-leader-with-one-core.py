@@ -4,10 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 from bench import *
 
 READERS, RECORDS = 4 if "--control" in sys.argv else 300, 200_000
-cluster, cores = Cluster(3, lab={"sync": "2ms", "mib_per_s": 200}), list(os.sched_getaffinity(0))
-random.shuffle(cores)
-for v, core in zip(cluster, itertools.cycle(cores)):
-    v.start("taskset", "-c", core)
+cluster = Cluster(3, lab={"sync": "2ms", "mib_per_s": 200})
+for v in cluster:
+    v.start(*one_core(), "nice", "-n", -20)  # it cannot move away from other work, so that must give way
 cluster.found("--signatures", "synthetic")
 bench([{"name": "shops", "count": 100, "batch": 100}], [phase("fill", 4, RECORDS // 4)], on=cluster, interface="grpc")
 leader = cluster.leader()

@@ -43,7 +43,7 @@ def handle(client, through, seconds=15):
 cluster.fill(10)
 stale = start(0)
 need(10 in handle(stale, 10), "the client did not get ten records")
-need(wait(lambda: cluster.weir("consumer", "resume", "fraud", "--from", 5).returncode == 0, 40, 1), "the idle consumer could not be moved")
+settings["sasl.username"] = move_group(cluster, "fraud", 5)
 for v in cluster:
     v.stop(signal.SIGTERM), v.start()
     need(wait(v.ready, 30) and cluster.whole(), "the cluster did not become whole again")

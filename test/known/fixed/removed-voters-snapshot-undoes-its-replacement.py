@@ -41,6 +41,7 @@ snapshots.append(take_snapshot(later))
 v4.start()
 need(votes(v4), "v4 got no vote")
 c.must("validator", "remove", "v3", "--yes")
+grow(c)  # since v2 is down
 need(wait(lambda: v3.status().get("phase") == "removed", 30), "v3 was not removed")
 set_peers(v1, v2, v4)
 paid = c.write(b"paid after the replacement", among=[v1, v4])

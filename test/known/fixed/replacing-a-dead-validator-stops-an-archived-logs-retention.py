@@ -36,10 +36,11 @@ status = cluster[0].status()
 trim = cluster.weir("trim", "--through", status["first_position"] + 10, "--yes")
 held = json.loads(cluster.must("verify", vault, "--json"))["last_position"]
 print(cluster.weir("status").stdout, waited.stdout, waited.stderr, trim.stdout, trim.stderr)
-need(not any(p["name"] == "v4" and p["voter"] for p in cluster.leader().status()["validators"]), "v4 caught up too soon")
+caught_up = any(p["name"] == "v4" and p["voter"] for p in cluster.leader().status()["validators"])
 load.stop()
 want(waited.returncode == 0, f"the archive is sound through position {held}, but `weir archive status --wait 40s` fails, and says "
      f"position {status['archive']['position']}, {status['archive']['lag_seconds']:.0f} s behind, with no problem")
 want(status["first_position"] > before, "the retention trimmed nothing meanwhile")
 want(trim.returncode == 0, f"a trim gets: {trim.stderr}")
+need_luck(not caught_up, "v4 caught up too soon")
 finish("the archive and the retention went on while v4 caught up")

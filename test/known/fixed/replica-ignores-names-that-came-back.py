@@ -11,10 +11,11 @@ listed = lambda among: {p["name"]: p for p in c.leader(among).status().get("vali
 def move(old, new):
     for v in new:
         shutil.rmtree(v.data, ignore_errors=True); v.start(); c.must("validator", "add", v.name, f"127.0.0.1:{v.port + 2}")
-        need(wait(lambda: listed(old).get(v.name, {}).get("voter"), 30), f"{v.name} got no vote")
+        grow(c)
+        need(wait(lambda: listed(old + new).get(v.name, {}).get("voter"), 30), f"{v.name} got no vote")
     use(new)
     for v in old:
-        c.must("validator", "remove", v.name); need(wait(lambda: (now := listed(old + new)) and v.name not in now, 30), f"{v.name} stays"); v.stop(signal.SIGTERM)
+        c.must("validator", "remove", v.name); grow(c); need(wait(lambda: (now := listed(old + new)) and v.name not in now, 30), f"{v.name} stays"); v.stop(signal.SIGTERM)
 replica, second = make("r1"), [make(f"w{i + 1}") for i in range(n)]
 third = [make(f"x{i + 1}") for i in range(n)] if "--control" in sys.argv else first
 replica.start(); c.must("validator", "add", "r1", f"127.0.0.1:{replica.port + 2}", "--replica"); need(wait(replica.ready, 20), "the replica did not join")

@@ -18,11 +18,11 @@ def waiting():
     return json.loads(cluster.must("status", "--gateway", "shop", "--json")).get("waiting", 0)
 
 
-need(wait(lambda: report(500), 15) and waiting() == 500, "the first report did not count")
+need(wait(lambda: report(500), 15) and wait(lambda: waiting() == 500, 10), "the first report did not count")
 time.sleep(7)
 if "--control" not in sys.argv:
     cluster[2].stop(signal.SIGTERM)
-need(wait(lambda: report(0), 15) and waiting() == 0, "the second report did not count")
+need(wait(lambda: report(0), 15) and wait(lambda: waiting() == 0, 10), "the second report did not count")
 time.sleep(12)
 for v in cluster:
     v.alive() and v.stop(signal.SIGTERM)

@@ -1,4 +1,4 @@
-"""One of a gateway's outboxes holds a transfer while the other pays later ones, and then reports it. With `--remember-ids 0`, a retention trims those.
+"""One of a gateway's outboxes holds a transfer while the other pays later ones, and then reports it. With the least `--remember-ids`, those are trimmed.
 One validator is restarted meanwhile, and each is then asked for the waiting transfer. The cluster knows of the backlog,
 so that transfer must still be paid.
 
@@ -6,8 +6,8 @@ With --control no validator is restarted."""
 import outbox as library
 from lab import *
 
-cluster = Cluster(3, lab={"segment_bytes": 1 << 20, "index_span": 1024}).found()
-cluster.must("retention", "--remember-ids", "0", "--max-bytes", "8MiB", "--yes")
+cluster = Cluster(3).found()
+cluster.forget_soonest()
 away = next(v for v in cluster if v is not cluster.leader())
 line = Proxy([v for v in cluster if v is not away])
 slow, fast = Outbox(cluster, "--endpoint", line.url, "--check-every", "1s", name="slow"), Outbox(cluster, name="fast")
@@ -26,7 +26,8 @@ time.sleep(7)  # in which the validators save the report
 "--control" in sys.argv or away.stop(signal.SIGTERM)
 fast.put_all("b", 300, 20000)
 need(fast.drained(), "the later transfers were not paid")
-need(wait(lambda: all(list(v.data.glob("ids-tombstone-*")) for v in cluster if v.alive()), 60), "the horizon did not move")
+cluster.must("trim", "--through", 601, "--yes")
+cluster.await_horizon(601)
 away.alive() or away.start()
 need(wait(away.ready, 30) and cluster.whole(), f"{away.name} did not come back")
 time.sleep(8)

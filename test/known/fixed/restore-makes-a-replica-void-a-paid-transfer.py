@@ -5,7 +5,7 @@ With --control the first outbox never had the transfer. With --old both outboxes
 from lab import *
 
 program = WEIR_0_5_0 if "--old" in sys.argv else WEIR
-cluster = Cluster(3).found()
+cluster = Cluster(3, lab={}).found()
 line = Proxy(cluster)
 first, second = Outbox(cluster, "--endpoint", line.url, name="first"), Outbox(cluster, name="second")
 for box in first, second:

@@ -14,16 +14,17 @@ for v in first:
     v.configure(peers=yaml.safe_load(rest[-1].config.read_text())["peers"])
 
 
-def grow():
+def add_the_rest():
     for v in rest:
         v.start()
         need(wait(lambda: c.weir("validator", "add", v.name, f"127.0.0.1:{v.port + 2}").returncode == 0, 30, 1), f"{v.name} was not added")
         c.append(v)
+        grow(c)
         need(c.whole(), f"{v.name} got no vote")
 
 
 if "--control" not in sys.argv:
-    grow()
+    add_the_rest()
     for v in rest:
         c.must("validator", "remove", v.name, "--yes")
         c.remove(v)
@@ -38,7 +39,7 @@ snapshots = [Snapshot(v.data) for v in first]
 for v in first:
     v.start()
 need(c.whole(), "the three did not come back")
-grow()
+add_the_rest()
 paid = c.write(b"paid")
 need(paid["outcome"] == "committed", "no write committed")
 

@@ -13,7 +13,8 @@ leader = c.leader()
 odd, other = [v for v in c if v is not leader][::-1 if "--control" in sys.argv else 1]
 start_odd = lambda: odd.start("unshare", "--mount", "sh", "-c", f'mount --bind {local} {vault} && exec "$@"', "sh")
 odd.stop(signal.SIGTERM), start_odd()
-need(c.whole() and c.leader() is leader, "the leader changed")
+need(c.whole(), "the validator did not come back")
+need_luck(c.leader() is leader, "the leader changed")
 
 c.must("gateway", "keygen", "thief", "--out", ROOT / "thief.key")
 c.must("gateway", "add", "thief", "--key", ROOT / "thief.key")

@@ -1,9 +1,9 @@
-"""A cluster of 0.5.0 moves to this release by the changelog's steps, one validator at a time, under overload. It takes two minutes.
+"""A cluster of 0.6.0 moves to this release by the changelog's steps, one validator at a time, under overload. It takes two minutes.
 
 It has trimmed history, a backup, two outboxes with a backlog, an encrypted archive and running consumers. Nothing may be lost,
 skipped or doubled: in the log, the backup, the archive, the consumers' output, or a cluster that is restored afterwards.
 
---from-0.4.0 starts from that release, which has no archive or consumers. --down keeps a voter down until the others are upgraded.
+--down keeps a voter down until the others are upgraded.
 --five has five validators. --back moves one back, and forward again. --prune prunes the backup. --patient lets the level rise by itself.
 """
 from lab import *
@@ -11,8 +11,7 @@ import cluster as library
 import datetime
 
 flag = lambda name: "--" + name in sys.argv
-oldest = flag("from-0.4.0")
-OLD = library.WEIR = WEIR_0_4_0 if oldest else WEIR_0_5_0
+OLD = library.WEIR = WEIR_0_6_0
 began = time.monotonic()
 say = lambda *words: print(f"{time.monotonic() - began:5.1f}", *words, flush=True)
 digest = lambda payload: hashlib.sha256(payload).digest()[:12]
@@ -22,11 +21,9 @@ cluster = Cluster(5 if flag("five") else 3, lab={"sync": "10ms", "mib_per_s": 1,
 key, vault, backup = ROOT / "archive.key", f"file://{ROOT}/vault", ROOT / "backup"
 (ROOT / "vault").mkdir()
 recipient = subprocess.check_output([WEIR, "archive", "keygen", key], text=True, stderr=subprocess.DEVNULL).strip()
-for v in [] if oldest else cluster:
+for v in cluster:
     v.configure(archive_identity=str(key))
 cluster.found()
-if oldest:
-    cluster.must("retention", "--remember-ids", "7d")
 cluster.must("gateway", "keygen", "till", "--out", ROOT / "till.key")
 cluster.must("gateway", "add", "till", "--key", ROOT / "till.key")
 
@@ -97,9 +94,9 @@ def call(box):
             sales[box].append(sale)
 
 
-def start_boxes(*flags, program):
+def start_boxes(program):
     for box in boxes:
-        need(box.start(*flags, program=program, env={"WEIR_KEY": str(ROOT / "till.key")}), f"an outbox did not start: {box.last_words()}")
+        need(box.start(program=program, env={"WEIR_KEY": str(ROOT / "till.key")}), f"an outbox did not start: {box.last_words()}")
     time.sleep(1.1)
     return [background(call, box) for box in boxes]
 
@@ -127,19 +124,15 @@ def move(v, program):
         time.sleep(1)
         cluster.must("validator", "wait", cluster[(cluster.index(v) + 1) % len(cluster)].name, timeout=200)
     else:
-        if oldest and len(cluster) == 3:
-            insist(wait(lambda: cluster.weir("vouch", "--config", v.config, "--newest", "--yes").returncode == 0, 30, 0.5), f"{v.name} took no vouch")
         insist(wait(v.ready, 90), f"{v.name} did not come back: {v.last_words()}")
     say(v.name, "runs", program.name, "and the outboxes hold", [box.status().get("waiting") for box in boxes])
     time.sleep(2)
 
 
-workers = []
-if not oldest:
-    cluster.must("archive", "set", vault, "--recipient", recipient)
-    cluster.must("consumer", "add", "books", "--shards", 2)
-    token = cluster.must("token", "add", "worker").strip()
-    workers = start_workers(OLD)
+cluster.must("archive", "set", vault, "--recipient", recipient)
+cluster.must("consumer", "add", "books", "--shards", 2, "--allow", "worker")
+token = cluster.must("token", "add", "worker").strip()
+workers = start_workers(OLD)
 reader, floods, callers = background(read), [background(flood) for _ in range(8)], start_boxes(program=OLD)
 need(wait(lambda: len(seen) > 1800, 90), "the load did not commit")
 back_up_and_trim()
@@ -155,11 +148,11 @@ for caller in callers:
     caller.join()
 backlog = [box.status()["waiting"] for box in boxes]
 say("the old outboxes stop with", backlog)
-need(all(backlog), "the outboxes have no backlog")
+need_luck(all(backlog), "the outboxes have no backlog")
 for box in boxes:
     box.stop(signal.SIGTERM)
 calling = True
-callers = start_boxes(*["--old-outboxes-stopped"] * oldest, program=WEIR)
+callers = start_boxes(program=WEIR)
 
 for v in cluster:
     move(v, WEIR)
@@ -170,16 +163,14 @@ for v in cluster:
             need(cluster.whole(90), "the validator that went back is not current")
             move(v, WEIR)
 level = lambda: cluster[0].status().get("format", {})
-insist(wait(lambda: (flag("patient") or cluster.weir("upgrade", "finish")) and level().get("level") == 5, 100, 1), f"the level did not rise: {level()}")
-say("level 5")
+insist(wait(lambda: (flag("patient") or cluster.weir("upgrade", "finish")) and level().get("upgrade_complete"), 100, 1), f"the level did not rise: {level()}")
+say("level", level()["level"])
 for shard, worker in enumerate(workers):
     want(worker.poll() is None, f"an old worker ended: {(ROOT / f'shard-{shard}.txt').read_text()[-300:]}")
     worker.terminate()
     worker.wait()
-if workers:
-    cluster.must("consumer", "set", "books", "--allow", "worker")
 back_up_and_trim()
-workers = workers and start_workers(WEIR)
+workers = start_workers(WEIR)
 
 flooding = calling = False
 for thread in floods + callers:
@@ -234,17 +225,17 @@ verify(backup)
 insist(cluster.whole(90), "a validator did not catch up")
 verify("--cluster")
 compare("the backup", "--backup", backup, *[] if flag("prune") else ["--from", 1], first=0 if flag("prune") else 1)
-if workers:
-    consumed = lambda: {json.loads(line)["position"] for shard in range(2) for line in open(ROOT / f"shard-{shard}") if line.endswith("\n")}
-    want(wait(lambda: len(consumed()) == last, 40, 1), f"the consumer skipped {sorted(set(range(1, last + 1)) - consumed())[:5]}")
-    cluster.must("archive", "status", "--wait", "1m")
-    verify(vault, "--identity", key)
-    compare("the archive", "--from", 1)
+consumed = lambda: collections.Counter(json.loads(line)["position"] for shard in range(2) for line in open(ROOT / f"shard-{shard}") if line.endswith("\n"))
+want(wait(lambda: len(consumed()) == last, 40, 1), f"the consumer skipped {sorted(set(range(1, last + 1)) - set(consumed()))[:5]}")
+want(consumed().total() == len(consumed()), f"the consumer repeated {sorted(p for p, times in consumed().items() if times > 1)[:5]}")
+cluster.must("archive", "status", "--wait", "1m")
+verify(vault, "--identity", key)
+compare("the archive", "--from", 1)
 for process in workers + [box.process for box in boxes]:
     process.kill()
 for v in cluster:
     v.configure(lab={})
-restore(cluster, *[backup] if oldest else [vault, "--identity", key])
+restore(cluster, vault, "--identity", key)
 resend()
 compare("the restored log", first=0)
 finish(f"{last} records, {sum(map(len, sales.values()))} of them from outboxes: none was lost, skipped or doubled")

@@ -4,7 +4,7 @@ Its status must then say that they are out of order, as that of 0.4.0 did.
 With --control the backup is intact."""
 from lab import *
 
-cluster = Cluster(3).found()
+cluster = Cluster(3, lab={"outbox_turn": "2s"}).found()
 outbox = Outbox(cluster, "--check-every", "1s")
 need(outbox.start(), f"the outbox did not start: {outbox.last_words()}")
 payloads = [b"%02d " % i + os.urandom(1000) for i in range(60)]

@@ -5,12 +5,12 @@ With --control there is no outage. With --old the outbox is of release 0.5.0.
 """
 from lab import *
 
-old = Cluster(3).found()
+old = Cluster(3, lab={"outbox_turn": "2s"}).found()
 old.fill(3)
 old.must("backup", ROOT / "backup")
 for v in old:
     v.stop()
-new = Cluster(3, name="b")
+new = Cluster(3, lab={"outbox_turn": "2s"}, name="b")
 new.secret, new.log_id = old.secret, old.log_id
 new.env["WEIR_LOG_ID"] = str(old.log_id)
 for v in new:

@@ -38,6 +38,7 @@ for name in "v4", "v5":
     v.configure(runtime_dir=f"/dev/shm/{name}", lab={})
     v.start()
     c.must("validator", "add", name, f"127.0.0.1:{v.port + 2}")
+    grow(c)
     need(wait(lambda: v.status().get("phase") in ("follower", "leader"), 30), f"{name} got no vote")
 v4, v5 = c[3:]
 paid = c.write(b"paid by five", among=[v1, v2])

@@ -51,6 +51,7 @@ snapshots = snapshots or take_snapshots()
 seven or control or v3.stop(signal.SIGTERM)
 for v in c[3:]:
     c.must("validator", "add", v.name, f"127.0.0.1:{v.port + 2}", "--replica=false") if replicas else v.start()
+    grow(c)
     need(wait(lambda: phase(v) in ("follower", "leader"), 30), f"{v.name} got no vote")
 paid = c.write(b"paid by the grown cluster", among=[v1, v2])
 need(paid["outcome"] == "committed", "the grown cluster took no write")

@@ -7,7 +7,7 @@ from lab import *
 
 program = WEIR_0_5_0 if "--old" in sys.argv else WEIR
 now = lambda: time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
-cluster = Cluster(3).found()
+cluster = Cluster(3, lab={}).found()
 line = Proxy(cluster)
 first, second = Outbox(cluster, "--endpoint", line.url, "--check-every", "3s", "--max-age", "1h", name="first"), Outbox(cluster, "--check-every", "3s", "--max-age", "1h", name="second")
 for box in first, second:

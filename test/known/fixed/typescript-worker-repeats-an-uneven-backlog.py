@@ -2,7 +2,7 @@
 
 The worker is alone, and nothing fails. It passes over 100 notes, and takes 25 ms for each of the 500 payments that follow.
 --control puts no notes first, so that every record costs the same. --await-first does too, but has `apply` await something before its synchronous work.
---sudden puts 20,000 notes first, which is the part that is still open.
+--sudden puts 20,000 notes first.
 """
 from lab import *
 

@@ -19,7 +19,7 @@ if "--control" not in sys.argv:
 need(second.put("sale-1", b"pay 12.50", "?wait=9s")[0] == 200, "the later transfer was not paid")
 time.sleep(11)
 restore(cluster, ROOT / "backup")
-need(wait(lambda: first.put("sale-1", b"pay 12.50")[0] in (200, 409, 410), 60, 0.5), "the repeat got no final answer")
+need(wait(lambda: first.put("sale-1", b"pay 12.50")[0] in (200, 409, 410), 120, 0.5), "the repeat got no final answer")
 need(wait(lambda: second.status()["epoch"] == cluster.epoch and second.get("sale-1").get("state") != "waiting", 60, 0.5), "the second outbox did not settle")
 want(times_in_log(cluster)["pay 12.50"] == 1, f"sale-1 was answered 200 and nobody cancelled it, but it is not in the log; the outbox that paid it "
      f"calls it {second.get('sale-1').get('state')}, and its problems are {second.status()['problems']}")

@@ -1,10 +1,10 @@
-"""A cluster of 0.5.0 is upgraded while one of its three voters is down. No start may count as a reboot, since the others would then wait for the third.
+"""A cluster of 0.6.0 is upgraded while one of its three voters is down. No start may count as a reboot, since the others would then wait for the third.
 
 With --control the first start does follow a reboot, and the check must fail."""
 import cluster as library
 from lab import *
 
-library.WEIR = WEIR_0_5_0
+library.WEIR = WEIR_0_6_0
 c = Cluster(3).found()
 need(c.whole(), "the cluster did not become whole")
 c.fill(5)

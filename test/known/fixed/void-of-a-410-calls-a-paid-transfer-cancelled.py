@@ -9,24 +9,18 @@ library.WEIR = WEIR_0_4_0
 cluster = Cluster(3).found()
 old = Outbox(cluster, name="old")
 need(old.start(program=WEIR_0_4_0) and old.put("sale-1", query="?wait=20s", timeout=30)[0] == 200, "the old outbox paid nothing")
-old.stop(signal.SIGTERM)
-library.WEIR = WEIR
-for v in cluster:
-    v.stop(signal.SIGTERM)
-    v.start()
-    need(wait(lambda: v.call("/sparez")[0] == 200, 60), f"{v.name} did not come back")
-need(wait(lambda: cluster.weir("upgrade", "finish").returncode == 0, 90, 1), "the log did not reach level 4")
+upgrade_offline(cluster, old)
 
 line = Proxy(cluster)
 new, lagging = Outbox(cluster, name="new"), Outbox(cluster, name="lagging")
-need(new.start() and lagging.start(program=WEIR_0_5_0), "the replicas did not start")
+need(new.start() and lagging.start(program=WEIR_0_6_0), "the replicas did not start")
 time.sleep(2)
 if "--control" not in sys.argv:
     need(wait(lambda: new.put("sale-1")[0] == 410, 15), "the repeat did not get 410")
 need(times_in_log(cluster)["sale-1"] == 1, "the transfer is not in the log once")
 said = lambda got: f"{got[0]} {got[1].get('state') or got[1].get('reason')}"
 answers = {"PUT": said(lagging.put("sale-1", query="?wait=5s")), "DELETE": said(lagging.cancel("sale-1"))}
-want("cancelled" not in str(answers), f"sale-1 is paid, but a replica of 0.5.0 answers {answers}")
+want("cancelled" not in str(answers), f"sale-1 is paid, but a replica of 0.6.0 answers {answers}")
 
 fresh = []
 for i in range(5):  # a replica of this release that starts on an empty folder in a short outage

@@ -6,7 +6,7 @@ With --control no answer is lost."""
 import outbox as library
 from lab import *
 
-cluster = Cluster(3).found()
+cluster = Cluster(3, lab={"outbox_turn": "4s"}).found()
 lines = Proxy(cluster), Proxy(cluster)
 first, second = (Outbox(cluster, "--endpoint", line.url, "--check-every", "3s", "--max-age", "20s", name=name) for line, name in zip(lines, ("first", "second")))
 began = time.monotonic()

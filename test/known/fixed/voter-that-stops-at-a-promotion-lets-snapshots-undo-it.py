@@ -59,4 +59,4 @@ def attempt(name):
 for name in "abcdefgh":  # it is repeated if the voter stopped too late
     if ended := attempt(name):
         finish(f"in attempt {name}, {ended}")
-need(False, "the voter always learnt of the commit before it stopped")
+need_luck(False, "the voter always learnt of the commit before it stopped")

@@ -275,9 +275,6 @@ func (f *Fake) End() api.Cursor {
 	return api.Cursor{Log: logID, Epoch: Epoch, Term: 1, Position: last}
 }
 
-// Tolerates implements service.Service.
-func (*Fake) Tolerates(api.Outdated) bool { return true }
-
 // MayProfile implements service.Service.
 func (f *Fake) MayProfile(context.Context) error { return nil }
 
@@ -290,6 +287,11 @@ func (f *Fake) Authorize(token string, need api.Role) error {
 		return api.RoleRead.Check(need)
 	}
 	return nil
+}
+
+// Admit implements service.Service. It checks no signature.
+func (f *Fake) Admit(pass *api.Pass) (*service.Owner, error) {
+	return &service.Owner{Gateway: pass.Gateway, Recheck: func() error { return f.Authorize(ReadToken, api.RoleRead) }}, pass.CheckTime(time.Now())
 }
 
 // Admin implements service.Service. Its key version counts the gateways added.

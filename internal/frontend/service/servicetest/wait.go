@@ -22,7 +22,7 @@ func Eventually(t testing.TB, what string, condition func() bool) {
 func CheckReturned(t testing.TB, b *limits.Budget) {
 	t.Helper()
 	for name, quota := range map[string]*limits.Quota{
-		"connections": &b.Connections, "calls": &b.Calls, "bytes": &b.Bytes, "transit bytes": &b.Transit, "readers": &b.Readers,
+		"connections": &b.Connections, "calls": &b.Calls, "bytes": &b.Bytes, "transit bytes": &b.Transit, "readers": &b.Readers, "owners": &b.Owners.Quota,
 	} {
 		Eventually(t, "the budget has all its "+name+" back", func() bool { return quota.Used() == 0 })
 	}

@@ -85,8 +85,7 @@ function validatorRows(peer) {
 function describeFormat(format) {
   if (!format) return UNKNOWN;
   if (format.upgrade_complete) return `level ${format.level}; no upgrade is under way`;
-  const otherwise = format.held_by ? "outdated clients, which weir status names" : "the leader";
-  return `level ${format.level}; the upgrade to ${format.newest} waits for ${format.waits_for?.join(", ") ?? otherwise}`;
+  return `level ${format.level}; the upgrade to ${format.newest} waits for ${format.waits_for?.join(", ") ?? "the leader"}`;
 }
 
 function showFacts(status) {

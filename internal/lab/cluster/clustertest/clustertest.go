@@ -51,6 +51,9 @@ func hideCloudCredentials() {
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	if built := os.Getenv("WEIR_TEST_PROGRAM"); built != "" {
+		return built, nil
+	}
 	// The test may be in a module of its own, which lacks the program's libraries.
 	listed, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
 	if err != nil {
@@ -79,7 +82,7 @@ func noteSources(root string) error {
 }
 
 // Binary returns the path of the weir program. The first call builds it, with
-// the race detector if the test has it.
+// the race detector if the test has it, unless $WEIR_TEST_PROGRAM names one.
 func Binary(t testing.TB) string {
 	t.Helper()
 	if buildDir == "" {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/weirlog/weir/internal/operator/archive"
+	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/backup"
 	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/disk"

@@ -39,12 +39,13 @@ type Job struct {
 	Remarks io.Writer
 
 	// report hears of each write that was tried, in the input's order.
-	report func(line int, entry *client.Entry) error
-	pipe   bool
-	sent   bool          // by this run
-	writes int           // in the Input, if that is a file
-	waited time.Duration // in Identify, which counts against the first commit
-	made   *Name         // by this run, once it is about to send
+	report  func(line int, entry *client.Entry) error
+	pipe    bool
+	doubted bool          // a line has been warned of
+	sent    bool          // by this run
+	writes  int           // in the Input, if that is a file
+	waited  time.Duration // in Identify, which counts against the first commit
+	made    *Name         // by this run, once it is about to send
 }
 
 // Summary counts a job's writes.
@@ -79,6 +80,9 @@ func (j *Job) explain(err error) error {
 		return err
 	case client.HasReason(err, api.TooOld):
 		return cli.WithCode(cli.ExitUnknown, fmt.Errorf("%w\n%s", err, "It may have committed long ago, so nothing behind it was written now."))
+	case client.HasReason(err, api.Expired):
+		return fmt.Errorf("%w\n%s", err, "A gateway's deadline counts from the time in each ID, and nothing behind this write was written now. "+
+			"Even with the deadline off, only a new ID can pay it; a job that takes longer needs a gateway with no deadline.")
 	case client.HasReason(err, api.Conflict) && j.Format.hasLines():
 		return fmt.Errorf("%w\n%s", err, "Nothing behind it was written now. A repeat needs the same lines in the same order; another job needs its own name or IDs.")
 	case client.HasReason(err, api.Conflict):
@@ -101,6 +105,7 @@ func (j *Job) entries(items []item, before int) ([]*client.Entry, error) {
 	j.sent = true
 	entries := make([]*client.Entry, len(items))
 	for i, next := range items {
+		j.remarkOn(next)
 		if j.Format != JSONLines {
 			next.id = j.IDs(uint64(before + i))
 		}

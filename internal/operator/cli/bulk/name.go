@@ -11,8 +11,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/weirlog/weir/api"
 )
 
@@ -46,13 +44,19 @@ func NameOf(name string, created time.Time) (Name, error) {
 	return Name{name, created, [8]byte(id[8:])}, err
 }
 
-// CheckSpelling refuses a name that looks like one with other bytes. To change it would change the IDs of a job that is under way.
+// CheckSpelling refuses a name that could pass for one with other bytes. To change it would change the IDs of a job that is under way.
 func CheckSpelling(name string) error {
-	if norm.NFC.IsNormalString(name) && !strings.ContainsFunc(name, func(r rune) bool { return unicode.Is(unicode.Variation_Selector, r) }) {
+	usual := api.Spelling(0).Respell(strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Variation_Selector, r) {
+			return -1
+		}
+		return r
+	}, name))
+	if usual == name {
 		return nil
 	}
-	return fmt.Errorf("the job's name, %+.80q, has a mark as a character of its own, so a name that looks the same would be another job.\n"+
-		"If this job was begun under this very name, add --exact-name. Otherwise spell it in Unicode's NFC, or in ASCII", name)
+	return fmt.Errorf("the job's name, %+.80q, is another spelling of %+.80q, which would be another job.\n"+
+		"If this job was begun under this very name, add --exact-name. Otherwise use the latter", name, usual)
 }
 
 // newName returns one that no other job has.

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,9 +12,7 @@ import (
 // CheckOldRuns fails while the gateway has a run that release 0.4.0 or an earlier one left unfinished here.
 // Its user was told to repeat the command, which under new IDs would write the committed lines again.
 func CheckOldRuns(log api.LogID, gateway string) error {
-	home, _ := os.UserHomeDir() // without one, the current folder served
-	base := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(home, ".local", "state"))
-	folder := filepath.Join(cmp.Or(os.Getenv("WEIR_STATE_DIR"), filepath.Join(base, "weir")), log.String()+"-"+gateway)
+	folder := filepath.Join(cli.StateDir(), log.String()+"-"+gateway)
 	files, _ := os.ReadDir(folder) // no run of this user began in a folder that it could not read
 	for _, file := range files {
 		if first, isRun := strings.CutSuffix(file.Name(), ".run"); isRun {

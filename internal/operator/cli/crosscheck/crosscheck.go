@@ -185,7 +185,7 @@ func (c *comparison) compareAt(i int) {
 
 func same(a, b *api.Record) bool {
 	return a.Position == b.Position && a.Gateway == b.Gateway && a.ID == b.ID && a.KeyVersion == b.KeyVersion &&
-		a.Time.Equal(b.Time.Time) && a.Void == b.Void && bytes.Equal(a.Payload, b.Payload) && bytes.Equal(a.Signature, b.Signature)
+		a.Time.Equal(b.Time.Time) && a.Void == b.Void && a.Bundle == b.Bundle && bytes.Equal(a.Payload, b.Payload) && bytes.Equal(a.Signature, b.Signature)
 }
 
 func (c *comparison) drop(gone func(*validator) bool) {

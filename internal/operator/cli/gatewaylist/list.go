@@ -24,8 +24,8 @@ import (
 
 // Limits on one file.
 const (
-	maxGateways     = 1_000_000
-	maxFileBytes    = 512 << 20
+	// maxStreamBytes ends a list that has no size. A file needs no limit, and the list that confirms the keys cannot be split.
+	maxStreamBytes  = 512 << 20
 	maxKeyFileBytes = 1 << 20
 	// headerWithin is how many rows may stand above the header, such as a title.
 	headerWithin     = 20
@@ -51,7 +51,13 @@ type columns struct{ name, key, weight, count int }
 // Read reads a file with a header row that has the columns name and public_key,
 // and perhaps weight. Its error lists the first few bad rows.
 func Read(r io.Reader) (*List, error) {
-	text, err := readText(r, maxFileBytes)
+	limit := maxStreamBytes
+	if file, ok := r.(*os.File); ok {
+		if info, err := file.Stat(); err == nil {
+			limit = max(limit, 2*int(info.Size())) // UTF-16 can grow by half
+		}
+	}
+	text, err := readText(r, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -200,8 +206,6 @@ func (r *List) readRows(rows *csv.Reader, at columns) error {
 			if first := r.Rows[earlier]; first.Weight != gateway.Weight || !bytes.Equal(first.PublicKey, gateway.PublicKey) {
 				problems.add(line, fmt.Errorf("%s is also on line %d, with another key or weight", gateway.Name, first.Line))
 			}
-		case len(r.Rows) == maxGateways:
-			return fmt.Errorf("line %d: over %d gateways; split the file", line, maxGateways)
 		default:
 			seen[gateway.Name] = len(r.Rows)
 			r.Rows = append(r.Rows, Row{gateway, line})

@@ -1,6 +1,7 @@
 package gatewaylist
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -69,5 +70,17 @@ func TestBadFilesNameTheLineAndTheCause(t *testing.T) {
 		if _, err := Read(strings.NewReader(withKeys(text))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", text, err, want)
 		}
+	}
+}
+
+// A list that confirms the keys must be whole, and a log takes any number of gateways.
+func TestAListHasNoLimitOnItsRows(t *testing.T) {
+	const rows = 1_000_001
+	text, key := []byte("name,public_key\n"), withKeys("KEY_A")
+	for i := range rows {
+		text = fmt.Appendf(text, "m%d,%s\n", i, key)
+	}
+	if list, err := Read(bytes.NewReader(text)); err != nil || len(list.Rows) != rows {
+		t.Fatalf("the list was not read whole: %v", err)
 	}
 }

@@ -35,7 +35,9 @@ type Condition struct {
 	// SyncBytes is what the file system writes for each sync, such as its journal.
 	SyncBytes int64
 	// Full leaves only the space of the files removed since the disk became so.
-	Full      bool
+	Full bool
+	// StaysFull leaves not even that, as if another program took it at once.
+	StaysFull bool
 	FailSyncs bool
 }
 

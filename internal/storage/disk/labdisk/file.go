@@ -95,7 +95,7 @@ func (f *file) Allocate(size int64) error {
 }
 
 func (f *file) Truncate(size int64) error {
-	if f.disk.full() {
+	if f.disk.regains() {
 		before, _ := f.Size() // zero if it cannot be measured
 		f.disk.room.Add(max(before-size, 0))
 	}

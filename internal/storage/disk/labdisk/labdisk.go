@@ -60,6 +60,12 @@ func (d *Disk) Set(c Condition) {
 
 func (d *Disk) full() bool { return d.device.condition.Load().Full }
 
+// regains reports whether the space that is freed must be counted.
+func (d *Disk) regains() bool {
+	c := d.device.condition.Load()
+	return c.Full && !c.StaysFull
+}
+
 // takeSpace fails if the disk is full and so many bytes do not fit.
 func (d *Disk) takeSpace(op, name string, bytes int64) error {
 	for d.full() {
@@ -129,7 +135,7 @@ func describe(f disk.File) (size, born int64, err error) {
 // Remove implements disk.FS.
 func (d *Disk) Remove(name string) error {
 	d.unlink(name)
-	if d.full() {
+	if d.regains() {
 		d.room.Add(d.sizeOf(name))
 	}
 	return d.FS.Remove(name)

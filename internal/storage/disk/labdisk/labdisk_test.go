@@ -177,6 +177,18 @@ func TestAFullDisk(t *testing.T) {
 	check(t, errors.Join(err, f.Sync(), h.Rename("file", "other"), h.Remove("other")))
 }
 
+func TestARemovalMakesRoomUnlessTheDiskStaysFull(t *testing.T) {
+	for stays, want := range map[bool]int64{false: 100, true: 0} {
+		h := startHost(t)
+		check(t, h.create("file", 100).Close())
+		h.Set(Condition{Full: true, StaysFull: stays})
+		check(t, h.Remove("file"))
+		if free, err := h.Free(); free != want || err != nil {
+			t.Errorf("with StaysFull %v, %d bytes are free, and the error is %v", stays, free, err)
+		}
+	}
+}
+
 // A busy machine only adds time, so lower bounds hold under any load.
 func TestASlowDiskIsNeverEarly(t *testing.T) {
 	const syncTime, size, transfer = 3 * time.Millisecond, 1 << 16, 10 * time.Millisecond

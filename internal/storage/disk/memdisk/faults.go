@@ -46,14 +46,17 @@ func (d *Disk) restart() {
 
 // PowerLoss is a Restart that keeps what was synced, a random share of the
 // other blocks and a random prefix of the other changes to names.
-func (d *Disk) PowerLoss(rng *rand.Rand) {
+func (d *Disk) PowerLoss(rng *rand.Rand) { d.PowerLossIn(TearBytes, rng) }
+
+// PowerLossIn is PowerLoss on a drive that keeps or loses whole sectors, whose size is a multiple of TearBytes.
+func (d *Disk) PowerLossIn(sectorBytes int, rng *rand.Rand) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.restart()
 	d.keepNameChanges(rng.IntN(len(d.pending) + 1))
 	d.names = maps.Clone(d.durable)
 	for _, name := range d.names.sorted() {
-		d.names[name].losePower(rng)
+		d.names[name].losePower(rng, sectorBytes/TearBytes)
 	}
 }
 

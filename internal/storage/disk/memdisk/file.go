@@ -88,7 +88,7 @@ func (n *inode) sync(size int) {
 
 // losePower keeps none, all or a random share of what is unsynced. The size is
 // chosen apart from the blocks, so a file can end in zeros or have holes.
-func (n *inode) losePower(rng *rand.Rand) {
+func (n *inode) losePower(rng *rand.Rand, blocksInTear int) {
 	if n.shortest < len(n.durable) && rng.IntN(2) == 0 {
 		n.durable = n.durable[:n.shortest]
 	}
@@ -98,9 +98,9 @@ func (n *inode) losePower(rng *rand.Rand) {
 	}
 	share := [...]float64{0, rng.Float64(), 0.9, 1}[rng.IntN(4)]
 	for _, s := range n.dirty {
-		for block := s.from; block < s.to; block++ {
+		for block := s.from - s.from%blocksInTear; block < s.to; block += blocksInTear {
 			if rng.Float64() < share {
-				n.writeBack(span{block, block + 1})
+				n.writeBack(span{block, block + blocksInTear})
 			}
 		}
 	}

@@ -1,0 +1,104 @@
+package api
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// FilterTag is a hash of the Filter under which a Cursor was read. It is zero if that passed no record over.
+type FilterTag uint32
+
+const (
+	tagBits = 28
+	// widerMonths is how far a cursor's range may reach past a read's, on either side, and still be recognized.
+	widerMonths = 12
+)
+
+// ErrOtherFilter refuses a cursor that may have passed over records which the reader wants.
+var ErrOtherFilter = &Error{Reason: Malformed, Field: ParamCursor, Message: "was read under another filter or shard, and may have passed over records of this one; " +
+	"give the same filter again, or read with no cursor"}
+
+// Tag is the same for filters that differ only in what they do with undated records.
+func (f Filter) Tag() FilterTag {
+	return boundTag("since", f.taggedSince()) ^ boundTag("until", f.Until) ^ boundTag("created_since", f.CreatedSince) ^
+		boundTag("created_until", f.CreatedUntil) ^ partTag("gateway", f.Gateway) ^ partTag("shard", f.Shard.String())
+}
+
+// taggedSince leaves out a Since with no Until. Like a first position, that only says where the reader began, which no cursor holds.
+func (f Filter) taggedSince() time.Time {
+	if f.Until.IsZero() {
+		return time.Time{}
+	}
+	return f.Since
+}
+
+// Under returns the cursor as a read under a filter gives it.
+func (c Cursor) Under(f Filter) Cursor {
+	c.Tag = f.Tag()
+	return c
+}
+
+// CheckFilter fails unless the cursor was read under a filter that is known to pick all that this one does. That is one
+// with the same parts or fewer, of which a shard may be a larger one, and a bound may be the beginning of a further month.
+func (c Cursor) CheckFilter(f Filter) error {
+	if c.Tag == 0 || c.Tag == f.Tag() || tagIsMadeOf(c.Tag, [][]FilterTag{
+		widerBounds("since", f.taggedSince(), -1), widerBounds("until", f.Until, 1),
+		widerBounds("created_since", f.CreatedSince, -1), widerBounds("created_until", f.CreatedUntil, 1),
+		slices.Compact([]FilterTag{0, partTag("gateway", f.Gateway)}), widerShards(f.Shard),
+	}) {
+		return nil
+	}
+	return ErrOtherFilter
+}
+
+// tagIsMadeOf reports whether one choice from each part gives the tag.
+func tagIsMadeOf(tag FilterTag, parts [][]FilterTag) bool {
+	if len(parts) == 0 {
+		return tag == 0
+	}
+	return slices.ContainsFunc(parts[0], func(choice FilterTag) bool { return tagIsMadeOf(tag^choice, parts[1:]) })
+}
+
+// widerBounds goes outward from a bound, which is back in time if the direction is negative.
+func widerBounds(name string, bound time.Time, direction int) []FilterTag {
+	if bound.IsZero() {
+		return []FilterTag{0}
+	}
+	tags := []FilterTag{0, boundTag(name, bound)}
+	year, month, _ := bound.UTC().Date()
+	for i := range widerMonths {
+		further := month + time.Month(max(direction, 0)+direction*i)
+		tags = append(tags, boundTag(name, time.Date(year, further, 1, 0, 0, 0, 0, time.UTC)))
+	}
+	return tags
+}
+
+func widerShards(s Shard) []FilterTag {
+	tags := []FilterTag{0}
+	for of := uint32(1); of <= max(s.Of, 1); of++ {
+		if s.Of%of == 0 {
+			tags = append(tags, partTag("shard", Shard{s.Index % of, of}.String()))
+		}
+	}
+	return tags
+}
+
+func boundTag(name string, bound time.Time) FilterTag {
+	if bound.IsZero() {
+		return 0
+	}
+	first, _ := Range{Since: bound}.Milliseconds() // records have no finer times
+	return partTag(name, fmt.Sprint(first))
+}
+
+// partTag must never change, since readers have stored its results.
+func partTag(name, value string) FilterTag {
+	if value == "" {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(name + "=" + value))
+	return max(FilterTag(binary.BigEndian.Uint32(sum[:])>>(32-tagBits)), 1)
+}

@@ -1,0 +1,128 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
+)
+
+// With a deadline, no transfer may wait for another. Each batch gets a call of its own as it comes, and
+// the client gives the gateway's share to the newest, and has the log expire those that it could not send.
+
+const (
+	// timedBytes bounds the payloads in those calls. Each transfer counts as timedRowBytes more, and each call as timedCallBytes.
+	timedBytes, timedRowBytes, timedCallBytes = 256 << 20, 1 << 10, 8 << 10
+)
+
+// errNextPass ends a pass and its calls, so that the next goes back for some, or sends in the other way.
+var errNextPass = errors.New("the next pass must take over")
+
+// ordered reports whether transfers must commit in the order of their acceptance.
+func (s *sender) ordered() bool { return !s.cfg.Unordered && s.gateway.Deadline() == 0 }
+
+// expired is true of a row that callers see as Expired.
+func (r record) expired() bool {
+	return r.state() == Cancelled && !r.key().inherited() && r.has(uncomparedBit)
+}
+
+// sendTimed is send for a gateway that has a deadline. What it holds at its end stays waiting, for the next pass.
+func (p *pass) sendTimed(ctx context.Context) error {
+	defer close(p.verdicts)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.Go(func() error {
+		room := semaphore.NewWeighted(timedBytes)
+		for {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case b := <-p.batches:
+				if b == nil || p.gateway.Deadline() == 0 {
+					return errNextPass
+				} else if err := room.Acquire(ctx, b.weight()); err != nil {
+					return err
+				}
+				calls.Go(func() error {
+					defer room.Release(b.weight())
+					return p.writeTimed(ctx, b)
+				})
+			}
+		}
+	})
+	return calls.Wait()
+}
+
+func (b *batch) weight() (bytes int64) {
+	for _, c := range b.takenRows {
+		bytes += int64(timedRowBytes + c.row.payloadBytes)
+	}
+	return bytes + timedCallBytes
+}
+
+// writeTimed returns once all have their verdicts. One that the log rejects holds up no other, and expires in its time.
+func (p *pass) writeTimed(ctx context.Context, b *batch) error {
+	left := slices.Clone(b.takenRows)
+	slices.Reverse(left)
+	for _, c := range left {
+		c.SkipIfTooLarge = false
+	}
+	for {
+		err := p.gateway.Write(ctx, entriesOf(left)...)
+		if ctx.Err() != nil || endsEpoch(err) || disowns(err) {
+			return errors.Join(err, ctx.Err())
+		}
+		p.noteRest(left)
+		if left = slices.DeleteFunc(left, func(c *takenRow) bool { return c.dropped }); len(left) == 0 {
+			return nil
+		}
+		if err = (&client.WriteError{ID: left[0].ID, Result: left[0].Result}); isUnsendable(err) {
+			p.health.noteUnsendable(left[0].row, err)
+		} else {
+			p.health.noteRejection(err)
+			pause.Wake(p.reportDue)
+		}
+		if !pause.For(ctx, min(retryAfterError, max(p.gateway.Deadline()/10, lookForCancellations))) {
+			return ctx.Err()
+		}
+	}
+}
+
+// expireAgain has a void sent for each expired row, unless the log has kept its floors, as it does in a growth.
+// A payment since the restore makes that void lose, which reports it.
+func (r *recovery) expireAgain(ctx context.Context) error {
+	for after := (rowKey{}); ; {
+		var rows []row
+		err := r.store.do(func(t *tx) {
+			rows = t.search(after, stepRows, func(c *chunk) bool { return c.Overdue > 0 }, func(r record) bool { return r.expired() && r.position() == 0 })
+		})
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		ids := make([]api.ID, len(rows))
+		for i := range rows {
+			ids[i], after = rows[i].logID(), rows[i].key
+		}
+		fates := make([]api.Fate, len(rows))
+		if r.lossless {
+			if fates, err = r.gateway.Expire(ctx, ids...); err != nil {
+				return err
+			}
+		}
+		err = r.store.do(func(t *tx) {
+			for i := range rows {
+				if _, stored := t.locate(rows[i].key); stored != nil && fates[i] != api.FateExpired && fates[i] != api.FateTooOld {
+					t.step(stored.row(), event{kind: onExempt})
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package outbox_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/weirlog/weir/outbox"
+)
+
+func TestAnEpochOverturnsNoVerdictOfADeadline(t *testing.T) {
+	for name, c := range map[string]struct {
+		begin func(*shop)
+		voids int
+	}{
+		"a restore": {func(s *shop) { s.log.Restore(0) }, 1},
+		"a growth":  {func(s *shop) { s.log.Grow() }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				s.log.SetDeadline(10 * time.Second)
+				s.cfg.Keep = day
+				s.restart()
+				now := time.Now().Truncate(time.Millisecond)
+				paid, late := outbox.Name{Reference: "paid", Created: now}, outbox.Name{Reference: "late", Created: now.Add(-time.Minute)}
+				s.pay(paid)
+				_, err := s.Put(late, []byte("late"))
+				must(s.t, err)
+				want := func() {
+					s.t.Helper()
+					time.Sleep(time.Minute)
+					for name, state := range map[outbox.Name]outbox.State{paid: outbox.Committed, late: outbox.Expired} {
+						if got, err := s.Get(name); got.State != state {
+							s.t.Fatalf("%s is %+v, %v", name.Reference, got, err)
+						}
+					}
+				}
+				want()
+				c.begin(s)
+				if want(); len(s.log.Records()) != 1+c.voids || len(s.log.Payloads()) != 1 {
+					s.t.Fatalf("the log holds %+v", s.log.Records())
+				}
+			})
+		})
+	}
+}
