@@ -4,16 +4,22 @@ import os, time
 MOST_BUSY, WINDOW_SECONDS = 0.6, 0.25
 
 
+def counts(cores):
+    """Each core's ticks of user, niced, system, idle, waiting, interrupt, soft interrupt and stolen time."""
+    names = {f"cpu{number}" for number in cores}
+    with open("/proc/stat") as stat:
+        return [list(map(int, row[1:9])) for row in map(str.split, stat) if row[0] in names]
+
+
+def withheld_seconds(cores):
+    """For how long the host has withheld each of these cores, on average."""
+    return sum(row[-1] for row in counts(cores)) / len(cores) / os.sysconf("SC_CLK_TCK")
+
+
 def ticks():
     """Busy and all ticks of this process's cores. Niced time counts as free, since it gives way."""
-    cores, busy, total = {f"cpu{number}" for number in os.sched_getaffinity(0)}, 0, 0
-    with open("/proc/stat") as stat:
-        for name, *counts in map(str.split, stat):
-            if name in cores:
-                user, _niced, system, _idle, _waiting, *interrupts_and_stolen = map(int, counts[:8])
-                busy += user + system + sum(interrupts_and_stolen)
-                total += sum(map(int, counts[:8]))
-    return busy, total
+    rows = counts(os.sched_getaffinity(0))
+    return sum(user + system + sum(rest) for user, _niced, system, _idle, _waiting, *rest in rows), sum(map(sum, rows))
 
 
 class Crowding:

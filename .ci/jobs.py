@@ -1,6 +1,7 @@
 """Lists every job, from the source as it is. Commands run in the repository's root, and keep their programs in $WORK."""
-import pathlib, re, subprocess, sys
+import pathlib, re, subprocess
 
+from loads import CORES_FOR_LIMITS, give_own_cores
 from schedule import Job, Kind
 
 # These have no real deadlines, and run without the race detector.
@@ -10,15 +11,6 @@ SPLIT = SIMULATIONS | {"test/operations", "test/faults", "test/kafka", "test/nam
 SPLIT_FOR_RACES = {"outbox"}
 # These start no goroutine, and would take minutes under the race detector.
 ONE_GOROUTINE = {"internal/protocol/flow", "internal/protocol/spread", "internal/protocol/upkeep", "internal/lab/report"}
-# On a machine of CORES_FOR_LIMITS, these tests are held to their limits in real time.
-TIMED = {
-    "test/faults": ["TenfoldFlood", "SharedProxies", "FailedLeader", "WhoseSyncFails", "FiveLeaderChanges", "SlowSyncs", "SlowMinority", "LateRetries", "FlippedBits"],
-    "clients/conformance": ["LeaveTheirRegion"],
-    "test/operations": ["AnUpgradeFromTheLastRelease"],
-}
-CORES_FOR_LIMITS = 16
-# The fault tests stage races among nine validators, and a rush must reach its rate.
-CORES_FOR_FAULTS, CORES_FOR_A_RUSH = 6, 3
 
 # Every test matches, since the linter holds the source to gofmt.
 TEST = re.compile(r"(?m)^func ((?!TestMain\()(?:Test|Fuzz|Example)\w*)\(")
@@ -73,17 +65,14 @@ def split(name, folder, flags, files, needs):
         yield test, f"cd {folder} && {program} -test.paniconexit0 -test.timeout=30m '-test.run=^{test}$'", linked
 
 
-def go_tests(module, compiled, limits):
+def go_tests(module, compiled):
     for folder, files in packages(module, "-tags extras"):
         kind, needs = Kind.COMPUTES if folder in SIMULATIONS else Kind.KEEPS_TIME, NEEDS.get(folder, ())
         if folder not in SPLIT:
             yield Job(folder, go_test(folder, "-tags extras"), kind, (compiled, *needs))
             continue
         for test, command, linked in split(folder, folder, "-tags extras", files, (compiled,)):
-            if limits and any(part in test for part in TIMED.get(folder, [])):
-                yield Job(f"{folder}/{test}", f'export WEIR_FIGURES="$FIGURES"; {command}', Kind.TIMED, (linked, *needs), CORES_FOR_FAULTS)
-            else:
-                yield Job(f"{folder}/{test}", command, kind, (linked, *needs), CORES_FOR_FAULTS if folder == "test/faults" else 0)
+            yield Job(f"{folder}/{test}", command, kind, (linked, *needs))
 
 
 def races():
@@ -108,10 +97,7 @@ def scripts(compiled):
         text = path.read_text()
         # Some build a program of another module.
         needs = [job for module, job in compiled.items() if module != "." and f'"{module}"' in text]
-        rush = re.search('from (rush|bench) import|WEIR, "bench"', text)
-        # An open bug's script cannot fail for its rates.
-        kind = Kind.RUSHES if rush and path.parent.name == "fixed" else Kind.KEEPS_TIME
-        yield Job(f"test/known/{path.stem}", f"test/known/run {path}", kind, (known, *needs), CORES_FOR_A_RUSH if rush else 0)
+        yield Job(f"test/known/{path.stem}", f"test/known/run {path}", needs=(known, *needs))
 
 
 def linters(compiled):
@@ -126,21 +112,16 @@ def linters(compiled):
 
 
 def every_job(cores):
-    limits = cores >= CORES_FOR_LIMITS
     compiled = {module: compile_tests(module.replace(".", "root"), module, "-tags extras", programs) for module in MODULES}
     blackbox = lambda mode: f'dir=$(mktemp -d -p "$WORK"); "$WORK/blackbox" {mode} -weir "$WORK/weir" -dir "$dir" 1 && rm -r "$dir"'
     jobs = [
-        *(job for module in MODULES for job in go_tests(module, compiled[module], limits)), *races(), *scripts(compiled), *linters(compiled), typescript,
+        *(job for module in MODULES for job in go_tests(module, compiled[module])), *races(), *scripts(compiled), *linters(compiled), typescript,
         Job("blackbox/full", blackbox("run -busy"), needs=(programs,)),
         Job("blackbox/drill", blackbox("drill"), needs=(programs,)),
         Job("install", "nice scripts/test-install"),
         Job("deploy/alerts", "promtool check rules deploy/alerts.yaml && promtool test rules deploy/alerts_test.yaml", Kind.COMPUTES),
         Job("queue", "/usr/bin/python3 .ci/queue_test.py", Kind.COMPUTES),
     ]
-    if limits:
-        jobs.append(Job("blackbox/quick", f'({blackbox("run -quick")}) | tee "$FIGURES/promises"', Kind.TIMED, (programs,), CORES_FOR_FAULTS))
-    for folder, parts in TIMED.items():
-        for part in parts:
-            if not any(job.name.startswith(f"{folder}/") and part in job.name for job in jobs):
-                sys.exit(f".ci/jobs.py names the timed test {part}, which {folder} no longer has")
-    return jobs
+    quick = Job("blackbox/quick", f'({blackbox("run -quick")}) | tee "$FIGURES/promises"', needs=(programs,))
+    give_own_cores([*jobs, quick], cores)
+    return [*jobs, quick] if cores >= CORES_FOR_LIMITS else jobs

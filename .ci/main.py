@@ -1,22 +1,20 @@
 """Runs the jobs that its arguments pick, and reports on each. .ci/run starts it."""
-import os, pathlib, re, shutil, subprocess, sys, tempfile, time
+import os, pathlib, shutil, subprocess, sys, tempfile, time
 
 import costs
-from crowding import Crowding
+from causes import causes
+from crowding import Crowding, withheld_seconds
 from jobs import every_job
 from schedule import Job, Kind, Queue, with_needs
 
 SHOWN_LINES, THREADS = 200, 4
 # Jobs that began together would have their first bursts together.
 SECONDS_BETWEEN_STARTS = 0.05
-# The summary repeats why each job failed, since a service may keep only the end of the output.
-REASON_LINES, REASON_WIDTH = 10, 200
-TESTS_OWN_LINE = re.compile(r"\s+\w+_test\.go:\d+: (?!.* ends:$)|panic: ")
 
 
 def pick(jobs, words):
     def picks(word, job):
-        return f"{job.name}/".startswith(f"{word.rstrip('/')}/") or (word, job.kind) == ("timed", Kind.TIMED) or (word == "new" and job.name not in measured)
+        return f"{job.name}/".startswith(f"{word.rstrip('/')}/") or (job.own_cores and word == job.kind.name.lower()) or (word == "new" and job.name not in measured)
 
     measured = costs.read()
     for word in set(words) - {"new"}:
@@ -26,10 +24,13 @@ def pick(jobs, words):
 
 
 class Run:
-    def __init__(self, job: Job, work: pathlib.Path):
+    def __init__(self, job: Job, cores: list[int], work: pathlib.Path):
         self.job, self.log, self.began = job, work / "logs" / job.name.replace("/", "-"), time.monotonic()
+        self.cores, self.withheld_before = cores, withheld_seconds(cores)
         env = os.environ | {"WORK": str(work), "WEIR_TEST_PROGRAM": str(work / "weir"), "KNOWN_PROGRAMS": str(work / "known"), "FIGURES": os.environ.get("FIGURES", str(work))}
-        wrapper = [] if job.keeps_time else ["nice", "-n", "19", "chrt", "--idle", "0"]
+        wrapper = ["taskset", "-c", ",".join(map(str, cores)), *([] if job.keeps_time else ["nice", "-n", "19", "chrt", "--idle", "0"])]
+        if job.kind is Kind.TIMED:
+            env["WEIR_FIGURES"] = env["FIGURES"]
         if job.kind is Kind.COMPUTES:  # a simulation plays a seed on each thread, and each seed takes its memory
             env["GOMAXPROCS"] = str(THREADS)
         elif job.keeps_time:  # a test that compiles something must not take every core
@@ -45,20 +46,22 @@ class Run:
             self.passed, self.cost = status == 0, costs.Cost(time.monotonic() - self.began, usage.ru_utime + usage.ru_stime)
         return bool(pid)
 
-    def reason(self):
-        lines = self.log.read_text(errors="replace").splitlines()
-        return "".join(f"\n    {line.strip()[:REASON_WIDTH]}" for line in (list(filter(TESTS_OWN_LINE.match, lines)) or lines)[-REASON_LINES:])
+    def lines(self):
+        return self.log.read_text(errors="replace").splitlines()
 
     def report(self, clock):
-        lines = self.log.read_text(errors="replace").splitlines()
-        print(f"{clock:4.0f}  {'ok' if self.passed else 'FAILED':6} {self.cost.seconds:4.0f} s {self.cost.cores:4.1f} cores  {self.job.name}")
+        lines = self.lines()
+        cause = "" if self.passed else f": {causes(lines)[0]}"
+        print(f"{clock:4.0f}  {'ok' if self.passed else 'FAILED':6} {self.cost.seconds:4.0f} s {self.cost.cores:4.1f} cores  {self.job.name}{cause}")
         if self.passed:
             lines = [line for line in lines if line.startswith("not shown")]  # an open bug's script may miss its race
         else:
             kept = shutil.copy(self.log, tempfile.mkdtemp(prefix="weir-failed-"))
             if len(lines) > SHOWN_LINES:
                 lines[SHOWN_LINES // 2:-SHOWN_LINES // 2] = ["..."]
-            lines.append(f"The load was {os.getloadavg()[0]:.0f}. The whole output is in {kept}. To repeat it: .ci/run {self.job.name}")
+            withheld = (withheld_seconds(self.cores) - self.withheld_before) / self.cost.seconds
+            lines.append(f"The load was {os.getloadavg()[0]:.0f}, and the host withheld {withheld:.0%} of its {len(self.cores)} cores.")
+            lines.append(f"The whole output is in {kept}. To repeat it: .ci/run {self.job.name}")
         print("".join(f"        {line}\n" for line in lines), end="", flush=True)
 
 
@@ -70,7 +73,7 @@ def run_all(queue, work):
         if job := queue.take(crowding.crowded() and "CI_CORES" not in os.environ):
             if job.keeps_time and not any(run.job.keeps_time for run in runs):
                 subprocess.call(["sync", "--file-system", work])  # or this stage's syncs would wait behind what the last one wrote
-            runs.append(Run(job, work))
+            runs.append(Run(job, queue.running[job], work))
         time.sleep(SECONDS_BETWEEN_STARTS)
         for run in [run for run in runs if run.ended()]:
             runs.remove(run)
@@ -79,17 +82,18 @@ def run_all(queue, work):
             if run.passed:
                 passed[run.job.name] = run.cost
             else:
-                failures.append(f"FAILED: .ci/run {run.job.name}" + f" ({len(doomed)} jobs that need it did not run)" * bool(doomed) + run.reason())
+                failures.append(f"FAILED: .ci/run {run.job.name}" + f" ({len(doomed)} jobs that need it did not run)" * bool(doomed)
+                                + ": " + "\n    ".join(causes(run.lines())))
     return passed, failures
 
 
 def main():
     began, words = time.monotonic(), [word for word in sys.argv[1:] if word != "--measure"]
-    machine = len(os.sched_getaffinity(0))
-    jobs, table = with_needs(every_job(machine)), costs.read()
+    machine = sorted(os.sched_getaffinity(0))
+    jobs, table = with_needs(every_job(len(machine))), costs.read()
     for job in jobs:
         job.cost = costs.expected(job.name, table)
-    queue = Queue(pick(jobs, words), int(os.environ.get("CI_CORES", machine)))
+    queue = Queue(pick(jobs, words), machine[:int(os.environ.get("CI_CORES", len(machine)))])
     count, unmeasured = len(queue.waiting), sum(job.name not in table for job in queue.waiting)
     with tempfile.TemporaryDirectory(prefix="weir-ci-", ignore_cleanup_errors=True) as work:
         passed, failures = run_all(queue, pathlib.Path(work))
