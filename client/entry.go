@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"hash/maphash"
 	"time"
 
 	"github.com/google/uuid"
@@ -83,6 +84,18 @@ type subject struct {
 	writer *Gateway
 	id     api.ID
 	void   bool
+	// content is a hash, since a caller may fill the same buffer again.
+	content uint64
+}
+
+var contentSeed = maphash.MakeSeed()
+
+func (e *Entry) hashContent() uint64 {
+	hash := maphash.Bytes(contentSeed, e.payload())
+	for _, leg := range e.legs() {
+		hash = maphash.Comparable(contentSeed, [2]uint64{hash, maphash.Bytes(contentSeed, leg)})
+	}
+	return hash
 }
 
 // payload returns what is sent.
@@ -110,7 +123,7 @@ func (e *Entry) adopt(g *Gateway) {
 	if e.ID == (api.ID{}) && !e.Void {
 		e.ID, e.NeverSent = NewID(), true
 	}
-	if now := (subject{g, e.ID, e.Void}); e.subject != now {
+	if now := (subject{g, e.ID, e.Void, e.hashContent()}); e.subject != now {
 		e.InDoubt = e.InDoubt || !e.NeverSent
 		e.subject, e.Result = now, api.Result{}
 	}

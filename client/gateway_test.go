@@ -167,6 +167,26 @@ func TestEachEntryOfABatchHasItsOwnResult(t *testing.T) {
 	})
 }
 
+func TestAnEntryThatIsGivenOtherContentIsSentAgain(t *testing.T) {
+	for what, change := range map[string]func(*client.Entry){
+		"a payload":        func(e *client.Entry) { e.Payload = []byte("refund") },
+		"a byte, in place": func(e *client.Entry) { e.Payload[0]++ },
+		"a leg":            func(e *client.Entry) { e.Legs = [][]byte{make([]byte, api.MaxBundleBytes)} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			_, gateway := connect(t, client.Config{}, script(api.Result{}, api.Result{Outcome: api.Invalid, Reason: api.Conflict}))
+			reused := &client.Entry{Payload: []byte("pay")}
+			if err := gateway.Write(t.Context(), reused); err != nil {
+				t.Fatal(err)
+			}
+			change(reused)
+			if err := gateway.Write(t.Context(), reused, &client.Entry{Payload: []byte("new")}); err == nil || reused.Committed() {
+				t.Errorf("with %s that the log lacks, it reads %+v, and the error is %v", what, reused.Result, err)
+			}
+		})
+	}
+}
+
 func TestLargeBatchesAreSplit(t *testing.T) {
 	validator := newFake()
 	_, gateway := connect(t, client.Config{}, validator)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -76,6 +77,31 @@ func TestOtherLanguagesWriteThroughTheOutbox(t *testing.T) {
 			page, err := s.client.Read(t.Context(), client.Query{})
 			if must(t, err); page.Last != 1 || string(page.Records[0].Payload) != payload {
 				t.Errorf("the log holds %+v", page)
+			}
+		})
+	}
+}
+
+func TestOtherLanguagesOutlastANewToken(t *testing.T) {
+	for program, source := range map[string]string{"python3": "python/pay.py", "java": "java/Pay.java"} {
+		t.Run(program, func(t *testing.T) {
+			tokenFile := filepath.Join(t.TempDir(), "token")
+			must(t, os.WriteFile(tokenFile, []byte("old"), 0o600))
+			var asked atomic.Int64
+			box := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case asked.Add(1) == 1:
+					http.Error(w, `{"state": "waiting"}`, http.StatusAccepted)
+				case r.Header.Get("Authorization") == "Bearer new":
+					fmt.Fprint(w, `{"state": "committed", "position": 1}`)
+				default:
+					http.Error(w, fmt.Sprint(os.WriteFile(tokenFile, []byte("new"), 0o600)), http.StatusUnauthorized)
+				}
+			}))
+			defer box.Close()
+			output, err := exec.CommandContext(t.Context(), program, source, box.URL, tokenFile, "sale", created, "pay").CombinedOutput()
+			if err != nil || asked.Load() != 3 {
+				t.Errorf("after %d requests it ended with %v: %s", asked.Load(), err, output)
 			}
 		})
 	}

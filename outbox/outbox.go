@@ -6,9 +6,9 @@
 //	box, err := outbox.Open(outbox.Config{Dir: "outbox", Cluster: cluster, Key: key})
 //	defer box.Close()
 //
-//	name := outbox.Name{Reference: "sale-1042", Created: sale.CreatedAt}
-//	transfer, err := box.Put(name, payload) // now it is on this disk
-//	transfer, err = box.Wait(ctx, name)     // now it is in the log
+//	item := outbox.Item{Name: outbox.Name{Reference: "sale-1042", Created: sale.CreatedAt}, Payload: payload}
+//	transfer, err := box.PutItem(item)   // now it is on this disk
+//	transfer, err = box.Await(ctx, item) // now it is in the log
 //
 // A refusal is an *api.Error, whose reason [client.HasReason] tests. Package
 // outboxhttp serves an Outbox to programs in other languages.

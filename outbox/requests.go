@@ -104,7 +104,7 @@ func (o *Outbox) get(name Name, final bool) (Transfer, error) {
 }
 
 // Wait is Get, once the transfer is known and not pending. If ctx ends first, it returns what Get does then.
-// Its TooOld is as final as that of Put, and so may call for a void.
+// Its TooOld is as final as that of Put, and so may call for a void. It speaks of the name, and Await of one payload.
 func (o *Outbox) Wait(ctx context.Context, name Name) (Transfer, error) {
 	return o.wait(ctx, name, func(name Name) (Transfer, error) { return o.get(name, true) })
 }

@@ -34,13 +34,15 @@ func (t *tx) turnedDownRows(after rowKey) []row {
 func (o *Outbox) turnDown(name Name, given content) (Transfer, error) {
 	// The caller's later transfers need not wait until the void can be sent.
 	later := o.sender.health.awaitsUpgrade() || o.store.summary().HoldsVoids
-	transfer, err := o.ask(name, func(t *tx, old row) (row, error) {
-		if old.State != "" {
+	transfer, err := unconfirmedIfOther(o.ask(name, func(t *tx, old row) (row, error) {
+		if old.State != none && given.bytes == nil {
 			return o.beforeAnswer(t, old), nil
+		} else if old.State != none { // it may have come while the log was asked
+			return o.answerFor(t, old, given.digest)
 		}
 		// If the void loses, the winner must be compared with the digest.
 		return o.admit(t, old, event{kind: onTurnDown, name: name, unaccepted: !later, digest: given.digest})
-	})
+	}))
 	if pause.Wake(o.sender.newVoid); err != nil || later || transfer.State != Cancelling {
 		return transfer, err
 	}

@@ -104,7 +104,7 @@ func undecided(ctx context.Context, db *pgxpool.Pool, open map[string]bool) ([]o
 func decide(ctx context.Context, db *pgxpool.Pool, box *outbox.Outbox, payment outbox.Item) error {
 	transfer, err := box.Put(payment.Name, payment.Payload)
 	if err == nil && transfer.State.Pending() {
-		transfer, err = box.Wait(ctx, payment.Name)
+		transfer, err = box.Await(ctx, payment)
 	}
 	verdict := string(transfer.State)
 	switch reason := api.ReasonOf(err); {

@@ -31,20 +31,20 @@ public class Pay {
             System.err.println("the reference or the payload was not read as UTF-8; run this with LC_ALL=C.UTF-8");
             System.exit(2);
         }
-        String token = Files.readString(Path.of(args[1])).strip();
+        Path tokenFile = Path.of(args[1]);
+        Files.readString(tokenFile); // a wrong path fails now, and is not tried for ever
         // URLEncoder is for forms, where a space is a plus sign. In a path it is %20.
         String reference = URLEncoder.encode(args[2], UTF_8).replace("+", "%20");
-        HttpRequest put = HttpRequest.newBuilder(URI.create(args[0] + "/v1/outbox/" + reference + "?wait=30s"))
-                .header("Authorization", "Bearer " + token)
+        HttpRequest.Builder put = HttpRequest.newBuilder(URI.create(args[0] + "/v1/outbox/" + reference + "?wait=30s"))
                 .header("Weir-Created", args[3])
                 .timeout(Duration.ofSeconds(40))
-                .PUT(HttpRequest.BodyPublishers.ofString(args[4], UTF_8))
-                .build();
+                .PUT(HttpRequest.BodyPublishers.ofString(args[4], UTF_8));
 
         HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-        while (true) {
+        for (boolean repeated = false; ; repeated = true) {
             try {
-                HttpResponse<String> answer = http.send(put, HttpResponse.BodyHandlers.ofString(UTF_8));
+                put.setHeader("Authorization", "Bearer " + Files.readString(tokenFile).strip()); // which may have changed
+                HttpResponse<String> answer = http.send(put.build(), HttpResponse.BodyHandlers.ofString(UTF_8));
                 switch (answer.statusCode()) {
                     case 200 -> {
                         System.out.print("committed: " + answer.body());
@@ -52,7 +52,8 @@ public class Pay {
                     }
                     case 202 -> System.err.println("safe in the outbox, and still waiting");
                     default -> {
-                        if (answer.statusCode() / 100 == 4) {
+                        // A 401 says nothing of an earlier try, which may have been stored.
+                        if (answer.statusCode() / 100 == 4 && !(answer.statusCode() == 401 && repeated)) {
                             System.err.print(answer.body());
                             System.exit(1);
                         }

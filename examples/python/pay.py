@@ -14,36 +14,40 @@ from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 
-def call(address, headers, method, path, body=None):
+def put(address, token_file, created, path, payload, repeated):
     """Asks until the outbox gives an answer that asking again would not change."""
     while True:
         connection = http.client.HTTPConnection(urlsplit(address).netloc, timeout=40)
         try:
-            connection.request(method, path, body, headers)
+            token = token_file.read_text().strip()  # which may have changed since the last try
+            connection.request("PUT", path, payload, {"Authorization": "Bearer " + token, "Weir-Created": created})
             response = connection.getresponse()
             text = response.read()
             if response.status in (200, 202):
                 return json.loads(text)
-            if 400 <= response.status < 500:
+            # A 401 says nothing of an earlier try, which may have been stored.
+            if 400 <= response.status < 500 and not (response.status == 401 and repeated):
                 sys.exit(text.decode(errors="replace"))
             print("will try again after status", response.status, file=sys.stderr)  # which may be a load balancer's
         except (OSError, http.client.HTTPException) as error:
             print("will try again:", error, file=sys.stderr)
         finally:
             connection.close()
+        repeated = True
         time.sleep(1)
 
 
 def main(address, token_file, reference, created, payload):
-    headers = {"Authorization": "Bearer " + Path(token_file).read_text().strip(), "Weir-Created": created}
+    token_file = Path(token_file)
+    token_file.read_text()  # a wrong path fails now, and is not tried for ever
     path = "/v1/outbox/" + quote(reference, safe="")
 
     # Once this returns, the transfer is on the outbox's disk, and a till could serve its next customer.
-    transfer = call(address, headers, "PUT", path, payload.encode())
+    transfer = put(address, token_file, created, path, payload.encode(), repeated=False)
 
     # Asking by another PUT works even if that disk has been lost meanwhile.
     while transfer["state"] != "committed":
-        transfer = call(address, headers, "PUT", path + "?wait=30s", payload.encode())
+        transfer = put(address, token_file, created, path + "?wait=30s", payload.encode(), repeated=True)
     print("committed at position", transfer["position"])
 
 

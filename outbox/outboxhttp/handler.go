@@ -190,9 +190,11 @@ func (h *handler) put(w http.ResponseWriter, r *http.Request, query url.Values) 
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return api.FieldErrorf(api.Malformed, "Content-Encoding", "the body is stored as it is, so it cannot be sent as %q", encoding)
 	}
-	transfer, err := h.store(r, name)
+	item, transfer, err := h.store(r, name)
 	if err == nil && wait > 0 && transfer.State.Pending() {
-		transfer, err = h.wait(r, name, wait)
+		ctx, cancel := context.WithTimeout(r.Context(), wait)
+		defer cancel()
+		transfer, err = h.box.Await(ctx, item) // which keeps only the payload's digest
 	}
 	return conclude(w, transfer, cmp.Or(err, transfer.Refusal()))
 }
@@ -211,14 +213,14 @@ func conclude(w http.ResponseWriter, transfer outbox.Transfer, err error) error 
 	return answer(w, http.StatusOK, transfer)
 }
 
-func (h *handler) store(r *http.Request, name outbox.Name) (outbox.Transfer, error) {
+func (h *handler) store(r *http.Request, name outbox.Name) (item outbox.Item, transfer outbox.Transfer, err error) {
 	lease := h.budget.Bytes.Lease()
 	defer lease.Release()
-	payload, err := readBody(r, api.MaxPayloadBytes, &lease)
-	if err != nil {
-		return outbox.Transfer{}, err
+	item.Name = name
+	if item.Payload, err = readBody(r, api.MaxPayloadBytes, &lease); err == nil {
+		transfer, err = h.box.PutItem(item)
 	}
-	return h.box.Put(name, payload)
+	return item, transfer, err
 }
 
 // readBody reads just one byte past the limit.
@@ -249,12 +251,6 @@ func (h *handler) get(w http.ResponseWriter, r *http.Request, query url.Values) 
 	return answer(w, http.StatusOK, transfer)
 }
 
-func (h *handler) wait(r *http.Request, name outbox.Name, wait time.Duration) (outbox.Transfer, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), wait)
-	defer cancel()
-	return h.box.Wait(ctx, name)
-}
-
 func (h *handler) cancel(w http.ResponseWriter, r *http.Request, query url.Values) error {
 	name, wait, err := parse(r, query, cancelWait)
 	if err != nil {
@@ -262,7 +258,9 @@ func (h *handler) cancel(w http.ResponseWriter, r *http.Request, query url.Value
 	}
 	transfer, err := h.box.Cancel(name)
 	if err == nil && wait > 0 && transfer.State.Pending() {
-		transfer, err = h.wait(r, name, wait)
+		ctx, cancel := context.WithTimeout(r.Context(), wait)
+		defer cancel()
+		transfer, err = h.box.Wait(ctx, name)
 	}
 	switch {
 	case err != nil:

@@ -143,7 +143,11 @@ func (s *shop) finish(t *transfer, r *replica, box *outbox.Outbox) (done bool) {
 	if err == nil && answer.State.Pending() {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
-		answer, err = box.Wait(ctx, t.Name)
+		if t.cancelled {
+			answer, err = box.Wait(ctx, t.Name)
+		} else {
+			answer, err = box.Await(ctx, t.Item)
+		}
 	}
 	if s.isFinal(err) && api.ReasonOf(err) == api.TooOld {
 		answer.State = outbox.TooOld
