@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -37,7 +38,12 @@ func (p *pass) sendTimed(ctx context.Context) error {
 	defer close(p.verdicts)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.Go(func() error {
-		room := semaphore.NewWeighted(timedBytes)
+		var (
+			room = semaphore.NewWeighted(timedBytes)
+			open atomic.Int64
+			// freed is the last row that is known to have been accepted under a deadline.
+			freed rowKey
+		)
 		for {
 			select {
 			case <-ctx.Done():
@@ -45,10 +51,19 @@ func (p *pass) sendTimed(ctx context.Context) error {
 			case b := <-p.batches:
 				if b == nil || p.gateway.Deadline() == 0 {
 					return errNextPass
-				} else if err := room.Acquire(ctx, b.weight()); err != nil {
+				}
+				if mayOvertake := len(b.takenRows) > 1 || open.Load() > 0; mayOvertake && !p.cfg.Unordered && later(b.through, freed) {
+					freed = p.store.summary().LastKey
+					if err := p.confirmDeadline(ctx); err != nil {
+						return err
+					}
+				}
+				if err := room.Acquire(ctx, b.weight()); err != nil {
 					return err
 				}
+				open.Add(1)
 				calls.Go(func() error {
+					defer open.Add(-1)
 					defer room.Release(b.weight())
 					return p.writeTimed(ctx, b)
 				})
@@ -56,6 +71,20 @@ func (p *pass) sendTimed(ctx context.Context) error {
 		}
 	})
 	return calls.Wait()
+}
+
+// confirmDeadline returns once the log has said that the gateway still has one. No answer to a write tells that it is gone.
+func (p *pass) confirmDeadline(ctx context.Context) error {
+	for {
+		switch told, err := p.gateway.CheckIn(ctx); {
+		case err == nil && told.Deadline.MS == 0:
+			return errNextPass
+		case err == nil, endsEpoch(err), disowns(err), client.HasReason(err, api.RetiredKey):
+			return err
+		case !pause.For(ctx, askLogEvery):
+			return ctx.Err()
+		}
+	}
 }
 
 func (b *batch) weight() (bytes int64) {

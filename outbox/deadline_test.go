@@ -1,12 +1,32 @@
 package outbox_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/weirlog/weir/outbox"
 )
+
+func TestOrderHoldsFromTheMomentThatADeadlineIsOff(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.log.SetDeadline(time.Hour)
+		s.restart()
+		time.Sleep(time.Minute)
+		putPair := func(first, second string) {
+			_, err := s.PutAll([]outbox.Item{{Name: namedNow(first), Payload: []byte(first)}, {Name: namedNow(second), Payload: []byte(second)}})
+			must(s.t, err)
+			s.drain()
+		}
+		putPair("older", "newer")
+		s.log.SetDeadline(0)
+		putPair("charge", "refund")
+		if got := s.log.Payloads(); !slices.Equal(got, []string{"newer", "older", "charge", "refund"}) {
+			s.t.Errorf("the log holds %q", got)
+		}
+	})
+}
 
 func TestAnEpochOverturnsNoVerdictOfADeadline(t *testing.T) {
 	for name, c := range map[string]struct {
