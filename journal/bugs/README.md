@@ -130,6 +130,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A name that got 410 in an upgrade was paid by a new replica](name-that-got-410-in-an-upgrade-is-paid-by-a-new-replica.md)
 - [An outbox that had never reached the cluster did not let voids go first after a restore](new-outbox-overtakes-a-void-after-a-restore.md)
 - [An outbox on an empty folder voided a paid transfer after a restore](new-outbox-voids-a-paid-transfer-after-a-restore.md)
+- [The example callers gave up on a transfer that was then paid](new-token-ends-the-repeats-of-a-paid-transfer.md)
 - [A newer backup doubled a transfer that had been renewed](newer-backup-doubles-a-renewed-transfer.md)
 - [The manual's last step left transfers out of both months](next-close-with-the-cursor-skips-transfers.md)
 - [An outbox of 0.5.0 calls a transfer `cancelled` that a backlog of 0.4.0 paid after its void](old-backlog-is-paid-after-its-void.md)
@@ -147,6 +148,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Other commands voided every step of a long trim](other-commands-void-the-steps-of-a-trim.md)
 - [An outage used up the wait for voids, and a cancelled transfer was paid](outage-uses-up-the-wait-for-voids.md)
 - [An idle outbox noticed a restore late](outbox-notices-a-restore-late.md)
+- [An outbox went on reversing transfers after its deadline was taken away](outbox-reverses-transfers-after-its-deadline-is-off.md)
 - [An outbox answered 200 for a payload that was never paid](outbox-says-paid-for-any-payload-after-a-restore.md)
 - [Without `--old-outboxes-stopped`, an outbox had the whole log searched before it sent](outbox-searches-the-whole-log-at-level-4.md)
 - [Two bugs of an outbox whose validators run another release](outboxes-beside-another-release.md)
@@ -228,6 +230,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [One UUID was paid twice if a database changed its case](uuid-in-capitals-pays-twice.md)
 - [The void behind a 410 made other outboxes call a paid transfer `cancelled`](void-of-a-410-calls-a-paid-transfer-cancelled.md)
 - [A void whose answer was lost was never stored](void-whose-answer-is-lost-is-never-kept.md)
+- [A waiting `PUT` answered 200 for a payload that was never paid](waiting-put-answers-for-another-payload.md)
 - [An outbox that had missed a growth trusted what snapshots from before it had answered](writer-that-missed-a-growth-pays-into-snapshots.md)
 
 ## Consumers
@@ -627,6 +630,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Readers unseated a leader that had one core](readers-unseat-a-leader-with-one-core.md)
 - [A validator said that it was ready while writes waited for rejoins](ready-while-writes-wait-for-rejoins.md)
 - [A leader that returned with an uncommitted tail was called forked](returning-leader-with-a-tail-is-called-forked.md)
+- [Go's `Write` returned nil for payloads that it never sent](reused-go-entry-reads-committed-unsent.md)
 - [The scrub read only the page cache](scrub-reads-only-the-cache.md)
 - [A second tail kept a hung one waiting](second-tail-keeps-a-hung-one-waiting.md)
 - [A resend that stalled on its way was answered `refused`](stalled-resend-reads-as-refused.md)
