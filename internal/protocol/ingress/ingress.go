@@ -89,6 +89,7 @@ type Ingress struct {
 	opening     opening
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
+	advancedAt  time.Time
 	checks      checkLoad
 	tally       tally
 	spares      spares

@@ -6,6 +6,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -47,8 +48,12 @@ type opening struct {
 	askedAt time.Time
 }
 
+// Tick is the longest that a host may leave between two calls of Advance, whatever its loop does.
+// A much longer gap is then a pause of the whole process, and a stalled loop is never taken for one.
+const Tick = peers.LongestTick / 3
+
 // Advance opens, feeds and ends sessions. It returns when it must next be
-// called, or the zero time if the regular tick will do.
+// called, or the zero time if the next Tick will do.
 func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) {
 	in.answering(func() { next = in.advance(now, situation) })
 	return next
@@ -63,13 +68,17 @@ func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) 
 	in.gate.SetIngresses(len(in.State.Cluster().GetRoster().GetMembers()))
 
 	s := in.session
+	if gap := now.Sub(in.advancedAt); s != nil && gap > peers.LongestTick {
+		s.silence.Excuse(now, gap)
+	}
+	in.advancedAt = now
 	if s.holds() {
 		if in.hold(now, situation); s.holds() {
 			return time.Time{}
 		}
 		s = in.session
 	}
-	if s != nil && (s.leader != situation.Leader || now.Sub(s.heard) > situation.Timeout) {
+	if s != nil && (s.leader != situation.Leader || s.silence.Length(now) > situation.Timeout) {
 		in.abandon()
 		s = nil
 	}
@@ -145,7 +154,8 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 	if s.setGrant(grant); s.holds() || grant.Number == 1 {
 		s.heldUntil = now
 	}
-	s.heard, s.waited = now, s.stageWait(now)
+	s.silence.Break(now)
+	s.waited = s.stageWait(now)
 	if grant.Stop == "" {
 		in.gate.OnService()
 	}

@@ -4,13 +4,10 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/consensus"
+	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
-const (
-	tick = 10 * time.Millisecond
-	// A longer gap between ticks is a pause of this process, not silence from others.
-	longestTick = 75 * time.Millisecond
-)
+const tick = 10 * time.Millisecond
 
 // Advance does all that is due, and returns when it must next be called.
 func (n *Node) Advance() (next time.Time) {
@@ -43,10 +40,13 @@ func (n *Node) Advance() (next time.Time) {
 }
 
 func (n *Node) tick(now time.Time) {
-	if pause := now.Sub(n.tickedAt); pause > longestTick {
+	if pause := now.Sub(n.tickedAt); pause > peers.LongestTick {
 		n.peers.Woke(now, pause)
 		if n.running() {
 			n.raft.Woke(now, pause)
+		}
+		if n.leading != nil {
+			n.leading.Woke(now, pause)
 		}
 	}
 	n.tickedAt = now

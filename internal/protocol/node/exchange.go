@@ -36,7 +36,7 @@ func (l *lateness) note(waited time.Duration) {
 func run(step func()) { step() }
 
 // AdvanceIngress is one turn of the ingress. The host calls it from one goroutine, apart
-// from the loop, after WakeIngress and at the time that it returns, unless that is zero.
+// from the loop, after WakeIngress, at the time that it returns unless that is zero, and once in each ingress.Tick.
 func (n *Node) AdvanceIngress() (next time.Time) {
 	n.exchange.toIngress.Drain(run)
 	next = n.Ingress.Advance(n.options.Now(), n.exchange.heard)

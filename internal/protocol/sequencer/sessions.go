@@ -6,6 +6,7 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
+	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -20,7 +21,7 @@ type account struct {
 type session struct {
 	id      uint64
 	account *account
-	heard   time.Time
+	silence peers.Silence
 	next    uint64 // the number of the next write
 	held    record.Amount
 	aside   record.Amount // the part of held that has no credit
@@ -65,7 +66,8 @@ func (s *Sequencer) OnOpen(now time.Time, from string, id uint64) {
 	}
 	if a := s.accounts[i]; a.session == nil || a.session.id != id {
 		s.close(a)
-		a.session = &session{id: id, account: a, heard: now}
+		a.session = &session{id: id, account: a}
+		a.session.silence.Break(now)
 	}
 }
 
@@ -102,7 +104,16 @@ func (s *Sequencer) close(a *account) {
 // OnTrickle takes word that a long message from a validator is arriving, behind which its session cannot be heard.
 func (s *Sequencer) OnTrickle(now time.Time, from string) {
 	if session := s.sessionOf(from); session != nil {
-		session.heard = now
+		session.silence.Break(now)
+	}
+}
+
+// Woke excuses the sessions' silence during a pause of the loop.
+func (s *Sequencer) Woke(now time.Time, pause time.Duration) {
+	for _, a := range s.accounts {
+		if a.session != nil {
+			a.session.silence.Excuse(now, pause)
+		}
 	}
 }
 
@@ -111,7 +122,7 @@ func (s *Sequencer) OnTrickle(now time.Time, from string) {
 func (s *Sequencer) closeSilent(now time.Time, timeout time.Duration) {
 	roster := s.State.Cluster().Roster
 	for _, a := range s.accounts {
-		if a.session != nil && (now.Sub(a.session.heard) > timeout+s.Distances.RoundTripTo(a.name) || roster.Member(a.name) == nil) {
+		if a.session != nil && (a.session.silence.Length(now) > timeout+s.Distances.RoundTripTo(a.name) || roster.Member(a.name) == nil) {
 			s.close(a)
 		}
 	}
