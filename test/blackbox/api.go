@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -169,11 +170,17 @@ func (c client) do(node int, path string, body, reply any) (call, error) {
 	return exchange, err
 }
 
+// errOutage marks the answers to a command that the manual says to try again.
+var errOutage = errors.New("out of service")
+
 // command posts an administrator's request, and fails unless it took effect.
 func (c client) command(node int, path string, body any) error {
 	exchange, message, err := c.doWithTicket(node, path, body)
 	if err == nil && exchange.HTTP != http.StatusOK {
 		err = fmt.Errorf("%s%s: HTTP %d: %s", c.endpoints[node], path, exchange.HTTP, message)
+		if exchange.HTTP == http.StatusServiceUnavailable || exchange.HTTP == http.StatusGatewayTimeout {
+			err = fmt.Errorf("%w: %w", errOutage, err)
+		}
 	}
 	return err
 }

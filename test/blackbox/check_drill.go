@@ -19,7 +19,7 @@ type drill struct {
 	Archive []held        `json:"archive"` // all that the last backup held
 	Epochs  []epochChange `json:"epochs"`
 	Resends []resend      `json:"resends"`
-	Late    []result      `json:"late"`    // the answers to writes that named the epoch before
+	Late    []lateWrite   `json:"late"`
 	Removed []call        `json:"removed"` // what a removed validator answered
 	// Log is the whole log at the end. The part below First comes from the backup.
 	Log   []held `json:"log"`
@@ -81,6 +81,34 @@ type epochChange struct {
 type resend struct {
 	Position uint64 `json:"position"`
 	Answer   result `json:"answer"`
+}
+
+// lateWrite meant an epoch that had ended. It was tried again for as long as it was put off, within outageLimit.
+type lateWrite struct {
+	Node int `json:"node"`
+	// Header and Query are the epoch, if they named it.
+	Header string    `json:"header,omitempty"`
+	Query  string    `json:"query,omitempty"`
+	Tries  []lateTry `json:"tries"`
+}
+
+// lateTry has what the validator's status showed just before and after the attempt.
+type lateTry struct {
+	Answer        result `json:"answer"`
+	OutOfService  bool   `json:"out_of_service,omitempty"`
+	LackedGateway bool   `json:"lacked_gateway,omitempty"`
+}
+
+// putsOff reports a refusal that the status showed to be true. An epoch that is named is judged with no leader and no gateway.
+func (l lateWrite) putsOff(try lateTry) bool {
+	unnamed := l.Header == "" && l.Query == ""
+	switch try.Answer.Reason {
+	case "catching_up":
+		return try.Answer.Outcome == refused && (try.OutOfService || unnamed && try.LackedGateway)
+	case "no_leader":
+		return try.Answer.Outcome == refused && unnamed && try.OutOfService
+	}
+	return false
 }
 
 // drillPromises are spelled out, with their sources, in README.md.
@@ -232,9 +260,15 @@ func checkRestoredIDs(d *drill, v *verdict) {
 }
 
 func checkLate(d *drill, v *verdict) {
-	for _, a := range d.Late {
-		v.expect(a.Outcome == refused && a.Reason == "wrong_epoch", func() string { return fmt.Sprintf("%+v", a) })
+	putOff := 0
+	for _, late := range d.Late {
+		last := late.Tries[len(late.Tries)-1]
+		putOff += len(late.Tries) - 1
+		v.expect(last.Answer.Outcome == refused && last.Answer.Reason == "wrong_epoch", func() string {
+			return fmt.Sprintf("%s, with the epoch %q in the header and %q in the query, at try %d: %+v", name(late.Node), late.Header, late.Query, len(late.Tries), last)
+		})
 	}
+	v.figures = append(v.figures, fmt.Sprintf("%d earlier tries were put off", putOff))
 	for _, h := range d.Log {
 		if strings.HasPrefix(h.Gateway, latePrefix) {
 			v.expect(false, func() string { return fmt.Sprintf("the log holds %+v", h) })

@@ -24,7 +24,10 @@ func soundDrill() *drill {
 			Told: recovery{Epoch: 9, From: 1, Kept: 2}, ReaderExit: exitEpochChanged,
 		}},
 		Resends: []resend{{1, result{Outcome: committed, Duplicate: true, Position: 1}}},
-		Late:    []result{{Outcome: refused, Reason: "wrong_epoch"}},
+		Late: []lateWrite{{Tries: []lateTry{
+			{Answer: result{Outcome: refused, Reason: "catching_up"}, LackedGateway: true},
+			{Answer: result{Outcome: refused, Reason: "wrong_epoch"}},
+		}}},
 		Removed: []call{{HTTP: 503}},
 		Log:     []held{at(1, "a"), at(2, "b"), at(3, "c"), at(4, "d"), at(5, voidOf("x"))},
 		First:   2,
@@ -65,9 +68,34 @@ var plantedInDrill = map[string][]func(*drill){
 	"IDs outlive a restore":              {func(d *drill) { d.Resends[0].Answer = result{Outcome: committed, Position: 5} }},
 	"a removed validator serves nothing": {func(d *drill) { d.Removed[0].HTTP = 200 }},
 	"a write for an earlier epoch is refused": {
-		func(d *drill) { d.Late[0] = result{Outcome: committed, Position: 5} },
+		func(d *drill) { d.Late[0].Tries[1].Answer = result{Outcome: committed, Position: 5} },
+		func(d *drill) { d.Late[0].Tries[1].Answer = result{} },
+		func(d *drill) { d.Late[0].Tries = d.Late[0].Tries[:1] }, // put off until the time was up
 		func(d *drill) { d.Log = append(d.Log, held{Gateway: latePrefix + "1"}) },
 	},
+}
+
+func TestALateWriteIsPutOffOnlyByARefusalThatTheStatusExplains(t *testing.T) {
+	catchingUp, noLeader := result{Outcome: refused, Reason: "catching_up"}, result{Outcome: refused, Reason: "no_leader"}
+	for _, c := range []struct {
+		try            lateTry
+		unnamed, named bool
+	}{
+		{lateTry{Answer: catchingUp, OutOfService: true}, true, true},
+		{lateTry{Answer: catchingUp, LackedGateway: true}, true, false},
+		{lateTry{Answer: noLeader, OutOfService: true}, true, false},
+		{lateTry{Answer: noLeader, LackedGateway: true}, false, false},
+		{lateTry{Answer: catchingUp}, false, false},
+		{lateTry{Answer: noLeader}, false, false},
+		{lateTry{result{Outcome: committed}, true, true}, false, false},
+		{lateTry{result{Outcome: unknown, Reason: "no_leader"}, true, true}, false, false},
+		{lateTry{result{Outcome: invalid, Reason: "unknown_gateway"}, true, true}, false, false},
+	} {
+		got := [...]bool{lateWrite{}.putsOff(c.try), lateWrite{Header: "1"}.putsOff(c.try), lateWrite{Query: "1"}.putsOff(c.try)}
+		if got != [...]bool{c.unnamed, c.named, c.named} {
+			t.Errorf("%+v, with no epoch, one in the header and one in the query: %v", c.try, got)
+		}
+	}
 }
 
 func verdictsOnDrill(d *drill) []verdict {

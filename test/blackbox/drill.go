@@ -221,33 +221,7 @@ func (d *driller) beginEpoch(ctx context.Context, node int, owed uint64, args ..
 	}
 	d.seen.Epochs = append(d.seen.Epochs, change)
 	d.resend(change.Told.Epoch)
-	return d.writeLate(leader.Status)
-}
-
-// writeLate sends each validator new writes that name the epoch before, in the header and in the query, and one that names none.
-func (d *driller) writeLate(before status) error {
-	log, err := parseUUID(before.LogID)
-	if err != nil {
-		return err
-	}
-	s, leader := newSigner(log, fmt.Sprintf("%s%x", latePrefix, randomBytes(4))), 0
-	if found, ok := d.api.leader(); ok {
-		leader = found.Node
-	}
-	if err := d.api.addGateways(leader, s); err != nil {
-		return err
-	}
-	epoch, plain := strconv.FormatInt(before.Epoch, 10), d.api.withToken("")
-	withHeader := plain
-	withHeader.epoch = epoch
-	for node := range d.size() {
-		for path, api := range map[string]client{"/v1/write": withHeader, "/v1/write?epoch=" + epoch: plain, "/v1/write?": plain} {
-			var answer result
-			_, _ = api.do(node, path, s.sign(timeOrderedID(), randomBytes(32)), &answer) // a failure has no outcome
-			d.seen.Late = append(d.seen.Late, answer)
-		}
-	}
-	return nil
+	return d.writeLate(ctx, leader.Status)
 }
 
 func (d *driller) removeLeader(ctx context.Context) error {

@@ -19,6 +19,7 @@ const (
 	steadyTime  = 6 * time.Second
 	calmTime    = 6 * time.Second
 	drainLimit  = 60 * time.Second
+	outageLimit = 5 * time.Second // within which another leader takes over
 	rejoinLimit = 3 * time.Minute
 	idleTime    = 6 * time.Second // long enough for a tail's keep-alive
 	keptLimit   = 100_000
@@ -52,7 +53,7 @@ type recorder struct {
 
 func record(ctx context.Context, api client, out *historyWriter, l load, play script) error {
 	r := &recorder{api: api, out: out, applied: make([]atomic.Uint64, len(api.endpoints))}
-	if err := r.register(l); err != nil {
+	if err := r.register(ctx, l); err != nil {
 		return err
 	}
 	watchers, quiet, loud := newCrew(ctx), newCrew(ctx), newCrew(ctx)
@@ -121,9 +122,9 @@ func record(ctx context.Context, api client, out *historyWriter, l load, play sc
 	return ctx.Err()
 }
 
-func (r *recorder) register(l load) error {
-	leader, ok := r.api.leader()
-	if !ok {
+func (r *recorder) register(ctx context.Context, l load) error {
+	var leader sample
+	if !await(ctx, outageLimit, func() (ok bool) { leader, ok = r.api.leader(); return ok }) {
 		_, err := r.api.do(0, "/healthz", nil, nil)
 		return errors.Join(errors.New("no endpoint says that it leads; check the addresses, the CA and the token"), err)
 	}
@@ -138,7 +139,8 @@ func (r *recorder) register(l load) error {
 	for _, g := range slices.AppendSeq(slices.Clone(r.orderly), maps.Values(r.gateways)) {
 		signers = append(signers, g.signer)
 	}
-	return r.api.addGateways(leader.Node, signers...)
+	_, err = r.api.addGatewaysAtLeader(ctx, signers...)
+	return err
 }
 
 func (c client) addGateways(node int, signers ...signer) error {
@@ -147,6 +149,16 @@ func (c client) addGateways(node int, signers ...signer) error {
 		rows = append(rows, map[string]any{"name": s.name, "public_key": s.secret.Public()})
 	}
 	return c.command(node, "/v1/admin", map[string]any{"add_gateways": rows})
+}
+
+// addGatewaysAtLeader outlasts a change of leader, and returns the one that took the command.
+func (c client) addGatewaysAtLeader(ctx context.Context, signers ...signer) (node int, err error) {
+	await(ctx, outageLimit, func() bool {
+		leader, _ := c.leader()
+		node, err = leader.Node, c.addGateways(leader.Node, signers...)
+		return !errors.Is(err, errOutage)
+	})
+	return node, err
 }
 
 func (r *recorder) anyNode() int { return rand.IntN(len(r.api.endpoints)) }
