@@ -15,6 +15,7 @@ import (
 	"github.com/weirlog/weir/internal/protocol/flow"
 	"github.com/weirlog/weir/internal/protocol/host"
 	"github.com/weirlog/weir/internal/protocol/outboxes"
+	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/protocol/state"
 	"github.com/weirlog/weir/internal/signature"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -89,7 +90,7 @@ type Ingress struct {
 	opening     opening
 	lastGrant   *wire.Grant
 	lastGrantAt time.Time
-	advancedAt  time.Time
+	pauses      peers.Pauses
 	checks      checkLoad
 	tally       tally
 	spares      spares

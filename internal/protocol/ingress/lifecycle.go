@@ -61,6 +61,7 @@ func (in *Ingress) Advance(now time.Time, situation Situation) (next time.Time) 
 
 func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) {
 	in.refusalReason, in.refusalScope, in.behind, in.refusing = situation.Reason, situation.Scope, situation.Behind, situation.Refusing
+	in.pauses.Tick(now)
 	in.tally.refused.age(now)
 	in.waits.judge(now, situation.Neighbours, situation.Behind || situation.Crowded)
 	in.attempts.age(now, in.session)
@@ -68,17 +69,13 @@ func (in *Ingress) advance(now time.Time, situation Situation) (next time.Time) 
 	in.gate.SetIngresses(len(in.State.Cluster().GetRoster().GetMembers()))
 
 	s := in.session
-	if gap := now.Sub(in.advancedAt); s != nil && gap > peers.LongestTick {
-		s.silence.Excuse(now, gap)
-	}
-	in.advancedAt = now
 	if s.holds() {
 		if in.hold(now, situation); s.holds() {
 			return time.Time{}
 		}
 		s = in.session
 	}
-	if s != nil && (s.leader != situation.Leader || s.silence.Length(now) > situation.Timeout) {
+	if s != nil && (s.leader != situation.Leader || in.pauses.Without(now, now.Sub(s.heard)) > situation.Timeout) {
 		in.abandon()
 		s = nil
 	}
@@ -154,8 +151,7 @@ func (in *Ingress) onGrant(now time.Time, from string, grant *wire.Grant) {
 	if s.setGrant(grant); s.holds() || grant.Number == 1 {
 		s.heldUntil = now
 	}
-	s.silence.Break(now)
-	s.waited = s.stageWait(now)
+	s.heard, s.waited = now, s.stageWait(now)
 	if grant.Stop == "" {
 		in.gate.OnService()
 	}

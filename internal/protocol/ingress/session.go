@@ -5,7 +5,6 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
-	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -16,10 +15,10 @@ const idleRequestBytes = 3 << 19
 // dies with it.
 type session struct {
 	budget
-	id      uint64
-	leader  Leader
-	grant   *wire.Grant // the latest
-	silence peers.Silence
+	id     uint64
+	leader Leader
+	grant  *wire.Grant // the latest
+	heard  time.Time
 	// waited is the stageWait as of that grant.
 	roundTrip, waited time.Duration
 

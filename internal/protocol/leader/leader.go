@@ -164,13 +164,6 @@ func (l *Leader) OnLinkDown(peer string) {
 	}
 }
 
-// Woke excuses the sessions' silence during a pause of the loop.
-func (l *Leader) Woke(now time.Time, pause time.Duration) {
-	if l.sequencer != nil {
-		l.sequencer.Woke(now, pause)
-	}
-}
-
 func (l *Leader) forgetOpener(name string) {
 	l.opens = slices.DeleteFunc(l.opens, func(o opener) bool { return o.name == name })
 }

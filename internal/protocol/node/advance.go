@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/protocol/consensus"
-	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
 const tick = 10 * time.Millisecond
@@ -40,13 +39,10 @@ func (n *Node) Advance() (next time.Time) {
 }
 
 func (n *Node) tick(now time.Time) {
-	if pause := now.Sub(n.tickedAt); pause > peers.LongestTick {
+	if pause := n.peers.Pauses.Tick(now); pause > 0 {
 		n.peers.Woke(now, pause)
 		if n.running() {
 			n.raft.Woke(now, pause)
-		}
-		if n.leading != nil {
-			n.leading.Woke(now, pause)
 		}
 	}
 	n.tickedAt = now

@@ -127,7 +127,7 @@ func (t *Table) Lagging(now time.Time, p *Peer) bool {
 	if !known {
 		lag = now.Sub(p.LinkedAt)
 	}
-	return lag-t.Distance(p) > t.timeout*3/2
+	return t.Pauses.Without(now, lag)-t.Distance(p) > t.timeout*3/2
 }
 
 // Overdue reports whether a peer's pulse is late, which shows well before the peer is out of reach.

@@ -54,8 +54,7 @@ type arrivals struct {
 // session is ignored: its writes have been answered as unknown, or soon will be.
 func (s *Sequencer) OnForward(now time.Time, from string, m *wire.Forward) {
 	if session := s.sessionOf(from); session != nil && session.id == m.Session {
-		session.silence.Break(now)
-		session.drain.seen, session.drain.holding = m.GrantSeen, m.Holding
+		session.heard, session.drain.seen, session.drain.holding = now, m.GrantSeen, m.Holding
 		s.arrivals.forwards = append(s.arrivals.forwards, &forward{session: session, message: m, arrived: now})
 		s.advanceArrivals(now)
 	}

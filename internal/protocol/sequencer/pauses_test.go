@@ -1,13 +1,18 @@
 package sequencer
 
 import (
+	"cmp"
 	"testing"
 	"time"
+
+	"github.com/weirlog/weir/internal/protocol/peers"
 )
 
 func (c *script) pause(length time.Duration) {
+	c.s.Pauses = cmp.Or(c.s.Pauses, new(peers.Pauses))
+	c.s.Pauses.Tick(c.now)
 	c.now = c.now.Add(length)
-	c.s.Woke(c.now, length)
+	c.s.Pauses.Tick(c.now)
 	c.wait(0)
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/flow"
-	"github.com/weirlog/weir/internal/protocol/peers"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -21,7 +20,7 @@ type account struct {
 type session struct {
 	id      uint64
 	account *account
-	silence peers.Silence
+	heard   time.Time
 	next    uint64 // the number of the next write
 	held    record.Amount
 	aside   record.Amount // the part of held that has no credit
@@ -66,8 +65,7 @@ func (s *Sequencer) OnOpen(now time.Time, from string, id uint64) {
 	}
 	if a := s.accounts[i]; a.session == nil || a.session.id != id {
 		s.close(a)
-		a.session = &session{id: id, account: a}
-		a.session.silence.Break(now)
+		a.session = &session{id: id, account: a, heard: now}
 	}
 }
 
@@ -104,16 +102,7 @@ func (s *Sequencer) close(a *account) {
 // OnTrickle takes word that a long message from a validator is arriving, behind which its session cannot be heard.
 func (s *Sequencer) OnTrickle(now time.Time, from string) {
 	if session := s.sessionOf(from); session != nil {
-		session.silence.Break(now)
-	}
-}
-
-// Woke excuses the sessions' silence during a pause of the loop.
-func (s *Sequencer) Woke(now time.Time, pause time.Duration) {
-	for _, a := range s.accounts {
-		if a.session != nil {
-			a.session.silence.Excuse(now, pause)
-		}
+		session.heard = now
 	}
 }
 
@@ -122,7 +111,7 @@ func (s *Sequencer) Woke(now time.Time, pause time.Duration) {
 func (s *Sequencer) closeSilent(now time.Time, timeout time.Duration) {
 	roster := s.State.Cluster().Roster
 	for _, a := range s.accounts {
-		if a.session != nil && (a.session.silence.Length(now) > timeout+s.Distances.RoundTripTo(a.name) || roster.Member(a.name) == nil) {
+		if a.session != nil && (s.Pauses.Without(now, now.Sub(a.session.heard)) > timeout+s.Distances.RoundTripTo(a.name) || roster.Member(a.name) == nil) {
 			s.close(a)
 		}
 	}
