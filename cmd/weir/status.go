@@ -19,7 +19,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Ask every endpoint for its status, and show the leader's view. The writes that wait at
 gateways are as the gateways report them; --gateway shows one gateway's report instead.
 To close a month, --unsettled lists every gateway that may still hold a transfer from before a time.
-The exit code is 3 if none of them can take writes. Being over capacity is not a failure.`,
+The exit code is 3 if none of them can take writes. Being over capacity is not a failure,
+and nor is a change of leader, for which it waits up to 3 s.`,
 		Example: `  weir status
   watch weir status
   weir status --gateway shop-17
@@ -33,7 +34,7 @@ The exit code is 3 if none of them can take writes. Being over capacity is not a
 			if cmd.Flags().Changed("unsettled") {
 				return a.showUnsettled(cmd, deadline)
 			}
-			overview, err := a.overview(cmd)
+			overview, err := cli.AfterLeaderChange(cmd.Context(), func() (*cli.Overview, error) { return a.overview(cmd) })
 			if err != nil {
 				return err
 			}
