@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -36,15 +37,17 @@ its region, until it fails or "weir leader prefer" is run.`,
 			if err != nil {
 				return err
 			}
-			if _, err := a.send(cmd, api.Command{MoveLeader: &api.Named{Name: to}}); err != nil {
+			ask := func() error {
+				_, err := a.send(cmd, api.Command{MoveLeader: &api.Named{Name: to}})
 				return err
 			}
-			after, err := a.await(cmd, wait, func(o *cli.Overview) error {
-				if o.Leader == to || to == "" && o.Leader != before.Leader {
-					return nil
-				}
-				return api.Errorf(api.CatchingUp, "the lead has not moved as asked; %s has it", o.Leader)
-			})
+			if err := ask(); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
+			defer cancel()
+			cmd.SetContext(ctx) // so that asking again ends with the wait
+			after, err := a.await(cmd, wait, cli.Moved(before.Leader, to, ask))
 			if err != nil {
 				return err
 			}

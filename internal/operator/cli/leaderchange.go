@@ -34,3 +34,23 @@ func (o *Overview) betweenLeaders() bool {
 	}
 	return o.Flow.Stopped == api.NoLeader || !o.Ready && 2*voting > members
 }
+
+// Moved returns Await's check for a move of the lead that has just been asked for, from one validator to another, or to any if that
+// is empty. A leader gives a handover up if its successor stalls, so the check asks again, but never while one is under way.
+func Moved(from, to string, askAgain func() error) func(*Overview) error {
+	askedAt := time.Now()
+	var refusal error
+	return func(o *Overview) error {
+		if o.Leader == to || to == "" && o.Leader != from {
+			return nil
+		}
+		if !o.betweenLeaders() && time.Since(askedAt) >= leaderChangeLimit {
+			refusal = askAgain()
+			askedAt = time.Now()
+		}
+		if refusal != nil { // which may pass, like the stall
+			return api.Errorf(api.CatchingUp, "the lead has not moved as asked; %s has it, and asking again failed: %v", o.Leader, refusal)
+		}
+		return api.Errorf(api.CatchingUp, "the lead has not moved as asked; %s has it", o.Leader)
+	}
+}

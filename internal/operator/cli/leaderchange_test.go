@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,4 +42,31 @@ func TestTheStatusWaitsForAHandoverAndNotForSpace(t *testing.T) {
 			t.Errorf("with credit stopped for %q, it waits: %t", stopped, !want)
 		}
 	}
+}
+
+func TestAMoveIsAskedForAgainOnceItsHandoverIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, o := time.Now(), Overview{Status: api.Status{Ready: true, Leader: "v1"}}
+		var askedAfter []time.Duration
+		moved := Moved("v1", "v2", func() error {
+			if askedAfter = append(askedAfter, time.Since(began)); len(askedAfter) == 1 {
+				return api.Errorf(api.Rejected, "no such voter is current and healthy")
+			}
+			o.Leader = "v2"
+			return nil
+		})
+		for ; time.Since(began) < time.Minute; time.Sleep(pollEvery) {
+			if o.Flow.Stopped = ""; time.Since(began) < 5*time.Second { // as on slow disks
+				o.Flow.Stopped = api.NoLeader
+			}
+			if err := moved(&o); err == nil {
+				break
+			} else if !WorthWaitingFor(err) {
+				t.Fatal(err)
+			}
+		}
+		if want := []time.Duration{5 * time.Second, 8 * time.Second}; !slices.Equal(askedAfter, want) {
+			t.Errorf("it asked again after %v, want %v", askedAfter, want)
+		}
+	})
 }
