@@ -653,6 +653,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A validator that is removed under load reported a backlog for ever](removed-validator-reports-a-backlog-for-ever.md)
 - [The short status gave exact sizes](short-status-gives-exact-sizes.md)
 - [One repeated write kept `WeirCommitsStalled` silent](stall-alert-silenced-by-retries.md)
+- [`weir status` called a change of leader an outage](status-calls-a-handover-an-outage.md)
 - [The status said "taking writes" while nothing committed](status-fine-while-disks-hang.md)
 - [The status counted too few waiting writes as a rush began](status-undercounts-as-a-rush-begins.md)
 
@@ -735,6 +736,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [The status said that a region could stop while it alone linked the others](margin-ignores-links-between-the-other-regions.md)
 - [A marker had seen a loss, and the cluster went on](marker-knows-of-a-loss-and-the-cluster-goes-on.md)
 - [A voter that was mended elected a former host](mended-voter-elects-a-former-host.md)
+- [`weir leader move` waited for a handover that had been given up](move-of-the-lead-waits-for-a-handover-that-was-given-up.md)
 - [A move onto a removed validator's host stopped every renewal](move-onto-a-removed-host-stops-every-renewal.md)
 - [A new validator on a removed one's host got other ports](new-validator-on-a-former-host-gets-other-ports.md)
 - [After a restore of all history, nobody could join while a voter was down](no-join-after-all-history-while-a-voter-is-down.md)
@@ -745,6 +747,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [One slow moment shrank a follower's syncs for good](one-slow-moment-shrinks-a-followers-syncs-for-good.md)
 - [A short outage of shared storage during a start cost every vote](outage-at-start-costs-every-vote.md)
 - [With data=journal, an outage still passed for bad sectors](outage-passes-for-damage-with-data-journal.md)
+- [A pause of the whole host caused an election](pause-of-a-host-causes-an-election.md)
 - [A peer that never joined stopped a restart](peer-that-never-joined-stops-a-restart.md)
 - [A power cut undid the last file that a command had written](power-cut-undoes-a-commands-last-file.md)
 - [After a power cut in a rush, a region falls behind again (open)](region-falls-behind-again.md)
@@ -853,6 +856,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [The weir of 0.2.0 reported a limit as removed, and it went on deleting](old-weir-leaves-a-limit-on.md)
 - [A stream of oversized transfers kept an unordered outbox from going back](oversized-stream-starves-a-retry.md)
 - [A pause dated a peer's last message in the future](pause-dates-a-message-in-the-future.md)
+- [A pause of a validator's own process ended its sessions](pause-of-a-host-ends-its-sessions.md)
 - [One paused validator and one dead one used up a short `--wait`](paused-and-dead-outlast-a-short-wait.md)
 - [Under Podman, a sole voter missed a new mount](podman-hides-a-remount.md)
 - [Silent connections shut out the probes, past the limit on connections](probes-fail-past-the-connection-limit.md)
