@@ -281,6 +281,7 @@ paths:
     post:
       operationId: save
       summary: Store a shard's cursor, and renew or end its lease (read token)
+      description: A cursor behind the stored one leaves that as it is, so saves may overtake each other. To go back, claim with a cursor.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Save"}}}

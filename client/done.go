@@ -2,9 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/weirlog/weir/api"
 )
+
+// ErrPending is for an Apply that has passed its page on, and will call Done later with the same context. The worker goes on
+// to the next page, but its cursor stays. So Apply must return this until all that it has passed on is done.
+var ErrPending = errors.New("the page is not done yet")
 
 type doneKey struct{}
 

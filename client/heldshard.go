@@ -15,6 +15,8 @@ const (
 	// finishTime lets a page finish and count once its caller has cancelled, as one that stops its own worker must.
 	finishTime = time.Second
 	saveEvery  = time.Second
+	// A save that has no answer when the next is due is sent again, so often that the last copy still finds its lease.
+	copyEvery, mostCopies = 400 * time.Millisecond, 8
 	// releaseWait is how long a worker that leaves tries to spare the next one the rest of its lease.
 	releaseWait = 2 * time.Second
 	// pagesAhead is how many pages are read while one is applied.
@@ -68,12 +70,9 @@ func (c *Client) work(caller context.Context, w *Worker, lease api.Lease, claime
 	helpers.Wait()
 	h.silence.Stop()
 
-	lease, _, _ = h.current()
-	last := lease.Save(lease.Cursor)
-	last.Release = true
 	parting, cancel := context.WithTimeout(context.WithoutCancel(caller), releaseWait)
 	defer cancel()
-	_ = c.Save(parting, last) // without it, the lease runs out and a few records come again
+	_, _ = h.save(parting, true) // without it, the lease runs out and a few records come again
 	return context.Cause(ctx)
 }
 
@@ -107,14 +106,46 @@ func (h *heldShard) awaitValid(ctx context.Context) (api.Lease, context.Context,
 func (h *heldShard) keepSaving(ctx context.Context) error {
 	for began := time.Now(); pause.For(ctx, saveEvery-time.Since(began)); {
 		began = time.Now()
-		lease, _, _ := h.current()
-		if err := h.client.Save(ctx, lease.Save(lease.Cursor)); err == nil {
-			h.renew(began)
+		if sent, err := h.save(ctx, false); err == nil {
+			h.renew(sent)
 		} else if permanent(err) {
 			return fencedByEpoch(err)
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// save sends further copies while none is answered, since a proxy may hold one at a hung validator for longer than a lease.
+// It returns when the one that was answered was begun.
+func (h *heldShard) save(ctx context.Context, release bool) (time.Time, error) {
+	type answer struct {
+		began time.Time
+		err   error
+	}
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, next := make(chan answer, mostCopies), time.After(0)
+	for sent, failed := 0, 0; ; {
+		select {
+		case <-next:
+			began := time.Now()
+			lease, _, _ := h.current()
+			save := lease.Save(lease.Cursor)
+			save.Release = release
+			copies.Go(func() { answers <- answer{began, h.client.Save(ctx, save)} })
+			if sent++; sent == 1 {
+				next = time.After(saveEvery)
+			} else if sent < mostCopies {
+				next = time.After(copyEvery)
+			}
+		case a := <-answers:
+			if failed++; a.err == nil || permanent(a.err) || failed == sent {
+				return a.began, a.err
+			}
+		}
+	}
 }
 
 // fencedByEpoch leaves it to the next claim to say what a new epoch means for the worker.
@@ -188,6 +219,8 @@ func (h *heldShard) call(ctx context.Context, page api.Page) error {
 	}
 	if err == nil {
 		reached(page.Cursor.Position)
+	} else if errors.Is(err, ErrPending) {
+		return nil
 	}
 	return err
 }

@@ -11,6 +11,9 @@ import { onAbort, sleep } from "./wait.js";
 
 const LEASE_MS = 5000;
 const SAVE_EVERY_MS = 1000;
+/** A save that has no answer when the next is due is sent again, so often that the last copy still finds its lease. */
+const COPY_EVERY_MS = 400;
+const MOST_COPIES = 8;
 const CLAIM_EVERY_MS = 500;
 /** How often a worker that waits for a save looks whether it has got through. */
 const LOOK_EVERY_MS = 5;
@@ -115,7 +118,7 @@ export class Consumption {
       return;
     }
     this.#from = positionOf(lease.cursor);
-    return this.#work({ lease, renewed: asked, blocked, silentMs: 0, spell: new AbortController(), standIn: new StandIn(), most: 1 }, signal);
+    return this.#work({ lease, renewed: asked, blocked, heard: performance.now(), spell: new AbortController(), standIn: new StandIn(), most: 1 }, signal);
   }
 
   async #work(held: Held, caller: AbortSignal | undefined): Promise<void> {
@@ -129,9 +132,9 @@ export class Consumption {
       if (caller?.aborted) finishing = setTimeout(stopWork, FINISH_MS);
       else stopWork();
     });
-    // It counts ticks, since no answer can be heard while the event loop is held.
+    // While the event loop is held, only the stand-in hears answers.
     const silence = setInterval(() => {
-      if ((held.silentMs += SILENCE_TICK_MS) >= LEASE_MS) held.spell.abort(new FencedError());
+      if (Math.min(performance.now() - held.heard, held.standIn.silentMs) >= LEASE_MS) held.spell.abort(new FencedError());
     }, SILENCE_TICK_MS);
     try {
       caller?.throwIfAborted();
@@ -154,7 +157,7 @@ export class Consumption {
     forget();
     await saving;
     held.standIn.end();
-    await this.#save(held.lease, true, AbortSignal.timeout(RELEASE_MS)).catch(() => {}); // the lease then runs out
+    await this.#save(held, true, AbortSignal.timeout(RELEASE_MS)).catch(() => {}); // the lease then runs out
     throw signal.reason;
   }
 
@@ -198,13 +201,9 @@ export class Consumption {
     for (let began = performance.now(); ; ) {
       await sleep(Math.max(0, began + SAVE_EVERY_MS - performance.now()), signal);
       began = performance.now();
-      const blocked = blockedMs();
       this.#tellStandIn(held);
       try {
-        await this.#save(held.lease, false, signal);
-        held.renewed = began;
-        held.blocked = blocked;
-        held.silentMs = 0;
+        Object.assign(held, await this.#save(held, false, signal), { heard: performance.now() });
         if (held.spell.signal.aborted) held.spell = new AbortController();
       } catch (error) {
         if (permanent(error)) throw error;
@@ -220,8 +219,33 @@ export class Consumption {
     });
   }
 
-  #save({ consumer, shard, epoch, fence, cursor }: Lease, release: boolean, signal: AbortSignal): Promise<Lease> {
-    return this.#ask("save", { consumer, shard, epoch, fence, release }, cursor, signal);
+  /** Sends further copies while none is answered, since a proxy may hold one at a hung validator for longer than a lease. */
+  async #save(held: Held, release: boolean, signal: AbortSignal): Promise<Pick<Held, "renewed" | "blocked">> {
+    signal.throwIfAborted();
+    const copies = new AbortController();
+    const forget = onAbort(signal, () => copies.abort(signal.reason));
+    let next: NodeJS.Timeout | undefined;
+    try {
+      return await new Promise((resolve, reject) => {
+        let [sent, failed] = [0, 0];
+        const send = async () => {
+          const { consumer, shard, epoch, fence, cursor } = held.lease;
+          const begun = { renewed: performance.now(), blocked: blockedMs() };
+          if (++sent < MOST_COPIES) next = setTimeout(send, sent === 1 ? SAVE_EVERY_MS : COPY_EVERY_MS);
+          try {
+            await this.#ask("save", { consumer, shard, epoch, fence, release }, cursor, copies.signal);
+            resolve(begun);
+          } catch (error) {
+            if (++failed === sent || permanent(error)) reject(error);
+          }
+        };
+        void send();
+      });
+    } finally {
+      clearTimeout(next);
+      forget();
+      copies.abort();
+    }
   }
 
   /** A cursor that is malformed throws at once. */
@@ -247,8 +271,8 @@ interface Held {
   renewed: number;
   /** What blockedMs gave then. */
   blocked: number;
-  /** How long ago it was answered. */
-  silentMs: number;
+  /** When it was answered. */
+  heard: number;
   /** Has the signal for apply. A lease's time of silence aborts it, since a worker that is cut off never hears of its successor. */
   spell: AbortController;
   standIn: StandIn;

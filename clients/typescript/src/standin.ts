@@ -19,7 +19,7 @@ export interface Renewal {
 const THREAD = `
 const { parentPort, workerData: beats } = require("node:worker_threads");
 const leases = new Map();
-parentPort.on("message", ({ id, renewal, reached }) => (renewal ? leases.set(id, { ...renewal, reached, turn: 0, answered: true }) : leases.delete(id)));
+parentPort.on("message", ({ id, renewal, reached, heard }) => (renewal ? leases.set(id, { ...renewal, reached, heard, turn: 0, answered: true }) : leases.delete(id)));
 
 function renew(lease) {
   if (!lease.answered) lease.turn++;
@@ -28,6 +28,7 @@ function renew(lease) {
   const options = { ...tls, method: "POST", headers: lease.headers, signal: AbortSignal.timeout(${10 * EVERY_MS}) };
   const request = require(/^https/i.test(url) ? "node:https" : "node:http").request(url, options, (response) => {
     lease.answered ||= response.statusCode === 200;
+    if (response.statusCode === 200) Atomics.store(lease.heard, 0, process.hrtime.bigint());
     response.on("error", () => {}).resume();
   });
   const cursor = lease.save.cursor.replace(/^[0-9]+/, String(Atomics.load(lease.reached, 0)));
@@ -64,7 +65,14 @@ export class StandIn {
   readonly #beating = setInterval(() => Atomics.add(beats, 0, 1), EVERY_MS / 4);
   /** The position to save. The thread shares it, so that it follows a call record by record. */
   readonly #reached = new BigInt64Array(new SharedArrayBuffer(8));
+  /** When the thread last got an answer, by a clock that all threads share. */
+  readonly #heard = new BigInt64Array(new SharedArrayBuffer(8));
   #told = false;
+
+  /** How long ago a save of the thread's was answered. */
+  get silentMs(): number {
+    return Number(process.hrtime.bigint() - Atomics.load(this.#heard, 0)) / 1e6;
+  }
 
   /** Is false if there is no thread, or the TLS options hold something that cannot be passed to it, such as a function. */
   get ready(): boolean {
@@ -77,7 +85,7 @@ export class StandIn {
     if (thread === undefined) thread = startThread();
     try {
       this.#told = renewal.routes.length > 0 && !renewal.routes.some(({ tls }) => tls.secureContext);
-      if (this.#told) thread?.postMessage({ id: this.#id, renewal, reached: this.#reached });
+      if (this.#told) thread?.postMessage({ id: this.#id, renewal, reached: this.#reached, heard: this.#heard });
     } catch {
       this.#told = false;
     }

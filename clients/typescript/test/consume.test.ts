@@ -122,3 +122,45 @@ test("a worker keeps its lease, and saves what is done, through a call that hold
   assert.ok(saves.length >= 3, `it saved ${saves.length} times in four seconds`);
   assert.deepEqual(JSON.parse(saves[2]!.body), { consumer: "books", shard: 0, epoch: 1, fence: 9, cursor: cursorAt(2) });
 });
+
+test("a worker sends a save again while it has no answer", async (t) => {
+  const stop = new AbortController();
+  let saves = 0;
+  const { client } = await connect(t, ({ url }, response) => {
+    if (url.pathname.endsWith("/save") && ++saves === 1) return; // a proxy holds it at a hung validator
+    if (saves === 2) stop.abort(new Error("sent again"));
+    if (url.pathname.startsWith("/v1/consumers")) return leaseAt(0);
+    response.write(`${JSON.stringify(endAt(1, 0))}\n`);
+  }, { timeoutMs: 600_000 });
+  const patience = setTimeout(() => stop.abort(new Error("it still waits")), 30_000);
+  t.after(() => clearTimeout(patience));
+  await assert.rejects(client.consume({ consumer: "books", shard: 0, apply() {} }, { signal: stop.signal }), /sent again/);
+});
+
+/** Runs a worker whose first call holds the event loop for eight seconds, in steps, and returns the steps that it took before its signal. */
+async function stepsWhileBlocking(t: TestContext, stepMs: number, answersSaves: boolean): Promise<number> {
+  const { url } = await fake(t, ({ url }, response) => {
+    if (url.pathname.endsWith("/save") && !answersSaves) return;
+    if (url.pathname.startsWith("/v1/consumers")) return leaseAt(0);
+    response.write([recordAt(1), endAt(2, 1)].map((line) => `${JSON.stringify(line)}\n`).join(""));
+  });
+  const program = `
+    import { setTimeout } from "node:timers/promises";
+    import { Client } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
+    async function apply(page, lease, signal) {
+      let steps = 0;
+      for (; steps < 8000 / ${stepMs} && !signal.aborted; steps++) {
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ${stepMs});
+        await setTimeout(1);
+      }
+      process.stdout.write(String(signal.aborted ? steps : Infinity), () => process.exit());
+    }
+    await new Client({ endpoints: ["${url}"], logId: "${LOG_ID}", token: "secret" }).consume({ consumer: "books", shard: 0, apply });`;
+  return Number((await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program])).stdout);
+}
+
+test("a worker that holds the event loop is told to stop after five seconds with no answer, and only then", async (t) => {
+  const [cutOff, answered] = await Promise.all([stepsWhileBlocking(t, 1000, false), stepsWhileBlocking(t, 8000, true)]);
+  assert.ok(cutOff <= 6, `it was told after ${cutOff} s`);
+  assert.equal(answered, Infinity);
+});

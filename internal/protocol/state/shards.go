@@ -191,19 +191,27 @@ func (s *State) updateShards(batch *wire.ShardUpdates) {
 	s.setConsumers(all)
 }
 
+// mayGoBack judges a save that is behind the cursor. A worker's has only come late, as from a validator that hung. A Kafka group
+// may seek, but only its first commit may be of a record that is not served.
+func mayGoBack(cluster *wire.Cluster, shard *wire.Shard, u *wire.ShardUpdate) bool {
+	if cluster.Level() >= record.Level6 && !HeldByKafka(cluster, shard) {
+		return false
+	}
+	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
+	return shard.Untouched || u.Position >= served-1
+}
+
 func updated(cluster *wire.Cluster, old *wire.Shard, u *wire.ShardUpdate, index uint64) *wire.Shard {
 	if isRemark(u) {
 		return remarked(old, u)
 	}
 	next := &wire.Shard{Position: old.Position, Passed: old.Passed, First: old.First, Note: old.Note, Resharded: old.Resharded && !u.Claim.GetOwnPosition()}
-	served, _ := OldestServed(cluster, u.ReadsArchive && cluster.Level() >= record.Level5)
 	if u.Claim.GetOwnPosition() {
 		next.Position, next.Passed, next.Note = claimedPosition(cluster, old, u), u.Passed, nil
 	} else if u.Claim != nil {
 		next.Position = claimedPosition(cluster, old, u)
 		next.Passed += next.Position - old.Position
-	} else if old.Untouched || u.Position >= min(old.Position, served-1) {
-		// A save that comes late may take the cursor back, which only repeats records, but only a group's first commit to one that is not served.
+	} else if u.Position >= old.Position || mayGoBack(cluster, old, u) {
 		if next.Position, next.Passed = u.Position, u.Passed; cluster.Level() >= record.Level5 {
 			next.Note = u.Note
 		}

@@ -91,3 +91,23 @@ func TestAMoveOutlastsANewEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestALateSaveTakesNoWorkersCursorBack(t *testing.T) {
+	for _, c := range []struct {
+		level record.Level
+		kafka bool
+		want  uint64
+	}{{record.Level6, false, 9}, {record.Level6, true, 4}, {record.Level5, false, 4}} {
+		s, worker := withBooks(t, c.level, 0), "w"
+		if c.kafka {
+			worker = KafkaWorker(s.Cluster().Roster.Members[0].Name)
+		}
+		updateBooks(t, s, &wire.ShardUpdate{Claim: &wire.ShardClaim{Worker: worker}})
+		updateBooks(t, s, &wire.ShardUpdate{Position: 9})
+		for _, release := range []bool{false, true} {
+			if shard := updateBooks(t, s, &wire.ShardUpdate{Position: 4, Release: release}); shard.Position != c.want || (shard.Fence == 0) != release {
+				t.Errorf("with %+v, a late save left %v", c, shard)
+			}
+		}
+	}
+}
