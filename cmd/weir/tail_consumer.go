@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
@@ -46,20 +44,14 @@ func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli
 	}
 	notice := rate.Sometimes{Interval: time.Minute}
 	w.worker.OnStandby = func(err error) { notice.Do(func() { cmd.PrintErrln("standing by:", cli.Printable(err.Error())) }) }
-	portions := cli.Portions{Printer: printer, Done: client.Done, AwaitRead: func(ctx context.Context, unread func(int)) error {
-		err := cli.AwaitRead(ctx, cmd.OutOrStdout(), unread)
-		if err != nil && errors.Is(context.Cause(ctx), client.ErrFenced) {
-			// The reader gets what was printed all the same, so a mere outage need not repeat it.
-			return cli.AwaitRead(cmd.Context(), cmd.OutOrStdout(), unread)
-		}
-		return err
-	}}
-	w.worker.Apply = func(ctx context.Context, _ api.Lease, page api.Page) error {
-		// Each record counts by itself, so a signal need not wait for the page.
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		defer context.AfterFunc(cmd.Context(), stop)()
-		return portions.Deliver(ctx, page.Records)
-	}
-	return c.Consume(cmd.Context(), w.worker)
+	printer.Mend(cli.AfterSaved(cmd.Context(), c, w.worker.Consumer, w.worker.Shard), cmd.ErrOrStderr())
+	delivery := cli.NewDelivery(cmd.Context(), printer, client.Done)
+	w.worker.Apply = delivery.Apply
+	working, stop := context.WithCancelCause(context.WithoutCancel(cmd.Context()))
+	defer stop(nil)
+	defer context.AfterFunc(cmd.Context(), func() {
+		delivery.Settle()
+		stop(context.Cause(cmd.Context()))
+	})()
+	return c.Consume(working, w.worker)
 }

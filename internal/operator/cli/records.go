@@ -40,6 +40,9 @@ func (l *Lines) Write(p []byte) (int, error) {
 		l.timer = time.AfterFunc(flushAfter, func() { l.Flush() })
 	}
 	l.written += int64(len(p))
+	if len(p) > l.buffer.Available() { // so that no line is split between two writes
+		_ = l.buffer.Flush()
+	}
 	return l.buffer.Write(p)
 }
 
@@ -71,6 +74,7 @@ func (f *RecordFormat) Flags(flags *pflag.FlagSet) {
 // RecordPrinter prints records, one a line.
 type RecordPrinter struct {
 	*Lines
+	output  *output // or nil
 	format  RecordFormat
 	escape  bool
 	line    []byte
@@ -79,7 +83,12 @@ type RecordPrinter struct {
 
 // Printer returns a printer to w. The caller flushes it at the end.
 func (f RecordFormat) Printer(w io.Writer) *RecordPrinter {
-	return &RecordPrinter{Lines: NewLines(w), format: f, escape: !f.Raw || IsTerminal(w)}
+	p := &RecordPrinter{output: outputOf(w), format: f, escape: !f.Raw || IsTerminal(w)}
+	if p.output != nil {
+		w = p.output
+	}
+	p.Lines = NewLines(w)
+	return p
 }
 
 // PrintUntil is a Print that fails once ctx has ended, so that a signal need not wait for the rest of a page.
@@ -103,7 +112,12 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 	if p.format.Raw && r.Trimmed {
 		return WithCode(ExitNotFound, fmt.Errorf("the write committed at position %d, but its payload has been trimmed", r.Position))
 	}
-	line := p.line[:0]
+	p.line = p.appendText(p.line[:0], r)
+	_, err := p.Write(p.line)
+	return err
+}
+
+func (p *RecordPrinter) appendText(line []byte, r *api.Record) []byte {
 	if !p.format.Raw {
 		line = append(strconv.AppendUint(line, r.Position, 10), '\t')
 		if p.format.Time && r.Time.IsZero() {
@@ -124,9 +138,7 @@ func (p *RecordPrinter) Print(r *api.Record) error {
 	} else {
 		line = append(line, r.Payload...)
 	}
-	p.line = append(line, '\n')
-	_, err := p.Write(p.line)
-	return err
+	return append(line, '\n')
 }
 
 func (p *RecordPrinter) printJSON(r *api.Record) error {
@@ -136,11 +148,15 @@ func (p *RecordPrinter) printJSON(r *api.Record) error {
 		if r.Bundle.Count > 0 {
 			place = new(r.Bundle)
 		}
-		return json.NewEncoder(p.Lines).Encode(&struct {
+		line, err := json.Marshal(&struct {
 			api.Record
 			Bundle *api.BundlePlace `json:"bundle,omitempty"`
 			Epoch  uint64           `json:"epoch"`
 		}{*r, place, r.Epoch})
+		if err == nil {
+			_, err = p.Write(append(line, '\n'))
+		}
+		return err
 	}
 	line := p.encoder.Append(p.line[:0], r)
 	line = append(line[:len(line)-len("}")], `,"epoch":`...)
