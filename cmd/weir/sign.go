@@ -16,7 +16,7 @@ func newSignCommand() *cobra.Command {
 		Use:   "sign [TEXT]",
 		Short: "Print a signed write, to send with curl",
 		Long: `Print the JSON body of one signed write, without sending it. The payload is TEXT, or
-the whole of a file or of standard input. Sending the same body twice writes it once.`,
+the whole of a file, which may be standard input but no pipe. Sending the same body twice writes it once.`,
 		Example: `  weir sign hello | curl -H 'Content-Type: application/json' -d @- http://127.0.0.1:7401/v1/write
   weir sign --key shop-17.key --log-id 5f0c6a52-3c1e-4b7e-9a41-0d8a2f6c7e19 --file transfer.bin`,
 		Args: cobra.MaximumNArgs(1),
@@ -35,7 +35,9 @@ the whole of a file or of standard input. Sending the same body twice writes it 
 			}
 			defer input.Close()
 			var payload []byte
-			if !writer.void {
+			if err := bulk.CheckWhole(input); err != nil {
+				return cli.Usagef("%s: %w", name, err)
+			} else if !writer.void {
 				if payload, err = bulk.ReadWhole(input); err != nil {
 					return cli.Usagef("%s: %w", name, err)
 				}

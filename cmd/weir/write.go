@@ -19,6 +19,7 @@ func newWriteCommand() *cobra.Command {
 		writer               writerFlags
 		name, created        string
 		asJSON, isNew, exact bool
+		maySpill             bool
 		job                  = bulk.Job{Format: bulk.Lines}
 	)
 	cmd := &cobra.Command{
@@ -40,7 +41,10 @@ If the void commits, neither that line nor any behind it will. A conflict means 
 
 A file is checked whole before anything is sent, and must not change meanwhile. CRLF and a
 byte-order mark are accepted. A carriage return or a zero byte inside a line is an error, and so
-are signs that files were joined, and a pipe whose last line has no line break.`,
+are signs that files were joined, and a pipe whose last line has no line break.
+
+A pipe ends in the same way when its writer dies between two lines, so exit code 0 speaks only of the
+lines that came. Save an export first, or use the shell's pipefail. --format whole takes no pipe.`,
 		Example: `  weir write hello
   weir write --job payroll --created 2030-01-31T18:00:00Z --file transfers.txt --key shop-17.key
   seq 1000000 | weir write --new-job
@@ -49,8 +53,10 @@ are signs that files were joined, and a pipe whose last line has no line break.`
   weir write --void --id 019a3f5e-7c20-7000-8000-000000000002`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if job.IDs, err = writer.lineIDs(name, created); err != nil {
+			if job.IDs, job.Room, err = writer.lineIDs(name, created); err != nil {
 				return err
+			} else if maySpill {
+				job.Room = 0
 			}
 			if err := bulk.CheckSpelling(name); err != nil && !exact {
 				return cli.Usage(err)
@@ -74,6 +80,8 @@ are signs that files were joined, and a pipe whose last line has no line break.`
 				job.Format = bulk.Void
 			} else if len(args) == 1 && job.Format == bulk.Lines {
 				job.Format = bulk.Whole
+			} else if err := bulk.CheckWhole(input); err != nil && job.Format == bulk.Whole {
+				return cli.Usagef("%s: %w", inputName, err)
 			}
 			job.Input, job.InputName, job.Remarks = input, inputName, cmd.ErrOrStderr()
 			return writer.connect(cmd, &job, func() error { return job.Run(cmd.Context(), cmd.OutOrStdout(), asJSON) })
@@ -84,6 +92,7 @@ are signs that files were joined, and a pipe whose last line has no line break.`
 	writer.connection.GRPCFlag(flags)
 	flags.StringVar(&name, "job", "", "the job's `name`")
 	flags.BoolVar(&exact, "exact-name", false, "accept a name in an unusual spelling, such as a UUID in capitals, to finish a job that was begun under it")
+	flags.BoolVar(&maySpill, "may-spill", false, "accept a job so large and so late that its last lines are dated in the next quarter of an hour")
 	flags.BoolVar(&isNew, "new-job", false, "make a name and a time unless --job is given, so that every run writes all of its input")
 	flags.StringVar(&created, "created", "", "the `time` at which the job was made, the same in every repeat; with no zone it is UTC")
 	flags.Var(&job.Format, "format", "lines: a payload a line; jsonl: a line has an id, and a text or a base64 payload; whole: one payload")
@@ -97,25 +106,25 @@ are signs that files were joined, and a pipe whose last line has no line break.`
 	return cmd
 }
 
-// lineIDs returns nil if the flags leave it to the job to make a name.
-func (w *writerFlags) lineIDs(name, created string) (func(before uint64) api.ID, error) {
+// lineIDs returns nil if the flags leave it to the job to make a name. The room is a bulk.Job's.
+func (w *writerFlags) lineIDs(name, created string) (ids func(before uint64) api.ID, room int, err error) {
 	at, err := cli.ParseCreated(created)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case name != "" && !at.Equal(at.Truncate(time.Millisecond)):
-		return nil, cli.Usagef("--created is finer than a millisecond, so a database that rounds it could make a repeat another job; "+
+		return nil, 0, cli.Usagef("--created is finer than a millisecond, so a database that rounds it could make a repeat another job; "+
 			"store and give %s, which names the same job", api.FormatTime(at.Truncate(time.Millisecond)))
 	case name != "":
 		named, err := bulk.NameOf(name, at)
-		return named.ID, cli.BadFlag(err)
+		return named.ID, named.Room(), cli.BadFlag(err)
 	case created != "":
-		return nil, cli.Usagef("--created goes with --job")
+		return nil, 0, cli.Usagef("--created goes with --job")
 	case w.id != "":
 		first, err := w.parseID()
-		return bulk.CountFrom(first), err
+		return bulk.CountFrom(first), 0, err
 	}
-	return nil, nil
+	return nil, 0, nil
 }
 
 // connect gives the job its gateway and its log for as long as use runs.

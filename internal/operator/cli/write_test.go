@@ -61,8 +61,31 @@ func TestALineThatAPipeCutShortIsLeftForTheRerun(t *testing.T) {
 	wantText(t, stderr, "line 2: the pipe ended in the middle")
 	u.wantLogToHold("pay cafe\n")
 	u.ok(append(payroll, "--file", u.save("whole.txt", "pay cafe\npay shop"))...)
-	u.expect(0, "hello", "write", "--new-job", "--format", "whole")
+	u.ok("write", "--new-job", "--format", "whole", "--file", u.save("hello.txt", "hello"))
 	u.wantLogToHold("pay cafe\npay shop\nhello\n")
+}
+
+func TestOnePayloadIsNotTakenFromAPipe(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	for _, command := range [][]string{{"write", "--new-job", "--format", "whole"}, {"sign"}} {
+		stdout, stderr := u.expect(cli.ExitUsage, "pay 12", command...)
+		if wantText(t, stderr, "half of the payload"); stdout != "" {
+			t.Errorf("%v printed %s", command, stdout)
+		}
+	}
+	u.wantLogToHold("")
+}
+
+func TestNoLineOfAJobIsDatedInTheNextMonthUnasked(t *testing.T) {
+	u := newOperator(t, cluster.Options{Validators: 1})
+	job := []string{"write", "--job", "payroll", "--created", "2026-01-31T23:59:59.999+05:45"}
+	file := append(slices.Clone(job), "--file", u.save("payroll.txt", repeating(4097)))
+	u.fails(cli.ExitUsage, "--may-spill", file...)
+	u.wantLogToHold("")
+	u.expect(cli.ExitUsage, repeating(4097), job...)
+	u.wantLogToHold(repeating(4096))
+	u.ok(append(file, "--may-spill")...)
+	u.wantLogToHold(repeating(4097))
 }
 
 func TestAWriteOutlastsItsLeaderAndASmallBound(t *testing.T) {
@@ -99,7 +122,7 @@ func TestFormatsAndReads(t *testing.T) {
 	}
 	u.prints("nothing to write", "write", "--new-job")
 	u.expect(0, "\ufeffone\r\n\r\ntwo\r\nthree\r\n", "write", "--new-job")
-	u.expect(0, "a\x1b[2J\nb\xff", "write", "--new-job", "--format", "whole")
+	u.ok("write", "--new-job", "--format", "whole", "--file", u.save("odd.bin", "a\x1b[2J\nb\xff"))
 	own := fmt.Sprintf(`{"id": %q, "text": "mine"}`, strings.ToUpper(someID))
 	for _, want := range []string{"committed at position 5", "already at position 5"} {
 		stdout, _ := u.expect(0, own, "write", "--format", "jsonl")

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"io"
+	"iter"
 	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
@@ -46,6 +47,29 @@ func seekable(input io.Reader) io.ReadSeeker {
 	return seeker
 }
 
+// items is the Format's, but ends with an error at a write for which the job has no room.
+func (j *Job) items(input io.Reader) iter.Seq2[item, error] {
+	return func(yield func(item, error) bool) {
+		count := 0
+		for next, err := range j.Format.items(input, j.pipe) {
+			if count++; err == nil && j.Room > 0 && count > j.Room {
+				err = errSpills(j.Room)
+			}
+			if !yield(next, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// CheckWhole refuses to take one payload from a pipe. Half of it would look just like all of it, and could not be taken back.
+func CheckWhole(input io.Reader) error {
+	if seekable(input) == nil && !cli.IsTerminal(input) {
+		return errWholePipe
+	}
+	return nil
+}
+
 // check reads a file through, so that a bad line stops the job before anything is sent.
 func (j *Job) check(ctx context.Context) error {
 	file := seekable(j.Input)
@@ -54,7 +78,7 @@ func (j *Job) check(ctx context.Context) error {
 	}
 	steady := newSteadyFile(file)
 	j.Input = steady
-	for _, err := range j.Format.items(steady, false) {
+	for _, err := range j.items(steady) {
 		if err != nil {
 			return j.badInput(err)
 		}
@@ -86,7 +110,7 @@ func (j *Job) read(ctx context.Context, chunks chan<- chunk) {
 		}
 		return n, err
 	})
-	for next, err := range j.Format.items(input, j.pipe) {
+	for next, err := range j.items(input) {
 		if ctx.Err() != nil {
 			return
 		}

@@ -64,7 +64,9 @@ var (
 	errMixedUTF16 = errors.New("this looks like plain text that was appended to UTF-16; " +
 		"save the whole file as UTF-8, or if the line is right, end it with a line break")
 	errCutShort = errors.New("the pipe ended in the middle of this line, as it does when its writer dies, so the line was not written; " +
-		"if it is whole, end it with a line break, name its file with --file, or give --format whole for a single record")
+		"if it is whole, end it with a line break, or name its file with --file")
+	errWholePipe = errors.New("a pipe ends in the same way when its writer dies, so this could be half of the payload; " +
+		"give it as TEXT, or save it and name the file with --file once the program that makes it has succeeded")
 )
 
 // item is one write of the input.

@@ -33,6 +33,8 @@ type Job struct {
 	// IDs gives the ID of the write that has so many before it, unless the Format has its own. If it
 	// is nil, the job is a new one: it makes a Name, and prints that before it sends anything.
 	IDs func(before uint64) api.ID
+	// Room, unless zero, is the most writes that the job may have.
+	Room int
 	// Patience is how long to go on while nothing commits. Zero means one attempt.
 	Patience time.Duration
 	// Remarks takes progress and a new job's name.

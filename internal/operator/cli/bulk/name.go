@@ -72,6 +72,17 @@ func (n Name) ID(before uint64) (id api.ID) {
 	return id
 }
 
+// Room is how many lines are dated in the job's own quarter of an hour, and so in its own day and month in every time zone.
+func (n Name) Room() int {
+	const quarter = 15 * time.Minute
+	return int(quarter.Milliseconds()-n.created.UnixMilli()%quarter.Milliseconds()) * linesPerMillisecond
+}
+
+func errSpills(room int) error {
+	return fmt.Errorf("each %d lines are dated a millisecond later, so those after the first %d would pass the quarter of an hour, and may count in the next day or month.\n"+
+		"If any of this job may have been sent, or that does not matter, add --may-spill. Otherwise give it an earlier time", linesPerMillisecond, room)
+}
+
 // flags returns those that repeat the job.
 func (n Name) flags() string { return "--job " + n.name + " --created " + api.FormatTime(n.created) }
 
