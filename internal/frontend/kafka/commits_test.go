@@ -207,6 +207,25 @@ func TestAMemberWhoseTokenIsNoLongerAllowedIsDropped(t *testing.T) {
 	})
 }
 
+func TestOnlyATokenThatMayWorkAConsumerRemovesItsStaticMember(t *testing.T) {
+	withPort(t, 0, func(p *port) {
+		c, instance := p.logIn(), new("fraud-0")
+		join := &kmsg.JoinGroupRequest{Version: 5, Group: "fraud", InstanceID: instance, SessionTimeoutMillis: 6000, ProtocolType: "consumer"}
+		join.Protocols = []kmsg.JoinGroupRequestProtocol{{Metadata: (&kmsg.ConsumerMemberMetadata{Topics: []string{"weir-2"}}).AppendTo(nil)}}
+		c.ask(join)
+		leave := func() code {
+			r := &kmsg.LeaveGroupRequest{Version: 3, Group: "fraud", Members: []kmsg.LeaveGroupRequestMember{{InstanceID: instance}}}
+			return c.ask(r).(*kmsg.LeaveGroupResponse).Members[0].ErrorCode
+		}
+		p.barred = api.Errorf(api.Forbidden, "the consumer does not name this token")
+		stranger := leave()
+		p.barred = nil
+		if own := leave(); stranger != groupStopped || own != noError {
+			t.Errorf("a stranger's request got error %d, and then the consumer's own got %d", stranger, own)
+		}
+	})
+}
+
 func TestAskingForANewGroupsOffsetsMakesNoConsumer(t *testing.T) {
 	withPort(t, 30, func(p *port) {
 		p.trim(20)

@@ -196,7 +196,7 @@ func (c *conn) answer(h header, frame *io.LimitedReader) (kmsg.Response, error) 
 	case *kmsg.HeartbeatRequest:
 		return c.heartbeat(r, c.token), nil
 	case *kmsg.LeaveGroupRequest:
-		return c.leaveGroup(r), nil
+		return c.leaveGroup(r, c.token), nil
 	case *kmsg.OffsetCommitRequest:
 		return c.commitOffsets(r), nil
 	default:

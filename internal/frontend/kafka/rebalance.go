@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"cmp"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -85,8 +87,15 @@ func (s *Server) heartbeat(r *kmsg.HeartbeatRequest, token string) kmsg.Response
 	})}
 }
 
-func (s *Server) leaveGroup(r *kmsg.LeaveGroupRequest) kmsg.Response {
+func (s *Server) leaveGroup(r *kmsg.LeaveGroupRequest, token string) kmsg.Response {
+	// Only a member knows its own ID, so it may leave whatever its token. Anybody can guess an instance's.
+	mayName := sync.OnceValue(func() code {
+		return s.codeOfGroup(r.Group, cmp.Or(s.svc.Await(s.running, 0), s.svc.MayWork(token, r.Group)))
+	})
 	leave := func(id string, instance *string) code {
+		if id == "" && mayName() != noError {
+			return mayName()
+		}
 		return s.group(r.Group).with(func(m *members, now time.Time) code { return m.leave(now, id, instance) })
 	}
 	response := &kmsg.LeaveGroupResponse{Version: r.Version}
