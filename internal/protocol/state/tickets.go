@@ -23,7 +23,10 @@ const (
 	rememberedCommands = 256
 	// A rejection may quote a name of any length.
 	rememberedTextBytes = 400
-	digestBytes         = 16
+	// So many of the latest long answers are kept whole, since only its answer says what a resume has given up.
+	// That of 1,024 shards fits.
+	longAnswers, longAnswerBytes = 4, 256 << 10
+	digestBytes                  = 16
 )
 
 // ErrTicketExpired answers a command that has not run under its ticket and never
@@ -87,8 +90,32 @@ func (s *State) runOnce(term uint64, stored *wire.Command, c *api.Command, run f
 	}
 	draft := s.draft()
 	draft.PastCommands = append(draft.PastCommands[max(len(past)+1-rememberedCommands, 0):], this)
+	if s.Level() >= record.Level6 && applied.Err == nil {
+		this.Message = shortened(applied.Result.Message, longAnswerBytes)
+		shortenOlder(draft.PastCommands)
+	}
 	s.cluster.Store(draft)
 	return applied
+}
+
+func shortenOlder(commands []*wire.PastCommand) {
+	long := 0
+	for _, p := range slices.Backward(commands) {
+		if len(p.Message) <= rememberedTextBytes {
+			continue
+		} else if long++; long > longAnswers {
+			p.Message = shortened(p.Message, rememberedTextBytes)
+		}
+	}
+}
+
+// shortened cuts between words, so that no part of a number passes for the whole.
+func shortened(answer string, most int) string {
+	const mark = " ... (the rest of the first answer is not kept)"
+	if len(answer) <= most {
+		return answer
+	}
+	return answer[:max(strings.LastIndexByte(answer[:most-len(mark)], ' '), 0)] + mark
 }
 
 // undoesSafeguard reports whether a command repeats a remembered one, and would

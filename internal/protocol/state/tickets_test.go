@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -117,4 +118,19 @@ func TestACommandRunsOnceAndNeverAfterALaterOne(t *testing.T) {
 			t.Errorf("%d commands are remembered", kept)
 		}
 	})
+}
+
+func TestARepeatedResumeSaysAllThatShardsGaveUp(t *testing.T) {
+	positions := make([]uint64, api.MaxShards)
+	for i := range positions {
+		positions[i] = uint64(i)
+	}
+	s, ticket := withBooks(t, record.Level6, positions...), func(n int) string { return "1-2-" + strconv.Itoa(n+1) }
+	books, skip := s.Consumers(), api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "books", From: 2001, SkipUnread: true}}
+	for n := range longAnswers + 1 {
+		s.setConsumers(books)
+		attempt{ticket: ticket(n), command: skip, want: "ran"}.check(t, s)
+	}
+	attempt{ticket: ticket(0), command: skip, want: "the rest of the first answer is not kept"}.check(t, s)
+	attempt{ticket: ticket(1), command: skip, want: "shard 1023: positions 1024 to 2000 are given up"}.check(t, s)
 }
