@@ -9,6 +9,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A restore that was given up made a Kafka group skip](abandoned-restore-makes-a-kafka-group-skip.md)
 - [An added Kafka group was refused, and listed as idle, if no broker had the archive's key](added-kafka-group-is-stopped-if-no-broker-has-the-key.md)
 - [Another group's reader let a stale Kafka client undo a move](another-groups-reader-lets-a-stale-kafka-client-undo-a-move.md)
+- [Any read token could remove a Kafka group's static member](any-read-token-evicts-a-kafka-member.md)
 - [A dead static Kafka member's join fenced its successor](dead-static-kafka-member-fences-its-successor.md)
 - [A Kafka member kept its partitions after its token was disallowed](disallowed-kafka-member-keeps-its-partitions.md)
 - [Empty batches gave librdkafka "message too large"](empty-batches-stop-librdkafka-with-message-too-large.md)
@@ -41,6 +42,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A paused Kafka member was told of a trim that its consumer had allowed](kafka-says-trimmed-under-a-hold.md)
 - [A search of the archive held a Kafka client's live partitions](kafka-search-of-the-archive-holds-live-partitions.md)
 - [kafkajs stopped for good at an empty validator](kafkajs-stops-at-an-empty-validator.md)
+- [The manual's Kafka client skipped a record at a signal](kcat-commits-a-record-that-it-never-printed.md)
 - [A Kafka commit with metadata for many partitions was never answered](large-kafka-commit-is-never-answered.md)
 - [A librdkafka job never got the end of a quiet partition while the log took writes](librdkafka-job-gets-no-end-of-partition-in-a-live-log.md)
 - [A librdkafka job never reaches the latest offset (open)](librdkafka-job-never-reaches-the-latest-offset.md)
@@ -242,11 +244,14 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A consumer skipped the archive while the key's holder restarted](consumer-skips-the-archive-while-its-key-holder-restarts.md)
 - [A cursor of another consumer skipped records](cursor-of-another-consumer-skips-records.md)
 - [A cursor of another sharding skipped records](cursor-of-another-sharding-skips-records.md)
+- [A cut-off TypeScript worker that held its event loop went on beside its successor](cut-off-typescript-worker-that-blocks-outlasts-its-lease.md)
 - [A worker that was cut off went on beside its successor](cut-off-worker-goes-on-beside-its-successor.md)
 - [`weir dev` hung after a validator was removed](dev-does-not-resume.md)
 - [A worker with empty books ignored its consumer's start](exactly-once-worker-ignores-where-its-consumer-starts.md)
 - [A fenced TypeScript worker hung behind a proxy](fenced-typescript-worker-hangs-behind-a-proxy.md)
+- [A gateway that is registered again after a restore can change shards](gateway-changes-shards-after-a-restore.md)
 - [A delayed claim ended a standby as trimmed](late-claim-ends-a-standby-as-trimmed.md)
+- [A repeated resume named only half of what its shards gave up](lost-answer-hides-what-shards-gave-up.md)
 - [A move did nothing to a worker with its own cursor](move-does-nothing-to-a-worker-with-its-own-cursor.md)
 - [A move back took a slow shard forward](moving-a-consumer-back-moves-a-slow-shard-forward.md)
 - [A new consumer skipped the archive in an upgrade](new-consumer-skips-the-archive-in-an-upgrade.md)
@@ -267,6 +272,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [TypeScript workers got nothing on a thin line](typescript-workers-get-nothing-on-a-thin-line.md)
 - [Any read token could move a consumer from before level 5](upgraded-consumer-is-moved-by-any-read-token.md)
 - [A woken worker ended as trimmed](woken-worker-exits-as-trimmed.md)
+- [One hung follower made a worker behind a proxy repeat five seconds](worker-behind-a-shipped-proxy-repeats-five-seconds.md)
 - [A worker that stopped when it was told to skipped records after an outage](worker-that-stops-when-told-skips-records-after-an-outage.md)
 - [A worker that stopped when it was told to skipped records at a shutdown](worker-that-stops-when-told-skips-records-at-a-shutdown.md)
 - [A Go worker with `MaxConnections` never saved its cursor](worker-with-max-connections-never-saves.md)
@@ -621,6 +627,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Once the validators are upgraded, a reader of 0.4.0 never sees the end of a range](old-range-readers-never-finish.md)
 - [One stale address of a name ended every tail in an outage](one-stale-address-ends-a-tail.md)
 - [An outage left undated records, which failed every read by time](outage-leaves-undated-records.md)
+- [A worker's cursor passed lines that were not yet on its disk](power-cut-loses-what-tail-wrote-to-a-file.md)
 - [A range over HTTP returned the same empty page for ever](range-over-http-never-advances.md)
 - [`weir read` failed on a thin line by reading ahead](read-ahead-fails-on-a-thin-line.md)
 - [A second of failed reads at a start dropped an intact log](read-outage-at-start-drops-the-log.md)
@@ -640,12 +647,16 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A tail's cursors passed an undated record before it was counted](tail-cursor-passes-uncounted-records.md)
 - [`weir tail` ignored a signal while its pipe is full](tail-ignores-a-signal-while-its-pipe-is-full.md)
 - [A tail kept to a dead address for 30 s](tail-is-slow-to-follow-a-name.md)
+- [A restarted tail appended to half a line](tail-joins-two-records-after-a-full-disk.md)
 - [Over HTTP, each page of a tail said that the log ended there](tail-pages-claim-the-end.md)
+- [A worker's cursor passed records in its reader's buffer](tail-passes-what-its-pipes-reader-never-handled.md)
 - [`weir tail --consumer` repeated what a slowed reader had long handled](tail-repeats-what-a-slowed-reader-has-handled.md)
 - [`weir tail --consumer` saved its cursor past unread records, if its pipe was a socket](tail-saves-its-cursor-past-a-socket.md)
 - [`weir tail --consumer` saved its cursor past records that were still in its pipe](tail-saves-its-cursor-past-its-pipe.md)
 - [On a thin line a tail never got past a large record](tail-stuck-on-a-large-record.md)
+- [Tails that shared an output cut into each other's lines](tails-that-share-a-file-tear-lines.md)
 - [A TypeScript entry read `refused` while its call went on](typescript-entry-in-flight-reads-refused.md)
+- [A follower that woke moved a cursor back](woken-follower-moves-a-cursor-back.md)
 
 ## Status and alerts
 
@@ -803,6 +814,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A client that shut down its sending side got no answer](half-closed-client-gets-no-answer.md)
 - [`gateway import` dropped gateways above the header](import-drops-rows-above-header.md)
 - [A job's name with an accent could be two jobs](job-name-with-an-accent-doubles.md)
+- [A large job's later lines were dated in the next month](large-job-spills-into-the-next-month.md)
 - [Over gRPC, a very large write or record never passed a thin line](large-records-never-pass-a-thin-line-over-grpc.md)
 - [A late rerun of `weir write` gave up on a healthy cluster, and exited with 130](late-rerun-exits-130.md)
 - [A list shows a command whose answer is held back](lists-show-a-command-on-two-of-five.md)
@@ -823,6 +835,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A second job with the same text passed for the first one's rerun](two-jobs-count-as-one.md)
 - [The TypeScript client's large write never committed on a thin line](typescript-large-write-never-fits-a-thin-line.md)
 - [`weir write` dropped its note after a relayed rejection](write-drops-its-note-after-a-relayed-rejection.md)
+- [`weir write` took the death of a pipe's writer for the end of its input](write-exits-0-when-its-pipes-writer-dies.md)
 - [`weir write` gave up after up to twice `--wait`](write-gives-up-late.md)
 - [`weir write` stopped looking at other runs after its first line](write-ignores-runs-after-its-first-line.md)
 - [`weir write --wait 3s` took 10 s](write-outwaits-its-wait.md)

@@ -1,0 +1,27 @@
+# The manual's Kafka client skipped a record at a signal
+
+Found by a black-box test by a model that had not written the code.
+
+## How it showed
+
+kcat read a live log in a group, and was stopped with SIGTERM. No run printed position 27.
+
+## Cause
+
+kcat 1.7.1 drops the record in hand once a signal has come, but librdkafka has stored its offset, and commits that as it closes.
+
+## Fix
+
+The manual shows a worker that stores each offset only after its work, and says to use kcat only to look. kcat itself is a known issue.
+
+## What else was weighed or tried
+
+The commit is just like that of a record which was printed, so no broker can refuse it. To store one record less would repeat one at every stop of every sound client, and leave each group with a lag.
+
+## Cost
+
+None.
+
+## Test
+
+`test/known/fixed/manuals-kafka-worker-skips-a-record.py` runs the manual's own text, and stops it by three signals. Its control, with the library's default, skips a record.
