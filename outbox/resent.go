@@ -7,6 +7,7 @@ type resent struct {
 	// These are of the last that has committed.
 	Key      rowKey `json:"key,omitzero"`
 	Position uint64 `json:"position,omitempty"`
+	UndoneAt uint64 `json:"undone_at,omitempty"`
 }
 
 // resendsBefore reports whether noteResent has yet to hear of a payment below a key.
@@ -27,6 +28,9 @@ func (t *tx) noteResent(r row, position uint64) {
 		return
 	}
 	if isLater := later(r.key, t.Resent.Key); isLater == (position < t.Resent.Position) && r.key != t.Resent.Key {
+		if r.undoneAt != 0 && t.Resent.UndoneAt != 0 && isLater == (r.undoneAt < t.Resent.UndoneAt) {
+			return // it was so before the restore, as with a late repeat, and the next is compared with the last all the same
+		}
 		if _, last := t.locate(t.Resent.Key); last != nil {
 			first, second := string(last.reference()), r.Reference
 			if !isLater {
@@ -35,5 +39,5 @@ func (t *tx) noteResent(r row, position uint64) {
 			t.draft(t.store.reversed, "Reference %q, and perhaps some just before it, is now out of order, behind %q.", first, second)
 		}
 	}
-	t.Resent.Key, t.Resent.Position = r.key, position
+	t.Resent.Key, t.Resent.Position, t.Resent.UndoneAt = r.key, position, r.undoneAt
 }

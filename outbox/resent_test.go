@@ -107,3 +107,15 @@ func TestAnOutboxReportsADisorderWhicheverAnswerItHearsFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestALateRepeatThatKeepsItsPlaceIsNoDisorder(t *testing.T) {
+	withTurns(t, func(s, other *shop) {
+		other.commit("first")
+		s.commit("second", "first")
+		s.undoSlowly(delays{"second": 20 * time.Second}, nil)
+		time.Sleep(2 * time.Minute)
+		if s.wantPaid("first", "second"); len(s.Status().Problems) > 0 {
+			s.t.Error(s.Status().Problems)
+		}
+	})
+}
