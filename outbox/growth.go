@@ -20,6 +20,10 @@ func (r *recovery) grownSince(ctx context.Context, epoch uint64) (bool, error) {
 // stands, or each growth would make a folder's old history too old.
 func (r *recovery) confirm(ctx context.Context, old row) (event, error) {
 	v, err := r.lookUp(ctx, &old)
+	if isUnsendable(err) { // its record is trimmed, so the position alone must bear it out
+		v, err = r.lookUp(ctx, &row{Transfer: old.Transfer, key: old.key})
+		v.uncompared = true
+	}
 	if err != nil {
 		return event{}, err
 	}

@@ -132,3 +132,15 @@ func TestThreeOutboxesPayEachTransferOnceThroughGrowthsToo(t *testing.T) {
 		})
 	}
 }
+
+func TestAGrowthNeedsNoBundleToConfirmTrimmedLegs(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.putSale()
+		s.await("debit", outbox.Committed)
+		s.log.Trim(true)
+		s.log.Unbundles.Store(true)
+		s.log.Grow()
+		s.commit("after")
+		s.await("debit", outbox.Committed)
+	})
+}
