@@ -98,19 +98,17 @@ func (b *batch) weight() (bytes int64) {
 func (p *pass) writeTimed(ctx context.Context, b *batch) error {
 	left := slices.Clone(b.takenRows)
 	slices.Reverse(left)
-	for _, c := range left {
-		c.SkipIfTooLarge = false
-	}
 	for {
 		err := p.gateway.Write(ctx, entriesOf(left)...)
 		if ctx.Err() != nil || endsEpoch(err) || disowns(err) {
 			return errors.Join(err, ctx.Err())
 		}
 		p.noteRest(left)
-		if left = slices.DeleteFunc(left, func(c *takenRow) bool { return c.dropped }); len(left) == 0 {
+		settled := func(c *takenRow) bool { return c.dropped || isUnsendable(c.failure()) && p.noteIfHeld(ctx, c) }
+		if left = slices.DeleteFunc(left, settled); len(left) == 0 {
 			return nil
 		}
-		if err = (&client.WriteError{ID: left[0].ID, Result: left[0].Result}); isUnsendable(err) {
+		if err = left[0].failure(); isUnsendable(err) {
 			p.health.noteUnsendable(left[0].row, err)
 		} else {
 			p.health.noteRejection(err)
@@ -121,6 +119,8 @@ func (p *pass) writeTimed(ctx context.Context, b *batch) error {
 		}
 	}
 }
+
+func (c *takenRow) failure() error { return &client.WriteError{ID: c.ID, Result: c.Result} }
 
 // expireAgain has a void sent for each expired row, unless the log has kept its floors, as it does in a growth.
 // A payment since the restore makes that void lose, which reports it.

@@ -64,3 +64,33 @@ func TestAnEpochOverturnsNoVerdictOfADeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestATransferThatAProxyWillNotTakeExpiresInItsTime(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.log.SetDeadline(10 * time.Second)
+		s.log.ProxyLimit.Store(1)
+		s.restart()
+		name := namedNow("sale")
+		s.pay(name)
+		if got, err := s.Wait(s.t.Context(), name); got.State != outbox.Expired || time.Since(name.Created) > 11*time.Second {
+			s.t.Errorf("after %v it is %+v, %v", time.Since(name.Created), got, err)
+		}
+	})
+}
+
+func TestATransferThatCannotBeSentGetsTheAnswerThatTheLogHolds(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.log.SetDeadline(10 * time.Second)
+		s.restart()
+		s.log.SetDown(true)
+		s.putSale()
+		must(s.t, s.Close())
+		s.log.SetDown(false)
+		other := s.another()
+		other.putSale()
+		other.await("debit", outbox.Committed)
+		s.log.Unbundles.Store(true)
+		s.open()
+		s.await("debit", outbox.Committed)
+	})
+}

@@ -272,16 +272,22 @@ func (p *pass) conclude(ctx context.Context, takenRows []*takenRow, err error) e
 			p.health.noteUnsendable(c.row, err)
 			pause.Wake(p.newTransfer)
 		}
-		// No validator gets to say that another outbox has cancelled it, or paid it.
-		if v, _ := p.lookUp(ctx, &c.row); v.position != 0 {
-			p.note(v)
-		} else if !p.cfg.Unordered {
+		if !p.noteIfHeld(ctx, c) && !p.cfg.Unordered {
 			return err
 		}
 		c.dropped = true
 		return nil
 	}
 	return err
+}
+
+// noteIfHeld is for a transfer that cannot be sent, of which no validator gets to say that another outbox has cancelled it, or paid it.
+func (p *pass) noteIfHeld(ctx context.Context, c *takenRow) bool {
+	v, _ := p.lookUp(ctx, &c.row)
+	if v.position != 0 {
+		p.note(v)
+	}
+	return v.position != 0
 }
 
 // noteRest takes the verdicts that no callback has, and marks all that have one as dropped.
