@@ -16,7 +16,7 @@ var late = api.Result{
 // to the leader, so that a late retry gets its usual answer. That tells whether an ID is known, and so must follow the signature check.
 func (in *Ingress) screenLate(g *group, s *scratch) {
 	deadlines := in.State.Deadlines()
-	if deadlines == nil {
+	if !deadlines.Any() {
 		return
 	}
 	timeOfDay := in.DeadlineTime()

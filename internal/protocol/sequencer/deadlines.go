@@ -47,13 +47,13 @@ func (s *Sequencer) RaiseFloors(raise *wire.RaiseFloors, done func(raised bool))
 
 func (s *Sequencer) advanceFloors(now time.Time, applied uint64) {
 	f, deadlines := &s.floors, s.State.Deadlines()
-	if deadlines == nil || f.index > applied {
+	if deadlines == nil && !s.State.MayHaveLost() || f.index > applied {
 		return
 	}
 	if f.answer(true); now.Sub(f.proposedAt) < floorsEvery {
 		return
 	}
-	raise := &wire.RaiseFloors{Epoch: deadlines.Epoch, Start: s.State.DeadlineStartDue(s.DeadlineTime(now))}
+	raise := &wire.RaiseFloors{Epoch: s.State.Cluster().GetEpoch(), Start: s.State.DeadlineStartDue(s.DeadlineTime(now))}
 	if raise.Start == nil && len(f.waiting) == 0 {
 		return
 	}
@@ -99,7 +99,7 @@ func (f *floors) answer(raised bool) {
 // A floor counts from its proposal, since a validator may apply it, and say expired, before this one does.
 func (s *Sequencer) anyLate(r *run) bool {
 	deadlines := s.State.Deadlines()
-	if deadlines == nil {
+	if !deadlines.Any() {
 		return false
 	}
 	timeOfDay := s.DeadlineTime(s.now)

@@ -22,7 +22,7 @@ type deadlinePage [256]atomic.Pointer[wire.GatewayDeadline]
 
 // Deadlines is the gateways' deadlines and floors. Any goroutine may read it. Floors rise many times a
 // second, so they are apart from the gateways' pages, and each gateway's entry is replaced in place.
-// An epoch that clears the floors gets a new Deadlines. It is nil while no gateway has had a deadline.
+// An epoch that clears the floors gets a new Deadlines. It is nil until a gateway has had a deadline, or a start is set.
 type Deadlines struct {
 	pages []*deadlinePage
 	count int
@@ -35,6 +35,9 @@ type Deadlines struct {
 
 // Deadlines may be called by any goroutine.
 func (s *State) Deadlines() *Deadlines { return s.deadlines.Load() }
+
+// Any reports whether some gateway has had a deadline.
+func (d *Deadlines) Any() bool { return d != nil && d.count > 0 }
 
 // Of returns a gateway's entry, which never changes, or nil.
 func (d *Deadlines) Of(gateway uint32) *wire.GatewayDeadline {
@@ -99,11 +102,11 @@ func (d *Deadlines) Public(gateway uint32, timeOfDay time.Time) api.Deadline {
 func (s *State) DeadlineStartDue(timeOfDay time.Time) *wire.DeadlineStart {
 	d, now := s.Deadlines(), timeOfDay.UnixMilli()
 	switch {
-	case d == nil || s.Cluster().KeysSuspended:
+	case s.Level() < record.Level6 || s.Cluster().GetKeysSuspended():
 		return nil
-	case d.awaitsStart:
+	case d == nil && s.MayHaveLost(), d != nil && d.awaitsStart: // a first deadline may come much later
 		return &wire.DeadlineStart{AfterUnixMilli: max(now, s.date.Load()), LeastUnixMilli: s.date.Load()}
-	case d.start != nil && now+floorGap < d.start.AfterUnixMilli && now >= d.start.LeastUnixMilli:
+	case d != nil && d.start != nil && now+floorGap < d.start.AfterUnixMilli && now >= d.start.LeastUnixMilli:
 		return &wire.DeadlineStart{AfterUnixMilli: now, LeastUnixMilli: d.start.LeastUnixMilli}
 	}
 	return nil
@@ -111,6 +114,9 @@ func (s *State) DeadlineStartDue(timeOfDay time.Time) *wire.DeadlineStart {
 
 func (s *State) raiseFloors(raise *wire.RaiseFloors) {
 	d := s.Deadlines()
+	if d == nil && raise.Start != nil {
+		d = s.newDeadlines(nil)
+	}
 	if d == nil || raise.Epoch != d.Epoch {
 		return
 	}
@@ -170,8 +176,12 @@ func (d *Deadlines) put(g *wire.GatewayDeadline) {
 }
 
 func (s *State) newDeadlines(start *wire.DeadlineStart) *Deadlines {
-	mayHaveLost := slices.ContainsFunc(s.Cluster().Recoveries, func(r *wire.Recovery) bool { return !r.Lossless })
-	return &Deadlines{start: start, awaitsStart: mayHaveLost && start == nil, Epoch: s.Cluster().Epoch, Since: s.index}
+	return &Deadlines{start: start, awaitsStart: s.MayHaveLost() && start == nil, Epoch: s.Cluster().Epoch, Since: s.index}
+}
+
+// MayHaveLost reports whether one of the log's epochs may have undone writes.
+func (s *State) MayHaveLost() bool {
+	return slices.ContainsFunc(s.Cluster().GetRecoveries(), func(r *wire.Recovery) bool { return !r.Lossless })
 }
 
 // restoreDeadlines follows a change of the whole state, or of its epoch.

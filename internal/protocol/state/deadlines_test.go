@@ -129,6 +129,21 @@ func TestARestoreExemptsWhatItMayHaveUndone(t *testing.T) {
 	}
 }
 
+func TestAFirstDeadlineSparesOnlyWhatARestoreMayHaveUndone(t *testing.T) {
+	s := founded(t)
+	s.Cluster().RaisedLevel = uint32(record.Level5)
+	mustRun(t, s, add("bank"))
+	mustApply(t, s, BeginEpoch(7, 0, record.Mark{}))
+	mustRun(t, s, api.Command{ConfirmKeys: true})
+	if s.DeadlineStartDue(time.Unix(2000, 0)) != nil {
+		t.Error("a start is due at a level that has none")
+	}
+	mustApply(t, s, &wire.Command{RaiseLevel: uint32(record.Level6)})
+	mustApply(t, s, &wire.Command{RaiseFloors: &wire.RaiseFloors{Epoch: 7, Start: s.DeadlineStartDue(time.Unix(3000, 0))}})
+	mustRun(t, s, api.Command{SetDeadline: &api.SetDeadline{Names: []string{"bank"}, MS: 10_000}})
+	expectStandings(t, s, 5000, map[int64]Standing{3000: Exempt, 3001: Overdue})
+}
+
 func TestADeadlineIsChecked(t *testing.T) {
 	for _, millis := range []uint32{999, 86_400_001} {
 		if Validate(&api.Command{SetDeadline: &api.SetDeadline{Names: []string{"bank"}, MS: millis}}) == nil {
