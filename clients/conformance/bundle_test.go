@@ -61,7 +61,8 @@ func bundlesByItself(f *fixture) {
 	for i := range large {
 		large[i].Payload = bytes.Repeat([]byte{byte(i)}, []int{100 << 10, api.MaxPayloadBytes}[i/6])
 	}
-	held = append(held, s.write(large...)...)
+	heavy, first := f.bundling(request{}) // a busy cluster may refuse these, and a client that it has paced holds a try back
+	held = slices.Concat(held, first, heavy.write(large...))
 	f.allowBundles(false)
 	before := len(held)
 	held = append(held, s.want(none, request{Op: opTryWriteOrdered, Entries: transfers(40)}).Entries...)
