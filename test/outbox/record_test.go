@@ -62,13 +62,14 @@ type transfer struct {
 type answer struct {
 	outbox.Transfer
 	Reason       api.Reason `json:"reason"`
+	Message      string     `json:"message"`
 	method       string
 	status       int
 	began, ended time.Time
 }
 
 func (a answer) String() string {
-	return fmt.Sprintf("\n\t%s %s %d %s%s %d@%d %s", a.ended.Format("05.000"), a.method, a.status, a.State, a.Reason, a.Position, a.Epoch, a.ID)
+	return fmt.Sprintf("\n\t%s %s %d %s%s %d@%d %s %s", a.ended.Format("05.000"), a.method, a.status, a.State, a.Reason, a.Position, a.Epoch, a.ID, a.Message)
 }
 
 // barred says that the answer promises that the transfer will never be in the log.
