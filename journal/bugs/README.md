@@ -105,11 +105,13 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [One sale from a fast clock stopped an upgraded outbox for seven searches of the whole log](fast-clock-stops-an-outbox-for-seven-searches-of-the-log.md)
 - [A fast clock's repeat at another folder pays twice after an upgrade from 0.4.0 (open)](fast-clocks-repeat-at-another-old-folder-pays-twice.md)
 - [A repeat with microseconds got a final 400, and was then paid](fine-time-gets-a-final-malformed-and-is-paid.md)
+- [In a log that had ever been restored, the first deadline spared overdue payments](first-deadline-after-a-restore-pays-overdue-payments.md)
 - [Forgeries put an idle gateway in the status](forgeries-put-an-idle-gateway-in-the-status.md)
 - [A payment that another outbox had found passed its earlier ones after a restore](found-payment-passes-earlier-ones-after-a-restore.md)
 - [A found payment that was put behind a backlog was cancelled after a restore](found-payment-that-is-put-behind-a-backlog-is-cancelled.md)
 - [Full disks used up the wait for voids, and cancelled transfers were paid](full-disks-use-up-the-wait-for-voids.md)
 - [A `GET` that waited had a paid transfer voided after a restore](get-that-waits-voids-a-paid-transfer.md)
+- [After a growth, an outbox stopped for a transfer that it had long paid](growth-stops-an-outbox-whose-bundles-are-off.md)
 - [Over gRPC, an empty payload was printed as `null`](grpc-empty-payload-prints-null.md)
 - [Over gRPC, a proxy's resend had a paid transfer cancelled](grpc-proxy-resend-cancels-a-paid-transfer.md)
 - [A first copy that was held up committed after a cancellation](held-first-copy-commits-after-a-cancellation.md)
@@ -159,6 +161,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [An oversized transfer behind a backlog could not be cancelled](oversized-transfer-behind-a-backlog.md)
 - [A transfer that was too large for a proxy could not be cancelled](oversized-transfer-cannot-be-cancelled.md)
 - [A row of oversized transfers held up an unordered outbox](oversized-transfers-starve-those-behind.md)
+- [Under a deadline, a transfer that another outbox had paid got no answer](paid-transfer-with-a-deadline-waits-for-ever.md)
 - [A leader that woke from a pause ordered overdue payments](paused-leader-orders-overdue-payments.md)
 - [An outbox that woke in a checkpoint deleted the store of the one that had taken its folder](paused-outbox-deletes-its-successors-files.md)
 - [A payment could follow a floor just after a gateway's first deadline](payment-follows-a-floor-of-a-first-deadline.md)
@@ -387,6 +390,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [An old cluster that grew took writers back from a restore](grown-old-cluster-takes-writers-back.md)
 - [A held write that names no epoch commits beside its renewed ID](held-write-commits-after-restore.md)
 - [`join_epoch` failed after a vouch](join-epoch-fails-after-a-vouch.md)
+- [An outbox reported a disorder that a restore had not caused](late-repeat-makes-a-restore-report-a-false-reversal.md)
 - [A second restore got a lower epoch](later-restore-gets-a-lower-epoch.md)
 - [Leftover files of IDs joined another epoch](leftover-id-files-join-another-epoch.md)
 - [The alert for no validator to spare is silent after a restore](no-spare-alert-is-silent-after-a-restore.md)
