@@ -43,7 +43,7 @@ type Recovery struct {
 	LastPosition uint64 `json:"last_position,omitempty"`
 	// InLog says that the running cluster began it, to go on without a voter or to grow.
 	InLog bool `json:"in_log,omitempty"`
-	// Lossless says that it was begun for a growth, and undid nothing.
+	// Lossless says that it was begun for a growth or a move of folders, and undid nothing.
 	Lossless bool `json:"lossless,omitempty"`
 }
 

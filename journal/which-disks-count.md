@@ -23,7 +23,7 @@ The model left any old disk off a roll, which the product does only in two cases
 
 Our first form of this was wrong, and the model showed it in 21 s. A voter that was whole when the roll was called got stuck, and voted for a log that lacked a write. So a request now says that the candidate has counted that voter as lost, and a stuck voter answers no other. A stuck voter of release 0.6.0 answers none, and is left off as before.
 
-**A voter whose name has run on an empty folder elsewhere.** Its first folder may come back with its marker. If a second voter then returns to a former host, the two hold the same bytes and markers as after a plain restart of two voters, which must go on unaided. The only other choice is never to do without an emptied voter, and then one lost disk and a power cut would need an operator. That validator has lost its data and come back with an old disk, so the two are a majority of old disks. The guarantees now say so, and `-without replaced-folders` shows the need.
+**A voter whose name has run on an empty folder elsewhere.** Its first folder may come back with its marker. If a second voter then returns to a former host, the two hold the same bytes and markers as after a plain restart of two voters, which must go on unaided. The only other choice is never to do without an emptied voter, and then one lost disk and a power cut would need an operator. There is a third, which was [found later](bugs/voter-that-missed-a-roll-votes-for-a-former-host.md): to wait only if another folder has just changed hosts.
 
 ## Searches
 

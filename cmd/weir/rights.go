@@ -20,7 +20,7 @@ type newRights struct {
 
 func (r *newRights) rightsFlags(cmd *cobra.Command) {
 	cmd.Flags().BytesHexVar(&r.rights.TokenSha256, "token-sha256", nil, "print no token, and admit the new one that has this `hash`")
-	cmd.Flags().BoolVar(&r.rights.KeysConfirmed, "confirm-keys", false, "do not suspend the gateways' keys; give this only if none can have been revoked or replaced since")
+	cmd.Flags().BoolVar(&r.rights.KeysConfirmed, "confirm-keys", false, "do not suspend the gateways' keys, unless they still are; give this only if none can have been revoked or replaced since")
 	cmd.Flags().StringSliceVar(&r.present.Names, "members", nil, "the `names` of all validators and replicas that are still members; any other is removed")
 	cmd.Flags().BoolVar(&r.present.All, "confirm-members", false, "keep every member that the data lists; give this only if none can have been removed since")
 }

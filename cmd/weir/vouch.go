@@ -39,7 +39,8 @@ With --after, it begins an epoch even if the cluster works, unless that already 
 Writers never go back to an earlier epoch, so old folders need this when a restore is given up for them.
 
 On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
-its vote. That is needed only if a majority of the folders have moved. Its disk is still unproved.`,
+its vote. That is needed only if a majority of the folders have moved, or if the status asks for it.
+Its disk is still unproved. A majority of such folders begin an epoch, which keeps the tokens and keys.`,
 		Example: `  weir vouch --config v1/weir.yaml --without v3 --members v1,v2,v3
   weir vouch --config v1/weir.yaml --after 1799555000123456 --members v1,v2,v3
   weir vouch --config v1/weir.yaml`,

@@ -22,6 +22,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/bucket"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/disk/labdisk"
+	"github.com/weirlog/weir/internal/storage/marker"
 	"github.com/weirlog/weir/internal/validator"
 	"github.com/weirlog/weir/internal/validator/confirm"
 )
@@ -96,7 +97,7 @@ func (m Machine) Run(ctx context.Context, cfg *config.Validator, log *slog.Logge
 		Disk: watched, Lost: watched.Lost, Host: l, Now: time.Now, Random: secureRandom(), Log: log,
 		Wake: l.wake, WakeIngress: l.ingress.wake, Refresh: l.refresh, RunChecks: checks.Run, AwaitTurn: checks.AwaitTurn, CheckWait: checks.Wait, CoreWait: intake.Wait,
 		Timings: stages.Note, AskArchive: func(cluster *wire.Cluster) { go l.askArchive(ctx, cluster, log) },
-		Marker: mark, Uptime: m.uptime, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
+		Marker: mark, HostID: marker.HostOf(cfg), Uptime: m.uptime, TrustOwnDisk: cfg.TrustOwnDisk || cfg.Drill, // a drill takes no writes
 		ClockSettled: m.uptime() >= clockSettles,
 		ClientPorts:  &wire.ClientPorts{Http: cfg.Listen.HTTP, Grpc: cfg.Listen.GRPC, Kafka: cfg.Listen.Kafka, ArchiveKey: len(identities) > 0},
 	}

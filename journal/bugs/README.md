@@ -283,6 +283,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 ## Archives and backups
 
 - [A restore that was given up hid the archive's end](abandoned-restore-hides-the-archives-end.md)
+- [A restore of a much older backup was given up unnoticed](abandoned-restore-of-an-older-backup-goes-unnoticed.md)
 - [An abandoned salvage hid records that were back](abandoned-salvage-hides-records-that-are-back.md)
 - [An absent bucket kept restored keys suspended](absent-bucket-keeps-restored-keys-suspended.md)
 - [The archive forgot damage that a trim had found](archive-forgets-damage-that-it-found.md)
@@ -338,6 +339,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A restore dated a short backup as current](restore-dates-a-short-backup-as-current.md)
 - [A restored cluster went on in another archive](restore-goes-on-in-another-archive.md)
 - [A restore ignored an archive that still grew](restore-ignores-an-archive-that-still-grows.md)
+- [A restore of a backup from before a growth has readers undo everything](restore-of-a-backup-from-before-a-growth-undoes-all-history.md)
 - [A restore of a copied archive ignored the live one](restore-of-a-copy-ignores-the-live-archive.md)
 - [A restored cluster could not take its archive back](restored-cluster-cannot-take-its-archive-back.md)
 - [Uploads waited for a sync of every archived file](restored-cluster-uploads-nothing-while-it-syncs-the-whole-archive.md)
@@ -370,17 +372,21 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [`weir verify` passed a validator's damaged footers](verify-passes-damaged-footers.md)
 - [A vouch at a voter that knew of no archive gave up archived records](vouch-at-a-lagging-voter-drops-archived-records.md)
 - [A vouch for folders from before a restore gave up the archive's later records unasked](vouch-drops-a-later-epochs-archived-records.md)
+- [A vouch dropped an archive that nobody could read, with no word of it](vouch-drops-an-unread-archive-with-no-warning.md)
 - [A vouch gave up writes that the archive held](vouch-ignores-an-archive-that-holds-more.md)
 
 ## Restores and epochs
 
 - [A reboot hid that a restore had been given up, and a worker skipped what it had undone](abandoned-restore-goes-unnoticed-after-a-reboot.md)
+- [A restore into another data folder is given up unnoticed](abandoned-restore-in-another-folder-goes-unnoticed.md)
 - [A restore on other hosts was given up unnoticed](abandoned-restore-on-other-hosts-goes-unnoticed.md)
 - [An absent newcomer counts as a failed voter in a log that 0.3.0 restored](absent-newcomer-stops-a-restored-log.md)
 - [Adding a validator stopped all writes in a cluster that was once restored](adding-a-validator-stops-a-recovered-cluster.md)
 - [The vouch that the status advised was refused](advised-vouch-command-is-refused.md)
+- [One snapshot beside a copied folder erased an acknowledged write](copied-folder-lets-one-snapshot-erase-a-write.md)
 - [Until level 4, a reader went on past a restore](cursor-loses-its-epoch-in-an-upgrade.md)
 - [An upgraded outbox blamed a restore that never happened](default-order-blames-a-restore.md)
+- [An empty validator joined a removed validator's recovery](empty-validator-joins-a-removed-ones-recovery.md)
 - [After a restore, an empty validator copied the old epoch](empty-validator-joins-the-old-epoch.md)
 - [After a vouch, a backup's file at the trim was not mended](file-at-the-trim-is-not-mended-after-a-vouch.md)
 - [A former host's marker proved a snapshot during an upgrade](former-host-proves-a-snapshot-in-an-upgrade.md)
@@ -404,6 +410,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A reader that paged by `Next` alone stopped on any restored log](paging-stops-on-a-restored-log.md)
 - [A power cut soon after a move ruined every copy of the log](power-cut-after-a-vouched-move-loses-the-log.md)
 - [A reader with no epoch missed a restore that a later one had given up](reader-misses-an-abandoned-restore.md)
+- [A reader that missed a growth keeps what old snapshots gave it](reader-that-missed-a-growth-keeps-the-snapshots-records.md)
 - [A forced recovery dropped intact records unasked](recover-drops-intact-records.md)
 - [A forced recovery called changed positions unchanged](recover-overstates-kept-through.md)
 - [`weir recover` printed an old epoch for the best survivor](recover-prints-an-old-epoch.md)
@@ -449,6 +456,8 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [`weir status --unsettled` trusts a report from before a recovery](unsettled-trusts-a-report-from-before-a-recovery.md)
 - [A voter that stopped at a promotion let a minority of snapshots undo it](voter-that-stops-at-a-promotion-lets-snapshots-undo-it.md)
 - [A vouch found no need beside a hung disk](vouch-finds-no-need-beside-a-hung-disk.md)
+- [A vouch for old copies made two histories of one epoch](vouch-for-old-copies-makes-two-histories-of-one-epoch.md)
+- [A vouch lifted a restore's suspension of the keys](vouch-lifts-a-restores-suspension-of-keys.md)
 - [Vouching for copies that are not the newest loses writes in the same epoch](vouching-for-an-old-copy.md)
 - [Waits stay long after disks have recovered in steps](waits-stay-long-after-disks-recover-in-steps.md)
 - [Snapshots from before a growth forked the log if their configurations went back too](whole-machine-snapshots-undo-a-growth.md)
@@ -493,6 +502,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A list of over a million keys could not be confirmed](list-of-over-a-million-keys-cannot-be-confirmed.md)
 - [A lookup from before the archive's start failed while the key's holder was down](lookup-of-a-trimmed-record-fails-while-the-key-holder-is-down.md)
 - [A moved validator could get no certificate for its new host](moved-validator-has-no-certificate.md)
+- [A name that returned with its old files revived its stolen key](name-that-returns-unrenewed-revives-its-stolen-key.md)
 - [Validators of 0.4.0 ignored suspended keys](old-validators-ignore-suspended-keys.md)
 - [An ordered request told a retired key which IDs a later key had used](ordered-request-shows-a-retired-key-later-ids.md)
 - [The pace outlasted a flood of the cores](pace-outlasts-a-flood-of-the-cores.md)
@@ -501,6 +511,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A remembered rush flooded disks that came back slower](remembered-rush-floods-disks-that-come-back-slower.md)
 - [A removed certificate worked again once its name returned](removed-certificate-works-when-its-name-returns.md)
 - [A removed admin token fetched records that committed after its removal](removed-token-fetches-later-records.md)
+- [A removed token reads at a validator that is cut off](removed-token-reads-at-a-cut-off-validator.md)
 - [A cut-off validator gave a removed token five more minutes at each start](removed-token-still-works.md)
 - [Replaying readers crowded out writes](replaying-readers-crowd-out-writes.md)
 - [Replays get a gateway's lone retries refused (open)](replays-get-a-gateways-retries-refused.md)
@@ -510,6 +521,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A retired key could lower its gateway's report](retired-key-lowers-the-report.md)
 - [A retired key could shut its gateway out in a rush](retired-key-starves-its-gateway.md)
 - [Writes under a retired key used up the gateway's share](retired-key-uses-the-gateways-share.md)
+- [A name that returned kept the former CA](returned-name-keeps-the-former-ca.md)
 - [A revoked gateway that repeated one write held all the credit](revoked-gateway-blocks-all-writes.md)
 - [A revoked key took a merchant off the list for closing a month](revoked-key-settles-a-merchant.md)
 - [A revoked key could test guesses at a later write's payload](revoked-key-still-probes-records.md)
@@ -551,6 +563,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Retention followed a copy whose newest file needed mending](cut-copy-moves-retention.md)
 - [The alert for damage missed the IDs and the saved state](damage-alert-misses-ids-and-state.md)
 - [Damage to a trimmed record was never cleared](damage-behind-a-trim-is-never-cleared.md)
+- [A damaged voter kept the IDs of writes that a vouch had undone](damaged-voter-keeps-the-ids-of-an-undone-branch.md)
 - [If the disks filled during a rush, expired IDs were never freed](disks-that-fill-in-a-rush-never-forget-ids.md)
 - [After one failed unlink, a trim's files stayed](failed-unlink-leaks-trimmed-files.md)
 - [One ID from a fast clock made new IDs too old](fast-id-makes-fresh-ids-too-old.md)
@@ -744,6 +757,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Joined files still committed wrong records](joined-files-still-commit-wrong-records.md)
 - [A large write never committed through a follower on a thin link](large-write-ends-a-thin-followers-session.md)
 - [A large write waited 39 s at a paused validator](large-write-waits-39s-on-a-paused-validator.md)
+- [The last voter forgot a removal that its status had shown](last-voter-forgets-a-removal.md)
 - [On slow disks, a stopping leader left before its successor led](leader-exits-before-its-successor-leads.md)
 - [A leader that loses packets keeps the lead](leader-that-loses-packets-keeps-the-lead.md)
 - [A learner that had lost its oldest file was promoted](learner-without-its-oldest-file-is-promoted.md)
@@ -798,6 +812,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Two peers that are no members stop a restart (open)](two-peers-that-are-no-members-stop-a-restart.md)
 - [Upkeep stalled commits after a power cut](upkeep-stalls-commits-after-a-power-cut.md)
 - [A voter that died as a name came back joined no later majority](voter-misses-a-name-added-again.md)
+- [A voter that had missed a unanimous election later elected a former host](voter-that-missed-a-roll-votes-for-a-former-host.md)
 - [After a power cut, a run of `weir write` could never be finished](write-cannot-finish-after-a-power-cut.md)
 - [`weir write` trusted a note whose sync had failed](write-trusts-a-note-that-failed-to-sync.md)
 - [A byte that was zero by chance hid damage to the last write](zero-at-a-sectors-end-hides-a-bad-byte.md)
@@ -811,6 +826,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Ctrl-C on a pipeline sometimes counted as success](ctrl-c-on-a-pipeline-exits-0.md)
 - [Gateways that had drained stayed in the status with writes waiting](drained-gateways-stay-silent.md)
 - [A fresh command was rejected as late after a change of leader](fresh-command-rejected-as-late.md)
+- [From gateway 2,097,152 on, a salvage let an ID commit twice](gateways-past-two-million-get-no-limit.md)
 - [Ctrl-C with `--grpc` often exited with 1](grpc-ctrl-c-exits-1.md)
 - [gRPC clients kept dead connections for 16 minutes](grpc-keeps-dead-connections.md)
 - [Over gRPC, the largest write did not pass a thin line with a long queue](grpc-large-write-stalls-on-a-queued-line.md)
@@ -865,6 +881,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [The scripts that first showed the bugs of 0.3.0, run again](first-scripts-run-again.md)
 - [A former host applied an entry that had been overridden](former-host-commits-an-overridden-entry.md)
 - [`weir found`, run again, founded a second log](found-again-makes-second-log.md)
+- [A restore with `--gone` misses an idle old cluster](gone-misses-an-idle-old-cluster.md)
 - [Ages over 292 years were shown wrongly](huge-ages-are-shown-wrongly.md)
 - [Idle connections keep their buffers](idle-connections-keep-their-buffers.md)
 - [A `weir write` that was killed as it ended was doubled by its repeat](killed-after-its-note-is-gone.md)

@@ -33,9 +33,7 @@ func (m *moves) fail(i int) {
 		m.try("is mended", i, i, func(_ *state, v *voter) { v.trouble = none })
 	}
 	if a.trouble == replaced && m.formerHosts {
-		m.try("comes back on its own folder and host", i, i, func(_ *state, v *voter) {
-			v.trouble, v.returned = none, m.without != replacedFolders
-		})
+		m.try("comes back on its own folder and host", i, i, func(_ *state, v *voter) { v.trouble = none })
 	}
 	if int(s.boots) == m.boots {
 		return
@@ -48,6 +46,12 @@ func (m *moves) fail(i int) {
 			})
 		}
 	}
+	if a.trouble == none && m.copies {
+		m.try("is copied", i, i, func(s *state, v *voter) {
+			v.trouble, v.memory = copied, memory{}
+			m.countBoot(s)
+		})
+	}
 	m.try("reboots", i, i, func(s *state, _ *voter) { m.boot(s, i, a.disk) })
 	if s.keptOf == 0 && m.snapshots {
 		m.try("is snapshotted", i, i, func(s *state, _ *voter) { s.kept, s.keptOf = a.disk, set(0).with(i) })
@@ -56,6 +60,7 @@ func (m *moves) fail(i int) {
 		m.try("moves to another host", i, i, func(s *state, _ *voter) {
 			s.kept, s.keptOf, s.withMarker = a.disk, set(0).with(i), true
 			m.boot(s, i, a.disk)
+			s.voters[i].strayed = true
 		})
 	}
 	switch {

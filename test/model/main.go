@@ -26,6 +26,7 @@ func main() {
 	flag.IntVar(&m.boots, "boots", 2, "how many reboots and losses of data there are in all")
 	flag.BoolVar(&m.snapshots, "snapshots", false, "roll back to true snapshots, which may hold overridden entries, and not to any prefix of the log")
 	flag.BoolVar(&m.formerHosts, "former-hosts", false, "also return to a host whose marker matches its old disk")
+	flag.BoolVar(&m.copies, "copies", false, "also copy a folder to a new disk, which costs it its Raft ID")
 	flag.StringVar((*string)(&m.without), "without", "", fmt.Sprint("a clause to leave out, of ", clauses))
 	flag.IntVar(&m.tableBits, "table", 27, "keep up to 2 to this power of states, at 8 bytes each")
 	flag.Parse()

@@ -18,7 +18,7 @@ func search(t *testing.T, members string, m model) error {
 
 func TestTheRulesLoseNothing(t *testing.T) {
 	for members, m := range map[string]model{
-		"abc":    {terms: 2, entries: 2, boots: 2, formerHosts: true},
+		"abc":    {terms: 2, entries: 2, boots: 2, formerHosts: true, copies: true},
 		"ab,abc": {terms: 2, entries: 3, boots: 1},
 		"abc,ab": {terms: 2, entries: 3, boots: 1},
 	} {
@@ -45,7 +45,9 @@ func TestEveryClauseIsNeeded(t *testing.T) {
 		givenUpProofs:   {"abc", model{terms: 3, entries: 2, boots: 2, formerHosts: true}},
 		stuckVoters:     {"abc", model{terms: 2, entries: 2, boots: 3, formerHosts: true}},
 		countedStuck:    {"abc", model{terms: 3, entries: 2, boots: 3, formerHosts: true}},
-		replacedFolders: {"abc", model{terms: 2, entries: 2, boots: 3, formerHosts: true}},
+		strayedFolders:  {"abc", model{terms: 2, entries: 2, boots: 3, formerHosts: true}},
+		longerCopies:    {"abc", model{terms: 2, entries: 2, boots: 2, copies: true}},
+		copiesTerms:     {"abc", model{terms: 2, entries: 2, boots: 2, copies: true}},
 		everyMinority:   {"a,ab,abc", model{terms: 2, entries: 3, boots: 1}},
 	}
 	for _, without := range clauses {

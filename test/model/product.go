@@ -3,6 +3,8 @@ package main
 // This file puts the model's states to the product's own rules. A clause is left out by misleading them.
 
 import (
+	"slices"
+
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/voting"
 	"github.com/weirlog/weir/internal/storage/record"
@@ -47,6 +49,8 @@ func (m *moves) roll(candidate int, away set) (roll, stuckOnes set) {
 	var seats [maxVoters]voting.Seat
 	var counts [2]int
 	seated := 0
+	// An election that overlooks a stuck voter does not ask whether that could outvote it, either.
+	blind := m.without == strayedFolders || m.without == stuckVoters && slices.ContainsFunc(m.from.voters[:], func(v voter) bool { return v.trouble == stuck })
 	for j := range m.voters {
 		for half := range c {
 			if c[half].has(j) {
@@ -58,12 +62,13 @@ func (m *moves) roll(candidate int, away set) (roll, stuckOnes set) {
 			continue
 		}
 		v := &m.from.voters[j]
-		seat := voting.Seat{ID: uint64(j + 1), Presence: voting.Running, Lost: v.trouble != none}
+		seat := voting.Seat{ID: uint64(j + 1), Presence: voting.Running, Lost: v.trouble != none, Strayed: v.strayed && !blind}
 		switch {
 		case away.has(j):
 			seat.Presence = voting.Away
-		case v.trouble == replaced, v.trouble == stuck && m.without == stuckVoters:
+		case v.trouble.hasNewID(), v.trouble == stuck && m.without == stuckVoters:
 			seat.Presence = voting.Excused
+			seat.Longer = v.trouble == copied && v.end() > m.from.voters[candidate].end() && m.without != longerCopies
 		case v.trouble == stuck:
 			seat.Presence, stuckOnes = voting.Stuck, stuckOnes.with(j)
 		}

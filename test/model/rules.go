@@ -16,15 +16,17 @@ const (
 	everyMinority   clause = "every-minority"   // the old disks are a minority of each configuration, and not only of the last
 	stuckVoters     clause = "stuck-voters"     // a voter that cannot read its log back is on the roll too
 	countedStuck    clause = "counted-stuck"    // and votes only for a candidate that has counted it as lost
-	replacedFolders clause = "replaced-folders" // a folder that comes back after its validator has run on another is an old disk
+	strayedFolders  clause = "strayed-folders"  // no election does without a voter that could later outvote it with former hosts
+	longerCopies    clause = "longer-copies"    // nor without a copied folder whose log is longer than the candidate's
+	copiesTerms     clause = "copies-terms"     // and the candidate stands in a later term than a copied folder has seen
 )
 
-var clauses = []clause{silence, newEntry, provedCandidate, namedStarts, electedStarts, voidMarkers, givenUpProofs, everyMinority, stuckVoters, countedStuck, replacedFolders}
+var clauses = []clause{silence, newEntry, provedCandidate, namedStarts, electedStarts, voidMarkers, givenUpProofs, everyMinority, stuckVoters, countedStuck, strayedFolders, longerCopies, copiesTerms}
 
 type model struct {
 	configurations                           []configuration
 	voters, terms, entries, boots, tableBits int
-	snapshots, formerHosts                   bool
+	snapshots, formerHosts, copies           bool
 	without                                  clause
 }
 
@@ -46,7 +48,8 @@ func (m *moves) try(what string, by, with int, change func(s *state, v *voter)) 
 	m.next = *m.from
 	v := &m.next.voters[by]
 	change(&m.next, v)
-	v.old = v.old && (!v.proved() || v.trouble != none || v.returned || m.next.believed.has(by))
+	v.old = v.old && (!v.proved() || v.trouble != none || m.next.believed.has(by))
+	v.strayed = v.strayed && !v.proved()
 	m.visit(&m.next, step{what, by, with})
 }
 
@@ -55,7 +58,7 @@ func (m *moves) all() {
 		m.fail(i)
 		v := &m.from.voters[i]
 		for j := range m.voters {
-			if j != i && v.trouble != replaced {
+			if j != i && !v.trouble.hasNewID() {
 				m.hear(i, j)
 			}
 		}
@@ -82,7 +85,7 @@ func (m *moves) campaign(i int) {
 		return
 	}
 	stand := func(_ *state, v *voter) {
-		v.see(a.term + 1)
+		v.see(v.term + 1)
 		v.voted, v.role, v.granted = true, candidate, set(0).with(i)
 	}
 	if m.allows(i, i, voting.Request{Act: voting.Stand}) {
@@ -97,6 +100,15 @@ func (m *moves) campaign(i int) {
 			continue
 		}
 		m.try("calls a roll", i, i, func(s *state, v *voter) {
+			for j := range m.voters {
+				if s.voters[j].trouble == copied && m.without != copiesTerms {
+					v.see(s.voters[j].term)
+				}
+			}
+			if int(v.term) == m.terms {
+				*s = *m.from
+				return
+			}
 			stand(s, v)
 			m.giveUpProof(s, i)
 			v.roll, v.stuckOnes = roll, stuckOnes
@@ -111,8 +123,7 @@ func (m *moves) campaign(i int) {
 
 func (m *moves) giveUpProof(s *state, i int) {
 	if m.without != givenUpProofs {
-		v := &s.voters[i]
-		v.admittedAt, v.returned = 0, v.returned && s.won>>v.term != 0
+		s.voters[i].admittedAt = 0
 		s.believed &^= 1 << i
 	}
 }

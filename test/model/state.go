@@ -44,6 +44,8 @@ func (e end) term() uint8         { return uint8(e >> 4) }
 type disk struct {
 	term, length uint8
 	voted        bool
+	// strayed is set from a move to another host until it is proved.
+	strayed bool
 	// configuration counts the changes that it knows to be committed.
 	configuration uint8
 	// start counts from 1. admittedAt is zero while it is unadmitted.
@@ -110,14 +112,17 @@ const (
 	stuck
 	// replaced has had its name taken by an empty folder, with a new Raft ID.
 	replaced
+	// copied runs on a whole copy of its folder, with a new Raft ID. That is no old disk.
+	copied
 )
+
+// hasNewID reports whether another Raft ID runs under the voter's name.
+func (t trouble) hasNewID() bool { return t == replaced || t == copied }
 
 type voter struct {
 	// old is set from when it loses data until it is proved again.
-	old bool
-	// returned keeps it old until only a new leader can admit it, since it may have missed an election that did without it.
-	returned bool
-	trouble  trouble
+	old     bool
+	trouble trouble
 	disk
 	memory
 }

@@ -28,7 +28,7 @@ func TestVouchingForMovedFolders(t *testing.T) {
 	s, all := start(t, cluster.Options{}), upTo(3)
 	s.write(300)
 	before := s.status(0)
-	vouch := func(nodes ...int) {
+	vouch := func(epochs int, nodes ...int) {
 		s.must(s.Stop(s.context(), nodes...))
 		for _, i := range nodes {
 			if output := s.weir("vouch", "--config", s.ConfigPath(i), "--yes"); !strings.Contains(output, "Vouched") {
@@ -39,8 +39,9 @@ func TestVouchingForMovedFolders(t *testing.T) {
 		s.awaitVoters(all...)
 		s.write(300)
 		s.checkLog(all...)
-		if after := s.status(0); after.RaftID != before.RaftID || after.Epoch != before.Epoch {
-			t.Fatalf("a vouch changed %s in epoch %d to %s in epoch %d", before.RaftID, before.Epoch, after.RaftID, after.Epoch)
+		after := s.status(0)
+		if after.RaftID != before.RaftID || len(after.Recoveries) != epochs || !after.LosslessSince(before.Epoch) {
+			t.Fatalf("a vouch changed %s in epoch %d to %s after %+v", before.RaftID, before.Epoch, after.RaftID, after.Recoveries)
 		}
 	}
 
@@ -51,16 +52,18 @@ func TestVouchingForMovedFolders(t *testing.T) {
 	}
 	s.move(all...)
 	s.refused("--yes", "vouch", "--config", s.ConfigPath(0))
-	vouch(all...)
+	vouch(0, all...) // their markers still prove them
 
-	// One who does not finds the cluster waiting. A majority is then enough.
-	s.must(s.Stop(s.context(), all...))
+	// One who does not finds the cluster waiting. A majority is then enough, if the third holds no more than they do.
+	s.must(s.Stop(s.context(), 2))
+	s.write(batchWrites, 0)
+	s.must(s.Stop(s.context(), 0, 1))
 	s.move(all...)
 	s.must(s.Restart(all...))
 	for _, i := range all {
 		s.await(i, "the reason for waiting", func(status api.Status) bool { return strings.Contains(status.Waiting, "only 0 of 3 voters") })
 	}
-	vouch(0, 1)
+	vouch(1, 0, 1)
 }
 
 func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {

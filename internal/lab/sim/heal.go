@@ -121,9 +121,21 @@ func (w *world) healMajority() {
 		if needsAll || slices.ContainsFunc(w.staying(healthy), func(m *machine) bool { return !m.proved }) {
 			w.reach("a healed majority lost its proof")
 			w.mend(w.machines)
+			w.giveUpAwaitedCopies()
 		}
 		return w.staying(healthy)
 	})
+}
+
+// giveUpAwaitedCopies empties a copied folder whose log holds up an election. The run has counted it among the lost ones.
+func (w *world) giveUpAwaitedCopies() {
+	for _, m := range w.machines {
+		if p := m.process; p != nil && p.said.GetMovedId() != 0 && slices.Contains(p.node.Status().Awaited, m.name) {
+			w.reach("a copy held up an election")
+			m.wipe()
+			m.start()
+		}
+	}
 }
 
 // mend ends the faults of a group, and on the paths inside it.
@@ -222,6 +234,7 @@ func (w *world) healAll() {
 	w.mend(w.machines)
 	w.await("every member is current", func() string {
 		w.allowGrowth()
+		w.giveUpAwaitedCopies()
 		return cmp.Or(w.operator.busy(), firstObstacle(w.members(), (*process).outOfPlace))
 	})
 	w.await("the log is at the newest level", func() string {

@@ -41,6 +41,8 @@ type machine struct {
 
 	drive  drive
 	marker *marker.Marker
+	// hostID changes only if a script says so. Otherwise a new host passes for the last, as a clone of it would.
+	hostID uint64
 	proved bool // as its process last said, in this boot
 	// formerStart is the start that a marker on a former host has brought back, if one has.
 	formerStart uint64
@@ -141,7 +143,7 @@ func (m *machine) start() {
 	p.node, err = node.Open(node.Options{
 		Name: m.name, Seeds: seeds, Regions: regions, JoinEpoch: m.ledger.joinEpoch, Lab: true, FoundingTokenSHA256: founderToken[:], Disk: folder{m.drive.disk, p}, Host: p,
 		Now: func() time.Time { return origin.Add(m.now) }, Random: newRandom(m.random.Uint64()),
-		TimeOfDay: m.timeOfDay, ClockSettled: m.clockOffset == 0, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, Uptime: func() time.Duration { return time.Hour + m.now }, TrustOwnDisk: m.plan.trustOwnDisk,
+		TimeOfDay: m.timeOfDay, ClockSettled: m.clockOffset == 0, Log: slog.New(listener{m}), Wake: p.wake, WakeIngress: p.wakeIngress, Refresh: p.refresh, Marker: m.marker, HostID: 1 + m.hostID, Uptime: func() time.Duration { return time.Hour + m.now }, TrustOwnDisk: m.plan.trustOwnDisk,
 		AskArchive: func(*wire.Cluster) {
 			p.after(ms, func() { p.onLoop(func() { p.node.OnArchiveEnd(m.archived, m.archived, nil) }) })
 		},

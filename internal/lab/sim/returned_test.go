@@ -294,3 +294,27 @@ func TestARemovedValidatorKnowsNoPassThatCounts(t *testing.T) {
 		}
 	})
 }
+
+func TestANameReturnsOnlyWithANewCertificate(t *testing.T) {
+	for name, stops := range map[string]bool{"it ran at its removal": false, "it was down": true} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+				back := followers[0]
+				back.kill()
+				back.certified = 10
+				if w.healAll(); stops {
+					w.stopForWork([]*machine{back})
+				}
+				w.removeAndStop(back)
+				back.wipe()
+				w.mend(w.machines)
+				w.insist(&api.Command{AddValidator: &api.AddValidator{Name: back.name, Address: back.address()}})
+				w.pass(8 * time.Second)
+				if phase, why := back.process.node.Status().Phase, leader.process.node.Status().Validators[back.number].Why; phase != api.PhaseEmpty || !strings.Contains(why, "certs renew") {
+					w.failf("with the removed certificate it is %s, and the leader says %q", phase, why)
+				}
+				back.certified++ // with no restart
+			})
+		})
+	}
+}

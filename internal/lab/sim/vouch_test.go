@@ -170,3 +170,24 @@ func vouchBesideAnArchive(t *testing.T, reader int) {
 		}
 	})
 }
+
+// The voter that knows of the archive finds nothing there, as if it could not read it, and only its own host would be told so.
+func TestAVouchIsTakenOnlyWhereTheArchiveIsKnown(t *testing.T) {
+	schedule(t, 3, func(w *world, gone *machine, followers []*machine) {
+		knows, missed := followers[0], followers[1]
+		w.stopForWork([]*machine{missed})
+		w.insist(&api.Command{SetArchive: &api.SetArchive{Location: "file:///archive"}})
+		w.await("the archive is set", w.operator.busy)
+		w.pass(2 * time.Second)
+		w.blackOut(never)
+		w.isolate(knows, missed)
+		w.pass(time.Second)
+		w.expectAdvice(missed, "on the host of "+knows.name)
+		if answer := w.vouch(missed, gone); !strings.Contains(answer.Refusal, "on the host of "+knows.name) {
+			w.failf("the answer is %v", answer)
+		}
+		if answer := w.vouch(knows, gone); !answer.Done {
+			w.failf("the answer is %v", answer)
+		}
+	})
+}

@@ -148,6 +148,9 @@ func sign(template *x509.Certificate, key crypto.PublicKey, expires time.Time, s
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), nil
 }
 
+// IssuedAt is when an Authority made a certificate, to the second.
+func IssuedAt(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(clockSlack) }
+
 // PeerName returns the validator that a peer certificate names.
 func PeerName(cert *x509.Certificate) (string, error) {
 	for _, uri := range cert.URIs {

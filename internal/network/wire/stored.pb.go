@@ -157,6 +157,10 @@ type Local struct {
 	PreviousRun uint64 `protobuf:"varint,46,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
 	Start       *Start `protobuf:"bytes,47,opt,name=start,proto3" json:"start,omitempty"`                         // void unless the marker matches
 	WentBack    bool   `protobuf:"varint,120,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a marker has shown that the folder is an old one, and no proof has made up for that
+	Host        uint64 `protobuf:"fixed64,230,opt,name=host,proto3" json:"host,omitempty"`                        // see marker.HostOf; zero if unknown
+	// No proof has followed either of these yet.
+	Strayed bool `protobuf:"varint,231,opt,name=strayed,proto3" json:"strayed,omitempty"` // the folder has changed hosts, and may have left a marker behind
+	Vouched bool `protobuf:"varint,232,opt,name=vouched,proto3" json:"vouched,omitempty"` // it is a copy, which has its vote by an operator's word
 	// A request that holds level 4 back, and until when by this host's clock.
 	HoldUntilUnix int64    `protobuf:"varint,121,opt,name=hold_until_unix,json=holdUntilUnix,proto3" json:"hold_until_unix,omitempty"`
 	HoldWhat      string   `protobuf:"bytes,122,opt,name=hold_what,json=holdWhat,proto3" json:"hold_what,omitempty"`
@@ -279,6 +283,27 @@ func (x *Local) GetStart() *Start {
 func (x *Local) GetWentBack() bool {
 	if x != nil {
 		return x.WentBack
+	}
+	return false
+}
+
+func (x *Local) GetHost() uint64 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *Local) GetStrayed() bool {
+	if x != nil {
+		return x.Strayed
+	}
+	return false
+}
+
+func (x *Local) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
 	}
 	return false
 }
@@ -677,7 +702,9 @@ type Cluster struct {
 	Archive       *Archive `protobuf:"bytes,74,opt,name=archive,proto3" json:"archive,omitempty"` // from level 4 on
 	// The names of validators that have been removed and have not joined since, oldest
 	// first. Their certificates are void unless the roster lists them. Kept from level 2 on.
-	Removed []string `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []string  `protobuf:"bytes,32,rep,name=removed,proto3" json:"removed,omitempty"`
+	Former  []*Member `protobuf:"bytes,231,rep,name=former,proto3" json:"former,omitempty"`   // some of them, with only the certified_from that a return must meet; from level 6 on
+	Dropped []string  `protobuf:"bytes,230,rep,name=dropped,proto3" json:"dropped,omitempty"` // those of them that the last forced recovery left out, on its founder's word alone
 	// These two are from level 5 on.
 	Passes        []*Pass         `protobuf:"bytes,161,rep,name=passes,proto3" json:"passes,omitempty"`                                    // the latest, oldest first
 	PassIsNew     bool            `protobuf:"varint,162,opt,name=pass_is_new,json=passIsNew,proto3" json:"pass_is_new,omitempty"`          // no validator has been removed since the last was made
@@ -935,6 +962,20 @@ func (x *Cluster) GetArchive() *Archive {
 func (x *Cluster) GetRemoved() []string {
 	if x != nil {
 		return x.Removed
+	}
+	return nil
+}
+
+func (x *Cluster) GetFormer() []*Member {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Cluster) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
 	}
 	return nil
 }
@@ -3735,7 +3776,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xe4\x04\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xaf\x05\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -3748,7 +3789,10 @@ const file_stored_proto_rawDesc = "" +
 	"\x03run\x18- \x01(\x04R\x03run\x12!\n" +
 	"\fprevious_run\x18. \x01(\x04R\vpreviousRun\x12&\n" +
 	"\x05start\x18/ \x01(\v2\x10.weir.wire.StartR\x05start\x12\x1b\n" +
-	"\twent_back\x18x \x01(\bR\bwentBack\x12&\n" +
+	"\twent_back\x18x \x01(\bR\bwentBack\x12\x13\n" +
+	"\x04host\x18\xe6\x01 \x01(\x06R\x04host\x12\x19\n" +
+	"\astrayed\x18\xe7\x01 \x01(\bR\astrayed\x12\x19\n" +
+	"\avouched\x18\xe8\x01 \x01(\bR\avouched\x12&\n" +
 	"\x0fhold_until_unix\x18y \x01(\x03R\rholdUntilUnix\x12\x1b\n" +
 	"\thold_what\x18z \x01(\tR\bholdWhat\x12!\n" +
 	"\fhold_gateway\x18{ \x01(\tR\vholdGateway\x12%\n" +
@@ -3781,7 +3825,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xb7\f\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xfe\f\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -3822,7 +3866,9 @@ const file_stored_proto_rawDesc = "" +
 	"\x06backup\x18\x1f \x01(\v2\x11.weir.wire.BackupR\x06backup\x12%\n" +
 	"\x0ekeys_suspended\x18K \x01(\bR\rkeysSuspended\x12,\n" +
 	"\aarchive\x18J \x01(\v2\x12.weir.wire.ArchiveR\aarchive\x12\x18\n" +
-	"\aremoved\x18  \x03(\tR\aremoved\x12(\n" +
+	"\aremoved\x18  \x03(\tR\aremoved\x12*\n" +
+	"\x06former\x18\xe7\x01 \x03(\v2\x11.weir.wire.MemberR\x06former\x12\x19\n" +
+	"\adropped\x18\xe6\x01 \x03(\tR\adropped\x12(\n" +
 	"\x06passes\x18\xa1\x01 \x03(\v2\x0f.weir.wire.PassR\x06passes\x12\x1f\n" +
 	"\vpass_is_new\x18\xa2\x01 \x01(\bR\tpassIsNew\x12(\n" +
 	"\x06starts\x18- \x03(\v2\x10.weir.wire.StartR\x06starts\x122\n" +
@@ -4151,50 +4197,51 @@ var file_stored_proto_depIdxs = []int32{
 	19, // 12: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
 	18, // 13: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
 	14, // 14: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
-	8,  // 15: weir.wire.Cluster.passes:type_name -> weir.wire.Pass
-	3,  // 16: weir.wire.Cluster.starts:type_name -> weir.wire.Start
-	10, // 17: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
-	9,  // 18: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
-	29, // 19: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
-	15, // 20: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
-	16, // 21: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 22: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
-	15, // 23: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
-	16, // 24: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 25: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
-	7,  // 26: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	31, // 27: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	32, // 28: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	25, // 29: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
-	21, // 30: weir.wire.Checkpoint.deadlines:type_name -> weir.wire.Deadlines
-	22, // 31: weir.wire.Deadlines.gateways:type_name -> weir.wire.GatewayDeadline
-	23, // 32: weir.wire.Deadlines.start:type_name -> weir.wire.DeadlineStart
-	22, // 33: weir.wire.RaiseFloors.gateways:type_name -> weir.wire.GatewayDeadline
-	23, // 34: weir.wire.RaiseFloors.start:type_name -> weir.wire.DeadlineStart
-	26, // 35: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
-	28, // 36: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
-	30, // 37: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
-	33, // 38: weir.wire.TrimmedTimes.writers:type_name -> weir.wire.TrimmedWriters
-	41, // 39: weir.wire.TrimmedWriters.lasts:type_name -> weir.wire.TrimmedWriters.Last
-	42, // 40: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 41: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	37, // 42: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	13, // 43: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	19, // 44: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	17, // 45: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 46: weir.wire.Command.starts:type_name -> weir.wire.Start
-	36, // 47: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	27, // 48: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
-	29, // 49: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
-	24, // 50: weir.wire.Command.raise_floors:type_name -> weir.wire.RaiseFloors
-	38, // 51: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	38, // 52: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 53: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	4,  // 15: weir.wire.Cluster.former:type_name -> weir.wire.Member
+	8,  // 16: weir.wire.Cluster.passes:type_name -> weir.wire.Pass
+	3,  // 17: weir.wire.Cluster.starts:type_name -> weir.wire.Start
+	10, // 18: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
+	9,  // 19: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
+	29, // 20: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
+	15, // 21: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	16, // 22: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 23: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	15, // 24: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	16, // 25: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 26: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
+	7,  // 27: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	31, // 28: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	32, // 29: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	25, // 30: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
+	21, // 31: weir.wire.Checkpoint.deadlines:type_name -> weir.wire.Deadlines
+	22, // 32: weir.wire.Deadlines.gateways:type_name -> weir.wire.GatewayDeadline
+	23, // 33: weir.wire.Deadlines.start:type_name -> weir.wire.DeadlineStart
+	22, // 34: weir.wire.RaiseFloors.gateways:type_name -> weir.wire.GatewayDeadline
+	23, // 35: weir.wire.RaiseFloors.start:type_name -> weir.wire.DeadlineStart
+	26, // 36: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	28, // 37: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	30, // 38: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	33, // 39: weir.wire.TrimmedTimes.writers:type_name -> weir.wire.TrimmedWriters
+	41, // 40: weir.wire.TrimmedWriters.lasts:type_name -> weir.wire.TrimmedWriters.Last
+	42, // 41: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 42: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	37, // 43: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	13, // 44: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	19, // 45: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	17, // 46: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 47: weir.wire.Command.starts:type_name -> weir.wire.Start
+	36, // 48: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	27, // 49: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	29, // 50: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
+	24, // 51: weir.wire.Command.raise_floors:type_name -> weir.wire.RaiseFloors
+	38, // 52: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	38, // 53: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 54: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }

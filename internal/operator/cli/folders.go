@@ -196,6 +196,9 @@ func PrintNextSteps(w io.Writer, r *folder.Recovery, token string) error {
 		fmt.Fprintf(&text, "Start %s, each with an empty data folder. Writes are refused until %d validators vote, or those that are gone have been removed.\n",
 			strings.Join(others, ", "), state.Copies(r.Cluster, r.Cluster.Roster, nil))
 		fmt.Fprintf(&text, "If any of them stays away, first add `join_epoch: %d` to the configurations of the rest.\n", r.Cluster.Epoch)
+		if dropped := r.Cluster.Dropped; len(dropped) > 0 {
+			fmt.Fprintf(&text, "Take %s out of each `peers` too, or they will wait to hear from that.\n", strings.Join(dropped, ", "))
+		}
 	}
 	if r.Cluster.KeysSuspended {
 		text.WriteString(keysSuspended)

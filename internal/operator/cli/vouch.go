@@ -92,7 +92,7 @@ func keptMembers(present folder.Present, answer *wire.VouchAnswer, self string) 
 
 func printVouched(out io.Writer, answer *wire.VouchAnswer, rights *wire.Rights) error {
 	steps := tokensDropped
-	if !rights.KeysConfirmed {
+	if answer.KeysSuspended || !rights.KeysConfirmed {
 		steps += keysSuspended
 	}
 	_, err := fmt.Fprintf(out, "The cluster goes on in epoch %d, unchanged at least through position %d. If any of its disks was an old snapshot, later writes may have been lost.\n%s",

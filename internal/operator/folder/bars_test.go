@@ -34,3 +34,10 @@ func TestALongBarNeedsAChoice(t *testing.T) {
 		}
 	}
 }
+
+func TestASalvageCannotBarTheIDsOfTooManyGateways(t *testing.T) {
+	gaps := []ids.Gap{{First: 1, Last: 9, Barred: true}}
+	if within, beyond := checkBarred(gaps, ids.MaxGateways), checkBarred(gaps, ids.MaxGateways+1); within != nil || !errors.Is(beyond, ErrLostIDs) {
+		t.Errorf("at the limit it gives %v, and beyond it %v", within, beyond)
+	}
+}

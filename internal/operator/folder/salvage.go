@@ -211,8 +211,8 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 	if len(lost.gaps) == 0 {
 		return lost, nil
 	}
-	if i := slices.IndexFunc(lost.gaps, func(gap ids.Gap) bool { return !gap.Barred }); i >= 0 && !o.AcceptDoubles {
-		return lost, fmt.Errorf("%w, at positions %d to %d, and cannot show that each was a UUIDv7", ErrLostIDs, lost.gaps[i].First, lost.gaps[i].Last)
+	if err := checkBarred(lost.gaps, last.Gateways.Count()); err != nil && !o.AcceptDoubles {
+		return lost, err
 	}
 	for i := range lost.gaps {
 		unbarred, err := weighBars(&lost.gaps[i], o)
@@ -224,6 +224,17 @@ func (s *salvage) findLostIDs(what restoring, current state.Snapshot, o RestoreO
 	next, err := s.dateAfter(what.base())
 	lost.gateways, lost.unixMilli = last.Gateways.Count(), max(cmp.Or(next, latest), last.Disorder().GetHighest())
 	return lost, err
+}
+
+// checkBarred fails if a write whose ID is in one of the gaps could commit again.
+func checkBarred(gaps []ids.Gap, gateways int) error {
+	if gateways > ids.MaxGateways { // which release 0.6.0 allowed
+		return fmt.Errorf("%w, and cannot bar those of any gateway after the first %d", ErrLostIDs, ids.MaxGateways)
+	}
+	if i := slices.IndexFunc(gaps, func(gap ids.Gap) bool { return !gap.Barred }); i >= 0 {
+		return fmt.Errorf("%w, at positions %d to %d, and cannot show that each was a UUIDv7", ErrLostIDs, gaps[i].First, gaps[i].Last)
+	}
+	return nil
 }
 
 // dateAfter is that of the first intact batch after a mark that has one, or zero.

@@ -123,6 +123,9 @@ func (f *Folder) Renew(names []string, life time.Duration) ([]Member, error) {
 		members = slices.DeleteFunc(f.EveryMember(), func(m Member) bool { return !slices.Contains(names, m.Name) })
 	}
 	for _, m := range members {
+		if err := f.prepareReturn(m); err != nil {
+			return nil, err
+		}
 		for _, files := range f.pairs() {
 			if err := f.issue(m, files, life); err != nil {
 				return nil, err
@@ -242,11 +245,28 @@ func (f *Folder) writeBrowserCA() error {
 	return writeFile(filepath.Join(f.dir, browserCAFile), cert)
 }
 
-func (f *Folder) writeBundles(write func(path string, contents []byte) error) error {
-	var bundle []byte
+// prepareReturn comes before a removed name returns, or gets new certificates. It has missed every change of the CA since.
+// The log knows a certificate by its second, so the new one must not share that with the void one.
+func (f *Folder) prepareReturn(m Member) error {
+	if !slices.Contains(f.state.Removed, m.Name) {
+		return nil
+	}
+	dir := f.ValidatorDir(m.Name)
+	if old, err := peerPair.load(dir); err == nil {
+		time.Sleep(min(time.Second, time.Until(pki.IssuedAt(old).Add(time.Second))))
+	}
+	return writeFile(filepath.Join(dir, bundleFile), f.bundle())
+}
+
+func (f *Folder) bundle() (bundle []byte) {
 	for _, ca := range f.state.Authorities {
 		bundle = append(bundle, ca.Cert...)
 	}
+	return bundle
+}
+
+func (f *Folder) writeBundles(write func(path string, contents []byte) error) error {
+	bundle := f.bundle()
 	for _, m := range f.Members() {
 		if err := write(filepath.Join(f.ValidatorDir(m.Name), bundleFile), bundle); err != nil {
 			return err

@@ -78,7 +78,7 @@ func (f *Folder) Add(members ...Member) error {
 	}
 	for _, m := range added {
 		if slices.Contains(f.state.Removed, m.Name) {
-			if err := f.discardFiles(m); err != nil {
+			if err := errors.Join(f.prepareReturn(m), f.discardFiles(m)); err != nil {
 				return err
 			}
 		}
@@ -153,6 +153,9 @@ func (f *Folder) Readmit(name, address string) error {
 	}
 	if host, _, _ := net.SplitHostPort(address); !strings.EqualFold(host, all[i].Host) && !config.IsLoopback(all[i].Host) {
 		return fmt.Errorf("it has %s at %s; put the new address in `peers` of %s, and repeat this command", name, all[i].Host, f.ConfigPath(name))
+	}
+	if err := f.prepareReturn(all[i]); err != nil {
+		return err
 	}
 	f.place(all[i])
 	members := f.Members()

@@ -62,3 +62,33 @@ func TestARemovedValidatorGetsNoKeysAndFreesItsNameAndPorts(t *testing.T) {
 		t.Error(steps)
 	}
 }
+
+func TestANameThatReturnsTrustsOnlyThePresentCA(t *testing.T) {
+	for name, comeBack := range map[string]func(*Folder, Member) error{
+		"init --add":    func(f *Folder, m Member) error { return f.Add(m) },
+		"validator add": func(f *Folder, m Member) error { return f.Readmit(m.Name, m.Host+":7403") },
+		"certs renew": func(f *Folder, m Member) error {
+			_, err := f.Renew([]string{m.Name}, time.Hour)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := threeRegions(t)
+			gone := f.Members()[2]
+			dir := f.ValidatorDir(gone.Name)
+			void := must(peerPair.load(dir))
+			check(t, f.AddCA())
+			check(t, f.Remove(gone.Name))
+			must(f.Renew(nil, time.Hour))
+			check(t, f.DropOldCA())
+			check(t, comeBack(f, gone))
+			if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, bundleFile))), must(os.ReadFile(filepath.Join(f.dir, bundleFile)))) {
+				t.Error("it has kept its old bundle")
+			}
+			if now := must(peerPair.load(dir)); !now.Equal(void) && !now.NotBefore.After(void.NotBefore) {
+				t.Errorf("its new certificate is dated %v, as the void one is", now.NotBefore)
+			}
+		})
+	}
+}

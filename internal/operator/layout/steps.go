@@ -77,6 +77,9 @@ func (f *Folder) PrintRenewalSteps(w io.Writer, members []Member) {
 	for _, files := range f.pairs() {
 		names = append(names, files.cert, files.key)
 	}
+	if slices.ContainsFunc(members, func(m Member) bool { return slices.Contains(f.state.Removed, m.Name) }) {
+		names = append([]string{bundleFile}, names...)
+	}
 	f.printCopy(w, members, names...)
 	f.printBrowserStep(w)
 }

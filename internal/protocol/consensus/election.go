@@ -109,7 +109,10 @@ func (r *Raft) campaignInTurn(now time.Time) {
 	case !r.allows(voting.Request{Act: voting.Stand, Unanimous: roll != nil}), roll == nil && r.candidacy.Outlived:
 		e.turnsFrom = now.Add(settleTime) // so that the turns begin when the last voter comes
 	case !now.Before(e.turnsFrom.Add(r.turn(now, roll != nil))):
-		if roll != nil && roll.NewEpoch != nil || r.epochDue() {
+		if roll != nil && roll.Term > r.term {
+			r.followIn(roll.Term)
+		}
+		if roll != nil && (roll.NewEpoch != nil || roll.Lossless) || r.epochDue() {
 			r.passUnknownTerms()
 		}
 		_ = r.node.Campaign() // it cannot fail

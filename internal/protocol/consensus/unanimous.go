@@ -17,9 +17,11 @@ type Roll struct {
 	Starts []*wire.Start
 	// Stuck is the Raft IDs of those that are asked to vote whatever their logs hold. See voting.Stuck.
 	Stuck []uint64
+	// Term is the highest that a copied folder has seen. That has no vote, and may be all that remembers who won it.
+	Term uint64
 	// NewEpoch is set if an operator has let the election do without a proof. The winner begins an epoch with these rights.
 	NewEpoch *wire.Rights
-	// Lossless has the winner begin an epoch for a growth.
+	// Lossless has the winner begin an epoch for a growth, or for a move of most folders.
 	Lossless bool
 	// After, unless zero, is an epoch that the new one must follow.
 	After uint64
@@ -128,5 +130,5 @@ func (r *Raft) admitRoll(roll *Roll, first *raftpb.Entry) {
 		r.proofs.admitting[start.RaftId] = start.At(&wire.Mark{Index: first.GetIndex(), Term: first.GetTerm()})
 	}
 	r.Machine.SetStart(r.proofs.admitting[r.id])
-	r.Log.Info("won a unanimous election", "voters", len(roll.Starts), "begins_epoch", roll.NewEpoch != nil)
+	r.Log.Info("won a unanimous election", "voters", len(roll.Starts), "begins_epoch", roll.NewEpoch != nil || roll.Lossless)
 }

@@ -50,12 +50,15 @@ func (r returns) mayBeIgnored(v *View, name string) bool {
 		slices.ContainsFunc(v.Cluster.Roster.Members, func(m *wire.Member) bool { return m.Voter != 0 && !r[name][m.Name] })
 }
 
-// certifiedFrom voids the certificates that a returning name had before the one with which it joins.
+// certifiedFrom voids the certificate with which a name leaves, and those from before the one with which it returns.
 func (v *View) certifiedFrom(step wire.MemberChange_Step, m *wire.Member) int64 {
-	if step != wire.MemberChange_ADD_LEARNER || !state.Returning(v.Cluster, m.Name) {
-		return 0
+	switch dated := v.Certified(m.Name); {
+	case step == wire.MemberChange_REMOVE && dated != 0:
+		return dated + 1
+	case step == wire.MemberChange_ADD_LEARNER && state.Returning(v.Cluster, m.Name):
+		return dated
 	}
-	return v.peer(m.Name).Certified
+	return 0
 }
 
 func (l *Leader) proposePass() (index uint64) {

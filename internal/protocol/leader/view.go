@@ -33,6 +33,8 @@ type View struct {
 	Reads record.Level
 	// HoldsLevel is set until it has run for long enough that nobody is likely to take it back to an older release.
 	HoldsLevel bool
+	// Certified is the date of the last certificate that a name has shown it, in seconds, or zero.
+	Certified func(name string) int64
 	// KeyHolders is what the log should list.
 	KeyHolders *wire.KeyHolders
 
@@ -70,8 +72,6 @@ type Peer struct {
 	Voter, Current bool
 	// Close is set if it is so little behind that a handover would hardly wait for it.
 	Close bool
-	// Certified is the date of its certificate, in seconds.
-	Certified int64
 	// Match is how far its log is known to match the leader's.
 	Match     uint64
 	RoundTrip time.Duration

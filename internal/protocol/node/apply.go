@@ -34,6 +34,7 @@ func (n *Node) apply(e *raftpb.Entry) *raftpb.ConfChangeV2 {
 	n.upkeep.OnApplied(&described)
 	if cluster := n.State.Cluster(); cluster != before {
 		n.peers.Learn(cluster.Roster)
+		n.noteLeaver(before.Roster, cluster.Roster)
 	}
 	if applied.Ran != nil && n.running() { // a replay at start-up was logged by the run before
 		logCommand(n.options.Log, applied)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math"
 	"time"
@@ -54,6 +56,28 @@ func (n *Node) vouchAwaitsArchive(now time.Time) bool {
 	}
 	end.usedAt = now
 	return n.awaitsArchive(now, vouchArchiveWait)
+}
+
+func (n *Node) archiveTag() uint64 {
+	archive := n.State.Cluster().GetArchive()
+	if archive == nil {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(archive.Location))
+	return binary.LittleEndian.Uint64(sum[:]) | 1
+}
+
+// knowsOfLaterArchive names the member that has applied the most, if that has an archive which this validator cannot ask.
+func (n *Node) knowsOfLaterArchive(now time.Time) (name string) {
+	furthest := n.applied
+	for _, p := range n.peers.Members(now) {
+		if applied := p.Pulse.Applied.Value(); wire.CompareEnds(applied, furthest) > 0 {
+			if furthest, name = applied, ""; p.Pulse.ArchiveTag != 0 && p.Pulse.ArchiveTag != n.archiveTag() {
+				name = p.Name
+			}
+		}
+	}
+	return name
 }
 
 // lostCommit is an entry that the marker or the archive shows to have committed, if the folder lacks it.

@@ -20,6 +20,8 @@ type Credential struct {
 // OnCredential comes before OnLinkUp.
 func (n *Node) OnCredential(peer string, c Credential) { n.credentials[peer] = c }
 
+func (n *Node) certified(peer string) int64 { return n.credentials[peer].Dated }
+
 // wasRemoved goes by the applied state, since until then this validator may need the peer's word that
 // the removal has committed. A member that knows of a later addition under that name makes it good again.
 func (n *Node) wasRemoved(peer string) bool {
@@ -33,7 +35,7 @@ func (n *Node) isVoid(peer string) bool { return n.wasRemoved(peer) || n.mayBeFo
 func (n *Node) mayBeFormer(peer string) (why string) {
 	switch m := n.peers.Roster().Member(peer); {
 	case m.GetCertifiedFrom() != 0 && n.credentials[peer].Dated < m.CertifiedFrom:
-		return "its certificate is older than the one with which its name came back; if it is the true one, run `weir certs renew`"
+		return "its name was once removed, and its certificate is from before it came back; if it is the true one, run `weir certs renew`"
 	case n.returning(peer) && !n.credentials[peer].Listed():
 		return "its name was once removed, and it has yet to answer at its listed address"
 	}

@@ -32,6 +32,8 @@ type identity struct {
 	tailCut bool
 	// wentBack is set from when the marker shows that the folder is an old one until it is proved.
 	wentBack bool
+	// strayed and vouched are as in wire.Local.
+	strayed, vouched bool
 	// relinked is set once it has made its links anew for the return of its name.
 	relinked bool
 }
@@ -78,7 +80,7 @@ func (n *Node) local(id uint64) []byte {
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, WentBack: n.identity.wentBack,
 		Run: n.peers.Self.Run, PreviousRun: n.previousRun, Start: n.peers.Self.Start,
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()), ForkedFrom: n.forks.saved,
-		Outsiders: n.outsiders.saved,
+		Outsiders: n.outsiders.saved, Host: n.options.HostID, Strayed: n.identity.strayed, Vouched: n.identity.vouched,
 	}).Encode()
 	if err != nil {
 		n.Fail(err)
@@ -116,7 +118,7 @@ func (n *Node) mint(suspect bool, committedThrough uint64) {
 	n.on(unsettled)
 	n.peers.Self.RaftID = 0
 	n.peers.DropAll()
-	n.identity = identity{minted: true, movedID: n.identity.movedID, forked: n.identity.forked, tailCut: n.identity.tailCut, wentBack: n.identity.wentBack}
+	n.identity.minted, n.identity.wantsIn, n.identity.relinked, n.identity.savedAt = true, false, false, time.Time{}
 
 	id := wire.RaftID(n.options.Random.Uint64())
 	n.peers.Self.Start = n.newStart(id).At(&wire.Mark{}) // it has promised nothing

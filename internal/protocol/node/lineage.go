@@ -31,11 +31,18 @@ func (n *Node) checkLineage(theirs *wire.Cluster) error {
 		return errors.New("it holds another log")
 	case theirs.BaseEpoch() != n.peers.Epoch(), n.lineage.epoch == 0 && !hasBeenIn(theirs, n.options.JoinEpoch):
 		return errors.New("it is in another epoch")
-	case consensus.StateForkedFrom(theirs, &wire.Pulse{Applied: n.lastSavedAsCommitted()}):
+	case consensus.StateForkedFrom(theirs, &wire.Pulse{Applied: n.lastSavedAsCommitted()}), slices.ContainsFunc(theirs.Recoveries, n.holdsIDsUndoneBy):
 		// No peer can see that once this folder has lost its state, and its sealed IDs would outlast its log.
 		return errors.New("its epoch has undone entries that this folder holds; move the folder aside, and start with an empty one")
 	}
 	return nil
+}
+
+// holdsIDsUndoneBy reports whether the index reaches past the start of an epoch which neither the state nor the log has come to.
+// A log that damage has cut short shows nothing of that.
+func (n *Node) holdsIDsUndoneBy(r *wire.Recovery) bool {
+	return n.index != nil && r.InLog && !r.Lossless && n.index.Covered() > r.LastPosition &&
+		!hasBeenIn(n.State.Cluster(), r.Epoch) && n.log.Last().Term < r.Entry.GetTerm()
 }
 
 // lastSavedAsCommitted reads nothing from the disk.
@@ -55,10 +62,13 @@ func hasBeenIn(c *wire.Cluster, epoch uint64) bool {
 }
 
 // excused names the removed validators, which configurations may list for ever. Once a
-// majority has joined the epoch it adds the replicas, which no election waits for either.
+// majority has joined the epoch it adds the replicas, which no election waits for either. Until then
+// it leaves out those that the recovery itself has dropped, since they may be the true cluster.
 func (n *Node) excused() []string {
 	cluster := n.State.Cluster()
-	names := slices.DeleteFunc(slices.Clone(cluster.GetRemoved()), func(name string) bool { return n.peers.Roster().Member(name) != nil })
+	names := slices.DeleteFunc(slices.Clone(cluster.GetRemoved()), func(name string) bool {
+		return n.peers.Roster().Member(name) != nil || state.AwaitsRejoins(cluster) && slices.Contains(cluster.Dropped, name)
+	})
 	for _, m := range n.peers.Roster().GetMembers() {
 		if m.Replica && !state.AwaitsRejoins(cluster) {
 			names = append(names, m.Name)

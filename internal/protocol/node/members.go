@@ -1,10 +1,37 @@
 package node
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/weirlog/weir/internal/network/wire"
+)
 
 // membersUnsaved reports whether a restart would forget the last change of members.
 func (n *Node) membersUnsaved() bool {
 	return max(n.writer.Durable().Commit, n.log.Base().Index) < n.State.Cluster().GetRoster().GetIndex()
+}
+
+// leaver is the last member to be removed, and the entry that did so.
+type leaver struct {
+	member *wire.Member
+	index  uint64
+}
+
+// noteLeaver keeps a removed member for the status, which lists it until a restart would not bring it back.
+// Operators stop one once it is gone from there, and the voters that forget its removal may need its vote.
+func (n *Node) noteLeaver(before, after *wire.Roster) {
+	if i := slices.IndexFunc(before.Members, func(m *wire.Member) bool { return after.Member(m.Name) == nil }); i >= 0 {
+		n.leaver = leaver{before.Members[i], after.Index}
+	}
+}
+
+// unsavedLeaver is nil if there is none.
+func (n *Node) unsavedLeaver() *wire.Member {
+	if m := n.leaver.member; m != nil && m.Name != n.options.Name && n.peers.Roster().Member(m.Name) == nil &&
+		max(n.writer.Durable().Commit, n.log.Base().Index) < n.leaver.index {
+		return m
+	}
+	return nil
 }
 
 // returning reports whether a validator is listed again under a name that was removed, and has yet to join.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
@@ -57,10 +58,12 @@ func (n *Node) leaseWait(now time.Time) time.Duration {
 	return max(0, marker.Lease+marker.Lease/6-now.Sub(n.openedAt))
 }
 
-// outlivedByRestore reports whether another restore or recovery than the folder's own has since taken writes on this host.
+// outlivedByRestore reports whether the log last took writes on this host after a restore or recovery that the folder does not descend from.
 // The folder lacks all that committed there, and workers may have undone records for it, so only a new epoch may go on.
 func (n *Node) outlivedByRestore(cluster *wire.Cluster) bool {
-	return n.options.Marker.ServedOther(historyOf(cluster)) && !state.AwaitsRejoins(cluster)
+	served, own := n.options.Marker.Served(), historyOf(cluster)
+	return own.Log != 0 && served.Log == own.Log && served.Epoch != own.Epoch && !state.AwaitsRejoins(cluster) &&
+		!slices.ContainsFunc(cluster.Recoveries, func(r *wire.Recovery) bool { return r.FromEpoch == served.Epoch })
 }
 
 // supersedesMarker reports whether the folder is no earlier state of the one that the marker speaks for.

@@ -16,13 +16,15 @@ func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery, saved *wi
 	marker, self := n.options.Marker, &n.peers.Self
 	superseded := n.supersedesMarker(local, saved)
 	rebooted := marker.Blank() || superseded || n.markerLapsed
-	// The folder may have been proved since it saved this, unless only under an ID that a vouch would take back.
-	n.identity.wentBack = local.WentBack && (local.MovedId != 0 || !local.Start.ProvedBy(n.log.Last()))
-	n.identity.wentBack = n.identity.wentBack || marker.Ahead(found.State.Counter) && !superseded
+	// The folder may have been proved since it saved its doubts, unless only under an ID that a vouch would take back.
+	doubted := local.MovedId != 0 || !local.Start.ProvedBy(n.log.Last())
+	n.identity.wentBack = local.WentBack && doubted || marker.Ahead(found.State.Counter) && !superseded
 	if !n.markerLapsed {
 		n.previousRun = marker.Match(local.Run, local.PreviousRun, found.State.Counter)
 	}
 	matched := n.previousRun != 0
+	n.identity.strayed = local.Strayed && doubted || !matched && local.Host != 0 && local.Host != n.options.HostID
+	n.identity.vouched = local.Vouched
 	if self.Start = local.Start; !matched {
 		marker.Clear()
 		self.Start = n.newStart(local.RaftId)
@@ -52,12 +54,15 @@ func (n *Node) proved() bool {
 // Unproved reports whether the validator may be on an old disk, and so serves no records. Any goroutine may call it.
 func (n *Node) Unproved() bool { return n.unproved.Load() }
 
-// showProof keeps Unproved up to date, and forgets a rollback that has been made up for.
+// showProof keeps Unproved up to date, and forgets the doubts that a proof has ended.
 func (n *Node) showProof() {
 	unproved := !n.proved()
 	// A new Raft ID is proved from the first, which makes up for nothing until the cluster lists it.
 	if !unproved && n.running() && n.peers.Roster().Member(n.options.Name).Has(n.peers.Self.RaftID) {
-		n.identity.wentBack = false
+		if n.identity.wentBack, n.identity.strayed = false, false; n.identity.vouched {
+			n.identity.vouched = false
+			n.saveLocal()
+		}
 		n.options.Marker.Settle()
 	}
 	n.markPlace()
@@ -81,7 +86,7 @@ func (n *Node) hearOfStart(from *peers.Peer) {
 	case from.Pulse.LaterStart.Voids(self.Start):
 		n.options.Log.Warn("this data folder has since run on another host, so this one's marker is void", "says", from.Name)
 		n.on(unsettled)
-		self.Start = n.newStart(self.RaftID)
+		self.Start, n.identity.strayed = n.newStart(self.RaftID), true
 		n.peers.DropAll()
 	case n.running():
 		n.raft.OnAdmission(from.Pulse.Admits)

@@ -80,15 +80,13 @@ func (n *Node) replaceState(snapshot state.Snapshot, done func(error)) {
 	n.on(newState)
 	n.upkeep.AbandonCheckpoint()
 	index := n.index
-	// Sealed IDs come after a checkpoint or a log. Any that have outlasted both may be of another history.
-	orphaned := len(n.lineage.logID) == 0 && n.log.Last().Index == 0
+	committed := n.savedCommit()
 	var err error
 	n.options.Host.Go(host.Upkeep, func() {
-		if orphaned {
-			err = ids.RemoveAll(n.options.Disk)
-		}
-		if index == nil && err == nil {
-			index, err = n.openIndex(snapshot)
+		if index == nil {
+			if err = n.dropIDsAfter(committed); err == nil {
+				index, err = n.openIndex(snapshot)
+			}
 		}
 		if err == nil {
 			err = snapshot.Save(n.options.Disk, state.Snapshot{})
@@ -99,6 +97,18 @@ func (n *Node) replaceState(snapshot state.Snapshot, done func(error)) {
 		}
 		done(err)
 	})
+}
+
+// dropIDsAfter runs off the loop, for a folder that has lost its checkpoint. Only its log then shows which history the IDs
+// are of, as far as checkLineage has compared that. The rest are made or fetched again.
+func (n *Node) dropIDsAfter(committed uint64) error {
+	last, err := n.log.MarkAt(committed)
+	if _, damaged := errors.AsType[*logstore.DamageError](err); damaged {
+		last = n.log.Base()
+	} else if err != nil {
+		return err
+	}
+	return ids.RemovePast(n.options.Disk, last.Position)
 }
 
 // replaceLog drops the log, which ends before base, parts from the cluster's by then,

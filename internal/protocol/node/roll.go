@@ -23,12 +23,16 @@ type attendance struct {
 	longest record.Mark
 	// archived is the latest end that any of them has found in its archive.
 	archived record.Mark
+	// copies has the ends of the logs that have lost their votes only by being copied, by name.
+	copies map[string]record.Mark
+	// vouched counts the voters that run on copies by an operator's word.
+	vouched int
 }
 
 // takeAttendance goes by the members that have been applied, as Raft does. Raft must be running.
 func (n *Node) takeAttendance(now time.Time) *attendance {
 	cluster := n.State.Cluster()
-	a := &attendance{archived: n.archiveEnd.furthest, Attendance: voting.Attendance{
+	a := &attendance{archived: n.archiveEnd.furthest, copies: map[string]record.Mark{}, Attendance: voting.Attendance{
 		Candidate: n.peers.Self.RaftID, Voters: cluster.Conf.GetVoters(), Outgoing: cluster.Conf.GetVotersOutgoing(),
 		Promoting: n.raft.PromotesAfter(n.State.Index()), TrustsDisk: n.trustsDisk(),
 	}}
@@ -36,6 +40,7 @@ func (n *Node) takeAttendance(now time.Time) *attendance {
 		Phase: string(n.reportedPhase()), RaftId: n.peers.Self.RaftID, Start: n.peers.Self.Start, Unproved: !n.proved(),
 		LostData: n.lostData(), Fetched: n.fetched(), LostCommit: n.lostCommit(), Strangers: n.silentStrangers(), Successors: n.successors(),
 		LastIndex: n.raft.Last().Index, LastTerm: n.raft.Last().Term, Outsiders: n.outsiders.saved,
+		MovedId: n.identity.movedID, Strayed: n.identity.strayed, Vouched: n.identity.vouched,
 	}
 	var pulses []*wire.Pulse
 	var voteless []string
@@ -70,6 +75,13 @@ func (n *Node) takeAttendance(now time.Time) *attendance {
 		}
 	}
 	a.Absentees = n.absentees(pulses, voteless)
+	best := n.raft.Last()
+	if !n.votes() { // it only describes another's election
+		best = a.longest
+	}
+	for i, s := range a.Seats {
+		a.Seats[i].Longer = wire.CompareEnds(a.copies[s.Name], best) > 0
+	}
 	return a
 }
 
@@ -82,7 +94,7 @@ func (n *Node) lacksStateOf(pulse *wire.Pulse) bool {
 func seatOf(m *wire.Member, pulse *wire.Pulse) voting.Seat {
 	phase := api.Phase(pulse.GetPhase()) // none if it takes this validator for one that was removed
 	runs := phase != "" && phase != api.PhaseRecovering && phase != api.PhaseEmpty
-	seat := voting.Seat{Name: m.Name, ID: m.Voter, Presence: voting.Excused, Lost: pulse.GetLostData()}
+	seat := voting.Seat{Name: m.Name, ID: m.Voter, Presence: voting.Excused, Lost: pulse.GetLostData(), Strayed: pulse.GetStrayed()}
 	switch {
 	case !runs && !seat.Lost:
 		// Until it has read its log back, a new ID may yet turn out to be a voter's, in a time that this disk has forgotten.
@@ -107,6 +119,22 @@ func (a *attendance) add(seat voting.Seat, pulse *wire.Pulse) {
 	if seat.Presence == voting.Running && wire.CompareEnds(pulse.Last(), a.longest) > 0 {
 		a.longest = pulse.Last()
 	}
+	if seat.Presence == voting.Excused && seat.ID != 0 && pulse.MovedId == seat.ID && !pulse.LostData {
+		a.copies[seat.Name], a.roll.Term = pulse.Last(), max(a.roll.Term, pulse.Term)
+	}
+	if seat.OnRoll() && pulse.Vouched {
+		a.vouched++
+	}
+}
+
+// named lists the seats of a kind.
+func (a *attendance) named(is func(voting.Seat) bool) (names []string) {
+	for _, s := range a.Seats {
+		if is(s) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }
 
 // survivesEmptying reports whether an election would follow if those that are away came back with empty folders.
@@ -134,6 +162,8 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 	}
 	switch verdict := voting.Decide(&a.Attendance); {
 	case verdict == voting.Unanimous && !m.awaitsArchive(now, archiveWait):
+		// If the copies are old ones after all, only an epoch tells their readers and writers so.
+		a.roll.Lossless = 2*a.vouched > len(a.Voters) && m.State.Level() >= record.Level6
 		return &a.roll
 	case verdict == voting.NeedsVouch && m.leaseWait(now) == 0:
 		// The validator that took the vouch may not know of this archive.
@@ -161,6 +191,7 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 			voteless = append(voteless, b.Name)
 		}
 	}
+	longer := a.named(func(s voting.Seat) bool { return s.Longer })
 	longest := wire.CompareEnds(n.raft.Last(), a.longest) >= 0
 	if a.Sole() {
 		awaited = []string{n.options.Name}
@@ -181,6 +212,13 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 	case len(voteless) > 0:
 		return fmt.Sprintf("too few voters have proved their disks, and their folders may be from before %s got votes; missing: %s. Start those, even with empty folders. To go on without that, %s",
 			strings.Join(voteless, ", "), strings.Join(missing, ", "), goOn), missing
+	case len(longer) > 0:
+		return fmt.Sprintf("too few voters have proved their disks, and the copied folder of %s holds entries that this one lacks. "+
+			"If no other copy is in use, stop that validator, run `weir vouch` on its host with no --without, and start it, which loses nothing. Failing that, %s",
+			strings.Join(longer, ", "), goOn), missing
+	case a.FormerHostsCouldGoOn():
+		return fmt.Sprintf("too few voters have proved their disks, and the folder of %s has changed hosts, so the cluster waits for the folders that have the votes of %s. To go on without those, %s",
+			strings.Join(a.named(func(s voting.Seat) bool { return s.Strayed && s.OnRoll() }), ", "), strings.Join(missing, ", "), goOn), missing
 	case len(missing) > 0:
 		if a.survivesEmptying() {
 			goOn = "start each that will not return with an empty folder, on any host, which keeps the epoch, the tokens and the keys. Failing that, " + goOn

@@ -54,6 +54,9 @@ func (n *Node) Status() api.Status {
 	}
 	n.nameSlowVoters(now, status.Validators)
 	status.Regions, status.PreferredRegions = describeRegions(&status), n.peers.Roster().GetPreferred()
+	if m := n.unsavedLeaver(); m != nil {
+		status.Validators = append(status.Validators, api.PeerStatus{Name: m.Name, Address: m.Address, Region: m.Region, Replica: m.Replica, Leaving: true, Why: "its removal is being saved"})
+	}
 	return status
 }
 
@@ -175,7 +178,11 @@ func (n *Node) obstacle(now time.Time) string {
 	case roster.Member(n.options.Name) == nil:
 		return "the cluster does not list it: run `weir validator add " + n.options.Name + " " + n.options.Seeds[n.options.Name] + "`, or shut it down"
 	case !n.running() && n.replay.blockedAt != 0:
-		return fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.replay.blockedAt)
+		why := fmt.Sprintf("entry %d is damaged, and it needs a peer with a good copy", n.replay.blockedAt)
+		if trouble := n.transfers.Trouble(); trouble != nil {
+			why += fmt.Sprintf("; it last failed with %s: %v", n.transfers.Source(), trouble)
+		}
+		return why
 	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:
 		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case n.transfers.AwaitsStart():

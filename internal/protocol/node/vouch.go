@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,6 +49,7 @@ func (n *Node) Vouch(request *wire.Vouch) *wire.VouchAnswer {
 			answer.Refusal = "nothing commits, but only a validator that is out of reach can be done without; stop " + strings.Join(inReach, ", ") + ", and repeat this"
 		}
 		n.vouch.until, answer.Done = time.Time{}, n.proved() && n.applied.Term == n.raft.Term() && n.progress.standstill() == 0
+		answer.KeysSuspended = n.State.Cluster().KeysSuspended
 		answer.KnowsToken = slices.ContainsFunc(n.State.Cluster().Tokens, func(t *wire.Token) bool {
 			return bytes.Equal(t.Sha256, request.Rights.GetTokenSha256())
 		})
@@ -96,7 +98,11 @@ func (n *Node) vouchAdvice(now time.Time, a *attendance) string {
 	if len(a.Missing()) > 0 {
 		command += " --without " + strings.Join(a.Missing(), ",")
 	}
-	return fmt.Sprintf("run `%s` on the host of %s, leaving out of --members any that was removed. That begins an epoch, since writes may be lost", command, n.options.Name)
+	host := cmp.Or(n.knowsOfLaterArchive(now), n.options.Name)
+	if voters := a.named(voting.Seat.OnRoll); slices.Contains(a.Missing(), host) && len(voters) > 0 {
+		host = voters[0]
+	}
+	return fmt.Sprintf("run `%s` on the host of %s, leaving out of --members any that was removed. That begins an epoch, since writes may be lost", command, host)
 }
 
 const vouchForMove = "this validator's folder was moved or copied, so it has no vote; if no other copy is in use, stop it and run `weir vouch` with no --without"
@@ -128,6 +134,8 @@ func (n *Node) refuseVouch(now time.Time, request *wire.Vouch) string {
 	case a.archiveHoldsMore() && !request.DropArchived:
 		return fmt.Sprintf("the archive holds entries that no voter in reach does: it ends at entry %d, with position %d. "+
 			"Bring back the newest folders, or restore the archive; to give those entries up, add --drop-archived", a.archived.Index, a.archived.Position)
+	case n.knowsOfLaterArchive(now) != "" && !request.DropArchived:
+		return fmt.Sprintf("this validator has missed a change of the archive, and cannot tell whether that holds more than the voters; run this on the host of %s", n.knowsOfLaterArchive(now))
 	}
 	return ""
 }

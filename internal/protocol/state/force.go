@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,7 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	cluster.PastCommands = nil // the members and tokens that their answers speak of are replaced
 	cluster.Roster = &wire.Roster{Index: f.Index, Members: slices.SortedFunc(slices.Values(f.Members), byName), Preferred: cluster.Roster.Preferred}
 	noteRemoved(cluster, s.Checkpoint.Cluster.Roster.Members)
+	noteDropped(cluster, s.Checkpoint.Cluster)
 	cluster.Conf = &raftpb.ConfState{}
 	for _, m := range f.Members {
 		m.CertifiedFrom = 0 // another site has certificates of its own, which may be older
@@ -63,13 +65,23 @@ func (s Snapshot) Force(f Forcing) (Snapshot, error) {
 	return forced, checkBound(cluster)
 }
 
+// noteDropped keeps the names that an earlier recovery left out, if no majority has ever joined that one.
+func noteDropped(draft, was *wire.Cluster) {
+	draft.Dropped = slices.DeleteFunc(slices.Clone(draft.Removed), func(name string) bool {
+		if m := was.Roster.Member(name); m != nil {
+			return m.Leaving
+		}
+		return !AwaitsRejoins(was) || !slices.Contains(was.Dropped, name)
+	})
+}
+
 // WithRevokedGateway registers a gateway that can never write, and returns its number.
 // The result shares no Cluster with s, and is good only for a Force.
 func (s Snapshot) WithRevokedGateway(name string, publicKey []byte) (Snapshot, uint32, error) {
 	var next State
 	next.Restore(s)
 	next.cluster.Store(next.draft())
-	if _, err := next.addGateways([]api.NewGateway{{Name: name, PublicKey: publicKey}}); err != nil {
+	if _, err := next.register([]api.NewGateway{{Name: name, PublicKey: publicKey}}, math.MaxInt); err != nil {
 		return Snapshot{}, 0, err
 	}
 	_, err := next.changeGateway(name, (*Gateway).revoke)

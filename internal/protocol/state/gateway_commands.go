@@ -3,15 +3,24 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
 const maxKeyVersions = 256
 
 func (s *State) addGateways(requested []api.NewGateway) (api.CommandResult, error) {
+	if s.Level() < record.Level6 {
+		return s.register(requested, math.MaxInt)
+	}
+	return s.register(requested, ids.MaxGateways)
+}
+
+func (s *State) register(requested []api.NewGateway, most int) (api.CommandResult, error) {
 	var added []Gateway
 	keys := make(map[string][]byte, len(requested))
 	for _, r := range requested {
@@ -28,6 +37,9 @@ func (s *State) addGateways(requested []api.NewGateway) (api.CommandResult, erro
 		}
 		if known {
 			continue
+		}
+		if s.Gateways.Count()+len(added) >= most {
+			return reject("a log can have at most %d gateways, counting revoked ones", most)
 		}
 		if r.Weight == 0 {
 			r.Weight = 1

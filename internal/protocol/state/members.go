@@ -87,7 +87,11 @@ func addMember(draft *wire.Cluster, r *api.AddValidator) (api.CommandResult, err
 	if len(roster.Members) == maxMembers {
 		return reject("there are %d validators and replicas, which is the limit", maxMembers)
 	}
-	roster.Members = append(roster.Members, &wire.Member{Name: r.Name, Address: r.Address, Region: r.Region, Replica: replica})
+	added := &wire.Member{Name: r.Name, Address: r.Address, Region: r.Region, Replica: replica}
+	if i := slices.IndexFunc(draft.Former, func(m *wire.Member) bool { return m.Name == r.Name }); i >= 0 {
+		added.CertifiedFrom = draft.Former[i].CertifiedFrom
+	}
+	roster.Members = append(roster.Members, added)
 	slices.SortFunc(roster.Members, byName)
 	if err := checkBound(draft); err != nil {
 		return api.CommandResult{}, err
@@ -116,6 +120,14 @@ func noteRemoved(draft *wire.Cluster, earlier []*wire.Member) {
 		return m.GetVoter() != 0 || m.GetLearner() != 0
 	})
 	draft.Removed = draft.Removed[max(0, len(draft.Removed)-maxRemoved):]
+}
+
+// noteFormer keeps a removed name's certificates void if it returns, and forgets the names that are no longer removed.
+func noteFormer(draft *wire.Cluster, name string, certifiedFrom int64) {
+	draft.Former = slices.DeleteFunc(draft.Former, func(m *wire.Member) bool { return m.Name == name || !slices.Contains(draft.Removed, m.Name) })
+	if certifiedFrom != 0 {
+		draft.Former = append(draft.Former, &wire.Member{Name: name, CertifiedFrom: certifiedFrom})
+	}
 }
 
 // Returning reports whether a member's name was once removed, and has not joined since.
@@ -192,6 +204,9 @@ func (s *State) applyConfChange(data []byte) (Applied, error) {
 	}
 	draft.Roster.Index = s.index
 	noteRemoved(draft, s.Cluster().Roster.Members)
+	if member.Step == wire.MemberChange_REMOVE && draft.Level() >= record.Level6 {
+		noteFormer(draft, member.Name, max(member.CertifiedFrom, s.Cluster().Roster.Member(member.Name).CertifiedFrom))
+	}
 	draft.Regrowing = draft.Regrowing && !regrown(draft.Roster)
 	s.cluster.Store(draft)
 	return Applied{ConfChange: &change}, nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/record"
 )
 
@@ -27,5 +28,21 @@ func TestRelease060RefusesACheckpointWithLostIDs(t *testing.T) {
 	s.Restore(salvaged)
 	if first, later := salvaged.Checkpoint.Format, s.Snapshot().Checkpoint.Format; min(first, later) < uint32(record.Level6) {
 		t.Errorf("the salvage's format is %d, and the next is %d", first, later)
+	}
+}
+
+func TestANewEpochLiftsNoSuspensionThatItInherits(t *testing.T) {
+	for _, suspended := range []bool{false, true} {
+		s, rights := founded(t), &wire.Rights{TokenSha256: key(1), KeysConfirmed: true}
+		s.Cluster().KeysSuspended = suspended
+		forced, err := s.Snapshot().Force(Forcing{Index: 1, Epoch: api.LeastDatedEpoch, Members: []*wire.Member{{Name: "a", Voter: 5}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		forced.Grant(rights)
+		s.beginEpoch(&wire.Recovery{Epoch: api.LeastDatedEpoch, InLog: true}, rights)
+		if recovered, vouched := forced.Checkpoint.Cluster.KeysSuspended, s.Cluster().KeysSuspended; recovered != suspended || vouched != suspended {
+			t.Errorf("a suspension of %v is %v after a recovery, and %v after a vouch", suspended, recovered, vouched)
+		}
 	}
 }

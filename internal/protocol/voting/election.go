@@ -28,7 +28,15 @@ type Seat struct {
 	Presence Presence
 	// Proved is set only if it is Running. Lost is set if it is known to have lost data.
 	Proved, Lost bool
+	// Strayed is set if its folder has come from another host since it was last proved.
+	Strayed bool
+	// Longer is set if it is Excused only for being a copy, and its log ends after the candidate's.
+	// It is no old disk, so it may be all that is left of a majority that acknowledged those entries.
+	Longer bool
 }
+
+// replaced reports whether another folder runs in the place of the one that has the vote.
+func (s Seat) replaced() bool { return s.Presence == Excused && s.ID != 0 }
 
 // OnRoll reports whether a unanimous election needs its vote.
 func (s Seat) OnRoll() bool { return s.Presence == Running || s.Presence == Stuck }
@@ -110,8 +118,9 @@ func (a *Attendance) mostOutgoingLost() bool {
 
 // Missing names those that a unanimous election waits for.
 func (a *Attendance) Missing() (names []string) {
+	rivalled := a.FormerHostsCouldGoOn()
 	for _, s := range a.Seats {
-		if s.Presence == Away {
+		if s.Presence == Away || s.Longer || rivalled && s.replaced() {
 			names = append(names, s.Name)
 		}
 	}
@@ -123,6 +132,12 @@ func (a *Attendance) Missing() (names []string) {
 		}
 	}
 	return names
+}
+
+// FormerHostsCouldGoOn reports whether an election without the replaced voters could leave a majority of proofs standing.
+// Their first folders may be intact, and would never hear that it has voided the markers which the others have left behind.
+func (a *Attendance) FormerHostsCouldGoOn() bool {
+	return slices.ContainsFunc(a.Seats, Seat.replaced) && a.isQuorum(func(s Seat) bool { return s.replaced() || s.Strayed })
 }
 
 // mayHaveGrown reports whether the absentees could have got votes, with a minority of old disks then hiding that.

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/weirlog/weir/internal/storage/disk"
 )
 
 // LastSealedFrom is the first position of the last primary run, or zero. Unless it was sealed ahead, a trim has reached it.
@@ -23,6 +25,17 @@ func (x *Index) LastSealedFrom() uint64 {
 func (x *Index) ReachesPast(last uint64) (bool, error) {
 	names, err := x.fs.List()
 	return slices.ContainsFunc(names, func(name string) bool { return endOfFile(name) > last }), err
+}
+
+// RemovePast durably deletes every run that holds a position after last, and the saved tops. No Index may be at work.
+func RemovePast(fs disk.FS, last uint64) error {
+	if last == 0 {
+		return RemoveAll(fs)
+	}
+	if err := RemoveTops(fs); err != nil {
+		return err
+	}
+	return errors.Join(disk.RemoveMatching(fs, func(name string) bool { return endOfFile(name) > last }), fs.SyncDir())
 }
 
 // endOfFile is the last position of a run, whether it is whole, staged or incoming. It is zero for any other file.

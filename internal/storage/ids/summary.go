@@ -115,6 +115,9 @@ type watermarks []uint32
 // watermarkedGateways bounds the memory of watermarks. Higher numbers go without.
 const watermarkedGateways = 1 << 21
 
+// MaxGateways is the highest number whose IDs can be forgotten, or barred once they are lost.
+const MaxGateways = watermarkedGateways - 1
+
 func watermarked(gateway uint32, at cell) bool { return at < untimed && gateway < watermarkedGateways }
 
 func (f watermarks) mayHold(gateway uint32, at cell) bool {

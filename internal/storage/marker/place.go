@@ -66,11 +66,6 @@ func (m *Marker) Served() History {
 	return History{m.servedLog.Load(), m.servedEpoch.Load(), m.servedRestores.Load()}
 }
 
-// ServedOther reports whether the log last took writes here in another base epoch, which is not an earlier one.
-func (m *Marker) ServedOther(h History) bool {
-	return h.Log != 0 && m.servedLog.Load() == h.Log && m.servedEpoch.Load() != h.Epoch && m.servedRestores.Load() >= h.Restores
-}
-
 // update spares the validator's loop the stores that would change nothing.
 func update(word *atomic.Uint64, value uint64) {
 	if word.Load() != value {

@@ -31,6 +31,7 @@ for v in c:
 for v in c:
     v.start()
 need(c.whole(), "the moved cluster did not become whole")
+c.epoch = c.leader().call("/v1/info")[1]["epoch"]
 c.fill(100, 1000)
 time.sleep(5)
 

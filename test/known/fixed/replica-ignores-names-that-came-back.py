@@ -10,6 +10,7 @@ def use(some):
 listed = lambda among: {p["name"]: p for p in c.leader(among).status().get("validators", [])}
 def move(old, new):
     for v in new:
+        c.must("certs", "renew", v.name, "--dir", c.folder)
         shutil.rmtree(v.data, ignore_errors=True); v.start(); c.must("validator", "add", v.name, f"127.0.0.1:{v.port + 2}")
         grow(c)
         need(wait(lambda: listed(old + new).get(v.name, {}).get("voter"), 30), f"{v.name} got no vote")

@@ -31,6 +31,7 @@ if "--control" not in sys.argv:
         need(c.whole(), f"{v.name} did not leave")
         v.stop()
         shutil.rmtree(v.data)
+        c.must("certs", "renew", v.name, "--dir", c.folder)
 c.fill(5)
 time.sleep(1)
 for v in first:
