@@ -115,6 +115,10 @@ func (f Filter) TimeRange() Range { return Range{f.Since, f.Until} }
 // CreatedRange is CreatedSince and CreatedUntil.
 func (f Filter) CreatedRange() Range { return Range{f.CreatedSince, f.CreatedUntil} }
 
+// LikelyCreations is the years 1971 to 2099. An ID that reads as dated outside them has another layout,
+// or comes from a clock that was never set. So it counts as undated in a range that does not hold that date.
+func LikelyCreations() Range { return Range{time.Unix(31_536_000, 0), time.Unix(4_102_444_800, 0)} }
+
 // TestTimes says whether a record of the right gateway is picked, and if not, whether only for lack of a time.
 func (f Filter) TestTimes(committed Time, id ID) (picked, undated bool) {
 	if r := f.TimeRange(); !r.IsZero() {
@@ -123,9 +127,11 @@ func (f Filter) TestTimes(committed Time, id ID) (picked, undated bool) {
 		}
 	}
 	if r := f.CreatedRange(); !r.IsZero() {
-		created, dated := IDTime(id)
-		if undated = undated || !dated; dated && !r.Holds(created) {
-			return false, false
+		if created, dated := IDTime(id); !dated || !r.Holds(created) {
+			if dated && LikelyCreations().Holds(created) {
+				return false, false
+			}
+			undated = true
 		}
 	}
 	undated = undated && !f.IncludeUndated

@@ -134,7 +134,7 @@ func TestAnArchiveIsTakenBackAfterATrimBetweenTheForkAndTheNextRecord(t *testing
 		old.write(2)
 		old.wantProblem("")
 		old.must(old.send(&wire.Command{Trim: wire.MarkOf(commands)}))
-		old.state.SetTrimmedTimes(old.reader.TrimmedTimes(old.trimmed()))
+		old.noteTimes()
 		restored.write(batches)
 		restored.wantProblem("")
 		old.setArchive(key)

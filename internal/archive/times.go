@@ -47,8 +47,9 @@ func (a *Archive) TimesThrough(ctx context.Context, position uint64) (times time
 		}
 	}
 	merged, err := mergeTimes(parts)
-	if err == nil {
-		times, err = timeindex.ParseSummary(merged)
+	if err != nil {
+		return times, 0, errMalformed(Object{Name: a.Name})
 	}
+	times, err = timeindex.ParseSummary(merged)
 	return times, through, err
 }

@@ -64,7 +64,7 @@ type Source struct {
 	// Every entry after Start must be archived. Trim is where a restore may begin.
 	Start, Trim record.Mark
 	// TimesThrough, unless nil, returns a timeindex.Summary of exactly the records through a position.
-	TimesThrough func(position uint64) []byte
+	TimesThrough func(position uint64) ([]byte, error)
 	// TrimDue is the position through which a trim waits for its records to be read again.
 	TrimDue uint64
 	// CheckExpired has that reading begin anew, since what it found is too old.
@@ -229,7 +229,11 @@ func (r *round) putNews(ctx context.Context) ([]Ref, error) {
 func (r *round) publish(ctx context.Context, added additions) error {
 	m := r.manifest
 	if m.TimesBefore == nil && m.Start.Position > 0 && r.TimesThrough != nil {
-		m.TimesBefore = r.TimesThrough(m.Start.Position)
+		times, err := r.TimesThrough(m.Start.Position)
+		if err != nil {
+			return r.unreadable(err)
+		}
+		m.TimesBefore = times
 	}
 	undated := m.AsOf != nil && m.AsOf.IsZero() && !r.AsOf.IsZero()
 	r.changed = r.changed || undated || m.State != nil && m.State.Cursors != cursorsOf(r.State)

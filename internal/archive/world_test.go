@@ -3,6 +3,7 @@ package archive_test
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -157,7 +158,7 @@ func (w *world) trim() {
 	w.must(err)
 	w.must(w.send(&wire.Command{Trim: mark}))
 	c := w.cluster()
-	w.state.SetTrimmedTimes(w.reader.TrimmedTimes(w.trimmed()))
+	w.noteTimes()
 	w.index.SetPlan(ids.Plan{Horizon: c.Horizon.GetPosition(), HorizonMilli: c.Horizon.GetUnixMilli()})
 	for w.index.Seal(w.trimmed()); w.index.Urgency() != ids.Idle; {
 		_, err := w.index.Work(1<<20, true)
@@ -272,4 +273,10 @@ func (w *world) restoreBy(manifest string, o folder.RestoreOptions) *world {
 		}
 	}
 	return restored
+}
+
+func (w *world) noteTimes() {
+	times, err := w.reader.TrimmedTimes(w.trimmed(), math.MaxInt)
+	w.must(err)
+	w.state.SetTrimmedTimes(times)
 }

@@ -17,6 +17,8 @@ const (
 	lagEvery = time.Second
 	// A shard within lagSamples of the log's end costs no read. Of the others, lagReads are looked up each time.
 	lagSamples, lagReads = 30, 8
+	// lagScans bounds the search for a record that has a time.
+	lagScans = 4
 )
 
 // lagTimes says when the record after each shard's cursor came. It is made
@@ -41,40 +43,54 @@ type shardName struct {
 func (v *Service) TimeLags(ctx context.Context) {
 	for old := new(lagTimes); pause.For(ctx, lagEvery); {
 		last, _ := v.Applied()
-		next := &lagTimes{behind: map[shardName]timedPosition{}}
-		next.ends = append(slices.Clone(old.ends[max(0, len(old.ends)-lagSamples):]), timedPosition{last, time.Now()})
-		var moved []shardName
-		all := v.node.State.Consumers()
-		for _, c := range all {
-			for i, shard := range c.Shards {
-				if name := (shardName{c.Name, i}); shard.Position < next.ends[0].position {
-					if next.behind[name] = old.behind[name]; old.behind[name].position != shard.Position+1 {
-						moved = append(moved, name)
-					}
-				}
-			}
-		}
-		for _, i := range rand.Perm(len(moved))[:min(len(moved), lagReads)] {
-			name := moved[i]
-			position := all.Named(name.consumer).Shards[name.index].Position + 1
-			// After a failure the older time stands, and the next round tries again.
-			if at, err := v.timeNear(ctx, position); err == nil {
-				next.behind[name] = timedPosition{position, cmp.Or(at, old.behind[name].at)}
-			}
-		}
-		v.lagTimes.Store(next)
-		old = next
+		old = old.next(last, v.node.State.Consumers(), func(position uint64) (time.Time, error) { return v.timeNear(ctx, position) })
+		v.lagTimes.Store(old)
 	}
 }
 
-// timeNear is the time of a position, or for one that is gone that of the oldest record. It is zero if the record has none.
+func (t *lagTimes) next(last uint64, all state.Consumers, timeNear func(position uint64) (time.Time, error)) *lagTimes {
+	next := &lagTimes{behind: map[shardName]timedPosition{}}
+	next.ends = append(slices.Clone(t.ends[max(0, len(t.ends)-lagSamples):]), timedPosition{last, time.Now()})
+	oldest := next.ends[0]
+	var moved []shardName
+	for _, c := range all {
+		for i, shard := range c.Shards {
+			if name := (shardName{c.Name, i}); shard.Position < oldest.position {
+				// Until a read says more, the record is as old as the first sample that held it.
+				if next.behind[name] = cmp.Or(t.behind[name], timedPosition{at: oldest.at}); t.behind[name].position != shard.Position+1 {
+					moved = append(moved, name)
+				}
+			}
+		}
+	}
+	for _, i := range rand.Perm(len(moved))[:min(len(moved), lagReads)] {
+		name := moved[i]
+		position := all.Named(name.consumer).Shards[name.index].Position + 1
+		// After a failure the older time stands, and the next round tries again.
+		if at, err := timeNear(position); err == nil {
+			if at = cmp.Or(at, next.behind[name].at); at.After(oldest.at) {
+				at = oldest.at
+			}
+			next.behind[name] = timedPosition{position, at}
+		}
+	}
+	return next
+}
+
+// timeNear is the time of the first record that has one, from a position or the oldest that is left. It is zero if there is none nearby.
 func (v *Service) timeNear(ctx context.Context, position uint64) (at time.Time, err error) {
 	if position = max(position, state.OldestKept(v.node.State.Cluster())); position < v.First() && v.archiveBegun() {
 		ctx, cancel := context.WithTimeout(ctx, lagEvery/lagReads) // a download goes on, for the next round
 		defer cancel()
 		return v.history.TimeNear(ctx, position)
 	}
-	_, err = v.Scan(max(position, v.First()), 1, api.Filter{}, func(r *api.Record) { at = r.Time.Time })
+	page := api.Page{Next: max(position, v.First())}
+	for range lagScans {
+		page, err = v.Scan(page.Next, 1, api.Filter{Since: time.UnixMilli(1)}, func(r *api.Record) { at = r.Time.Time })
+		if err != nil || !at.IsZero() || page.Next > page.Last {
+			break
+		}
+	}
 	return at, err
 }
 

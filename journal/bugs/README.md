@@ -41,6 +41,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Kafka readers that never commit used up the consumers](kafka-readers-that-never-commit-use-up-the-groups.md)
 - [A paused Kafka member was told of a trim that its consumer had allowed](kafka-says-trimmed-under-a-hold.md)
 - [A search of the archive held a Kafka client's live partitions](kafka-search-of-the-archive-holds-live-partitions.md)
+- [A Kafka seek by time skipped a record with no time](kafka-seek-by-time-skips-an-undated-record.md)
 - [kafkajs stopped for good at an empty validator](kafkajs-stops-at-an-empty-validator.md)
 - [The manual's Kafka client skipped a record at a signal](kcat-commits-a-record-that-it-never-printed.md)
 - [A Kafka commit with metadata for many partitions was never answered](large-kafka-commit-is-never-answered.md)
@@ -244,6 +245,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [After a restore was given up, a worker never got back the records that it had undone](abandoned-restore-makes-a-worker-skip.md)
 - [With a member away, or the archive lost, a worker undid work that the log could not give back](absent-member-makes-a-worker-undo-trimmed-work.md)
 - [The archive never got consumers' last cursors](archive-never-gets-consumer-cursors.md)
+- [A consumer behind an undated record never raised an alert](consumer-behind-an-undated-record-never-alerts.md)
 - [A consumer skipped the archive while the key's holder restarted](consumer-skips-the-archive-while-its-key-holder-restarts.md)
 - [A cursor of another consumer skipped records](cursor-of-another-consumer-skips-records.md)
 - [A cursor of another sharding skipped records](cursor-of-another-sharding-skips-records.md)
@@ -567,6 +569,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [If the disks filled during a rush, expired IDs were never freed](disks-that-fill-in-a-rush-never-forget-ids.md)
 - [After one failed unlink, a trim's files stayed](failed-unlink-leaks-trimmed-files.md)
 - [One ID from a fast clock made new IDs too old](fast-id-makes-fresh-ids-too-old.md)
+- [A few stray IDs made every later month `trimmed`](few-stray-ids-fail-every-later-month.md)
 - [A trim that a full disk had forgotten stopped a bare majority](forgotten-trim-stops-a-majority.md)
 - [A forked folder that lost its checkpoint rejoined with its sealed IDs](forked-folder-with-no-checkpoint-keeps-its-ids.md)
 - [On a full disk, a restart just after a trim looked like a lost file](full-disk-doubts-a-trim.md)
@@ -575,6 +578,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A raw hash among dated IDs can be called too old](hash-among-dated-ids-is-too-old.md)
 - [New writes with hashed IDs were rejected as too old](hash-ids-get-too-old.md)
 - [With `--remember-ids 0`, a trim made a reported backlog `too_old`](horizon-passes-a-reported-backlog.md)
+- [An ID in a draft's layout of UUIDv7 was in no month](id-of-a-draft-uuidv7-is-in-no-month.md)
 - [Overtaken transfers ended too old, and never reached the log](in-flight-becomes-too-old.md)
 - [A large trim started over for ever](large-trim-starts-over-for-ever.md)
 - [After a trim, `later_from` could name a write from before the position asked](later-from-finds-an-earlier-trimmed-write.md)
@@ -589,6 +593,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A lost oldest file became a trim, and spread](lost-oldest-file-becomes-a-trim.md)
 - [A lost oldest file read as a trim until a peer was heard](lost-oldest-file-reads-as-trimmed.md)
 - [A lost request for entries could stay open](lost-request-for-entries-never-expires.md)
+- [One bad byte at a trim made later ranges `trimmed` for good](mended-record-leaves-ranges-trimmed-for-good.md)
 - [Once a merge of ID files had found no room, expired IDs were never freed](merge-with-no-room-keeps-expired-ids.md)
 - [With no free inodes, trims deleted nothing while the reserve was held open](no-inodes-hold-a-trim.md)
 - [A client with no log ID writes to another cluster that knows its key](no-log-id-believes-another-cluster.md)
@@ -610,6 +615,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [`--skip-trimmed` ended a stop with no record named](skip-trimmed-ends-a-stop-unchecked.md)
 - [A tail that had had no record skipped a trim](tail-that-has-had-no-record-skips-a-trim.md)
 - [A tombstone that was gathered ahead could pass a reported backlog](tombstone-gathered-ahead-passes-a-backlog.md)
+- [A trim in steps forgot its times at a restart](trim-in-steps-forgets-its-times-at-a-restart.md)
 - [After a trim of large records, every range by the IDs' time failed](trim-of-large-records-breaks-every-month.md)
 - [A trim relied on an old reading of the archive](trim-relies-on-an-old-reading.md)
 - [A trim waited half a minute for a paced checkpoint](trim-waits-for-a-paced-checkpoint.md)

@@ -20,7 +20,7 @@ The cut blocks at the two ends no longer count against that limit.
 
 ## What else was weighed or tried
 
-With no limit at all, a trim of a long unindexed log would hold every other job of the upkeep. So a longer one is now [summarized in steps](ranges-say-trimmed-for-records-that-all-history-brought-back.md). A trim still falls back if a read fails.
+With no limit at all, a trim of a long unindexed log would hold every other job of the upkeep. So a longer one is now [summarized in steps](ranges-say-trimmed-for-records-that-all-history-brought-back.md).
 
 ## Cost
 

@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/frontend/feed"
 	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service"
 )
 
 const (
@@ -63,7 +64,7 @@ func (c *conn) earliest(ctx context.Context, kafkaPython bool) (int64, error) {
 	return oldestOffset, nil
 }
 
-// offsetAt finds the first record of a time or later. Either result is -1 if there is none.
+// offsetAt finds the first record that is, or may be, of a time or later. Either result is -1 if there is none.
 func (c *conn) offsetAt(ctx context.Context, unixMilli int64, kafkaPython bool) (offset, itsTime int64, err error) {
 	offset, itsTime = -1, -1
 	if unixMilli <= timeOfStart {
@@ -78,26 +79,52 @@ func (c *conn) offsetAt(ctx context.Context, unixMilli int64, kafkaPython bool) 
 		// The next record's offset is above every undone one, which sarama would otherwise call out of range.
 		return numberingOf(c.svc.Info()).offset(last + 1), itsTime, nil
 	}
+	filter := api.Filter{Since: time.UnixMilli(unixMilli)}
+	found, err := c.firstPicked(ctx, 0, filter)
+	if err == nil && found.undatedBefore > 0 { // those that may be of the time lie just before it
+		filter.IncludeUndated = true
+		found, err = c.firstPicked(ctx, found.position-found.undatedBefore, filter)
+	}
+	if err != nil || !found.exists {
+		return offset, itsTime, err
+	}
+	// Some clients fail on an answer that has an offset and no time.
+	return numberingOf(c.svc.Info()).offset(found.position), max(found.unixMilli, unixMilli), nil
+}
+
+// picked is the first record that a filter picks. If none exists, the position is after the log's end.
+type picked struct {
+	exists                  bool
+	position, undatedBefore uint64
+	unixMilli               int64
+}
+
+func (c *conn) firstPicked(ctx context.Context, from uint64, filter api.Filter) (first picked, err error) {
 	reader, err := feed.Open(ctx, c.svc, c.options.Budget, feed.Request{
-		Token: c.token, Filter: api.Filter{Since: time.UnixMilli(unixMilli)},
+		Token: c.token, Start: service.Start{From: from, Epoch: c.svc.Info().Epoch}, Filter: filter,
 		Encode: func(piece []byte, r *api.Record) []byte {
-			if offset < 0 {
-				offset, itsTime = numberingOf(c.svc.Info()).offset(r.Position), r.Time.UnixMilli()
+			if !first.exists {
+				first.exists, first.position, first.unixMilli = true, r.Position, r.Time.Milliseconds()
 			}
 			return piece
 		},
 	})
 	if err != nil {
-		return offset, itsTime, err
+		return first, err
 	}
 	defer reader.Close()
 	for {
 		piece, err := reader.Piece(ctx)
 		if err != nil {
-			return -1, -1, err
+			return first, err
 		}
-		if limits.PutBuffer(piece); offset >= 0 || reader.Next > reader.Last {
-			return offset, itsTime, nil
+		if limits.PutBuffer(piece); first.exists { // a piece counts only those after its first record
+			return first, nil
+		}
+		undated, _, _ := reader.TakeUndated()
+		if first.undatedBefore += undated; reader.Next > reader.Last {
+			first.position = reader.Next
+			return first, nil
 		}
 	}
 }

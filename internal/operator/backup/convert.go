@@ -88,7 +88,7 @@ func (r *run) withOld(source archive.Source) (archive.Source, error) {
 		}
 		return entries, err
 	}}
-	source.Log, source.TimesThrough = log, func(position uint64) []byte { return timesThrough(position, log, r.snapshot) }
+	source.Log, source.TimesThrough = log, func(position uint64) ([]byte, error) { return timesThrough(position, log, r.snapshot), nil }
 	return source, err
 }
 

@@ -62,7 +62,7 @@ func (r *run) source(ctx context.Context) (archive.Source, error) {
 	source := archive.Source{
 		Log: log, State: r.snapshot, Applied: applied, Commanded: applied.Index, Start: base, Trim: base, AsOf: r.asOf,
 		Index:        &clusterIDs{ctx: ctx, run: r, sealed: max(base.Position, now.Trim.GetPosition())},
-		TimesThrough: func(position uint64) []byte { return timesThrough(position, log, r.snapshot) },
+		TimesThrough: func(position uint64) ([]byte, error) { return timesThrough(position, log, r.snapshot), nil },
 	}
 	if r.old != nil && r.held == nil {
 		return r.withOld(source)

@@ -61,9 +61,13 @@ func ParseFilter(flags *pflag.FlagSet) (api.Filter, error) {
 }
 
 // undatedError ends a search that has passed over records which may belong to its range.
+// It is zero for deleted ones, which cannot be counted.
 type undatedError uint64
 
 func (e undatedError) Error() string {
+	if e == 0 {
+		return "some deleted records had IDs with no likely time, and may belong to this range; --undated skip accepts this"
+	}
 	return fmt.Sprintf("left out %s with no time to test; --undated include prints those too, and --undated skip accepts this", Count(int64(e), "record"))
 }
 
@@ -84,11 +88,13 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, n
 	query.Limit = int(min(limit, api.MaxPageRecords))
 	page, err := read(ctx, query)
 	var undated uint64
+	uncounted := false
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for end := page.Last; err == nil; {
 		limit -= min(limit, uint64(len(page.Records)))
 		undated += page.Undated
+		uncounted = uncounted || page.UndatedUnknown && query.Filter.TimeRange().IsZero()
 		noteUnknown(notes, &page)
 		more := limit > 0 && page.Next <= end
 		// The next page needs no leader, since its positions are known to be committed.
@@ -111,7 +117,7 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, n
 			cancel()
 		}
 		if err = cmp.Or(err, <-fetched, ctx.Err()); !more {
-			if err == nil && undated > 0 {
+			if err == nil && (undated > 0 || uncounted) {
 				return WithCode(ExitNotFound, undatedError(undated))
 			}
 			break

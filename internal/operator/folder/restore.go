@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
@@ -139,33 +140,40 @@ func (r *Recovery) planEpoch(ctx context.Context, current state.Snapshot, what r
 		}
 		state.MoveTrimBack(c, trim, what.start.Position)
 	}
-	r.retime(ctx, what)
+	if err := r.retime(ctx, what); err != nil {
+		return err
+	}
 	return o.checkListed(r.old.Roster)
 }
 
 // retime has the state's summary of trimmed times end where the restored log begins. One that ends earlier leaves
 // records of which nothing is known, and one that ends later counts records that are back as gone.
-func (r *Recovery) retime(ctx context.Context, what restoring) {
+func (r *Recovery) retime(ctx context.Context, what restoring) error {
 	checkpoint, base, from := r.snapshot.Checkpoint, what.base().Position, what.history
 	if source, ok := what.Source.(*fromArchive); ok {
 		from = source.Archive
 	}
 	old := checkpoint.TrimmedTimes
 	if base <= old.GetThrough() && old.GetThrough() <= max(base, r.Cluster.Trim.GetPosition()) {
-		return
+		return nil
 	} else if base == 0 {
 		checkpoint.TrimmedTimes = nil
 	}
 	if base == 0 || from == nil {
-		return
+		return nil
 	}
-	// After a failure the old summary stands, with which a range may fail, but never misses a record.
-	if times, through, err := from.TimesThrough(ctx, base); err == nil && through <= r.End.Position {
+	times, through, err := from.TimesThrough(ctx, base)
+	if archive.ReasonOf(err) == api.ArchiveUnavailable {
+		return err
+	}
+	// After damage the old summary stands, with which a range may fail, but never misses a record.
+	if err == nil && through <= r.End.Position {
 		if more, err := timeindex.ParseSummary(old.GetSummary()); err == nil && old.Through >= through {
 			times.Within(&more)
 		}
 		checkpoint.TrimmedTimes = &wire.TrimmedTimes{Through: through, Summary: times.Append(nil)}
 	}
+	return nil
 }
 
 // planWhole also returns the state at the backup's end.

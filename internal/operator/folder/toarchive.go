@@ -51,7 +51,7 @@ func ImportArchive(ctx context.Context, a *archive.Archive, b bucket.Bucket, rec
 	log := &archive.FetchedLog{Start: from.start, Last: a.End.Index, Fetch: func(index uint64) ([]*raftpb.Entry, error) { return from.Entries(ctx, index) }}
 	return upload(ctx, archive.Source{
 		Log: log, Index: firstIDs{from}, State: s.Snapshot(), Applied: record.Mark(a.End), Commanded: a.End.Index, Start: from.start,
-		AsOf: a.CompleteAsOf(), TimesThrough: func(uint64) []byte { return a.TimesBefore },
+		AsOf: a.CompleteAsOf(), TimesThrough: func(uint64) ([]byte, error) { return a.TimesBefore, nil },
 	}, b, recipients, progress)
 }
 

@@ -97,7 +97,7 @@ func (s *script) history(random *rand.Rand, trims, notesTrims bool) (log []store
 			through := s.log.Last()
 			s.must(s.log.Rotate())
 			if s.command(&wire.Command{Trim: wire.MarkOf(through)}); notesTrims {
-				s.state.SetTrimmedTimes(s.TrimmedTimes(through.Position))
+				s.state.SetTrimmedTimes(s.noted(through.Position, trimBytes))
 			}
 			s.must(s.log.TrimThrough(through.Index))
 			s.must(s.times.Prune(through.Position + 1))
@@ -317,7 +317,7 @@ func TestADeletionDuringASeekLeavesLaterRangesReadable(t *testing.T) {
 	through := s.log.Last()
 	s.must(s.log.Rotate())
 	s.command(&wire.Command{Trim: wire.MarkOf(through)})
-	noted := s.TrimmedTimes(through.Position)
+	noted := s.noted(through.Position, trimBytes)
 	s.restart(s.disk, testBlock)
 	s.times = timeindex.New(s.disk, overtakenLog{s.batches, func() {
 		s.state.SetTrimmedTimes(noted)

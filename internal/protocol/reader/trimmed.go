@@ -30,7 +30,7 @@ func (r *Reader) Seek(from uint64, filter api.Filter) (start uint64, err error) 
 // passTrimmed moves a scan on to the first position that may be read. Trimmed records are held to the
 // same rule as a block of the index: their summary must show what reading them would have given.
 func (r *Reader) passTrimmed(s *scan, first uint64) error {
-	trimmed, reached := r.timesThrough(first-1, seekBytes, nil)
+	trimmed, reached, _ := r.timesThrough(first-1, seekBytes, nil)
 	if reached < first-1 {
 		trimmed = r.unreadTimesThrough(first - 1)
 	}
@@ -58,10 +58,17 @@ func PassGone(page *api.Page, first uint64, nextTime int64, gone *timeindex.Summ
 		page.Next = first
 		return true, nil
 	}
+	strays := gone.HasStrays(&filter, gateway)
+	if strays && filter.IncludeUndated {
+		return false, nil
+	}
 	// A count is of no use for only some of the summary's records.
-	if undated, ok := gone.Skippable(&filter, gateway); ok && (undated == 0 || page.Next == 1 && exact) {
-		page.Next, page.Undated, page.UndatedUnknown = first, undated, gone.PartlyUnknown()
-		return true, nil
+	if undated, ok := gone.SkippableButForStrays(&filter, gateway); ok && (undated == 0 || page.Next == 1 && exact) {
+		page.Next, page.Undated, page.UndatedUnknown = first, undated, strays || gone.PartlyUnknown() && !filter.TimeRange().IsZero()
+		if strays {
+			err = filter.MayCount()
+		}
+		return true, err
 	}
 	// A reader that looks at the count can be told that there is none. But an ID with no time may be of any month.
 	wider := filter
@@ -73,33 +80,32 @@ func PassGone(page *api.Page, first uint64, nextTime int64, gone *timeindex.Summ
 	return true, filter.MayCount()
 }
 
-// TrimmedTimes returns what the state should remember of the records through a position,
-// before they are deleted. It may read the disk, and ends earlier rather than read much.
-func (r *Reader) TrimmedTimes(through uint64) *wire.TrimmedTimes {
-	return r.TrimmedTimesWithin(through, trimBytes)
-}
-
-// TrimmedTimesWithin is TrimmedTimes for a caller that may want to read less.
-func (r *Reader) TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes {
+// TrimmedTimes returns what the state should remember of the records through a position, before they are deleted. It may
+// read the disk, and ends earlier rather than read over maxBytes. It also ends, with an error, before records that cannot be read now.
+func (r *Reader) TrimmedTimes(through uint64, maxBytes int) (*wire.TrimmedTimes, error) {
 	var w writers
-	times, reached := r.timesThrough(through, min(maxBytes, trimBytes), &w)
-	return &wire.TrimmedTimes{Through: reached, Summary: times.Append(nil), Writers: w.stored()}
+	times, reached, err := r.timesThrough(through, min(maxBytes, trimBytes), &w)
+	return &wire.TrimmedTimes{Through: reached, Summary: times.Append(nil), Writers: w.stored()}, err
 }
 
 // TimesOfExactly returns an encoded summary of the records through a position, which counts no later one. It may read the disk.
-func (r *Reader) TimesOfExactly(through uint64) []byte {
-	times, reached := r.timesThrough(through, trimBytes, nil)
-	if reached < through || r.state.TrimmedTimes().GetThrough() > through {
-		times = r.unreadTimesThrough(through)
+func (r *Reader) TimesOfExactly(through uint64) ([]byte, error) {
+	times, _, err := r.timesThrough(through, math.MaxInt, nil)
+	if err != nil {
+		return nil, err
 	}
-	return times.Append(nil)
+	if r.state.TrimmedTimes().GetThrough() > through {
+		more := times
+		times = r.unreadTimesThrough(through)
+		times.Within(&more)
+	}
+	return times.Append(nil), nil
 }
 
-// timesThrough covers all records through a position, and perhaps later ones, unless maxBytes stops it at an earlier one.
-// It sets w to their writers, unless that is nil.
-func (r *Reader) timesThrough(through uint64, maxBytes int, w *writers) (all timeindex.Summary, reached uint64) {
+// timesThrough covers all records through a position, and perhaps later ones, unless maxBytes or an error stops it at an
+// earlier one. Only records that are gone for good are taken to be of any time. It sets w to their writers, unless that is nil.
+func (r *Reader) timesThrough(through uint64, maxBytes int, w *writers) (all timeindex.Summary, reached uint64, err error) {
 	var rest timeindex.Summary
-	var err error
 	known := r.state.TrimmedTimes()
 	var wrote timeindex.Wrote
 	if w != nil {
@@ -111,21 +117,24 @@ func (r *Reader) timesThrough(through uint64, maxBytes int, w *writers) (all tim
 	if err == nil {
 		rest, err = r.times.Summarize(known.GetThrough()+1, through, maxBytes, wrote)
 	}
-	if unfinished, ok := errors.AsType[timeindex.UnfinishedError](err); ok {
-		through = unfinished.Through
-	} else if err != nil && r.state.TrimmedTimes() != known { // the records were noted, and deleted, meanwhile
+	unfinished, stopped := errors.AsType[timeindex.UnfinishedError](err)
+	switch {
+	case err == nil:
+	case stopped && !r.log.IsGone(err):
+		through, err = unfinished.Through, unfinished.Unreadable
+	case r.state.TrimmedTimes() != known: // the records were noted, and deleted, meanwhile
 		return r.timesThrough(through, maxBytes, w)
-	} else if err != nil {
+	default:
 		if w != nil {
 			*w = writers{unknownThrough: through}
 		}
-		return r.unreadTimesThrough(through), through
+		return r.unreadTimesThrough(through), through, nil
 	}
 	all.Merge(&rest)
-	return all, through
+	return all, through, err
 }
 
-// unreadTimesThrough covers records that cannot be read, such as those that an earlier release trimmed.
+// unreadTimesThrough covers records that cannot be read any more, such as those that an earlier release trimmed.
 func (r *Reader) unreadTimesThrough(through uint64) timeindex.Summary {
 	latest := cmp.Or(r.state.Date().UnixMilli, math.MaxInt64)
 	_ = r.batches.Walk(through+1, through+1, func(next *record.Batch) (uint64, error) {

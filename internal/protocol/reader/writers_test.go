@@ -65,7 +65,7 @@ func TestATrimIsPassedByJustTheShardsThatLostNothingToIt(t *testing.T) {
 				}
 			}
 			for s.state.TrimmedTimes().GetThrough() < through.Position {
-				noted := s.TrimmedTimesWithin(through.Position, 1+random.IntN(1000))
+				noted := s.noted(through.Position, 1+random.IntN(1000))
 				if !exact && random.IntN(10) == 0 {
 					noted.Writers = nil // as from a peer of the release before
 				}
@@ -94,7 +94,7 @@ func TestATrimAfterARestartLearnsItsWritersFromTheIndexAlone(t *testing.T) {
 	log := &walkedLog{Log: s.batches}
 	s.lasts, s.times = lastRecords{}, timeindex.New(folder, log, testBlock)
 	for range parts {
-		s.state.SetTrimmedTimes(s.TrimmedTimesWithin(through.Position, 1))
+		s.state.SetTrimmedTimes(s.noted(through.Position, 1))
 	}
 	if log.records != parts {
 		t.Errorf("it read %d records, and needs only the one that seals each file", log.records)
@@ -128,7 +128,7 @@ func TestATrimRemembersOnlyTheLatestOfManyWriters(t *testing.T) {
 		}
 		through = s.writtenBy(batch...)
 	}
-	if w := s.TrimmedTimes(through.Position).Writers; len(w.Lasts) != maxWriters || w.UnknownThrough != gateways-maxWriters || w.Lasts[0].Position != gateways {
+	if w := s.noted(through.Position, trimBytes).Writers; len(w.Lasts) != maxWriters || w.UnknownThrough != gateways-maxWriters || w.Lasts[0].Position != gateways {
 		t.Errorf("it remembers %d gateways, from %v back to position %d", len(w.Lasts), w.Lasts[0], w.UnknownThrough)
 	}
 }

@@ -60,8 +60,8 @@ type Situation struct {
 func (p *Planner) Advance(now time.Time, s Situation) {
 	p.Expire(now, p.Peers.RoundTrip())
 	p.watchStart(now, s)
-	p.giveUpTrimmed(now, s)
 	p.watchTimes()
+	p.giveUpTrimmed(now, s)
 	if s.Busy || !p.TakeTurn(now) {
 		return
 	}
@@ -87,11 +87,12 @@ func (p *Planner) Advance(now time.Time, s Situation) {
 			p.Done(err)
 		})
 	default:
-		if damaged := p.Log.Damaged(); len(damaged) > 0 {
+		damaged, sources := p.Log.Damaged(), p.timesSources(now)
+		if len(sources) > 0 && (len(damaged) == 0 || p.Trouble() != nil && p.Random.IntN(2) == 0) {
+			p.askForTimes(now, slices.MinFunc(sources, func(a, b string) int { return p.times.askAt[a].Compare(p.times.askAt[b]) }))
+		} else if len(damaged) > 0 {
 			// Damage that cannot be mended yet must not hold up the rest.
 			p.ask(now, &wire.Fetch{Piece: wire.Fetch_ENTRIES, At: damaged[p.Random.IntN(len(damaged))].Index}, p.repair)
-		} else if p.times.wanted {
-			p.askForTimes(now)
 		}
 	}
 }
@@ -108,9 +109,10 @@ func (p *Planner) unsealable(applied uint64) uint64 {
 	return p.unsealableThrough
 }
 
-// giveUpTrimmed ends the search for damaged entries that a trim has passed, once no peer has mended them and no restart needs them.
+// giveUpTrimmed ends the search for damaged entries that a trim has passed, once no peer has mended them,
+// each has been asked for their times, and no restart needs them.
 func (p *Planner) giveUpTrimmed(now time.Time, s Situation) {
-	if s.Index == nil || p.unsealableThrough == 0 || p.Trouble() == nil && len(p.Peers.Members(now)) > 0 {
+	if s.Index == nil || p.unsealableThrough == 0 || p.Trouble() == nil && len(p.Peers.Members(now)) > 0 || p.mayGetTimes(now) {
 		return
 	}
 	trim := p.State.Cluster().GetTrim().Value()
@@ -157,18 +159,21 @@ func (p *Planner) leadingPeer(now time.Time) (leader *peers.Peer) {
 	return leader
 }
 
-// ask prefers the leader as a source.
-func (p *Planner) ask(now time.Time, request *wire.Fetch, take func(*wire.Fetched)) {
+// holders names the peers that have a log, from the leader on. Nobody answers a validator that is no member.
+func (p *Planner) holders(now time.Time) (names []string) {
 	if p.Peers.Roster().Member(p.Peers.Self.Name) == nil {
-		return
+		return nil
 	}
 	holders := slices.DeleteFunc(p.Peers.Members(now), func(peer *peers.Peer) bool { return peer.In(api.PhaseEmpty) })
 	first := max(slices.Index(holders, p.leadingPeer(now)), 0)
-	want := Want{Request: request, Take: take}
 	for _, peer := range slices.Concat(holders[first:], holders[:first]) {
-		want.Sources = append(want.Sources, peer.Name)
+		names = append(names, peer.Name)
 	}
-	p.Ask(now, want)
+	return names
+}
+
+func (p *Planner) ask(now time.Time, request *wire.Fetch, take func(*wire.Fetched)) {
+	p.Ask(now, Want{Request: request, Sources: p.holders(now), Take: take})
 }
 
 func (p *Planner) askForState(now time.Time, s Situation) {

@@ -45,6 +45,8 @@ type checkpoints struct {
 	wentLast bool
 	// damaged is set from when a file of the saved one fails its check until all are saved again.
 	damaged bool
+	// failed is set if the last one could not be saved.
+	failed bool
 
 	saving *state.Saving // nil unless one is under way
 	// These are unsavedBytes as it was when that began, and at its last step.
@@ -75,7 +77,7 @@ func (u *Upkeep) checkpointDue(now time.Time, s *Situation) bool {
 	if c.damaged {
 		return true
 	}
-	if u.options.State.Index() <= c.saved.Checkpoint.Index {
+	if u.options.State.Index() <= c.saved.Checkpoint.Index && u.timesSaved(u.inspections.wantsTimes) {
 		return false
 	}
 	if u.indexing.rate.bytes > fastLogRate && now.Sub(c.beganAt) < fastLogGap && !s.ShortOfSpace {
@@ -105,7 +107,8 @@ func (u *Upkeep) replayLimit(age time.Duration, s *Situation) float64 {
 // trimWaits ends all pacing, since the disk may be filling, or an operator waiting: a trim is
 // confirmed only once it is saved, so that a forced recovery learns of it even if its entry is lost.
 func (u *Upkeep) trimWaits() bool {
-	return u.Checkpointed() < u.inspections.wantsTrim || u.options.State.Cluster().GetTrim().GetIndex() > u.SavedTrim()
+	return u.Checkpointed() < u.inspections.wantsTrim || !u.timesSaved(u.inspections.wantsTimes) ||
+		u.options.State.Cluster().GetTrim().GetIndex() > u.SavedTrim()
 }
 
 func (u *Upkeep) stepCheckpoint(now time.Time, s *Situation) {
@@ -136,7 +139,7 @@ func (u *Upkeep) stepCheckpoint(now time.Time, s *Situation) {
 		if calm {
 			c.calmStep.fit(step, ended.Sub(now), calmCheckpointStep)
 		}
-		switch {
+		switch c.failed = !ok; {
 		case !ok:
 			c.saving, u.restUntil = nil, ended.Add(troublePause)
 		case done:

@@ -24,7 +24,9 @@ type inspections struct {
 	// asideDropped is set once the files that the log store set aside are gone.
 	asideDropped bool
 	// wantsTrim is an index that waits for a checkpoint and sealed IDs, or zero.
-	wantsTrim       uint64
+	wantsTrim uint64
+	// wantsTimes is a position whose file waits for a checkpoint with the times of its records, or zero.
+	wantsTimes      uint64
 	rotatedAt       time.Time
 	rotatedPosition uint64
 }
@@ -92,11 +94,11 @@ func (u *Upkeep) rotateForAge(now time.Time, s *Situation) {
 
 // trimmable returns the index through which the local log may go now, or zero.
 // Segments go only once the IDs in them are sealed and a checkpoint is past them.
-// It must hold the trim too, or a restart could take them for lost. Only a disk that may
+// It must hold the trim and their times too, or a restart could take them for lost. Only a disk that may
 // have no room for the trim's entry acts on a peer's word, and keeps a note of that.
 func (u *Upkeep) trimmable(now time.Time, s *Situation) (through uint64) {
 	limit := min(s.TrimPoint.Index, s.Applied.Index)
-	if u.inspections.wantsTrim, u.inspections.unsealedBytes = 0, 0; !s.Running || limit <= u.options.Log.Base().Index {
+	if u.inspections.wantsTrim, u.inspections.wantsTimes, u.inspections.unsealedBytes = 0, 0, 0; !s.Running || limit <= u.options.Log.Base().Index {
 		return 0
 	}
 	sealed, segments := u.index.Sealed(), u.options.Log.Segments()
@@ -115,10 +117,16 @@ func (u *Upkeep) trimmable(now time.Time, s *Situation) (through uint64) {
 		last := segment.Last
 		held := last.Index > s.NeededByPeers && past <= max(u.options.State.Cluster().RetainBytes, leastHold) && !s.ShortOfSpace
 		past -= segment.Bytes
-		if last.Position > sealed || last.Index > u.Checkpointed() {
+		switch {
+		case last.Position > sealed || last.Index > u.Checkpointed():
 			u.inspections.wantsTrim = last.Index
-		} else if !held && (last.Index <= u.SavedTrim() || s.ShortOfSpace) && u.timesAllowDeleting(last.Position) {
+		case held || last.Index > u.SavedTrim() && !s.ShortOfSpace || !u.timesNoted(last.Position):
+		case u.timesSaved(last.Position):
 			through = last.Index
+		default:
+			if u.inspections.wantsTimes = last.Position; s.ShortOfSpace && u.checkpoints.failed { // only the deletion can make room
+				through = last.Index
+			}
 		}
 	}
 	return through

@@ -8,6 +8,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
+	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
@@ -24,12 +25,14 @@ const (
 	coldBlocks, coldRest = 64, 7
 	// refillAfter is the least time between two passes over the log for blocks that the index lacks.
 	refillAfter = time.Minute
+
+	notingTimes = "noting the times of trimmed records"
 )
 
 // Times is what the index of times needs of a reader.Reader.
 type Times interface {
 	TimeIndex() *timeindex.Index
-	TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes
+	TrimmedTimes(through uint64, maxBytes int) (*wire.TrimmedTimes, error)
 }
 
 // timing is the jobs that keep the index of times. One follows the end of the log. Another
@@ -51,12 +54,18 @@ func (u *Upkeep) keepsTimes(s *Situation) bool {
 func trimmedThrough(s *Situation) uint64 { return min(s.TrimPoint.Position, s.Applied.Position) }
 
 func (u *Upkeep) trimmedTimesDue(now time.Time, s *Situation) bool {
-	return u.keepsTimes(s) && u.options.State.TrimmedTimes().GetThrough() < trimmedThrough(s) && !now.Before(u.timing.trimmedStepAt)
+	troubled := u.trouble != nil && u.troubledJob == notingTimes // which only a step ends, though a peer may have brought the times
+	return u.keepsTimes(s) && (troubled || u.options.State.TrimmedTimes().GetThrough() < trimmedThrough(s)) && !now.Before(u.timing.trimmedStepAt)
 }
 
-// timesAllowDeleting reports whether the times of the records through a position are known.
-func (u *Upkeep) timesAllowDeleting(position uint64) bool {
+// timesNoted reports whether the times of the records through a position are known.
+func (u *Upkeep) timesNoted(position uint64) bool {
 	return u.options.Times == nil || position <= u.options.State.TrimmedTimes().GetThrough()
+}
+
+// timesSaved reports whether a restart would know them too.
+func (u *Upkeep) timesSaved(position uint64) bool {
+	return u.options.Times == nil || position <= u.checkpoints.saved.Checkpoint.TrimmedTimes.GetThrough()
 }
 
 // noteTrimmedTimes goes before all other jobs, so that the checkpoint which saves a trim holds its times.
@@ -69,14 +78,20 @@ func (u *Upkeep) noteTrimmedTimes(now time.Time, s *Situation) {
 	if (!u.calm(now) || writing && mayLack) && !s.ShortOfSpace {
 		maxBytes = rushTimesStep
 	}
-	u.run("noting the times of trimmed records", func() error {
-		times = u.options.Times.TrimmedTimesWithin(through, maxBytes)
-		return nil
+	var unreadable error
+	u.run(notingTimes, func() error {
+		times, unreadable = u.options.Times.TrimmedTimes(max(through, before.GetThrough()), maxBytes)
+		if _, damaged := errors.AsType[*logstore.DamageError](unreadable); damaged {
+			return nil // the log lists it for repair
+		}
+		return unreadable
 	}, func(bool) {
-		if u.options.State.TrimmedTimes() == before { // or else a peer's checkpoint has brought its own
+		if u.options.State.TrimmedTimes() == before && times.Through > before.GetThrough() { // or else a peer's checkpoint has brought its own
 			u.options.State.SetTrimmedTimes(times)
 		}
-		if ended := u.options.Now(); times.Through < through {
+		if ended := u.options.Now(); unreadable != nil {
+			u.timing.trimmedStepAt = ended.Add(troublePause)
+		} else if times.Through < through {
 			rest := ended.Sub(now)
 			if writing && times.Through < before.GetThrough()+coldBlocks*u.options.Times.TimeIndex().Block() {
 				rest *= coldRest

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/internal/network/wire"
+	"github.com/weirlog/weir/internal/storage/logstore"
 	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
@@ -13,13 +14,13 @@ type slowTimes struct{ *rig }
 
 func (s slowTimes) TimeIndex() *timeindex.Index { return s.reader.TimeIndex() }
 
-func (s slowTimes) TrimmedTimesWithin(through uint64, _ int) *wire.TrimmedTimes {
+func (s slowTimes) TrimmedTimes(through uint64, _ int) (*wire.TrimmedTimes, error) {
 	noted := s.options.State.TrimmedTimes().GetThrough()
 	if base := s.log.Base().Position; noted < base {
 		s.t.Fatalf("the log was trimmed through %d, and its times were noted through %d", base, noted)
 	}
 	s.cost.busy += 10 * tick
-	return &wire.TrimmedTimes{Through: min(through, noted+80)}
+	return &wire.TrimmedTimes{Through: min(through, noted+80)}, nil
 }
 
 func TestATrimWaitsForTimesThatTakeManyStepsAndOtherJobsDoNot(t *testing.T) {
@@ -35,12 +36,12 @@ func TestATrimWaitsForTimesThatTakeManyStepsAndOtherJobsDoNot(t *testing.T) {
 // coldTimes reads the log at a fifth of its rate, as when each read waits behind a sync.
 type coldTimes struct{ slowTimes }
 
-func (c coldTimes) TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes {
+func (c coldTimes) TrimmedTimes(through uint64, maxBytes int) (*wire.TrimmedTimes, error) {
 	const recordBytes, recordsPerTick = 250, rushLoad / 5
 	noted := c.options.State.TrimmedTimes().GetThrough()
 	records := min(through-noted, uint64(maxBytes/recordBytes))
 	c.cost.busy += time.Duration(records) * tick / recordsPerTick
-	return &wire.TrimmedTimes{Through: noted + records}
+	return &wire.TrimmedTimes{Through: noted + records}, nil
 }
 
 func TestTimesThatARushMustReadBackLeaveTheIDIndexItsTurns(t *testing.T) {
@@ -64,9 +65,9 @@ type meteredTimes struct {
 	busy *time.Duration
 }
 
-func (m meteredTimes) TrimmedTimesWithin(through uint64, maxBytes int) *wire.TrimmedTimes {
+func (m meteredTimes) TrimmedTimes(through uint64, maxBytes int) (*wire.TrimmedTimes, error) {
 	defer func(before time.Duration) { *m.busy += m.cost.busy - before }(m.cost.busy)
-	return m.coldTimes.TrimmedTimesWithin(through, maxBytes)
+	return m.coldTimes.TrimmedTimes(through, maxBytes)
 }
 
 func TestTimesThatARushMustReadBackTakeLittleOfItsDisk(t *testing.T) {
@@ -77,5 +78,39 @@ func TestTimesThatARushMustReadBackTakeLittleOfItsDisk(t *testing.T) {
 	const length = 10 * time.Second
 	if r.run(length); busy == 0 || busy > length/6 {
 		t.Errorf("they took %v of %v", busy, length)
+	}
+}
+
+// heldTimes notes nothing until it is let go, as when a trim's times take longer than its checkpoint.
+type heldTimes struct {
+	slowTimes
+	held *bool
+}
+
+func (h heldTimes) TrimmedTimes(through uint64, _ int) (*wire.TrimmedTimes, error) {
+	if *h.held {
+		return &wire.TrimmedTimes{}, &logstore.DamageError{}
+	}
+	return &wire.TrimmedTimes{Through: through}, nil
+}
+
+func TestNoFileIsDeletedBeforeItsTimesAreSaved(t *testing.T) {
+	for _, shortOfSpace := range []bool{false, true} {
+		r, held := newRig(t, referenceDisk, 2*segmentBytes), true
+		r.reader.IndexTimes(r, timeindex.DefaultBlock)
+		r.options.Times, r.writesPerTick = heldTimes{slowTimes{r}, &held}, 40
+		r.run(10 * time.Second)
+		r.writesPerTick = 0
+		r.run(10 * time.Second)
+		held, r.situation.ShortOfSpace = false, shortOfSpace
+		for range 1000 {
+			r.run(tick)
+			if base, saved := r.log.Base().Position, r.checkpoints.saved.Checkpoint.TrimmedTimes.GetThrough(); base > saved {
+				t.Fatalf("the log was trimmed through %d, and its times were saved through %d", base, saved)
+			}
+		}
+		if base := r.log.Base(); base.Index == 0 || base.Index != r.situation.TrimPoint.Index {
+			t.Errorf("the log starts after entry %d, and the trim is through %d", base.Index, r.situation.TrimPoint.Index)
+		}
 	}
 }

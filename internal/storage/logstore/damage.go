@@ -35,6 +35,14 @@ func (l *Log) GiveUp(index uint64) {
 	l.givenUp, l.damaged = index, l.damaged[len(marksThrough(l.damaged, index)):]
 }
 
+// IsGone reports whether a read failed because its entry was trimmed or given up. Any other failure may pass.
+func (l *Log) IsGone(err error) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	damage, damaged := errors.AsType[*DamageError](err)
+	return errors.Is(err, ErrTrimmed) || damaged && damage.Index <= l.givenUp
+}
+
 // noteDamage lists an entry as damaged, and returns the error for its reader.
 // If the entry was replaced during the read, its successor gets a needless Repair.
 func (l *Log) noteDamage(index uint64) error {

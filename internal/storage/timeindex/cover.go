@@ -19,14 +19,36 @@ var allTime = interval{0, math.MaxInt64 / 2}
 // those times, and perhaps more. There are several so that a straggler does not widen the rest.
 type cover struct {
 	intervals []interval // in order, and over joinMS apart
-	// undated counts the records that lack this time, and undatedOf has the gatewayBit of each.
+	// undated counts the records that lack this time. undatedOf has the gatewayBit of each, and of each stray.
 	undated, undatedOf uint64
 }
 
 func gatewayBit(number uint32) uint64 { return 1 << (number % 64) }
 
-// add keeps to the most intervals allowed by closing the narrowest gap. It returns v, joined with those near it.
-func (c *cover) add(v interval, most int) interval {
+// aheadMS is how far past the present an ID's time must be to count as one of the future.
+const aheadMS = 24 * 60 * 60 * 1000
+
+// anyPresent is for times that have no future.
+const anyPresent = math.MaxInt64 / 2
+
+var firstLikely, lastLikely = api.LikelyCreations().Milliseconds()
+
+// gapWorth says which gaps to close first, whatever their widths. A summary of trimmed records never narrows
+// again, so the months to come are worth more than those gone by, and the next ones most.
+func gapWorth(before, after interval, present int64) int {
+	switch {
+	case before.last > lastLikely:
+		return 0
+	case after.first <= present+aheadMS:
+		return 1
+	case before.last > present+aheadMS:
+		return 2
+	}
+	return 3
+}
+
+// add keeps to the most intervals allowed by closing the narrowest gap of least worth. It returns v, joined with those near it.
+func (c *cover) add(v interval, most int, present int64) interval {
 	end := len(c.intervals) // most times belong to the last
 	for end > 0 && c.intervals[end-1].first > v.last+joinMS {
 		end--
@@ -40,14 +62,15 @@ func (c *cover) add(v interval, most int) interval {
 		return v
 	}
 	for c.intervals = slices.Replace(c.intervals, start, end, v); len(c.intervals) > most; {
-		all, narrowest := c.intervals, 1
-		for i := 2; i < len(all); i++ {
-			if all[i].first-all[i-1].last < all[narrowest].first-all[narrowest-1].last {
-				narrowest = i
+		all, least, leastWorth, leastWidth := c.intervals, 0, math.MaxInt, int64(0)
+		for i := 1; i < len(all); i++ {
+			worth, width := gapWorth(all[i-1], all[i], present), all[i].first-all[i-1].last
+			if worth < leastWorth || worth == leastWorth && width < leastWidth {
+				least, leastWorth, leastWidth = i, worth, width
 			}
 		}
-		all[narrowest-1].last = all[narrowest].last
-		c.intervals = slices.Delete(all, narrowest, narrowest+1)
+		all[least-1].last = all[least].last
+		c.intervals = slices.Delete(all, least, least+1)
 	}
 	return v
 }
@@ -56,9 +79,9 @@ func (c *cover) addUndated(gateway uint32) {
 	c.undated, c.undatedOf = c.undated+1, c.undatedOf|gatewayBit(gateway)
 }
 
-func (c *cover) merge(other *cover) {
+func (c *cover) merge(other *cover, present int64) {
 	for _, v := range other.intervals {
-		c.add(v, mergedIntervals)
+		c.add(v, mergedIntervals, present)
 	}
 	c.undated, c.undatedOf = c.undated+other.undated, c.undatedOf|other.undatedOf
 }
@@ -75,4 +98,12 @@ func (c *cover) mayPass(r api.Range) bool {
 // mayLack reports whether any record of a gateway, or of any if that is zero, may lack the time that a range tests.
 func (c *cover) mayLack(r api.Range, gateway uint32) bool {
 	return !r.IsZero() && c.undated > 0 && (gateway == 0 || c.undatedOf&gatewayBit(gateway) != 0)
+}
+
+// mayStray is mayLack for strays, which are IDs that are dated outside api.LikelyCreations. They are in the intervals, and in no count.
+// Releases before 0.7.0 noted no gateway for them.
+func (c *cover) mayStray(r api.Range, gateway uint32) bool {
+	all := c.intervals
+	return !r.IsZero() && len(all) > 0 && (all[0].first < firstLikely || all[len(all)-1].last > lastLikely) &&
+		(gateway == 0 || c.undatedOf == 0 || c.undatedOf&gatewayBit(gateway) != 0)
 }

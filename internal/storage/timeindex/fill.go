@@ -2,6 +2,7 @@ package timeindex
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/weirlog/weir/internal/storage/batches"
@@ -75,9 +76,20 @@ func (x *Index) scan(from, through uint64) (scanned, error) {
 }
 
 // UnfinishedError comes with a summary that ends at an earlier position than was asked for.
-type UnfinishedError struct{ Through uint64 }
+type UnfinishedError struct {
+	Through uint64
+	// Unreadable is why the next records cannot be read now. It is nil if they were only too many.
+	Unreadable error
+}
 
-func (UnfinishedError) Error() string { return "the index lacks too many of those records" }
+func (e UnfinishedError) Error() string {
+	if e.Unreadable != nil {
+		return fmt.Sprintf("reading the records after position %d: %v", e.Through, e.Unreadable)
+	}
+	return "the index lacks too many of those records"
+}
+
+func (e UnfinishedError) Unwrap() error { return e.Unreadable }
 
 // Summarize covers exactly the records between two positions. It gives an UnfinishedError rather than read over maxBytes of whole blocks.
 // Those that it cuts, at each end, do not count, since no index could spare it those.
@@ -97,7 +109,7 @@ func (x *Index) Summarize(from, through uint64, maxBytes int, wrote Wrote) (s Su
 			continue
 		}
 		if wrote != nil && startsPart && maxBytes <= 0 {
-			return s, UnfinishedError{from - 1}
+			return s, UnfinishedError{Through: from - 1}
 		}
 		end, p := min(x.blockEnd(from), through), x.load(x.partOf(from))
 		block := scanned{times: p.blocks[x.blockOf(from)], writers: p.writers[x.blockOf(from)]}
@@ -106,10 +118,10 @@ func (x *Index) Summarize(from, through uint64, maxBytes int, wrote Wrote) (s Su
 		}
 		if whole := end+1-from == x.block; block.times == nil || wrote != nil && block.writers == nil || !whole {
 			if whole && maxBytes <= 0 {
-				return s, UnfinishedError{from - 1}
+				return s, UnfinishedError{Through: from - 1}
 			}
 			if block, err = x.scan(from, end); err != nil {
-				return Summary{}, err
+				return s, UnfinishedError{from - 1, err}
 			} else if whole {
 				maxBytes -= block.bytes
 			}

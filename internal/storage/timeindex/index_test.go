@@ -24,7 +24,7 @@ type minutely struct{ read int }
 
 func (l *minutely) Walk(from, through uint64, visit batches.Visitor) (err error) {
 	for ; from <= through && err == nil; from, l.read = from+1, l.read+1 {
-		date := record.Date{UnixMilli: int64(from) * 60_000, Known: true}
+		date := record.Date{UnixMilli: today + int64(from)*60_000, Known: true}
 		_, err = visit(&record.Batch{Description: record.Description{First: from, Count: 1, Date: date, StoredBytes: 100}, Heads: []record.Head{headAt(date.UnixMilli)}})
 	}
 	return err
@@ -51,7 +51,7 @@ func TestALongLogIsIndexedOnceInBoundedMemoryAndALostFileIsMadeAgain(t *testing.
 	x = New(folder, log, block)
 	fill(seals)
 
-	filter := api.Filter{CreatedSince: api.TimeOf(22 * 60_000).Time}
+	filter := api.Filter{CreatedSince: api.TimeOf(today + 22*60_000).Time}
 	if err := folder.Remove(fileName(1)); err != nil {
 		t.Fatal(err)
 	}
@@ -74,7 +74,7 @@ func TestASummaryReadsTheBlocksAtItsEndsWhateverTheirSize(t *testing.T) {
 		t.Error(err)
 	}
 	first, _ := x.Summarize(2, 8, 1, nil)
-	if part, err := x.Summarize(2, 14, 1, nil); !errors.Is(err, UnfinishedError{8}) || !slices.Equal(part.Append(nil), first.Append(nil)) {
+	if part, err := x.Summarize(2, 14, 1, nil); !errors.Is(err, UnfinishedError{Through: 8}) || !slices.Equal(part.Append(nil), first.Append(nil)) {
 		t.Errorf("two whole blocks, which are over the limit, gave %v and %v", part, err)
 	}
 }

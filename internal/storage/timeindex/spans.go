@@ -18,7 +18,7 @@ func (s Spans) Hold(unixMilli int64) bool {
 func (s Spans) With(other Spans) Spans {
 	var c cover
 	for ends := range slices.Chunk(slices.Concat(s, other), 2) {
-		c.add(interval{ends[0], ends[1]}, mostSpans)
+		c.add(interval{ends[0], ends[1]}, mostSpans, anyPresent)
 	}
 	var both Spans
 	for _, v := range c.intervals {

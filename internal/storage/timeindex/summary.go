@@ -48,7 +48,7 @@ func (s *Summary) PartlyUnknown() bool {
 // Add takes some records of one batch.
 func (s *Summary) Add(heads []record.Head, date record.Date) {
 	if date.Known && len(heads) > 0 {
-		s.time.add(interval{date.UnixMilli, date.UnixMilli}, addedIntervals)
+		s.time.add(interval{date.UnixMilli, date.UnixMilli}, addedIntervals, anyPresent)
 	}
 	held := interval{1, 0} // of the IDs' times, which the cover is known to hold
 	for i := range heads {
@@ -56,18 +56,25 @@ func (s *Summary) Add(heads []record.Head, date record.Date) {
 			s.time.addUndated(heads[i].Gateway)
 		}
 		created, ok := api.IDTime(heads[i].ID)
-		if at := created.UnixMilli(); !ok {
+		if !ok {
 			s.created.addUndated(heads[i].Gateway)
-		} else if at < held.first || at > held.last {
-			held = s.created.add(interval{at, at}, addedIntervals)
+			continue
+		}
+		at := created.UnixMilli()
+		if at < held.first || at > held.last {
+			held = s.created.add(interval{at, at}, addedIntervals, date.UnixMilli)
+		}
+		if at < firstLikely || at > lastLikely {
+			s.created.undatedOf |= gatewayBit(heads[i].Gateway)
 		}
 	}
 }
 
 // Merge takes the records of another summary.
 func (s *Summary) Merge(other *Summary) {
-	s.time.merge(&other.time)
-	s.created.merge(&other.created)
+	s.time.merge(&other.time, anyPresent)
+	_, present := s.Ends()
+	s.created.merge(&other.created, present)
 }
 
 // MayMatch reports whether a filter may pick any of the records.
@@ -80,6 +87,19 @@ func (s *Summary) MayMatch(f *api.Filter, gateway uint32) bool {
 // they add to its count of undated ones. The gateway is the filter's number, or zero if that is not known.
 // If they are AllUndated, ask RulesOut first.
 func (s *Summary) Skippable(f *api.Filter, gateway uint32) (undated uint64, ok bool) {
+	if s.HasStrays(f, 0) {
+		return 0, false
+	}
+	return s.SkippableButForStrays(f, gateway)
+}
+
+// HasStrays reports whether a filter may find records undated that the summary has not counted, since their IDs' times are unlikely ones.
+func (s *Summary) HasStrays(f *api.Filter, gateway uint32) bool {
+	return s.created.mayStray(f.CreatedRange(), gateway) && (s.time.mayPass(f.TimeRange()) || s.time.mayLack(f.TimeRange(), gateway))
+}
+
+// SkippableButForStrays is Skippable for records that cannot be read.
+func (s *Summary) SkippableButForStrays(f *api.Filter, gateway uint32) (undated uint64, ok bool) {
 	byTime, byID := f.TimeRange(), f.CreatedRange()
 	noTime, noCreated := s.time.mayLack(byTime, gateway), s.created.mayLack(byID, gateway)
 	switch {

@@ -20,3 +20,40 @@ func TestASummaryGivesNoShardTheCountOfTheWholeLog(t *testing.T) {
 		}
 	}
 }
+
+func datedHead(unixMilli int64, gateway uint32) record.Head {
+	h := headAt(unixMilli)
+	h.Gateway = gateway
+	return h
+}
+
+const today, year = 1_800_000_000_000, 365 * 86_400_000
+
+var nextMonth = api.Filter{CreatedSince: time.UnixMilli(today + 1000), CreatedUntil: time.UnixMilli(today + year/12)}
+
+func TestIDsOfTheFutureLeaveTheNextMonthsFree(t *testing.T) {
+	var all Summary
+	for block := range int64(10) {
+		heads := []record.Head{datedHead(today, 1)}
+		for i := range int64(20) {
+			heads = append(heads, datedHead(today+year/2+(block*20+i)*year, 1), datedHead(today-(2+i)*2*year, 2))
+		}
+		var s Summary
+		s.Add(heads, record.Date{UnixMilli: today, Known: true})
+		if all.Merge(&s); all.MayMatch(&nextMonth, 0) {
+			t.Fatalf("after block %d the IDs are in %v", block, all.created.intervals)
+		}
+	}
+}
+
+func TestAnIDOfAnUnlikelyDateIsUndatedInAMonth(t *testing.T) {
+	for at, stray := range map[int64]bool{today / 1000: true, today / 1000 << 12: true, today - year: false, today + year: false} {
+		var s Summary
+		head := datedHead(at, 1)
+		s.Add([]record.Head{head}, record.Date{UnixMilli: today, Known: true})
+		_, undated := nextMonth.TestTimes(api.TimeOf(today), head.ID)
+		if _, skips := s.Skippable(&nextMonth, 0); undated != stray || skips == stray || s.HasStrays(&nextMonth, 1) != stray || s.HasStrays(&nextMonth, 2) {
+			t.Errorf("an ID of %v is undated: %t, and its block is skipped: %t", time.UnixMilli(at), undated, skips)
+		}
+	}
+}
