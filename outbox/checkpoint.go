@@ -109,7 +109,7 @@ func (s *store) indexable() (chunks uint32) {
 // beginCheckpoint is for a moment when every change is synced. It begins the next journal.
 func (s *store) beginCheckpoint() (*checkpoint, error) {
 	if s.journalNumber > 0 { // a new store replaces what an earlier attempt has left
-		if err := s.folder.holder.reserve(mirror.Names(journalName(s.journalNumber + 1))[0]); err != nil {
+		if err := s.folder.holder.Reserve(mirror.Names(journalName(s.journalNumber + 1))[0]); err != nil {
 			return nil, err
 		}
 	}

@@ -2,12 +2,11 @@ package outbox
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/outbox/internal/firststore"
@@ -37,7 +36,7 @@ var errNoStore = errors.New("its store is missing, or both copies of the catalog
 type folder struct {
 	disk.FS
 	watched *disk.Watched
-	holder  *holder
+	holder  *disk.Holder
 	path    string
 }
 
@@ -57,9 +56,8 @@ func openFolder(cfg *Config) (*folder, error) {
 	if cfg.wrap != nil {
 		f.FS = cfg.wrap(watched)
 	}
-	var stat unix.Statfs_t
-	if err = unix.Statfs(path, &stat); err == nil && isRemote(&stat) {
-		f.holder, err = hold(path)
+	if f.holder, err = disk.HoldIfRemote(path); errors.Is(err, disk.ErrHeld) {
+		err = fmt.Errorf("%w, from a host that its file system's locks do not reach", ErrLocked)
 	}
 	if err != nil {
 		return nil, errors.Join(err, watched.Close())
@@ -67,7 +65,7 @@ func openFolder(cfg *Config) (*folder, error) {
 	return f, nil
 }
 
-func (f *folder) close() error { return errors.Join(f.holder.release(), f.watched.Close()) }
+func (f *folder) close() error { return errors.Join(f.holder.Release(), f.watched.Close()) }
 
 // survey returns the names in the store's folder, and whether the file beside it says that there must be a store.
 func (f *folder) survey(dir string) (names []string, used bool, err error) {
@@ -162,7 +160,7 @@ func setUsed(path string, used bool) error {
 func removeFiles(folder *folder, unwanted func(name string) bool) error {
 	names, err := folder.List()
 	if err == nil {
-		err = folder.holder.check()
+		err = folder.holder.Check()
 	}
 	for _, name := range names {
 		if err == nil && unwanted(name) {

@@ -5,29 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
-)
 
-func TestAFolderWithoutLocksHasOneHolder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		folder := t.TempDir()
-		first, err := hold(folder)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _, err := hold(folder); !errors.Is(err, ErrLocked) || first.check() != nil {
-			t.Errorf("beside a running holder a second got %v, and the first %v", err, first.check())
-		}
-		first.stop() // as if its host were paused
-		second, err := hold(folder)
-		if err != nil || first.check() == nil {
-			t.Errorf("beside a paused holder a second got %v, and the first %v", err, first.check())
-		}
-		if err := errors.Join(first.release(), second.check(), second.release()); err != nil {
-			t.Error(err)
-		}
-	})
-}
+	"github.com/weirlog/weir/internal/storage/disk"
+)
 
 func TestADisplacedOutboxLeavesItsSuccessorsFilesAlone(t *testing.T) {
 	for when, begun := range map[string]bool{"in a checkpoint": true, "just before one": false} {
@@ -42,7 +22,7 @@ func TestADisplacedOutboxLeavesItsSuccessorsFilesAlone(t *testing.T) {
 			f, err := openFolder(cfg)
 			check(err)
 			defer f.close()
-			f.holder, err = hold(f.path)
+			f.holder, err = disk.Hold(f.path)
 			check(err)
 			s := &store{folder: f, journalNumber: 7}
 			successors := filepath.Join(f.path, "00000008.journal.a")
@@ -53,7 +33,7 @@ func TestADisplacedOutboxLeavesItsSuccessorsFilesAlone(t *testing.T) {
 				defer s.journal.Close()
 				successors = filepath.Join(f.path, "00000009.journal.a")
 			}
-			check(errors.Join(f.holder.release(), os.WriteFile(successors, []byte("transfers"), 0o600)))
+			check(errors.Join(f.holder.Release(), os.WriteFile(successors, []byte("transfers"), 0o600)))
 			if begun {
 				err = s.write(c)
 			} else {

@@ -242,7 +242,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 		g.changes = append(append(g.changes, newFacts), text...)
 	}
 	changed := len(g.changes) > 0
-	g.fail(s.folder.holder.check())
+	g.fail(s.folder.holder.Check())
 	if changed && g.err == nil {
 		g.Frames++
 		s.packed = s2.Encode(s.packed[:cap(s.packed)], g.changes)
@@ -262,7 +262,7 @@ func (s *store) commit(g *group) (synced chan error, err error) {
 			if err == nil {
 				err = s.syncPoint.set(s.folder, s.journalNumber, encodeSyncPoint(g.Frames, s.salt()))
 			}
-			if err = cmp.Or(err, s.folder.holder.check()); err != nil {
+			if err = cmp.Or(err, s.folder.holder.Check()); err != nil {
 				synced <- err
 				return
 			}

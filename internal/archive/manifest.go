@@ -136,7 +136,7 @@ func (m *Manifest) FindLateUploads(ctx context.Context, b bucket.Bucket) (err er
 
 // lastOf does so for the epoch at one place in that list.
 func (s store) lastOf(ctx context.Context, e EarlierEpoch, place int) (EarlierEpoch, error) {
-	names, err := s.First(ctx, folderAfter(place), tried)
+	names, err := s.firstManifests(ctx, folderAfter(place), tried)
 	if err != nil {
 		return e, fmt.Errorf("listing the archive: %w", err)
 	}

@@ -65,7 +65,7 @@ func (r *round) takeBucket(ctx context.Context, held []string) (string, error) {
 func (r *round) confirm(ctx context.Context) error {
 	m := r.manifest
 	if m.Restorable() {
-		switch names, err := r.First(ctx, manifestsFolder, 1); {
+		switch names, err := r.firstManifests(ctx, manifestsFolder, 1); {
 		case err != nil:
 			return fmt.Errorf("listing the archive: %w", err)
 		case len(names) == 0 || names[0] > m.Name:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -30,7 +31,7 @@ type Archive struct {
 // Manifests names the newest, newest first. It misses none that has lost only one copy.
 func Manifests(ctx context.Context, b bucket.Bucket, limit int) (names []string, err error) {
 	for _, folder := range copiesOf(manifestsFolder) {
-		copies, err := b.First(ctx, folder, limit)
+		copies, err := store{b}.firstManifests(ctx, folder, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -44,6 +45,20 @@ func Manifests(ctx context.Context, b bucket.Bucket, limit int) (names []string,
 	slices.Sort(names)
 	names = slices.Compact(names)
 	return names[:min(len(names), limit)], nil
+}
+
+var manifestName = regexp.MustCompile(`^(` + SparePrefix + `)?` + manifestsFolder + `/[0-9a-f]{8}/[0-9a-f]{6}(/[0-9a-f]{3}){2}/[^/]*$`)
+
+// firstManifests is First without the names that no uploader gives. A copy of an old manifest would otherwise pass for the newest.
+func (s store) firstManifests(ctx context.Context, folder string, limit int) ([]string, error) {
+	for asked := limit; ; asked *= 2 {
+		names, err := s.First(ctx, folder, asked)
+		more := len(names) == asked
+		names = slices.DeleteFunc(names, func(name string) bool { return !manifestName.MatchString(name) || !IsObject(name) })
+		if err != nil || !more || len(names) >= limit {
+			return names[:min(len(names), limit)], err
+		}
+	}
 }
 
 // Describe reads a manifest with no key, and so cannot tell who wrote it.

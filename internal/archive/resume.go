@@ -96,7 +96,7 @@ func (r *round) reliedOn() string {
 
 func (r *round) newest(ctx context.Context) (*Manifest, error) {
 	began := time.Now()
-	names, err := r.First(ctx, manifestsFolder, tried)
+	names, err := r.firstManifests(ctx, manifestsFolder, tried)
 	r.latency.read = time.Since(began)
 	if err != nil {
 		return nil, fmt.Errorf("listing the archive: %w", err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/operator/folder"
@@ -48,7 +49,7 @@ func (r *run) checkEmpty(ctx context.Context) error {
 	}
 	used, err := archive.IsUsed(ctx, r.Objects)
 	if used || slices.ContainsFunc(names, func(name string) bool {
-		return name != birthFile && name != disk.WriterLockName && name != folder.LabelFile+disk.TempSuffix
+		return name != birthFile && name != disk.WriterLockName && name != folder.LabelFile+disk.TempSuffix && !strings.HasPrefix(name, disk.HolderPrefix)
 	}) {
 		return errNoBackup
 	}

@@ -36,11 +36,12 @@ func PlaceAt(dir *disk.SharedDir, path string) Place {
 		if err != nil {
 			return err
 		}
-		return errors.Join(deleteBelow(root, below, unwanted), root.Close())
+		return errors.Join(deleteBelow(root, below, unwanted, dir.Held), root.Close())
 	}}
 }
 
-func deleteBelow(root *os.Root, folder string, unwanted func(string) bool) error {
+// deleteBelow asks whether the folder is still held after each listing, which so has none of a successor's objects.
+func deleteBelow(root *os.Root, folder string, unwanted func(string) bool, held func() error) error {
 	entries, err := fs.ReadDir(root.FS(), folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -48,11 +49,14 @@ func deleteBelow(root *os.Root, folder string, unwanted func(string) bool) error
 	for _, entry := range entries {
 		switch name := path.Join(folder, entry.Name()); {
 		case err != nil:
+		case entry.IsDir() && bucket.IsStray(entry.Name()): // such as a file server's snapshots
 		case entry.IsDir():
-			err = deleteBelow(root, name, unwanted)
+			err = deleteBelow(root, name, unwanted, held)
 			_ = root.Remove(name) // which fails unless it is empty
 		case unwanted(name) || strings.HasPrefix(entry.Name(), ".new-"):
-			err = root.Remove(name)
+			if err = held(); err == nil {
+				err = root.Remove(name)
+			}
 		}
 	}
 	return err

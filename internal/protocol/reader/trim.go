@@ -4,7 +4,6 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/state"
-	"github.com/weirlog/weir/internal/storage/record"
 )
 
 // TrimMark returns where a trim through a position ends, rounded down to the end of a batch. It takes
@@ -31,18 +30,11 @@ func (r *Reader) batchEnd(position uint64) (*wire.Mark, error) {
 	if position < r.First() {
 		return &wire.Mark{}, nil
 	}
-	index, err := r.log.IndexOf(position)
-	var mark record.Mark
-	if err == nil {
-		mark, err = r.log.MarkAt(index)
-	}
-	if err == nil && mark.Position > position {
-		if mark, err = r.log.MarkAt(index - 1); err == nil {
-			return r.batchEnd(mark.Position)
-		}
-	}
+	mark, err := r.log.BatchEnd(position)
 	if err != nil {
 		return nil, api.Errorf(api.Repairing, "finding position %d: %v", position, err)
+	} else if mark.Position < r.First() {
+		return &wire.Mark{}, nil
 	}
 	return wire.MarkOf(mark), nil
 }

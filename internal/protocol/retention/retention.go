@@ -46,9 +46,8 @@ type Keeper struct {
 	ages    upkeep.Ages
 	votedAt time.Time
 	logged  uint64 // the trim point last logged
-	// backupEnd is the batch with a backup's last record, once seeking has ended.
-	backupEnd           record.Mark
-	seeking, seekFailed bool
+	// These find the batch with a backup's last record, and the last that the archive has been read again for.
+	backupEnd, checkedEnd seeker
 }
 
 // SegmentDate is the date for a segment that is closed now. Any goroutine may call it.
@@ -82,8 +81,8 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 	through = limits.TrimPoint(k.Log.Segments(), applied)
 	if end := through.Position; (end == limits.Needed || end == cluster.BackedUp) && end > cluster.Trim.GetPosition() {
 		// The file may end in later entries with no records, which the backup has yet to copy.
-		if through = k.backupEnd; through.Position != end {
-			if k.seekBackupEnd(end); !k.seekFailed {
+		if through = k.backupEnd.found; through.Position != end {
+			if k.seek(&k.backupEnd, end); !k.backupEnd.failed {
 				return through, false
 			}
 			limits.Needed = end - 1
@@ -93,7 +92,7 @@ func (k *Keeper) Due(now time.Time, applied record.Mark) (through record.Mark, d
 	k.NoteCheck(now, applied.Term, false)
 	if checked := k.AskForCheck(now, through.Position); through.Position > checked {
 		limits.Needed = checked
-		through = limits.TrimPoint(k.Log.Segments(), applied)
+		through = k.within(checked, limits.TrimPoint(k.Log.Segments(), applied))
 	}
 	if through.Position <= cluster.Trim.GetPosition() && !state.MayTrimBare(cluster, cluster.Trim.Value(), through) {
 		return through, false
@@ -123,22 +122,37 @@ func (k *Keeper) WaitingAnywhere() uint64 {
 	return min(position, state.Witnessed(k.State.Cluster()).GetPosition())
 }
 
-// seekBackupEnd works off the loop, since it may read the disk. After a failure, Due trims only the earlier files, and asks again.
-func (k *Keeper) seekBackupEnd(position uint64) {
-	if k.seeking {
+// within moves a trim on from the end of a file, toward the position through which the archive has been read again.
+// A quiet log's file may hold thousands of objects, and the reading of the first would be old when the last was read.
+func (k *Keeper) within(checked uint64, through record.Mark) record.Mark {
+	s := &k.checkedEnd
+	if checked > max(through.Position, k.State.Cluster().Trim.GetPosition()) && (s.sought != checked || s.failed) {
+		k.seek(s, checked)
+	}
+	if through.Position < s.found.Position && s.found.Position <= checked {
+		return s.found
+	}
+	return through
+}
+
+// seeker is a search for the end of a batch. After a failure, Due trims only the earlier files, and asks again.
+type seeker struct {
+	sought          uint64
+	found           record.Mark
+	running, failed bool
+}
+
+// seek works off the loop, since it may read the disk.
+func (k *Keeper) seek(s *seeker, position uint64) {
+	if s.running {
 		return
 	}
-	k.seeking = true
+	s.running, s.sought = true, position
 	var mark record.Mark
 	var err error
-	k.Go(host.Readers, func() {
-		var index uint64
-		if index, err = k.Log.IndexOf(position); err == nil {
-			mark, err = k.Log.MarkAt(index)
-		}
-	}, func() {
-		if k.seeking, k.seekFailed = false, err != nil; err == nil {
-			k.backupEnd = mark
+	k.Go(host.Readers, func() { mark, err = k.Log.BatchEnd(position) }, func() {
+		if s.running, s.failed = false, err != nil; err == nil {
+			s.found = mark
 		}
 	})
 }

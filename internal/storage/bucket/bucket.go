@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"regexp"
 )
 
 // ErrNotFound reports an object that the bucket says it does not hold.
@@ -17,9 +18,15 @@ type Bucket interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Get copies an object to w. In a folder it does so as disk.Copy does.
 	Get(ctx context.Context, name string, w io.Writer) error
-	// First returns the first names below a folder, at any depth, in order.
+	// First returns the first names below a folder, at any depth, in order. It passes over strays.
 	First(ctx context.Context, folder string, limit int) ([]string, error)
 }
+
+var plainPath = regexp.MustCompile(`^[[:alnum:]][\w-]*(/[[:alnum:]][\w-]*)*$`)
+
+// IsStray reports whether a path cannot be an object's: that of an unfinished Put, a file server's
+// snapshots such as .snapshot and #snapshot, or a file that a desktop or a copying tool has added.
+func IsStray(path string) bool { return !plainPath.MatchString(path) }
 
 // Syncer is a Bucket that may lose what another program has lately copied into it, until Sync returns.
 type Syncer interface {

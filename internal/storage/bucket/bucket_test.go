@@ -201,3 +201,17 @@ func TestOnlyTheStoresOwnWordMakesAnObjectMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingPassesOverStrays(t *testing.T) {
+	all, d := []string{"a/#snapshot/0", "a/.DS_Store", "a/.snapshot/0", "a/1/.new-1", "a/1/0.bak", "a/1/2"}, Private(t.TempDir())
+	for _, name := range all {
+		if err := d.Put(t.Context(), name, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	inFolder, err := d.First(t.Context(), "a", 1)
+	inStore, storeErr := first(t, "s3://vault?region=r&endpoint="+listing(t, all...), 1)
+	if want := all[len(all)-1:]; !slices.Equal(inFolder, want) || !slices.Equal(inStore, want) {
+		t.Errorf("a folder gave %s, %v, and a store %s, %v", inFolder, err, inStore, storeErr)
+	}
+}

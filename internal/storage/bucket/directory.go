@@ -9,7 +9,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 
 	"github.com/weirlog/weir/internal/base/atomicfile"
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -67,8 +66,12 @@ func (d directory) First(_ context.Context, folder string, limit int) (names []s
 		switch {
 		case name == folder && errors.Is(err, fs.ErrNotExist):
 			return nil
-		case err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), "."): // a dot marks an unfinished Put
+		case err != nil:
 			return err
+		case entry.IsDir() && name != folder && IsStray(entry.Name()):
+			return fs.SkipDir
+		case entry.IsDir() || IsStray(entry.Name()):
+			return nil
 		}
 		if names = append(names, name); len(names) == limit {
 			return fs.SkipAll

@@ -116,10 +116,11 @@ func (s *s3) First(ctx context.Context, folder string, limit int) (names []strin
 		if object.Err != nil {
 			return nil, s.hide(object.Err)
 		}
-		if strings.HasSuffix(object.Key, "/") { // some stores and tools make these for folders
+		name := strings.TrimPrefix(object.Key, s.prefix)
+		if IsStray(name) { // some stores and tools also make names that end in a slash, for folders
 			continue
 		}
-		if names = append(names, strings.TrimPrefix(object.Key, s.prefix)); len(names) == wanted {
+		if names = append(names, name); len(names) == wanted {
 			break
 		}
 	}

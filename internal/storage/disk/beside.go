@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +17,7 @@ const WriterLockName = "writer.lock"
 type SharedDir struct {
 	*Dir
 	writer *os.File
+	holder *Holder
 }
 
 // OpenDirBesideReaders locks the folder at path against other writers only, after making it if it is missing,
@@ -40,15 +42,40 @@ func OpenDirBesideReaders(path string) (*SharedDir, error) {
 		err = flock(d.writer, unix.LOCK_EX)
 	}
 	if err == nil {
+		d.holder, err = HoldIfRemote(path)
+	}
+	if err == nil {
 		err = SyncTree(path)
 	}
 	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = fmt.Errorf("folder %s: %w", path, ErrLocked)
+		err = ErrLocked
+	}
+	if errors.Is(err, ErrLocked) {
+		err = fmt.Errorf("folder %s: %w", path, err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+// Held fails once a writer on another host may have taken the folder.
+func (d *SharedDir) Held() error { return d.holder.Check() }
+
+// Rename succeeds only if any later writer will find the file under its new name.
+func (d *SharedDir) Rename(from, to string) error {
+	if err := d.Held(); err != nil {
+		return err
+	}
+	return cmp.Or(d.Dir.Rename(from, to), d.Held())
+}
+
+// Remove leaves a later writer's files alone.
+func (d *SharedDir) Remove(name string) error {
+	if err := d.Held(); err != nil {
+		return err
+	}
+	return d.Dir.Remove(name)
 }
 
 // HasReaders holds off new readers for the few microseconds that it takes.
@@ -61,9 +88,10 @@ func (d *SharedDir) HasReaders() bool {
 }
 
 // Close releases the folder.
-func (d *SharedDir) Close() (err error) {
+func (d *SharedDir) Close() error {
+	err := d.holder.Release()
 	if d.writer != nil {
-		err = errors.Join(flock(d.writer, unix.LOCK_UN), d.writer.Close())
+		err = errors.Join(err, flock(d.writer, unix.LOCK_UN), d.writer.Close())
 	}
 	return errors.Join(err, d.Dir.Close())
 }

@@ -1,4 +1,4 @@
-package outbox
+package disk
 
 import "golang.org/x/sys/unix"
 
