@@ -166,3 +166,19 @@ func TestAnUploaderThatMissesTheLogsManifestNeedsWitnessesAgain(t *testing.T) {
 	witness()
 	w.trimAll()
 }
+
+func TestTheLogReliesOnAManifestOnlyIfMostValidatorsHaveFoundThatOne(t *testing.T) {
+	w, u := newWorld(t, 0, "v2", "v3"), &archive.Uploader{Name: "v1", Sizes: archive.DefaultSizes}
+	w.setArchive(key)
+	for _, foundBy := range [][]string{{"v1", "v2"}, {"v1"}, {"v1", "v3"}} {
+		w.write(3)
+		report, _ := u.Step(t.Context(), w.bucket, w.source())
+		if !state.NeedsWitnesses(w.cluster(), report.Progress) {
+			t.Fatal("a new manifest needs no witnesses")
+		}
+		report.FoundBy = foundBy
+		if w.report(report); (state.BackupLimit(w.cluster()) == w.last()) != (len(foundBy) > 1) {
+			t.Errorf("with the manifest found by %s, a trim may reach %d of %d", foundBy, state.BackupLimit(w.cluster()), w.last())
+		}
+	}
+}

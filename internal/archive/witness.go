@@ -37,15 +37,19 @@ func Grows(ctx context.Context, location string) bool {
 	return false
 }
 
+// Look fails unless this host can read a manifest. A path, or an endpoint's name, may lead to a different place on each.
+func Look(ctx context.Context, open bucket.Opener, location, manifest string) error {
+	b, err := open(location)
+	if err != nil {
+		return err
+	}
+	return store{b}.read(ctx, Object{Name: manifest}, io.Discard)
+}
+
 // Witness reports whether a validator finds the manifest that another has uploaded.
-// A path, or an endpoint's name, may lead to a different place on each host.
 func Witness(ctx context.Context, open bucket.Opener, cluster *wire.Cluster, name string) *wire.ArchiveReport {
 	progress := cluster.Archive.Progress
-	b, err := open(cluster.Archive.Location)
-	if err == nil {
-		err = store{b}.read(ctx, Object{Name: progress.Manifest}, io.Discard)
-	}
-	if err != nil {
+	if err := Look(ctx, open, cluster.Archive.Location, progress.Manifest); err != nil {
 		return Failure(cluster, problemf(api.ArchiveNotShared, "%s cannot read what %s has uploaded: %v", name, progress.Uploader, err))
 	}
 	report := Failure(cluster, nil)

@@ -27,6 +27,7 @@ func (v *Service) KeepArchive(ctx context.Context, name string, log *slog.Logger
 			v.archiveStatus()
 		}
 	}()
+	v.lookForPeers(ctx)
 	duty, uploader := archive.Duty{Name: name}, archive.Uploader{Name: name, Sizes: archive.DefaultSizes}
 	uploader.OnMend = func(damage error) {
 		log.Warn("the archive's store has lost an object, which is uploaded again", "error", damage)
@@ -57,8 +58,13 @@ func (v *Service) KeepArchive(ctx context.Context, name string, log *slog.Logger
 		report := archive.Failure(cluster, err)
 		if more = false; err == nil {
 			round, end := v.whileArchivedIn(ctx, cluster.Archive.Location)
+			began := time.Now()
 			report, more = uploader.Step(round, b, source)
-			end()
+			stands := v.addWitnesses(round, cluster, report, time.Since(began))
+			if end(); !stands {
+				more = false
+				continue
+			}
 		}
 		if reason := report.Problem.GetReason(); ctx.Err() != nil {
 			return

@@ -1643,6 +1643,7 @@ type ArchiveReport struct {
 	Problem       *ArchiveProblem        `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	Witness       string                 `protobuf:"bytes,5,opt,name=witness,proto3" json:"witness,omitempty"`                       // in place of a round: this validator has read the last manifest
 	LostTrack     bool                   `protobuf:"varint,6,opt,name=lost_track,json=lostTrack,proto3" json:"lost_track,omitempty"` // the round did not find the log's manifest, and so may have gone on in another place; from level 5 on
+	FoundBy       []string               `protobuf:"bytes,7,rep,name=found_by,json=foundBy,proto3" json:"found_by,omitempty"`        // the validators that have just read the progress's manifest, if they were asked; from level 6 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1717,6 +1718,13 @@ func (x *ArchiveReport) GetLostTrack() bool {
 		return x.LostTrack
 	}
 	return false
+}
+
+func (x *ArchiveReport) GetFoundBy() []string {
+	if x != nil {
+		return x.FoundBy
+	}
+	return nil
 }
 
 // Backup is the one that retention follows. It is empty if the log has had a
@@ -3924,7 +3932,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05after\x18\x82\x01 \x01(\x04R\x05after\"B\n" +
 	"\x0eArchiveProblem\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xe5\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x80\x02\n" +
 	"\rArchiveReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
@@ -3932,7 +3940,8 @@ const file_stored_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\v2\x19.weir.wire.ArchiveProblemR\aproblem\x12\x18\n" +
 	"\awitness\x18\x05 \x01(\tR\awitness\x12\x1d\n" +
 	"\n" +
-	"lost_track\x18\x06 \x01(\bR\tlostTrack\"0\n" +
+	"lost_track\x18\x06 \x01(\bR\tlostTrack\x12\x19\n" +
+	"\bfound_by\x18\a \x03(\tR\afoundBy\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"\x91\x02\n" +

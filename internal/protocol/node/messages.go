@@ -52,6 +52,8 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 		n.onOutboxes(now, peer, m.Outboxes)
 	case m.Sequences != nil:
 		n.inherited = m.Sequences
+	case m.ManifestSearch != nil:
+		n.onManifestSearch(peer, m.ManifestSearch)
 	case m.Fetch != nil:
 		n.serveFetch(peer, m.Fetch)
 	case m.Fetched != nil:

@@ -20,20 +20,31 @@ func Archived(c *wire.Cluster) *wire.ArchiveProgress {
 
 // Witnessed is Archived, or nil until a majority of the validators have found it. It might otherwise lie on one host's disk.
 func Witnessed(c *wire.Cluster) *wire.ArchiveProgress {
+	if !AreMostValidators(c, c.GetArchive().GetWitnesses()) {
+		return nil
+	}
+	return Archived(c)
+}
+
+// AreMostValidators reports whether some witnesses are enough.
+func AreMostValidators(c *wire.Cluster, witnesses []string) bool {
 	found, others := 0, 0
 	for _, m := range c.GetRoster().GetMembers() {
 		switch {
 		case m.Replica:
-		case slices.Contains(c.GetArchive().GetWitnesses(), m.Name):
+		case slices.Contains(witnesses, m.Name):
 			found++
 		case c.Level() < record.Level5 || counts(c, m): // a newcomer cannot look until it has caught up
 			others++
 		}
 	}
-	if found <= others {
-		return nil
-	}
-	return Archived(c)
+	return found > others
+}
+
+// NeedsWitnesses reports whether an uploader must ask who finds its manifest, since the log would rely on more of the archive.
+// Any host may have mounted another volume since the last.
+func NeedsWitnesses(c *wire.Cluster, progress *wire.ArchiveProgress) bool {
+	return c.Level() >= record.Level6 && progress != nil && (progress.Manifest != Archived(c).GetManifest() || progress.Checked > Checked(c))
 }
 
 // OldestKept is the first position that the validators or the archive hold.
@@ -123,7 +134,9 @@ func (s *State) reportArchive(r *wire.ArchiveReport) Applied {
 	}
 	if r.Progress != nil {
 		lostTrack := r.LostTrack && draft.Level() >= record.Level5
-		if (Witnessed(draft) == nil || lostTrack) && r.Progress.Manifest != a.Progress.GetManifest() {
+		if len(r.FoundBy) > 0 && draft.Level() >= record.Level6 {
+			a.Witnesses = r.FoundBy
+		} else if (Witnessed(draft) == nil || lostTrack) && r.Progress.Manifest != a.Progress.GetManifest() {
 			a.Witnesses = []string{r.Progress.Uploader}
 		}
 		a.Progress, a.Version = r.Progress, s.index
