@@ -363,6 +363,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A salvage refused after a failed restore of the same backup](salvage-refuses-after-failed-restore.md)
 - [One bad sector made a salvage lose a whole file](salvage-skips-a-file-for-one-sector.md)
 - [A salvage undid history that was trimmed before an earlier restore](salvage-undoes-history-trimmed-before-a-restore.md)
+- [A second backup meets a gap that holds no record](second-backup-meets-a-false-gap.md)
 - [A second restore moved the archive's start](second-restore-moves-the-archives-start.md)
 - [`--skip-trimmed` skipped records that the archive served](skip-trimmed-skips-archived-records.md)
 - [Slow bad sectors stopped an archive's salvage](slow-bad-sectors-stop-an-archives-salvage.md)
@@ -370,6 +371,8 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A takeover forgot the old epoch's last uploads](takeover-forgets-the-old-epochs-last-uploads.md)
 - [A trim hid a salvage's disorder](trim-hides-a-salvages-disorder.md)
 - [A trim passed the backup's last entry](trim-passes-backups-end.md)
+- [Two runs on a volume with no locks emptied a backup](two-backups-without-locks-empty-a-relied-backup.md)
+- [An uploader on the archive's former volume was trusted](uploader-on-a-former-volume-is-trusted.md)
 - [`weir verify --cluster` blamed healthy validators beside a lagging one](verify-blames-healthy-validators-beside-a-lagging-one.md)
 - [`weir verify` passed a validator's damaged footers](verify-passes-damaged-footers.md)
 - [A vouch at a voter that knew of no archive gave up archived records](vouch-at-a-lagging-voter-drops-archived-records.md)
@@ -397,6 +400,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A gateway with no epoch was not told of a restore that had lost its writes](gateway-without-epoch-misses-restore.md)
 - [An old cluster that grew took writers back from a restore](grown-old-cluster-takes-writers-back.md)
 - [A held write that names no epoch commits beside its renewed ID](held-write-commits-after-restore.md)
+- [A file server's hidden folder took a restore back in time](hidden-folder-takes-a-restore-back-in-time.md)
 - [`join_epoch` failed after a vouch](join-epoch-fails-after-a-vouch.md)
 - [An outbox reported a disorder that a restore had not caused](late-repeat-makes-a-restore-report-a-false-reversal.md)
 - [A second restore got a lower epoch](later-restore-gets-a-lower-epoch.md)
@@ -451,6 +455,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A sole voter's former host proved a snapshot](sole-voters-former-host-proves-a-snapshot.md)
 - [After one start, a forced recovery undid a trim that the folder knew of](start-lets-a-recovery-undo-a-trim.md)
 - [After a power cut, the status advised only a vouch](status-advises-only-a-vouch-after-a-power-cut.md)
+- [A stray object barred a restore from S3](stray-object-bars-a-restore-from-s3.md)
 - [A stray restore stopped a cluster in the midst of an upgrade](stray-restore-stops-a-mixed-cluster.md)
 - [A stray restore stopped a live majority of 0.4.0 at its next restart](stray-restore-stops-validators-of-0.4.0.md)
 - [An old leader that woke from a freeze shut the recovered validator down](thawed-leader-ends-a-recovery.md)
@@ -608,6 +613,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A restart beside a fork forgot live IDs](restart-beside-a-fork-forgets-live-ids.md)
 - [A validator's restart made a reported backlog `too_old`](restart-makes-a-reported-backlog-too-old.md)
 - [`weir retention` deleted without asking after a change of leader](retention-deletes-without-asking.md)
+- [Retention relied on an old reading of the archive](retention-relies-on-an-old-reading.md)
 - [No trim freed the entries that followed the last record](retention-stops-while-no-record-comes.md)
 - [A voter that returned after a vouch kept its index of the undone writes](returning-voter-keeps-the-index-of-undone-writes.md)
 - [A sealed ID that was dated ahead makes a backlog `too_old`](sealed-future-id-makes-a-backlog-too-old.md)
