@@ -23,4 +23,4 @@ Nothing is lost. The run says that it cannot go on, and the backup can still be 
 
 ## Test
 
-The script of this name in `test/known/bugs`, which is expected to fail.
+`test/known/bugs/second-backup-meets-a-false-gap.py`, which is expected to fail.

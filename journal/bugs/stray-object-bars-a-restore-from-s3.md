@@ -10,6 +10,10 @@ A killed upload left its `.new-N` in an archive's folder. Once that was copied t
 
 A listing of S3 kept such names, and they sort before every manifest.
 
-## Fix, cost and test
+## Fix and cost
 
 They are those of [the hidden folder](hidden-folder-takes-a-restore-back-in-time.md).
+
+## Test
+
+`TestAListingPassesOverStrays`.
