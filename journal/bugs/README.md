@@ -530,6 +530,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Writes under a retired key used up the gateway's share](retired-key-uses-the-gateways-share.md)
 - [A name that returned kept the former CA](returned-name-keeps-the-former-ca.md)
 - [A revoked gateway that repeated one write held all the credit](revoked-gateway-blocks-all-writes.md)
+- [A revoked key read its records at a validator that was cut off](revoked-key-reads-at-a-cut-off-validator.md)
 - [A revoked key took a merchant off the list for closing a month](revoked-key-settles-a-merchant.md)
 - [A revoked key could test guesses at a later write's payload](revoked-key-still-probes-records.md)
 - [A slow sender was not cut off on a used TLS connection](slow-tls-sender-is-not-cut-off.md)

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/frontend/limits"
+	"github.com/weirlog/weir/internal/frontend/service"
 	"github.com/weirlog/weir/internal/frontend/service/servicetest"
 )
 
@@ -36,4 +39,16 @@ func TestATailWithAMinPositionEndsOnAValidatorThatIsCutOff(t *testing.T) {
 			t.Error("it goes on")
 		}
 	})
+}
+
+func TestAPassOpensNothingOnAValidatorThatIsCutOff(t *testing.T) {
+	fake := servicetest.New()
+	fake.Commit(servicetest.Writes(1, 1))
+	_, err := Open(t.Context(), cutOff{fake}, limits.New(config.Limits{Readers: 1, Connections: 100}), Request{
+		Owner: &service.Owner{Gateway: "shop", Recheck: func() error { return nil }},
+		Start: service.Start{From: 1, MinPosition: 1, Epoch: servicetest.Epoch},
+	})
+	if api.ReasonOf(err) != api.NoLeader {
+		t.Errorf("it opens with %v", err)
+	}
 }

@@ -112,6 +112,9 @@ func Open(ctx context.Context, svc service.Service, budget *limits.Budget, reque
 	if r.history, err = start.History(ctx, svc); err == nil {
 		err = svc.Await(ctx, request.MinPosition)
 	}
+	if err == nil && request.Owner != nil && request.MinPosition != 0 {
+		err = svc.Await(ctx, 0) // only a current validator knows that the key has not been revoked
+	}
 	if err == nil && !request.Filter.IsZero() {
 		err = r.seek()
 	}
