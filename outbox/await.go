@@ -14,11 +14,11 @@ var errOtherRow = errors.New("the row is not the caller's")
 // for another meanwhile, as a prune or a restore can make it, the error is Unconfirmed, and a new Put tells the end.
 func (o *Outbox) Await(ctx context.Context, item Item) (Transfer, error) {
 	own := contentOf(item.Payload, item.Legs).digest
-	name, _, err := o.checkName(item.Name, true)
-	if err != nil {
-		return Transfer{}, err
-	}
-	return unconfirmedIfOther(o.wait(ctx, name, func(name Name) (Transfer, error) {
+	return unconfirmedIfOther(o.wait(ctx, item.Name, func(name Name) (Transfer, error) {
+		name, _, err := o.checkName(name, true) // a spelling may be declared meanwhile
+		if err != nil {
+			return Transfer{}, err
+		}
 		return o.ask(name, func(t *tx, r row) (row, error) { return o.answerFor(t, r, own) })
 	}))
 }

@@ -20,6 +20,8 @@ A `PUT` compared its payload once, and then waited on the name alone. Whatever r
 | Spare rows from a prune while somebody waits | A prune can still come between the put and the wait, and a restore also removes such a row. |
 | **Compare the digest** | Chosen. |
 
+Our first version checked the name only once. A caller who waited across the declaration of a spelling then got 202 in place of its refusal, which `test/known/fixed/spelling-lasts-through-an-upgrade-and-a-restore.py` caught.
+
 ## Where else we looked
 
 A `POST` repeats its puts, and was right. `DELETE` and `GET` give no payload. `Outbox.Wait` speaks of a name alone, so `examples/instant` now calls `Await`. Go's `Write` had [the same mistake](reused-go-entry-reads-committed-unsent.md).
