@@ -196,6 +196,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [After a restore, an outbox missed old payments](restore-makes-an-outbox-miss-old-payments.md)
 - [In a rush after a restore, voids outlasted the wait for them, and a cancelled transfer was paid](rush-outlasts-the-wait-for-voids.md)
 - [A sale made during an outbox's upgrade from 0.4.0 gets 503 until the validators reach level 4, and holds up those behind it](sale-from-an-outboxs-upgrade-blocks-its-caller.md)
+- [A sale that was on its way during a declaration was paid in both spellings](sale-in-flight-at-a-declaration-is-paid-twice.md)
 - [An outbox did not report that a salvage had put its transfers out of order](salvage-disorders-an-outbox-unreported.md)
 - [A salvage of damaged IDs paid trimmed transfers again](salvage-of-damaged-ids-pays-twice.md)
 - [After a salvage, a fast clock's UUIDv7 committed twice](salvage-pays-a-fast-clocks-write-twice.md)

@@ -37,11 +37,12 @@ type forward struct {
 	expired   int    // so many slots need no timeout
 	first     uint64 // the number of the first write, once it is sent
 
-	rows       []byte // nil once it is sent
-	chains     []*wire.Chain
-	maybeKnown bool      // see maybeknown.go
-	since      time.Time // when it was opened, closed or sent
-	openedAt   time.Time
+	rows            []byte // nil once it is sent
+	chains          []*wire.Chain
+	gatewaysVersion uint64    // see wire.Forward
+	maybeKnown      bool      // see maybeknown.go
+	since           time.Time // when it was opened, closed or sent
+	openedAt        time.Time
 
 	// While packing is set, a worker has rows and packed.
 	packing atomic.Bool
@@ -182,7 +183,7 @@ func (in *Ingress) pack(now time.Time, f *forward) {
 // messageOf numbers the writes, which from now on may commit.
 func (in *Ingress) messageOf(f *forward) *wire.Forward {
 	s, count := in.session, len(f.slots)
-	m := &wire.Forward{First: s.next, Packed: f.packed, Chains: f.chains, FoundAt: f.search.findings(), Level: s.grant.Level}
+	m := &wire.Forward{First: s.next, Packed: f.packed, Chains: f.chains, FoundAt: f.search.findings(), Level: s.grant.Level, GatewaysVersion: f.gatewaysVersion}
 	if f.packed == nil {
 		m.Records = bytes.Clone(f.rows)
 	}

@@ -111,6 +111,9 @@ func (in *Ingress) openForward(maybeKnown bool, now time.Time) *forward {
 
 // take adds candidates whose rows are consecutive to an open Forward.
 func (s *session) take(f *forward, from *scratch, candidates []candidate) {
+	if version := from.gateways.Version(); len(f.slots) == 0 || version < f.gatewaysVersion {
+		f.gatewaysVersion = version
+	}
 	f.rows = append(f.rows, (*from.rows)[candidates[0].rowsAt:candidates[len(candidates)-1].rowsEnd]...)
 	slots := slices.Grow(f.slots, len(candidates))
 	for i := range candidates {

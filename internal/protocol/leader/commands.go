@@ -91,6 +91,8 @@ func (l *Leader) proposeCommands(now time.Time) {
 		}
 		if c.decoded != nil && state.Retires(c.decoded) != "" {
 			l.sequencer.ExpectKeyChange(state.Retires(c.decoded), c.index)
+		} else if c.decoded != nil && c.decoded.SetSpelling != nil { // which also decides whose writes count
+			l.sequencer.ExpectKeyChange(c.decoded.SetSpelling.Name, c.index)
 		}
 	}
 }

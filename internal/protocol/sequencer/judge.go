@@ -40,9 +40,11 @@ func (s *Sequencer) judge(r *run) wire.Receipt_Verdict {
 	if s.State.Cluster().GetKeysSuspended() { // which its ingress may have yet to learn
 		return wire.Receipt_NOT_CHECKED
 	}
-	if gateways := s.State.Gateways.View(); r.isUnit() || gateways != r.gateways || len(s.keyChanges) > 0 {
+	gateways, checkedBy := s.State.Gateways.View(), r.message.GetGatewaysVersion()
+	if r.isUnit() || gateways != r.gateways || checkedBy < gateways.Version() || len(s.keyChanges) > 0 {
 		for _, h := range r.heads() {
-			if len(s.keyChanges) > 0 && s.keyChanges[gateways.Name(h.Gateway)] != 0 {
+			// Only the ingress hears which spelling a write's outbox takes.
+			if len(s.keyChanges) > 0 && s.keyChanges[gateways.Name(h.Gateway)] != 0 || gateways.MayHaveRespelled(h.Gateway, checkedBy) {
 				return wire.Receipt_NOT_CHECKED
 			}
 			if verdict := keyVerdict(&h, gateways); verdict != wire.Receipt_COMMITTED {

@@ -53,6 +53,7 @@ func (t *Gateways) publish(earlier *Registry, pages []*Page) {
 	r := &Registry{pages: pages, names: earlier.names}
 	for _, page := range pages {
 		r.count, r.totalWeight = r.count+uint32(page.count()), r.totalWeight+page.totalWeight
+		r.version = max(r.version, page.Version)
 	}
 	for number := earlier.count + 1; number <= r.count; number++ {
 		r.names.add(r.Name(number), number)

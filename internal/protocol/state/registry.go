@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"runtime"
 
 	"github.com/weirlog/weir/api"
@@ -14,7 +15,11 @@ type Registry struct {
 	count       uint32
 	totalWeight float64
 	names       nameIndex
+	version     uint64
 }
+
+// Version is the last entry that has changed a gateway.
+func (r *Registry) Version() uint64 { return r.version }
 
 // Count is how many are registered.
 func (r *Registry) Count() int { return int(r.count) }
@@ -68,6 +73,12 @@ func (r *Registry) Spelling(number uint32) (spelling api.StatedSpelling) {
 		spelling = page.spelling(at)
 	}
 	return spelling
+}
+
+// MayHaveRespelled reports whether a gateway's spelling may have been declared after a Version.
+func (r *Registry) MayHaveRespelled(number uint32, version uint64) bool {
+	page, at := r.find(number)
+	return page != nil && page.spelling(at) != 0 && cmp.Or(page.limitsOnlySince, page.Version) > version
 }
 
 // AllowsBundles reports whether a gateway may sign them.
