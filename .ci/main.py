@@ -14,7 +14,7 @@ SECONDS_BETWEEN_STARTS = 0.05
 
 def pick(jobs, words):
     def picks(word, job):
-        return f"{job.name}/".startswith(f"{word.rstrip('/')}/") or (job.own_cores and word == job.kind.name.lower()) or (word == "new" and job.name not in measured)
+        return f"{job.name}/".startswith(f"{word.rstrip('/')}/") or word == job.kind.name.lower() or (word == "new" and job.name not in measured)
 
     measured = costs.read()
     for word in set(words) - {"new"}:
