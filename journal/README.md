@@ -108,6 +108,7 @@ The separate commits of release 0.7.0 were lost, and its work came back as a few
 - [Upkeep in spare time](upkeep-in-spare-time.md)
 - [What no fix can prevent](what-no-fix-can-prevent.md)
 - [The last four losses, tried again](the-last-four-losses.md)
+- [Three wrong answers that are still open](three-answers-left-open.md)
 
 ### Reading and time
 
@@ -174,6 +175,8 @@ The separate commits of release 0.7.0 were lost, and its work came back as a few
 - [A bench for millions of writes a second](staging-the-peak.md)
 - [Three tiers of test](test-tiers.md)
 - [One queue for every job of CI](one-queue-for-ci.md)
+- [Heavy jobs of CI get cores of their own](cores-of-their-own.md)
+- [The full runs of CI for 0.7.0](full-runs.md)
 - [Holding the cost of a write to the last release's](cost-of-a-write.md)
 - [CI held almost no promise about time](timed-promises-bind-again.md)
 

@@ -1,5 +1,7 @@
 # One queue for every job of CI
 
+Heavy jobs have since been given [cores of their own](cores-of-their-own.md).
+
 ## The problem
 
 `.ci/run` took 31 minutes on 32 cores. It gave every job four cores and every script two, and ran the timed tests and then the scripts with nothing beside them. We measured each job's CPU time. The 369 light scripts took 8,200 s and used 0.41 of a core each. So the cores were mostly idle, while a package with 190 parallel tests could still crowd its neighbours.

@@ -1,0 +1,1 @@
+# The full runs of CI for 0.7.0
