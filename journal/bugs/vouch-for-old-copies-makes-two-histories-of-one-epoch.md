@@ -12,7 +12,7 @@ An election by every voter proves the disks only if a majority are current. Here
 
 ## Fix
 
-A vouched folder remembers that until it is proved. An election in which such folders are a majority begins an epoch of the kind that a growth does. A cursor past its start gets `wrong_epoch`, and writers check all that they hold. The vouch stores its mark before it clears the sign of the move, so an interruption cannot lose it.
+A vouched folder remembers that until it is proved. An election in which such folders are a majority begins an epoch of the kind that a growth does. A cursor past its start gets `wrong_epoch`, and writers check all that they hold. The vouch stores its mark before it clears the sign of the move, so an interruption cannot lose it. The mark is an empty file. A first form appended it to the log, and `TestEveryJobSurvivesAPowerLossAtAnyMoment` tore that append.
 
 ## What else was weighed
 

@@ -21,7 +21,7 @@ func ExamineMove(ctx context.Context, dir disk.FS, name string, progress *Progre
 	if err == nil {
 		summary, err = f.Summary()
 	}
-	if needsVouch = local != nil; err == nil && needsVouch {
+	if needsVouch = local != nil || f.found.OnlyMoved; err == nil && needsVouch {
 		err = f.checkUndamaged(ctx, progress)
 	}
 	return summary, needsVouch, errors.Join(err, f.Close())
@@ -50,8 +50,8 @@ func (f *Folder) unlessTrimmed(damaged func(index uint64) error) func(index uint
 	}
 }
 
-// vouchedIdentity returns the identity that a vouch leaves, or nil if the
-// folder shows no move. A validator that was started on a moved folder
+// vouchedIdentity returns the identity that a vouch brings back, or nil if the
+// folder's own is the right one. A validator that was started on a moved folder
 // has already retired its ID, and is waiting to join under another.
 func (f *Folder) vouchedIdentity(name string) (*wire.Local, error) {
 	if err := f.Label.Kind.unfit(); err != nil {
@@ -73,11 +73,8 @@ func (f *Folder) vouchedIdentity(name string) (*wire.Local, error) {
 	if err := f.checkVouchable(); err != nil {
 		return nil, fmt.Errorf("a vouch answers only for a move, but %w", err)
 	}
-	if local.MovedId == 0 && !f.found.OnlyMoved {
+	if local.MovedId == 0 {
 		return nil, nil
-	}
-	if local.Vouched = true; local.MovedId == 0 {
-		return local, nil
 	}
 	local.RaftId, local.MovedId = local.MovedId, 0
 	local.Run, local.PreviousRun, local.Start = 0, 0, nil // they spoke for the new ID
@@ -101,21 +98,13 @@ func Vouch(dir disk.FS, name string, simulated Simulated) error {
 		return err
 	}
 	local, err := f.vouchedIdentity(name)
-	if err = errors.Join(err, f.Close()); err != nil {
+	if err = errors.Join(err, f.Close()); err != nil || local == nil && !f.found.OnlyMoved {
 		return err
 	}
-	// The identity goes first, so that no interruption leaves a copy that votes and does not know that it is one.
-	if local != nil {
-		if err := saveIdentity(dir, local, simulated); err != nil {
-			return err
-		}
+	if err := logstore.Vouch(dir, simulated.logOptions(0)); err != nil || local == nil {
+		return err
 	}
-	return logstore.Vouch(dir, simulated.logOptions(0))
-}
-
-func saveIdentity(dir disk.FS, local *wire.Local, simulated Simulated) error {
-	f, err := Open(dir, 0, simulated)
-	if err != nil {
+	if f, err = Open(dir, 0, simulated); err != nil {
 		return err
 	}
 	stored := f.found.State

@@ -32,7 +32,7 @@ type identity struct {
 	tailCut bool
 	// wentBack is set from when the marker shows that the folder is an old one until it is proved.
 	wentBack bool
-	// strayed and vouched are as in wire.Local.
+	// strayed is as in wire.Local, and vouched as logstore.Log.Vouched.
 	strayed, vouched bool
 	// relinked is set once it has made its links anew for the return of its name.
 	relinked bool
@@ -48,6 +48,9 @@ func (n *Node) loadIdentity(found logstore.Recovery, saved *wire.Cluster) error 
 	}
 	if local.Forked {
 		return ErrForked
+	}
+	if n.identity.vouched, err = n.log.Vouched(); err != nil {
+		return err
 	}
 	n.lineage = lineage{logID: local.LogId, epoch: local.Epoch}
 	n.forks.load(local.ForkedFrom)
@@ -80,7 +83,7 @@ func (n *Node) local(id uint64) []byte {
 		Name: n.options.Name, RaftId: id, MovedId: n.identity.movedID, Forked: n.identity.forked, WentBack: n.identity.wentBack,
 		Run: n.peers.Self.Run, PreviousRun: n.previousRun, Start: n.peers.Self.Start,
 		LogId: n.lineage.logID, Epoch: n.lineage.epoch, AgeClockUnixNano: n.retention.Clock.Save(n.options.Now()), ForkedFrom: n.forks.saved,
-		Outsiders: n.outsiders.saved, Host: n.options.HostID, Strayed: n.identity.strayed, Vouched: n.identity.vouched,
+		Outsiders: n.outsiders.saved, Host: n.options.HostID, Strayed: n.identity.strayed,
 	}).Encode()
 	if err != nil {
 		n.Fail(err)

@@ -24,7 +24,6 @@ func (n *Node) judgeFolder(local *wire.Local, found logstore.Recovery, saved *wi
 	}
 	matched := n.previousRun != 0
 	n.identity.strayed = local.Strayed && doubted || !matched && local.Host != 0 && local.Host != n.options.HostID
-	n.identity.vouched = local.Vouched
 	if self.Start = local.Start; !matched {
 		marker.Clear()
 		self.Start = n.newStart(local.RaftId)
@@ -61,7 +60,7 @@ func (n *Node) showProof() {
 	if !unproved && n.running() && n.peers.Roster().Member(n.options.Name).Has(n.peers.Self.RaftID) {
 		if n.identity.wentBack, n.identity.strayed = false, false; n.identity.vouched {
 			n.identity.vouched = false
-			n.saveLocal()
+			n.writer.Alone(n.log.ClearVouched, nil)
 		}
 		n.options.Marker.Settle()
 	}

@@ -19,6 +19,7 @@ const (
 	trimmedPrefix   = "log-trimmed-"
 	suspectName     = "log-suspect"
 	tailCutName     = "log-doubt"
+	vouchedName     = "log-vouched"
 	asidePrefix     = "log-aside-"
 
 	// maxNumberBits keeps a number from a stray name far from overflow.

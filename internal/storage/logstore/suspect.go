@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -114,17 +115,28 @@ func Vouch(folder disk.FS, o Options) error {
 		return err
 	case found.Fresh:
 		return errors.New("the folder holds no log to vouch for")
-	case found.Suspect == "":
-		return nil
-	case !found.OnlyMoved:
+	case found.Suspect != "" && !found.OnlyMoved:
 		return fmt.Errorf("%w: %s", ErrStillSuspect, found.Suspect)
 	}
 	// Open starts a segment that records its true birth time.
 	if l, _, err = Open(folder, o); err != nil {
 		return err
 	}
-	return errors.Join(l.removeSuspicion(), l.Close())
+	// The note goes first, so that no interruption leaves a copy that votes and does not know that it is one.
+	if err = l.raise(vouchedName); err == nil && found.OnlyMoved {
+		err = l.removeSuspicion()
+	}
+	return errors.Join(err, l.Close())
 }
+
+// Vouched reports whether Vouch has answered for the folder since the last ClearVouched.
+func (l *Log) Vouched() (bool, error) {
+	names, err := l.fs.List()
+	return slices.Contains(names, vouchedName), err
+}
+
+// ClearVouched follows the proof of the folder.
+func (l *Log) ClearVouched() error { return l.lower(vouchedName) }
 
 // DropAside deletes the files that Open set aside as unusable.
 func (l *Log) DropAside() error {
