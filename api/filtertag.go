@@ -15,6 +15,8 @@ const (
 	tagBits = 28
 	// widerMonths is how far a cursor's range may reach past a read's, on either side, and still be recognized.
 	widerMonths = 12
+	// startTags is how many tags a Since with no Until can have.
+	startTags = 1 << 10
 )
 
 // ErrOtherFilter refuses a cursor that may have passed over records which the reader wants.
@@ -23,16 +25,23 @@ var ErrOtherFilter = &Error{Reason: Malformed, Field: ParamCursor, Message: "was
 
 // Tag is the same for filters that differ only in what they do with undated records.
 func (f Filter) Tag() FilterTag {
-	return boundTag("since", f.taggedSince()) ^ boundTag("until", f.Until) ^ boundTag("created_since", f.CreatedSince) ^
+	return f.sinceTag() ^ boundTag("until", f.Until) ^ boundTag("created_since", f.CreatedSince) ^
 		boundTag("created_until", f.CreatedUntil) ^ partTag("gateway", f.Gateway) ^ partTag("shard", f.Shard.String())
 }
 
-// taggedSince leaves out a Since with no Until. Like a first position, that only says where the reader began, which no cursor holds.
-func (f Filter) taggedSince() time.Time {
+func (f Filter) sinceTag() FilterTag {
 	if f.Until.IsZero() {
-		return time.Time{}
+		return startTag(f.Since)
 	}
-	return f.Since
+	return boundTag("since", f.Since)
+}
+
+// startTag is that of a Since with no Until. It is small, so that it can be recognized whatever its time.
+func startTag(since time.Time) FilterTag {
+	if since.IsZero() {
+		return 0
+	}
+	return 1 + boundTag("since", since)%(startTags-1)
 }
 
 // Under returns the cursor as a read under a filter gives it.
@@ -43,23 +52,33 @@ func (c Cursor) Under(f Filter) Cursor {
 
 // CheckFilter fails unless the cursor was read under a filter that is known to pick all that this one does. That is one
 // with the same parts or fewer, of which a shard may be a larger one, and a bound may be the beginning of a further month.
+// Like a first position, a Since with no Until only says where the reader began. So it may change, unless the range gets an end.
 func (c Cursor) CheckFilter(f Filter) error {
-	if c.Tag == 0 || c.Tag == f.Tag() || tagIsMadeOf(c.Tag, [][]FilterTag{
-		widerBounds("since", f.taggedSince(), -1), widerBounds("until", f.Until, 1),
-		widerBounds("created_since", f.CreatedSince, -1), widerBounds("created_until", f.CreatedUntil, 1),
-		slices.Compact([]FilterTag{0, partTag("gateway", f.Gateway)}), widerShards(f.Shard),
-	}) {
+	if c.Tag == 0 || c.Tag == f.Tag() {
+		return nil
+	}
+	gateways, shards, sinces := slices.Compact([]FilterTag{0, partTag("gateway", f.Gateway)}), widerShards(f.Shard), []FilterTag{0}
+	if f.Until.IsZero() {
+		created := boundTag("created_since", f.CreatedSince) ^ boundTag("created_until", f.CreatedUntil)
+		if tagIsMadeOf(c.Tag, startTags, slices.Compact([]FilterTag{0, created}), gateways, shards) {
+			return nil
+		}
+	} else {
+		sinces = widerBounds("since", f.Since, -1)
+	}
+	if tagIsMadeOf(c.Tag, 1, append(sinces, startTag(f.Since)), widerBounds("until", f.Until, 1),
+		widerBounds("created_since", f.CreatedSince, -1), widerBounds("created_until", f.CreatedUntil, 1), gateways, shards) {
 		return nil
 	}
 	return ErrOtherFilter
 }
 
-// tagIsMadeOf reports whether one choice from each part gives the tag.
-func tagIsMadeOf(tag FilterTag, parts [][]FilterTag) bool {
+// tagIsMadeOf reports whether one choice from each part gives the tag, but for a rest that is below a limit.
+func tagIsMadeOf(tag, limit FilterTag, parts ...[]FilterTag) bool {
 	if len(parts) == 0 {
-		return tag == 0
+		return tag < limit
 	}
-	return slices.ContainsFunc(parts[0], func(choice FilterTag) bool { return tagIsMadeOf(tag^choice, parts[1:]) })
+	return slices.ContainsFunc(parts[0], func(choice FilterTag) bool { return tagIsMadeOf(tag^choice, limit, parts[1:]...) })
 }
 
 // widerBounds goes outward from a bound, which is back in time if the direction is negative.

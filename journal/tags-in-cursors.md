@@ -19,7 +19,7 @@ A validator of 0.6.0 reads such a number as a very late term, which means the sa
 
 Whole bounds do not fit in 28 bits. The tag is the exclusive or of one hash for each part of the filter, so a validator can try the wider filters: each part left out, each larger shard, and the first of each month for a year outward. A read of one range and one gateway tries about 800, so a wrong cursor passes about three times in a million.
 
-`since` is left out unless the range has an end, since `weir tail --since` is a way to choose a start, and the help resumes with the cursor alone. At first it was always left out, and February's cursor was then taken for January and February together. `undated` is left out since the error for an undated record says to set it and go on.
+A `since` with no end gets [only ten bits](bugs/cursor-of-a-since-skips-another-range.md), and may change while the range stays open, since `weir tail --since` is a way to choose a start, and the help resumes with the cursor alone. At first it was always left out, and February's cursor was then taken for January and February together. `undated` is left out since the error for an undated record says to set it and go on.
 
 A claim takes only its shard's own tag. Half of a larger shard could read on soundly, but the worker of the other half has no cursor, and would apply its records again.
 
@@ -32,4 +32,4 @@ A cursor has passed over the records that its filter left out, so a read that mi
 - Add a gateway or a bound, or split a shard.
 - Move a bound inward, if the cursor's was midnight UTC on the first of a month, and at most a year away.
 
-`undated` may change freely, and so may a `since` with no `until`. Like `from`, that only says where a reader began, so an earlier one brings back no record before the cursor. To go on from a place under any other filter, give `from` and `epoch`.
+`undated` may change freely, and so may a `since` while neither filter has an `until`. Like `from`, that only says where a reader began, so an earlier one brings back no record before the cursor. To go on from a place under any other filter, give `from` and `epoch`.

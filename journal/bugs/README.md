@@ -635,6 +635,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 
 - [In JavaScript, a bare cursor made a read begin at the start](bare-cursor-reads-from-the-start.md)
 - [A reader that committed in a loop crowded out writes](commits-of-readers-crowd-out-writes.md)
+- [The cursor of a read with only `since` was taken for an earlier range](cursor-of-a-since-skips-another-range.md)
 - [A cursor of another filter skipped records](cursor-of-another-filter-skips-records.md)
 - [A damaged last write was cut off as a torn tail](damaged-tail-is-cut-off.md)
 - [Behind a proxy that failed lookups, `weir write --wait 0` never wrote](failed-lookup-holds-back-a-write.md)
