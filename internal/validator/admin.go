@@ -120,9 +120,13 @@ func (v *Service) judge(s confirm.State, c *api.Command, guard *wire.Guard) (_ *
 	case c.Trim != nil:
 		trim, err = v.TrimMark(c.Trim.Position)
 	case c.AddConsumer != nil || c.ResumeConsumer != nil:
+		resume := c.ResumeConsumer
 		guard.ReadsArchive = v.archiveServed()
 		if err = cmp.Or(state.CheckConsumer(c, last), s.CheckPlacing(c, guard.ReadsArchive)); err == nil {
 			c, err = s.WithoutTag(c)
+		}
+		if shard, named := s.NamedRecord(resume); err == nil && named > 0 && named+1 < v.First() && s.Level() >= record.Level6 {
+			guard.QuietThrough, err = v.PassTrimmed(shard, named)
 		}
 	}
 	return c, trim, err

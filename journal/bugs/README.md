@@ -263,6 +263,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A new consumer skipped the archive in an upgrade](new-consumer-skips-the-archive-in-an-upgrade.md)
 - [After a restore, a revocation could not be repeated until writes had resumed](no-revocation-before-writes-resume.md)
 - [After a restore, a key could not be rotated until writes had resumed](no-rotation-before-writes-resume.md)
+- [A quiet shard's resume was refused if its validator had restarted](quiet-shard-cannot-resume-after-a-restart.md)
 - [After a restore, a quiet shard's resume was refused as if it had lost records](quiet-shard-cannot-resume-under-a-hold.md)
 - [Any read token could move any consumer](read-token-makes-another-consumer-skip.md)
 - [A removed token moved a consumer through a stalled follower](removed-token-moves-a-consumer-at-a-stalled-follower.md)

@@ -3309,6 +3309,7 @@ type Guard struct {
 	MarksNewcomer bool                   `protobuf:"varint,5,opt,name=marks_newcomer,json=marksNewcomer,proto3" json:"marks_newcomer,omitempty"` // see Member.new_in_epoch
 	ReadsArchive  bool                   `protobuf:"varint,6,opt,name=reads_archive,json=readsArchive,proto3" json:"reads_archive,omitempty"`    // some validator does; commands about consumers heed it from level 5 on
 	UnixMilli     int64                  `protobuf:"varint,7,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`             // the validators' time, with a command that declares a spelling
+	QuietThrough  uint64                 `protobuf:"varint,250,opt,name=quiet_through,json=quietThrough,proto3" json:"quiet_through,omitempty"`  // with a resume, from level 6: no record of its shard follows the named one up to here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3388,6 +3389,13 @@ func (x *Guard) GetReadsArchive() bool {
 func (x *Guard) GetUnixMilli() int64 {
 	if x != nil {
 		return x.UnixMilli
+	}
+	return 0
+}
+
+func (x *Guard) GetQuietThrough() uint64 {
+	if x != nil {
+		return x.QuietThrough
 	}
 	return 0
 }
@@ -4092,7 +4100,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06Rights\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
 	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\x12\x19\n" +
-	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\xf0\x01\n" +
+	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\x96\x02\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +
@@ -4103,7 +4111,8 @@ const file_stored_proto_rawDesc = "" +
 	"\x0emarks_newcomer\x18\x05 \x01(\bR\rmarksNewcomer\x12#\n" +
 	"\rreads_archive\x18\x06 \x01(\bR\freadsArchive\x12\x1d\n" +
 	"\n" +
-	"unix_milli\x18\a \x01(\x03R\tunixMilli\"J\n" +
+	"unix_milli\x18\a \x01(\x03R\tunixMilli\x12$\n" +
+	"\rquiet_through\x18\xfa\x01 \x01(\x04R\fquietThrough\"J\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

@@ -110,7 +110,7 @@ func (s *State) applyCommand(term uint64, stored *wire.Command) (applied Applied
 			return s.addNewcomer(applied.Ran)
 		}
 		if isAboutConsumer(applied.Ran) {
-			return s.changeConsumer(applied.Ran, stored.Guard.GetReadsArchive() && s.Level() >= record.Level5)
+			return s.changeConsumer(applied.Ran, stored.Guard.GetReadsArchive() && s.Level() >= record.Level5, stored.Guard.GetQuietThrough())
 		}
 		if applied.Ran.SetSpelling != nil {
 			return s.setSpelling(applied.Ran.SetSpelling, stored.Guard.GetUnixMilli())

@@ -161,7 +161,7 @@ func isAboutConsumer(c *api.Command) bool {
 	return ok
 }
 
-func (s *State) changeConsumer(c *api.Command, readsArchive bool) (api.CommandResult, error) {
+func (s *State) changeConsumer(c *api.Command, readsArchive bool, quietThrough uint64) (api.CommandResult, error) {
 	name, from, _ := consumerIn(c)
 	all := s.Consumers()
 	old := all.Named(name)
@@ -177,7 +177,7 @@ func (s *State) changeConsumer(c *api.Command, readsArchive bool) (api.CommandRe
 		s.noteRemovedConsumer(old)
 		return done("consumer %s is removed", name)
 	case c.ResumeConsumer != nil:
-		return s.resumeConsumer(old, c.ResumeConsumer, readsArchive)
+		return s.resumeConsumer(old, c.ResumeConsumer, readsArchive, quietThrough)
 	}
 	next := copyOfConsumer(old)
 	if set := c.SetConsumer; len(set.Tokens) > 0 {
@@ -210,12 +210,12 @@ func (s *State) addConsumer(r *api.AddConsumer, readsArchive bool) (api.CommandR
 	return describeConsumer(c)
 }
 
-func (s *State) resumeConsumer(old *wire.Consumer, r *api.ResumeConsumer, readsArchive bool) (result api.CommandResult, err error) {
+func (s *State) resumeConsumer(old *wire.Consumer, r *api.ResumeConsumer, readsArchive bool, quietThrough uint64) (result api.CommandResult, err error) {
 	var next *wire.Consumer
 	if s.Level() < record.Level5 {
 		next, result.Message, err = resumedAtLevel4(s.Cluster(), old, r)
 	} else {
-		next, result.Message, err = resumed(s.Cluster(), old, r, readsArchive, s.index)
+		next, result.Message, err = resumed(s.Cluster(), old, r, readsArchive, quietThrough, s.index)
 	}
 	if err != nil {
 		return api.CommandResult{}, err

@@ -95,7 +95,7 @@ func resumeBooks(t *testing.T, s *State, r api.ResumeConsumer) (positions []uint
 	c := &api.Command{ResumeConsumer: &r}
 	if err = s.CheckPlacing(c, true); err == nil {
 		var result api.CommandResult
-		result, err = s.changeConsumer(c, s.Level() >= record.Level5)
+		result, err = s.changeConsumer(c, s.Level() >= record.Level5, 0)
 		answer = result.Message
 	}
 	for _, shard := range s.Consumers().Named("books").Shards {
@@ -271,7 +271,7 @@ func TestAMoveInALaterEpochHasAHigherNumberThanOneThatWasUndone(t *testing.T) {
 	for _, epoch := range []uint64{api.FirstEpoch, api.LeastDatedEpoch + 1e6, api.LeastDatedEpoch + 2e6} {
 		s := withBooks(t, record.Level6, 10)
 		s.Cluster().Epoch = epoch
-		books, _, err := resumed(s.Cluster(), s.Consumers().Named("books"), &api.ResumeConsumer{From: 5}, false, 7)
+		books, _, err := resumed(s.Cluster(), s.Consumers().Named("books"), &api.ResumeConsumer{From: 5}, false, 0, 7)
 		if err != nil || books.Shards[0].Moved <= last {
 			t.Fatalf("in epoch %d, after move %d, the same entry left %v, with %v", epoch, last, books, err)
 		}
@@ -316,6 +316,25 @@ func TestAQuietShardsLastRecordIsAsGoodAsItsCursor(t *testing.T) {
 			if got, _, err := resumeBooks(t, s, api.ResumeConsumer{Position: c.named, Epoch: api.FirstEpoch}); got[0] != c.want || (err != nil) != c.rejected {
 				t.Errorf("%+v left the shard at %d, with %v", c, got[0], err)
 			}
+		}
+	}
+}
+
+func TestAResumePassesTrimmedRecordsThatWereOnlyOtherShards(t *testing.T) {
+	const trim = 20
+	for _, c := range []struct {
+		saved, named, quiet, want uint64
+		rejected                  bool
+	}{{25, 5, trim, trim, false}, {10, 5, trim, trim, false}, {25, 5, 5, 25, true}, {3, 5, trim, 3, true}, {25, 31, 40, 25, true}} {
+		s := withBooks(t, record.Level6, c.saved)
+		draft := s.draft()
+		draft.Trim = &wire.Mark{Position: trim}
+		descend(draft, &wire.Recovery{Epoch: api.LeastDatedEpoch, KeptThrough: 30})
+		s.cluster.Store(draft)
+		s.setConsumers(s.Consumers().stopped(s.Level(), 30))
+		result, err := s.changeConsumer(&api.Command{ResumeConsumer: &api.ResumeConsumer{Name: "books", Position: c.named, Epoch: api.FirstEpoch}}, false, c.quiet)
+		if shard := s.Consumers().Shard("books", 0); shard.Position != c.want || (err != nil) != c.rejected || strings.Contains(result.Message, "given up") {
+			t.Errorf("%+v left %v, and said %q, %v", c, shard, result.Message, err)
 		}
 	}
 }

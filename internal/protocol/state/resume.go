@@ -28,6 +28,18 @@ func validateResume(r *api.ResumeConsumer) error {
 	return nil
 }
 
+// NamedRecord returns the shard that a resume picks and the position that it names, which is zero unless it has both.
+func (s *State) NamedRecord(r *api.ResumeConsumer) (shard api.Shard, position uint64) {
+	if r == nil {
+		return shard, 0
+	}
+	shard = api.Shard{Index: valueOr(r.Shard, 0), Of: uint32(len(s.Consumers().Named(r.Name).GetShards()))}
+	if shard.Index >= shard.Of || r.Shard == nil && shard.Of > 1 {
+		return shard, 0
+	}
+	return shard, cmp.Or(r.Cursor.Position, r.Position)
+}
+
 // WithoutTag returns a command with no tag in its cursor, unless that shows the record to be of another shard than the one to resume.
 func (s *State) WithoutTag(c *api.Command) (*api.Command, error) {
 	if c.ResumeConsumer == nil || c.ResumeConsumer.Cursor.Tag == 0 {
@@ -49,11 +61,13 @@ type resumption struct {
 	// oldest and unknown are the results of OldestServed.
 	oldest  uint64
 	unknown error
+	// quietThrough is wire.Guard's.
+	quietThrough uint64
 }
 
 // resumed returns a consumer as a resume leaves it, and the answer. The worker of each shard that changes is fenced.
-func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsumer, readsArchive bool, entry uint64) (*wire.Consumer, string, error) {
-	r := resumption{ResumeConsumer: request, cluster: cluster}
+func resumed(cluster *wire.Cluster, old *wire.Consumer, request *api.ResumeConsumer, readsArchive bool, quietThrough, entry uint64) (*wire.Consumer, string, error) {
+	r := resumption{ResumeConsumer: request, cluster: cluster, quietThrough: quietThrough}
 	r.oldest, r.unknown = OldestServed(cluster, readsArchive)
 	var notes shardNotes
 	reached := false
@@ -127,6 +141,9 @@ func (r resumption) shard(old *wire.Shard) (next *wire.Shard, note string, err e
 		} else if held < old.Position-old.Passed { // or else the shard has no record between the two
 			read = min(read, held)
 		}
+		if held <= read { // or else it must first read again up to that record
+			read = max(read, r.quietThrough)
+		}
 		next, err = r.goOn(old, read)
 	case old.Stopped:
 		err = errNameRecord("highest")
@@ -180,7 +197,7 @@ func (r resumption) goOn(old *wire.Shard, read uint64) (*wire.Shard, error) {
 	case read+1 >= r.oldest && !old.Stopped:
 		return old, nil
 	case read+1 >= r.oldest:
-		return &wire.Shard{Position: read, Passed: old.Passed - min(old.Passed, old.Position-read), First: old.First}, nil
+		return &wire.Shard{Position: read, Passed: old.Passed - min(old.Passed, old.Position-min(read, old.Position)), First: old.First}, nil
 	case r.unknown != nil:
 		return nil, errors.New("is behind the trim point, and the archive has yet to report whether it holds those records; repeat this after `weir archive status --wait`")
 	case r.SkipTrimmed:
