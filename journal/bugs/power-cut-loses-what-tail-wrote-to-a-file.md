@@ -20,7 +20,7 @@ A sync for each portion of 48 KiB, where the wait for a pipe is, would allow onl
 
 ## Cost
 
-One sync for each page. A worker that prints to a file waits for its disk.
+One sync for each page. A worker that prints to a file waits for its disk. On three cores that it shared with its validator, a backlog of 600,000 records and 197 MiB took 1.3 s in place of 1.15 s, which includes the lock and the look at the file's end.
 
 ## Where else it was looked for
 

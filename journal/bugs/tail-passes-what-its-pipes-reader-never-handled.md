@@ -20,7 +20,7 @@ The two seconds leave a gap, which is a known issue: a reader that hangs on a qu
 
 ## Cost
 
-After a crash, the reader's last buffer comes again too. A quiet shard's cursor is up to two seconds later, and a worker that is stopped may take that much longer to exit.
+After a crash, the reader's last buffer comes again too. A quiet shard's cursor is up to two seconds later, and a worker that is stopped may take that much longer to exit. A backlog of 600,000 records into `cat` took 1.4 to 1.5 s, against 1.1 to 1.4 s.
 
 ## Where else it was looked for
 
