@@ -36,6 +36,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A Kafka member never fetched after a short cut](kafka-member-never-fetches-after-a-short-cut.md)
 - [A Kafka monitor's question had a healthy consumer listed as trimmed](kafka-monitor-makes-skip-trimmed-skip-served-records.md)
 - [A Kafka client at offset 0 skipped whatever was trimmed](kafka-offset-zero-skips-a-trim.md)
+- [Kafka offsets changed after 1,024 epochs](kafka-offsets-change-after-1024-epochs.md)
 - [Kafka partitions stayed with a validator that could not read the bucket](kafka-partition-stays-with-a-validator-that-has-no-bucket.md)
 - [kafka-python failed some of its starts](kafka-python-fails-some-starts.md)
 - [Kafka readers that never commit used up the consumers](kafka-readers-that-never-commit-use-up-the-groups.md)
