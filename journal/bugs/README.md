@@ -672,6 +672,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A validator said that it was ready while writes waited for rejoins](ready-while-writes-wait-for-rejoins.md)
 - [A leader that returned with an uncommitted tail was called forked](returning-leader-with-a-tail-is-called-forked.md)
 - [Go's `Write` returned nil for payloads that it never sent](reused-go-entry-reads-committed-unsent.md)
+- [A rolling reboot of a quiet log left a minute's records undated](rolling-reboot-of-a-quiet-log-leaves-undated-records.md)
 - [The scrub read only the page cache](scrub-reads-only-the-cache.md)
 - [A second tail kept a hung one waiting](second-tail-keeps-a-hung-one-waiting.md)
 - [A resend that stalled on its way was answered `refused`](stalled-resend-reads-as-refused.md)

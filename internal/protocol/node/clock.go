@@ -57,7 +57,9 @@ func (c *timeOfDay) compare(now time.Time, caughtUp bool) {
 	var clocks []peers.Span
 	// After a recovery the one voter is no majority of the cluster.
 	if cluster := c.state.Cluster(); cluster != nil && !cluster.Regrowing {
-		clocks = c.peers.Clocks(now)
+		var believed []peers.Span
+		clocks, believed = c.peers.Clocks(now)
+		c.Adopt(now, believed)
 		if c.peers.Votes(c.options.Name, c.peers.Self.RaftID) {
 			clocks = append(clocks, peers.Span{Earliest: own, Latest: own})
 		}

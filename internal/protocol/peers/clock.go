@@ -88,6 +88,21 @@ func (c *Clock) Expect(now time.Time, lastUnixMilli int64, settled time.Time) {
 	}
 }
 
+// Believes reports whether a clock shows the agreed time.
+func (c *Clock) Believes(now, shown time.Time) bool {
+	return (&reading{Span: Span{shown, shown}, at: now}).followsFrom(c.agreed.Load())
+}
+
+// Adopt spares a new process the wait after a jump, if the majority's clocks show what a peer already believes. That peer
+// would date records so if it led. Machines that are rebooted in turn would otherwise take a quiet night for a jump.
+func (c *Clock) Adopt(now time.Time, believed []Span) {
+	for _, span := range believed {
+		if r := (&reading{Span: span, at: now}); c.believed == nil && r.followsFrom(c.shown.Load()) {
+			c.believed = r
+		}
+	}
+}
+
 // Set takes the clocks of the voters in reach, this validator's among them if it votes.
 func (c *Clock) Set(now time.Time, clocks []Span, majority int) {
 	// An entry that is dated now commits once a majority is back, and monotonic time has not been lost meanwhile.
@@ -153,16 +168,19 @@ func (t *Table) noteClock(now time.Time, p *Peer, pulse *wire.Pulse) {
 	p.clockReached = reached
 }
 
-// Clocks returns what the reachable voters' clocks can be showing now. A pulse
-// was sent before it arrived, and after the pulse of ours that it echoes.
-func (t *Table) Clocks(now time.Time) (clocks []Span) {
+// Clocks returns what the reachable voters' clocks can be showing now, and which of them their own validators
+// believe. A pulse was sent before it arrived, and after the pulse of ours that it echoes.
+func (t *Table) Clocks(now time.Time) (clocks, believed []Span) {
 	for _, p := range t.Voters(now) {
 		if p.Pulse.UnixMicros == 0 || p.Pulse.EchoMicros == 0 {
 			continue // the link is new
 		}
 		said, echoed := time.UnixMicro(p.Pulse.UnixMicros), t.origin.Add(time.Duration(p.Pulse.EchoMicros)*time.Microsecond)
 		least := now.Sub(p.pulseAt)
-		clocks = append(clocks, Span{p.clockReached.Add(least), said.Add(max(least, now.Sub(echoed)))})
+		span := Span{p.clockReached.Add(least), said.Add(max(least, now.Sub(echoed)))}
+		if clocks = append(clocks, span); p.Pulse.BelievesClock {
+			believed = append(believed, span)
+		}
 	}
-	return clocks
+	return clocks, believed
 }

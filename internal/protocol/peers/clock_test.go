@@ -118,10 +118,25 @@ func TestAPulseThatHasWaitedDoesNotSetAPeersClockBack(t *testing.T) {
 			}
 			pulse(0, 0)
 			pulse(c.step, c.held)
-			clocks := table.Clocks(s.now)
+			clocks, _ := table.Clocks(s.now)
 			if len(clocks) != 1 || clocks[0].Earliest.Sub(s.now) != c.want || clocks[0].width() < 0 {
 				t.Errorf("at %v the clocks are %v, and the earliest should be off by %v", s.now, clocks, c.want)
 			}
 		})
+	}
+}
+
+func TestANewProcessBelievesAtOnceWhatAPeerAndAMajoritysClocksAgreeOn(t *testing.T) {
+	for offset, want := range map[time.Duration]bool{0: true, time.Hour: false} {
+		var clock Clock
+		clock.Expect(noon, noon.Add(-day).UnixMilli(), time.Time{})
+		clock.Set(noon, clocksAt(noon, 0, 0, offset), 2)
+		if clock.Believes(noon, noon) {
+			t.Fatal("it believed a day's lull by itself")
+		}
+		clock.Adopt(noon, clocksAt(noon, offset))
+		if clock.Set(noon, clocksAt(noon, 0, 0, offset), 2); clock.Believes(noon, noon) != want || clock.Believes(noon, noon.Add(time.Hour)) {
+			t.Errorf("beside a peer that believes a clock %v off, it believes its own: %t", offset, !want)
+		}
 	}
 }
