@@ -44,6 +44,9 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
 	}
+	if s.ShortOfSpace {
+		plan.LastRoom = u.FreeBytes()
+	}
 	if s.Horizon > cluster.GetHorizon().GetPosition() { // a peer has told of it
 		plan.HorizonMilli = u.options.State.Date().UnixMilli
 	}

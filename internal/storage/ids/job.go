@@ -89,7 +89,7 @@ func (x *Index) stepJob(j *job, b Budget) (spent Spent, err error) {
 		}
 	}
 	w, entries := j.writer, stepEntries
-	if j.kind == tombstone && j.sources != nil { // it may read much and write nothing
+	if j.kind == tombstone && j.sources != nil || j.kind == sealed && len(j.sources) == 1 { // it may read much and write nothing
 		entries = min(b.Read/int(sealed.estimate(1))+1, entries)
 		spent.Read = b.Read
 	}

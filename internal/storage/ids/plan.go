@@ -19,6 +19,8 @@ type Plan struct {
 	Hold bool
 	// Rate is how many records are being added in a second.
 	Rate uint64
+	// LastRoom is the bytes that are still free on a disk that is short of space, and zero on any other.
+	LastRoom int64
 }
 
 func (p *Plan) kindAhead() kind {

@@ -208,10 +208,13 @@ func (f *forgetter) endGateway() {
 }
 
 // toForget is the oldest sealed piece that the horizon has passed, if there is one. A part
-// of one costs as much to read as the whole, so only a small one is taken in parts.
+// of one costs as much to read as the whole, so only a small one is taken in parts, or one that is then shed.
 func (x *Index) toForget(v *view) tiling {
 	p, plan := v.oldestSealed, x.plan.Load()
-	if p.run == nil || v.cramped.forgetting || p.first > plan.Horizon || p.last > plan.Horizon && (plan.Patient || p.run.count() > x.span) {
+	if p.run == nil || v.cramped.forgetting || p.first > plan.Horizon {
+		return nil
+	}
+	if rest := (extent{plan.Horizon + 1, p.last}); !rest.empty() && (plan.Patient || p.run.count() > x.span) && !plan.sheds(p.run, rest) {
 		return nil
 	}
 	p.last = min(p.last, plan.Horizon)

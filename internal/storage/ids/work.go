@@ -78,7 +78,7 @@ func (x *Index) Urgency() Urgency {
 	case flushDue, sealDue, v.broken.run != nil, x.loadDue(v), len(v.garbage) > 0, x.mergeDue(v), x.spillDue(v), x.wantsSpare(v),
 		x.aheadUrgency() == Due:
 		return Due
-	case v.toMerge != nil, v.toLoad != nil, x.toForget(v) != nil, v.toWrite != nil, v.toRebuild.run != nil:
+	case v.toMerge != nil, v.toLoad != nil, x.toShed(v) != nil, x.toForget(v) != nil, v.toWrite != nil, v.toRebuild.run != nil:
 		return Spare
 	}
 	return x.aheadUrgency()
@@ -146,7 +146,7 @@ func (x *Index) step(b Budget) (Spent, error) {
 			w.flushing.kind = outline
 		}
 	}
-	switch {
+	switch toShed, toForget := x.toShed(v), x.toForget(v); { // the plan may change at any moment
 	case w.flushing != nil:
 		return x.advance(&w.flushing, b)
 	case x.loadDue(v):
@@ -170,8 +170,10 @@ func (x *Index) step(b Budget) (Spent, error) {
 		return x.advanceMerge(v.toWrite, b)
 	case x.mergeDue(v):
 		return x.advanceMerge(v.toMerge, b)
-	case x.toForget(v) != nil && b.Spare:
-		return x.advanceMerge(x.toForget(v), b)
+	case toShed != nil && b.Spare:
+		return x.advanceShed(toShed, b)
+	case toForget != nil && b.Spare:
+		return x.advanceMerge(toForget, b)
 	case v.toMerge != nil && b.Spare:
 		return x.advanceMerge(v.toMerge, b)
 	}

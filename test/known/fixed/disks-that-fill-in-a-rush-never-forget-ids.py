@@ -1,6 +1,7 @@
 """The disks fill during a rush, and then the load ends. Once the remembered IDs expire there is room again, so writes must resume (R19, C19, F7).
 --control: the rush ends before the disks fill.
---untrimmed: the newest records stay. That can meet an open bug, in which a merged file of expired IDs is kept whole for their sake.
+--lag: one follower's disk is slow for 10 to 14 s before they fill, so the others have kept log for it.
+--merged: the IDs expire only once their files have been merged, which often leaves one that the newest records need too.
 --trim: there is no retention, and the operator follows the runbook with `weir trim`, after which writes must resume within 60 s."""
 import types
 
@@ -28,18 +29,20 @@ if "--control" in sys.argv:
     time.sleep(5)
 else:
     need(wait(lambda: flow().get("over_capacity"), 30), "the load is no rush")
-for v in c:  # something else takes the disks further past the mark of 256 MiB than the trims that are still due can make up
-    leave_free(v.data.parent, 160)
+if "--lag" in sys.argv:
+    slow = random.choice([v for v in c if v is not c.leader()])
+    slow.faults(sync_micros=5000, mib_per_s=0.2)
+    time.sleep(random.uniform(10, 14))
+    slow.faults(sync_micros=5000, mib_per_s=4)
+# Trims that are due still free tens of MiB at once, and must not lift a disk over the mark of 256 MiB for a moment.
+filler = Filler([v.data.parent for v in c], 160)
 need(wait(lambda: flow().get("stopped") == "no_space", 10), "the disks did not count as full")
 rush.process.kill()
 rush.polling = False
-await_rest(c)
-if not TRIM and "--untrimmed" not in sys.argv:  # a file of IDs goes only once all its records are trimmed, and here one merged file may hold every ID
-    c.must("trim", "--through", c.leader().status()["last_position"], "--yes")
-    await_rest(c)
-for v in c:  # and then to 8 MiB past it
-    leave_free(v.data.parent, 248)
+await_rest(c) if "--merged" in sys.argv else time.sleep(5)
 need(not commits(), "the disks are not full")
+filler.leave(248)  # 8 MiB past the mark
+filler.stop()
 
 if TRIM:
     c.must("trim", "--through", 1_100_000, "--yes")
