@@ -8,6 +8,9 @@ type trial struct {
 	before float64
 	// rushFor is the seconds that a rush has lasted with nothing held back. What that showed holds for trustedFor more.
 	rushFor, trustedFor float64
+	// A few seconds may have been slow by chance, so their rate is doubted once the cluster seems able to do far more.
+	// But so does any full link or cap under slack. So doubts end once one has proved vain, or the rush has lasted.
+	doubted, sure bool
 }
 
 // advance takes a step of some seconds.
@@ -19,10 +22,21 @@ func (t *trial) advance(step float64, c *capacity) {
 	if t.rushFor >= trialLength {
 		t.trustedFor = trialEvery
 	}
+	switch {
+	case t.rushFor >= usualMemory:
+		t.doubted, t.sure = false, true
+	case t.trustedFor == 0 && c.slack == 0:
+		t.doubted, t.sure = false, false
+	case t.trustedFor > 0 && !t.sure && c.holdsBack() && c.limit() > sameRate*c.usual:
+		t.doubted, t.trustedFor = true, 0
+	}
 	switch due := c.slack > 0 && c.limiting && t.trustedFor == 0; {
 	case due && !t.running:
 		t.running, t.before, c.queuedFor = true, c.usual, timerNoise
 	case !due && t.running:
 		t.running, c.usual = false, max(c.usual, t.before)
+		if t.doubted && t.trustedFor > 0 {
+			t.doubted, t.sure = false, c.usual < sameRate*t.before
+		}
 	}
 }
