@@ -70,18 +70,35 @@ func (s *oldSite) failUnder(leader, follower int, programs []string) {
 	}
 }
 
-// awaitJoinUnderOld gives a faster disk to a joiner that begins too far behind. The last release holds back only for
-// one within eight seconds, and where a joiner begins depends on how much of the trim its peers have carried out.
+// awaitJoinUnderOld judges a far joiner by its pace. The last release holds back only for one within eight seconds, and
+// where a joiner begins depends on how much of the trim its peers have carried out. So one that has kept pace with
+// the rush on an equal disk, and is still too far behind, gets a faster disk for the rest of the way.
 func (s *oldSite) awaitJoinUnderOld(joiner int) {
-	const helpedLag = 40_000 // six seconds of these disks
+	const (
+		farLag, judgedWrites = 40_000, 80_000 // six and twelve seconds of these disks
+		// An equal disk gives about 1, and one whose writes cost twice as much about half.
+		leastPace = 0.8
+	)
 	began := time.Now()
-	start := s.await(joiner, "its first record", func(status api.Status) bool { return status.LastPosition > 0 }).LastPosition
-	if lag := s.last() - start; lag > helpedLag {
-		s.t.Logf("%s begins %d records behind, and gets a faster disk", s.Name(joiner), lag)
-		faster := rushDisk
-		faster.MiBPerSecond *= 4
-		s.must(s.SetDisk(s.context(), joiner, faster))
-		defer func() { s.must(s.SetDisk(s.context(), joiner, rushDisk)) }()
+	first := s.await(joiner, "its first record", func(status api.Status) bool { return status.LastPosition > 0 })
+	firstFront := s.last()
+	for status := first; status.Phase != api.PhaseFollower; {
+		status = s.await(joiner, "another record", func(next api.Status) bool { return next.LastPosition > status.LastPosition })
+		front := max(s.last(), status.LastPosition)
+		lag, written := front-status.LastPosition, front-firstFront
+		pace := float64(status.LastPosition-first.LastPosition) / float64(written)
+		if written >= judgedWrites && pace >= leastPace && lag > farLag {
+			s.t.Logf("%s has kept a pace of %.2f, is %d records behind, and gets a faster disk", s.Name(joiner), pace, lag)
+			faster := rushDisk
+			faster.MiBPerSecond *= 4
+			s.must(s.SetDisk(s.context(), joiner, faster))
+			defer func() { s.must(s.SetDisk(s.context(), joiner, rushDisk)) }()
+			break
+		}
+		if time.Since(began) > patience {
+			s.t.Fatalf("%s has taken in %.2f of what was written since it began to join, and is %d records behind", s.Name(joiner), pace, lag)
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 	if s.awaitVoters(upTo(s.Size())...); time.Since(began) > patience {
 		s.t.Fatalf("%s took %v to join", s.Name(joiner), time.Since(began))

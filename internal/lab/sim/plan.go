@@ -40,6 +40,8 @@ type plan struct {
 	syncDelay      time.Duration
 	evenSyncs      bool // or else each takes up to half more or less
 	bytesPerSecond int
+	// cachesAll gives each machine a page cache that holds its whole disk.
+	cachesAll bool
 
 	payloadBytes int
 	// allDated gives every write a UUIDv7, which lets the index hold its runs in memory.

@@ -13,7 +13,7 @@ const cachedBlocks = 1024
 // does not wait itself, since its caller may hold a mutex that other tasks need.
 func (f *file) ReadAt(data []byte, offset int64) (int, error) {
 	n, err := f.p.readThroughSpell(f.File, data, offset)
-	if p, cold := f.p, f.cache(offset, n); cold > 0 {
+	if p, cold := f.p, f.cache(offset, n); cold > 0 && !p.plan.cachesAll {
 		p.reach("cold read")
 		d := &p.drive
 		d.busyUntil = max(d.busyUntil, p.now) + time.Duration(cold)*time.Second/time.Duration(p.plan.bytesPerSecond)
