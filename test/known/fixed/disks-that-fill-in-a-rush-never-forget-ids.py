@@ -1,13 +1,13 @@
 """The disks fill during a rush, and then the load ends. Once the remembered IDs expire there is room again, so writes must resume (R19, C19, F7).
 --control: the rush ends before the disks fill.
 --lag: one follower's disk is slow for 10 to 14 s before they fill, so the others have kept log for it.
---merged: the IDs expire only once their files have been merged, which often leaves one that the newest records need too.
+--merged: more records stay, and the IDs expire only once their files have been merged, which leaves one that those records need too.
 --trim: there is no retention, and the operator follows the runbook with `weir trim`, after which writes must resume within 60 s."""
 import types
 
 from rush import *
 
-MIB, TRIM = 1 << 20, "--trim" in sys.argv
+MIB, TRIM, MERGED = 1 << 20, "--trim" in sys.argv, "--merged" in sys.argv
 c = Cluster(3, lab={})
 for v in c:  # small files only keep the test short
     v.data = small_disk(ROOT / v.name, 550) / "data"
@@ -16,13 +16,13 @@ need(c.found("--signatures", "synthetic").whole(), "the cluster did not become w
 key, sha = public_bytes(c.secret), lambda data: hashlib.sha256(data).digest()
 c.secret = types.SimpleNamespace(sign=lambda text: (half := sha(key + sha(text))) + sha(key + half))
 c.fill(1)
-TRIM or c.must("retention", "--max-bytes", "2MiB", "--yes")
+TRIM or c.must("retention", "--max-bytes", "12MiB" if MERGED else "2MiB", "--yes")
 flow = lambda: c.leader().status().get("flow", {})
 storage = lambda v: wait(v.status, 10)["storage"]
 commits = lambda: c[0].write()["outcome"] == "committed"
 
 rush = Rush(c, [dict(name="g", mode="obey", count=20, batch=250, size=8, window=3, to=400)])
-need(wait(lambda: c[0].status().get("last_position", 0) > (1_200_000 if TRIM else 900_000), 300, 1), "the rush made too few IDs")
+need(wait(lambda: c[0].status().get("last_position", 0) > (1_200_000 if TRIM else 1_000_000 if MERGED else 900_000), 300, 1), "the rush made too few IDs")
 if "--control" in sys.argv:
     rush.process.kill()
     need(wait(lambda: commits() and not flow().get("over_capacity"), 60), "the rush did not end")
@@ -39,7 +39,9 @@ filler = Filler([v.data.parent for v in c], 160)
 need(wait(lambda: flow().get("stopped") == "no_space", 10), "the disks did not count as full")
 rush.process.kill()
 rush.polling = False
-await_rest(c) if "--merged" in sys.argv else time.sleep(5)
+if MERGED:
+    await_rest(c)
+time.sleep(5)
 need(not commits(), "the disks are not full")
 filler.leave(248)  # 8 MiB past the mark
 filler.stop()
