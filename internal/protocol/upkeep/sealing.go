@@ -43,9 +43,7 @@ func (u *Upkeep) planSealing(now time.Time, s *Situation) {
 		Hold:       now.Sub(u.rushedAt) < holdAfterRush,
 		Tombstones: state.RememberSeconds(cluster) == 0,
 		Patient:    now.Sub(x.trimmedAt) < trimPatience && now.Sub(u.appliedAt) < quietPatience && !s.ShortOfSpace,
-	}
-	if s.ShortOfSpace {
-		plan.LastRoom = u.FreeBytes()
+		FreeBytes:  u.FreeBytes(), ShortOfSpace: s.ShortOfSpace,
 	}
 	if s.Horizon > cluster.GetHorizon().GetPosition() { // a peer has told of it
 		plan.HorizonMilli = u.options.State.Date().UnixMilli

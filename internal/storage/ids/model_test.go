@@ -114,7 +114,7 @@ func (m *model) Work(maxBytes int, spare bool) (written int, err error) {
 func (m *model) replan() {
 	m.learnHorizon(Plan{
 		RunBytes: m.rng.IntN(4) * m.rng.IntN(40*m.options.Span+1), Tombstones: m.rng.IntN(4) > 0, Patient: m.rng.IntN(2) == 0, Hold: m.rng.IntN(3) > 0,
-		Rate: m.Covered() % 2 * 2 * maxTable, LastRoom: int64(m.Covered()/2%2) << 30,
+		Rate: m.Covered() % 2 * 2 * maxTable, FreeBytes: 1 << 30, ShortOfSpace: m.Covered()/2%2 == 0,
 	})
 }
 

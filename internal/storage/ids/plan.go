@@ -19,8 +19,9 @@ type Plan struct {
 	Hold bool
 	// Rate is how many records are being added in a second.
 	Rate uint64
-	// LastRoom is the bytes that are still free on a disk that is short of space, and zero on any other.
-	LastRoom int64
+	// FreeBytes is the disk's free space, and ShortOfSpace is set if that is too little for new writes.
+	FreeBytes    int64
+	ShortOfSpace bool
 }
 
 func (p *Plan) kindAhead() kind {

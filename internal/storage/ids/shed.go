@@ -1,15 +1,17 @@
 package ids
 
 // A file goes only when none of its IDs is in use, so one that reaches past the horizon keeps those that have expired.
-// A disk that is short of space sheds them: it forgets them, and then copies the rest to a file of their own.
+// It sheds them in two steps: they are forgotten, and then the rest is copied to a file of its own.
 
-// leastShed is the inverse of the part of a file that must go. So a horizon that creeps has each ID copied a few times at most.
-const leastShed = 8
+// A file is copied if at most this part of it is needed. So a horizon that creeps has a third of the IDs
+// copied, and on a disk that is short of space each about seven times.
+const mostKept, mostKeptIfShort = 0.25, 0.875
 
 // sheds reports whether to copy the positions of a sealed run that are still needed, so that its file can go.
 func (p *Plan) sheds(r *run, needed extent) bool {
 	part := float64(needed.count()) / float64(r.count())
-	return part <= 1-1.0/leastShed && 2*part*float64(r.size) < float64(p.LastRoom) // the copy must not be what fills the disk
+	pays := part <= mostKept && !p.Patient || part <= mostKeptIfShort && p.ShortOfSpace
+	return pays && 2*part*float64(r.size) < float64(p.FreeBytes) // the copy must not be what fills the disk
 }
 
 // toShed is the sealed piece to copy, if there is one.
