@@ -604,6 +604,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A lost request for entries could stay open](lost-request-for-entries-never-expires.md)
 - [One bad byte at a trim made later ranges `trimmed` for good](mended-record-leaves-ranges-trimmed-for-good.md)
 - [Once a merge of ID files had found no room, expired IDs were never freed](merge-with-no-room-keeps-expired-ids.md)
+- [One merged file kept every expired ID on a full disk](merged-file-keeps-expired-ids.md)
 - [With no free inodes, trims deleted nothing while the reserve was held open](no-inodes-hold-a-trim.md)
 - [A client with no log ID writes to another cluster that knows its key](no-log-id-believes-another-cluster.md)
 - [Old IDs were renewed one at a time](old-ids-are-renewed-one-at-a-time.md)
@@ -735,6 +736,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Retries crowd in just after a rush](retries-crowd-in-after-a-rush.md)
 - [A rush on very slow syncs times out instead of being refused](rush-on-very-slow-syncs-times-out-unrefused.md)
 - [A busy writer of the same name held up a restarted outbox](shared-name-holds-a-restart.md)
+- [A slow start held a rush low through a catch-up](slow-start-holds-a-rush-through-a-catch-up.md)
 - [Slow syncs refuse a light load of large writes](slow-syncs-refuse-large-writes.md)
 - [Very slow syncs trapped capacity at its floor](slower-syncs-trap-capacity-at-its-floor.md)
 - [A wiped validator stops gaining in a rush](wiped-validator-stops-gaining-in-a-rush.md)

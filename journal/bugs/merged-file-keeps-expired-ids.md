@@ -4,7 +4,7 @@ Found by repeats of `disks-that-fill-in-a-rush-never-forget-ids`, by a model tha
 
 ## How it showed
 
-The disks were full, and `--remember-ids` was lowered. In 7 runs of 20 nothing was freed, and writes went on getting `no_space`. The script was then made to trim every record first, which only hid the fault.
+The disks were full, and `--remember-ids` was lowered. In 7 runs of 20 nothing was freed, and writes went on getting `no_space`. The script was then made to trim every record first, which only hid the fault. With `--merged` it failed three runs of three.
 
 ## Cause
 
@@ -12,22 +12,23 @@ A sealed run is sorted by key, so its file can go only as a whole. A merge had p
 
 ## Fix
 
-A disk that is short of space *sheds* such a file (`ids/shed.go`). It makes a tombstone of the expired part, and copies the rest to a file of its own. It does so once an eighth of the file has expired, and only if the copy takes under half of the free space. A crash in between leaves the old file, which then takes the place of both.
+The index *sheds* such a file's expired IDs in spare time (`ids/shed.go`). It makes a tombstone of them, and copies the rest to a file of its own. A disk that is short of space does so once an eighth of the file has expired. Any other waits for three quarters, and for a pause in the trims. The copy must take under half of the free space. A crash in between leaves the old file, which then takes the place of both.
 
 | Option | Verdict |
 | --- | --- |
 | Merge no IDs of records that are still in the log | With a long retention, lookups would search thousands of small runs. A horizon inside a file would keep it all the same. |
-| Shed on every disk | A horizon that creeps would have each ID copied about seven times more, for space that nobody lacks. |
+| Shed from an eighth on, on every disk | A horizon that creeps would have each ID copied about seven times more, for space that nobody lacks. |
 | Punch holes in the file | Expired and live keys share every page. |
-| **Shed when space is short** | Chosen |
+| Shed only when space is short | This was our first attempt. Once an earlier file had made just enough room, the large one stayed, with most of the index. |
+| **Shed early when space is short, and late otherwise** | Chosen |
 
 ## Test
 
-`TestAFullDiskShedsTheExpiredPartOfAFile` fails without the fix. `TestAFileIsNotCopiedWithoutNeedOrRoom` holds the three conditions, and the index's model test now sheds amid its crashes and transfers. The script has its workload of 0.6.0 again, and `--merged` waits for the merges.
+`TestAFileShedsItsExpiredIDs` fails without the fix. `TestAFileIsNotCopiedWithoutNeedOrRoom` holds the conditions, and the index's model test now sheds amid its crashes and transfers. The script has its workload of 0.6.0 again, and `--merged` stages the merged file. Writes then resumed within 8 s.
 
 ## Cost
 
-A full disk reads that file twice, and writes what is left of it once. No format changes.
+Each shedding reads the file twice, and writes what is left of it. By calculation, a log with room copies at most a third of its IDs once more, and a full one each about seven times if its horizon creeps. No format changes.
 
 ## What remains
 
