@@ -309,7 +309,7 @@ func TestADeadEndpointCostsNoWrite(t *testing.T) {
 // runParts merges the reports of three parts.
 func runParts(t *testing.T, text string, remote *bench.Remote) *report.Report {
 	t.Helper()
-	remote.StartAt = time.Now().Add(5 * time.Second)
+	remote.StartAt = time.Now().Add(15 * time.Second) // the parts register their gateways before then
 	parts := make([]*report.Run, 3)
 	var machines sync.WaitGroup
 	for i := range parts {
