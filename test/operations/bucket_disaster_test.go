@@ -29,6 +29,9 @@ type merchant struct {
 	*outbox.Outbox
 	key  client.Key
 	made uint64
+	// settled has every transfer, and positions what the outbox said of each.
+	settled   []*client.Entry
+	positions map[api.ID]uint64
 }
 
 func (s *site) newMerchant(name string) *merchant {
@@ -60,12 +63,11 @@ func (m *merchant) rush(ctx context.Context, backlog int) error {
 	return nil
 }
 
-// settle waits for every transfer, and requires a retry of each to get the same position.
-func (s *site) settle(m *merchant) (entries []*client.Entry) {
+// settle waits for every transfer.
+func (s *site) settle(ctx context.Context, m *merchant) {
 	_, err := m.putNext() // which commits only once the outbox has gone back for the lost ones
 	s.must(err)
-	ctx, g := s.context(), s.gateway(m.key)
-	positions := map[api.ID]uint64{}
+	m.positions = map[api.ID]uint64{}
 	for number := m.made; number > 0; number-- {
 		transfer, err := m.Wait(ctx, transferNamed(fmt.Sprint(number-1)))
 		s.must(err)
@@ -73,15 +75,21 @@ func (s *site) settle(m *merchant) (entries []*client.Entry) {
 		if !e.Void {
 			e.Payload = entryFor(number - 1).Payload
 		}
-		entries, positions[e.ID] = append(entries, e), transfer.Position
+		m.settled, m.positions[e.ID] = append(m.settled, e), transfer.Position
 	}
-	s.must(g.Write(ctx, entries...))
-	for _, e := range entries {
-		if !e.Result.Duplicate || e.Result.Position != positions[e.ID] {
-			s.t.Fatalf("the retry of position %d got %+v", positions[e.ID], e.Result)
+}
+
+// retry requires a retry of each settled transfer to get the same position.
+func (m *merchant) retry(ctx context.Context, g *client.Gateway) error {
+	if err := g.Write(ctx, m.settled...); err != nil {
+		return err
+	}
+	for _, e := range m.settled {
+		if !e.Result.Duplicate || e.Result.Position != m.positions[e.ID] {
+			return fmt.Errorf("the retry of position %d got %+v", m.positions[e.ID], e.Result)
 		}
 	}
-	return entries
+	return nil
 }
 
 func (s *site) holdsTrimmedIDs(location, identity string) bool {
@@ -138,10 +146,20 @@ func TestAllNineDisksAreLostAndTheBucketRestoresEveryTransferOnce(t *testing.T) 
 	}
 	s.must(s.Restart(upTo(9)...))
 	s.awaitVoters(upTo(9)...)
+	settling := s.context() // the outboxes' turns take 40 s of it
+	for _, m := range merchants {
+		s.settle(settling, m)
+	}
+	retries, retrying := errgroup.WithContext(s.context())
+	for _, m := range merchants {
+		g := s.gateway(m.key)
+		retries.Go(func() error { return m.retry(retrying, g) })
+	}
+	s.must(retries.Wait())
 	var made uint64
 	told := map[uint64]*client.Entry{}
 	for _, m := range merchants {
-		for _, e := range s.settle(m) {
+		for _, e := range m.settled {
 			told[e.Result.Position] = e
 		}
 		made += m.made
