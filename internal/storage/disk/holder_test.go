@@ -18,6 +18,7 @@ func TestAFolderWithoutLocksHasOneHolder(t *testing.T) {
 			t.Errorf("beside a running holder a second got %v, and the first %v", err, first.Check())
 		}
 		first.stop() // as if its host were paused
+		first.beating.Wait()
 		second, err := Hold(folder)
 		if err != nil || first.Check() == nil {
 			t.Errorf("beside a paused holder a second got %v, and the first %v", err, first.Check())
