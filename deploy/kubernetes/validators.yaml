@@ -86,6 +86,10 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            # A pod keeps its name on another node, and must know that it has left its marker behind.
+            - name: WEIR_HOST
+              valueFrom:
+                fieldRef: {fieldPath: spec.nodeName}
           # For an archive in S3, put AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in this secret.
           envFrom:
             - secretRef: {name: weir-archive, optional: true}

@@ -912,6 +912,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A pause dated a peer's last message in the future](pause-dates-a-message-in-the-future.md)
 - [A pause of a validator's own process ended its sessions](pause-of-a-host-ends-its-sessions.md)
 - [One paused validator and one dead one used up a short `--wait`](paused-and-dead-outlast-a-short-wait.md)
+- [A pod that changed nodes was taken for the same host](pod-that-changes-nodes-is-taken-for-the-same-host.md)
 - [Under Podman, a sole voter missed a new mount](podman-hides-a-remount.md)
 - [Silent connections shut out the probes, past the limit on connections](probes-fail-past-the-connection-limit.md)
 - [Putting lost transfers again kept an outbox from sending](putting-lost-again-stops-all-sending.md)

@@ -30,4 +30,6 @@ A host is known by its machine ID, its name, `runtime_dir` and `data`. A move be
 
 ## Test
 
-`TestNoElectionLeavesAMajorityOfProofsStanding` failed without the fix. The model no longer takes a returning folder for an old disk, and finds the loss with `-without strayed-folders`. The first script now stops at the write after the stand-in's start, which is refused.
+`TestNoElectionLeavesAMajorityOfProofsStanding` failed without the fix. The model no longer takes a returning folder for an old disk, and finds the loss with `-without strayed-folders`. With that rule, three voters showed no violation in 59.6 million states of `-former-hosts -terms 2 -entries 3 -boots 4`, 13.3 million with `-copies` and three boots, and 17.2 million of `-copies -snapshots -terms 3 -entries 3 -boots 2`.
+
+The first script now stops at the write after the stand-in's start, which is refused. A copy that then brings the true v1 back, and goes on, gets no position twice.

@@ -158,9 +158,7 @@ type Local struct {
 	Start       *Start `protobuf:"bytes,47,opt,name=start,proto3" json:"start,omitempty"`                         // void unless the marker matches
 	WentBack    bool   `protobuf:"varint,120,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a marker has shown that the folder is an old one, and no proof has made up for that
 	Host        uint64 `protobuf:"fixed64,230,opt,name=host,proto3" json:"host,omitempty"`                        // see marker.HostOf; zero if unknown
-	// No proof has followed either of these yet.
-	Strayed bool `protobuf:"varint,231,opt,name=strayed,proto3" json:"strayed,omitempty"` // the folder has changed hosts, and may have left a marker behind
-	Vouched bool `protobuf:"varint,232,opt,name=vouched,proto3" json:"vouched,omitempty"` // it is a copy, which has its vote by an operator's word
+	Strayed     bool   `protobuf:"varint,231,opt,name=strayed,proto3" json:"strayed,omitempty"`                   // the folder has changed hosts since it was last proved, and may have left a marker behind
 	// A request that holds level 4 back, and until when by this host's clock.
 	HoldUntilUnix int64    `protobuf:"varint,121,opt,name=hold_until_unix,json=holdUntilUnix,proto3" json:"hold_until_unix,omitempty"`
 	HoldWhat      string   `protobuf:"bytes,122,opt,name=hold_what,json=holdWhat,proto3" json:"hold_what,omitempty"`
@@ -297,13 +295,6 @@ func (x *Local) GetHost() uint64 {
 func (x *Local) GetStrayed() bool {
 	if x != nil {
 		return x.Strayed
-	}
-	return false
-}
-
-func (x *Local) GetVouched() bool {
-	if x != nil {
-		return x.Vouched
 	}
 	return false
 }
@@ -3792,7 +3783,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xaf\x05\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x94\x05\n" +
 	"\x05Local\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -3807,8 +3798,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05start\x18/ \x01(\v2\x10.weir.wire.StartR\x05start\x12\x1b\n" +
 	"\twent_back\x18x \x01(\bR\bwentBack\x12\x13\n" +
 	"\x04host\x18\xe6\x01 \x01(\x06R\x04host\x12\x19\n" +
-	"\astrayed\x18\xe7\x01 \x01(\bR\astrayed\x12\x19\n" +
-	"\avouched\x18\xe8\x01 \x01(\bR\avouched\x12&\n" +
+	"\astrayed\x18\xe7\x01 \x01(\bR\astrayed\x12&\n" +
 	"\x0fhold_until_unix\x18y \x01(\x03R\rholdUntilUnix\x12\x1b\n" +
 	"\thold_what\x18z \x01(\tR\bholdWhat\x12!\n" +
 	"\fhold_gateway\x18{ \x01(\tR\vholdGateway\x12%\n" +
