@@ -205,6 +205,9 @@ func TestAVouchBringsBackNoKeyAndNoToken(t *testing.T) {
 	if _, err := s.connect(leaver).Read(s.context(), client.Query{}); !client.HasReason(err, api.Unauthorized) {
 		t.Errorf("the removed token got %v", err)
 	}
+	if copied := s.backUp(t.TempDir(), "--profile", next.profile); !copied.KeysSuspended || !copied.Finished.IsZero() {
+		t.Errorf("a backup of the suspended keys gave %+v", copied)
+	}
 	s.weir("gateway", "confirm", s.listOf(s.key), "--yes", "--profile", next.profile)
 	s.checkWrite(next, s.key, "")
 	s.checkWrite(next, leaked, api.RetiredKey)

@@ -231,7 +231,9 @@ func (r *run) finish(ctx context.Context, before map[string]int, current bool) e
 		r.label.Added += int64(bytes - before[name])
 	}
 	r.result.Summary = folder.SummaryOf(&archive.Archive{Manifest: r.held, Snapshot: r.snapshot})
-	r.result.Finished, r.result.LogBytes = r.label.Finished, r.bytes()
+	if r.result.LogBytes = r.bytes(); !r.result.KeysSuspended { // as in SummaryOf
+		r.result.Finished = r.label.Finished
+	}
 	return r.label.Write(r.Files)
 }
 
