@@ -3,9 +3,11 @@ package pki
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -129,4 +131,20 @@ func TestFilesThatWouldFailAStartHaveNoExpiry(t *testing.T) {
 			t.Errorf("with %s, it expires at %v", name, expires)
 		}
 	}
+}
+
+func TestACertificateExpiresWithItsCA(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := must(NewAuthority())
+		end := must(tls.X509KeyPair(old.Cert, old.Key)).Leaf.NotAfter
+		time.Sleep(time.Until(end) - 24*time.Hour)
+		next := must(NewAuthority())
+		bundle := slices.Concat(old.Cert, next.Cert)
+		if got := Expiries(validator(t, bundle, must(old.IssuePeer("v1", CertificateLife))))["peer"]; !got.Equal(end) {
+			t.Errorf("its CA ends at %v, and it expires at %v", end, got)
+		}
+		if got := Expiries(validator(t, bundle, must(next.IssuePeer("v1", CertificateLife))))["peer"]; time.Until(got) != CertificateLife {
+			t.Errorf("under the next CA it expires at %v", got)
+		}
+	})
 }

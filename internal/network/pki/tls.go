@@ -59,11 +59,11 @@ func peerConfigNow(name string, files config.PeerTLS) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	pair, err := watch(func(contents [][]byte) (*tls.Certificate, error) { return parsePeerPair(name, contents) }, files.Cert, files.Key)
+	pair, err := watchPeerPair(name, files)
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyOwn(pair.current(), roots.current()); err != nil {
+	if _, err := verifyOwn(pair.current(), roots.current()); err != nil {
 		return nil, fmt.Errorf("%s is not valid under %s: %w", files.Cert, files.CA, err)
 	}
 	return &tls.Config{
@@ -75,7 +75,8 @@ func peerConfigNow(name string, files config.PeerTLS) (*tls.Config, error) {
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyPeer(state.PeerCertificates, roots.current())
+			_, err := verifyPeer(state.PeerCertificates, roots.current())
+			return err
 		},
 		SessionTicketsDisabled: true,
 	}, nil
@@ -112,6 +113,10 @@ func awaitPair[T any](load func() (T, error)) (T, error) {
 	}
 }
 
+func watchPeerPair(name string, files config.PeerTLS) (*watched[*tls.Certificate], error) {
+	return watch(func(contents [][]byte) (*tls.Certificate, error) { return parsePeerPair(name, contents) }, files.Cert, files.Key)
+}
+
 func parsePeerPair(name string, contents [][]byte) (*tls.Certificate, error) {
 	pair, err := parsePair(contents)
 	if err != nil {
@@ -136,30 +141,29 @@ func parseBundle(contents [][]byte) (*x509.CertPool, error) {
 }
 
 // verifyOwn finds at start-up what every peer would otherwise refuse later.
-func verifyOwn(pair *tls.Certificate, roots *x509.CertPool) error {
+func verifyOwn(pair *tls.Certificate, roots *x509.CertPool) ([][]*x509.Certificate, error) {
 	chain := make([]*x509.Certificate, len(pair.Certificate))
 	for i, der := range pair.Certificate {
 		var err error
 		if chain[i], err = x509.ParseCertificate(der); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	return verifyPeer(chain, roots)
 }
 
-// verifyPeer checks a chain, which crypto/tls never lets be empty.
-func verifyPeer(chain []*x509.Certificate, roots *x509.CertPool) error {
+// verifyPeer checks a chain, which crypto/tls never lets be empty, and returns its paths to the roots.
+func verifyPeer(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Certificate, error) {
 	if _, err := PeerName(chain[0]); err != nil {
-		return err
+		return nil, err
 	}
 	intermediates := x509.NewCertPool()
 	for _, cert := range chain[1:] {
 		intermediates.AddCert(cert)
 	}
-	_, err := chain[0].Verify(x509.VerifyOptions{
+	return chain[0].Verify(x509.VerifyOptions{
 		Roots:         roots,
 		Intermediates: intermediates,
 		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
-	return err
 }
