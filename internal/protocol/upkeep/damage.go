@@ -7,7 +7,9 @@ type damage struct {
 }
 
 // Damage is how many of those await repair, and how often one has been repaired.
-func (u *Upkeep) Damage() (waiting int, repairs uint64) { return u.damage.waiting, u.damage.repairs }
+func (u *Upkeep) Damage() (waiting int, repairs uint64) {
+	return u.damage.waiting, u.damage.repairs + u.options.Log.Mends()
+}
 
 // OnStateLost notes that a start found no usable checkpoint. Install is the repair.
 func (u *Upkeep) OnStateLost() { u.damage.waiting = 1 }

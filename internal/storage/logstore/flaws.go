@@ -165,8 +165,12 @@ func (l *Log) MendFlaw() error {
 	if err := l.mendClosed(sequence); err != nil {
 		return fmt.Errorf("mend %s: %w", segmentName(sequence), err)
 	}
+	l.mends.Add(1)
 	return nil
 }
+
+// Mends counts the damage that went with no Repair: the flaws, and what Open cut off or set aside.
+func (l *Log) Mends() uint64 { return l.mends.Load() }
 
 // mendClosed gives a closed segment a new header and footer if it needs them, and syncs it.
 func (l *Log) mendClosed(sequence uint64) error {

@@ -14,7 +14,10 @@ func (f *fixture) mendEverything() {
 		if !f.log.Flawed() && len(f.log.Damaged()) == 0 {
 			return
 		}
-		check(f.tb, f.log.MendFlaw())
+		flawed, before := f.log.Flawed(), f.log.Mends()
+		if check(f.tb, f.log.MendFlaw()); flawed != (f.log.Mends() > before) {
+			f.tb.Fatalf("with flawed %v, the count went from %d to %d", flawed, before, f.log.Mends())
+		}
 		for _, mark := range f.log.Damaged() {
 			check(f.tb, f.log.Repair(f.model.entry(mark.Index)))
 		}

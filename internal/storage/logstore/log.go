@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/weirlog/weir/internal/storage/disk"
@@ -164,6 +165,7 @@ type Log struct {
 	trimBelow uint64
 	damaged   []record.Mark // by index
 	givenUp   uint64
+	mends     atomic.Uint64
 	flawed    uint64 // the sequence of a segment that awaits MendFlaw, or zero
 	// suspect is whether the folder holds a suspicion, and renewed whether a
 	// new State.Local has been synced since Open.

@@ -47,6 +47,9 @@ func Open(fs disk.FS, o Options) (*Log, Recovery, error) {
 		l.failure = err
 		return nil, Recovery{}, errors.Join(fmt.Errorf("open the log: %w", err), l.Close())
 	}
+	if cause := found.found.Cause; cause != "" && cause != overwritten {
+		l.mends.Add(1)
+	}
 	return l, found.recovery(), nil
 }
 

@@ -37,6 +37,9 @@ type survey struct {
 	lostStart     string
 }
 
+// overwritten is the one cause for suspicion that is no damage, and it explains any other.
+const overwritten = "another copy of the folder was written over this one"
+
 // tail is the result of scanning the last usable segment.
 type tail struct {
 	prefix
@@ -79,7 +82,7 @@ func takeSurvey(fs disk.FS, strideBytes int64, archive bool) (*survey, error) {
 		return nil, err
 	}
 	if len(s.counters) > 1 || len(s.firsts) > 1 && !archive {
-		s.found.add("another copy of the folder was written over this one")
+		s.found.add(overwritten)
 	}
 	candidates, err := s.readCandidates()
 	if err != nil {

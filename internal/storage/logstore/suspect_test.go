@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -112,6 +113,22 @@ func TestSuspicionLastsUntilANewIdentityIsSynced(t *testing.T) {
 				t.Fatalf("the log has %d bytes and damage %v, the folder %d", f.log.Bytes(), f.log.Damaged(), f.disk.Used())
 			}
 		})
+	}
+}
+
+func TestOpenCountsDamageOnceAndACopyNever(t *testing.T) {
+	for _, mishap := range mishaps {
+		want := uint64(1)
+		if slices.Contains([]string{"birth time", "written over", "note of why"}, mishap.cause) {
+			want = 0
+		}
+		f := afterMishap(t, mishap.happen)
+		if f.reopen(); f.log.Mends() != want {
+			t.Errorf("%s: Open counted %d", mishap.name, f.log.Mends())
+		}
+		if f.reopen(); f.log.Mends() != 0 {
+			t.Errorf("%s: the next Open counted it too", mishap.name)
+		}
 	}
 }
 
