@@ -37,6 +37,24 @@ func TestAFolderThatHangsHoldsNoCaller(t *testing.T) {
 	}
 }
 
+func TestTheSyncOfAFolderIsGivenUpOnlyWhenItStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for each, want := range map[time.Duration]error{requestStall - time.Second: nil, requestStall + time.Second: ErrStalled} {
+			err := volume{directory{path: t.TempDir()}}.store(t.Context(), func(_ context.Context, synced func()) error {
+				for range 5 {
+					time.Sleep(each)
+					synced()
+				}
+				return nil
+			})
+			if !errors.Is(err, want) {
+				t.Errorf("with %v for each file it gave %v", each, err)
+			}
+		}
+		time.Sleep(time.Hour) // for the call that was left behind
+	})
+}
+
 // drip is a store that takes a while over each byte, with no network.
 type drip struct{ each time.Duration }
 

@@ -65,10 +65,15 @@ func (v volume) do(ctx context.Context, call func() error) error {
 	return err
 }
 
-func (v volume) Put(ctx context.Context, name string, data []byte) (err error) {
-	ctx, moving := newWatch(ctx, requestStall) // a sync shows no progress
+// store runs a call that syncs, for as long as that keeps calling synced. One sync shows no progress, so each gets long.
+func (v volume) store(ctx context.Context, call func(ctx context.Context, synced func()) error) (err error) {
+	ctx, moving := newWatch(ctx, requestStall)
 	defer moving.end(&err)
-	return v.do(ctx, func() error { return v.directory.Put(ctx, name, data) })
+	return v.do(ctx, func() error { return call(ctx, func() { _, _ = moving.Write(nil) }) })
+}
+
+func (v volume) Put(ctx context.Context, name string, data []byte) error {
+	return v.store(ctx, func(ctx context.Context, _ func()) error { return v.directory.Put(ctx, name, data) })
 }
 
 func (v volume) Get(ctx context.Context, name string, w io.Writer) (err error) {
@@ -87,12 +92,12 @@ func (v volume) First(ctx context.Context, folder string, limit int) (names []st
 	return leaveIfHung(ctx, v.path, func() ([]string, error) { return v.directory.First(ctx, folder, limit) })
 }
 
-// Sync takes as long as there is unwritten data, so only ctx ends it.
+// Sync may be given up in one long sync of a whole file system. That goes on, and leaves less for the next.
 func (v volume) Sync(ctx context.Context) error {
-	return v.do(ctx, func() error {
+	return v.store(ctx, func(ctx context.Context, synced func()) error {
 		if names, err := v.directory.First(ctx, ".", manyFiles); err != nil || len(names) == manyFiles {
-			return disk.SyncVolume(v.path)
+			return disk.SyncVolume(v.path, synced)
 		}
-		return disk.SyncTree(v.path)
+		return disk.SyncEach(v.path, synced)
 	})
 }

@@ -17,8 +17,15 @@ const syncsAtOnce = 16
 
 // SyncTree makes all that is in the folder at path durable, with its subfolders and its own name.
 // mv, cp and rsync do not sync, so files that read well may not be on the disk yet.
-func SyncTree(path string) error {
-	if err := syncTree(path, (*os.File).Sync); err != nil {
+func SyncTree(path string) error { return SyncEach(path, func() {}) }
+
+// SyncEach is SyncTree, and calls synced after each file, from any goroutine.
+func SyncEach(path string, synced func()) error {
+	sync := func(f *os.File) error {
+		defer synced()
+		return f.Sync()
+	}
+	if err := syncTree(path, sync); err != nil {
 		return fmt.Errorf("sync the folder %s: %w", path, err)
 	}
 	return nil

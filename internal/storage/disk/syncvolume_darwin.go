@@ -1,4 +1,4 @@
 package disk
 
-// SyncVolume is SyncTree, since macOS has no syncfs.
-func SyncVolume(path string) error { return SyncTree(path) }
+// SyncVolume is SyncEach, since macOS has no syncfs.
+func SyncVolume(path string, synced func()) error { return SyncEach(path, synced) }

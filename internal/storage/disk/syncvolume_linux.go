@@ -14,8 +14,10 @@ import (
 // just report success: Linux passes it on to no ordinary FUSE server, though it does each fsync.
 var obeySyncfs = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC}
 
-// SyncVolume is SyncTree for a folder with many files. Where it can, it syncs their whole file system instead of opening each.
-func SyncVolume(path string) error { return syncVolume(path, SyncTree) }
+// SyncVolume is SyncEach for a folder with many files. Where it can, it syncs their whole file system instead of opening each.
+func SyncVolume(path string, synced func()) error {
+	return syncVolume(path, func(path string) error { return SyncEach(path, synced) })
+}
 
 func syncVolume(path string, syncEach func(path string) error) error {
 	var stat unix.Statfs_t
