@@ -135,3 +135,20 @@ func TestVerifyFindsAValidatorThatStartsLate(t *testing.T) {
 	s.await(1, "it starts late", func(status api.Status) bool { return status.Ready && status.FirstPosition > 1 })
 	s.refused("but v1 still holds the records from 1 on", "verify", "--cluster")
 }
+
+func TestVerifyFindsDamageInWhatAValidatorDerives(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{Validators: 1})
+	s.write(1500)
+	const times = "times-0000000000000000"
+	s.awaitFile(times)
+	s.awaitFile(firstRun)
+	s.must(s.Stop(s.context(), 0))
+	s.weir("verify", s.DataDir(0))
+	s.must(flipBit(filepath.Join(s.DataDir(0), times), 20))
+	s.refused(times+" fails its checksum", "verify", s.DataDir(0))
+	for _, path := range s.files(s.DataDir(0), firstRun) {
+		s.must(os.Truncate(path, 10))
+	}
+	s.refused("a file of the ID index cannot be opened", "verify", s.DataDir(0))
+}

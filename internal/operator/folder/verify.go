@@ -18,6 +18,7 @@ import (
 	"github.com/weirlog/weir/internal/storage/disk"
 	"github.com/weirlog/weir/internal/storage/ids"
 	"github.com/weirlog/weir/internal/storage/record"
+	"github.com/weirlog/weir/internal/storage/timeindex"
 )
 
 const (
@@ -66,11 +67,14 @@ func Verify(ctx context.Context, dir disk.FS, progress *Progress) (Verdict, erro
 	if v.note(f.noState); f.Label.Kind == Backup {
 		v.note(errors.Join(f.LostStart(), f.lostFile(), f.checkCopies(), f.Log.CheckFiles()))
 	} else {
-		v.note(errors.Join(f.Lost(), f.Log.CheckFiles()))
+		v.note(errors.Join(f.Lost(), f.Log.CheckFiles(), timeindex.CheckFiles(dir)))
 	}
 
 	progress.Set("checking IDs", 0, 0)
 	v.note(f.index.Verify())
+	if f.Label.Kind == Validator && f.index.PassedOverDamage() {
+		v.notef("a file of the ID index cannot be opened")
+	}
 	v.note(f.checkSealed())
 
 	if err = v.checkLog(ctx, progress); err == nil {

@@ -120,6 +120,18 @@ func (x *Index) read(number uint64) (*part, error) {
 	return p, nil
 }
 
+// CheckFiles checks the checksum of each of an index's files in a folder.
+func CheckFiles(folder disk.FS) error {
+	names, err := folder.List()
+	for _, name := range names {
+		if number, ours := strings.CutPrefix(name, FilePrefix); ours && len(name) == len(fileName(0)) && strings.Trim(number, "0123456789abcdef") == "" {
+			_, damage := disk.ReadChecked(folder, name)
+			err = errors.Join(err, damage)
+		}
+	}
+	return err
+}
+
 // Prune deletes the parts that end before a position.
 func (x *Index) Prune(first uint64) error {
 	below := x.partOf(first)

@@ -140,8 +140,8 @@ func (c *comparison) step(ctx context.Context, from uint64) (next uint64) {
 	reading.Wait()
 
 	for _, v := range c.validators {
-		if trimmed, ok := errors.AsType[*api.Error](v.err); ok && trimmed.Reason == api.Trimmed && trimmed.FirstPosition > from {
-			return trimmed.FirstPosition
+		if first := v.firstAfterTrim(ctx); first > from {
+			return first
 		}
 	}
 	count := query.Limit
@@ -157,6 +157,19 @@ func (c *comparison) step(ctx context.Context, from uint64) (next uint64) {
 		c.compareAt(i)
 	}
 	return from + uint64(count)
+}
+
+// firstAfterTrim returns where the validator's log starts if a trim may have failed its latest read, or else zero.
+func (v *validator) firstAfterTrim(ctx context.Context) uint64 {
+	failure, answered := errors.AsType[*api.Error](v.err)
+	switch {
+	case answered && failure.Reason == api.Trimmed:
+		return failure.FirstPosition
+	case answered && failure.Reason == api.Repairing: // as is said of archived records that only another validator can decrypt
+		status, _ := v.client.Status(ctx) // with none, the read's error stands
+		return status.FirstPosition
+	}
+	return 0
 }
 
 // compareAt compares the ith record of every validator's page.
