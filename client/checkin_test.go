@@ -63,6 +63,23 @@ func TestAGatewayThatARushPausesReportsItsGrowingOutbox(t *testing.T) {
 	}
 }
 
+func TestAGatewayReportsItsGrowingOutboxWhileNoWriteIsTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		validator, began := script(refusal(45_000, 0)), time.Now()
+		_, gateway := connect(t, client.Config{Timeout: time.Hour}, validator)
+		gateway.ReportOutbox(func() (int64, time.Duration) { return 1 + int64(20*time.Since(began).Seconds()), time.Since(began) })
+		done := make(chan error)
+		go func() { done <- gateway.Write(t.Context(), entries(1)...) }()
+		time.Sleep(40 * time.Second)
+		validator.mu.Lock()
+		got := slices.Clone(validator.checkIns)
+		validator.mu.Unlock()
+		if err := <-done; err != nil || len(got) == 0 || len(got) > 8 || got[len(got)-1].Waiting < 700 {
+			t.Errorf("by the time that 800 waited it had reported %+v, and the write gave %v", got, err)
+		}
+	})
+}
+
 func TestAWriteThatHangsOnItsWayIsReportedAsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		validator := script()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client/pace"
 )
 
 const (
@@ -22,7 +23,7 @@ func (g *Gateway) watch(failures int) {
 			return
 		}
 		report := g.report(0)
-		if report.Waiting > 0 && isOverdue(report) && !g.reportClock.surelyRaised(report.TimeUS-remindEvery.Microseconds()) {
+		if report.Waiting > 0 && isOverdue(report) && g.isNews(report) {
 			ctx, cancel := context.WithTimeout(g.client.naming(context.Background()), min(wait, g.client.timeout))
 			defer cancel()
 			if _, _, err := g.checkInAt(ctx, g.client.data.aside(failures), report); err != nil {
@@ -33,6 +34,15 @@ func (g *Gateway) watch(failures int) {
 		}
 		g.watch(0)
 	})
+}
+
+// isNews is true of a report with overdue writes if the cluster may have none, or has one that is old or far too low.
+func (g *Gateway) isNews(report api.OutboxReport) bool {
+	lasts := remindEvery
+	if pace.Outgrown(g.reportClock.latest().Waiting, report.Waiting) {
+		lasts = overdueAfter
+	}
+	return !g.reportClock.surelyRaised(report.TimeUS - lasts.Microseconds())
 }
 
 func isOverdue(report api.OutboxReport) bool {

@@ -47,9 +47,14 @@ func (c *CheckIns) Stale(now time.Duration, p *Pacer) bool {
 	return p.Paced() && p.Pace() > 0 && now-c.at >= staleAfter
 }
 
+// Outgrown reports whether a count that was reported is far below the present one.
+func Outgrown(reported, waiting uint32) bool {
+	return waiting > reported && waiting-reported >= max(leastGrowth, reported/growthParts)
+}
+
 // Due reports whether a stale report is now far too low. If so, the caller owes a check-in.
 func (c *CheckIns) Due(now time.Duration, waiting uint32) bool {
-	if waiting < c.waiting || waiting-c.waiting < max(leastGrowth, c.waiting/growthParts) {
+	if !Outgrown(c.waiting, waiting) {
 		return false
 	}
 	c.Counted(now, waiting)

@@ -30,6 +30,8 @@ const LAST_WAIT_MS = 250;
 const WATCH_EVERY_MS = 1000;
 const REMIND_EVERY_MS = 60_000;
 
+const outgrown = (reported: number, waiting: number) => waiting - reported >= Math.max(LEAST_GROWTH, Math.floor(reported / GROWTH_PARTS));
+
 export class CheckIns {
   #at = 0;
   #waiting = 0;
@@ -73,7 +75,8 @@ export class CheckIns {
   }
 
   #isNews({ waiting, oldestMs, timeUs }: Report, emptyUs: number): boolean {
-    return waiting > 0 && oldestMs > OVERDUE_AFTER_MS && this.#held.timeUs <= Math.max(emptyUs, timeUs - 1000 * REMIND_EVERY_MS);
+    const lastsMs = outgrown(this.#held.waiting, waiting) ? OVERDUE_AFTER_MS : REMIND_EVERY_MS;
+    return waiting > 0 && oldestMs > OVERDUE_AFTER_MS && this.#held.timeUs <= Math.max(emptyUs, timeUs - 1000 * lastsMs);
   }
 
   #taken(report: Report): void {
@@ -84,7 +87,7 @@ export class CheckIns {
   sendIfDue(sender: Reporter): void {
     if (performance.now() - this.#at < STALE_AFTER_MS) return;
     const report = sender.outbox.report(sender.throttle.inFlight);
-    if (!report || report.waiting - this.#waiting < Math.max(LEAST_GROWTH, Math.floor(this.#waiting / GROWTH_PARTS))) return;
+    if (!report || !outgrown(this.#waiting, report.waiting)) return;
     this.#counted(report.waiting);
     void this.#send(sender, report);
   }

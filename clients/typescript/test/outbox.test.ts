@@ -83,3 +83,13 @@ test("a write that hangs is reported as waiting until it ends", { timeout: 30_00
   assert.deepEqual(seen.map(waiting), [0, 1]);
   assert.deepEqual(checkIns.slice(0, 2).map((body) => JSON.parse(body).waiting), [1, 0]);
 });
+
+test("an outbox that grows while no write is taken is reported again within the minute", { timeout: 50_000 }, async (t) => {
+  const { gateway, checkIns } = await connect(t, (request, response) =>
+    checkIns.length < 2 ? { results: [{ outcome: "refused", reason: "no_space", retry_after_ms: 200 }] } : commitAll(request, response),
+  );
+  gateway.reportOutbox(() => ({ uncommitted: 100 + 100 * checkIns.length, oldestMs: 6000 }));
+  await gateway.write(entries(1), { signal: t.signal });
+  const [first, second] = checkIns.map((body) => JSON.parse(body).waiting as number);
+  assert.ok(second! > first! + 90, `it reported ${first} and then ${second}`);
+});

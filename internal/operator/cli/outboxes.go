@@ -65,6 +65,8 @@ func describeTotals(t api.OutboxTotals) string {
 	switch rate := math.Abs(t.GrowthPerSecond); {
 	case t.OldestSeconds < 1: // on their way, and not held back
 		return text
+	case rate == 0: // as it also is when no trend is known
+		return text
 	case rate*steadyFor.Seconds() < float64(t.Waiting):
 		return text + "; steady"
 	case t.GrowthPerSecond > 0:

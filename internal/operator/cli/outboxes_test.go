@@ -36,3 +36,9 @@ Held back  liar\x1b (1,000,000, oldest 1s), shop (9,000, oldest 1m35s)
 		}
 	}
 }
+
+func TestABacklogWithNoTrendIsNotCalledSteady(t *testing.T) {
+	if got := describeTotals(api.OutboxTotals{Waiting: 120, Gateways: 1, OldestSeconds: 40}); got != "120 writes at 1 gateway, the oldest for 40s" {
+		t.Error(got)
+	}
+}

@@ -12,7 +12,10 @@ const many = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 /** Whether writes are held back, and not merely on their way. */
 export const heldBack = (totals) => totals?.oldest_seconds >= 1;
 
-export function describeTrend({ waiting, growth_per_s: growth, clear_seconds: clear }) {
+/** Follows a text with the trend. A growth of zero gives none, since it is also zero when none is known. */
+export const withTrend = (text, totals) => (totals.growth_per_s ? `${text}; ${describeTrend(totals)}` : text);
+
+function describeTrend({ waiting, growth_per_s: growth, clear_seconds: clear }) {
   const rate = count(Math.abs(growth));
   if (Math.abs(growth) * STEADY_S < waiting) return "steady";
   return growth > 0 ? `growing by ${rate}/s` : `falling by ${rate}/s, clear in about ${seconds(Math.max(clear, 1))}`;
@@ -20,7 +23,7 @@ export function describeTrend({ waiting, growth_per_s: growth, clear_seconds: cl
 
 function describeTotals(totals) {
   const where = `${many(totals.gateways, "gateway")}, the oldest for ${seconds(totals.oldest_seconds)}`;
-  return heldBack(totals) ? `${where}; ${describeTrend(totals)}` : where;
+  return heldBack(totals) ? withTrend(where, totals) : where;
 }
 
 /** Nobody can check a gateway's word, so a total that rests on one says so. */

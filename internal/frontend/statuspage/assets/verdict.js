@@ -1,7 +1,7 @@
 // The one line that someone on call reads first.
 
 import { age, count, words } from "./format.js";
-import { describeDominant, describeTrend, heldBack } from "./outboxes.js";
+import { describeDominant, heldBack, withTrend } from "./outboxes.js";
 
 /** Judges a fresh status, given the refusals a second by reason if they are known. */
 export function judge(status, reasons) {
@@ -18,7 +18,7 @@ export function judge(status, reasons) {
   const notes = [
     needed.length > 0 && `The cluster would NOT survive the loss of ${needed.join(" or ")}`,
     status.regions && needed.length === 0 && "The cluster would survive the loss of any one region",
-    heldBack(outboxes) && `Gateways report ${count(outboxes.waiting)} waiting, ${describeTrend(outboxes)}`,
+    heldBack(outboxes) && withTrend(`Gateways report ${count(outboxes.waiting)} waiting`, outboxes),
     heldBack(outboxes) && describeDominant(outboxes),
     status.waiting && `At ${status.validator}: ${status.waiting}`,
     behind.length > 0 && `Not current: ${behind.map((peer) => peer.name).join(", ")}`,
