@@ -30,13 +30,13 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Archives and backups
 
-- `weir verify` passes over `times-*`. A second backup that retention does not follow can meet a false gap.
+- A second backup that retention does not follow can meet a false gap.
 - Damage that only a reader meets does not reach the status, and a backup remembers only one object that it cannot mend.
 - A volume that hangs in a sync reports no problem. After 64 abandoned calls, a remounted path may stay blocked until a restart.
 - With downloads of 2 s, a large trim started over in one run of three, and was unfinished after 275 s in the others.
 - `--gone` cannot see an idle old cluster.
 - An old object that takes over 30 s to start should hold retention for good. A vouch at a lagging voter gives no warning if the winner cannot read the archive.
-- `weir backup --json` seems to give `finished` while the keys are suspended. A long trim may delay other commands by 2 s at each step.
+- A long trim may delay other commands by 2 s at each step.
 - A stalled newest manifest once held uploads for over 99 s, while the status showed no problem. An uploader that stays on a former volume after a remount should keep its old witnesses.
 - At level 4, a private archive may still confirm a revocation. An edge's gRPC lookups do not seem to move on after `repairing`. `weir trim` exits with 3 after 15 s even while it makes steps.
 
@@ -48,7 +48,6 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 - An outbox that wakes on a folder without locks can remove a needless file that it had listed before, which stops its successor once.
 - One dead address keeps a writer from following a restore that was given up.
 - A fine time gets a final 400 at an upgraded outbox, while a replica of 0.5.0 can still pay it.
-- Killing all validators just after an outbox had moved once brought its withdrawn backlog back into the status.
 - If the token's group may read it, and the outbox cannot see the caller's processes, it admits the caller as 0.5.0 did. No test covers that.
 - An outbox that has run out of descriptors should take a caller's processes for hidden, and so admit any user who has a token that its group may read.
 - One row that has been `too_old` or `lost` for six hours should end the sparing of a backlog, for a gateway with two outboxes.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/weirlog/weir/internal/base/pause"
 )
@@ -20,6 +21,8 @@ const (
 	// reportedName lies beside the store's folder. It is not synced, since a stale one only withdraws less.
 	reportedName = "reported"
 	maxSources   = 16
+	// withdrawFor is how long a withdrawal is repeated. Validators save reports only every five seconds, so their crash can undo one.
+	withdrawFor = 10 * time.Second
 )
 
 // lastReport is the last one that was made under a source. The zero value is none.
@@ -42,6 +45,9 @@ type sources struct {
 	mu      sync.Mutex
 	present lastReport
 	former  []lastReport
+
+	// withdrawnAt is when the former sources were first withdrawn. Only withdrawFormerReports uses it.
+	withdrawnAt time.Time
 }
 
 func openSources(dir string, source uint32, taken uint64) (*sources, error) {
@@ -98,15 +104,20 @@ func (s *sender) saveSources() {
 
 // withdrawFormerReports must follow a report under the present source, so that what waits is always in one of them.
 func (s *sender) withdrawFormerReports(ctx context.Context) {
-	for {
-		s.sources.mu.Lock()
-		former := s.sources.former
-		s.sources.mu.Unlock()
-		if len(former) == 0 || s.gateway.WithdrawReports(ctx, former[0].Source, former[0].TimeUS) != nil {
+	s.sources.mu.Lock()
+	former := s.sources.former
+	s.sources.mu.Unlock()
+	began := time.Now()
+	for _, last := range former {
+		if s.gateway.WithdrawReports(ctx, last.Source, last.TimeUS) != nil {
 			return
 		}
+	}
+	if s.sources.withdrawnAt.IsZero() {
+		s.sources.withdrawnAt = time.Now()
+	} else if len(former) > 0 && began.Sub(s.sources.withdrawnAt) >= withdrawFor {
 		s.sources.mu.Lock()
-		s.sources.former = former[1:]
+		s.sources.former = nil
 		s.sources.mu.Unlock()
 		pause.Wake(s.sources.changed)
 	}

@@ -42,6 +42,21 @@ func TestAFolderInANewPlaceWithdrawsJustTheReportsThatItMade(t *testing.T) {
 	})
 }
 
+func TestAWithdrawalIsRepeatedOnceValidatorsHaveHadTimeToSaveIt(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.commit("a")
+		time.Sleep(time.Minute)
+		s.cfg.Dir = s.copyFolder()
+		s.restart()
+		time.Sleep(6 * time.Second)
+		first := s.log.Withdrawn.Swap(nil)
+		time.Sleep(time.Minute)
+		if again := s.log.Withdrawn.Load(); first == nil || again == nil || *again != *first {
+			s.t.Fatalf("it withdrew %+v, and later %+v", first, again)
+		}
+	})
+}
+
 func TestACopyThatLacksReportedTransfersWithdrawsNothing(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		disk := memdisk.New()
