@@ -114,7 +114,7 @@ export class Client {
    */
   async lookup(gateway: string, id: string, { signal }: CallOptions = {}): Promise<LogRecord | undefined> {
     const request = { path: "/v1/lookup", query: { gateway, id: parseUuid(id) }, token: this.#token };
-    return this.#cluster.ask({ ...request, signal, convert: toRecord }).catch(absent);
+    return this.#cluster.askInTurn({ ...request, signal, convert: toRecord }).catch(absent);
   }
 
   /**

@@ -5,7 +5,10 @@ import type { Endpoint, Request } from "./endpoint.js";
 import { Endpoints } from "./endpoints.js";
 import { ApiError, EpochError, permanent, StrangerError } from "./errors.js";
 import { Fitness, type Rules } from "./nearest.js";
+import { Places } from "./places.js";
 import { RequestLimit } from "./sizes.js";
+
+const READS_AT_ONCE = 256;
 
 /** A request that is safe to repeat, and what to make of its answer. */
 export interface Question<Json, Answer> extends Pick<Request, "path" | "query" | "body" | "token" | "signal"> {
@@ -18,6 +21,7 @@ export interface Question<Json, Answer> extends Pick<Request, "path" | "query" |
 export class Cluster {
   readonly requestLimit = new RequestLimit();
   readonly endpoints: Endpoints;
+  readonly #readers: Places;
   #accepted: number; // the epoch that writes name
   #newest: number; // #accepted, or one that a working cluster has since shown
   #info: Info | undefined; // counts only if it is of the newest epoch
@@ -30,6 +34,7 @@ export class Cluster {
     epoch: number,
   ) {
     this.endpoints = new Endpoints(each, { ...rules, probe: (endpoint) => this.#probe(endpoint) });
+    this.#readers = new Places(READS_AT_ONCE, this.endpoints.timeoutMs);
     this.#accepted = this.#newest = epoch;
   }
 
@@ -71,6 +76,11 @@ export class Cluster {
   checkEpoch(call: number, answer: number): void {
     if (this.#newest !== call) throw new EpochError(call, this.#newest);
     if (answer !== 0 && answer !== call) throw otherEpoch(answer, call);
+  }
+
+  /** Is ask for lookups and pages, of which a program may want thousands at once. No lease or deadline waits behind them. */
+  askInTurn<Json, Answer>(question: Question<Json, Answer>): Promise<Answer> {
+    return this.#readers.inTurn(question.signal, () => this.ask(question));
   }
 
   /** Asks until an endpoint settles the question. */

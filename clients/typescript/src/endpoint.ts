@@ -12,6 +12,8 @@ import { ApiError, ProxyLimitError, StrangerError, UnreachableError } from "./er
 import { onAbort } from "./wait.js";
 
 const DIAL_TIMEOUT_MS = 3000;
+/** The timeout passes in so many steps, so that a spell in which the program lets no connection proceed costs only one. */
+const DIAL_STEPS = 10;
 /**
  * Shorter than validators' and proxies' own. A connection that they close just
  * as it is reused makes a write's outcome unknown.
@@ -188,11 +190,12 @@ export class Endpoint {
       if (signal?.aborted) throw new UnreachableError("the call was aborted", { cause: signal.reason });
       const options = { method: body ? "POST" : "GET", headers, agent: this.#agent };
       const request = (this.#secure ? https : http).request(url, options, resolve);
-      const giveUpAfter = (ms: number, unless?: () => boolean) => {
-        const timer: NodeJS.Timeout = setTimeout(() => (unless?.() ? timer.refresh() : request.destroy(new Error(`no answer in ${ms} ms`))), ms);
+      const giveUpAfter = (ms: number, unless?: () => boolean, stepMs = ms) => {
+        const timer: NodeJS.Timeout = setTimeout(() => (unless?.() ? timer.refresh() : request.destroy(new Error(`no answer in ${ms} ms`))), stepMs);
         return background ? timer.unref() : timer;
       };
-      const dialing = giveUpAfter(DIAL_TIMEOUT_MS);
+      let steps = 0;
+      const dialing = giveUpAfter(DIAL_TIMEOUT_MS, () => ++steps < DIAL_STEPS, DIAL_TIMEOUT_MS / DIAL_STEPS);
       const deadline = timeoutMs === undefined ? undefined : giveUpAfter(timeoutMs, deservesMore);
       const forget = onAbort(signal, () => request.destroy(new Error("the call was aborted")));
 

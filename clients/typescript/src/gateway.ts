@@ -115,7 +115,7 @@ export class Gateway {
     const { cluster, key } = this.#sender;
     const signature = key.signLookup(cluster.logId, id).toString("base64");
     const body = JSON.stringify({ gateway: key.gateway, id: parseUuid(id), signature, key_version: key.version });
-    return cluster.ask({ path: "/v1/lookup/own", body, signal, onlyIn: cluster.epoch, convert: toRecord }).catch(absent);
+    return cluster.askInTurn({ path: "/v1/lookup/own", body, signal, onlyIn: cluster.epoch, convert: toRecord }).catch(absent);
   }
 
   /**

@@ -50,7 +50,7 @@ export class Reading {
     checkWhole({ limit, minPosition });
     const start = startOf(query);
     const filter = this.#parameters(query);
-    return this.#cluster.ask({
+    return this.#cluster.askInTurn({
       path: "/v1/records",
       query: { ...startParameters(start), limit, min_position: minPosition, ...filter },
       token: this.#token,

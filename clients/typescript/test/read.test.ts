@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { Endpoint } from "../src/endpoint.js";
 import { GapError, type LogRecord, newId, WrongLogError } from "../src/index.js";
+import { Places } from "../src/places.js";
 import { connect, cursorAt, endAt, fake, recordAt, type Seen } from "./fake.js";
 
 const lines = (...positions: number[]) => positions.map((p) => `${JSON.stringify(recordAt(p))}\n`).join("");
@@ -134,4 +135,32 @@ test("a worker's refusals count behind a proxy that drops the epoch", async (t) 
     t.after(() => endpoint.close());
     await assert.rejects(endpoint.call({ path: "/v1/consumers/save" }), { name: "ApiError", reason });
   }
+});
+
+test("a connection outlasts a spell in which the program does not yield", async (t) => {
+  const { url } = await fake(t, () => ({ records: [], ...endAt(1, 0) }));
+  const endpoint = new Endpoint(url);
+  t.after(() => endpoint.close());
+  await setImmediate(); // so that timers run next, and sockets only after them
+  const answer = endpoint.call<{ next: number }>({ path: "/v1/records" });
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3100);
+  assert.equal((await answer).next, 1);
+});
+
+test("thousands of lookups at once take few connections", async (t) => {
+  const sockets = new Set<unknown>();
+  const { client } = await connect(t, (_, response) => (sockets.add(response.socket), recordAt(1)), { timeoutMs: 60_000 });
+  const found = await Promise.all(Array.from({ length: 1000 }, () => client.lookup("shop", newId())));
+  assert.ok(found.every((record) => record?.position === 1));
+  assert.ok(sockets.size <= 300, `they took ${sockets.size}`);
+});
+
+test("a call that waits for its turn ends with its signal, or with the failure of one before it", async () => {
+  const [places, stop, failure] = [new Places(1, 0), new AbortController(), new Error("no answer")];
+  const never = () => assert.fail("it got a turn");
+  const calls = [places.inTurn(undefined, () => sleep(1).then(() => Promise.reject(failure))), places.inTurn(stop.signal, never), places.inTurn(undefined, never)];
+  stop.abort("stopped");
+  const ends = await Promise.all(calls.map((call) => call.catch((error: unknown) => error)));
+  assert.deepEqual(ends, [failure, "stopped", failure]);
+  assert.equal(await places.inTurn(undefined, async () => 1), 1);
 });
