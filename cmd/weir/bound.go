@@ -5,6 +5,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/operator/cli"
 )
 
@@ -32,6 +33,15 @@ keeps the backlog far below it, so raising it does not raise throughput.`,
 			flags := cmd.Flags()
 			if flags.Changed("max-backlog") && bound.MaxBacklog <= 0 || flags.Changed("max-backlog-bytes") && bound.MaxBacklogBytes == 0 {
 				return cli.Usagef("a bound must be above zero")
+			}
+			if bound.MaxBacklogBytes > 0 {
+				cfg, err := a.connection.Config()
+				if err == nil {
+					err = cli.CheckRoomForBound(cli.Survey(cmd.Context(), cfg, (*client.Client).Status), bound.MaxBacklogBytes)
+				}
+				if err != nil {
+					return err
+				}
 			}
 			if bound != (api.Bound{}) {
 				return a.do(cmd, api.Command{SetBound: &bound})
