@@ -34,6 +34,8 @@ type cached struct {
 	loadedAt, usedAt time.Time
 	passed           uint64
 	spent            bool
+	// unasked is set while only reads ahead have wanted it. A late one can fetch what its reader has already passed.
+	unasked bool
 }
 
 // A new epoch shares nothing with the last. Its first manifest may also end a list earlier than the one that it was read through until then.
@@ -87,13 +89,14 @@ func (c *cache) start(epoch uint64, ref Ref, ahead bool, load func() (content, e
 	defer c.mu.Unlock()
 	key, now := cacheKey{epoch, ref.Name, ref.Through}, time.Now()
 	if i := slices.IndexFunc(c.objects, func(o *cached) bool { return o.cacheKey == key }); i >= 0 {
-		c.objects[i].usedAt = now
-		return c.objects[i]
+		o := c.objects[i]
+		o.usedAt, o.unasked = now, o.unasked && ahead
+		return o
 	}
 	if !c.makeRoom(now, charge(ref.Object), ahead) {
 		return nil
 	}
-	o := &cached{cacheKey: key, ref: ref, ready: make(chan struct{}), usedAt: now}
+	o := &cached{cacheKey: key, ref: ref, ready: make(chan struct{}), usedAt: now, unasked: ahead}
 	if c.objects = append(c.objects, o); !c.sweeping {
 		c.sweeping = true
 		time.AfterFunc(dropAfter, c.sweep)
@@ -118,8 +121,7 @@ func (c *cache) makeRoom(now time.Time, needed int, ahead bool) bool {
 	}
 	byUse := slices.SortedFunc(slices.Values(c.objects), func(a, b *cached) int { return a.usedAt.Compare(b.usedAt) })
 	kept := slices.DeleteFunc(byUse, func(o *cached) bool {
-		mayGo := o.spent || now.Sub(o.usedAt) >= idleAfter || !ahead && now.Sub(o.loadedAt) >= leastStay
-		if needed <= cacheBytes || o.loadedAt.IsZero() || !mayGo {
+		if needed <= cacheBytes || !o.mayGo(now, ahead) {
 			return false
 		}
 		needed -= charge(o.ref.Object)
@@ -129,6 +131,19 @@ func (c *cache) makeRoom(now time.Time, needed int, ahead bool) bool {
 		c.objects = kept
 	}
 	return needed <= cacheBytes
+}
+
+// mayGo lets no read ahead push out a manifest or a list that is in use, since each later object needs those.
+func (o *cached) mayGo(now time.Time, ahead bool) bool {
+	switch {
+	case o.loadedAt.IsZero():
+		return false
+	case now.Sub(o.usedAt) >= idleAfter:
+		return true
+	case ahead:
+		return o.spent && o.manifest == nil && o.list == nil
+	}
+	return o.spent || o.unasked || now.Sub(o.loadedAt) >= leastStay
 }
 
 func (c *cache) sweep() {
@@ -146,7 +161,7 @@ func (c *cache) holding(epoch, position uint64) *cached {
 	defer c.mu.Unlock()
 	for _, o := range c.objects {
 		if o.excerpt != nil && o.epoch == epoch && o.ref.After.Position < position && position <= o.ref.Through.Position {
-			o.usedAt = time.Now()
+			o.usedAt, o.unasked = time.Now(), false
 			return o
 		}
 	}

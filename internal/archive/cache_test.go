@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -41,5 +42,35 @@ func TestMoreReadersThanFitTakeTurnsInBoundedMemory(t *testing.T) {
 		if synctest.Wait(); downloads.Load() != readers || len(c.objects) > 0 {
 			t.Fatalf("%d objects took %d downloads, and %d stay in memory", readers, downloads.Load(), len(c.objects))
 		}
+	})
+}
+
+func TestReadsAheadPushOutNoManifestThatIsInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c cache
+		var manifests atomic.Int64
+		object := func() (content, error) { return content{excerpt: new(reader.Excerpt)}, nil }
+		began := time.Now()
+		for i := range 100 {
+			_, err := c.get(t.Context(), 1, Ref{Object: Object{"manifest", 100}}, func() (content, error) {
+				manifests.Add(1)
+				return content{manifest: new(Manifest)}, nil
+			})
+			for late := range 4 { // which the reader has passed, and never asks for
+				c.start(1, Ref{Object: Object{fmt.Sprint("ahead", i, late), 100}}, true, object)
+			}
+			synctest.Wait()
+			time.Sleep(time.Millisecond)
+			_, again := c.get(t.Context(), 1, Ref{Object: Object{"manifest", 100}}, func() (content, error) { return content{}, errors.New("it is gone") })
+			o, failure := c.get(t.Context(), 1, Ref{Object: Object{fmt.Sprint(i), 100}}, object)
+			if err := errors.Join(err, again, failure); err != nil {
+				t.Fatalf("at object %d: %v", i, err)
+			}
+			c.pass(o, 0, 1)
+		}
+		if manifests.Load() != 1 || time.Since(began) >= leastStay {
+			t.Errorf("100 objects took %v, and %d fetches of the manifest", time.Since(began), manifests.Load())
+		}
+		time.Sleep(2 * dropAfter)
 	})
 }
