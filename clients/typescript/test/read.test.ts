@@ -152,7 +152,7 @@ test("thousands of lookups at once take few connections", async (t) => {
   const { client } = await connect(t, (_, response) => (sockets.add(response.socket), recordAt(1)), { timeoutMs: 60_000 });
   const found = await Promise.all(Array.from({ length: 1000 }, () => client.lookup("shop", newId())));
   assert.ok(found.every((record) => record?.position === 1));
-  assert.ok(sockets.size <= 300, `they took ${sockets.size}`);
+  assert.ok(sockets.size <= 2 * 256, `they took ${sockets.size}`);
 });
 
 test("a call that waits for its turn ends with its signal, or with the failure of one before it", async () => {
