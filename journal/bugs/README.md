@@ -93,6 +93,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A cancelling outbox misses its own payment's commit](cancelling-outbox-misses-its-own-commit.md)
 - [After a restore, a sale that a `GET` called committed is cancelled, and no outbox says so](committed-by-a-get-is-cancelled-unreported-after-a-restore.md)
 - [A copy of a folder paid lost transfers twice](copy-renews-undone-transfers.md)
+- [A crash brought back the backlog of an outbox that had moved](crash-brings-back-a-moved-outboxs-backlog.md)
 - [A cut between two followers hid that an outbox was sending its voids again](cut-between-followers-hides-an-outboxs-resends.md)
 - [Headers that a half-close cut short got a final 400 from an outbox](cut-headers-get-a-final-400-from-an-outbox.md)
 - [One paused follower behind nginx made emptied folders pay twice](emptied-folder-pays-twice-behind-nginx.md)
@@ -307,6 +308,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [`WeirBackupStopped` never ended after a move to the archive](backup-alert-never-ends-after-a-move-to-the-archive.md)
 - [A backup could not mend the file that spans the log's start](backup-cannot-mend-the-file-at-the-trim.md)
 - [A backup with every trimmed record found a gap](backup-finds-a-gap-though-it-has-every-record.md)
+- [`weir backup --json` dated a copy whose keys were suspended](backup-json-dates-suspended-keys.md)
 - [A backup never mended a bad sector](backup-never-mends-a-bad-sector.md)
 - [A backup never mended a bad frame early in its newest file](backup-never-mends-its-newest-file.md)
 - [A backup did not mend the loss of files whose range was unknown](backup-no-longer-mends-its-end.md)
@@ -321,6 +323,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Damage that was given up stopped every new backup](given-up-damage-stops-every-new-backup.md)
 - [After a growth, retention followed whichever backup reported first](growth-lets-any-backup-lead-the-retention.md)
 - [A gRPC ping cut off a slow upload](grpc-ping-cuts-a-slow-upload.md)
+- [A hung sync of the archive's folder showed no problem](hung-sync-of-the-archive-shows-no-problem.md)
 - [A hung volume stopped every later archive](hung-volume-stops-every-later-archive.md)
 - [A lag in the archive was understated](lag-in-the-archive-is-understated.md)
 - [A log that 0.3.0 restored could not be archived](log-that-0.3.0-restored-cannot-be-archived.md)
@@ -336,6 +339,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [One stalled object held every upload back](one-stalled-old-object-holds-every-upload.md)
 - [A power cut after a move emptied a backup that retention relied on](power-cut-after-a-moved-backup-loses-trimmed-records.md)
 - [An archive on one validator's own disk was trusted](private-archive-is-trusted-after-not-shared.md)
+- [A reader of the archive fetched its lists again for each object](reader-of-the-archive-fetches-its-lists-for-each-object.md)
 - [The release archive had dead links](release-archive-has-dead-links.md)
 - [Replacing a dead validator stopped an archived log's retention](replacing-a-dead-validator-stops-an-archived-logs-retention.md)
 - [A restore advised the manifest of an undone epoch](restore-advises-the-manifest-of-an-undone-epoch.md)
@@ -376,8 +380,10 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A trim passed the backup's last entry](trim-passes-backups-end.md)
 - [Two runs on a volume with no locks emptied a backup](two-backups-without-locks-empty-a-relied-backup.md)
 - [An uploader on the archive's former volume was trusted](uploader-on-a-former-volume-is-trusted.md)
+- [`weir verify --cluster` blamed validators without the archive's key](verify-blames-a-validator-without-the-archives-key.md)
 - [`weir verify --cluster` blamed healthy validators beside a lagging one](verify-blames-healthy-validators-beside-a-lagging-one.md)
 - [`weir verify` passed a validator's damaged footers](verify-passes-damaged-footers.md)
+- [`weir verify` passed over damage to the index of times](verify-passes-over-the-index-of-times.md)
 - [A vouch at a voter that knew of no archive gave up archived records](vouch-at-a-lagging-voter-drops-archived-records.md)
 - [A vouch for folders from before a restore gave up the archive's later records unasked](vouch-drops-a-later-epochs-archived-records.md)
 - [A vouch dropped an archive that nobody could read, with no word of it](vouch-drops-an-unread-archive-with-no-warning.md)
@@ -491,6 +497,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A validator that paused in applying let a flood in](a-pause-in-applying-lets-a-flood-in.md)
 - [An absent member was taken for a holder of the archive's key](absent-member-is-taken-for-a-key-holder.md)
 - [Replacing a leaked CA could change nothing](add-ca-silently-does-nothing.md)
+- [The alert for certificates ignored the end of their CA](certificate-alert-ignores-the-cas-end.md)
 - [The certificate alert cleared on files that could not be used](certificate-alert-misses-unusable-files.md)
 - [`weir certs` sent new keys to former hosts](certificates-go-to-former-hosts.md)
 - [After a restore, a confirmed key got another version, which shut its gateway out](confirm-gives-a-key-the-wrong-version.md)
@@ -692,10 +699,12 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [On a thin line a tail never got past a large record](tail-stuck-on-a-large-record.md)
 - [Tails that shared an output cut into each other's lines](tails-that-share-a-file-tear-lines.md)
 - [A TypeScript entry read `refused` while its call went on](typescript-entry-in-flight-reads-refused.md)
+- [The TypeScript client's lookups used up every file](typescript-lookups-use-up-every-file.md)
 - [A follower that woke moved a cursor back](woken-follower-moves-a-cursor-back.md)
 
 ## Status and alerts
 
+- [The alert for damage missed a bad sector](damage-alert-misses-a-bad-sector.md)
 - [`weir status --gateway` printed its lines as one](gateway-status-prints-backslash-n.md)
 - [A validator that is removed under load reported a backlog for ever](removed-validator-reports-a-backlog-for-ever.md)
 - [The short status gave exact sizes](short-status-gives-exact-sizes.md)
@@ -703,6 +712,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [`weir status` called a change of leader an outage](status-calls-a-handover-an-outage.md)
 - [The status said "taking writes" while nothing committed](status-fine-while-disks-hang.md)
 - [The status counted too few waiting writes as a rush began](status-undercounts-as-a-rush-begins.md)
+- [A growing backlog was called steady while the disks were full](waiting-is-called-steady-while-disks-are-full.md)
 
 ## Overload
 
@@ -716,6 +726,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A cut link inside a far region stalled a rush](cut-link-inside-a-far-region-stalls-a-rush.md)
 - [`--drop-from-damage` refused the only survivor](drop-from-damage-refused.md)
 - [Duplicates lowered the pace of new writes](duplicates-pace-new-writes-down.md)
+- [A large bound stopped every write](large-bound-stops-every-write.md)
 - [Weights far from 1 switched fairness off](large-weights-defeat-fairness.md)
 - [Small writes kept a large one out at the smallest bound](large-write-starves-at-a-small-bound.md)
 - [Very large writes crowd out light gateways](large-writes-crowd-out-light-gateways.md)
@@ -873,6 +884,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Stalled clients shut the probes out](stalled-clients-shut-the-probes-out.md)
 - [A suspended `weir write` hung the gateway's other runs](stopped-write-hangs-the-others.md)
 - [A second job with the same text passed for the first one's rerun](two-jobs-count-as-one.md)
+- [The TypeScript client called a healthy cluster unreachable](typescript-calls-a-healthy-cluster-unreachable.md)
 - [The TypeScript client's large write never committed on a thin line](typescript-large-write-never-fits-a-thin-line.md)
 - [`weir write` dropped its note after a relayed rejection](write-drops-its-note-after-a-relayed-rejection.md)
 - [`weir write` took the death of a pipe's writer for the end of its input](write-exits-0-when-its-pipes-writer-dies.md)
