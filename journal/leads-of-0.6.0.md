@@ -55,7 +55,6 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 ## Consumers and Kafka
 
 - Giving up a restore from a backup that predates two earlier restores may go unnoticed, since hosts compare counts of restores.
-- A quiet shard's resume is still refused if the validator restarts before the next save.
 - With 100 replaying Kafka clients on one line of 20 Mbit/s, a group of 256 partitions waited 23 to over 40 s, against 5 s without them. Groups with full metadata on 1,024 partitions should add about 300 KB a second each to the log.
 
 ## Tests
