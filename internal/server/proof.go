@@ -9,6 +9,7 @@ import (
 	"github.com/weirlog/weir/internal/archive"
 	"github.com/weirlog/weir/internal/base/call"
 	"github.com/weirlog/weir/internal/config"
+	"github.com/weirlog/weir/internal/network/pki"
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/storage/marker"
 	"github.com/weirlog/weir/internal/validator/confirm"
@@ -79,7 +80,7 @@ func (l *loop) keepMarker(file *marker.File, log *slog.Logger) {
 	}
 }
 
-// watchPeers keeps the node up to date with the peers in its configuration. A file that is being edited may be wrong for a moment.
+// watchPeers keeps the node up to date with the peers in its configuration, and with its certificate. A file that is being edited may be wrong for a moment.
 func (l *loop) watchPeers(ctx context.Context, file string, log *slog.Logger) {
 	const editTakes = 5 // checks
 	failures := 0
@@ -90,7 +91,11 @@ func (l *loop) watchPeers(ctx context.Context, file string, log *slog.Logger) {
 			}
 		} else {
 			failures = 0
-			call.Do(ctx, l.Queue, func() { l.node.OnConfiguredPeers(cfg.Peers) })
+			dated := pki.Dated(cfg.PeerTLS)
+			call.Do(ctx, l.Queue, func() {
+				l.node.OnConfiguredPeers(cfg.Peers)
+				l.node.OnCertificate(dated)
+			})
 		}
 	}
 }

@@ -518,6 +518,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Each validator that was behind gave a flooder a share](lagging-validators-each-give-a-flooder-a-share.md)
 - [A list of over a million keys could not be confirmed](list-of-over-a-million-keys-cannot-be-confirmed.md)
 - [A lookup from before the archive's start failed while the key's holder was down](lookup-of-a-trimmed-record-fails-while-the-key-holder-is-down.md)
+- [A planned move was told to drop its tokens](move-of-all-hosts-is-told-to-drop-its-tokens.md)
 - [A moved validator could get no certificate for its new host](moved-validator-has-no-certificate.md)
 - [A name that returned with its old files revived its stolen key](name-that-returns-unrenewed-revives-its-stolen-key.md)
 - [Validators of 0.4.0 ignored suspended keys](old-validators-ignore-suspended-keys.md)
@@ -530,6 +531,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A removed admin token fetched records that committed after its removal](removed-token-fetches-later-records.md)
 - [A removed token reads at a validator that is cut off](removed-token-reads-at-a-cut-off-validator.md)
 - [A cut-off validator gave a removed token five more minutes at each start](removed-token-still-works.md)
+- [A key that had been renewed with no restart outlasted its removal](renewed-key-returns-after-its-removal.md)
 - [Replaying readers crowded out writes](replaying-readers-crowd-out-writes.md)
 - [Replays get a gateway's lone retries refused (open)](replays-get-a-gateways-retries-refused.md)
 - [Replays used up a gateway's share](replays-use-up-a-gateways-share.md)

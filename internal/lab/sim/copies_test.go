@@ -152,3 +152,19 @@ func TestAnEmptyValidatorWaitsForThoseThatARecoveryHasLeftOut(t *testing.T) {
 		removed.wipe()
 	})
 }
+
+func TestTheStatusOffersThePlainVouchForACopyBesideAMovedVoter(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
+		copied, moved := followers[0], followers[1]
+		w.blackOut(never)
+		copied.copyFolder()
+		moved.hostID++
+		w.mend(w.machines)
+		w.pass(3 * time.Second)
+		for _, m := range w.machines {
+			w.expectAdvice(m, "stop "+copied.name+", run `weir vouch` there with no --without")
+		}
+		copied.kill()
+		copied.vouchForFolder()
+	})
+}

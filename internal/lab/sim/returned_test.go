@@ -296,15 +296,22 @@ func TestARemovedValidatorKnowsNoPassThatCounts(t *testing.T) {
 }
 
 func TestANameReturnsOnlyWithANewCertificate(t *testing.T) {
-	for name, stops := range map[string]bool{"it ran at its removal": false, "it was down": true} {
+	for name, before := range map[string]func(*world, *machine){
+		"it ran at its removal": func(*world, *machine) {},
+		"it was down":           func(w *world, m *machine) { w.stopForWork([]*machine{m}) },
+		"it was renewed while its links stood": func(w *world, m *machine) {
+			m.certified = 20
+			m.process.node.OnCertificate(m.certified)
+			w.pass(time.Second)
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
 				back := followers[0]
 				back.kill()
 				back.certified = 10
-				if w.healAll(); stops {
-					w.stopForWork([]*machine{back})
-				}
+				w.healAll()
+				before(w, back)
 				w.removeAndStop(back)
 				back.wipe()
 				w.mend(w.machines)

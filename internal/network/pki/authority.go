@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/weirlog/weir/api"
+
+	"github.com/weirlog/weir/internal/config"
 )
 
 const (
@@ -146,6 +148,15 @@ func sign(template *x509.Certificate, key crypto.PublicKey, expires time.Time, s
 		return nil, err
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), nil
+}
+
+// Dated is the second from which the peer certificate in some files is valid, or zero if they cannot be used.
+func Dated(files config.PeerTLS) int64 {
+	pair, err := watch(parsePair, files.Cert, files.Key)
+	if err != nil {
+		return 0
+	}
+	return pair.value.Leaf.NotBefore.Unix()
 }
 
 // IssuedAt is when an Authority made a certificate, to the second.

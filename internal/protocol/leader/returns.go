@@ -52,11 +52,11 @@ func (r returns) mayBeIgnored(v *View, name string) bool {
 
 // certifiedFrom voids the certificate with which a name leaves, and those from before the one with which it returns.
 func (v *View) certifiedFrom(step wire.MemberChange_Step, m *wire.Member) int64 {
-	switch dated := v.Certified(m.Name); {
-	case step == wire.MemberChange_REMOVE && dated != 0:
-		return dated + 1
+	switch linked, newest := v.Certified(m.Name); {
+	case step == wire.MemberChange_REMOVE && newest != 0:
+		return newest + 1
 	case step == wire.MemberChange_ADD_LEARNER && state.Returning(v.Cluster, m.Name):
-		return dated
+		return linked
 	}
 	return 0
 }

@@ -33,8 +33,8 @@ type View struct {
 	Reads record.Level
 	// HoldsLevel is set until it has run for long enough that nobody is likely to take it back to an older release.
 	HoldsLevel bool
-	// Certified is the date of the last certificate that a name has shown it, in seconds, or zero.
-	Certified func(name string) int64
+	// Certified is the dates of the certificate on a name's last link, and of its newest, in seconds, or zero.
+	Certified func(name string) (linked, newest int64)
 	// KeyHolders is what the log should list.
 	KeyHolders *wire.KeyHolders
 

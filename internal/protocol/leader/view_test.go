@@ -19,7 +19,7 @@ func healthy() *View {
 	v := &View{
 		Name: "a", Roster: roster, Cluster: &wire.Cluster{Roster: roster, Conf: conf, RaisedLevel: uint32(record.Level6)},
 		Timeout: 400 * time.Millisecond, Last: 100, Durable: 90, Applied: 90, Reads: record.Level6, Votes: true, Links: 4,
-		Tenure: Tenure{Length: time.Minute, Sequencing: true}, Speed: rank.Speed{Harmful: true}, Certified: func(string) int64 { return 0 },
+		Tenure: Tenure{Length: time.Minute, Sequencing: true}, Speed: rank.Speed{Harmful: true}, Certified: func(string) (linked, newest int64) { return 0, 0 },
 	}
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
 		id := uint64(i + 1)

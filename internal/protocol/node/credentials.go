@@ -15,12 +15,31 @@ type Credential struct {
 	Dated int64
 	// Listed reports whether it is the process that answers at the name's address.
 	Listed func() bool
+
+	// newest is the latest date that the name is known to have had. A renewal makes no new links.
+	newest int64
 }
 
 // OnCredential comes before OnLinkUp.
-func (n *Node) OnCredential(peer string, c Credential) { n.credentials[peer] = c }
+func (n *Node) OnCredential(peer string, c Credential) {
+	c.newest = max(c.Dated, n.credentials[peer].newest)
+	n.credentials[peer] = c
+}
 
-func (n *Node) certified(peer string) int64 { return n.credentials[peer].Dated }
+// OnCertificate takes the date of the certificate that the validator's own files hold now.
+func (n *Node) OnCertificate(dated int64) { n.credentials[n.options.Name] = Credential{newest: dated} }
+
+// hearOfRenewal believes no date in the future, or the holder of a key could bar its name for ever.
+func (n *Node) hearOfRenewal(from *peers.Peer) {
+	if c, dated := n.credentials[from.Name], from.Pulse.Certified; dated > c.newest && dated <= n.options.TimeOfDay().Unix() {
+		c.newest = dated
+		n.credentials[from.Name] = c
+	}
+}
+
+func (n *Node) certified(peer string) (linked, newest int64) {
+	return n.credentials[peer].Dated, n.credentials[peer].newest
+}
 
 // wasRemoved goes by the applied state, since until then this validator may need the peer's word that
 // the removal has committed. A member that knows of a later addition under that name makes it good again.

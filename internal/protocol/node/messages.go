@@ -47,6 +47,7 @@ func (n *Node) OnMessage(peer string, lane wire.Lane, m *wire.Message) {
 	case m.NamedStart != 0:
 		n.voteWhileStuck(peer, m)
 	case m.Pulse != nil:
+		n.hearOfRenewal(from)
 		n.hearOfStart(from)
 	case m.Outboxes != nil:
 		n.onOutboxes(now, peer, m.Outboxes)

@@ -192,6 +192,10 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		}
 	}
 	longer := a.named(func(s voting.Seat) bool { return s.Longer })
+	if copies := a.named(func(s voting.Seat) bool { return a.copies[s.Name].Index != 0 && slices.Contains(missing, s.Name) }); len(copies) > 0 {
+		goOn = fmt.Sprintf("stop %s, run `weir vouch` there with no --without, and start again, if no other copy of the folder is in use. That loses nothing. Failing that, %s",
+			strings.Join(copies, ", "), goOn)
+	}
 	longest := wire.CompareEnds(n.raft.Last(), a.longest) >= 0
 	if a.Sole() {
 		awaited = []string{n.options.Name}
@@ -213,11 +217,10 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		return fmt.Sprintf("too few voters have proved their disks, and their folders may be from before %s got votes; missing: %s. Start those, even with empty folders. To go on without that, %s",
 			strings.Join(voteless, ", "), strings.Join(missing, ", "), goOn), missing
 	case len(longer) > 0:
-		return fmt.Sprintf("too few voters have proved their disks, and the copied folder of %s holds entries that this one lacks. "+
-			"If no other copy is in use, stop that validator, run `weir vouch` on its host with no --without, and start it, which loses nothing. Failing that, %s",
+		return fmt.Sprintf("too few voters have proved their disks, and the copied folder of %s holds entries that this one lacks. To go on, %s",
 			strings.Join(longer, ", "), goOn), missing
 	case a.FormerHostsCouldGoOn():
-		return fmt.Sprintf("too few voters have proved their disks, and the folder of %s has changed hosts, so the cluster waits for the folders that have the votes of %s. To go on without those, %s",
+		return fmt.Sprintf("too few voters have proved their disks, and the folder of %s has changed hosts, so the cluster waits for the folders that have the votes of %s. To go on, %s",
 			strings.Join(a.named(func(s voting.Seat) bool { return s.Strayed && s.OnRoll() }), ", "), strings.Join(missing, ", "), goOn), missing
 	case len(missing) > 0:
 		if a.survivesEmptying() {
