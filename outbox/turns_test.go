@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/weirlog/weir/api"
@@ -31,6 +32,7 @@ func besideBothReleases(t *testing.T, run func(s *shop)) {
 
 // payUnheard leaves the outbox closed, and cancelling a transfer whose commit it has missed.
 func (s *shop) payUnheard(reference string) {
+	synctest.Wait() // an outbox whose start this outage cut short would rest for seconds
 	s.log.SetDown(true)
 	s.put(reference)
 	s.cancel(reference)
