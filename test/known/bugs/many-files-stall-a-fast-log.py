@@ -1,4 +1,4 @@
-"""Each validator's folder holds 460,000 more files, as a day at two million writes a second leaves. A steady load of 300,000 a second, with a retention,
+"""Each validator's folder holds 460,000 more files, as a day at two million writes a second leaves. A steady load of 100,000 a second, with a retention,
 must commit as it does in a new folder. Instead commits stop again and again, and writes are refused under capacity.
 
 It breaks the promise that what the cluster can finalize sets how much it takes in.
@@ -9,7 +9,7 @@ records that are trimmed. Both hold the one worker of upkeep, which also writes 
 --control  the files are in a folder beside the data"""
 from bench import *
 
-RATE = int(os.environ.get("RATE", 300_000))
+RATE = int(os.environ.get("RATE", 100_000))
 c = Cluster(3, lab={})
 for v in c:
     v.data = pathlib.Path("/dev/shm") / v.name
@@ -26,5 +26,5 @@ steady = report["phases"]["steady"]
 figure = (f"of {steady['offered']:,.0f} writes a second, {steady['refused']:,.0f} were refused; the p99 was {steady['ack_p99_ms']:.0f} ms, "
           f"the longest gap {report['longest_gap_ms']} ms, and the generator's lag {steady['generator_lag_p99_ms']:.0f} ms")
 need_pace(steady["generator_lag_p99_ms"] < 100, figure)
-want(steady["refused"] < 0.05 * steady["offered"], figure)
+want(steady["refused"] < 0.001 * steady["offered"], figure)
 finish(figure)
