@@ -5,7 +5,7 @@ LINES, WIDTH = 10, 300
 # The first of these that matches any line decides.
 TELLING = [re.compile(pattern) for pattern in (
     r"WARNING: DATA RACE|panic: |fatal error: |timeout: sending signal",
-    r"BROKEN: |.*\*\*missed\*\*",
+    r".*(BROKEN: |NOT SET UP: |\*\*missed\*\*)",
     r"\s+\w+_test\.go:\d+: (?!.* ends:$)",
     r"(?!Open bugs: )\s*\S",
 )]

@@ -60,7 +60,8 @@ class CausesTest(unittest.TestCase):
             ["    flood_test.go:80: timeouts: 3, want at most 0 **missed**", "    flood_test.go:90: goodput: 9, want at least 1"],
             ["    rig_test.go:12: a write was lost", "    rig_test.go:40: the log of v1 ends:", "        INFO stopping", "FAIL"],
             ["BROKEN: one order", "seed 1 took 80 s"],
-            ["    the sale was paid twice", "Open bugs: 0 shown, 0 not shown."],
+            ["    NOT SET UP: no leader", "    trying another validator"],
+            ["    KeyError: 'epoch'", "Open bugs: 0 shown, 0 not shown."],
             ["panic: test timed out", "    rig_test.go:12: waiting"],
         ):
             self.assertEqual(causes(["starting", cause, *rest])[0], cause.strip())
