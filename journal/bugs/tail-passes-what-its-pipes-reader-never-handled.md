@@ -18,6 +18,8 @@ A record counts once the reader has taken it and then come back for more, which 
 
 The two seconds leave a gap, which is a known issue: a reader that hangs on a quiet shard's last read, and dies later. A pipe's writer cannot tell a reader that waits from one that hangs. `/proc` shows a blocked `read`, but no event loop. A blank line as a probe would change the output, and in `--raw` pass for a record. Never to count the last read would leave every quiet consumer with a lag, an alert and a hold on retention. Acknowledgements would be a new protocol that no existing handler speaks. Nothing can see into a program that reads ahead of its work, so the manual sends those to a file or a client.
 
+The first version's timer looked at its deadline only once. On a crowded machine it came just before that, so a quiet shard kept its lag until the next record. It now waits out the rest.
+
 ## Cost
 
 After a crash, the reader's last buffer comes again too. A quiet shard's cursor is up to two seconds later, and a worker that is stopped may take that much longer to exit. A backlog of 600,000 records into `cat` took 1.4 to 1.5 s, against 1.1 to 1.4 s.
@@ -28,4 +30,4 @@ Sockets get the same rule. Kafka's clients have [the same trap](kcat-commits-a-r
 
 ## Test
 
-`TestARecordInAReadersBufferDoesNotCount`, `TestALastReadCountsOnlyIfItsReaderOutlivesItAndNothingMoreWaits` and `TestAPendingPageCountsOnlyThroughDone`. `test/known/bugs/tail-passes-the-last-read-of-a-stalled-reader.py` shows the gap.
+`TestARecordInAReadersBufferDoesNotCount`, `TestALastReadCountsThoughItsTimerComesEarly`, `TestALastReadCountsOnlyIfItsReaderOutlivesItAndNothingMoreWaits` and `TestAPendingPageCountsOnlyThroughDone`. `test/known/bugs/tail-passes-the-last-read-of-a-stalled-reader.py` shows the gap.

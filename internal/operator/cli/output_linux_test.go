@@ -223,3 +223,18 @@ func TestALastReadCountsOnlyIfItsReaderOutlivesItAndNothingMoreWaits(t *testing.
 		})
 	}
 }
+
+func TestALastReadCountsThoughItsTimerComesEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var counted atomic.Bool
+		r := receipts{hasReader: func() bool { return true }}
+		r.taken(1, func() { counted.Store(true) })
+		r.drained(nil)
+		r.mu.Lock()
+		r.due = r.due.Add(time.Millisecond) // as when the thread loses its core between the two readings of the clock
+		r.mu.Unlock()
+		if time.Sleep(2 * lastReadTime); !counted.Load() {
+			t.Error("the read never counted")
+		}
+	})
+}

@@ -55,7 +55,7 @@ func (r *receipts) drained(count func()) bool {
 		r.pending = count
 	}
 	if r.idle == nil {
-		r.idle, r.due = time.AfterFunc(lastReadTime, func() { r.expire() }), time.Now().Add(lastReadTime)
+		r.idle, r.due = time.AfterFunc(lastReadTime, r.settle), time.Now().Add(lastReadTime)
 	}
 	return false
 }
