@@ -88,6 +88,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case l.takeSurplus(hostOf(c)):
 			conn.seats, conn.visit = []seat{{quota: &l.surplus}}, &visit{host: hostOf(c), expiry: time.AfterFunc(surplusLife, func() { c.Close() })}
 			l.latest = append(l.latest, conn)
+			readUrgentInline(c)
 			return conn, nil
 		default:
 			c.Close()
@@ -147,8 +148,17 @@ func (l *Listener) leastDeserving(host string) *Conn {
 // isStalled reports whether a surplus connection has said nothing, or its server waits for it to say more.
 func (c *Conn) isStalled() bool {
 	v := c.visit
-	v.spoke = v.spoke || hasSpoken(c.Conn)
-	return !v.spoke || v.awaited.Load() && !hasUnread(c.Conn)
+	taken, awaited := v.taken.Load(), v.awaited.Load() // in this order, so that a Read which has just ended does not count
+	if v.spoke && !awaited {
+		return false
+	}
+	received, known := bytesReceived(c.Conn)
+	if v.spoke = !known || received > 0; !v.spoke {
+		return true
+	} else if _, secured := c.Conn.(*tls.Conn); secured || !known {
+		return awaited && !hasUnread(c.Conn)
+	}
+	return awaited && received == taken // an empty socket is no sign, since a Read may be about to return its bytes
 }
 
 func hasUnread(c net.Conn) (has bool) {
@@ -168,6 +178,11 @@ func hostOf(c net.Conn) string {
 // limitUnsent is an economy, so a socket that lacks the option is left alone.
 func limitUnsent(c net.Conn) {
 	withSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
+}
+
+// readUrgentInline keeps a client from sending bytes that no Read returns, with which it would never look stalled.
+func readUrgentInline(c net.Conn) {
+	withSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) })
 }
 
 // socketOf returns c without its TLS.
@@ -208,11 +223,12 @@ type Conn struct {
 type visit struct {
 	host    string
 	expiry  *time.Timer
-	spoke   bool        // as far as Accept knows
-	awaited atomic.Bool // during a Read
+	spoke   bool          // as far as Accept knows
+	awaited atomic.Bool   // during a Read
+	taken   atomic.Uint64 // by the Reads that have ended
 }
 
-func (c *Conn) Read(p []byte) (int, error) {
+func (c *Conn) Read(p []byte) (n int, err error) {
 	if c.dismissed.Load() {
 		return 0, io.EOF
 	}
@@ -223,14 +239,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	if c.Surplus() {
 		c.visit.awaited.Store(true)
-		defer c.visit.awaited.Store(false)
+		defer func() {
+			c.visit.awaited.Store(false)
+			c.visit.taken.Add(uint64(n))
+		}()
 	}
 	if g != nil {
 		if err := g.shake(c.Conn.(*tls.Conn)); err != nil {
 			return 0, err
 		}
 	}
-	n, err := c.Conn.Read(p)
+	n, err = c.Conn.Read(p)
 	if g != nil && n > 0 {
 		if g.unexplained = 0; !c.Heard() && !g.endHandshake() {
 			return 0, net.ErrClosed

@@ -6,12 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hasSpoken reports whether any bytes have reached c, read or not. It is true if the system does not say.
-func hasSpoken(c net.Conn) bool {
-	silent := false
+// bytesReceived is how many have reached c's socket, read or not, if the system says.
+func bytesReceived(c net.Conn) (count uint64, known bool) {
 	withSocket(c, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		silent = err == nil && info.Bytes_received == 0
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count, known = info.Bytes_received, true
+		}
 	})
-	return !silent
+	return count, known
 }

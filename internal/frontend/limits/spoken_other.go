@@ -4,4 +4,4 @@ package limits
 
 import "net"
 
-func hasSpoken(net.Conn) bool { return true }
+func bytesReceived(net.Conn) (count uint64, known bool) { return 0, false }

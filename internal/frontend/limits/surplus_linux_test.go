@@ -73,3 +73,30 @@ func TestAClientThatStallsAfterAByteMakesWayForItsOwnHost(t *testing.T) {
 		t.Error("a probe would find no place")
 	}
 }
+
+// slowReader has taken bytes from its socket, and gets no core to return them.
+type slowReader struct {
+	*net.TCPConn
+	took, resume chan struct{}
+}
+
+func (r slowReader) Read(p []byte) (int, error) {
+	n, err := r.TCPConn.Read(p)
+	close(r.took)
+	<-r.resume
+	return n, err
+}
+
+func TestAProbeWhoseRequestIsBeingReadIsNotStalled(t *testing.T) {
+	client, served := newPort(t, 0, 4).connect()
+	slow := slowReader{served.Conn.(*net.TCPConn), make(chan struct{}), make(chan struct{})}
+	defer close(slow.resume)
+	served.Conn = slow
+	if _, err := client.Write([]byte("GET /readyz HTTP/1.0\r\n\r\n")); err != nil {
+		t.Fatal(err)
+	}
+	go served.Read(make([]byte, 100)) //nolint:errcheck // it ends with the test
+	if <-slow.took; served.isStalled() {
+		t.Error("it would make way for a silent client")
+	}
+}
