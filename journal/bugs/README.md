@@ -672,6 +672,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [One stale address of a name ended every tail in an outage](one-stale-address-ends-a-tail.md)
 - [An outage left undated records, which failed every read by time](outage-leaves-undated-records.md)
 - [A worker's cursor passed lines that were not yet on its disk](power-cut-loses-what-tail-wrote-to-a-file.md)
+- [A probe whose request is being read looks stalled](probe-that-is-being-read-looks-stalled.md)
 - [A range over HTTP returned the same empty page for ever](range-over-http-never-advances.md)
 - [`weir read` failed on a thin line by reading ahead](read-ahead-fails-on-a-thin-line.md)
 - [A second of failed reads at a start dropped an intact log](read-outage-at-start-drops-the-log.md)
