@@ -23,7 +23,7 @@ for attempt in range(8):
     name = ["-s", "--resolve", f"weir.test:{port}:" + ",".join(v.host for v in order)]
     first = [] if "--control" in sys.argv else [*name, "-o", "/dev/null", url + "/v1/info", "--next"]
     curl = spawn("curl", *first, *name, "-d", json.dumps(write), url + "/v1/write", stdout=subprocess.PIPE, text=True, env={"PATH": os.environ["PATH"]})
-    holds = lambda v: any(base64.b64decode(write["signature"]) in file.read_bytes() for file in v.data.glob("log-*"))
+    holds = lambda v: any(base64.b64decode(write["signature"]) in file.read_bytes() for file in v.data.glob("log-segment-*"))
     wait(lambda: curl.poll() is not None or any(map(holds, order[1:])), 20, 0.005)
     leader.stop()
     shown = curl.communicate(timeout=60)[0]

@@ -54,7 +54,7 @@ for first in range(0, count, 1_000_000):
     (ROOT / "gateways.csv").write_text("name,public_key\n" + "".join(f"g{n},{key}\n" for n in range(first, min(first + 1_000_000, count))))
     c.must("gateway", "import", ROOT / "gateways.csv", "--yes", timeout=900)
 need_pace(c.whole(60), "the cluster did not become whole")
-c.must("archive", "status", "--wait", "5m", timeout=320)
+need_pace(c.weir("archive", "status", "--wait", "5m", timeout=320).returncode == 0, "the gateways did not reach the archive")
 
 slow, leader = 0.2, c.leader()
 archive = lambda: leader.status().get("archive", {})

@@ -14,7 +14,10 @@ v.data.mkdir()
 for n in range(100_000):
     (v.data / f"stands-for-a-segment-{n:08}").touch()
 limit = 1 if "--control" in sys.argv else 0  # of a user namespace of its own, so the machine's limit stays as it is
-v.start("unshare", "-Ur", "sh", "-c", f'echo {limit} > /proc/sys/user/max_inotify_instances && exec "$@"', "sh")
+limited = "unshare", "-Ur", "sh", "-c", f'echo {limit} > /proc/sys/user/max_inotify_instances && exec "$@"', "sh"
+if subprocess.call([*limited, "true"]) != 0:
+    finish("this host cannot tell, since it gives no user namespace a limit of its own")
+v.start(*limited)
 c.found().fill(5)
 waits = []
 for _ in range(41):

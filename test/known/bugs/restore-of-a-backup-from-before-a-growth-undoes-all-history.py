@@ -21,7 +21,7 @@ if "--control" not in sys.argv:
     grow(c)
     need(c.whole(60), "the newcomers got no votes")
 before = records(c)
-cursor = c[0].call("/v1/records?from=0&limit=1000")[1]["cursor"]
+need(cursor := wait(lambda: (a := c[0].call("/v1/records?from=0&limit=1000"))[0] == 200 and a[1]["cursor"], 60), "v1 gave no cursor")
 for v in c[3:]:
     v.stop()
 del c[3:]

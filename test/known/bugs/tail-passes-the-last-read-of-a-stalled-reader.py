@@ -7,7 +7,7 @@ from lab import *
 cluster = Cluster(1).found()
 cluster.must("consumer", "add", "books", "--shards", 1)
 cluster.fill(2 if "--control" in sys.argv else 1)
-lag = lambda: cluster[0].call("/v1/consumers")[1]["consumers"][0]["lag"]
+lag = lambda: wait(lambda: cluster[0].call("/v1/consumers")[1].get("consumers"), 60)[0]["lag"]
 before = lag()
 tail = spawn(WEIR, "tail", "--consumer", "books", env=cluster.env, stdout=subprocess.PIPE, bufsize=0)
 need(tail.stdout.readline(), "the tail printed nothing")

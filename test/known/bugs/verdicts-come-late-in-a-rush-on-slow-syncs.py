@@ -15,7 +15,8 @@ waits, rushing = [], "--control" not in sys.argv
 def heavy(name):
     """A gateway that asks for more than its share, and obeys the hints."""
     key = ROOT / f"{name}.key"
-    c.must("gateway", "add", name, c.must("gateway", "keygen", name, "--out", key).strip())
+    added = c.weir("gateway", "add", name, c.must("gateway", "keygen", name, "--out", key).strip())
+    need_pace(added.returncode == 0, f"a gateway was not added as the rush grew: {added.stderr}")
     secret = load_pem_private_key(key.read_bytes()[key.read_bytes().index(b"-----"):], None)
     def send():
         while rushing:
