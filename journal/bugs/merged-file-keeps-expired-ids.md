@@ -24,7 +24,7 @@ The index *sheds* such a file's expired IDs in spare time (`ids/shed.go`). It ma
 
 ## Test
 
-`TestAFileShedsItsExpiredIDs` fails without the fix. `TestAFileIsNotCopiedWithoutNeedOrRoom` holds the conditions, and the index's model test now sheds amid its crashes and transfers. The script has its workload of 0.6.0 again, and `--merged` stages the merged file. Writes then resumed within 8 s.
+`TestAFileShedsItsExpiredIDs` fails without the fix. `TestAFileIsNotCopiedWithoutNeedOrRoom` holds the conditions, and the index's model test now sheds amid its crashes and transfers. The script has its workload of 0.6.0 again, and `--merged` stages the merged file. Writes then resumed in all seven runs.
 
 ## Cost
 
