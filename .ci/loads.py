@@ -19,7 +19,8 @@ HEAVY = {
             "archive-never-catches-up-after-a-takeover", "group-callers-stall-an-outbox-every-three-seconds", "idle-grpc-calls-take-an-edges-memory",
             "kafka-search-of-the-archive-holds-live-partitions", "key-updates-stall-every-single-write", "lookups-of-forgotten-ids-use-up-the-ration",
             "one-large-write-stalls-its-gateway", "resting-connections-outgrow-an-edges-memory", "stalled-clients-shut-the-probes-out",
-            "unregistered-gateway-holds-up-an-edge"))],
+            "unregistered-gateway-holds-up-an-edge", "verdicts-come-late-in-a-rush-on-slow-syncs",
+            "many-gateways-hold-up-the-archives-takeover", "joiner-copies-the-tombstones-again-and-again"))],
 }
 # A script that plays a rush is found by its text. An open bug's script cannot fail for its rates, so it gets fewer.
 PLAYS_A_RUSH = re.compile('from (rush|bench) import|WEIR, "bench"')
