@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -39,9 +40,10 @@ func (p *pass) sendTimed(ctx context.Context) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.Go(func() error {
 		var (
-			room = semaphore.NewWeighted(timedBytes)
-			open atomic.Int64
-			// freed is the last row that is known to have been accepted under a deadline.
+			room   = semaphore.NewWeighted(timedBytes)
+			open   atomic.Int64
+			asking atomic.Bool
+			// freed is the last row that was stored before the log was last asked about the deadline.
 			freed rowKey
 		)
 		for {
@@ -54,8 +56,8 @@ func (p *pass) sendTimed(ctx context.Context) error {
 				}
 				if mayOvertake := len(b.takenRows) > 1 || open.Load() > 0; mayOvertake && !p.cfg.Unordered && later(b.through, freed) {
 					freed = p.store.summary().LastKey
-					if err := p.confirmDeadline(ctx); err != nil {
-						return err
+					if p.deadlineIsGone(ctx, calls, &asking) {
+						return errNextPass
 					}
 				}
 				if err := room.Acquire(ctx, b.weight()); err != nil {
@@ -73,17 +75,24 @@ func (p *pass) sendTimed(ctx context.Context) error {
 	return calls.Wait()
 }
 
-// confirmDeadline returns once the log has said that the gateway still has one. No answer to a write tells that it is gone.
-func (p *pass) confirmDeadline(ctx context.Context) error {
-	for {
-		switch told, err := p.gateway.CheckIn(ctx); {
-		case err == nil && told.Deadline.MS == 0:
-			return errNextPass
-		case err == nil, endsEpoch(err), disowns(err), client.HasReason(err, api.RetiredKey):
-			return err
-		case !pause.For(ctx, askLogEvery):
-			return ctx.Err()
-		}
+// deadlineIsGone asks the log, since no answer to a write tells that. Payments expire while they wait,
+// so it goes by the last word if the answer is slow, or if the last question still has none.
+func (p *pass) deadlineIsGone(ctx context.Context, calls *errgroup.Group, asking *atomic.Bool) bool {
+	if asking.Swap(true) {
+		return false
+	}
+	gone := make(chan bool, 1)
+	calls.Go(func() error {
+		told, err := p.gateway.CheckIn(ctx)
+		asking.Store(false)
+		gone <- err == nil && told.Deadline.MS == 0
+		return nil // the writes meet any lasting error too
+	})
+	select {
+	case isGone := <-gone:
+		return isGone
+	case <-time.After(min(p.gateway.Deadline()/20, askLogFor)):
+		return p.gateway.Deadline() == 0
 	}
 }
 

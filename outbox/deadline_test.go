@@ -1,11 +1,14 @@
 package outbox_test
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/outbox"
 )
 
@@ -25,6 +28,39 @@ func TestOrderHoldsFromTheMomentThatADeadlineIsOff(t *testing.T) {
 		if got := s.log.Payloads(); !slices.Equal(got, []string{"newer", "older", "charge", "refund"}) {
 			s.t.Errorf("the log holds %q", got)
 		}
+	})
+}
+
+// hangingCheckIns answers none once it is set.
+type hangingCheckIns struct {
+	client.Transport
+	set *atomic.Bool
+}
+
+func (h hangingCheckIns) CheckIn(ctx context.Context, request api.CheckIn) (api.CheckInResult, uint64, error) {
+	if h.set.Load() {
+		<-ctx.Done()
+		return api.CheckInResult{}, 0, ctx.Err()
+	}
+	return h.Transport.CheckIn(ctx, request)
+}
+
+func TestACheckInThatHangsCostsPaymentsATwentiethOfTheirDeadlineAtMost(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		var hang atomic.Bool
+		s.log.SetDeadline(2 * time.Second)
+		s.cfg.Cluster.Transports = []client.Transport{hangingCheckIns{s.log.Cluster().Transports[0], &hang}}
+		s.restart()
+		time.Sleep(time.Minute)
+		hang.Store(true)
+		for _, pair := range []string{"ab", "cd", "ef"} {
+			_, err := s.PutAll([]outbox.Item{{Name: namedNow(pair[:1]), Payload: []byte(pair)}, {Name: namedNow(pair[1:]), Payload: []byte(pair)}})
+			must(s.t, err)
+			if time.Sleep(150 * time.Millisecond); s.Status().Waiting > 0 {
+				s.t.Fatalf("%s still wait", pair)
+			}
+		}
+		hang.Store(false)
 	})
 }
 
