@@ -19,12 +19,19 @@ Before a transfer may pass another, the outbox checks in, and that check-in must
 | Tell it in each write's answer | The first batch is already reversed by then. |
 | Trust a deadline for a few seconds, and have the command wait that long | It costs no round trip, but rests on timers at both ends, and on every caller of the API waiting. |
 | Have each write state that it assumes a deadline | It is exact and free, but changes what is signed, in both clients. |
-| **Check in first** | Chosen. It is exact, and changes no format. |
+| Check in first, and wait for the answer | It is exact, and we built it first. See below. |
+| **Check in first, and wait for a twentieth of the deadline** | Chosen. It changes no format. |
+
+## What failed
+
+Another model that had not written the code broke the first version in two ways. Behind the shipped proxies, one hung follower held the check-in for over five seconds, and 52 to 71 of 400 payments expired, where 0 or 1 had before. In a flood, validators turned the check-in away, and about 100 of 240 verdicts came late, by up to 12 s. With the bounded wait, none of 400 expired, and no verdict was a second late, in one run each.
+
+So an outbox whose check-ins get no answer still goes by its last word. That is [a known issue](../../docs/known-issues.md). Having each write state what it assumes would end it.
 
 ## Test
 
-`TestOrderHoldsFromTheMomentThatADeadlineIsOff` failed without it.
+`TestOrderHoldsFromTheMomentThatADeadlineIsOff` failed without it, and `TestACheckInThatHangsCostsPaymentsATwentiethOfTheirDeadlineAtMost` failed on the first version.
 
 ## Cost
 
-Under a deadline, a transfer that is sent beside others leaves one or two check-ins later. Each is a round trip to a validator, and that one's to a majority. `--ordered=false` avoids the wait. We did not time it.
+Under a deadline, a transfer that is sent beside others leaves one or two check-ins later. Each is a round trip to a validator, and that one's to a majority, and lasts a twentieth of the deadline at most. `--ordered=false` avoids the wait. We did not time it.

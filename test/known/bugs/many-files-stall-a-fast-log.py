@@ -19,7 +19,11 @@ for v in c:
     folder.mkdir(exist_ok=True)
     for n in range(460_000):
         os.close(os.open(f"{folder}/stands-for-a-file-{n:016}", os.O_CREAT))
-found(c)
+for v in c:
+    v.start()
+need_pace(wait(lambda: all(v.call("/v1/info")[0] for v in c), 120, 0.5), "the validators took over two minutes to read their folders")
+c.must("found", "--wait", "80s", "--lab", "--signatures", "synthetic")
+need_pace(c.whole(60), "the cluster did not become whole")
 c.must("retention", "--max-bytes", "256MiB", "--remember-ids", "0", "--yes")
 report = bench([{"name": "g", "count": 500, "batch": 256, "payload_bytes": 100, "retry": "none"}], [phase("warm", 8, RATE), phase("steady", 25, RATE)], on=c, interface="grpc")
 steady = report["phases"]["steady"]
