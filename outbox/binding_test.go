@@ -27,7 +27,7 @@ func TestAFolderChangesItsGatewayOnlyIfNothingCanHaveCommitted(t *testing.T) {
 		history func(*shop)
 		free    bool
 	}{
-		"never sent": {func(s *shop) { s.log.SetDown(true); s.put("a") }, true},
+		"never sent": {func(s *shop) { s.log.SetDown(true); restart(s); s.put("a") }, true}, // one that has met the log would try to send
 		"rejected":   {func(s *shop) { attempt(s, disowned) }, true},
 		"rejected, and then a prune": {func(s *shop) {
 			attempt(s, disowned)
