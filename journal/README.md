@@ -259,6 +259,7 @@ The separate commits of release 0.7.0 were lost, and its work came back as a few
 - [The known issues, tried again](known-issues-tried-again.md)
 - [Leads that have no script yet](leads-of-0.6.0.md)
 - [Tests that failed now and then](occasional-failures.md)
+- [Repeats of the light jobs of CI](repeats-of-the-light-jobs.md)
 - [Two jobs that refused a landing, and the margins of the rush scripts](joiners-and-full-disks-in-ci.md)
 - [Reading the manual's caveats](reading-the-caveats.md)
 - [The weakened tests of 0.5.0, judged](weakened-tests-judged.md)
