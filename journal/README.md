@@ -255,6 +255,7 @@ The separate commits of release 0.7.0 were lost, and its work came back as a few
 ### Tests and the manual
 
 - [The tests that changed in 0.6.0](changed-tests-of-0.6.0.md)
+- [The tests that changed in 0.7.0](changed-tests-of-0.7.0.md)
 - [Checks of the shortened manual](checks-of-0.7.0-manual.md)
 - [The known issues, tried again](known-issues-tried-again.md)
 - [Leads that have no script yet](leads-of-0.6.0.md)
