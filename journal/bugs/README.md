@@ -900,6 +900,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 
 ## Tests and the lab
 
+- [The drill and the timed tests failed when their host paused](tests-fail-when-their-host-pauses.md)
 - [Three seeds in which the simulation's own checks were wrong](three-seeds-that-the-checks-misjudged.md)
 
 ## The rest
