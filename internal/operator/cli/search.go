@@ -94,7 +94,7 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, n
 	for end := page.Last; err == nil; {
 		limit -= min(limit, uint64(len(page.Records)))
 		undated += page.Undated
-		uncounted = uncounted || page.UndatedUnknown && query.Filter.TimeRange().IsZero()
+		uncounted = uncounted || page.UndatedUnknown && !query.Filter.CreatedRange().IsZero()
 		noteUnknown(notes, &page)
 		more := limit > 0 && page.Next <= end
 		// The next page needs no leader, since its positions are known to be committed.
@@ -129,7 +129,7 @@ func Search(ctx context.Context, read Pages, query client.Query, limit uint64, n
 
 func noteUnknown(notes io.Writer, page *api.Page) {
 	if page.UndatedUnknown {
-		fmt.Fprintln(notes, "no deleted record has a time in this range, but it is not known whether any had no time at all")
+		fmt.Fprintln(notes, "no deleted record is known to be in this range, but some may have lacked the time that it tests")
 	}
 }
 

@@ -21,6 +21,8 @@ type cover struct {
 	intervals []interval // in order, and over joinMS apart
 	// undated counts the records that lack this time. undatedOf has the gatewayBit of each, and of each stray.
 	undated, undatedOf uint64
+	// straysOfAny says that undatedOf may lack the gateways of some strays, as releases before 0.7.0 noted none.
+	straysOfAny bool
 }
 
 func gatewayBit(number uint32) uint64 { return 1 << (number % 64) }
@@ -84,6 +86,7 @@ func (c *cover) merge(other *cover, present int64) {
 		c.add(v, mergedIntervals, present)
 	}
 	c.undated, c.undatedOf = c.undated+other.undated, c.undatedOf|other.undatedOf
+	c.straysOfAny = c.straysOfAny || other.straysOfAny
 }
 
 // mayPass reports whether any of the records may pass the test of a range.
@@ -100,10 +103,13 @@ func (c *cover) mayLack(r api.Range, gateway uint32) bool {
 	return !r.IsZero() && c.undated > 0 && (gateway == 0 || c.undatedOf&gatewayBit(gateway) != 0)
 }
 
-// mayStray is mayLack for strays, which are IDs that are dated outside api.LikelyCreations. They are in the intervals, and in no count.
-// Releases before 0.7.0 noted no gateway for them.
-func (c *cover) mayStray(r api.Range, gateway uint32) bool {
+// hasStrays reports whether any IDs are dated outside api.LikelyCreations. Those are in the intervals, and in no count.
+func (c *cover) hasStrays() bool {
 	all := c.intervals
-	return !r.IsZero() && len(all) > 0 && (all[0].first < firstLikely || all[len(all)-1].last > lastLikely) &&
-		(gateway == 0 || c.undatedOf == 0 || c.undatedOf&gatewayBit(gateway) != 0)
+	return len(all) > 0 && (all[0].first < firstLikely || all[len(all)-1].last > lastLikely)
+}
+
+// mayStray is mayLack for strays.
+func (c *cover) mayStray(r api.Range, gateway uint32) bool {
+	return !r.IsZero() && c.hasStrays() && (gateway == 0 || c.straysOfAny || c.undatedOf&gatewayBit(gateway) != 0)
 }

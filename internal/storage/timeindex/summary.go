@@ -3,6 +3,7 @@
 package timeindex
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -16,6 +17,9 @@ const (
 	addedIntervals, mergedIntervals = 8, 32
 
 	summaryVersion = 1
+	// straysNoted is that version in two bytes, and says that every stray's gateway is noted. Earlier releases
+	// read it as the same number, and write one byte whenever they add to a summary.
+	straysNoted = "\x81\x00"
 )
 
 var errUnreadable = errors.New("a summary of times is damaged, or of a newer release")
@@ -26,7 +30,7 @@ type Summary struct{ time, created cover }
 
 // Unknown returns the Summary of records of which nothing is known, but that no time is after a given one.
 func Unknown(latestUnixMilli int64) Summary {
-	return Summary{cover{intervals: []interval{{0, min(latestUnixMilli, allTime.last)}}}, cover{[]interval{allTime}, 1, ^uint64(0)}}
+	return Summary{cover{intervals: []interval{{0, min(latestUnixMilli, allTime.last)}}}, cover{[]interval{allTime}, 1, ^uint64(0), true}}
 }
 
 // Within narrows what is Unknown by a summary of more records. If that counts some with no time, it cannot tell how many are here.
@@ -119,7 +123,11 @@ func (s *Summary) SkippableButForStrays(f *api.Filter, gateway uint32) (undated 
 
 // Append encodes the summary, as docs/format-times.md describes.
 func (s *Summary) Append(dst []byte) []byte {
-	dst = append(dst, summaryVersion)
+	if s.created.hasStrays() && !s.created.straysOfAny {
+		dst = append(dst, straysNoted...)
+	} else {
+		dst = append(dst, summaryVersion)
+	}
 	for _, c := range [...]*cover{&s.time, &s.created} {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, c.undated), c.undatedOf)
 		dst = binary.AppendUvarint(dst, uint64(len(c.intervals)))
@@ -167,6 +175,7 @@ func (d *decoder) bytes() (b []byte) {
 }
 
 func (d *decoder) summary() (s Summary) {
+	noted := bytes.HasPrefix(d.rest, []byte(straysNoted))
 	d.expect(summaryVersion)
 	for _, c := range [...]*cover{&s.time, &s.created} {
 		c.undated, c.undatedOf = d.any(), d.any()
@@ -177,6 +186,7 @@ func (d *decoder) summary() (s Summary) {
 			c.intervals[i] = interval{step(), step()}
 		}
 	}
+	s.created.straysOfAny = !noted && s.created.hasStrays()
 	return s
 }
 

@@ -57,3 +57,23 @@ func TestAnIDOfAnUnlikelyDateIsUndatedInAMonth(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayThatAnEarlierReleaseSummarizedMayBeAnyGateways(t *testing.T) {
+	date := record.Date{UnixMilli: today, Known: true}
+	var noted, random Summary
+	noted.Add([]record.Head{datedHead(today/1000<<12, 1)}, date)
+	var undated record.Head
+	undated.Gateway = 2
+	random.Add([]record.Head{undated}, date)
+	earlier := []byte{1, 0, 0, 0, 0, 0, 1, 5, 0} // one ID of 1970, and no gateway
+	for encoded, anyones := range map[string]bool{string(earlier): true, string(noted.Append(nil)): false} {
+		all := random
+		for range 2 {
+			part, err := ParseSummary([]byte(encoded))
+			if all.Merge(&part); err != nil || !all.HasStrays(&nextMonth, 1) || all.HasStrays(&nextMonth, 3) != anyones {
+				t.Errorf("%x gave %+v, %v", encoded, all, err)
+			}
+			encoded, all = string(all.Append(nil)), Summary{}
+		}
+	}
+}
