@@ -14,11 +14,11 @@ A validator keeps room for the whole bound, and nothing compared a new bound wit
 
 `weir bound` asks the validators in reach, and refuses a raise that would make any of their disks count as full. A lower bound is always taken, since that is the cure. Applying the command cannot judge this, because it must give the same result on every disk. Keeping less room would let a full backlog fill the disk.
 
-The admin API and `weir found` do not ask. Lowering the bound cures what they cause.
+The first fix left out `weir found --max-backlog-bytes`, as another such model showed. That now asks the empty validators before it founds anything. The admin API does not ask. Lowering the bound cures what it causes.
 
 ## Test
 
-`TestABoundIsRaisedOnlyWhereEveryDiskHasRoom`.
+`TestABoundIsRaisedOnlyWhereEveryDiskHasRoom` and `TestNoLogIsFoundedWithABoundThatADiskHasNoRoomFor`.
 
 ## Cost
 

@@ -55,6 +55,11 @@ func sendFound(ctx context.Context, cfg client.Config, settings api.Found) error
 		return Usagef("the profile names log %s, and no validator holds it; look for their data folders, or restore a backup. "+
 			"To found another log in its place, take log_id out of the profile", cfg.LogID)
 	}
+	if bytes := settings.Bound.MaxBacklogBytes; bytes > 0 && first.Value.LogID == (api.LogID{}) {
+		if err := checkRoomToFound(Survey(ctx, cfg, (*client.Client).Status), bytes); err != nil {
+			return err
+		}
+	}
 	// A validator with no log cannot call a token wrong, since a log that it has yet to join might know it.
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
