@@ -208,8 +208,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lists a peer that is no member, and may wait for it after a power cut."
 
+      # What a start repairs is counted before the first scrape, so increase() may not see it.
       - alert: WeirDiskDamage
-        expr: weir_damaged_entries > 0 or increase(weir_repairs_total[1h]) > 0
+        expr: >-
+          weir_damaged_entries > 0 or increase(weir_repairs_total[1h]) > 0
+          or (weir_repairs_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged entries on its disk."

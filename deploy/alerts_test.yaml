@@ -275,6 +275,22 @@ tests:
           - exp_labels: {job: weir, instance: v1, severity: warning}
             exp_annotations: {summary: "v1 found damaged entries on its disk."}
 
+  - name: damage that a start found, with the same count as before it
+    interval: 1m
+    input_series:
+      - {series: 'weir_repairs_total{job="weir", instance="v1"}', values: 1x200}
+      - {series: 'process_start_time_seconds{job="weir", instance="v1"}', values: 0x120 7230x79}
+      - {series: 'weir_repairs_total{job="weir", instance="v2"}', values: 0x200}
+      - {series: 'process_start_time_seconds{job="weir", instance="v2"}', values: 0x120 7230x79}
+    alert_rule_test:
+      - {eval_time: 120m, alertname: WeirDiskDamage, exp_alerts: []}
+      - eval_time: 130m
+        alertname: WeirDiskDamage
+        exp_alerts:
+          - exp_labels: {job: weir, instance: v1, severity: warning}
+            exp_annotations: {summary: "v1 found damaged entries on its disk."}
+      - {eval_time: 190m, alertname: WeirDiskDamage, exp_alerts: []}
+
   - name: a certificate enters its last 30 days
     interval: 1m
     input_series:
