@@ -1,6 +1,6 @@
 // A bound on the questions under way, since each takes a connection, and so one of the process's files.
 
-import { permanent } from "./errors.js";
+import { ApiError, permanent } from "./errors.js";
 import { onAbort } from "./wait.js";
 
 interface Waiter {
@@ -28,7 +28,8 @@ export class Places {
     try {
       return await call();
     } catch (error) {
-      if (!permanent(error) && !signal?.aborted) this.#failImpatient(error);
+      const ownPosition = error instanceof ApiError && error.reason === "catching_up"; // says nothing of other calls
+      if (!permanent(error) && !ownPosition && !signal?.aborted) this.#failImpatient(error);
       throw error;
     } finally {
       const [next] = this.#waiting;

@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { Endpoint } from "../src/endpoint.js";
-import { GapError, type LogRecord, newId, WrongLogError } from "../src/index.js";
+import { ApiError, GapError, type LogRecord, newId, WrongLogError } from "../src/index.js";
 import { Places } from "../src/places.js";
 import { connect, cursorAt, endAt, fake, recordAt, type Seen } from "./fake.js";
 
@@ -163,4 +163,10 @@ test("a call that waits for its turn ends with its signal, or with the failure o
   const ends = await Promise.all(calls.map((call) => call.catch((error: unknown) => error)));
   assert.deepEqual(ends, [failure, "stopped", failure]);
   assert.equal(await places.inTurn(undefined, async () => 1), 1);
+});
+
+test("a call that waits for its turn does not share the refusal of a read that is ahead of the log", async () => {
+  const [places, refusal] = [new Places(1, 0), new ApiError(503, { reason: "catching_up" })];
+  const calls = [places.inTurn(undefined, () => sleep(1).then(() => Promise.reject(refusal))), places.inTurn(undefined, async () => 1)];
+  assert.deepEqual(await Promise.all(calls.map((call) => call.catch((error: unknown) => error))), [refusal, 1]);
 });
