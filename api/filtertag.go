@@ -52,15 +52,18 @@ func (c Cursor) Under(f Filter) Cursor {
 
 // CheckFilter fails unless the cursor was read under a filter that is known to pick all that this one does. That is one
 // with the same parts or fewer, of which a shard may be a larger one, and a bound may be the beginning of a further month.
-// Like a first position, a Since with no Until only says where the reader began. So it may change, unless the range gets an end.
+// Like a first position, a Since with no Until only says where the reader began. So it may change, unless either range gets an end.
 func (c Cursor) CheckFilter(f Filter) error {
 	if c.Tag == 0 || c.Tag == f.Tag() {
 		return nil
 	}
 	gateways, shards, sinces := slices.Compact([]FilterTag{0, partTag("gateway", f.Gateway)}), widerShards(f.Shard), []FilterTag{0}
 	if f.Until.IsZero() {
-		created := boundTag("created_since", f.CreatedSince) ^ boundTag("created_until", f.CreatedUntil)
-		if tagIsMadeOf(c.Tag, startTags, slices.Compact([]FilterTag{0, created}), gateways, shards) {
+		created := []FilterTag{boundTag("created_since", f.CreatedSince) ^ boundTag("created_until", f.CreatedUntil)}
+		if f.CreatedUntil.IsZero() {
+			created = append(created, 0)
+		}
+		if tagIsMadeOf(c.Tag, startTags, slices.Compact(created), gateways, shards) {
 			return nil
 		}
 	} else {

@@ -37,6 +37,7 @@ func TestACursorIsTakenOnlyWhereItHasPassedNoRecordOver(t *testing.T) {
 		"a start, then an end too":       {api.Filter{Since: day(1, 9)}, api.Filter{Since: day(1, 9), Until: day(3, 1)}, true},
 		"a start, then an earlier range": {api.Filter{Since: day(2, 1)}, api.Filter{Since: day(1, 1), Until: day(2, 1)}, false},
 		"a start, then all up to an end": {api.Filter{Since: day(2, 1)}, api.Filter{Until: day(3, 1)}, false},
+		"a start, then a month by IDs":   {api.Filter{Since: day(2, 1)}, january, false},
 		"a start, then a later one":      {api.Filter{Since: day(1, 9)}, api.Filter{Since: day(1, 10), Gateway: "shop"}, true},
 		"the other time":                 {january, api.Filter{Since: day(1, 1), Until: day(2, 1)}, false},
 		"a month, then everything":       {january, api.Filter{}, false},

@@ -12,7 +12,7 @@ A `since` with no `until` was left out of [the cursor's tag](../tags-in-cursors.
 
 ## Fix
 
-Such a `since` gets a tag below 1,024. A range with an end takes it only with the same `since`. An open one takes any rest that small, so a tail is resumed as before.
+Such a `since` gets a tag below 1,024. A range with an end takes it only with the same `since`. An open one takes any rest that small, so a tail is resumed as before. At first a new `created_until` did not count as an end, so a month by the IDs' time was still empty, as another such model showed. Now it does.
 
 ## What else was weighed or tried
 
@@ -21,6 +21,8 @@ A whole tag would refuse the help's own way to resume, and a program whose `sinc
 ## Cost
 
 A wrong `since` passes once in 1,023 times. For an open range, a cursor of another gateway or shard passes 4 to 170 times in a million.
+
+A later `since` with an end is refused, though it is narrower, which is a known issue. To take the twelve months before it too would let a wrong `since` skip records in silence once in 80 times.
 
 ## Where else it was looked for
 
