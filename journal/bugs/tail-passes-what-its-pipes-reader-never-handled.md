@@ -24,6 +24,8 @@ The first version's timer looked at its deadline only once. On a crowded machine
 
 After a crash, the reader's last buffer comes again too. A quiet shard's cursor is up to two seconds later, and a worker that is stopped may take that much longer to exit. A backlog of 600,000 records into `cat` took 1.4 to 1.5 s, against 1.1 to 1.4 s.
 
+Another such model found a further cost, which is a known issue. A tail that is stopped before its reader has come back even once counts nothing, so a job whose time limit is shorter than one record's work repeats that record in every run. Three cures were weighed, and none was built. To count the read would bring the loss back. To wait for the reader would let a stalled one keep the tail from [ending at a signal](tail-ignores-a-signal-while-its-pipe-is-full.md). To wait a few seconds would only move the limit. `test/known/bugs/timed-job-with-a-slow-handler-repeats-one-record-for-ever.py` shows it.
+
 ## Where else it was looked for
 
 Sockets get the same rule. Kafka's clients have [the same trap](kcat-commits-a-record-that-it-never-printed.md).
