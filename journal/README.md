@@ -208,6 +208,7 @@ The separate commits of release 0.7.0 were lost, and its work came back as a few
 - [Figures of release 0.3.0](figures-of-0.3.0.md)
 - [Figures of 0.5.0](figures-of-0.5.0.md)
 - [Figures of 0.7.0](figures-of-0.7.0.md)
+- [What the last fixes of 0.7.0 cost](cost-of-the-last-fixes-of-0.7.0.md)
 - [What level 4 costs at month-end](month-end-after-level-4.md)
 - [The peak's baseline: release 0.4.0](peak-baseline.md)
 - [The peak on separate machines](peak-on-separate-machines.md)

@@ -26,7 +26,7 @@ Before a transfer may pass another, the outbox checks in, and that check-in must
 
 Another model that had not written the code broke the first version in two ways. Behind the shipped proxies, one hung follower held the check-in for over five seconds, and 52 to 71 of 400 payments expired, where 0 or 1 had before. In a flood, validators turned the check-in away, and about 100 of 240 verdicts came late, by up to 12 s. With the bounded wait, none of 400 expired, and no verdict was a second late, in one run each.
 
-So an outbox whose check-ins get no answer still goes by its last word. That is [a known issue](../../docs/known-issues.md). Having each write state what it assumes would end it.
+So an outbox whose check-ins get no answer still goes by its last word. So does a far one with a short deadline: at 80 ms and 1 s, the first refund passed its charge. That is [a known issue](../../docs/known-issues.md). Having each write state what it assumes would end it.
 
 ## Test
 
