@@ -76,6 +76,8 @@ type Info struct {
 	Leads bool `json:"leads,omitempty"`
 	// Recoveries say how this epoch and its ancestors began, oldest first. See KeptSince.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
+	// Stretches are those of the ancestors, oldest first. See Rewind.
+	Stretches []Stretch `json:"stretches,omitempty"`
 }
 
 // ValidName reports whether s can name a gateway, a validator or a token:

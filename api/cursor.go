@@ -21,28 +21,50 @@ var ErrTwoStarts = &Error{Reason: Malformed, Field: ParamCursor, Message: "says 
 type Cursor struct {
 	Log   LogID
 	Epoch uint64
-	// Term is a Raft term by which the records had committed, or zero if none is known.
+	// Term is a Raft term by which the records had committed, or zero if none is known. With a Stretch, it counts from that stretch's first.
 	Term uint64
+	// Stretch is the ID of the Stretch in which it was given out, or zero. Grown is set with it if the epoch is a growth's.
+	Stretch uint32
+	Grown   bool
 	// Position is the last that has been read.
 	Position uint64
 	// Tag says which records it has passed over. See CheckFilter.
 	Tag FilterTag
 }
 
-// A tag shares the term's number in a cursor's text, so that programs which know of no tags carry it unharmed.
-// From the top, that number then has the bit tagged, the tag, and the term. A term that does not fit is left unknown.
+// A tag and a stretch share the term's number in a cursor's text, so that programs which know of neither carry them unharmed.
+// From the top, that number then has the bit packed, the tag, and termBits for the rest. Those are a term, which is left
+// unknown if it does not fit, or else the bits inStretch and inGrowth, the stretch, and the term in that stretch.
 const (
-	tagged   = 1 << (tagBits + termBits)
-	termBits = 34
+	packed          = 1 << (tagBits + termBits)
+	termBits        = 2 + stretchBits + stretchTermBits
+	inStretch       = 1 << (termBits - 1)
+	inGrowth        = 1 << (termBits - 2)
+	stretchBits     = 20
+	stretchTermBits = 12
 )
 
-func (c Cursor) termAndTag() uint64 {
-	if c.Tag == 0 {
+func (c Cursor) packTerm() uint64 {
+	switch {
+	case c.Stretch != 0:
+		if c.Term = inStretch | uint64(c.Stretch&MaxStretchID)<<stretchTermBits | min(c.Term, lateInStretch); c.Grown {
+			c.Term |= inGrowth
+		}
+	case c.Tag == 0:
 		return c.Term
-	} else if c.Term >= 1<<termBits {
+	case c.Term >= inStretch:
 		c.Term = 0
 	}
-	return tagged | uint64(c.Tag)<<termBits | c.Term
+	return packed | uint64(c.Tag)<<termBits | c.Term
+}
+
+func (c *Cursor) unpackTerm() {
+	if c.Term < packed {
+		return
+	}
+	if c.Tag, c.Term = FilterTag((c.Term-packed)>>termBits), c.Term%(1<<termBits); c.Term >= inStretch {
+		c.Stretch, c.Grown, c.Term = uint32(c.Term>>stretchTermBits)&MaxStretchID, c.Term&inGrowth != 0, c.Term&lateInStretch
+	}
 }
 
 // IsZero reports whether the cursor names no place.
@@ -62,7 +84,7 @@ func (c Cursor) AppendText(text []byte) ([]byte, error) {
 	if c.IsZero() {
 		return text, nil
 	}
-	for _, n := range [...]uint64{c.Position, c.termAndTag(), c.Epoch} {
+	for _, n := range [...]uint64{c.Position, c.packTerm(), c.Epoch} {
 		text = append(strconv.AppendUint(text, n, 10), '.')
 	}
 	return hex.AppendEncode(text, c.Log[:]), nil
@@ -100,8 +122,6 @@ func ParseCursor(text string) (c Cursor, err error) {
 	if _, err := hex.Decode(c.Log[:], []byte(text)); err != nil {
 		return Cursor{}, ErrBadCursor
 	}
-	if c.Term >= tagged {
-		c.Tag, c.Term = FilterTag((c.Term-tagged)>>termBits), c.Term%(1<<termBits)
-	}
+	c.unpackTerm()
 	return c, nil
 }

@@ -95,8 +95,7 @@ func (i Info) Keeps(c Cursor) bool { return c.Log == i.LogID && i.Rewind(c).Posi
 
 // Rewind moves a cursor of this log into the present epoch, and back to the last record that is surely unchanged.
 func (i Info) Rewind(c Cursor) Cursor {
-	kept, _ := i.since(c.Epoch, c.Term)
-	return Cursor{Log: i.LogID, Epoch: i.Epoch, Position: min(c.Position, kept), Tag: c.Tag}
+	return Cursor{Log: i.LogID, Epoch: i.Epoch, Position: min(c.Position, i.keptFor(c)), Tag: c.Tag}
 }
 
 func (i Info) since(epoch, term uint64) (position uint64, descends bool) {

@@ -850,6 +850,16 @@ components:
               last_position: {type: integer, format: int64, description: The last position of that log.}
               in_log: {type: boolean, description: "The running cluster began it, to go on without a voter or to grow."}
               lossless: {type: boolean, description: "It was begun for a growth, and undid nothing."}
+        stretches:
+          type: array
+          description: The parts of the ancestors' history that cannot have forked, oldest first. A cursor names one, and only a validator need compare them.
+          items:
+            type: object
+            required: [id, epoch, term]
+            properties:
+              id: {type: integer, description: "As good as random, except that a growth keeps its parent's last."}
+              epoch: {type: integer, format: int64}
+              term: {type: integer, format: int64, description: No later than its first Raft term.}
 
     Status:
       allOf:

@@ -37,7 +37,7 @@ func (q Query) isBare() bool { return q.Cursor.IsZero() && api.IsBare(q.From, q.
 
 // plain says the same without a cursor where it can, and names even the first epoch.
 func (q Query) plain(log api.LogID) Query {
-	if q.Cursor.Term == 0 && q.Cursor.Tag == 0 && q.Cursor.Log == log || q.Cursor.IsZero() {
+	if q.Cursor.Term == 0 && q.Cursor.Tag == 0 && q.Cursor.Stretch == 0 && q.Cursor.Log == log || q.Cursor.IsZero() {
 		q.Cursor, q.From, q.Epoch = api.Cursor{}, q.next(), q.epoch()
 	}
 	return q

@@ -91,3 +91,48 @@ The rule keeps the old disks that it takes to fork above a minority of the voter
 | Never | Nothing | Snapshots must be discarded after a replacement. |
 
 The first makes an ordinary repair costly, and the second leaves the fork. So it stays a known issue.
+
+## A cursor names its stretch of history
+
+**The problem.** A cursor named its history by an epoch and a term. A growth breaks that in both directions. Snapshots from before it go on in the ended epoch, so [two histories share an epoch](bugs/reader-that-missed-a-growth-keeps-the-snapshots-records.md). And a backup from before it has never heard of the new one, so [one history has two](bugs/restore-of-a-backup-from-before-a-growth-undoes-all-history.md).
+
+### The decision
+
+Old disks can go on only by a unanimous election, or by an epoch that may lose writes. So the history between two such events cannot fork. That is a *stretch*. It gets a random ID, which a growth keeps, and every cursor carries it.
+
+| The cursor's epoch | Its stretch | The log keeps |
+| --- | --- | --- |
+| Is an ancestor | Is known | What it did before |
+| Is an ancestor that a growth ended | Is unknown | Nothing, since a growth knows all its parent's stretches |
+| Is an ancestor that a restore ended | Is unknown | What the restore surely kept, since the stretch is later than the backup |
+| Is an unknown growth | Is the last of one of the log's epochs | What it has kept of that epoch |
+| Is unknown otherwise | | Nothing |
+
+The fourth row asks for the last stretch, since a backup that went on past the cursor's may be one of those snapshots.
+
+The state notes only the stretches that elections began, and draws their IDs from the starts that the entry names. Each epoch's first follows from its number. So no command and no message has changed, and a backup that release 0.6.0 made has its stretch too.
+
+### Options
+
+| Option | Why, or why not |
+| --- | --- |
+| A longer cursor, with the growth's parent and position | Users may have stored cursors in 96 characters, and clients of 0.6.0 parse exactly four parts. |
+| Random terms in each unanimous election | A leap small enough not to pass for an epoch in the archive, about 2¹⁶, would meet a true term once in a few hundred tries at a log of many elections. A candidate's term can also reach a cursor without an entry. It does nothing for the restore. |
+| A growth's number holds a hash of its parent | It costs the date's last second, and cannot tell a backup of the snapshots from a true one. Readers would then skip records where they now undo too many. |
+| Cursors keep the parent's epoch | Clients take each record's epoch from the cursor. |
+| A growth waits until the backup has it | Older copies of the backup still lack it. |
+| **A stretch in the term's number** | Chosen. Clients of 0.6.0 carry it unharmed, as they do a filter's tag. |
+
+### What it costs
+
+- Beside a tag, the number has 34 bits. Two are flags, 20 are the stretch, and 12 count the terms since it began. After 4,094 terms in one stretch the term is unknown, so a vouch has readers undo the few records that its winner had not seen commit.
+- A stranger's stretch passes for a given one of the log's once in a million.
+- A cursor with no tag is up to 18 characters longer, on each line of a tail.
+- The state holds 256 elected stretches. A reader that is stopped through more power cuts than that, and then through a growth, is told to undo everything.
+- So is one that snapshots have served, even if they gave it nothing new. The cursor does not say where they parted. The same befalls a reader if a vouch for moved folders takes copies from before the last power cut.
+
+### What remains
+
+A power cut or a move between the backup and the read begins a stretch that the backup lacks. With a growth there too, [the restored log keeps nothing](../test/known/bugs/restore-from-before-a-growth-and-a-power-cut-undoes-all-history.py), which is safe. To end that, a cursor needs a second ID that elections leave alone, and there is no room for one.
+
+A position with an epoch, and a Kafka offset, name no stretch. Nor does a cursor from below level 6.

@@ -18,6 +18,9 @@ func FromInfo(i api.Info) *InfoResponse {
 			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog, Lossless: r.Lossless,
 		})
 	}
+	for _, r := range i.Stretches {
+		x.Stretches = append(x.Stretches, &Stretch{Id: r.ID, Epoch: r.Epoch, Term: r.Term})
+	}
 	return x
 }
 
@@ -36,6 +39,9 @@ func (x *InfoResponse) API() (api.Info, error) {
 			Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough(), Cut: r.GetCut(),
 			LastTerm: r.GetLastTerm(), LastPosition: r.GetLastPosition(), InLog: r.GetInLog(), Lossless: r.GetLossless(),
 		})
+	}
+	for _, r := range x.GetStretches() {
+		info.Stretches = append(info.Stretches, api.Stretch{ID: r.GetId(), Epoch: r.GetEpoch(), Term: r.GetTerm()})
 	}
 	return info, nil
 }

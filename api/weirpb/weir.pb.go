@@ -153,7 +153,9 @@ type InfoResponse struct {
 	// It is the leader, so a heavy tail does better at another.
 	Leads bool `protobuf:"varint,105,opt,name=leads,proto3" json:"leads,omitempty"`
 	// After the question came, the validator made sure that it was current in a cluster that takes writes.
-	Confirmed     bool `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Those of the ancestors, oldest first.
+	Stretches     []*Stretch `protobuf:"bytes,8,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,75 @@ func (x *InfoResponse) GetConfirmed() bool {
 	return false
 }
 
+func (x *InfoResponse) GetStretches() []*Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+// Stretch is a part of history that cannot have forked. A cursor names one.
+type Stretch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// No later than its first Raft term.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_weir_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_weir_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Stretch) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Stretch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Stretch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Recovery is how an epoch began.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -295,7 +366,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_weir_proto_msgTypes[2]
+	mi := &file_weir_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +378,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[2]
+	mi := &file_weir_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +391,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{2}
+	return file_weir_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -411,7 +482,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_weir_proto_msgTypes[3]
+	mi := &file_weir_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +494,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[3]
+	mi := &file_weir_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +507,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{3}
+	return file_weir_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Write) GetGateway() string {
@@ -538,7 +609,7 @@ type Bundle struct {
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_weir_proto_msgTypes[4]
+	mi := &file_weir_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +621,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[4]
+	mi := &file_weir_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +634,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{4}
+	return file_weir_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Bundle) GetCount() uint32 {
@@ -600,7 +671,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +683,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[5]
+	mi := &file_weir_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +696,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{5}
+	return file_weir_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteRequest) GetTag() uint64 {
@@ -667,7 +738,7 @@ type OrderedWriteRequest struct {
 
 func (x *OrderedWriteRequest) Reset() {
 	*x = OrderedWriteRequest{}
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +750,7 @@ func (x *OrderedWriteRequest) String() string {
 func (*OrderedWriteRequest) ProtoMessage() {}
 
 func (x *OrderedWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[6]
+	mi := &file_weir_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +763,7 @@ func (x *OrderedWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedWriteRequest.ProtoReflect.Descriptor instead.
 func (*OrderedWriteRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{6}
+	return file_weir_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OrderedWriteRequest) GetTag() uint64 {
@@ -742,7 +813,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +825,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[7]
+	mi := &file_weir_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +838,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{7}
+	return file_weir_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResponse) GetTag() uint64 {
@@ -814,7 +885,7 @@ type StreamedWriteRequest struct {
 
 func (x *StreamedWriteRequest) Reset() {
 	*x = StreamedWriteRequest{}
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +897,7 @@ func (x *StreamedWriteRequest) String() string {
 func (*StreamedWriteRequest) ProtoMessage() {}
 
 func (x *StreamedWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[8]
+	mi := &file_weir_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +910,7 @@ func (x *StreamedWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWriteRequest.ProtoReflect.Descriptor instead.
 func (*StreamedWriteRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{8}
+	return file_weir_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamedWriteRequest) GetTag() uint64 {
@@ -919,7 +990,7 @@ type WritePart struct {
 
 func (x *WritePart) Reset() {
 	*x = WritePart{}
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1002,7 @@ func (x *WritePart) String() string {
 func (*WritePart) ProtoMessage() {}
 
 func (x *WritePart) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[9]
+	mi := &file_weir_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1015,7 @@ func (x *WritePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePart.ProtoReflect.Descriptor instead.
 func (*WritePart) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{9}
+	return file_weir_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WritePart) GetTag() uint64 {
@@ -989,7 +1060,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1072,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[10]
+	mi := &file_weir_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1085,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{10}
+	return file_weir_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Run) GetFirst() uint32 {
@@ -1069,7 +1140,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1152,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[11]
+	mi := &file_weir_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1165,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{11}
+	return file_weir_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -1200,7 +1271,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1283,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[12]
+	mi := &file_weir_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1296,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{12}
+	return file_weir_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -1276,7 +1347,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1359,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[13]
+	mi := &file_weir_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1372,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{13}
+	return file_weir_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupRequest) GetGateway() string {
@@ -1348,7 +1419,7 @@ type OwnLookupRequest struct {
 
 func (x *OwnLookupRequest) Reset() {
 	*x = OwnLookupRequest{}
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1431,7 @@ func (x *OwnLookupRequest) String() string {
 func (*OwnLookupRequest) ProtoMessage() {}
 
 func (x *OwnLookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[14]
+	mi := &file_weir_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1444,7 @@ func (x *OwnLookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnLookupRequest.ProtoReflect.Descriptor instead.
 func (*OwnLookupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{14}
+	return file_weir_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OwnLookupRequest) GetGateway() string {
@@ -1439,7 +1510,7 @@ type CheckInRequest struct {
 
 func (x *CheckInRequest) Reset() {
 	*x = CheckInRequest{}
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1522,7 @@ func (x *CheckInRequest) String() string {
 func (*CheckInRequest) ProtoMessage() {}
 
 func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[15]
+	mi := &file_weir_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1535,7 @@ func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
 func (*CheckInRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{15}
+	return file_weir_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckInRequest) GetGateway() string {
@@ -1589,7 +1660,7 @@ type CheckInResponse struct {
 
 func (x *CheckInResponse) Reset() {
 	*x = CheckInResponse{}
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1672,7 @@ func (x *CheckInResponse) String() string {
 func (*CheckInResponse) ProtoMessage() {}
 
 func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[16]
+	mi := &file_weir_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1685,7 @@ func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
 func (*CheckInResponse) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{16}
+	return file_weir_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckInResponse) GetTimeUnixMs() int64 {
@@ -1744,7 +1815,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1827,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[17]
+	mi := &file_weir_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1840,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{17}
+	return file_weir_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TailRequest) GetFrom() uint64 {
@@ -1821,7 +1892,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1904,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[18]
+	mi := &file_weir_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1917,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{18}
+	return file_weir_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Filter) GetSince() string {
@@ -1914,7 +1985,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1997,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[19]
+	mi := &file_weir_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2010,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{19}
+	return file_weir_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClaimRequest) GetConsumer() string {
@@ -1992,7 +2063,7 @@ type SaveRequest struct {
 
 func (x *SaveRequest) Reset() {
 	*x = SaveRequest{}
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2075,7 @@ func (x *SaveRequest) String() string {
 func (*SaveRequest) ProtoMessage() {}
 
 func (x *SaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[20]
+	mi := &file_weir_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2088,7 @@ func (x *SaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveRequest.ProtoReflect.Descriptor instead.
 func (*SaveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{20}
+	return file_weir_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SaveRequest) GetConsumer() string {
@@ -2079,7 +2150,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_weir_proto_msgTypes[21]
+	mi := &file_weir_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2162,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[21]
+	mi := &file_weir_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2175,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{21}
+	return file_weir_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lease) GetConsumer() string {
@@ -2166,7 +2237,7 @@ type FilteredReadRequest struct {
 
 func (x *FilteredReadRequest) Reset() {
 	*x = FilteredReadRequest{}
-	mi := &file_weir_proto_msgTypes[22]
+	mi := &file_weir_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2249,7 @@ func (x *FilteredReadRequest) String() string {
 func (*FilteredReadRequest) ProtoMessage() {}
 
 func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[22]
+	mi := &file_weir_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2262,7 @@ func (x *FilteredReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredReadRequest.ProtoReflect.Descriptor instead.
 func (*FilteredReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{22}
+	return file_weir_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FilteredReadRequest) GetFrom() uint64 {
@@ -2263,7 +2334,7 @@ type FilteredTailRequest struct {
 
 func (x *FilteredTailRequest) Reset() {
 	*x = FilteredTailRequest{}
-	mi := &file_weir_proto_msgTypes[23]
+	mi := &file_weir_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2346,7 @@ func (x *FilteredTailRequest) String() string {
 func (*FilteredTailRequest) ProtoMessage() {}
 
 func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[23]
+	mi := &file_weir_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2359,7 @@ func (x *FilteredTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilteredTailRequest.ProtoReflect.Descriptor instead.
 func (*FilteredTailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{23}
+	return file_weir_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FilteredTailRequest) GetFrom() uint64 {
@@ -2387,7 +2458,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_weir_proto_msgTypes[24]
+	mi := &file_weir_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2470,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[24]
+	mi := &file_weir_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2483,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{24}
+	return file_weir_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -2516,7 +2587,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_weir_proto_msgTypes[25]
+	mi := &file_weir_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2599,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[25]
+	mi := &file_weir_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2612,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{25}
+	return file_weir_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Page) GetRecords() []*Record {
@@ -2618,7 +2689,7 @@ type PackedBatch struct {
 
 func (x *PackedBatch) Reset() {
 	*x = PackedBatch{}
-	mi := &file_weir_proto_msgTypes[26]
+	mi := &file_weir_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2701,7 @@ func (x *PackedBatch) String() string {
 func (*PackedBatch) ProtoMessage() {}
 
 func (x *PackedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[26]
+	mi := &file_weir_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2714,7 @@ func (x *PackedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedBatch.ProtoReflect.Descriptor instead.
 func (*PackedBatch) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{26}
+	return file_weir_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PackedBatch) GetEntry() []byte {
@@ -2692,7 +2763,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_weir_proto_msgTypes[27]
+	mi := &file_weir_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2775,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_proto_msgTypes[27]
+	mi := &file_weir_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2788,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_weir_proto_rawDescGZIP(), []int{27}
+	return file_weir_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Error) GetReason() string {
@@ -2776,7 +2847,7 @@ const file_weir_proto_rawDesc = "" +
 	"\n" +
 	"weir.proto\x12\aweir.v1\"'\n" +
 	"\vInfoRequest\x12\x18\n" +
-	"\aconfirm\x18\x01 \x01(\bR\aconfirm\"\x80\x03\n" +
+	"\aconfirm\x18\x01 \x01(\bR\aconfirm\"\xb0\x03\n" +
 	"\fInfoResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -2793,7 +2864,12 @@ const file_weir_proto_rawDesc = "" +
 	"\x11epoch_unconfirmed\x187 \x01(\bR\x10epochUnconfirmed\x12\x17\n" +
 	"\x06behind\x18\x82\x01 \x01(\bR\x06behind\x12\x14\n" +
 	"\x05leads\x18i \x01(\bR\x05leads\x12\x1c\n" +
-	"\tconfirmed\x18\a \x01(\bR\tconfirmed\"\xe9\x01\n" +
+	"\tconfirmed\x18\a \x01(\bR\tconfirmed\x12.\n" +
+	"\tstretches\x18\b \x03(\v2\x10.weir.v1.StretchR\tstretches\"C\n" +
+	"\aStretch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe9\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -3053,86 +3129,88 @@ func file_weir_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_weir_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_weir_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: weir.v1.Outcome
 	(*InfoRequest)(nil),          // 1: weir.v1.InfoRequest
 	(*InfoResponse)(nil),         // 2: weir.v1.InfoResponse
-	(*Recovery)(nil),             // 3: weir.v1.Recovery
-	(*Write)(nil),                // 4: weir.v1.Write
-	(*Bundle)(nil),               // 5: weir.v1.Bundle
-	(*WriteRequest)(nil),         // 6: weir.v1.WriteRequest
-	(*OrderedWriteRequest)(nil),  // 7: weir.v1.OrderedWriteRequest
-	(*WriteResponse)(nil),        // 8: weir.v1.WriteResponse
-	(*StreamedWriteRequest)(nil), // 9: weir.v1.StreamedWriteRequest
-	(*WritePart)(nil),            // 10: weir.v1.WritePart
-	(*Run)(nil),                  // 11: weir.v1.Run
-	(*Result)(nil),               // 12: weir.v1.Result
-	(*ReadRequest)(nil),          // 13: weir.v1.ReadRequest
-	(*LookupRequest)(nil),        // 14: weir.v1.LookupRequest
-	(*OwnLookupRequest)(nil),     // 15: weir.v1.OwnLookupRequest
-	(*CheckInRequest)(nil),       // 16: weir.v1.CheckInRequest
-	(*CheckInResponse)(nil),      // 17: weir.v1.CheckInResponse
-	(*TailRequest)(nil),          // 18: weir.v1.TailRequest
-	(*Filter)(nil),               // 19: weir.v1.Filter
-	(*ClaimRequest)(nil),         // 20: weir.v1.ClaimRequest
-	(*SaveRequest)(nil),          // 21: weir.v1.SaveRequest
-	(*Lease)(nil),                // 22: weir.v1.Lease
-	(*FilteredReadRequest)(nil),  // 23: weir.v1.FilteredReadRequest
-	(*FilteredTailRequest)(nil),  // 24: weir.v1.FilteredTailRequest
-	(*Record)(nil),               // 25: weir.v1.Record
-	(*Page)(nil),                 // 26: weir.v1.Page
-	(*PackedBatch)(nil),          // 27: weir.v1.PackedBatch
-	(*Error)(nil),                // 28: weir.v1.Error
+	(*Stretch)(nil),              // 3: weir.v1.Stretch
+	(*Recovery)(nil),             // 4: weir.v1.Recovery
+	(*Write)(nil),                // 5: weir.v1.Write
+	(*Bundle)(nil),               // 6: weir.v1.Bundle
+	(*WriteRequest)(nil),         // 7: weir.v1.WriteRequest
+	(*OrderedWriteRequest)(nil),  // 8: weir.v1.OrderedWriteRequest
+	(*WriteResponse)(nil),        // 9: weir.v1.WriteResponse
+	(*StreamedWriteRequest)(nil), // 10: weir.v1.StreamedWriteRequest
+	(*WritePart)(nil),            // 11: weir.v1.WritePart
+	(*Run)(nil),                  // 12: weir.v1.Run
+	(*Result)(nil),               // 13: weir.v1.Result
+	(*ReadRequest)(nil),          // 14: weir.v1.ReadRequest
+	(*LookupRequest)(nil),        // 15: weir.v1.LookupRequest
+	(*OwnLookupRequest)(nil),     // 16: weir.v1.OwnLookupRequest
+	(*CheckInRequest)(nil),       // 17: weir.v1.CheckInRequest
+	(*CheckInResponse)(nil),      // 18: weir.v1.CheckInResponse
+	(*TailRequest)(nil),          // 19: weir.v1.TailRequest
+	(*Filter)(nil),               // 20: weir.v1.Filter
+	(*ClaimRequest)(nil),         // 21: weir.v1.ClaimRequest
+	(*SaveRequest)(nil),          // 22: weir.v1.SaveRequest
+	(*Lease)(nil),                // 23: weir.v1.Lease
+	(*FilteredReadRequest)(nil),  // 24: weir.v1.FilteredReadRequest
+	(*FilteredTailRequest)(nil),  // 25: weir.v1.FilteredTailRequest
+	(*Record)(nil),               // 26: weir.v1.Record
+	(*Page)(nil),                 // 27: weir.v1.Page
+	(*PackedBatch)(nil),          // 28: weir.v1.PackedBatch
+	(*Error)(nil),                // 29: weir.v1.Error
 }
 var file_weir_proto_depIdxs = []int32{
-	3,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
-	5,  // 1: weir.v1.Write.bundle:type_name -> weir.v1.Bundle
-	4,  // 2: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
-	4,  // 3: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
-	12, // 4: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
-	4,  // 5: weir.v1.StreamedWriteRequest.writes:type_name -> weir.v1.Write
-	11, // 6: weir.v1.WritePart.runs:type_name -> weir.v1.Run
-	12, // 7: weir.v1.Run.result:type_name -> weir.v1.Result
-	0,  // 8: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
-	19, // 9: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
-	19, // 10: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
-	5,  // 11: weir.v1.Record.bundle:type_name -> weir.v1.Bundle
-	25, // 12: weir.v1.Page.records:type_name -> weir.v1.Record
-	27, // 13: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
-	1,  // 14: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
-	6,  // 15: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
-	6,  // 16: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
-	9,  // 17: weir.v1.Weir.WriteInParts:input_type -> weir.v1.StreamedWriteRequest
-	7,  // 18: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
-	13, // 19: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
-	14, // 20: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
-	15, // 21: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
-	16, // 22: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
-	18, // 23: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
-	23, // 24: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
-	24, // 25: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
-	20, // 26: weir.v1.Weir.Claim:input_type -> weir.v1.ClaimRequest
-	21, // 27: weir.v1.Weir.Save:input_type -> weir.v1.SaveRequest
-	2,  // 28: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
-	8,  // 29: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
-	8,  // 30: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
-	10, // 31: weir.v1.Weir.WriteInParts:output_type -> weir.v1.WritePart
-	8,  // 32: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
-	26, // 33: weir.v1.Weir.Read:output_type -> weir.v1.Page
-	25, // 34: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
-	25, // 35: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
-	17, // 36: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
-	26, // 37: weir.v1.Weir.Tail:output_type -> weir.v1.Page
-	26, // 38: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
-	26, // 39: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
-	22, // 40: weir.v1.Weir.Claim:output_type -> weir.v1.Lease
-	22, // 41: weir.v1.Weir.Save:output_type -> weir.v1.Lease
-	28, // [28:42] is the sub-list for method output_type
-	14, // [14:28] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: weir.v1.InfoResponse.recoveries:type_name -> weir.v1.Recovery
+	3,  // 1: weir.v1.InfoResponse.stretches:type_name -> weir.v1.Stretch
+	6,  // 2: weir.v1.Write.bundle:type_name -> weir.v1.Bundle
+	5,  // 3: weir.v1.WriteRequest.writes:type_name -> weir.v1.Write
+	5,  // 4: weir.v1.OrderedWriteRequest.writes:type_name -> weir.v1.Write
+	13, // 5: weir.v1.WriteResponse.results:type_name -> weir.v1.Result
+	5,  // 6: weir.v1.StreamedWriteRequest.writes:type_name -> weir.v1.Write
+	12, // 7: weir.v1.WritePart.runs:type_name -> weir.v1.Run
+	13, // 8: weir.v1.Run.result:type_name -> weir.v1.Result
+	0,  // 9: weir.v1.Result.outcome:type_name -> weir.v1.Outcome
+	20, // 10: weir.v1.FilteredReadRequest.filter:type_name -> weir.v1.Filter
+	20, // 11: weir.v1.FilteredTailRequest.filter:type_name -> weir.v1.Filter
+	6,  // 12: weir.v1.Record.bundle:type_name -> weir.v1.Bundle
+	26, // 13: weir.v1.Page.records:type_name -> weir.v1.Record
+	28, // 14: weir.v1.Page.packed:type_name -> weir.v1.PackedBatch
+	1,  // 15: weir.v1.Weir.Info:input_type -> weir.v1.InfoRequest
+	7,  // 16: weir.v1.Weir.Write:input_type -> weir.v1.WriteRequest
+	7,  // 17: weir.v1.Weir.WriteStream:input_type -> weir.v1.WriteRequest
+	10, // 18: weir.v1.Weir.WriteInParts:input_type -> weir.v1.StreamedWriteRequest
+	8,  // 19: weir.v1.Weir.WriteOrdered:input_type -> weir.v1.OrderedWriteRequest
+	14, // 20: weir.v1.Weir.Read:input_type -> weir.v1.ReadRequest
+	15, // 21: weir.v1.Weir.Lookup:input_type -> weir.v1.LookupRequest
+	16, // 22: weir.v1.Weir.LookupOwn:input_type -> weir.v1.OwnLookupRequest
+	17, // 23: weir.v1.Weir.CheckIn:input_type -> weir.v1.CheckInRequest
+	19, // 24: weir.v1.Weir.Tail:input_type -> weir.v1.TailRequest
+	24, // 25: weir.v1.Weir.ReadFiltered:input_type -> weir.v1.FilteredReadRequest
+	25, // 26: weir.v1.Weir.TailFiltered:input_type -> weir.v1.FilteredTailRequest
+	21, // 27: weir.v1.Weir.Claim:input_type -> weir.v1.ClaimRequest
+	22, // 28: weir.v1.Weir.Save:input_type -> weir.v1.SaveRequest
+	2,  // 29: weir.v1.Weir.Info:output_type -> weir.v1.InfoResponse
+	9,  // 30: weir.v1.Weir.Write:output_type -> weir.v1.WriteResponse
+	9,  // 31: weir.v1.Weir.WriteStream:output_type -> weir.v1.WriteResponse
+	11, // 32: weir.v1.Weir.WriteInParts:output_type -> weir.v1.WritePart
+	9,  // 33: weir.v1.Weir.WriteOrdered:output_type -> weir.v1.WriteResponse
+	27, // 34: weir.v1.Weir.Read:output_type -> weir.v1.Page
+	26, // 35: weir.v1.Weir.Lookup:output_type -> weir.v1.Record
+	26, // 36: weir.v1.Weir.LookupOwn:output_type -> weir.v1.Record
+	18, // 37: weir.v1.Weir.CheckIn:output_type -> weir.v1.CheckInResponse
+	27, // 38: weir.v1.Weir.Tail:output_type -> weir.v1.Page
+	27, // 39: weir.v1.Weir.ReadFiltered:output_type -> weir.v1.Page
+	27, // 40: weir.v1.Weir.TailFiltered:output_type -> weir.v1.Page
+	23, // 41: weir.v1.Weir.Claim:output_type -> weir.v1.Lease
+	23, // 42: weir.v1.Weir.Save:output_type -> weir.v1.Lease
+	29, // [29:43] is the sub-list for method output_type
+	15, // [15:29] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_weir_proto_init() }
@@ -3140,16 +3218,16 @@ func file_weir_proto_init() {
 	if File_weir_proto != nil {
 		return
 	}
-	file_weir_proto_msgTypes[3].OneofWrappers = []any{}
-	file_weir_proto_msgTypes[24].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[4].OneofWrappers = []any{}
 	file_weir_proto_msgTypes[25].OneofWrappers = []any{}
+	file_weir_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_proto_rawDesc), len(file_weir_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -79,8 +79,7 @@ func (v *Service) bar(ctx context.Context, s confirm.Log, key record.Key) error 
 // End reads the position first, so that the term and the epoch are no older than its record.
 func (v *Service) End() api.Cursor {
 	last, _ := v.Applied()
-	term, info := v.node.CommittedBy(), v.Info()
-	return api.Cursor{Log: info.LogID, Epoch: info.Epoch, Term: term, Position: last}
+	return v.node.State.CursorAt(last, v.node.CommittedBy())
 }
 
 // Scan checks before each piece, since a tail may take days over the history.

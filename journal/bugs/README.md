@@ -348,7 +348,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A restore dated a short backup as current](restore-dates-a-short-backup-as-current.md)
 - [A restored cluster went on in another archive](restore-goes-on-in-another-archive.md)
 - [A restore ignored an archive that still grew](restore-ignores-an-archive-that-still-grows.md)
-- [A restore of a backup from before a growth has readers undo everything](restore-of-a-backup-from-before-a-growth-undoes-all-history.md)
+- [A restore of a backup from before a growth had readers undo everything](restore-of-a-backup-from-before-a-growth-undoes-all-history.md)
 - [A restore of a copied archive ignored the live one](restore-of-a-copy-ignores-the-live-archive.md)
 - [A restored cluster could not take its archive back](restored-cluster-cannot-take-its-archive-back.md)
 - [Uploads waited for a sync of every archived file](restored-cluster-uploads-nothing-while-it-syncs-the-whole-archive.md)
@@ -425,7 +425,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A reader that paged by `Next` alone stopped on any restored log](paging-stops-on-a-restored-log.md)
 - [A power cut soon after a move ruined every copy of the log](power-cut-after-a-vouched-move-loses-the-log.md)
 - [A reader with no epoch missed a restore that a later one had given up](reader-misses-an-abandoned-restore.md)
-- [A reader that missed a growth keeps what old snapshots gave it](reader-that-missed-a-growth-keeps-the-snapshots-records.md)
+- [A reader that missed a growth kept what old snapshots gave it](reader-that-missed-a-growth-keeps-the-snapshots-records.md)
 - [A forced recovery dropped intact records unasked](recover-drops-intact-records.md)
 - [A forced recovery called changed positions unchanged](recover-overstates-kept-through.md)
 - [`weir recover` printed an old epoch for the best survivor](recover-prints-an-old-epoch.md)

@@ -73,7 +73,7 @@ func (x MemberChange_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberChange_Step.Descriptor instead.
 func (MemberChange_Step) EnumDescriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{39, 0}
+	return file_stored_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Mark is a record.Mark.
@@ -697,17 +697,18 @@ type Cluster struct {
 	Former  []*Member `protobuf:"bytes,231,rep,name=former,proto3" json:"former,omitempty"`   // some of them, with only the certified_from that a return must meet; from level 6 on
 	Dropped []string  `protobuf:"bytes,230,rep,name=dropped,proto3" json:"dropped,omitempty"` // those of them that the last forced recovery left out, on its founder's word alone
 	// These two are from level 5 on.
-	Passes        []*Pass         `protobuf:"bytes,161,rep,name=passes,proto3" json:"passes,omitempty"`                                    // the latest, oldest first
-	PassIsNew     bool            `protobuf:"varint,162,opt,name=pass_is_new,json=passIsNew,proto3" json:"pass_is_new,omitempty"`          // no validator has been removed since the last was made
-	Starts        []*Start        `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                     // the last that was admitted under each Raft ID; from level 4 on
-	DateSteps     []*DateStep     `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"`              // the latest, oldest first; noted only at level 3
-	PastConsumers []*PastConsumer `protobuf:"bytes,141,rep,name=past_consumers,json=pastConsumers,proto3" json:"past_consumers,omitempty"` // the latest that were removed, oldest first; from level 5 on
-	KeyHolders    *KeyHolders     `protobuf:"bytes,142,opt,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`          // from level 5 on
-	FewestToFork  uint32          `protobuf:"varint,190,opt,name=fewest_to_fork,json=fewestToFork,proto3" json:"fewest_to_fork,omitempty"` // old disks of this epoch, as of the last change of members; from level 6 on
-	EpochDue      bool            `protobuf:"varint,191,opt,name=epoch_due,json=epochDue,proto3" json:"epoch_due,omitempty"`               // the next leader is to begin a lossless epoch; from level 6 on
-	Elders        []string        `protobuf:"bytes,192,rep,name=elders,proto3" json:"elders,omitempty"`                                    // have counted as voters ever since this epoch had more than one; from level 6 on
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Passes           []*Pass         `protobuf:"bytes,161,rep,name=passes,proto3" json:"passes,omitempty"`                                             // the latest, oldest first
+	PassIsNew        bool            `protobuf:"varint,162,opt,name=pass_is_new,json=passIsNew,proto3" json:"pass_is_new,omitempty"`                   // no validator has been removed since the last was made
+	Starts           []*Start        `protobuf:"bytes,45,rep,name=starts,proto3" json:"starts,omitempty"`                                              // the last that was admitted under each Raft ID; from level 4 on
+	DateSteps        []*DateStep     `protobuf:"bytes,33,rep,name=date_steps,json=dateSteps,proto3" json:"date_steps,omitempty"`                       // the latest, oldest first; noted only at level 3
+	PastConsumers    []*PastConsumer `protobuf:"bytes,141,rep,name=past_consumers,json=pastConsumers,proto3" json:"past_consumers,omitempty"`          // the latest that were removed, oldest first; from level 5 on
+	KeyHolders       *KeyHolders     `protobuf:"bytes,142,opt,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`                   // from level 5 on
+	FewestToFork     uint32          `protobuf:"varint,190,opt,name=fewest_to_fork,json=fewestToFork,proto3" json:"fewest_to_fork,omitempty"`          // old disks of this epoch, as of the last change of members; from level 6 on
+	EpochDue         bool            `protobuf:"varint,191,opt,name=epoch_due,json=epochDue,proto3" json:"epoch_due,omitempty"`                        // the next leader is to begin a lossless epoch; from level 6 on
+	Elders           []string        `protobuf:"bytes,192,rep,name=elders,proto3" json:"elders,omitempty"`                                             // have counted as voters ever since this epoch had more than one; from level 6 on
+	ElectedStretches []*Stretch      `protobuf:"bytes,195,rep,name=elected_stretches,json=electedStretches,proto3" json:"elected_stretches,omitempty"` // the latest that unanimous elections began, oldest first; from level 6 on
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -1030,6 +1031,13 @@ func (x *Cluster) GetEpochDue() bool {
 func (x *Cluster) GetElders() []string {
 	if x != nil {
 		return x.Elders
+	}
+	return nil
+}
+
+func (x *Cluster) GetElectedStretches() []*Stretch {
+	if x != nil {
+		return x.ElectedStretches
 	}
 	return nil
 }
@@ -1881,6 +1889,67 @@ func (x *Recovery) GetEntry() *Mark {
 	return nil
 }
 
+// Stretch is an api.Stretch.
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_stored_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Stretch) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Stretch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Stretch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Checkpoint is the replicated state as of a log index.
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1900,7 +1969,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1981,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[19]
+	mi := &file_stored_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1994,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{19}
+	return file_stored_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -2009,7 +2078,7 @@ type Deadlines struct {
 
 func (x *Deadlines) Reset() {
 	*x = Deadlines{}
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2090,7 @@ func (x *Deadlines) String() string {
 func (*Deadlines) ProtoMessage() {}
 
 func (x *Deadlines) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[20]
+	mi := &file_stored_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2103,7 @@ func (x *Deadlines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlines.ProtoReflect.Descriptor instead.
 func (*Deadlines) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{20}
+	return file_stored_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Deadlines) GetGateways() []*GatewayDeadline {
@@ -2063,7 +2132,7 @@ type GatewayDeadline struct {
 
 func (x *GatewayDeadline) Reset() {
 	*x = GatewayDeadline{}
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2144,7 @@ func (x *GatewayDeadline) String() string {
 func (*GatewayDeadline) ProtoMessage() {}
 
 func (x *GatewayDeadline) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[21]
+	mi := &file_stored_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2157,7 @@ func (x *GatewayDeadline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayDeadline.ProtoReflect.Descriptor instead.
 func (*GatewayDeadline) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{21}
+	return file_stored_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayDeadline) GetGateway() uint32 {
@@ -2123,7 +2192,7 @@ type DeadlineStart struct {
 
 func (x *DeadlineStart) Reset() {
 	*x = DeadlineStart{}
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2204,7 @@ func (x *DeadlineStart) String() string {
 func (*DeadlineStart) ProtoMessage() {}
 
 func (x *DeadlineStart) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[22]
+	mi := &file_stored_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2217,7 @@ func (x *DeadlineStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadlineStart.ProtoReflect.Descriptor instead.
 func (*DeadlineStart) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{22}
+	return file_stored_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeadlineStart) GetAfterUnixMilli() int64 {
@@ -2178,7 +2247,7 @@ type RaiseFloors struct {
 
 func (x *RaiseFloors) Reset() {
 	*x = RaiseFloors{}
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2259,7 @@ func (x *RaiseFloors) String() string {
 func (*RaiseFloors) ProtoMessage() {}
 
 func (x *RaiseFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[23]
+	mi := &file_stored_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2272,7 @@ func (x *RaiseFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloors.ProtoReflect.Descriptor instead.
 func (*RaiseFloors) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{23}
+	return file_stored_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaiseFloors) GetEpoch() uint64 {
@@ -2247,7 +2316,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2328,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[24]
+	mi := &file_stored_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2341,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{24}
+	return file_stored_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Consumer) GetName() string {
@@ -2336,7 +2405,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2417,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[25]
+	mi := &file_stored_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2430,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{25}
+	return file_stored_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Shard) GetPosition() uint64 {
@@ -2494,7 +2563,7 @@ type ShardUpdates struct {
 
 func (x *ShardUpdates) Reset() {
 	*x = ShardUpdates{}
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2575,7 @@ func (x *ShardUpdates) String() string {
 func (*ShardUpdates) ProtoMessage() {}
 
 func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[26]
+	mi := &file_stored_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2588,7 @@ func (x *ShardUpdates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdates.ProtoReflect.Descriptor instead.
 func (*ShardUpdates) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{26}
+	return file_stored_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardUpdates) GetEpoch() uint64 {
@@ -2560,7 +2629,7 @@ type ShardUpdate struct {
 
 func (x *ShardUpdate) Reset() {
 	*x = ShardUpdate{}
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2641,7 @@ func (x *ShardUpdate) String() string {
 func (*ShardUpdate) ProtoMessage() {}
 
 func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[27]
+	mi := &file_stored_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2654,7 @@ func (x *ShardUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpdate.ProtoReflect.Descriptor instead.
 func (*ShardUpdate) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{27}
+	return file_stored_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardUpdate) GetConsumer() string {
@@ -2698,7 +2767,7 @@ type KeyHolders struct {
 
 func (x *KeyHolders) Reset() {
 	*x = KeyHolders{}
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2779,7 @@ func (x *KeyHolders) String() string {
 func (*KeyHolders) ProtoMessage() {}
 
 func (x *KeyHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[28]
+	mi := &file_stored_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2792,7 @@ func (x *KeyHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolders.ProtoReflect.Descriptor instead.
 func (*KeyHolders) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{28}
+	return file_stored_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyHolders) GetMembers() []string {
@@ -2754,7 +2823,7 @@ type ShardClaim struct {
 
 func (x *ShardClaim) Reset() {
 	*x = ShardClaim{}
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2835,7 @@ func (x *ShardClaim) String() string {
 func (*ShardClaim) ProtoMessage() {}
 
 func (x *ShardClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[29]
+	mi := &file_stored_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2848,7 @@ func (x *ShardClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardClaim.ProtoReflect.Descriptor instead.
 func (*ShardClaim) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{29}
+	return file_stored_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardClaim) GetWorker() string {
@@ -2835,7 +2904,7 @@ type DateDisorder struct {
 
 func (x *DateDisorder) Reset() {
 	*x = DateDisorder{}
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2916,7 @@ func (x *DateDisorder) String() string {
 func (*DateDisorder) ProtoMessage() {}
 
 func (x *DateDisorder) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[30]
+	mi := &file_stored_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2929,7 @@ func (x *DateDisorder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DateDisorder.ProtoReflect.Descriptor instead.
 func (*DateDisorder) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{30}
+	return file_stored_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DateDisorder) GetThrough() uint64 {
@@ -2890,7 +2959,7 @@ type TrimmedTimes struct {
 
 func (x *TrimmedTimes) Reset() {
 	*x = TrimmedTimes{}
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2971,7 @@ func (x *TrimmedTimes) String() string {
 func (*TrimmedTimes) ProtoMessage() {}
 
 func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[31]
+	mi := &file_stored_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2984,7 @@ func (x *TrimmedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedTimes.ProtoReflect.Descriptor instead.
 func (*TrimmedTimes) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{31}
+	return file_stored_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TrimmedTimes) GetThrough() uint64 {
@@ -2950,7 +3019,7 @@ type TrimmedWriters struct {
 
 func (x *TrimmedWriters) Reset() {
 	*x = TrimmedWriters{}
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3031,7 @@ func (x *TrimmedWriters) String() string {
 func (*TrimmedWriters) ProtoMessage() {}
 
 func (x *TrimmedWriters) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[32]
+	mi := &file_stored_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3044,7 @@ func (x *TrimmedWriters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedWriters.ProtoReflect.Descriptor instead.
 func (*TrimmedWriters) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{32}
+	return file_stored_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TrimmedWriters) GetUnknownThrough() uint64 {
@@ -3007,7 +3076,7 @@ type GatewayPage struct {
 
 func (x *GatewayPage) Reset() {
 	*x = GatewayPage{}
-	mi := &file_stored_proto_msgTypes[33]
+	mi := &file_stored_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3088,7 @@ func (x *GatewayPage) String() string {
 func (*GatewayPage) ProtoMessage() {}
 
 func (x *GatewayPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[33]
+	mi := &file_stored_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3101,7 @@ func (x *GatewayPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage.ProtoReflect.Descriptor instead.
 func (*GatewayPage) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{33}
+	return file_stored_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GatewayPage) GetVersion() uint64 {
@@ -3095,7 +3164,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_stored_proto_msgTypes[34]
+	mi := &file_stored_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3176,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[34]
+	mi := &file_stored_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3189,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{34}
+	return file_stored_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Command) GetJson() []byte {
@@ -3241,7 +3310,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_stored_proto_msgTypes[35]
+	mi := &file_stored_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3322,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[35]
+	mi := &file_stored_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3335,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{35}
+	return file_stored_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Rights) GetTokenSha256() []byte {
@@ -3307,7 +3376,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_stored_proto_msgTypes[36]
+	mi := &file_stored_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3388,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[36]
+	mi := &file_stored_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3401,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{36}
+	return file_stored_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Guard) GetTicket() *Ticket {
@@ -3403,7 +3472,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_stored_proto_msgTypes[37]
+	mi := &file_stored_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3484,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[37]
+	mi := &file_stored_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3497,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{37}
+	return file_stored_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -3467,7 +3536,7 @@ type PastCommand struct {
 
 func (x *PastCommand) Reset() {
 	*x = PastCommand{}
-	mi := &file_stored_proto_msgTypes[38]
+	mi := &file_stored_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3548,7 @@ func (x *PastCommand) String() string {
 func (*PastCommand) ProtoMessage() {}
 
 func (x *PastCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[38]
+	mi := &file_stored_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3561,7 @@ func (x *PastCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastCommand.ProtoReflect.Descriptor instead.
 func (*PastCommand) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{38}
+	return file_stored_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PastCommand) GetTicket() *Ticket {
@@ -3552,7 +3621,7 @@ type MemberChange struct {
 
 func (x *MemberChange) Reset() {
 	*x = MemberChange{}
-	mi := &file_stored_proto_msgTypes[39]
+	mi := &file_stored_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3633,7 @@ func (x *MemberChange) String() string {
 func (*MemberChange) ProtoMessage() {}
 
 func (x *MemberChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[39]
+	mi := &file_stored_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3646,7 @@ func (x *MemberChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberChange.ProtoReflect.Descriptor instead.
 func (*MemberChange) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{39}
+	return file_stored_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MemberChange) GetStep() MemberChange_Step {
@@ -3632,7 +3701,7 @@ type TrimmedWriters_Last struct {
 
 func (x *TrimmedWriters_Last) Reset() {
 	*x = TrimmedWriters_Last{}
-	mi := &file_stored_proto_msgTypes[40]
+	mi := &file_stored_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3713,7 @@ func (x *TrimmedWriters_Last) String() string {
 func (*TrimmedWriters_Last) ProtoMessage() {}
 
 func (x *TrimmedWriters_Last) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[40]
+	mi := &file_stored_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3726,7 @@ func (x *TrimmedWriters_Last) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimmedWriters_Last.ProtoReflect.Descriptor instead.
 func (*TrimmedWriters_Last) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{32, 0}
+	return file_stored_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *TrimmedWriters_Last) GetGateway() uint32 {
@@ -3690,7 +3759,7 @@ type GatewayPage_Gateway struct {
 
 func (x *GatewayPage_Gateway) Reset() {
 	*x = GatewayPage_Gateway{}
-	mi := &file_stored_proto_msgTypes[41]
+	mi := &file_stored_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3771,7 @@ func (x *GatewayPage_Gateway) String() string {
 func (*GatewayPage_Gateway) ProtoMessage() {}
 
 func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[41]
+	mi := &file_stored_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3784,7 @@ func (x *GatewayPage_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayPage_Gateway.ProtoReflect.Descriptor instead.
 func (*GatewayPage_Gateway) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{33, 0}
+	return file_stored_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *GatewayPage_Gateway) GetName() string {
@@ -3831,7 +3900,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xfe\f\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xc0\r\n" +
 	"\aCluster\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -3885,7 +3954,8 @@ const file_stored_proto_rawDesc = "" +
 	"keyHolders\x12%\n" +
 	"\x0efewest_to_fork\x18\xbe\x01 \x01(\rR\ffewestToFork\x12\x1c\n" +
 	"\tepoch_due\x18\xbf\x01 \x01(\bR\bepochDue\x12\x17\n" +
-	"\x06elders\x18\xc0\x01 \x03(\tR\x06elders\"4\n" +
+	"\x06elders\x18\xc0\x01 \x03(\tR\x06elders\x12@\n" +
+	"\x11elected_stretches\x18\xc3\x01 \x03(\v2\x12.weir.wire.StretchR\x10electedStretches\"4\n" +
 	"\x04Pass\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\":\n" +
@@ -3953,7 +4023,11 @@ const file_stored_proto_rawDesc = "" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
 	"\x06in_log\x189 \x01(\bR\x05inLog\x12\x1b\n" +
 	"\blossless\x18\xbe\x01 \x01(\bR\blossless\x12%\n" +
-	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"\xba\x03\n" +
+	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"C\n" +
+	"\aStretch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xba\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -4142,7 +4216,7 @@ func file_stored_proto_rawDescGZIP() []byte {
 }
 
 var file_stored_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_stored_proto_goTypes = []any{
 	(MemberChange_Step)(0),      // 0: weir.wire.MemberChange.Step
 	(*Mark)(nil),                // 1: weir.wire.Mark
@@ -4164,30 +4238,31 @@ var file_stored_proto_goTypes = []any{
 	(*ArchiveReport)(nil),       // 17: weir.wire.ArchiveReport
 	(*Backup)(nil),              // 18: weir.wire.Backup
 	(*Recovery)(nil),            // 19: weir.wire.Recovery
-	(*Checkpoint)(nil),          // 20: weir.wire.Checkpoint
-	(*Deadlines)(nil),           // 21: weir.wire.Deadlines
-	(*GatewayDeadline)(nil),     // 22: weir.wire.GatewayDeadline
-	(*DeadlineStart)(nil),       // 23: weir.wire.DeadlineStart
-	(*RaiseFloors)(nil),         // 24: weir.wire.RaiseFloors
-	(*Consumer)(nil),            // 25: weir.wire.Consumer
-	(*Shard)(nil),               // 26: weir.wire.Shard
-	(*ShardUpdates)(nil),        // 27: weir.wire.ShardUpdates
-	(*ShardUpdate)(nil),         // 28: weir.wire.ShardUpdate
-	(*KeyHolders)(nil),          // 29: weir.wire.KeyHolders
-	(*ShardClaim)(nil),          // 30: weir.wire.ShardClaim
-	(*DateDisorder)(nil),        // 31: weir.wire.DateDisorder
-	(*TrimmedTimes)(nil),        // 32: weir.wire.TrimmedTimes
-	(*TrimmedWriters)(nil),      // 33: weir.wire.TrimmedWriters
-	(*GatewayPage)(nil),         // 34: weir.wire.GatewayPage
-	(*Command)(nil),             // 35: weir.wire.Command
-	(*Rights)(nil),              // 36: weir.wire.Rights
-	(*Guard)(nil),               // 37: weir.wire.Guard
-	(*Ticket)(nil),              // 38: weir.wire.Ticket
-	(*PastCommand)(nil),         // 39: weir.wire.PastCommand
-	(*MemberChange)(nil),        // 40: weir.wire.MemberChange
-	(*TrimmedWriters_Last)(nil), // 41: weir.wire.TrimmedWriters.Last
-	(*GatewayPage_Gateway)(nil), // 42: weir.wire.GatewayPage.Gateway
-	(*raftpb.ConfState)(nil),    // 43: raftpb.ConfState
+	(*Stretch)(nil),             // 20: weir.wire.Stretch
+	(*Checkpoint)(nil),          // 21: weir.wire.Checkpoint
+	(*Deadlines)(nil),           // 22: weir.wire.Deadlines
+	(*GatewayDeadline)(nil),     // 23: weir.wire.GatewayDeadline
+	(*DeadlineStart)(nil),       // 24: weir.wire.DeadlineStart
+	(*RaiseFloors)(nil),         // 25: weir.wire.RaiseFloors
+	(*Consumer)(nil),            // 26: weir.wire.Consumer
+	(*Shard)(nil),               // 27: weir.wire.Shard
+	(*ShardUpdates)(nil),        // 28: weir.wire.ShardUpdates
+	(*ShardUpdate)(nil),         // 29: weir.wire.ShardUpdate
+	(*KeyHolders)(nil),          // 30: weir.wire.KeyHolders
+	(*ShardClaim)(nil),          // 31: weir.wire.ShardClaim
+	(*DateDisorder)(nil),        // 32: weir.wire.DateDisorder
+	(*TrimmedTimes)(nil),        // 33: weir.wire.TrimmedTimes
+	(*TrimmedWriters)(nil),      // 34: weir.wire.TrimmedWriters
+	(*GatewayPage)(nil),         // 35: weir.wire.GatewayPage
+	(*Command)(nil),             // 36: weir.wire.Command
+	(*Rights)(nil),              // 37: weir.wire.Rights
+	(*Guard)(nil),               // 38: weir.wire.Guard
+	(*Ticket)(nil),              // 39: weir.wire.Ticket
+	(*PastCommand)(nil),         // 40: weir.wire.PastCommand
+	(*MemberChange)(nil),        // 41: weir.wire.MemberChange
+	(*TrimmedWriters_Last)(nil), // 42: weir.wire.TrimmedWriters.Last
+	(*GatewayPage_Gateway)(nil), // 43: weir.wire.GatewayPage.Gateway
+	(*raftpb.ConfState)(nil),    // 44: raftpb.ConfState
 }
 var file_stored_proto_depIdxs = []int32{
 	3,  // 0: weir.wire.Local.start:type_name -> weir.wire.Start
@@ -4195,13 +4270,13 @@ var file_stored_proto_depIdxs = []int32{
 	1,  // 2: weir.wire.Start.entry:type_name -> weir.wire.Mark
 	4,  // 3: weir.wire.Roster.members:type_name -> weir.wire.Member
 	5,  // 4: weir.wire.Cluster.roster:type_name -> weir.wire.Roster
-	43, // 5: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
+	44, // 5: weir.wire.Cluster.conf:type_name -> raftpb.ConfState
 	6,  // 6: weir.wire.Cluster.tokens:type_name -> weir.wire.Token
 	1,  // 7: weir.wire.Cluster.trim:type_name -> weir.wire.Mark
 	11, // 8: weir.wire.Cluster.horizon:type_name -> weir.wire.PastTrim
 	11, // 9: weir.wire.Cluster.remembered:type_name -> weir.wire.PastTrim
 	12, // 10: weir.wire.Cluster.lost_ids:type_name -> weir.wire.LostIDs
-	39, // 11: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
+	40, // 11: weir.wire.Cluster.past_commands:type_name -> weir.wire.PastCommand
 	19, // 12: weir.wire.Cluster.recoveries:type_name -> weir.wire.Recovery
 	18, // 13: weir.wire.Cluster.backup:type_name -> weir.wire.Backup
 	14, // 14: weir.wire.Cluster.archive:type_name -> weir.wire.Archive
@@ -4210,46 +4285,47 @@ var file_stored_proto_depIdxs = []int32{
 	3,  // 17: weir.wire.Cluster.starts:type_name -> weir.wire.Start
 	10, // 18: weir.wire.Cluster.date_steps:type_name -> weir.wire.DateStep
 	9,  // 19: weir.wire.Cluster.past_consumers:type_name -> weir.wire.PastConsumer
-	29, // 20: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
-	15, // 21: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
-	16, // 22: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 23: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
-	15, // 24: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
-	16, // 25: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
-	1,  // 26: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
-	7,  // 27: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
-	31, // 28: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
-	32, // 29: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
-	25, // 30: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
-	21, // 31: weir.wire.Checkpoint.deadlines:type_name -> weir.wire.Deadlines
-	22, // 32: weir.wire.Deadlines.gateways:type_name -> weir.wire.GatewayDeadline
-	23, // 33: weir.wire.Deadlines.start:type_name -> weir.wire.DeadlineStart
-	22, // 34: weir.wire.RaiseFloors.gateways:type_name -> weir.wire.GatewayDeadline
-	23, // 35: weir.wire.RaiseFloors.start:type_name -> weir.wire.DeadlineStart
-	26, // 36: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
-	28, // 37: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
-	30, // 38: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
-	33, // 39: weir.wire.TrimmedTimes.writers:type_name -> weir.wire.TrimmedWriters
-	41, // 40: weir.wire.TrimmedWriters.lasts:type_name -> weir.wire.TrimmedWriters.Last
-	42, // 41: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 42: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	37, // 43: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	13, // 44: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	19, // 45: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	17, // 46: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 47: weir.wire.Command.starts:type_name -> weir.wire.Start
-	36, // 48: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	27, // 49: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
-	29, // 50: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
-	24, // 51: weir.wire.Command.raise_floors:type_name -> weir.wire.RaiseFloors
-	38, // 52: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	38, // 53: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 54: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	30, // 20: weir.wire.Cluster.key_holders:type_name -> weir.wire.KeyHolders
+	20, // 21: weir.wire.Cluster.elected_stretches:type_name -> weir.wire.Stretch
+	15, // 22: weir.wire.Archive.progress:type_name -> weir.wire.ArchiveProgress
+	16, // 23: weir.wire.Archive.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 24: weir.wire.ArchiveProgress.scrubbed:type_name -> weir.wire.Mark
+	15, // 25: weir.wire.ArchiveReport.progress:type_name -> weir.wire.ArchiveProgress
+	16, // 26: weir.wire.ArchiveReport.problem:type_name -> weir.wire.ArchiveProblem
+	1,  // 27: weir.wire.Recovery.entry:type_name -> weir.wire.Mark
+	7,  // 28: weir.wire.Checkpoint.cluster:type_name -> weir.wire.Cluster
+	32, // 29: weir.wire.Checkpoint.date_disorder:type_name -> weir.wire.DateDisorder
+	33, // 30: weir.wire.Checkpoint.trimmed_times:type_name -> weir.wire.TrimmedTimes
+	26, // 31: weir.wire.Checkpoint.consumers:type_name -> weir.wire.Consumer
+	22, // 32: weir.wire.Checkpoint.deadlines:type_name -> weir.wire.Deadlines
+	23, // 33: weir.wire.Deadlines.gateways:type_name -> weir.wire.GatewayDeadline
+	24, // 34: weir.wire.Deadlines.start:type_name -> weir.wire.DeadlineStart
+	23, // 35: weir.wire.RaiseFloors.gateways:type_name -> weir.wire.GatewayDeadline
+	24, // 36: weir.wire.RaiseFloors.start:type_name -> weir.wire.DeadlineStart
+	27, // 37: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	29, // 38: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	31, // 39: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	34, // 40: weir.wire.TrimmedTimes.writers:type_name -> weir.wire.TrimmedWriters
+	42, // 41: weir.wire.TrimmedWriters.lasts:type_name -> weir.wire.TrimmedWriters.Last
+	43, // 42: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 43: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	38, // 44: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	13, // 45: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	19, // 46: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	17, // 47: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 48: weir.wire.Command.starts:type_name -> weir.wire.Start
+	37, // 49: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	28, // 50: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	30, // 51: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
+	25, // 52: weir.wire.Command.raise_floors:type_name -> weir.wire.RaiseFloors
+	39, // 53: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	39, // 54: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 55: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -4263,7 +4339,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if e.GetIndex() <= s.index {
 		return Applied{}, nil
 	}
+	beginsTerm := e.GetTerm() != s.term
 	s.index, s.term = e.GetIndex(), e.GetTerm()
 	if d, err := record.Describe(e); err != nil || d.Kind == record.KindBatch || d.Kind == record.KindEmpty {
 		s.takeDate(&d)
@@ -64,6 +65,9 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 	if len(stored.Starts) > 0 || stored.BeginEpoch != nil {
 		if s.noteStarts(StartsIn(e)); stored.BeginEpoch != nil {
 			s.beginEpoch(EpochIn(e), stored.Rights)
+		}
+		if beginsTerm && len(stored.Starts) > 0 { // only a unanimous election names starts in its first entry
+			s.beginStretch(stored.Starts)
 		}
 		return Applied{}, nil
 	}

@@ -80,7 +80,7 @@ func descend(c *wire.Cluster, child *wire.Recovery) {
 func InfoOf(c *wire.Cluster) api.Info {
 	info := api.Info{
 		LogID: api.LogID(c.LogId), Epoch: c.Epoch, Signatures: api.Scheme(c.Signatures),
-		Level: uint32(c.Level()), UpgradedAt: api.TimeOf(c.UpgradedUnixMilli),
+		Level: uint32(c.Level()), UpgradedAt: api.TimeOf(c.UpgradedUnixMilli), Stretches: endedStretches(c),
 	}
 	for _, r := range c.Recoveries {
 		info.Recoveries = append(info.Recoveries, api.Recovery{
@@ -91,22 +91,28 @@ func InfoOf(c *wire.Cluster) api.Info {
 	return info
 }
 
-// described is a cluster and its InfoOf.
+// described is a cluster, its InfoOf and its present stretch.
 type described struct {
 	cluster *wire.Cluster
 	info    api.Info
+	stretch api.Stretch
 }
 
-// Info is InfoOf the present state, or zero if there is no log yet. Its Recoveries must not be changed.
+// Info is InfoOf the present state, or zero if there is no log yet. Its slices must not be changed.
 // It is cheap, since every request looks at the epoch.
-func (s *State) Info() api.Info {
+func (s *State) Info() api.Info { return s.describe().info }
+
+var undescribed described
+
+func (s *State) describe() *described {
 	cluster, last := s.Cluster(), s.described.Load()
 	if cluster == nil {
-		return api.Info{}
+		return &undescribed
 	}
 	if last == nil || last.cluster != cluster {
-		last = &described{cluster, InfoOf(cluster)}
+		stretches := stretchesOf(cluster)
+		last = &described{cluster, InfoOf(cluster), stretches[len(stretches)-1]}
 		s.described.Store(last)
 	}
-	return last.info
+	return last
 }

@@ -253,7 +253,7 @@ func appliedThrough(r *api.ResumeConsumer, info api.Info, which string) (uint64,
 		return 0, errors.New("cannot go on from a cursor of another log")
 	case applied.Epoch == info.Epoch:
 		return 0, errors.New("has had no worker in this epoch; name a record that its worker holds from an earlier one, and not the listed cursor")
-	case !descends:
+	case !descends && info.Rewind(applied).Position == 0:
 		return 0, fmt.Errorf("holds work of epoch %d, from which this log does not descend; undo all of that, and name the %s record that remains", applied.Epoch, which)
 	case !info.Keeps(applied):
 		return 0, fmt.Errorf("holds work that a new epoch may have undone; undo what follows position %d, and name the %s record that remains", info.Rewind(applied).Position, which)

@@ -1,4 +1,4 @@
-"""After a growth, a restore of the last backup tells every reader to undo its whole history, which a trimmed log cannot give back.
+"""After a growth, a restore of the last backup must not tell a reader to undo its whole history, which a trimmed log cannot give back.
 Here the backup holds every record, so the restore loses nothing.
 
 A cursor names the growth's epoch, and the restored log has never heard of that. --control leaves out the growth."""

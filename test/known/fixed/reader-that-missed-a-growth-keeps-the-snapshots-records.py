@@ -1,5 +1,5 @@
 """Three of seven go back to snapshots of their whole machines from before a growth, and serve a reader that was stopped through it.
-That reader later goes on in the true log with no error. It skips an acknowledged payment, and gets another twice.
+The true log must not let that reader go on, or it would skip an acknowledged payment, and get another twice.
 
 The two branches share an epoch, and may share their terms. With --control the three start on their newest folders."""
 from lab import *
