@@ -39,6 +39,10 @@ func TestACursorIsTakenOnlyWhereItHasPassedNoRecordOver(t *testing.T) {
 		"a start, then all up to an end": {api.Filter{Since: day(2, 1)}, api.Filter{Until: day(3, 1)}, false},
 		"a start, then a month by IDs":   {api.Filter{Since: day(2, 1)}, january, false},
 		"a start, then a later one":      {api.Filter{Since: day(1, 9)}, api.Filter{Since: day(1, 10), Gateway: "shop"}, true},
+		"a start, then a later month":    {api.Filter{Since: day(1, 1)}, api.Filter{Since: day(2, 1), Until: day(3, 1)}, true},
+		"a start, then later and by IDs": {api.Filter{Since: day(1, 1)}, api.Filter{Since: day(1, 9), CreatedUntil: day(3, 1)}, true},
+		"a start, then a start by IDs":   {api.Filter{Since: day(2, 1)}, api.Filter{CreatedSince: day(1, 1)}, false},
+		"part of a month, then all":      {api.Filter{Since: day(1, 9), CreatedSince: day(1, 1), CreatedUntil: day(2, 1)}, january, false},
 		"the other time":                 {january, api.Filter{Since: day(1, 1), Until: day(2, 1)}, false},
 		"a month, then everything":       {january, api.Filter{}, false},
 		"one gateway's, then the month":  {shopsJanuary, january, false},
@@ -68,5 +72,16 @@ func TestATermThatLeavesNoRoomForATagIsLeftUnknown(t *testing.T) {
 	cursor := api.Cursor{Log: api.LogID{1}, Epoch: 1, Term: 1<<40 + 1, Position: 3}.Under(api.Filter{Gateway: "shop"})
 	if got, err := api.ParseCursor(cursor.String()); err != nil || got.Term != 0 || got.Tag != cursor.Tag {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestNoEarlierRangeTakesTheCursorOfAMonthsStart(t *testing.T) {
+	start := time.Date(2030, time.February, 1, 0, 0, 0, 0, time.UTC)
+	cursor := api.Cursor{Position: 3}.Under(api.Filter{Since: start})
+	for hours := -5000; hours <= 5000; hours += 3 {
+		since := start.Add(time.Duration(hours) * time.Hour)
+		if err := cursor.CheckFilter(api.Filter{Since: since, Until: since.Add(time.Hour)}); (err == nil) != (hours >= 0) {
+			t.Fatalf("a range from %v got %v", since, err)
+		}
 	}
 }

@@ -32,4 +32,4 @@ A cursor has passed over the records that its filter left out, so a read that mi
 - Add a gateway or a bound, or split a shard.
 - Move a bound inward, if the cursor's was midnight UTC on the first of a month, and at most a year away.
 
-`undated` may change freely, and so may a `since` while neither filter has an `until`. Like `from`, that only says where a reader began, so an earlier one brings back no record before the cursor. To go on from a place under any other filter, give `from` and `epoch`.
+`undated` may change freely, and so may a `since` while neither filter has an end of either kind, and `created_since` stays. Like `from`, that only says where a reader began, so an earlier one brings back no record before the cursor. To go on from a place under any other filter, give `from` and `epoch`.

@@ -22,7 +22,7 @@ A whole tag would refuse the help's own way to resume, and a program whose `sinc
 
 A wrong `since` passes once in 1,023 times. For an open range, a cursor of another gateway or shard passes 4 to 170 times in a million.
 
-A later `since` with an end is refused, though it is narrower, which is a known issue. To take the twelve months before it too would let a wrong `since` skip records in silence once in 80 times.
+A later `since` with an end was refused, though it is narrower, until [a further fix](cursor-of-a-since-is-refused-for-a-narrower-range.md).
 
 ## Where else it was looked for
 
