@@ -39,6 +39,28 @@ func TestNoClusterIsTakenForGoneWhileItsArchiveGrows(t *testing.T) {
 	})
 }
 
+func TestAnIdleClusterIsTakenForGoneOnlyIfItDoesNotWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, location := newWorld(t, 0), "file://"+t.TempDir()
+		seen, err := bucket.Open(location)
+		w.must(err)
+		w.setPlainArchive(location)
+		w.uploadTo(seen)
+		cluster := w.source().State.Checkpoint.Cluster
+		o := folder.RestoreOptions{Founder: w.founder()}
+		o.Gone, o.Inquire = []string{"v1"}, func(context.Context, string) (wire.Standing, error) { return wire.Standing{}, errFault }
+		time.Sleep(30 * 24 * time.Hour)
+		for _, works := range []bool{false, true, false, true} { // so that an earlier call and an earlier answer are both there
+			time.AfterFunc(12*time.Second, func() { w.must(archive.AnswerCall(t.Context(), bucket.Open, cluster, func() bool { return works })) })
+			a, err := archive.Open(t.Context(), seen, nil, "")
+			w.must(err)
+			if _, err = folder.RestoreArchive(t.Context(), a, memdisk.New(), o, &folder.Progress{}); errors.Is(err, folder.ErrLive) != works || !works && err != nil {
+				t.Fatalf("beside a cluster that works (%t), the restore got %v", works, err)
+			}
+		}
+	})
+}
+
 func TestACursorThatMovesAfterTheLastRecordIsArchivedInSeconds(t *testing.T) {
 	w, duty, u := untrimmed(t), archive.Duty{Name: "v1"}, &archive.Uploader{Name: "v1", Sizes: archive.DefaultSizes}
 	now, rounds := founding, 0

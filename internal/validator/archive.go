@@ -27,6 +27,7 @@ func (v *Service) KeepArchive(ctx context.Context, name string, log *slog.Logger
 			v.archiveStatus()
 		}
 	}()
+	go v.answerCalls(ctx)
 	v.lookForPeers(ctx)
 	duty, uploader := archive.Duty{Name: name}, archive.Uploader{Name: name, Sizes: archive.DefaultSizes}
 	uploader.OnMend = func(damage error) {
@@ -73,6 +74,24 @@ func (v *Service) KeepArchive(ctx context.Context, name string, log *slog.Logger
 		}
 		logged = report.Problem.GetReason()
 		more = v.reportArchive(ctx, report) && more
+	}
+}
+
+// answerCalls tells a restore that cannot reach this cluster that it still works, until ctx ends.
+// Every validator looks, since any but a majority may lack the bucket.
+func (v *Service) answerCalls(ctx context.Context) {
+	var manifest string
+	for pause.For(ctx, archive.RoundEvery) {
+		cluster, before := v.node.State.Cluster(), manifest
+		if manifest = state.Archived(cluster).GetManifest(); manifest == "" || manifest != before { // uploads speak for themselves
+			continue
+		}
+		looking, end := v.whileArchivedIn(ctx, cluster.Archive.Location)
+		_ = archive.AnswerCall(looking, v.OpenBucket, cluster, func() bool { // the rounds report what is wrong with the bucket
+			_, works := v.gate.Barrier(looking, dateWait)
+			return works
+		})
+		end()
 	}
 }
 

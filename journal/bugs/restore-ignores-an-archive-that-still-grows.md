@@ -12,7 +12,7 @@ The restore only dialled the old addresses.
 
 ## Fix
 
-With `--gone`, a restore or a recovery also watches the log's archive, and refuses if a new manifest appears. An old cluster that is idle, or that cannot reach the archive, is still not seen.
+With `--gone`, a restore or a recovery also watches the log's archive, and refuses if a new manifest appears. An idle one needed [a further fix](gone-misses-an-idle-old-cluster.md), and one that cannot reach the archive is not seen.
 
 ## Test
 

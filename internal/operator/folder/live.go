@@ -59,20 +59,20 @@ func (o Founder) checkDown(ctx context.Context, old *wire.Cluster) error {
 	err := cmp.Or(ctx.Err(), running, o.checkAccountedFor(old.Roster, func(address string) bool {
 		return outOfReach(failures[slices.Index(addresses, address)])
 	}))
-	if err == nil && len(o.Gone) > 0 && anyGrows(ctx, old.Archive.GetLocation(), o.restoredFrom) { // which may be all that both sites reach
+	if err == nil && len(o.Gone) > 0 && anyInUse(ctx, old, old.Archive.GetLocation(), o.restoredFrom) { // which may be all that both sites reach
 		return fmt.Errorf("%w: its archive is still getting new uploads", ErrLive)
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
-// anyGrows watches several locations at once. One may be a copy, or a path that only the old site has.
-func anyGrows(ctx context.Context, locations ...string) bool {
+// anyInUse watches several locations at once. One may be a copy, or a path that only the old site has.
+func anyInUse(ctx context.Context, old *wire.Cluster, locations ...string) bool {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var watching sync.WaitGroup
 	for _, location := range slices.Compact(locations) {
 		watching.Go(func() {
-			if location != "" && archive.Grows(ctx, location) {
+			if location != "" && archive.InUse(ctx, location, api.LogID(old.LogId)) {
 				stop(ErrLive)
 			}
 		})

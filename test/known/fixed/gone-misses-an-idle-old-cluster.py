@@ -1,7 +1,7 @@
 """An operator who cannot reach the old site restores from its archive with --gone. The old cluster lives on, but has no writes just then, so its archive
-does not grow and the restore passes. Both clusters then acknowledge writes at the same positions.
+does not grow. The restore must be refused, or both clusters would acknowledge writes at the same positions.
 
-An idle uploader stores nothing that a restore could see. With --control the old cluster has writes, and the restore is refused."""
+With --control the old cluster has writes."""
 from lab import *
 
 old, location = Cluster(3).found(), f"file://{ROOT}/vault"
