@@ -43,7 +43,7 @@ func (l *loop) openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Ma
 		go l.keepMarker(file, log)
 	}
 	served, err := marker.OpenServed(cfg.Data, m)
-	if err != nil {
+	if err = errors.Join(err, served.Share(cfg, m)); err != nil {
 		log.Warn("cannot tell whether a restore has taken writes on this host", "error", err)
 	}
 	go l.keepServed(m, served, log)
@@ -51,7 +51,7 @@ func (l *loop) openMarker(cfg *config.Validator, log *slog.Logger) (m *marker.Ma
 }
 
 // keepServed writes off the loop, which must not wait for another disk.
-func (l *loop) keepServed(m *marker.Marker, file *marker.ServedFile, log *slog.Logger) {
+func (l *loop) keepServed(m *marker.Marker, file *marker.ServedFiles, log *slog.Logger) {
 	for wait := checkMarkerEvery; l.runsAfter(wait); {
 		served, _ := call.Get(context.Background(), l.Queue, m.Served)
 		err := file.Save(served)

@@ -16,7 +16,7 @@ It now does so only if the folder descends from that epoch.
 
 ## Cost
 
-None is known. A restore into [another data folder](abandoned-restore-in-another-folder-goes-unnoticed.md) is still not noticed.
+None is known. A restore into [another data folder](abandoned-restore-in-another-folder-goes-unnoticed.md) needed a fix of its own.
 
 ## Test
 

@@ -39,7 +39,10 @@ func (a *attendance) distrustAll() {
 
 // nextEpoch follows every epoch that the log, the host or a peer knows of, and another unless that is zero.
 func (n *Node) nextEpoch(after uint64) uint64 {
-	known := append(n.raft.Epochs(), n.options.Marker.Served().Epoch)
+	known := n.raft.Epochs()
+	if served := n.options.Marker.Served(); served.Log == historyOf(n.State.Cluster()).Log {
+		known = append(known, served.Epoch)
+	}
 	for _, p := range n.peers.Linked() {
 		if p.Trusted() {
 			known = append(known, p.Pulse.LatestEpoch())

@@ -1,8 +1,8 @@
 """An operator keeps the old data folders where they are, and restores into new ones on the same hosts, by changing `data` in each weir.yaml.
 A worker undoes two records, as `weir consumer resume` tells it to. The restore is given up, and `data` is changed back, with no `weir vouch --after`.
-The old folders take writes at once in their old epoch. No shard stops, and the worker never gets those two records back.
+The old folders must not take writes in their old epoch, or no shard would stop, and the worker would never get those two records back.
 
-A host's memories of a restore go by the data folder's path. With --control the restore uses the same path, and the old folders are moved aside meanwhile."""
+With --control the restore uses the same path, and the old folders are moved aside meanwhile."""
 from lab import *
 
 same_path = "--control" in sys.argv
