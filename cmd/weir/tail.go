@@ -29,7 +29,7 @@ With --key it needs no token, and prints only that gateway's records.
 With --consumer, the cluster keeps the tail's place. The tail waits until no other worker
 holds its shard, and after a crash may print the last second's records again. After a restore
 or a forced recovery, it needs the new --epoch. A record counts as handled once its file has been
-synced, or the pipe's reader has come back for more, or has outlived its last read by two seconds.
+synced, or the pipe's reader has come back for more.
 
 ` + cli.TimesHelp + `
 With a range, the tail starts at its first record. It takes no --until, since a record of

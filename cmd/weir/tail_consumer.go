@@ -45,11 +45,17 @@ func (w *workerFlags) consume(cmd *cobra.Command, c *client.Client, printer *cli
 	notice := rate.Sometimes{Interval: time.Minute}
 	w.worker.OnStandby = func(err error) { notice.Do(func() { cmd.PrintErrln("standing by:", cli.Printable(err.Error())) }) }
 	printer.Mend(cli.AfterSaved(cmd.Context(), c, w.worker.Consumer, w.worker.Shard), cmd.ErrOrStderr())
-	delivery := cli.NewDelivery(cmd.Context(), printer, client.Done)
-	w.worker.Apply = delivery.Apply
 	working, stop := context.WithCancelCause(context.WithoutCancel(cmd.Context()))
 	defer stop(nil)
+	printing, stopPrinting := context.WithCancelCause(working)
+	defer stopPrinting(nil)
+	delivery := cli.NewDelivery(printing, printer, client.Done)
+	w.worker.Apply = delivery.Apply
 	defer context.AfterFunc(cmd.Context(), func() {
+		delivery.AwaitFirst(working, func() {
+			cmd.PrintErrln("waiting for the reader to finish its first record; a second signal ends the tail, and that record then comes again")
+		})
+		stopPrinting(context.Cause(cmd.Context()))
 		delivery.Settle()
 		stop(context.Cause(cmd.Context()))
 	})()

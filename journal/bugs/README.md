@@ -180,6 +180,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A pruned backup denied an ID that it kept](pruned-backup-cannot-find-an-id-that-it-keeps.md)
 - [Another payload for a `too_old` transfer got 503 for ever](put-of-another-payload-never-ends.md)
 - [A quiet outbox hid a lost transfer from the status](quiet-outbox-hides-a-lost-transfer.md)
+- [A void made `weir tail --raw` count a record that was still in work](raw-tail-counts-a-record-at-a-void.md)
 - [Failed reads made an outbox delete waiting transfers](read-outage-deletes-waiting-transfers.md)
 - [A second of failed reads made transfers lost](read-outage-loses-transfers.md)
 - [A transfer was paid after its caller had been refused for its spelling](refused-transfer-is-paid-after-a-declaration.md)
@@ -392,7 +393,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 ## Restores and epochs
 
 - [A reboot hid that a restore had been given up, and a worker skipped what it had undone](abandoned-restore-goes-unnoticed-after-a-reboot.md)
-- [A restore into another data folder is given up unnoticed](abandoned-restore-in-another-folder-goes-unnoticed.md)
+- [A restore into another data folder was given up unnoticed](abandoned-restore-in-another-folder-goes-unnoticed.md)
 - [A restore on other hosts was given up unnoticed](abandoned-restore-on-other-hosts-goes-unnoticed.md)
 - [An absent newcomer counts as a failed voter in a log that 0.3.0 restored](absent-newcomer-stops-a-restored-log.md)
 - [Adding a validator stopped all writes in a cluster that was once restored](adding-a-validator-stops-a-recovered-cluster.md)
@@ -647,6 +648,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 
 - [In JavaScript, a bare cursor made a read begin at the start](bare-cursor-reads-from-the-start.md)
 - [A reader that committed in a loop crowded out writes](commits-of-readers-crowd-out-writes.md)
+- [The cursor of a `since` was refused for a narrower range, and taken for a wider one](cursor-of-a-since-is-refused-for-a-narrower-range.md)
 - [The cursor of a read with only `since` was taken for an earlier range](cursor-of-a-since-skips-another-range.md)
 - [A cursor of another filter skipped records](cursor-of-another-filter-skips-records.md)
 - [A damaged last write was cut off as a torn tail](damaged-tail-is-cut-off.md)
@@ -695,6 +697,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A tail kept to a dead address for 30 s](tail-is-slow-to-follow-a-name.md)
 - [A restarted tail appended to half a line](tail-joins-two-records-after-a-full-disk.md)
 - [Over HTTP, each page of a tail said that the log ended there](tail-pages-claim-the-end.md)
+- [A worker's cursor passed the last read of a reader that hung](tail-passes-the-last-read-of-a-stalled-reader.md)
 - [A worker's cursor passed records in its reader's buffer](tail-passes-what-its-pipes-reader-never-handled.md)
 - [`weir tail --consumer` repeated what a slowed reader had long handled](tail-repeats-what-a-slowed-reader-has-handled.md)
 - [`weir tail --consumer` saved its cursor past unread records, if its pipe was a socket](tail-saves-its-cursor-past-a-socket.md)
@@ -886,6 +889,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A flood of single writes crowds out light gateways' batches (open)](single-writes-crowd-out-batches.md)
 - [Stalled clients shut the probes out](stalled-clients-shut-the-probes-out.md)
 - [A suspended `weir write` hung the gateway's other runs](stopped-write-hangs-the-others.md)
+- [A job with a time limit repeated a slow record for ever](timed-job-with-a-slow-handler-repeats-one-record-for-ever.md)
 - [A second job with the same text passed for the first one's rerun](two-jobs-count-as-one.md)
 - [The TypeScript client called a healthy cluster unreachable](typescript-calls-a-healthy-cluster-unreachable.md)
 - [The TypeScript client's large write never committed on a thin line](typescript-large-write-never-fits-a-thin-line.md)
@@ -917,7 +921,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [The scripts that first showed the bugs of 0.3.0, run again](first-scripts-run-again.md)
 - [A former host applied an entry that had been overridden](former-host-commits-an-overridden-entry.md)
 - [`weir found`, run again, founded a second log](found-again-makes-second-log.md)
-- [A restore with `--gone` misses an idle old cluster](gone-misses-an-idle-old-cluster.md)
+- [A restore with `--gone` missed an idle old cluster](gone-misses-an-idle-old-cluster.md)
 - [Ages over 292 years were shown wrongly](huge-ages-are-shown-wrongly.md)
 - [Idle connections keep their buffers](idle-connections-keep-their-buffers.md)
 - [A `weir write` that was killed as it ended was doubled by its repeat](killed-after-its-note-is-gone.md)

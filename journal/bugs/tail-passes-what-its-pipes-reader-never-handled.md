@@ -16,7 +16,7 @@ A record counts once the reader has taken it and then come back for more, which 
 
 ## What else was weighed or tried
 
-The two seconds leave a gap, which is a known issue: a reader that hangs on a quiet shard's last read, and dies later. A pipe's writer cannot tell a reader that waits from one that hangs. `/proc` shows a blocked `read`, but no event loop. A blank line as a probe would change the output, and in `--raw` pass for a record. Never to count the last read would leave every quiet consumer with a lag, an alert and a hold on retention. Acknowledgements would be a new protocol that no existing handler speaks. Nothing can see into a program that reads ahead of its work, so the manual sends those to a file or a client.
+The two seconds left a gap, which [a later fix](tail-passes-the-last-read-of-a-stalled-reader.md) has narrowed: a reader that hangs on a quiet shard's last read, and dies later. A pipe's writer cannot tell a reader that waits from one that hangs. `/proc` shows a blocked `read`, but no event loop. A blank line as a probe would change the output, and in `--raw` pass for a record. Never to count the last read would leave every quiet consumer with a lag, an alert and a hold on retention. Acknowledgements would be a new protocol that no existing handler speaks. Nothing can see into a program that reads ahead of its work, so the manual sends those to a file or a client.
 
 The first version's timer looked at its deadline only once. On a crowded machine it came just before that, so a quiet shard kept its lag until the next record. It now waits out the rest.
 
@@ -24,7 +24,7 @@ The first version's timer looked at its deadline only once. On a crowded machine
 
 After a crash, the reader's last buffer comes again too. A quiet shard's cursor is up to two seconds later, and a worker that is stopped may take that much longer to exit. A backlog of 600,000 records into `cat` took 1.4 to 1.5 s, against 1.1 to 1.4 s.
 
-Another such model found a further cost, which is a known issue. A tail that is stopped before its reader has come back even once counts nothing, so a job whose time limit is shorter than one record's work repeats that record in every run. Three cures were weighed, and none was built. To count the read would bring the loss back. To wait for the reader would let a stalled one keep the tail from [ending at a signal](tail-ignores-a-signal-while-its-pipe-is-full.md). To wait a few seconds would only move the limit. `test/known/bugs/timed-job-with-a-slow-handler-repeats-one-record-for-ever.py` shows it.
+Another such model found a further cost, [which is fixed](timed-job-with-a-slow-handler-repeats-one-record-for-ever.md): a job whose time limit was shorter than one record's work repeated that record in every run.
 
 ## Where else it was looked for
 
@@ -32,4 +32,4 @@ Sockets get the same rule. Kafka's clients have [the same trap](kcat-commits-a-r
 
 ## Test
 
-`TestARecordInAReadersBufferDoesNotCount`, `TestALastReadCountsThoughItsTimerComesEarly`, `TestALastReadCountsOnlyIfItsReaderOutlivesItAndNothingMoreWaits` and `TestAPendingPageCountsOnlyThroughDone`. `test/known/bugs/tail-passes-the-last-read-of-a-stalled-reader.py` shows the gap.
+`TestARecordInAReadersBufferDoesNotCount`, `TestALastReadCountsThoughItsTimerComesEarly`, `TestALastReadCountsOnlyIfItsReaderOutlivesItAndNothingMoreWaits` and `TestAPendingPageCountsOnlyThroughDone`.

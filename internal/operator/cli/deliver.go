@@ -5,18 +5,24 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
+	"github.com/weirlog/weir/internal/base/pause"
 )
 
 // Delivery is the work of a worker that prints its records. One counts only once it is safe: in a file when that
 // has been synced, and in a pipe when the reader has come back for more.
 type Delivery struct {
 	printer *RecordPrinter
-	// running ends with the command.
-	running  context.Context
+	// running ends when nothing more is to be printed.
+	running context.Context
+	// stopping is set by AwaitFirst, and endPage is that of the present Apply.
+	stopping atomic.Bool
+	endPage  func()
 	done     func(context.Context, api.Record)
 	sync     func() error
 	portions Portions
@@ -25,15 +31,16 @@ type Delivery struct {
 	allTaken bool
 }
 
-// NewDelivery takes the command's context, and client.Done.
+// NewDelivery takes a context that ends the printing, and client.Done.
 func NewDelivery(running context.Context, printer *RecordPrinter, done func(context.Context, api.Record)) *Delivery {
 	d := &Delivery{printer: printer, running: running, done: done, sync: func() error { return nil }}
 	if out := printer.output; out != nil && out.regular {
 		d.sync = out.sync
 	} else if out != nil {
-		d.receipts.hasReader = out.hasReader
+		d.receipts.hasReader, d.receipts.atWork = out.hasReader, watchReaders(out.file)
 		d.portions = Portions{Printer: printer, AwaitRead: d.awaitRead, Done: func(ctx context.Context, r api.Record) {
-			d.receipts.taken(r.Position, func() { done(ctx, r) })
+			d.receipts.taken(d.portions.taken, func() { done(ctx, r) })
+			d.endPageIfStopped()
 		}}
 	}
 	return d
@@ -45,7 +52,8 @@ func (d *Delivery) Apply(ctx context.Context, _ api.Lease, page api.Page) error 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(d.running, stop)()
-	if d.portions.Printer == nil {
+	d.endPage = stop
+	if d.endPageIfStopped(); d.portions.Printer == nil {
 		return d.store(ctx, page.Records)
 	}
 	err := d.pipe(ctx, page)
@@ -56,6 +64,22 @@ func (d *Delivery) Apply(ctx context.Context, _ api.Lease, page api.Page) error 
 		d.Settle()
 	}
 	return err
+}
+
+// endPageIfStopped keeps a quick reader from getting more portions in the moment before running ends.
+func (d *Delivery) endPageIfStopped() {
+	if d.stopping.Load() && !d.receipts.holdsFirst() {
+		d.endPage()
+	}
+}
+
+// AwaitFirst begins a stop. It returns once the reader is through with the first record that it has taken,
+// or has left, and calls slow if that takes long. Otherwise a job with a time limit would never get past a slow record.
+func (d *Delivery) AwaitFirst(ctx context.Context, slow func()) {
+	d.stopping.Store(true)
+	defer time.AfterFunc(lastReadTime+lookAgainAfter, slow).Stop()
+	for d.receipts.holdsFirst() && pause.For(ctx, stopPollEvery) {
+	}
 }
 
 // Settle gives a pipe's reader the time that its last read needs in order to count. Call it before the worker stops.

@@ -238,3 +238,53 @@ func TestALastReadCountsThoughItsTimerComesEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestALastReadCountsOnlyOnceItsReaderIsThroughAndAStopWaitsOnlyForTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var working, stopped atomic.Bool
+		var counted atomic.Uint64
+		d := Delivery{receipts: receipts{hasReader: func() bool { return true }, atWork: working.Load}}
+		for _, position := range []uint64{1, 2} {
+			working.Store(true)
+			stopped.Store(false)
+			d.receipts.offer()
+			d.receipts.taken(int64(position), func() { counted.Store(position) })
+			d.receipts.drained(nil)
+			go func() {
+				d.AwaitFirst(t.Context(), func() {})
+				d.Settle()
+				stopped.Store(true)
+			}()
+			if time.Sleep(time.Hour); counted.Load() == position || stopped.Load() != (position > 1) {
+				t.Errorf("while the reader works on record %d, %d count, and the worker has stopped: %t", position, counted.Load(), stopped.Load())
+			}
+			working.Store(false)
+			if time.Sleep(2 * lookAgainAfter); counted.Load() != position || !stopped.Load() {
+				t.Errorf("after record %d, %d count, and the worker has stopped: %t", position, counted.Load(), stopped.Load())
+			}
+		}
+	})
+}
+
+func TestARecordThatPrintsNothingIsNoSignThatTheReaderHasComeBack(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	must(t, err)
+	defer writer.Close()
+	var done atomic.Uint64
+	d := NewDelivery(t.Context(), RecordFormat{Raw: true}.Printer(writer), func(_ context.Context, r api.Record) { done.Store(r.Position) })
+	go func() {
+		defer reader.Close()
+		_, _ = io.ReadFull(reader, make([]byte, len("pay 2\n")))
+		for unread := uint32(0); unread == 0; time.Sleep(time.Millisecond) { // it fails once the next payment waits
+			unread, _, _ = stateOf(int(writer.Fd()), false)
+		}
+	}()
+	page := pageOf(1, "", "pay 2", "", "", "", "", "", "", "pay 9")
+	for i := range page.Records {
+		page.Records[i].Void = len(page.Records[i].Payload) == 0
+	}
+	d.portions.records = 2
+	if err := d.Apply(t.Context(), api.Lease{}, page); !errors.Is(err, syscall.EPIPE) || done.Load() >= 2 {
+		t.Errorf("the reader failed at record 2, and %d count: %v", done.Load(), err)
+	}
+}

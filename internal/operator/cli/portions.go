@@ -24,8 +24,10 @@ type Portions struct {
 
 	// records is the most for the next portion.
 	records int
-	// ends has the bytes of the present portion, through each record.
-	ends []int
+	// ends has the bytes of all the output, through each record of the present portion.
+	ends []int64
+	// taken is the same for the record that Done last heard of.
+	taken int64
 }
 
 // Deliver returns nil once all the records have been read.
@@ -39,10 +41,11 @@ func (p *Portions) Deliver(ctx context.Context, records []api.Record) error {
 		}
 		count, taken := len(p.ends), 0
 		follow := func(unread int) {
-			for taken < count && p.ends[count-1]-p.ends[taken] >= unread {
+			for taken < count && p.ends[count-1]-p.ends[taken] >= int64(unread) {
 				taken++
 			}
 			if taken > 0 {
+				p.taken = p.ends[taken-1]
 				p.Done(ctx, records[taken-1])
 			}
 		}
@@ -59,11 +62,10 @@ func (p *Portions) Deliver(ctx context.Context, records []api.Record) error {
 // print prints the first of the records, and as many more as fit.
 func (p *Portions) print(records []api.Record) error {
 	p.ends = p.ends[:0]
-	for before, bytes := p.Printer.written, 0; len(p.ends) < len(records) && bytes < portionBytes; p.ends = append(p.ends, bytes) {
+	for before := p.Printer.written; len(p.ends) < len(records) && p.Printer.written-before < portionBytes; p.ends = append(p.ends, p.Printer.written) {
 		if err := p.Printer.Print(&records[len(p.ends)]); err != nil {
 			return err
 		}
-		bytes = int(p.Printer.written - before)
 	}
 	return p.Printer.Flush()
 }

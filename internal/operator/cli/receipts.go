@@ -5,19 +5,28 @@ import (
 	"time"
 )
 
-// lastReadTime is how long a reader must outlive its last read for that to count, if there is nothing more to give it.
-// A worker that stops waits for it.
-const lastReadTime = 2 * time.Second
+const (
+	// lastReadTime is how long a reader must outlive its last read for that to count, if there is nothing more to give it.
+	// A worker that stops waits for it.
+	lastReadTime = 2 * time.Second
+	// lookAgainAfter is for a reader that is still at work then.
+	lookAgainAfter = time.Second
+	stopPollEvery  = 20 * time.Millisecond
+)
 
 // receipts decides when the records that a pipe's reader has taken count as handled. The reader may
 // keep them in a buffer, and shows that it is through with that only by coming back for more.
 type receipts struct {
 	hasReader func() bool
+	// atWork, unless nil, reports whether the reader is seen not to be waiting for more.
+	atWork func() bool
 
 	mu sync.Mutex
 	// pending counts all that the reader has taken so far, and is nil once that has been called.
-	pending  func()
-	position uint64
+	pending func()
+	bytes   int64
+	// counted says that some record has.
+	counted bool
 	// idle runs while the reader has taken everything, and due is when it ends.
 	idle *time.Timer
 	due  time.Time
@@ -33,14 +42,19 @@ func (r *receipts) offer() {
 	}
 }
 
-// taken says that the reader has taken the records through a position.
-func (r *receipts) taken(position uint64, count func()) {
+// taken says that the reader has taken the records in so many bytes. Only further bytes
+// show that it has come back, since a record may print none, as a void does with --raw.
+func (r *receipts) taken(bytes int64, count func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.pending != nil && position != r.position {
-		r.pending()
+	switch {
+	case r.pending == nil && bytes == r.bytes:
+		count()
+		return
+	case r.pending != nil && bytes != r.bytes:
+		r.count()
 	}
-	r.pending, r.position = count, position
+	r.pending, r.bytes = count, bytes
 }
 
 // drained says that the reader has taken everything. It reports whether all of that counts already.
@@ -68,16 +82,29 @@ func (r *receipts) expire() time.Duration {
 		return 0
 	} else if left := time.Until(r.due); left > 0 {
 		return left
+	} else if r.atWork != nil && r.atWork() {
+		r.idle.Reset(lookAgainAfter)
+		return 0
 	}
-	r.pending()
-	r.pending = nil
+	r.count()
 	return 0
 }
 
-// settle returns once the last read counts, or cannot.
+func (r *receipts) count() {
+	r.pending()
+	r.pending, r.counted = nil, true
+}
+
+// holdsFirst reports whether the reader has taken a record, and none counts yet.
+func (r *receipts) holdsFirst() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pending != nil && !r.counted && r.hasReader()
+}
+
+// settle returns once the last read counts, or cannot yet.
 func (r *receipts) settle() {
-	const look = 20 * time.Millisecond
 	for left := r.expire(); left > 0; left = r.expire() {
-		time.Sleep(min(left, look))
+		time.Sleep(min(left, stopPollEvery))
 	}
 }

@@ -16,5 +16,6 @@ want(wait(lambda: worker.poll() is not None, 20), "the worker outlived its reade
 
 worker = start()
 got = [json.loads(worker.stdout.readline())["position"] for _ in range(5)]
+spawn("cat", stdin=worker.stdout, stdout=subprocess.DEVNULL)  # the reader comes back for more
 want(got == [1, 2, 3, 4, 5] and wait(lambda: listed()["lag"] == 0, 20), f"the next worker printed {got}, and its lag is {listed()['lag']}")
 finish("the next worker got the records")

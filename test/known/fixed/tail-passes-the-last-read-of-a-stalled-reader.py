@@ -1,5 +1,5 @@
-"""`weir tail --consumer | handler`, on a quiet log. The handler takes the last record, stalls before it has handled it, and is killed. The record never comes
-again. With nothing more to give the reader, the tail cannot tell one that waits from one that hangs, and counts its last read after two seconds.
+"""`weir tail --consumer | handler`, on a quiet log. The handler takes the last record, stalls before it has handled it, and may be killed.
+The record must not count until the handler comes back for more, although there is nothing more to give it.
 
 With --control another record comes before the handler takes that one."""
 from lab import *
@@ -12,4 +12,6 @@ before = lag()
 tail = spawn(WEIR, "tail", "--consumer", "books", env=cluster.env, stdout=subprocess.PIPE, bufsize=0)
 need(tail.stdout.readline(), "the tail printed nothing")
 want(not wait(lambda: lag() < before, 8), "the cursor passed a record that its reader has only taken")
-finish("the record will come again")
+spawn("cat", stdin=tail.stdout, stdout=subprocess.DEVNULL)
+want(wait(lambda: lag() == 0, 60), "the reader waits for more, and its last read does not count")
+finish("the record counted only once its reader had come back")

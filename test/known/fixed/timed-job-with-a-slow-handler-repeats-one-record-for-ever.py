@@ -1,5 +1,5 @@
-"""`timeout 2 weir tail --consumer | handler`, where one record takes the handler longer than that. It finishes every record that it reads, yet the next
-run gives it the same ones. A record counts once its reader has come back for more, and by then the tail has left.
+"""`timeout 2 weir tail --consumer | handler`, where one record takes the handler longer than that. It finishes every record that it reads, so the next
+run must not give it the same ones. A record counts once its reader has come back for more, so the tail must still be there then.
 
 With --control the handler comes back before the signal."""
 import select

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestAReaderIsAtWorkUntilItWaitsForItsOwnPipe(t *testing.T) {
+	// Each works until it gets a line on descriptor 3, which is another pipe.
+	for _, script := range []string{
+		`read record; echo taken; read finished <&3; read more`,
+		`read record; echo taken; finished=$(head -1 <&3); exec cat 3<&-`,
+		`read record; echo taken; read -t 1000 finished <&3; exec 3<&-; read -t 1000 more`,
+	} {
+		stdin, records, err := os.Pipe()
+		must(t, err)
+		work, finish, err := os.Pipe()
+		must(t, err)
+		handler := exec.CommandContext(t.Context(), "bash", "-c", script)
+		handler.Stdin, handler.ExtraFiles = stdin, []*os.File{work}
+		said, err := handler.StdoutPipe()
+		must(t, err)
+		must(t, syscall.SetNonblock(int(stdin.Fd()), false))
+		must(t, handler.Start())
+		stdin.Close()
+		work.Close()
+
+		atWork := watchReaders(records)
+		_, err = records.WriteString("pay 10\n")
+		must(t, err)
+		_, err = bufio.NewReader(said).ReadString('\n')
+		must(t, err)
+		for range 3 {
+			if !atWork() {
+				t.Errorf("%s: it seems to wait while it works", script)
+			}
+		}
+		_, err = finish.WriteString("done\n")
+		must(t, err)
+		for deadline := time.Now().Add(time.Minute); atWork(); time.Sleep(stopPollEvery) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s: it still seems to work", script)
+			}
+		}
+		finish.Close()
+		records.Close()
+		_ = handler.Wait() // its last read has failed
+	}
+}
