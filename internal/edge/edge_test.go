@@ -187,18 +187,19 @@ func TestASilentValidatorIsLeftAndNothingIsSentTwiceOrRefusedFalsely(t *testing.
 		}
 		return got.Outcome
 	}
-	eventually(t, "both are used", func() bool { return write() != "" && len(first.Records()) > 0 && len(second.Records()) > 0 })
-	first.frozen.Lock()
+	// The first to be reached gets writes even if it then counts as far, and its silence would then cost none.
+	eventually(t, "they take turns", func() bool { return takeTurns(first, second, func() { write() }) })
+	thawFirst := first.freeze(t)
 	eventually(t, "a write is given up", func() bool { return write() == api.Unknown })
 	for range 20 {
 		if got := write(); got != api.Committed {
 			t.Errorf("beside a silent validator, a write was %s", got)
 		}
 	}
-	second.frozen.Lock()
+	thawSecond := second.freeze(t)
 	eventually(t, "the edge refuses", func() bool { return write() == api.Refused && !c.ready() })
-	first.frozen.Unlock()
-	second.frozen.Unlock()
+	thawFirst()
+	thawSecond()
 	eventually(t, "writes commit again", func() bool { return write() == api.Committed })
 	for _, r := range slices.Concat(first.Records(), second.Records()) {
 		if got := outcomes[r.ID]; got != api.Committed && got != api.Unknown {
@@ -211,7 +212,7 @@ func TestASilentValidatorIsLeftAndNothingIsSentTwiceOrRefusedFalsely(t *testing.
 func TestAValidatorThatReadsNothingGetsWritesRefusedAndNotQueued(t *testing.T) {
 	v := startValidator(t)
 	e := startEdge(t, v)
-	v.frozen.Lock()
+	thaw := v.freeze(t)
 	var refused sync.Map
 	var running sync.WaitGroup
 	for _, w := range newWrites(60, strings.Repeat("x", 200<<10)) { // three times the stream's window
@@ -222,7 +223,7 @@ func TestAValidatorThatReadsNothingGetsWritesRefusedAndNotQueued(t *testing.T) {
 		})
 	}
 	running.Wait()
-	v.frozen.Unlock()
+	thaw()
 	c, count := e.dial(), 0
 	eventually(t, "writes commit again", func() bool { return c.write(newWrite("a")).Outcome == api.Committed })
 	for id := range refused.Range {

@@ -70,12 +70,19 @@ type validator struct {
 	lookedUp  chan struct{}
 	// An empty one has no log, and so is unready too.
 	unready, empty atomic.Bool
+	// A busy one is as late with a probe's answer as one in another region.
+	busy atomic.Bool
 
 	mu       sync.Mutex
 	requests []service.Request
 }
 
-func (v *validator) Ready() bool { return !v.unready.Load() && !v.empty.Load() }
+func (v *validator) Ready() bool {
+	if v.busy.Load() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return !v.unready.Load() && !v.empty.Load()
+}
 
 func (v *validator) Info() api.Info {
 	if v.empty.Load() {
@@ -131,6 +138,27 @@ func (v *validator) seen() []service.Request {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.requests
+}
+
+// takeTurns reports whether two validators each get one of every two writes, for a while.
+func takeTurns(a, b *validator, write func()) bool {
+	for range 10 {
+		inA, inB := len(a.Records()), len(b.Records())
+		write()
+		write()
+		if len(a.Records()) == inA || len(b.Records()) == inB {
+			return false
+		}
+	}
+	return true
+}
+
+// freeze lasts until the test's end at most, or a failed test could not stop its servers.
+func (v *validator) freeze(t testing.TB) (thaw func()) {
+	v.frozen.Lock()
+	thaw = sync.OnceFunc(v.frozen.Unlock)
+	t.Cleanup(thaw)
+	return thaw
 }
 
 type freezing struct {

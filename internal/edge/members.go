@@ -95,6 +95,7 @@ func (m *members) urlOf(member api.Member) string {
 func (m *members) follow(ctx context.Context) {
 	for askedAt, ok := (time.Time{}), true; ok; ok = pause.For(ctx, findSoon) {
 		m.writes.validators.Pick(false) // which has names looked up, though no write comes
+		m.writes.validators.ProbeFar()
 		if m.cfg.OnlyListed || time.Since(askedAt) < findEvery && m.writes.answers.counts.Ready.Load() > 0 {
 			continue
 		}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"testing"
+	"time"
 
 	"github.com/weirlog/weir/api"
 )
@@ -16,4 +17,21 @@ func TestAValidatorsSlownessIsNotPassedOffAsTheEdges(t *testing.T) {
 			t.Fatalf("got %+v", got)
 		}
 	}
+}
+
+func TestAValidatorThatWasBusyAtTheStartGetsWritesAfterwards(t *testing.T) {
+	t.Parallel()
+	calm, busy := startValidator(t), startValidator(t)
+	calm.listed.Store(&[]api.Member{calm.Member, busy.Member})
+	busy.busy.Store(true)
+	c := startEdge(t, calm).dial()
+	// So few writes bring on no survey of all validators.
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		c.write(newWrite("a"))
+	}
+	busy.busy.Store(false)
+	eventually(t, "they take turns", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		return takeTurns(calm, busy, func() { c.write(newWrite("a")) })
+	})
 }

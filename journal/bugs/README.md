@@ -560,6 +560,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 ## Edges and proxies
 
 - [Through an edge, a healthy cluster read as not founded](edge-calls-a-healthy-cluster-not-founded.md)
+- [An edge spared a validator that was busy at its start](edge-spares-a-validator-that-was-busy-at-its-start.md)
 - [Behind a proxy, a cluster that was down gave exit code 1](exit-1-behind-a-proxy.md)
 - [Over HTTP/2, HAProxy hid a write that committed](haproxy-http2-hides-an-attempt.md)
 - [Tails shut all other requests out of the shipped proxies](haproxy-tails-starve-every-command.md)
