@@ -45,8 +45,8 @@ func (g *Gateway) checkInOnce(ctx context.Context, report api.OutboxReport) {
 
 // CheckIn reports the outbox with no write. It fails like any lookup after a recovery.
 func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
-	c := g.client
-	result, epoch, err := read(ctx, c, c.Epoch(), func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
+	call := g.client.Epoch()
+	result, epoch, err := read(ctx, g.client, call, func(ctx context.Context, t Transport) (api.CheckInResult, uint64, error) {
 		report := g.report(0)
 		result, epoch, err := g.checkInAt(ctx, t, report)
 		if err == nil && result.LatestUS > report.TimeUS { // it did not count, but the next will
@@ -54,7 +54,9 @@ func (g *Gateway) CheckIn(ctx context.Context) (api.CheckInResult, error) {
 		}
 		return result, epoch, err
 	})
-	result.Epoch = epoch
+	if result.Epoch = epoch; err == nil {
+		g.deadlines.heardIn.Store(call)
+	}
 	return result, err
 }
 

@@ -68,6 +68,8 @@ func (d *deadline) urgency(o *outgoing) int64 {
 // deadlines keeps what a gateway has heard of its deadline, and gathers its calls' questions.
 type deadlines struct {
 	known atomic.Pointer[deadline]
+	// heardIn is the epoch of the last CheckIn that was answered.
+	heardIn atomic.Uint64
 
 	mu      sync.Mutex
 	waiting []*question

@@ -52,6 +52,7 @@ type Entry struct {
 	SkipIfTooLarge bool
 	// NeverLate matters only after a restore, when the log takes overdue payments that may have been undone. It has such an
 	// entry end as invalid with api.Late, in place of being sent. Set it if the payment is not known to have committed before, and then send a void.
+	// A call that does not wait refuses it with api.Late, unsent.
 	NeverLate bool
 	// OnCommit, if set, is called as soon as Result and Epoch say that the entry has
 	// committed, which may be long before the call returns. It must not block, and

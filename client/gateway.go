@@ -109,6 +109,9 @@ func (g *Gateway) TryWrite(ctx context.Context, entries ...*Entry) error {
 	fresh := g.prepare(entries)
 	defer g.calls.begin(fresh)()
 	err := g.checkLog(ctx, epoch, fresh)
+	if err == nil {
+		fresh = g.deadlines.refuseHeldBack(epoch, fresh)
+	}
 	flight := newFlight(g, epoch)
 	for err == nil && len(fresh)+flight.requests > 0 {
 		if ctx.Err() != nil && len(fresh) > 0 {
@@ -227,11 +230,14 @@ func (g *Gateway) awaitLog(ctx context.Context, call uint64, waiting []outgoing)
 	}
 }
 
-// checkLog checks that the log is in the call's epoch, and takes the key's signatures. If not, it tells the entries why.
+// checkLog checks that the log is in the call's epoch, takes the key's signatures, and has told what the entries need. If not, it tells the entries why.
 func (g *Gateway) checkLog(ctx context.Context, call uint64, waiting []outgoing) error {
 	info, err := g.client.identity(ctx, call)
 	if err == nil && info.Signatures != g.key.Scheme {
 		err = api.Errorf(api.BadSignature, "the log takes %s signatures, and this key makes %s ones", info.Signatures, g.key.Scheme)
+	}
+	if err == nil {
+		err = g.learnDeadline(ctx, call, waiting)
 	}
 	if err == nil {
 		return nil

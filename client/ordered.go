@@ -94,12 +94,7 @@ var outOfOrder = api.Result{Outcome: api.Refused, Reason: api.OutOfOrder}
 func (c *orderedCall) write(ctx, launching context.Context, entries []*Entry) (err error) {
 	g := c.gateway
 	c.epoch, c.first.segment = cmp.Or(g.orderEpoch.Load(), g.client.Epoch()), c.newSegment(entries)
-	if c.patient {
-		err = g.awaitLog(launching, c.epoch, c.first.waiting)
-	} else {
-		err = g.checkLog(ctx, c.epoch, c.first.waiting)
-	}
-	if err == nil {
+	if err = c.checkLog(launching); err == nil {
 		err = c.run(ctx, launching)
 	}
 	if !c.patient {
@@ -116,6 +111,13 @@ func (c *orderedCall) write(ctx, launching context.Context, entries []*Entry) (e
 		g.orderEpoch.Store(c.epoch)
 	}
 	return err
+}
+
+func (c *orderedCall) checkLog(ctx context.Context) error {
+	if c.patient {
+		return c.gateway.awaitLog(ctx, c.epoch, c.first.rest())
+	}
+	return c.gateway.checkLog(ctx, c.epoch, c.first.rest())
 }
 
 func (c *orderedCall) newSegment(entries []*Entry) *segment {
@@ -151,7 +153,10 @@ func (c *orderedCall) run(ctx, launching context.Context) error {
 		pause.For(launching, time.Until(c.first.rest()[0].due))
 		first, wasSingle := &c.first.rest()[0], c.first.rest()[0].single
 		var err error
-		if c.patient {
+		if first.NeverLate && c.gateway.deadlines.unheardIn(c.epoch) { // it has joined the stream since
+			err = c.checkLog(launching)
+		}
+		if err == nil && c.patient {
 			err = c.settleLate(launching)
 		}
 		if err == nil && !first.invalid() {

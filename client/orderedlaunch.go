@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,6 +79,14 @@ func weight(group []outgoing) (bytes int) {
 
 func (l *launcher) permit(sending context.Context) (p pace.Permit) {
 	throttle, rest := l.gateway.throttle, l.gateway.fit(l.next.rest())
+	if held := slices.IndexFunc(rest, l.gateway.deadlines.holdsBack(l.epoch)); held > 0 {
+		rest = rest[:held]
+	} else if held == 0 {
+		if !l.patient {
+			rest[0].record(lateAndUnsent)
+		}
+		return p
+	}
 	if l.patient {
 		p = l.awaitTurn(sending, rest)
 	} else if p = throttle.try(rest, pace.NowOrNever); p.Writes == 0 {

@@ -135,6 +135,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Validators of two releases give outboxes different turns](mixed-validators-give-outboxes-different-turns.md)
 - [The steps for closing a month missed transfers](month-close-misses-transfers.md)
 - [A name that got 410 in an upgrade was paid by a new replica](name-that-got-410-in-an-upgrade-is-paid-by-a-new-replica.md)
+- [An entry that was NeverLate was paid after a restore](never-late-entry-is-paid-after-a-restore.md)
 - [An outbox that had never reached the cluster did not let voids go first after a restore](new-outbox-overtakes-a-void-after-a-restore.md)
 - [An outbox on an empty folder voided a paid transfer after a restore](new-outbox-voids-a-paid-transfer-after-a-restore.md)
 - [The example callers gave up on a transfer that was then paid](new-token-ends-the-repeats-of-a-paid-transfer.md)
