@@ -751,6 +751,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A jump in load is refused on disks that ration syncs (open)](refusals-under-capacity-on-rationed-syncs.md)
 - [A repeat at the end of an ordered request multiplied a share](repeat-at-the-end-multiplies-an-ordered-share.md)
 - [The rerun of `weir write` called a committed line `refused`](rerun-calls-a-renewed-line-refused.md)
+- [Resends started a rush that starved their own lookups](resends-start-a-rush-that-starves-them.md)
 - [A restart brought back a backlog that had drained](restart-brings-back-a-drained-backlog.md)
 - [Retries crowd in just after a rush](retries-crowd-in-after-a-rush.md)
 - [A rush on very slow syncs times out instead of being refused](rush-on-very-slow-syncs-times-out-unrefused.md)

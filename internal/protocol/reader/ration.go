@@ -23,8 +23,10 @@ func (r *ration) SetRush(rush, linksFull bool) {
 	r.linksFull.Store(linksFull)
 }
 
-// Rush is what SetRush last said.
-func (r *ration) Rush() (rush, linksFull bool) { return r.rush.Load(), r.linksFull.Load() }
+// Rush is what SetRush last said, once that rush has committed anything. One of resends needs the disk only for their lookups.
+func (r *ration) Rush() (rush, linksFull bool) {
+	return r.rush.Load() && r.RushRecords() > 0, r.linksFull.Load()
+}
 
 // RushRecords counts those that have been applied since the rush began.
 func (r *ration) RushRecords() uint64 {
