@@ -50,7 +50,7 @@ func tillHandler(box *outbox.Outbox) http.Handler {
 			w.WriteHeader(http.StatusAccepted)
 		case client.HasReason(err, api.Malformed):
 			http.Error(w, err.Error(), http.StatusBadRequest)
-		case client.HasReason(err, api.Conflict), client.HasReason(err, outbox.WasCancelled):
+		case client.HasReason(err, api.Conflict), client.HasReason(err, outbox.WasCancelled), client.HasReason(err, api.Expired):
 			http.Error(w, err.Error(), http.StatusConflict)
 		default: // full, or stopped
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -103,6 +103,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [An empty validator made a new outbox call earlier transfers `too_old`](empty-validator-makes-new-outbox-say-too-old.md)
 - [The end of an outbox's wait for voids could break its order](end-of-the-wait-for-voids-breaks-order.md)
 - [The example callers gave up on transfers that were then paid](example-callers-give-up-on-a-transfer-that-is-paid.md)
+- [The example gateway had a till repeat an expired sale for ever](example-gateway-has-a-till-repeat-an-expired-sale-for-ever.md)
 - [An unused outbox beneath a mount point paid twice](failed-mount-uncovers-an-unused-outbox.md)
 - [A caller with a fast clock had a transfer paid twice in an upgrade](fast-callers-clock-pays-twice-in-an-upgrade.md)
 - [One sale from a fast clock stopped an upgraded outbox for seven searches of the whole log](fast-clock-stops-an-outbox-for-seven-searches-of-the-log.md)
