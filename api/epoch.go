@@ -28,7 +28,7 @@ const AwaitsEpochToLeave = "its removal waits for `weir validator grow`"
 // MaxRecoveries is how many of its ancestors an epoch remembers. An older one counts as unrelated.
 const MaxRecoveries = 1024
 
-// Recovery is how an epoch began: with a restore, a forced recovery, a growth, or by going on without a voter.
+// Recovery is how an epoch began: with a restore, a forced recovery, a growth, a move of most folders, or by going on without a voter.
 type Recovery struct {
 	Epoch uint64 `json:"epoch"`
 	// FromEpoch is its parent.
@@ -41,9 +41,9 @@ type Recovery struct {
 	// all that had committed by its last term, as far as it reaches, even if it has not heard so.
 	LastTerm     uint64 `json:"last_term,omitempty"`
 	LastPosition uint64 `json:"last_position,omitempty"`
-	// InLog says that the running cluster began it, to go on without a voter or to grow.
+	// InLog says that the running cluster began it, to go on without a voter, after a move, or to grow.
 	InLog bool `json:"in_log,omitempty"`
-	// Lossless says that it was begun for a growth or a move of folders, and undid nothing.
+	// Lossless says that it was begun for a growth, and undid nothing.
 	Lossless bool `json:"lossless,omitempty"`
 }
 

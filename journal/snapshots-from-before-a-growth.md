@@ -129,10 +129,10 @@ The state notes only the stretches that elections began, and draws their IDs fro
 - A stranger's stretch passes for a given one of the log's once in a million.
 - A cursor with no tag is up to 18 characters longer, on each line of a tail.
 - The state holds 256 elected stretches. A reader that is stopped through more power cuts than that, and then through a growth, is told to undo everything.
-- So is one that snapshots have served, even if they gave it nothing new. The cursor does not say where they parted. The same befalls a reader if a vouch for moved folders takes copies from before the last power cut.
+- So is one that snapshots have served, even if they gave it nothing new. The cursor does not say where they parted.
 
 ### What remains
 
-A power cut or a move between the backup and the read begins a stretch that the backup lacks. With a growth there too, [the restored log keeps nothing](../test/known/bugs/restore-from-before-a-growth-and-a-power-cut-undoes-all-history.py), which is safe. To end that, a cursor needs a second ID that elections leave alone, and there is no room for one.
+A power cut between the backup and the read begins a stretch that the backup lacks. With a growth there too, [the restored log keeps nothing](../test/known/bugs/restore-from-before-a-growth-and-a-power-cut-undoes-all-history.py), which is safe. To end that, a cursor needs a second ID that elections leave alone, and there is no room for one.
 
 A position with an epoch, and a Kafka offset, name no stretch. Nor does a cursor from below level 6.

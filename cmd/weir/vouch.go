@@ -40,7 +40,8 @@ Writers never go back to an earlier epoch, so old folders need this when a resto
 
 On a stopped validator, it says that the folder was moved on purpose, so that the validator keeps
 its vote. That is needed only if a majority of the folders have moved, or if the status asks for it.
-Its disk is still unproved. A majority of such folders begin an epoch, which keeps the tokens and keys.`,
+Its disk is still unproved. A majority of such folders begin an epoch, since they may be old copies.
+That keeps the tokens and keys, and stops the consumers as a recovery does.`,
 		Example: `  weir vouch --config v1/weir.yaml --without v3 --members v1,v2,v3
   weir vouch --config v1/weir.yaml --after 1799555000123456 --members v1,v2,v3
   weir vouch --config v1/weir.yaml`,

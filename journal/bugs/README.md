@@ -406,6 +406,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [An empty validator joined a removed validator's recovery](empty-validator-joins-a-removed-ones-recovery.md)
 - [After a restore, an empty validator copied the old epoch](empty-validator-joins-the-old-epoch.md)
 - [After a vouch, a backup's file at the trim was not mended](file-at-the-trim-is-not-mended-after-a-vouch.md)
+- [Snapshots from before a growth brought their IDs into the grown log](forked-snapshots-bring-their-ids-into-the-grown-log.md)
 - [A former host's marker proved a snapshot during an upgrade](former-host-proves-a-snapshot-in-an-upgrade.md)
 - [Below level 4, a former host that kept its mount proved a snapshot](former-host-that-kept-its-mount-proves-a-snapshot.md)
 - [A snapshot held the reserve, so nothing could trim a full disk](full-disk-blocks-trims-under-a-snapshot.md)
@@ -477,6 +478,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A vouch found no need beside a hung disk](vouch-finds-no-need-beside-a-hung-disk.md)
 - [A vouch for old copies made two histories of one epoch](vouch-for-old-copies-makes-two-histories-of-one-epoch.md)
 - [A vouch lifted a restore's suspension of the keys](vouch-lifts-a-restores-suspension-of-keys.md)
+- [The epoch of a move passed for a growth, though it may lose writes](vouched-copies-pass-for-a-growth.md)
 - [Vouching for copies that are not the newest loses writes in the same epoch](vouching-for-an-old-copy.md)
 - [Waits stay long after disks have recovered in steps](waits-stay-long-after-disks-recover-in-steps.md)
 - [Snapshots from before a growth forked the log if their configurations went back too](whole-machine-snapshots-undo-a-growth.md)

@@ -16,7 +16,7 @@ Readers' cursors name the growth's epoch, which the restored log has never heard
 
 ## What remains
 
-A power cut or a move of most folders between the backup and the read has the same effect as before. `test/known/bugs/restore-from-before-a-growth-and-a-power-cut-undoes-all-history.py` shows that.
+A power cut between the backup and the read has the same effect as before. `test/known/bugs/restore-from-before-a-growth-and-a-power-cut-undoes-all-history.py` shows that.
 
 ## Test
 

@@ -24,6 +24,8 @@ A move of a majority costs what [a growth](../../docs/runbook.md#growing) does. 
 
 A worker with no cursor of its own is not stopped. If the copies end in entries that had not committed, and were later overridden, a cursor among those few is still accepted.
 
+[A later fix](vouched-copies-pass-for-a-growth.md) ends those limits, with the other kind of epoch.
+
 ## Test
 
 `TestVouchedCopiesBeginAnEpochOnlyIfTheyAreAMajority` failed without the fix.

@@ -4,6 +4,7 @@ package operations
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func TestVouchingForMovedFolders(t *testing.T) {
 		s.write(300)
 		s.checkLog(all...)
 		after := s.status(0)
-		if after.RaftID != before.RaftID || len(after.Recoveries) != epochs || !after.LosslessSince(before.Epoch) {
+		if after.RaftID != before.RaftID || len(after.Recoveries) != epochs || after.KeysSuspended || !maps.Equal(after.Tokens, before.Tokens) {
 			t.Fatalf("a vouch changed %s in epoch %d to %s after %+v", before.RaftID, before.Epoch, after.RaftID, after.Recoveries)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/weirlog/weir/internal/network/wire"
 	datafolder "github.com/weirlog/weir/internal/operator/folder"
 )
@@ -107,6 +109,7 @@ func TestAMoveThatWasProvedHoldsUpNoLaterElection(t *testing.T) {
 func TestVouchedCopiesBeginAnEpochOnlyIfTheyAreAMajority(t *testing.T) {
 	for copies, epochs := range map[int]int{1: 0, 2: 1, 3: 1} {
 		schedule(t, 3, func(w *world, _ *machine, _ []*machine) {
+			tokens := w.ledger.state.Cluster().Tokens
 			w.blackOut(never)
 			for _, m := range w.machines[:copies] {
 				m.copyFolder()
@@ -115,8 +118,13 @@ func TestVouchedCopiesBeginAnEpochOnlyIfTheyAreAMajority(t *testing.T) {
 			w.healAll()
 			w.pass(time.Second)
 			w.blackOut(w.now) // the word speaks for one election only
-			if w.healAll(); len(w.ledger.state.Cluster().Recoveries) != epochs || !w.ledger.state.Info().LosslessSince(1) {
-				w.failf("with %d copies, the epochs are %v", copies, w.ledger.state.Cluster().Recoveries)
+			w.healAll()
+			after := w.ledger.state.Cluster()
+			if len(after.Recoveries) != epochs || w.ledger.state.MayHaveLost() != (epochs > 0) {
+				w.failf("with %d copies, the epochs are %v", copies, after.Recoveries)
+			}
+			if after.KeysSuspended || !proto.Equal(&wire.Cluster{Tokens: after.Tokens}, &wire.Cluster{Tokens: tokens}) {
+				w.failf("with %d copies, the rights have changed: %v", copies, after)
 			}
 		})
 	}

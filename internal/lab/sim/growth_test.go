@@ -69,6 +69,52 @@ func TestSnapshotsFromBeforeAGrowthTakeNoWriteOfTheGrownClustersEpoch(t *testing
 	}, roomForNine)
 }
 
+// The snapshots' term and index are ones that the grown log has used too, and its trim hides that the entries differ.
+func TestSnapshotsThatWentOnAreCalledForkedBehindATrim(t *testing.T) {
+	schedule(t, 3, func(w *world, leader *machine, followers []*machine) {
+		founders := append([]*machine{leader}, followers...)
+		for _, m := range founders {
+			m.backUp()
+		}
+		for range 5 {
+			w.moveLeadTo(followers[0])
+			w.moveLeadTo(leader)
+		}
+		w.write(leader, 70)
+		w.list(4)
+		w.allowGrowth()
+		w.pass(10 * time.Second)
+		w.expectVoters(7, 1)
+		w.write(leader, 200)
+		w.leader().process.trimThrough(250)
+		w.pass(10 * time.Second)
+
+		w.stopForWork(w.machines)
+		for _, m := range founders {
+			m.backUp()
+			m.reboot()
+			m.rollBackVolume(0)
+		}
+		w.branching = true
+		w.isolate(founders...)
+		w.pass(5 * time.Second)
+		w.stopForWork(founders)
+		w.mend(w.machines)
+		w.pass(10 * time.Second)
+		for _, m := range founders {
+			if seen := w.machines[6].process.node.ForkedFrom(); !slices.Contains(seen, m.name) || m.process.node.Status().Epoch != api.FirstEpoch {
+				w.failf("%s must be called forked, and keep its own state; the forked are %v:\n%s", m, seen, w.describe())
+			}
+		}
+		w.stopForWork(w.machines)
+		for _, m := range founders {
+			m.reboot()
+			m.rollBackVolume(1)
+		}
+		w.branching = false
+	}, roomForNine)
+}
+
 func TestAGrowthsEpochOutlastsAFaultAtAnyMoment(t *testing.T) {
 	scheduleSeeds(t, 20, (*world).found, 3, func(w *world, leader *machine, _ []*machine) {
 		w.list(2)

@@ -3304,6 +3304,7 @@ type Rights struct {
 	TokenSha256   []byte                 `protobuf:"bytes,1,opt,name=token_sha256,json=tokenSha256,proto3" json:"token_sha256,omitempty"`        // of the only token
 	KeysConfirmed bool                   `protobuf:"varint,2,opt,name=keys_confirmed,json=keysConfirmed,proto3" json:"keys_confirmed,omitempty"` // the operator's word that no key has been taken away since
 	Members       []string               `protobuf:"bytes,135,rep,name=members,proto3" json:"members,omitempty"`                                 // every other validator leaves; with no names, all stay
+	Kept          bool                   `protobuf:"varint,136,opt,name=kept,proto3" json:"kept,omitempty"`                                      // in place of the rest: the tokens, keys and members stay as they are; from level 6 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3357,6 +3358,13 @@ func (x *Rights) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Rights) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 // Guard keeps an operator's command from running twice, late or for a removed token.
@@ -4160,11 +4168,12 @@ const file_stored_proto_rawDesc = "" +
 	"\rshard_updates\x18\x8c\x01 \x01(\v2\x17.weir.wire.ShardUpdatesR\fshardUpdates\x127\n" +
 	"\vkey_holders\x18\x8e\x01 \x01(\v2\x15.weir.wire.KeyHoldersR\n" +
 	"keyHolders\x12:\n" +
-	"\fraise_floors\x18\xc8\x01 \x01(\v2\x16.weir.wire.RaiseFloorsR\vraiseFloors\"m\n" +
+	"\fraise_floors\x18\xc8\x01 \x01(\v2\x16.weir.wire.RaiseFloorsR\vraiseFloors\"\x82\x01\n" +
 	"\x06Rights\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12%\n" +
 	"\x0ekeys_confirmed\x18\x02 \x01(\bR\rkeysConfirmed\x12\x19\n" +
-	"\amembers\x18\x87\x01 \x03(\tR\amembers\"\x96\x02\n" +
+	"\amembers\x18\x87\x01 \x03(\tR\amembers\x12\x13\n" +
+	"\x04kept\x18\x88\x01 \x01(\bR\x04kept\"\x96\x02\n" +
 	"\x05Guard\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.weir.wire.TicketR\x06ticket\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x1e\n" +

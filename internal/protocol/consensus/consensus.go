@@ -346,7 +346,7 @@ func (r *Raft) noteState(hard *raftpb.HardState, soft *raft.SoftState, entries [
 		first := slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() == r.term })
 		r.firstOfTerm = entries[first].GetIndex()
 		if roll := r.campaign.roll; roll != nil {
-			roll.Lossless = roll.NewEpoch == nil && (roll.Lossless || r.epochDue())
+			roll.Lossless = roll.NewEpoch == nil && r.epochDue()
 			r.admitRoll(roll, entries[first])
 		} else if r.epochDue() {
 			entries[first].Data = r.Machine.EntryNaming(&Roll{Lossless: true})

@@ -112,7 +112,7 @@ func (r *Raft) campaignInTurn(now time.Time) {
 		if roll != nil && roll.Term > r.term {
 			r.followIn(roll.Term)
 		}
-		if roll != nil && (roll.NewEpoch != nil || roll.Lossless) || r.epochDue() {
+		if roll != nil && roll.NewEpoch != nil || r.epochDue() {
 			r.passUnknownTerms()
 		}
 		_ = r.node.Campaign() // it cannot fail

@@ -19,9 +19,9 @@ type Roll struct {
 	Stuck []uint64
 	// Term is the highest that a copied folder has seen. That has no vote, and may be all that remembers who won it.
 	Term uint64
-	// NewEpoch is set if an operator has let the election do without a proof. The winner begins an epoch with these rights.
+	// NewEpoch is set if an operator has let the election do without a proof, or has vouched for most folders. The winner begins an epoch with these rights.
 	NewEpoch *wire.Rights
-	// Lossless has the winner begin an epoch for a growth, or for a move of most folders.
+	// Lossless has the winner begin an epoch for a growth.
 	Lossless bool
 	// After, unless zero, is an epoch that the new one must follow.
 	After uint64

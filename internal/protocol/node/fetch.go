@@ -22,7 +22,7 @@ func (n *Node) newPlanner() *transfer.Planner {
 		CheckPeer: func(theirs *wire.Checkpoint) error {
 			err := state.CheckFormat(theirs)
 			if err == nil {
-				err = n.checkLineage(theirs.Cluster)
+				err = n.checkLineage(theirs)
 			}
 			if errors.Is(err, state.ErrNewerFormat) { // no other peer can do better
 				n.Fail(err)

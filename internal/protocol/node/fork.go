@@ -10,6 +10,7 @@ import (
 	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/consensus"
 	"github.com/weirlog/weir/internal/protocol/peers"
+	"github.com/weirlog/weir/internal/protocol/state"
 )
 
 // Logs fork only outside the promise: if a majority go back to snapshots together, a disk is trusted
@@ -48,7 +49,9 @@ func (n *Node) checkFork(p *peers.Peer) (forked bool) {
 }
 
 func (n *Node) forkedFrom(pulse *wire.Pulse) bool {
-	if n.running() {
+	if state.LacksStretch(n.State.Cluster(), n.State.Term(), pulse.Elected) {
+		return true
+	} else if n.running() {
 		return n.raft.ForkedFrom(pulse)
 	}
 	return consensus.StateForkedFrom(n.State.Cluster(), pulse)

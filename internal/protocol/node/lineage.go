@@ -25,8 +25,8 @@ type lineage struct {
 }
 
 // checkLineage fails for a peer's state that the validator must not take up.
-func (n *Node) checkLineage(theirs *wire.Cluster) error {
-	switch {
+func (n *Node) checkLineage(checkpoint *wire.Checkpoint) error {
+	switch theirs := checkpoint.Cluster; {
 	case len(n.lineage.logID) > 0 && !bytes.Equal(n.lineage.logID, theirs.LogId):
 		return errors.New("it holds another log")
 	case theirs.BaseEpoch() != n.peers.Epoch(), n.lineage.epoch == 0 && !hasBeenIn(theirs, n.options.JoinEpoch):
@@ -34,6 +34,8 @@ func (n *Node) checkLineage(theirs *wire.Cluster) error {
 	case consensus.StateForkedFrom(theirs, &wire.Pulse{Applied: n.lastSavedAsCommitted()}), slices.ContainsFunc(theirs.Recoveries, n.holdsIDsUndoneBy):
 		// No peer can see that once this folder has lost its state, and its sealed IDs would outlast its log.
 		return errors.New("its epoch has undone entries that this folder holds; move the folder aside, and start with an empty one")
+	case state.LacksStretch(theirs, checkpoint.Term, state.LastElected(n.State.Cluster())):
+		return errors.New("its log has forked from this folder's; move the folder aside, and start with an empty one")
 	}
 	return nil
 }

@@ -27,7 +27,12 @@ type attendance struct {
 	copies map[string]record.Mark
 	// vouched counts the voters that run on copies by an operator's word.
 	vouched int
+	// copiesNeedVouch is set if only those keep the cluster waiting, as if it were Bereft.
+	copiesNeedVouch bool
 }
+
+// mostAreCopies means that nothing shows the log to be whole. The copies may be old ones, so their election must begin an epoch.
+func (a *attendance) mostAreCopies() bool { return 2*a.vouched > len(a.Voters) }
 
 // takeAttendance goes by the members that have been applied, as Raft does. Raft must be running.
 func (n *Node) takeAttendance(now time.Time) *attendance {
@@ -75,6 +80,10 @@ func (n *Node) takeAttendance(now time.Time) *attendance {
 		}
 	}
 	a.Absentees = n.absentees(pulses, voteless)
+	// The release before knows of no epoch that keeps the rights.
+	if a.copiesNeedVouch = a.Bereft == "" && a.mostAreCopies() && n.State.Level() < record.Level6; a.copiesNeedVouch {
+		a.Bereft = "a move"
+	}
 	best := n.raft.Last()
 	if !n.votes() { // it only describes another's election
 		best = a.longest
@@ -162,8 +171,9 @@ func (m machine) Roll(now time.Time) *consensus.Roll {
 	}
 	switch verdict := voting.Decide(&a.Attendance); {
 	case verdict == voting.Unanimous && !m.awaitsArchive(now, archiveWait):
-		// If the copies are old ones after all, only an epoch tells their readers and writers so.
-		a.roll.Lossless = 2*a.vouched > len(a.Voters) && m.State.Level() >= record.Level6
+		if a.mostAreCopies() {
+			a.roll.NewEpoch = &wire.Rights{Kept: true}
+		}
 		return &a.roll
 	case verdict == voting.NeedsVouch && m.leaseWait(now) == 0:
 		// The validator that took the vouch may not know of this archive.
@@ -229,6 +239,8 @@ func (n *Node) awaitedForProof(now time.Time) (why string, awaited []string) {
 		proved := slices.DeleteFunc(slices.Clone(a.Seats), func(s voting.Seat) bool { return !s.Proved })
 		return fmt.Sprintf("only %d of %d voters have proved their disks, so the cluster waits for every one; missing: %s. To go on without that, %s",
 			len(proved), len(a.Voters), strings.Join(missing, ", "), goOn), missing
+	case a.copiesNeedVouch:
+		return "a majority of the voters run on moved folders from before the upgrade was complete, and nothing shows that those are the newest. To go on, " + goOn, awaited
 	case a.Bereft != "" && longest:
 		return a.Bereft + " knows from its marker or the archive that entries have committed which no voter holds; bring back the newest folders, or see `weir restore`. To go on without those, " + goOn, awaited
 	case a.Sole() && !a.TrustsDisk:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/network/wire"
@@ -29,6 +30,29 @@ func (s *State) beginStretch(starts []*wire.Start) {
 
 func stretchID(seed uint64) uint32 {
 	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(nil, seed))%api.MaxStretchID + 1
+}
+
+// LastElected is the last stretch that an election has begun, or nil.
+func LastElected(c *wire.Cluster) *wire.Stretch {
+	if elected := c.GetElectedStretches(); len(elected) > 0 {
+		return elected[len(elected)-1]
+	}
+	return nil
+}
+
+// LacksStretch reports whether a state that has come to a term is past another's LastElected, and never had it. The two logs
+// have then forked. Nothing else shows that once a trim has passed the fork, since their terms and indexes may be the same.
+func LacksStretch(c *wire.Cluster, term uint64, other *wire.Stretch) bool {
+	elected := c.GetElectedStretches()
+	if other == nil || term < other.Term || len(elected) == maxElectedStretches && other.Term < elected[0].Term {
+		return false
+	}
+	for _, own := range slices.Backward(elected) {
+		if own.Id == other.Id && own.Term == other.Term {
+			return false
+		}
+	}
+	return true
 }
 
 // stretchesOf lists a log's stretches, oldest first, and so ends with the present one. The state holds only those

@@ -143,6 +143,22 @@ func TestOnlySoManyStretchesAreRemembered(t *testing.T) {
 	log.keeps("of a forgotten one", oldest, 0)
 }
 
+func TestAStateLacksOnlyTheStretchesOfAnotherBranch(t *testing.T) {
+	log := newBranch(t)
+	lagging, forked := log.copy(), log.copy().elect(2)
+	log.elect(3).grow(2, 10)
+	lacks := func(b, other branch) bool { return LacksStretch(b.Cluster(), b.Term(), LastElected(other.Cluster())) }
+	if !lacks(log, forked) || !lacks(forked, log) || lacks(log, lagging) || lacks(lagging, log) || lacks(log, log) {
+		t.Errorf("the log has %v, and the fork %v", log.Cluster().ElectedStretches, forked.Cluster().ElectedStretches)
+	}
+	for start := range uint64(maxElectedStretches) {
+		log.elect(start << 32)
+	}
+	if lacks(log, lagging) {
+		t.Error("a stretch that is forgotten passes for a fork")
+	}
+}
+
 func TestBelowLevel6ACursorHasItsPlainTerm(t *testing.T) {
 	log := branch{founded(t), t}
 	log.Cluster().RaisedLevel = uint32(record.Level5)

@@ -14,6 +14,9 @@ var ErrKeysSuspended = hint.Errorf(api.CatchingUp, hint.Vacancy,
 // Grant replaces the rights that a new epoch has inherited. A suspension that is still in force stays, since the operator's
 // word covers only this epoch's losses. Release 0.6.0 lifts it, so that holds only where no such validator can be.
 func Grant(c *wire.Cluster, r *wire.Rights) {
+	if r.GetKept() {
+		return
+	}
 	c.Tokens = []*wire.Token{{Name: "recovery", Role: string(api.RoleAdmin), Sha256: r.GetTokenSha256()}}
 	c.KeysSuspended = !r.GetKeysConfirmed() || c.KeysSuspended && LevelNeeded(c) >= record.Level6
 }
