@@ -71,7 +71,10 @@ func (f *ServedFiles) Share(cfg *config.Validator, m *Marker) (err error) {
 		last = cmp.Or(last, f.shared[i].saved)
 	}
 	if own := m.Served(); last.Log != 0 && last.Data != f.data && last.history() != own && (own.Log == 0 || own.Log == last.Log) {
-		m.Clear() // it has missed that, so it no longer shows its folder to be the newest
+		// A marker that has missed that no longer shows its folder to be the newest. One that a restore has just set has no place yet.
+		if m.Place().Log != 0 {
+			m.Clear()
+		}
 		m.SetServed(last.history())
 	}
 	return err

@@ -35,6 +35,7 @@ func TestAValidatorRemembersARestoreInAnotherDataFolder(t *testing.T) {
 			run := func(cfg config.Validator, before, serves History) History {
 				var m Marker
 				m.SetRun(1)
+				m.SetPlace(Place{History: old})
 				m.SetServed(before)
 				files, err := OpenServed(cfg.Data, &m)
 				if err = errors.Join(err, files.Share(&cfg, &m), files.Save(serves)); err != nil {
@@ -61,5 +62,21 @@ func TestAValidatorRemembersARestoreInAnotherDataFolder(t *testing.T) {
 				t.Errorf("after it has served again, it starts with %+v", found)
 			}
 		})
+	}
+}
+
+func TestTheMarkerOfANewRestoreOutlastsWhatAnotherFolderHasServed(t *testing.T) {
+	cfg := config.Validator{Name: "v1", Data: filepath.Join(t.TempDir(), "data"), Peers: map[string]string{"v1": t.TempDir()}}
+	for epoch := uint64(7); epoch < 10; epoch++ {
+		var m Marker
+		m.Set(1, 1)
+		cfg.Data += "-restored"
+		files, err := OpenServed(cfg.Data, &m)
+		if err = errors.Join(err, files.Share(&cfg, &m), files.Save(History{Log: 11, Epoch: epoch, Restores: 1})); err != nil {
+			t.Fatal(err)
+		}
+		if t.Cleanup(func() { _ = os.Remove(files.shared[0].path) }); m.Match(1, 0, 1) == 0 {
+			t.Errorf("the folder of epoch %d is not proved", epoch)
+		}
 	}
 }
