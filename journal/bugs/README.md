@@ -456,6 +456,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A restored cluster acknowledges writes on a minority](restored-cluster-acks-on-a-minority.md)
 - [A running tail went through a restore with no error](running-tail-misses-restore.md)
 - [One search turned off the check for reused positions](search-lifts-epoch-guard.md)
+- [A second restore into another data folder took no writes](second-restore-into-another-folder-never-starts.md)
 - [After a second restore, a late validator's marker stopped every election](second-restore-makes-a-late-validator-stop-elections.md)
 - [The shipped proxies vouched for a silent one in front of them](shipped-proxy-vouches-for-a-silent-one.md)
 - [A snapshot answered a final 404 for a paid transfer](snapshot-answers-a-final-404.md)
@@ -653,6 +654,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 
 - [In JavaScript, a bare cursor made a read begin at the start](bare-cursor-reads-from-the-start.md)
 - [A reader that committed in a loop crowded out writes](commits-of-readers-crowd-out-writes.md)
+- [A hidden resend to another validator reads `refused`](curl-resend-to-another-validator-reads-refused.md)
 - [The cursor of a `since` was refused for a narrower range, and taken for a wider one](cursor-of-a-since-is-refused-for-a-narrower-range.md)
 - [The cursor of a read with only `since` was taken for an earlier range](cursor-of-a-since-skips-another-range.md)
 - [A cursor of another filter skipped records](cursor-of-another-filter-skips-records.md)
@@ -712,6 +714,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A TypeScript entry read `refused` while its call went on](typescript-entry-in-flight-reads-refused.md)
 - [The TypeScript client's lookups used up every file](typescript-lookups-use-up-every-file.md)
 - [A follower that woke moved a cursor back](woken-follower-moves-a-cursor-back.md)
+- [A wrong clock leads a writer back to an old cluster](wrong-clock-leads-a-writer-back-to-an-old-cluster.md)
 
 ## Status and alerts
 

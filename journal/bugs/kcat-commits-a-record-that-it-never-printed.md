@@ -16,7 +16,7 @@ The manual shows a worker that stores each offset only after its work, and says 
 
 ## What else was weighed or tried
 
-The commit is just like that of a record which was printed, so no broker can refuse it. To store one record less would repeat one at every stop of every sound client, and leave each group with a lag.
+The commit is just like that of a record which was printed, so no broker can refuse it. To store one record less would repeat one at every stop of every sound client, and leave each group with a lag. Nor can a broker do so for kcat alone. We captured the first request of kcat 1.7.1, which calls itself `rdkafka` and `librdkafka`, as every program on that library does by default. The record is lost inside kcat, after the broker has done its part, so no fix in Weir is possible.
 
 ## Cost
 
