@@ -33,6 +33,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [No member could join a Kafka group once the key's holder had returned](kafka-group-takes-no-member-after-its-key-holder-returns.md)
 - [With one link between two followers cut, some Kafka groups could never join](kafka-groups-find-no-coordinator.md)
 - [A marker stopped a Kafka client after two recoveries that lost nothing](kafka-marker-stops-a-client-after-two-recoveries.md)
+- [A Kafka member was stopped for another client's topic](kafka-member-is-stopped-for-another-clients-topic.md)
 - [A Kafka member never fetched after a short cut](kafka-member-never-fetches-after-a-short-cut.md)
 - [A Kafka monitor's question had a healthy consumer listed as trimmed](kafka-monitor-makes-skip-trimmed-skip-served-records.md)
 - [A Kafka client at offset 0 skipped whatever was trimmed](kafka-offset-zero-skips-a-trim.md)

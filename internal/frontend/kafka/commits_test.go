@@ -36,9 +36,11 @@ func (c client) commitWith(offset int64, metadata *string) code {
 	return c.ask(r).(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
 }
 
-func (c client) join() *kmsg.JoinGroupResponse {
+func (c client) join() *kmsg.JoinGroupResponse { return c.joinFor("weir-2") }
+
+func (c client) joinFor(topic string) *kmsg.JoinGroupResponse {
 	r := &kmsg.JoinGroupRequest{Group: "fraud", SessionTimeoutMillis: 6000, ProtocolType: "consumer"}
-	r.Protocols = []kmsg.JoinGroupRequestProtocol{{Metadata: (&kmsg.ConsumerMemberMetadata{Topics: []string{"weir-2"}}).AppendTo(nil)}}
+	r.Protocols = []kmsg.JoinGroupRequestProtocol{{Metadata: (&kmsg.ConsumerMemberMetadata{Topics: []string{topic}}).AppendTo(nil)}}
 	return c.ask(r).(*kmsg.JoinGroupResponse)
 }
 

@@ -22,6 +22,7 @@ type fake struct {
 	first        uint64
 	archive      *servicetest.Fake
 	downloadTime time.Duration
+	listTime     time.Duration
 	// keyElsewhere says that no broker can read the archive, though another validator can.
 	keyElsewhere bool
 	// restored begins an epoch at the log's end, in which no consumer can make itself.
@@ -78,6 +79,7 @@ func (f *fake) Scan(from uint64, limit int, filter api.Filter, visit func(*api.R
 }
 
 func (f *fake) ListConsumers(_ context.Context, name string) ([]api.ConsumerStatus, error) {
+	time.Sleep(f.listTime)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err := f.Failure.Load(); err != nil {

@@ -115,8 +115,8 @@ func (s *Server) openGroup(name string, shards uint32, createFrom uint64, who id
 		return nil, s.codeOfGroup(name, err)
 	}
 	s.mu.Lock()
-	g := s.groups[name]
-	if g == nil {
+	g, shared := s.groups[name]
+	if !shared {
 		g = &group{name: name, shards: shards, createFrom: createFrom, opened: make(chan struct{}), commits: make(chan commit), members: members{charge: s.charge}}
 		g.alive, g.end = context.WithCancel(s.running)
 		s.groups[name] = g
@@ -124,6 +124,8 @@ func (s *Server) openGroup(name string, shards uint32, createFrom uint64, who id
 	}
 	s.mu.Unlock()
 	switch <-g.opened; {
+	case shared && g.failure == groupStopped: // perhaps for the topic, offsets or token of the client that came first
+		return nil, coordinatorLoading
 	case g.failure != noError:
 		return nil, g.failure
 	case g.shards != shards:
