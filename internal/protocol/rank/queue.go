@@ -5,6 +5,8 @@ import "time"
 const (
 	// The log's sync may wait for one of upkeep, and a change waits for two such turns: the one under way, and its own.
 	syncsPerTurn, syncsPerWait = 2, 4
+	// mostTurns has one more between those, in which the gauge times a bare sync.
+	mostTurns = 3
 	// mostRemembered leaves time to replace a leader whose disk stays hung when the others recover.
 	mostRemembered = 2 * time.Second
 	// A shorter sync than gaugedFrom is not judged by its bytes, since the gauge is wrong for a while after all disks have slowed.
@@ -52,5 +54,7 @@ func (q *Queue) Explains(now time.Time, w Wait, median time.Duration) bool {
 			sync = min(sync, took)
 		}
 	}
-	return w.Turn <= syncsPerTurn*sync+SlowDisk && w.Length <= syncsPerWait*sync+SlowDisk
+	// The shortest sync may have held next to nothing. Bytes count for one sync more at most, or a disk that is slow with them would excuse itself.
+	turn := syncsPerTurn*sync + min(w.ForBytes, sync)
+	return w.Turn <= turn+SlowDisk && w.Length <= mostTurns*turn+SlowDisk
 }

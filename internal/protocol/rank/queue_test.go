@@ -49,3 +49,22 @@ func TestWhichSyncsShowAHungDisk(t *testing.T) {
 		}
 	}
 }
+
+// The first two are of healthy leaders among nine equal disks, whose syncs took 2 s.
+func TestAQueueAllowsForBytesAndForABareSync(t *testing.T) {
+	const ms = time.Millisecond
+	for when, c := range map[string]struct {
+		Wait
+		median time.Duration
+		want   bool
+	}{
+		"a full sync waits for upkeep":          {Wait{Length: 4560 * ms, Turn: 4560 * ms, LastSync: 2010 * ms, ForBytes: 580 * ms}, 4558 * ms, true},
+		"a bare sync comes between its two":     {Wait{Length: 12000 * ms, Turn: 3900 * ms, LastSync: 4020 * ms, ForBytes: 700 * ms}, 2000 * ms, true},
+		"a full sync hangs":                     {Wait{Length: 5200 * ms, Turn: 5200 * ms, LastSync: 2010 * ms, ForBytes: 580 * ms}, 4558 * ms, false},
+		"its disk alone is slow with the bytes": {Wait{Length: 1600 * ms, Turn: 1600 * ms, LastSync: 100 * ms, ForBytes: 9000 * ms}, 100 * ms, false},
+	} {
+		if got := new(Queue).Explains(time.Unix(0, 0), c.Wait, c.median); got != c.want {
+			t.Errorf("when %s: got %t", when, got)
+		}
+	}
+}
