@@ -799,6 +799,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A nearly full third voter stops commands after a restore](full-third-voter-stops-commands.md)
 - [On slow disks, a leader whose disk hung failed to hand over](handover-fails-again-and-again.md)
 - [A healthy leader handed over to a follower with a slow link](handover-to-a-slow-follower.md)
+- [A healthy leader blamed its disk when every disk's syncs took 2 s](healthy-leader-blames-its-slow-syncs.md)
 - [A hung leader on slow disks stays for over five seconds (open)](hung-leader-outstays-five-seconds-on-slow-disks.md)
 - [Files that were joined on Windows committed wrong records](joined-files-commit-wrong-records.md)
 - [Joined files still committed wrong records](joined-files-still-commit-wrong-records.md)
