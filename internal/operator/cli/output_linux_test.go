@@ -272,11 +272,12 @@ func TestARecordThatPrintsNothingIsNoSignThatTheReaderHasComeBack(t *testing.T) 
 	defer writer.Close()
 	var done atomic.Uint64
 	d := NewDelivery(t.Context(), RecordFormat{Raw: true}.Printer(writer), func(_ context.Context, r api.Record) { done.Store(r.Position) })
+	pipe := int(writer.Fd())
 	go func() {
 		defer reader.Close()
 		_, _ = io.ReadFull(reader, make([]byte, len("pay 2\n")))
 		for unread := uint32(0); unread == 0; time.Sleep(time.Millisecond) { // it fails once the next payment waits
-			unread, _, _ = stateOf(int(writer.Fd()), false)
+			unread, _, _ = stateOf(pipe, false)
 		}
 	}()
 	page := pageOf(1, "", "pay 2", "", "", "", "", "", "", "pay 9")

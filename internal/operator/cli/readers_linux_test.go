@@ -51,3 +51,20 @@ func TestAReaderIsAtWorkUntilItWaitsForItsOwnPipe(t *testing.T) {
 		_ = handler.Wait() // its last read has failed
 	}
 }
+
+func TestAReaderWhoseCallIsHiddenGoesByWhereItSleeps(t *testing.T) {
+	if !namesSleeps() {
+		t.Skip("this kernel does not say where threads sleep")
+	}
+	for _, c := range []struct {
+		function          string
+		otherPipes, waits bool
+	}{{"anon_pipe_read", false, true}, {"pipe_read", true, false}, {"do_wait", false, false}, {"0", false, false}} {
+		r := pipeReader{process: t.TempDir(), otherPipes: c.otherPipes}
+		must(t, os.MkdirAll(r.process+"/task/1", 0o700))
+		must(t, os.WriteFile(r.process+"/task/1/wchan", []byte(c.function), 0o600))
+		if r.mayWait() != c.waits {
+			t.Errorf("with %+v, the reader is judged otherwise", c)
+		}
+	}
+}
