@@ -24,6 +24,9 @@ type CheckIn struct {
 	// Expire asks for the fates of up to MaxExpire IDs, and ends the chances of those that are overdue.
 	// With it, TimeUS may be zero, and the check-in then reports nothing.
 	Expire []ID `json:"expire,omitempty"`
+	// Exempt keeps the chances of those in Expire instead, unless they have ended. It is for
+	// payments that snapshots from before a growth may have answered, and that the log lacks.
+	Exempt bool `json:"exempt,omitempty"`
 	// Signature covers the bytes that Signed returns.
 	Signature []byte `json:"signature"`
 	// KeyVersion names the key that signed, which must not be retired. Zero means 1.
@@ -34,6 +37,7 @@ const (
 	checkInDomain = "weir-check-in-v1\x00"
 	movedDomain   = "weir-moved-v1\x00"
 	expireDomain  = "weir-expire-v1\x00"
+	exemptDomain  = "weir-exempt-v1\x00"
 )
 
 // NewCheckIn returns a check-in that has yet to be signed.
@@ -51,6 +55,8 @@ func (c *CheckIn) Signed(log LogID) []byte {
 	domain := checkInDomain
 	if c.Moved {
 		domain = movedDomain
+	} else if len(c.Expire) > 0 && c.Exempt {
+		domain = exemptDomain
 	} else if len(c.Expire) > 0 {
 		domain = expireDomain
 	}

@@ -115,6 +115,12 @@ func (g *Gateway) Expire(ctx context.Context, ids ...api.ID) ([]api.Fate, error)
 	return g.expire(ctx, g.client.Epoch(), ids)
 }
 
+// Exempt is Expire for up to api.MaxExpire payments that were answered before a growth, and that the log may lack. They keep
+// their chances however overdue they are, unless those have ended. Call it before sending any of them again.
+func (g *Gateway) Exempt(ctx context.Context, ids ...api.ID) ([]api.Fate, error) {
+	return g.fates(ctx, g.client.Epoch(), api.CheckIn{Gateway: g.key.Gateway, Expire: ids, Exempt: true})
+}
+
 func (g *Gateway) expire(ctx context.Context, epoch uint64, ids []api.ID) (fates []api.Fate, err error) {
 	if slices.Contains(ids, api.ID{}) { // it would fail other callers' questions too
 		return nil, api.FieldErrorf(api.Malformed, "expire", "an ID is all zeros")
@@ -173,17 +179,7 @@ func (g *Gateway) ask(questions []*question) {
 	for _, q := range questions {
 		ids = append(ids, q.ids...)
 	}
-	call := questions[0].epoch
-	fates, _, err := read(context.Background(), g.client, call, func(ctx context.Context, t Transport) ([]api.Fate, uint64, error) {
-		result, epoch, err := t.CheckIn(ctx, g.signCheckIn(api.CheckIn{Gateway: g.key.Gateway, Expire: ids}))
-		if err != nil {
-			return nil, epoch, err
-		} else if len(result.Fates) != len(ids) || result.FatesIn != cmp.Or(epoch, call) {
-			return nil, epoch, fmt.Errorf("the answer has %d fates in epoch %d for %d IDs in epoch %d", len(result.Fates), result.FatesIn, len(ids), call)
-		}
-		g.deadlines.hear(result.Deadline)
-		return result.Fates, result.FatesIn, nil
-	})
+	fates, err := g.fates(context.Background(), questions[0].epoch, api.CheckIn{Gateway: g.key.Gateway, Expire: ids})
 	for _, q := range questions {
 		if q.err = err; err == nil {
 			q.fates, fates = fates[:len(q.ids)], fates[len(q.ids):]
@@ -191,6 +187,20 @@ func (g *Gateway) ask(questions []*question) {
 		close(q.answered)
 	}
 	g.askSoon(func(d *deadlines) { d.asking-- })
+}
+
+func (g *Gateway) fates(ctx context.Context, call uint64, request api.CheckIn) ([]api.Fate, error) {
+	fates, _, err := read(ctx, g.client, call, func(ctx context.Context, t Transport) ([]api.Fate, uint64, error) {
+		result, epoch, err := t.CheckIn(ctx, g.signCheckIn(request))
+		if err != nil {
+			return nil, epoch, err
+		} else if len(result.Fates) != len(request.Expire) || result.FatesIn != cmp.Or(epoch, call) {
+			return nil, epoch, fmt.Errorf("the answer has %d fates in epoch %d for %d IDs in epoch %d", len(result.Fates), result.FatesIn, len(request.Expire), call)
+		}
+		g.deadlines.hear(result.Deadline)
+		return result.Fates, result.FatesIn, nil
+	})
+	return fates, err
 }
 
 // learnFates asks about entries that are too late to send, and settles them or lets them go again. Its error ends the call.

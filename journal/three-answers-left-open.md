@@ -26,4 +26,4 @@ Having it bar the name was tried in an earlier release, and [a `GET` then voided
 
 Snapshots from before a growth answer 200, and the true log later finds the payment overdue. If a floor of the true log covers its time, another outbox may already have called it `expired`. One of the two answers must then give way, and the log cannot take back a floor.
 
-While no floor covers it, the log could still take it. That needs a signed mark on a write, saying that it was paid before, in both clients and at the leader. Floors join across gaps of a minute, so at a busy gateway it would seldom help. It has not been tried. The outbox reports the transfer as `lost`.
+While no floor covers it, the log could still take it. That needs a signed mark on a write, saying that it was paid before, in both clients and at the leader. Floors join across gaps of a minute, so at a busy gateway it would seldom help. [That case has since been fixed](bugs/deadline-loses-a-payment-that-snapshots-answered.md), by a check-in. Under a floor, the outbox reports the transfer as `lost`.

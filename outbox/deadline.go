@@ -142,13 +142,10 @@ func (r *recovery) expireAgain(ctx context.Context) error {
 		if err != nil || len(rows) == 0 {
 			return err
 		}
-		ids := make([]api.ID, len(rows))
-		for i := range rows {
-			ids[i], after = rows[i].logID(), rows[i].key
-		}
+		after = rows[len(rows)-1].key
 		fates := make([]api.Fate, len(rows))
-		if r.lossless {
-			if fates, err = r.gateway.Expire(ctx, ids...); err != nil {
+		if r.lossless { // a new floor for one that snapshots have expired would cover those that they have paid
+			if fates, err = r.exempt(ctx, rows); err != nil {
 				return err
 			}
 		}

@@ -85,6 +85,11 @@ func (r *recovery) run(ctx context.Context) error {
 	if err := r.revise(ctx, func(t *tx, after rowKey) []row { return t.committedPast(kept, after, stepRows) }, r.judge); err != nil {
 		return err
 	}
+	if r.lossless {
+		if err := r.exemptOwed(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.expireAgain(ctx); err != nil {
 		return err
 	}

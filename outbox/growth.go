@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
@@ -39,10 +40,37 @@ func (r *recovery) confirm(ctx context.Context, old row) (event, error) {
 			t.awaitTurns()
 		}
 	})
-	if pause.Wake(r.newTurns); err != nil {
+	if pause.Wake(r.newTurns); err == nil && old.State == Committed {
+		_, err = r.exempt(ctx, []row{old})
+	}
+	if err != nil {
 		return event{}, err
 	}
 	return r.undo(ctx, old)
+}
+
+// exempt keeps a deadline from ending the chances of rows that snapshots may have answered.
+func (r *recovery) exempt(ctx context.Context, rows []row) ([]api.Fate, error) {
+	ids := make([]api.ID, len(rows))
+	for i := range rows {
+		ids[i] = rows[i].logID()
+	}
+	return r.gateway.Exempt(ctx, ids...)
+}
+
+// exemptOwed is for the payments that snapshots gave positions past the growth's.
+func (r *recovery) exemptOwed(ctx context.Context) error {
+	owed := unsettled(func(r record) bool { return r.state() == Waiting && r.has(wasPaidBit) })
+	for after := (rowKey{}); ; {
+		var rows []row
+		if err := r.store.do(func(t *tx) { rows = owed(t, after) }); err != nil || len(rows) == 0 {
+			return err
+		}
+		if _, err := r.exempt(ctx, rows); err != nil {
+			return err
+		}
+		after = rows[len(rows)-1].key
+	}
 }
 
 // clearNewestDoubts goes back until the log has borne out doubtsBeforeSending in a row. Snapshots gave

@@ -65,6 +65,27 @@ func TestAnswersOfSnapshotsThatTheGrownLogOverturnsAreReported(t *testing.T) {
 	})
 }
 
+func TestADeadlineLosesNoPaymentThatSnapshotsAnswered(t *testing.T) {
+	for name, others := range map[string][]string{"past the growth": nil, "at a kept position": {"x", "y"}} {
+		t.Run(name, func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				s.cfg.Keep = day
+				s.restart()
+				s.commit("before")
+				sale := namedNow("sale")
+				s.payIntoSnapshots(func() { s.pay(sale) }, func(other *shop) { other.commit(others...) })
+				s.log.SetDeadline(5 * time.Second)
+				time.Sleep(time.Minute)
+				s.open()
+				time.Sleep(time.Minute)
+				if got, err := s.Get(sale); got.State != outbox.Committed || len(s.log.Payloads()) != 2+len(others) {
+					s.t.Fatalf("it says %+v, %v, and the log holds %q", got, err, s.log.Payloads())
+				}
+			})
+		})
+	}
+}
+
 func TestALongForkIsSentAgainInOrderAndBeforeNewTransfers(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		var want []string

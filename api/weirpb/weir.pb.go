@@ -1504,6 +1504,8 @@ type CheckInRequest struct {
 	Expire [][]byte `protobuf:"bytes,11,rep,name=expire,proto3" json:"expire,omitempty"`
 	// The position that the next payment to be sent again had before the restore. It is not signed.
 	ResendingFrom uint64 `protobuf:"varint,12,opt,name=resending_from,json=resendingFrom,proto3" json:"resending_from,omitempty"`
+	// Those in expire keep their chance for good instead, unless they have lost it.
+	Exempt        bool `protobuf:"varint,13,opt,name=exempt,proto3" json:"exempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1622,13 @@ func (x *CheckInRequest) GetResendingFrom() uint64 {
 		return x.ResendingFrom
 	}
 	return 0
+}
+
+func (x *CheckInRequest) GetExempt() bool {
+	if x != nil {
+		return x.Exempt
+	}
+	return false
 }
 
 type CheckInResponse struct {
@@ -2966,7 +2975,7 @@ const file_weir_proto_rawDesc = "" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x1d\n" +
 	"\n" +
-	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xe7\x02\n" +
+	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xff\x02\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\rR\awaiting\x12\x1b\n" +
@@ -2981,7 +2990,8 @@ const file_weir_proto_rawDesc = "" +
 	"\fresending_ms\x18\n" +
 	" \x01(\rR\vresendingMs\x12\x16\n" +
 	"\x06expire\x18\v \x03(\fR\x06expire\x12%\n" +
-	"\x0eresending_from\x18\f \x01(\x04R\rresendingFrom\"\x8e\x04\n" +
+	"\x0eresending_from\x18\f \x01(\x04R\rresendingFrom\x12\x16\n" +
+	"\x06exempt\x18\r \x01(\bR\x06exempt\"\x8e\x04\n" +
 	"\x0fCheckInResponse\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +

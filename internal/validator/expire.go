@@ -7,15 +7,20 @@ import (
 
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/internal/base/call"
+	"github.com/weirlog/weir/internal/network/wire"
 	"github.com/weirlog/weir/internal/protocol/leader"
 	"github.com/weirlog/weir/internal/storage/record"
 	"github.com/weirlog/weir/internal/validator/confirm"
 )
 
 // expire adds what a check-in's answer says of the deadline, and of the IDs that the gateway has listed.
-func (v *Service) expire(ctx context.Context, s confirm.Log, gateway uint32, ids []api.ID, result api.CheckInResult) (_ api.CheckInResult, err error) {
-	if len(ids) > 0 {
-		if err := v.raiseFloors(ctx, gateway, ids); err != nil {
+func (v *Service) expire(ctx context.Context, s confirm.Log, gateway uint32, request *api.CheckIn, result api.CheckInResult) (_ api.CheckInResult, err error) {
+	if ids := request.Expire; len(ids) > 0 {
+		changeFor := v.node.FloorsFor
+		if request.Exempt {
+			changeFor = v.node.ExemptionFor
+		}
+		if err := v.raiseFloors(ctx, changeFor(gateway, ids)); err != nil {
 			return result, err
 		}
 		result.Fates, result.FatesIn, err = rationFates(v.Reader, &v.ownLookups, gateway, ids, v.node.DeadlineTime())
@@ -66,8 +71,7 @@ func rationFates(r fateReader, budget *lookupBudget, gateway uint32, ids []api.I
 	return fates, epoch, nil
 }
 
-func (v *Service) raiseFloors(ctx context.Context, gateway uint32, ids []api.ID) error {
-	raise := v.node.FloorsFor(gateway, ids)
+func (v *Service) raiseFloors(ctx context.Context, raise *wire.RaiseFloors) error {
 	if raise == nil {
 		return nil
 	}

@@ -38,7 +38,7 @@ func (v *Service) CheckIn(ctx context.Context, request *api.CheckIn) (api.CheckI
 	case request.Moved:
 		return v.withdrawReports(ctx, request)
 	case request.TimeUS == 0:
-		return v.expire(ctx, s, g.Number, request.Expire, api.CheckInResult{Time: api.TimeOf(v.node.DeadlineTime().UnixMilli())})
+		return v.expire(ctx, s, g.Number, request, api.CheckInResult{Time: api.TimeOf(v.node.DeadlineTime().UnixMilli())})
 	}
 	// What waits behind a retired key must show, though the key may be in anybody's hands.
 	if report.AtLeast = api.ReasonOf(refusal) == api.RetiredKey; refusal != nil && !report.AtLeast {
@@ -57,7 +57,7 @@ func (v *Service) CheckIn(ctx context.Context, request *api.CheckIn) (api.CheckI
 	} else if !ok {
 		return api.CheckInResult{}, errStopping
 	}
-	return v.expire(ctx, s, g.Number, request.Expire, result)
+	return v.expire(ctx, s, g.Number, request, result)
 }
 
 // withdrawReports answers with this machine's time alone, since no report's clock follows that answer.

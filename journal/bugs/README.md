@@ -97,6 +97,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A crash brought back the backlog of an outbox that had moved](crash-brings-back-a-moved-outboxs-backlog.md)
 - [A cut between two followers hid that an outbox was sending its voids again](cut-between-followers-hides-an-outboxs-resends.md)
 - [Headers that a half-close cut short got a final 400 from an outbox](cut-headers-get-a-final-400-from-an-outbox.md)
+- [A deadline lost a payment that snapshots had answered](deadline-loses-a-payment-that-snapshots-answered.md)
 - [One paused follower behind nginx made emptied folders pay twice](emptied-folder-pays-twice-behind-nginx.md)
 - [An outbox on an empty mount point paid twice](empty-folder-after-trim-pays-twice.md)
 - [An empty outbox refused older UUIDs in an outage](empty-outbox-refuses-older-uuids-in-an-outage.md)
@@ -403,6 +404,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [The vouch that the status advised was refused](advised-vouch-command-is-refused.md)
 - [One snapshot beside a copied folder erased an acknowledged write](copied-folder-lets-one-snapshot-erase-a-write.md)
 - [Until level 4, a reader went on past a restore](cursor-loses-its-epoch-in-an-upgrade.md)
+- [A cursor from snapshots of before the upgrade passes a growth](cursor-of-snapshots-from-before-the-upgrade-passes-a-growth.md)
 - [An upgraded outbox blamed a restore that never happened](default-order-blames-a-restore.md)
 - [An empty validator joined a removed validator's recovery](empty-validator-joins-a-removed-ones-recovery.md)
 - [After a restore, an empty validator copied the old epoch](empty-validator-joins-the-old-epoch.md)

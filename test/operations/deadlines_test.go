@@ -132,3 +132,21 @@ func TestAGrowthRevivesNoExpiredPaymentAndExemptsNone(t *testing.T) {
 	s.weir("leader", "move", "v5")
 	s.wantUnpayable(expired)
 }
+
+func TestAnExemptPaymentCommitsLateAndAnExpiredOneStillCannot(t *testing.T) {
+	t.Parallel()
+	s := start(t, cluster.Options{})
+	expired, answered, other := datedID(-time.Hour), datedID(-2*time.Hour), datedID(-3*time.Hour)
+	s.weir("gateway", "deadline", "shop", "1s")
+	s.wantFates([]api.ID{expired}, api.FateExpired)
+	for ctx, g := s.context(), s.presentGateway(); ; time.Sleep(100 * time.Millisecond) {
+		_, err := g.Exempt(ctx, expired, answered)
+		if s.must(ctx.Err()); err == nil {
+			break
+		}
+	}
+	s.wantFates([]api.ID{answered}, api.FateExempt)
+	s.wantFates([]api.ID{expired, other}, api.FateExpired)
+	s.must(s.presentGateway().Write(s.context(), &client.Entry{ID: answered, Payload: []byte("answered by snapshots")}))
+	s.wantUnpayable(expired)
+}

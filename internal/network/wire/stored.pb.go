@@ -2126,6 +2126,7 @@ type GatewayDeadline struct {
 	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Millis        uint32                 `protobuf:"varint,2,opt,name=millis,proto3" json:"millis,omitempty"`        // zero for none
 	Floors        []int64                `protobuf:"varint,3,rep,packed,name=floors,proto3" json:"floors,omitempty"` // a state.Floors
+	Exempt        []int64                `protobuf:"varint,4,rep,packed,name=exempt,proto3" json:"exempt,omitempty"` // in the same form: times at which the deadline makes no payment overdue
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2177,6 +2178,13 @@ func (x *GatewayDeadline) GetMillis() uint32 {
 func (x *GatewayDeadline) GetFloors() []int64 {
 	if x != nil {
 		return x.Floors
+	}
+	return nil
+}
+
+func (x *GatewayDeadline) GetExempt() []int64 {
+	if x != nil {
+		return x.Exempt
 	}
 	return nil
 }
@@ -2241,6 +2249,7 @@ type RaiseFloors struct {
 	Gateways      []*GatewayDeadline     `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"` // with the floors to add, and no millis; only in a request to the leader
 	Start         *DeadlineStart         `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	Spans         []int64                `protobuf:"zigzag64,4,rep,packed,name=spans,proto3" json:"spans,omitempty"` // what the entry has in their place; see state.PackFloors
+	Exemptions    []*GatewayDeadline     `protobuf:"bytes,5,rep,name=exemptions,proto3" json:"exemptions,omitempty"` // with the exempt times to add, and nothing else
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2299,6 +2308,13 @@ func (x *RaiseFloors) GetStart() *DeadlineStart {
 func (x *RaiseFloors) GetSpans() []int64 {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *RaiseFloors) GetExemptions() []*GatewayDeadline {
+	if x != nil {
+		return x.Exemptions
 	}
 	return nil
 }
@@ -4050,19 +4066,23 @@ const file_stored_proto_rawDesc = "" +
 	"\tdeadlines\x18\xc8\x01 \x01(\v2\x14.weir.wire.DeadlinesR\tdeadlinesJ\x04\b\x10\x10\x11J\x04\b(\x10)\"s\n" +
 	"\tDeadlines\x126\n" +
 	"\bgateways\x18\x01 \x03(\v2\x1a.weir.wire.GatewayDeadlineR\bgateways\x12.\n" +
-	"\x05start\x18\x02 \x01(\v2\x18.weir.wire.DeadlineStartR\x05start\"[\n" +
+	"\x05start\x18\x02 \x01(\v2\x18.weir.wire.DeadlineStartR\x05start\"s\n" +
 	"\x0fGatewayDeadline\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x16\n" +
 	"\x06millis\x18\x02 \x01(\rR\x06millis\x12\x16\n" +
-	"\x06floors\x18\x03 \x03(\x03R\x06floors\"c\n" +
+	"\x06floors\x18\x03 \x03(\x03R\x06floors\x12\x16\n" +
+	"\x06exempt\x18\x04 \x03(\x03R\x06exempt\"c\n" +
 	"\rDeadlineStart\x12(\n" +
 	"\x10after_unix_milli\x18\x01 \x01(\x03R\x0eafterUnixMilli\x12(\n" +
-	"\x10least_unix_milli\x18\x02 \x01(\x03R\x0eleastUnixMilli\"\xa1\x01\n" +
+	"\x10least_unix_milli\x18\x02 \x01(\x03R\x0eleastUnixMilli\"\xdd\x01\n" +
 	"\vRaiseFloors\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\bgateways\x18\x02 \x03(\v2\x1a.weir.wire.GatewayDeadlineR\bgateways\x12.\n" +
 	"\x05start\x18\x03 \x01(\v2\x18.weir.wire.DeadlineStartR\x05start\x12\x14\n" +
-	"\x05spans\x18\x04 \x03(\x12R\x05spans\"\x87\x01\n" +
+	"\x05spans\x18\x04 \x03(\x12R\x05spans\x12:\n" +
+	"\n" +
+	"exemptions\x18\x05 \x03(\v2\x1a.weir.wire.GatewayDeadlineR\n" +
+	"exemptions\"\x87\x01\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ehold_retention\x18\x02 \x01(\bR\rholdRetention\x12(\n" +
@@ -4311,30 +4331,31 @@ var file_stored_proto_depIdxs = []int32{
 	24, // 34: weir.wire.Deadlines.start:type_name -> weir.wire.DeadlineStart
 	23, // 35: weir.wire.RaiseFloors.gateways:type_name -> weir.wire.GatewayDeadline
 	24, // 36: weir.wire.RaiseFloors.start:type_name -> weir.wire.DeadlineStart
-	27, // 37: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
-	29, // 38: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
-	31, // 39: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
-	34, // 40: weir.wire.TrimmedTimes.writers:type_name -> weir.wire.TrimmedWriters
-	42, // 41: weir.wire.TrimmedWriters.lasts:type_name -> weir.wire.TrimmedWriters.Last
-	43, // 42: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
-	1,  // 43: weir.wire.Command.trim:type_name -> weir.wire.Mark
-	38, // 44: weir.wire.Command.guard:type_name -> weir.wire.Guard
-	13, // 45: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
-	19, // 46: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
-	17, // 47: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
-	3,  // 48: weir.wire.Command.starts:type_name -> weir.wire.Start
-	37, // 49: weir.wire.Command.rights:type_name -> weir.wire.Rights
-	28, // 50: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
-	30, // 51: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
-	25, // 52: weir.wire.Command.raise_floors:type_name -> weir.wire.RaiseFloors
-	39, // 53: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
-	39, // 54: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
-	0,  // 55: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	23, // 37: weir.wire.RaiseFloors.exemptions:type_name -> weir.wire.GatewayDeadline
+	27, // 38: weir.wire.Consumer.shards:type_name -> weir.wire.Shard
+	29, // 39: weir.wire.ShardUpdates.updates:type_name -> weir.wire.ShardUpdate
+	31, // 40: weir.wire.ShardUpdate.claim:type_name -> weir.wire.ShardClaim
+	34, // 41: weir.wire.TrimmedTimes.writers:type_name -> weir.wire.TrimmedWriters
+	42, // 42: weir.wire.TrimmedWriters.lasts:type_name -> weir.wire.TrimmedWriters.Last
+	43, // 43: weir.wire.GatewayPage.gateways:type_name -> weir.wire.GatewayPage.Gateway
+	1,  // 44: weir.wire.Command.trim:type_name -> weir.wire.Mark
+	38, // 45: weir.wire.Command.guard:type_name -> weir.wire.Guard
+	13, // 46: weir.wire.Command.id_limits:type_name -> weir.wire.IDLimit
+	19, // 47: weir.wire.Command.begin_epoch:type_name -> weir.wire.Recovery
+	17, // 48: weir.wire.Command.archive_report:type_name -> weir.wire.ArchiveReport
+	3,  // 49: weir.wire.Command.starts:type_name -> weir.wire.Start
+	37, // 50: weir.wire.Command.rights:type_name -> weir.wire.Rights
+	28, // 51: weir.wire.Command.shard_updates:type_name -> weir.wire.ShardUpdates
+	30, // 52: weir.wire.Command.key_holders:type_name -> weir.wire.KeyHolders
+	25, // 53: weir.wire.Command.raise_floors:type_name -> weir.wire.RaiseFloors
+	39, // 54: weir.wire.Guard.ticket:type_name -> weir.wire.Ticket
+	39, // 55: weir.wire.PastCommand.ticket:type_name -> weir.wire.Ticket
+	0,  // 56: weir.wire.MemberChange.step:type_name -> weir.wire.MemberChange.Step
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }

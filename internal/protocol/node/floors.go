@@ -46,13 +46,32 @@ func (n *Node) FloorsFor(gateway uint32, ids []api.ID) *wire.RaiseFloors {
 	return &wire.RaiseFloors{Epoch: deadlines.Epoch, Gateways: []*wire.GatewayDeadline{{Gateway: gateway, Floors: floors}}}
 }
 
-// RaiseFloors takes a result of FloorsFor. After it has succeeded, a read barrier brings those floors here.
+// ExemptionFor returns what it takes to keep the chances of a gateway's IDs, or nil if nothing. A floor that
+// covers one still holds, since it may have been called expired. Only the gateway itself may ask for that. Any goroutine may call it.
+func (n *Node) ExemptionFor(gateway uint32, ids []api.ID) *wire.RaiseFloors {
+	deadlines := n.State.Deadlines()
+	g := deadlines.Of(gateway)
+	var exempt state.Floors
+	for _, id := range ids {
+		created, dated := api.IDTime(id)
+		if at := created.UnixMilli(); dated && g != nil && !state.Floors(g.Floors).Cover(at) && !state.Floors(g.Exempt).Cover(at) {
+			exempt = exempt.With(state.Floors{at, at})
+		}
+	}
+	if exempt == nil {
+		return nil
+	}
+	return &wire.RaiseFloors{Epoch: deadlines.Epoch, Exemptions: []*wire.GatewayDeadline{{Gateway: gateway, Exempt: exempt}}}
+}
+
+// RaiseFloors takes a result of FloorsFor or ExemptionFor. After it has succeeded, a read barrier brings those floors here.
 func (n *Node) RaiseFloors(raise *wire.RaiseFloors, done func(error)) {
 	switch a := &n.floorAsks; {
 	case a.next == nil:
 		a.next, a.done = raise, append(a.done, done)
 	case a.next.Epoch == raise.Epoch && len(a.done) < maxFloorAsks:
 		a.next.Gateways, a.done = append(a.next.Gateways, raise.Gateways...), append(a.done, done)
+		a.next.Exemptions = append(a.next.Exemptions, raise.Exemptions...)
 	default:
 		done(leader.ErrNotRaised)
 	}

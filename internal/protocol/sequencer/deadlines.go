@@ -29,8 +29,8 @@ type floors struct {
 }
 
 type floorRequest struct {
-	gateways []*wire.GatewayDeadline
-	done     func(raised bool)
+	gateways, exemptions []*wire.GatewayDeadline
+	done                 func(raised bool)
 }
 
 // RaiseFloors takes the times of overdue IDs. It reports true once floors that cover them have been applied.
@@ -42,7 +42,7 @@ func (s *Sequencer) RaiseFloors(raise *wire.RaiseFloors, done func(raised bool))
 		done(false)
 		return
 	}
-	s.floors.waiting = append(s.floors.waiting, floorRequest{raise.Gateways, done})
+	s.floors.waiting = append(s.floors.waiting, floorRequest{raise.Gateways, raise.Exemptions, done})
 }
 
 func (s *Sequencer) advanceFloors(now time.Time, applied uint64) {
@@ -58,7 +58,8 @@ func (s *Sequencer) advanceFloors(now time.Time, applied uint64) {
 		return
 	}
 	f.asked, f.waiting, f.proposedAt = f.waiting, nil, now
-	raise.Spans = state.PackFloors(f.join(deadlines))
+	raised, exempted := f.join(deadlines)
+	raise.Spans, raise.Exemptions = state.PackFloors(raised), exempted
 	data, err := proto.Marshal(&wire.Command{RaiseFloors: raise})
 	ok := err == nil
 	if ok {
@@ -69,21 +70,29 @@ func (s *Sequencer) advanceFloors(now time.Time, applied uint64) {
 	}
 }
 
-// join makes one list of the requests, and notes the floors that the state will have with it.
-func (f *floors) join(deadlines *state.Deadlines) (joined []*wire.GatewayDeadline) {
-	listed := map[uint32]*wire.GatewayDeadline{}
+// join makes one list of the requests' floors and one of their exemptions, and notes the floors that the state will have with those.
+func (f *floors) join(deadlines *state.Deadlines) (raised, exempted []*wire.GatewayDeadline) {
 	for _, request := range f.asked {
-		for _, g := range request.gateways {
-			if listed[g.Gateway] == nil {
-				listed[g.Gateway] = &wire.GatewayDeadline{Gateway: g.Gateway}
-				joined = append(joined, listed[g.Gateway])
-			}
-			listed[g.Gateway].Floors = state.Floors(listed[g.Gateway].Floors).With(g.Floors)
-		}
+		raised, exempted = append(raised, request.gateways...), append(exempted, request.exemptions...)
 	}
-	f.proposed = make(map[uint32]state.Floors, len(joined))
-	for _, g := range joined {
+	raised = eachOnce(raised)
+	f.proposed = make(map[uint32]state.Floors, len(raised))
+	for _, g := range raised {
 		f.proposed[g.Gateway] = state.Floors(deadlines.Of(g.Gateway).GetFloors()).With(g.Floors)
+	}
+	return raised, eachOnce(exempted)
+}
+
+// eachOnce joins the times of each gateway.
+func eachOnce(gateways []*wire.GatewayDeadline) (joined []*wire.GatewayDeadline) {
+	listed := map[uint32]*wire.GatewayDeadline{}
+	for _, g := range gateways {
+		all := listed[g.Gateway]
+		if all == nil {
+			all = &wire.GatewayDeadline{Gateway: g.Gateway}
+			listed[g.Gateway], joined = all, append(joined, all)
+		}
+		all.Floors, all.Exempt = state.Floors(all.Floors).With(g.Floors), state.Floors(all.Exempt).With(g.Exempt)
 	}
 	return joined
 }

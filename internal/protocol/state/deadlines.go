@@ -58,7 +58,7 @@ type Standing uint8
 const (
 	// InTime is also that of an ID with no time, and of a gateway with no deadline.
 	InTime Standing = iota
-	// Exempt is overdue, but may be a payment that a restore has undone, and so may still commit.
+	// Exempt is overdue, but may be a payment that a restore has undone or that old snapshots have answered, and so may still commit.
 	Exempt
 	Overdue
 	// Floored can never be that of a new payment, whatever the clocks show.
@@ -82,7 +82,7 @@ func (d *Deadlines) Standing(key record.Key, timeOfDay time.Time) Standing {
 		return Floored
 	case g.Millis == 0 || at >= timeOfDay.UnixMilli()-int64(g.Millis):
 		return InTime
-	case d.awaitsStart || d.start != nil && at <= d.start.AfterUnixMilli:
+	case d.awaitsStart || d.start != nil && at <= d.start.AfterUnixMilli || Floors(g.Exempt).Cover(at):
 		return Exempt
 	}
 	return Overdue
@@ -122,7 +122,12 @@ func (s *State) raiseFloors(raise *wire.RaiseFloors) {
 	}
 	for gateway, span := range unpackFloors(raise.Spans) {
 		if g := d.Of(gateway); g != nil {
-			d.slot(g.Gateway).Store(&wire.GatewayDeadline{Gateway: g.Gateway, Millis: g.Millis, Floors: Floors(g.Floors).With(span)})
+			d.slot(g.Gateway).Store(&wire.GatewayDeadline{Gateway: g.Gateway, Millis: g.Millis, Floors: Floors(g.Floors).With(span), Exempt: g.Exempt})
+		}
+	}
+	for _, more := range raise.Exemptions {
+		if g := d.Of(more.Gateway); g != nil {
+			d.slot(g.Gateway).Store(&wire.GatewayDeadline{Gateway: g.Gateway, Millis: g.Millis, Floors: g.Floors, Exempt: Floors(g.Exempt).With(more.Exempt)})
 		}
 	}
 	if raise.Start != nil {
@@ -148,7 +153,7 @@ func (s *State) setDeadline(set *api.SetDeadline) (api.CommandResult, error) {
 	d.pages = slices.Clone(d.pages)
 	for _, name := range set.Names {
 		if number := registry.Number(name); added[number] || d.Of(number) != nil {
-			d.put(&wire.GatewayDeadline{Gateway: number, Millis: set.MS, Floors: d.Of(number).GetFloors()})
+			d.put(&wire.GatewayDeadline{Gateway: number, Millis: set.MS, Floors: d.Of(number).GetFloors(), Exempt: d.Of(number).GetExempt()})
 		}
 	}
 	if d.count > 0 {

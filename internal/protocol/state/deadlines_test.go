@@ -88,6 +88,15 @@ func expectStandings(t *testing.T, s *State, now int64, want map[int64]Standing)
 	}
 }
 
+func TestAnExemptionKeepsAChanceButTakesNoFloorBack(t *testing.T) {
+	s := timed(t)
+	exemptions := []*wire.GatewayDeadline{{Gateway: 1, Exempt: []int64{999_000, 1_002_000}}, {Gateway: 2, Exempt: []int64{5, 5}}}
+	mustApply(t, s, &wire.Command{RaiseFloors: &wire.RaiseFloors{Epoch: api.FirstEpoch, Exemptions: exemptions}})
+	raise(t, s, api.FirstEpoch, 1500)
+	mustRun(t, s, api.Command{SetDeadline: &api.SetDeadline{Names: []string{"bank"}, MS: 5000}})
+	expectStandings(t, s, 2000, map[int64]Standing{998: Overdue, 999: Exempt, 1000: Floored, 1002: Exempt, 1003: Overdue, 1500: Floored})
+}
+
 func TestAFloorOutlastsTheClocksTheDeadlineAndAGrowth(t *testing.T) {
 	s := timed(t)
 	expectStandings(t, s, 2000, map[int64]Standing{1000: Floored, 1001: Overdue, 1989: Overdue, 1990: InTime})

@@ -7,18 +7,20 @@ import (
 	"github.com/weirlog/weir/api"
 )
 
-// deadline needs no floors, since it never changes and the clock never goes back.
+// deadline never changes, and the clock never goes back.
 type deadline struct {
 	length time.Duration
 	// exemptThrough is the time of the last restore.
 	exemptThrough time.Time
+	// asked has the first word on each millisecond, which is true if that exempted it.
+	asked map[int64]bool
 }
 
 // SetDeadline gives the gateway one.
 func (l *Log) SetDeadline(length time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.length = length
+	l.length, l.asked = length, map[int64]bool{}
 }
 
 func (l *Log) fate(id api.ID) api.Fate {
@@ -27,19 +29,22 @@ func (l *Log) fate(id api.ID) api.Fate {
 		return api.FateOpen
 	} else if _, err := l.Lookup(context.Background(), Key.Gateway, id, 0); err == nil {
 		return api.FateHeld
-	} else if !created.After(l.exemptThrough) {
+	} else if !created.After(l.exemptThrough) || l.asked[created.UnixMilli()] {
 		return api.FateExempt
 	}
 	return api.FateExpired
 }
 
-func (l *Log) expire(ids []api.ID, result *api.CheckInResult) {
-	if l.length == 0 {
-		return
+func (l *Log) expire(request *api.CheckIn, result *api.CheckInResult) {
+	if result.FatesIn = l.info.Epoch; l.length != 0 {
+		result.Time = api.Time{Time: time.Now()}
+		result.Deadline = api.Deadline{MS: uint32(l.length.Milliseconds()), OverdueBefore: api.Time{Time: time.Now().Add(-l.length)}}
 	}
-	result.Time, result.FatesIn = api.Time{Time: time.Now()}, l.info.Epoch
-	result.Deadline = api.Deadline{MS: uint32(l.length.Milliseconds()), OverdueBefore: api.Time{Time: time.Now().Add(-l.length)}}
-	for _, id := range ids {
+	for _, id := range request.Expire {
+		created, _ := api.IDTime(id)
+		if _, known := l.asked[created.UnixMilli()]; !known && l.length != 0 && (request.Exempt || l.fate(id) == api.FateExpired) {
+			l.asked[created.UnixMilli()] = request.Exempt
+		}
 		result.Fates = append(result.Fates, l.fate(id))
 	}
 }

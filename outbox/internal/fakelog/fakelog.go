@@ -258,10 +258,10 @@ func (k link) Info(context.Context) (info api.Info, err error) {
 func (k link) CheckIn(_ context.Context, request api.CheckIn) (result api.CheckInResult, epoch uint64, err error) {
 	epoch, err = k.reach(func(l *Log) error {
 		if request.TimeUS == 0 {
-			l.expire(request.Expire, &result)
+			l.expire(&request, &result)
 			return nil
 		}
-		defer l.expire(request.Expire, &result)
+		defer l.expire(&request, &result)
 		if request.Moved {
 			l.Withdrawn.Store(new(request.Report()))
 		} else {

@@ -1,7 +1,7 @@
-"""Three of seven validators go back to whole-machine snapshots from before a growth, and answer an outbox that has missed it. The outbox sends that payment
-again once the true log is back. But its gateway has a deadline, and a growth exempts nothing from that, so the payment turns `lost` and is never paid.
+"""Three of seven validators go back to snapshots from before a growth, and answer an outbox of a gateway with a deadline. Before that outbox meets
+the true log, another has a sale of the same time expire there. The floor covers the first payment too, so it turns `lost` and is never paid.
 
-With --control the gateway has no deadline."""
+With --control no other sale expires."""
 import datetime
 
 import outbox
@@ -19,7 +19,7 @@ for v in c:
     v.configure(runtime_dir=f"/dev/shm/{v.name}")
 c.found()
 need(c.whole(), "the cluster did not become whole")
-"--control" in sys.argv or c.must("gateway", "deadline", "shop", "5s")
+c.must("gateway", "deadline", "shop", "5s")
 box = Outbox(c, *(f"--endpoint={v.url}" for v in c))
 need(box.start(), "the outbox did not start")
 need(wait(lambda: now() and box.put(f"first-{time.time_ns()}", query="?wait=9s")[0] == 200, 90, 1), "the outbox paid nothing")
@@ -55,6 +55,7 @@ time.sleep(3)
 created = now()
 early = box.put("later", query="?wait=15s", timeout=20)[0]
 need_pace(early == 200, f"the snapshots answered {early}")
+box.stop(signal.SIGTERM)
 time.sleep(6)
 
 for v in first:
@@ -63,6 +64,12 @@ for v in first:
 for v in c:
     v.start()
 need(c.whole(60), "the seven did not come back")
+if "--control" not in sys.argv:
+    other = Outbox(c, name="other")
+    need(other.start(), "the other outbox did not start")
+    need(wait(lambda: other.status().get("deadline_ms"), 60), "the other outbox did not hear of the deadline")
+    need(wait(lambda: other.put("overdue", query="?wait=9s")[1].get("reason") == "expired", 90, 1), "the other sale did not expire")
+need(box.start(), "the outbox did not start again")
 need(wait(lambda: now() and box.put(f"last-{time.time_ns()}", query="?wait=9s")[0] == 200, 90, 1), "the outbox did not go on")
 outbox.CREATED = created
 time.sleep(3)
