@@ -736,6 +736,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Some messages said to run a command that was not whole](advised-commands-are-refused.md)
 - [A catch-up held a rush to a calm day's guess](catch-up-holds-a-rush-to-a-calm-days-guess.md)
 - [A catch-up turned fair shares off](catch-up-turns-fair-shares-off.md)
+- [A change of leader took the first guess at capacity as proved](change-of-leader-proves-a-guess-at-capacity.md)
 - [Writes that compress well earned credit for writes that do not](compressible-writes-inflate-credit.md)
 - [The cure for `not_shared` gave `emptied`](cure-for-not-shared-gives-emptied.md)
 - [A validator answered `refused` for a write that was pending in its own log](curl-is-refused-for-a-write-in-the-validators-log.md)

@@ -51,7 +51,7 @@ func (b *burst) backlog(c *capacity) float64 {
 	if b.resumedFor > 0 {
 		bytes *= 1 + load/c.usable()
 	}
-	return min(bytes, c.earned)
+	return min(bytes, max(c.earned, 0))
 }
 
 // watch follows spikes in the demand, of which some was taken. Both are in bytes a second.
@@ -112,5 +112,5 @@ func (b *burst) room(c *capacity) float64 {
 		seconds = laterBursts
 	}
 	// A guess at capacity may be many times too large, so the room is earned by commits.
-	return min(max(c.usable()*seconds-c.work(longestWaits), c.work(1)), c.earned)
+	return min(max(c.usable()*seconds-c.work(longestWaits), c.work(1)), max(c.earned, 0))
 }

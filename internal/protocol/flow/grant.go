@@ -15,7 +15,7 @@ func (c *Controller) Fill(grant *wire.Grant, usage *Usage) {
 	grant.LightBytes = int64(credit.Light - credit.Most)
 	grant.WindowBytes, grant.TurnaroundMicros, grant.FixedMicros = int64(f.Window), f.Turnaround.Microseconds(), f.Fixed.Microseconds()
 	grant.FairRate, grant.WriteBytes, grant.Lull = f.FairRate, float32(f.WriteBytes), f.Lull
-	grant.Weight, grant.Packed, grant.Quota = float32(f.Weight), float32(f.Packed), float32(f.Quota)
+	grant.Weight, grant.Packed, grant.Quota, grant.SafeBytes = float32(f.Weight), float32(f.Packed), float32(f.Quota), float32(f.Safe)
 	used, limit := c.Headroom()
 	grant.CapacityUsed, grant.Limit = float32(used), string(limit)
 	grant.CommitRate, grant.CommitDelayMicros, grant.Slack = float32(math.Round(c.writeRate)), c.Delay().Microseconds(), c.capacity.slack > 0
@@ -37,5 +37,6 @@ func FiguresOf(grant *wire.Grant) Figures {
 		Fixed:    time.Duration(grant.GetFixedMicros()) * time.Microsecond,
 		FairRate: grant.GetFairRate(), WriteBytes: float64(grant.GetWriteBytes()), Lull: grant.GetLull(),
 		Weight: float64(grant.GetWeight()), Packed: float64(grant.GetPacked()), Quota: float64(grant.GetQuota()),
+		Safe: float64(grant.GetSafeBytes()),
 	}
 }

@@ -1,7 +1,7 @@
 """Every validator is killed in a rush, and the disks come back far slower, as cold or rebuilding volumes do. The new leader trusts the capacity in the file
 `rush`, and takes many seconds' work at once, so writes time out and light gateways are shut out. A start without that file refuses the excess at once.
 
-With --control the files are removed before the start."""
+With --control the files are removed before the start. With --move the lead moves once before the rush returns."""
 from rush import *
 
 OUT, BACK, END = 12, 19, 30
@@ -19,8 +19,11 @@ for v in cluster:
         (v.data / "rush").unlink(missing_ok=True)
 for v in cluster:
     v.start()
-cluster.leader()
-need(rush.now() < BACK - 3, "the cluster came back late")
+leader = cluster.leader()
+if "--move" in sys.argv:
+    need(cluster.whole(), "the cluster did not become whole")
+    cluster.must("leader", "move", next(v.name for v in cluster if v is not leader))
+need_luck(rush.now() < BACK - 3, "the cluster came back late")  # a start syncs whatever the kill has left unsynced, on the slow disk
 rush.report()
 after, light = rush.total("after"), rush.total("light", BACK, BACK + 6)
 figure = (f"{after['timed_out']:.0f} writes timed out, the slowest answer took {after['slowest']:.1f} s, "
