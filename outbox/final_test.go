@@ -2,7 +2,11 @@ package outbox_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +14,7 @@ import (
 	"github.com/weirlog/weir/api"
 	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/outbox"
+	"github.com/weirlog/weir/outbox/outboxhttp"
 )
 
 // These tests hold an outbox to its final answers.
@@ -67,6 +72,71 @@ func TestAnotherPayloadForATooOldTransferIsTooOld(t *testing.T) {
 		s.put("sale")
 		s.await("sale", outbox.TooOld)
 		wantRefusal(s.t, api.TooOld)(s.Put(named("sale"), []byte("another")))
+	})
+}
+
+// beforeLookups lets a test act before each lookup.
+type beforeLookups struct {
+	client.Transport
+	act func()
+}
+
+func (b beforeLookups) LookupOwn(ctx context.Context, request api.OwnLookup) (api.Record, uint64, error) {
+	b.act()
+	return b.Transport.LookupOwn(ctx, request)
+}
+
+var overCapacity = api.Result{Outcome: api.Refused, Reason: api.OverCapacity, RetryAfterMS: 100}
+
+// undoBeforeLookup has a restore empty the log just before the outbox's nth lookup in one with records. It then takes no writes.
+func (s *shop) undoBeforeLookup(nth int32) {
+	var lookups atomic.Int32
+	s.cfg.Cluster = s.log.Cluster()
+	s.cfg.Cluster.Transports[0] = beforeLookups{s.cfg.Cluster.Transports[0], func() {
+		if len(s.log.Records()) > 0 && lookups.Add(1) == nth {
+			s.log.Judge(always(overCapacity))
+			s.log.Restore(0)
+		}
+	}}
+	s.restart()
+}
+
+// The payment beats the void of an outbox that finds it too old. A restore then undoes it, just before one of that outbox's lookups.
+func TestAPutWhosePaymentIsUndoneAsItIsLookedUpIsToBeRepeated(t *testing.T) {
+	for nth := range int32(2) {
+		t.Run(fmt.Sprint(nth), func(t *testing.T) {
+			inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+				name := outbox.Name{Reference: "sale", Created: namedNow("").Created.Add(time.Minute - outbox.DefaultMaxAge)}
+				other := s.holdElsewhere(name)
+				time.Sleep(2 * time.Minute)
+				s.undoBeforeLookup(nth + 1)
+				s.log.Judge(func(w api.Write) api.Result { return map[bool]api.Result{true: overCapacity}[w.Void] })
+				var caller sync.WaitGroup
+				caller.Go(func() {
+					if transfer, err := s.Put(name, []byte("sale")); !client.HasReason(err, outbox.Unconfirmed) {
+						s.t.Errorf("got %+v, %v", transfer, err)
+					}
+				})
+				waitFor(s.t, "the void", func() bool { return s.Status().Cancelling == 1 })
+				other.open()
+				waitFor(s.t, "the payment", func() bool { return len(s.log.Records()) == 1 })
+				s.log.Judge(nil)
+				caller.Wait()
+			})
+		})
+	}
+}
+
+func TestADeleteWhoseWinnerIsUndoneAsItIsLookedUpIsToBeRepeated(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.another().commit("sale")
+		s.undoBeforeLookup(2) // the first tells that the void has lost
+		request, answer := httptest.NewRequest(http.MethodDelete, "/v1/outbox/sale?wait=30s", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer token")
+		request.Header.Set(outboxhttp.HeaderCreated, created.Format(time.RFC3339Nano))
+		if outboxhttp.Handler(s.Outbox, "token").ServeHTTP(answer, request); answer.Code != http.StatusServiceUnavailable {
+			s.t.Errorf("got %d %s", answer.Code, answer.Body)
+		}
 	})
 }
 

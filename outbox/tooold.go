@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/weirlog/weir/api"
+	"github.com/weirlog/weir/client"
 	"github.com/weirlog/weir/internal/base/pause"
 )
 
@@ -48,11 +49,11 @@ func (o *Outbox) turnDown(name Name, given content) (Transfer, error) {
 	}
 	ctx, giveUp := context.WithTimeout(context.Background(), askLogFor)
 	defer giveUp()
-	switch transfer, err = o.Wait(ctx, name); {
-	case err != nil || transfer.State == TooOld:
-		return transfer, err
-	case transfer.State.Pending():
-		return transfer, api.Errorf(Unconfirmed, "reference %q is too old for this outbox to send, but another could until the log has taken its void", name.Reference)
+	if transfer, err = o.Wait(ctx, name); err == nil && transfer.State != TooOld && !transfer.State.Pending() {
+		transfer, err = o.askLog(name, given)
 	}
-	return o.askLog(name, given)
+	if err == nil && transfer.State.Pending() || client.HasReason(err, api.NotFound) { // as when a restore has just undone the winner
+		err = api.Errorf(Unconfirmed, "reference %q is too old for this outbox to send, but another could until the log has taken its void", name.Reference)
+	}
+	return transfer, err
 }

@@ -182,6 +182,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A prune forgot the void of a `too_old` transfer](prune-forgets-the-void-of-a-too-old-transfer.md)
 - [Under a slow clock a prune forgot recent references](prune-under-a-slow-clock.md)
 - [A pruned backup denied an ID that it kept](pruned-backup-cannot-find-an-id-that-it-keeps.md)
+- [A PUT or a DELETE got 404 just after a restore](put-and-delete-get-404-after-a-restore.md)
 - [Another payload for a `too_old` transfer got 503 for ever](put-of-another-payload-never-ends.md)
 - [A quiet outbox hid a lost transfer from the status](quiet-outbox-hides-a-lost-transfer.md)
 - [A void made `weir tail --raw` count a record that was still in work](raw-tail-counts-a-record-at-a-void.md)

@@ -263,6 +263,8 @@ func (h *handler) cancel(w http.ResponseWriter, r *http.Request, query url.Value
 		transfer, err = h.box.Wait(ctx, name)
 	}
 	switch {
+	case api.ReasonOf(err) == api.NotFound:
+		err = api.Errorf(outbox.Unconfirmed, "the void for reference %q has lost to a record that the log no longer holds; repeat the request", name.Reference)
 	case err != nil:
 	case transfer.State == outbox.Committed || transfer.State == outbox.Conflict:
 		err = api.Errorf(outbox.AlreadySent, "reference %q is in the log at position %d, so it cannot be cancelled", name.Reference, transfer.Position)
