@@ -811,6 +811,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A large write waited 39 s at a paused validator](large-write-waits-39s-on-a-paused-validator.md)
 - [The last voter forgot a removal that its status had shown](last-voter-forgets-a-removal.md)
 - [On slow disks, a stopping leader left before its successor led](leader-exits-before-its-successor-leads.md)
+- [A leader gave way when every validator was short of cores](leader-gives-way-when-all-are-short-of-cores.md)
 - [A leader that loses packets keeps the lead](leader-that-loses-packets-keeps-the-lead.md)
 - [A learner that had lost its oldest file was promoted](learner-without-its-oldest-file-is-promoted.md)
 - [A data folder behind a symbolic link still acknowledged after a move](linked-folder-still-acknowledges.md)

@@ -96,6 +96,31 @@ func TestALeaderStaysWhileAllHostsAreBusy(t *testing.T) {
 	}, heavyLoad)
 }
 
+// Equal hosts are all short of cores. Whichever leads has the most work, and so waits far longer than the others.
+func TestALeaderStaysWhileAllAreShortOfCores(t *testing.T) {
+	t.Parallel()
+	schedule(t, 5, func(w *world, _ *machine, _ []*machine) {
+		const lasts = 20 * time.Second
+		for _, m := range w.machines {
+			m.crowd(w.now + lasts)
+		}
+		w.startLoad(w.now + lasts)
+		w.expectNoElection(lasts)
+	}, heavyLoad)
+}
+
+// crowd has a machine wait for a core again and again.
+func (m *machine) crowd(until time.Duration) {
+	if m.now < until {
+		wait := m.between(5*ms, 20*ms)
+		if m.leader() == m {
+			wait = m.between(70*ms, 100*ms)
+		}
+		m.process.pause(m.now + wait)
+		m.after(wait+m.between(2*ms, 8*ms), func() { m.crowd(until) })
+	}
+}
+
 // A large registration keeps any leader busier than its idle followers. The pauses stand for that work.
 func TestALeaderStaysWhileItRegistersGateways(t *testing.T) {
 	t.Parallel()

@@ -61,6 +61,9 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		by, since := rank.Criterion(by), &r.outrankedSince[by]
 		better := func(p *Peer) bool {
 			own, theirs := own, v.standingOf(p)
+			if (by == rank.Quickness || by == rank.Nearness) && v.AsShortOfCores(theirs.Speed) { // waits for a core also pass for distance
+				return false
+			}
 			// A follower's idle links prove nothing, and a long way may cost more than the delay.
 			if own.Delay <= r.excused || !theirs.Tried || theirs.Distance > own.Distance+own.Delay {
 				own.Delay = 0

@@ -121,6 +121,19 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 			v.Delay, v.peer("b").Tried, v.peer("c").Tried, v.peer("c").DelayMicros = second/10, true, true, 8000
 		}, "in time, b: its links are full or lose packets, or its host is busy"},
 		{"it is slow, as any leader would be", func(v *View) { v.Delay, v.Harmful, v.peer("b").Tried = second, false, true }, "stays"},
+		{"it is short of cores, and b has them", func(v *View) {
+			v.Delay, v.CoreWait, v.peer("b").Tried, v.peer("b").CoreWaitMicros = second/10, second/20, true, 500
+		}, "in time, b: its links are full or lose packets, or its host is busy"},
+		{"it is short of cores, and so is b", func(v *View) {
+			v.Delay, v.CoreWait, v.peer("b").Tried, v.peer("b").CoreWaitMicros = second/10, second/20, true, 5000
+		}, "stays"},
+		{"it is short of cores, and so is b, which seems nearer", func(v *View) {
+			distances(30_000, 10_000)(v)
+			v.Delay, v.CoreWait, v.peer("b").CoreWaitMicros = second/10, second/20, 5000
+		}, "stays"},
+		{"its link is full, and both wait a little for cores", func(v *View) {
+			v.Delay, v.CoreWait, v.peer("b").Tried, v.peer("b").CoreWaitMicros = second/10, second/200, true, 5000
+		}, "in time, b: its links are full or lose packets, or its host is busy"},
 		{"it is a little slow, and b has been tried", func(v *View) { v.Delay, v.peer("b").Tried = second/100, true }, "stays"},
 		{"its region's links are slow, and c is beside it", func(v *View) {
 			v.Delay, v.RegionSlow, v.peer("b").Tried, v.peer("c").Tried = second/10, true, true, true

@@ -45,6 +45,7 @@ func (n *Node) tick(now time.Time) {
 			n.raft.Woke(now, pause)
 		}
 	}
+	n.meter.OnTick(now.Sub(n.tickedAt) - tick)
 	n.tickedAt = now
 	n.options.WakeIngress()
 	n.peers.Tend(now)

@@ -32,7 +32,7 @@ type Standing struct {
 func Of(name string, p *wire.Pulse) Standing {
 	return Standing{Name: name, Unfit: p.Unfit, Links: int(p.Links), Speed: Speed{
 		Distance: time.Duration(p.DistanceMicros) * time.Microsecond, Delay: time.Duration(p.DelayMicros) * time.Microsecond,
-		Tried: p.Tried, Resting: p.Resting, RegionSlow: p.RegionSlow,
+		CoreWait: time.Duration(p.CoreWaitMicros) * time.Microsecond, Tried: p.Tried, Resting: p.Resting, RegionSlow: p.RegionSlow,
 	}}
 }
 

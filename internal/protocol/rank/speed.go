@@ -31,6 +31,8 @@ type Speed struct {
 	Distance time.Duration
 	// Delay is what lost packets, full links and waits for a core add to that. A leader's includes what its writes lose.
 	Delay time.Duration
+	// CoreWait is how late its loop runs, for want of a core or for its own work.
+	CoreWait time.Duration
 	// RegionSlow is set if it is slow or resting only for its links to other regions, which its neighbours probably share.
 	RegionSlow bool
 	// Harmful is set if another leader would surely escape the Delay. It is not in pulses.
@@ -52,7 +54,7 @@ func (s Speed) Cause() string {
 // Tell puts the speed in a pulse.
 func (s Speed) Tell(p *wire.Pulse) {
 	p.DistanceMicros, p.DelayMicros, p.Tried, p.Resting = s.Distance.Microseconds(), s.Delay.Microseconds(), s.Tried, s.Resting
-	p.RegionSlow = s.RegionSlow
+	p.RegionSlow, p.CoreWaitMicros = s.RegionSlow, s.CoreWait.Microseconds()
 }
 
 // Meter measures this validator's Speed, by the beats on its bulk lanes.
@@ -63,6 +65,7 @@ type Meter struct {
 	sampledAt, watchedAt, wokeAt time.Time
 	links                        map[string]*lateness
 	pauses                       lateness
+	coreWait                     coreWait
 	// writers has when each validator last had writes waiting for this one.
 	writers map[string]time.Time
 	// commandedAt is when the log last gained much with no writer, as in a registration.
@@ -156,6 +159,7 @@ func (m *Meter) sample(now time.Time) {
 		betweenRegions = region != "" && slowerBy*slices.Min(inRegion) < delay
 	}
 	m.speed.Delay = max(delay, m.toll(now, voters, delay))
+	m.speed.CoreWait = time.Duration(m.coreWait.mean)
 	m.pauses.note(0)
 	m.speed.Harmful = symptoms{
 		delay: m.speed.Delay, late: delay, queue: m.toMajority(queues), pauses: m.pauses.mean(), logRate: m.mostly,
