@@ -534,6 +534,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Validators of 0.4.0 ignored suspended keys](old-validators-ignore-suspended-keys.md)
 - [An ordered request told a retired key which IDs a later key had used](ordered-request-shows-a-retired-key-later-ids.md)
 - [The pace outlasted a flood of the cores](pace-outlasts-a-flood-of-the-cores.md)
+- [Paced batches let a flooder take many shares (open)](paced-batches-let-a-flooder-take-many-shares.md)
 - [A TLS client that padded its records to 16 KiB was cut off](padded-tls-is-cut-off.md)
 - [The shipped proxies stall on TLS handshakes as a rush begins (open)](proxies-with-tls-stall-as-a-rush-begins.md)
 - [A remembered rush flooded disks that came back slower](remembered-rush-floods-disks-that-come-back-slower.md)
