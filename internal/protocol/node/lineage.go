@@ -36,6 +36,8 @@ func (n *Node) checkLineage(checkpoint *wire.Checkpoint) error {
 		return errors.New("its epoch has undone entries that this folder holds; move the folder aside, and start with an empty one")
 	case state.LacksStretch(theirs, checkpoint.Term, state.LastElected(n.State.Cluster())):
 		return errors.New("its log has forked from this folder's; move the folder aside, and start with an empty one")
+	case state.MayHaveForked(n.State.Cluster(), theirs):
+		return errors.New("this folder is from before both an upgrade and a growth, so it may have gone on as a snapshot; move the folder aside, and start with an empty one")
 	}
 	return nil
 }

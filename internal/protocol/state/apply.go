@@ -67,7 +67,7 @@ func (s *State) Apply(e *raftpb.Entry) (Applied, error) {
 			s.beginEpoch(EpochIn(e), stored.Rights)
 		}
 		if beginsTerm && len(stored.Starts) > 0 { // only a unanimous election names starts in its first entry
-			s.beginStretch(stored.Starts)
+			s.beginStretch(seedOf(stored.Starts))
 		}
 		return Applied{}, nil
 	}

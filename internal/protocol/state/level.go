@@ -26,6 +26,7 @@ func (s *State) raiseLevel(level record.Level, unixMilli int64) error {
 		}
 		draft.RaisedLevel = uint32(level)
 		s.cluster.Store(draft)
+		s.beginStretch(uint64(unixMilli))
 	}
 	return nil
 }

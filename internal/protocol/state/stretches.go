@@ -14,16 +14,21 @@ import (
 // maxElectedStretches is how many the state remembers. A growth takes the cursor of an older stretch for one from snapshots.
 const maxElectedStretches = 256
 
-// beginStretch follows a unanimous election, whose starts are random.
-func (s *State) beginStretch(starts []*wire.Start) {
-	if s.Level() < record.Level6 {
-		return
-	}
-	draft, seed := s.draft(), s.term
+// seedOf takes the starts of a unanimous election, which are random.
+func seedOf(starts []*wire.Start) (seed uint64) {
 	for _, start := range starts {
 		seed += start.Id
 	}
-	stretch := &wire.Stretch{Id: stretchID(seed), Epoch: draft.Epoch, Term: s.term}
+	return seed
+}
+
+// beginStretch follows a unanimous election. It also follows the rise to level 6, since no election before that was noted.
+func (s *State) beginStretch(seed uint64) {
+	if s.Level() < record.Level6 {
+		return
+	}
+	draft := s.draft()
+	stretch := &wire.Stretch{Id: stretchID(seed + s.term), Epoch: draft.Epoch, Term: s.term}
 	draft.ElectedStretches = append(draft.ElectedStretches[max(0, len(draft.ElectedStretches)+1-maxElectedStretches):], stretch)
 	s.cluster.Store(draft)
 }
@@ -32,7 +37,7 @@ func stretchID(seed uint64) uint32 {
 	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(nil, seed))%api.MaxStretchID + 1
 }
 
-// LastElected is the last stretch that an election has begun, or nil.
+// LastElected is the last stretch that an election or the rise to level 6 has begun, or nil.
 func LastElected(c *wire.Cluster) *wire.Stretch {
 	if elected := c.GetElectedStretches(); len(elected) > 0 {
 		return elected[len(elected)-1]
@@ -40,11 +45,11 @@ func LastElected(c *wire.Cluster) *wire.Stretch {
 	return nil
 }
 
-// LacksStretch reports whether a state that has come to a term is past another's LastElected, and never had it. The two logs
+// LacksStretch reports whether a state that has come to a term is past that of another's LastElected, and never had it. The two logs
 // have then forked. Nothing else shows that once a trim has passed the fork, since their terms and indexes may be the same.
 func LacksStretch(c *wire.Cluster, term uint64, other *wire.Stretch) bool {
 	elected := c.GetElectedStretches()
-	if other == nil || term < other.Term || len(elected) == maxElectedStretches && other.Term < elected[0].Term {
+	if other == nil || term <= other.Term || len(elected) == maxElectedStretches && other.Term < elected[0].Term {
 		return false
 	}
 	for _, own := range slices.Backward(elected) {
@@ -53,6 +58,11 @@ func LacksStretch(c *wire.Cluster, term uint64, other *wire.Stretch) bool {
 		}
 	}
 	return true
+}
+
+// MayHaveForked reports whether a state is too old to show that it shares its history with another that has grown since.
+func MayHaveForked(own, theirs *wire.Cluster) bool {
+	return own != nil && own.Level() < record.Level6 && slices.ContainsFunc(theirs.Recoveries, (*wire.Recovery).GetLossless)
 }
 
 // stretchesOf lists a log's stretches, oldest first, and so ends with the present one. The state holds only those

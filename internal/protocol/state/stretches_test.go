@@ -148,7 +148,7 @@ func TestAStateLacksOnlyTheStretchesOfAnotherBranch(t *testing.T) {
 	lagging, forked := log.copy(), log.copy().elect(2)
 	log.elect(3).grow(2, 10)
 	lacks := func(b, other branch) bool { return LacksStretch(b.Cluster(), b.Term(), LastElected(other.Cluster())) }
-	if !lacks(log, forked) || !lacks(forked, log) || lacks(log, lagging) || lacks(lagging, log) || lacks(log, log) {
+	if !lacks(log, forked) || !lacks(forked.copy().apply(log.Term(), &wire.Command{AgeIdsSeconds: 1}), log) || lacks(log, lagging) || lacks(lagging, log) || lacks(log, log) {
 		t.Errorf("the log has %v, and the fork %v", log.Cluster().ElectedStretches, forked.Cluster().ElectedStretches)
 	}
 	for start := range uint64(maxElectedStretches) {
@@ -164,5 +164,25 @@ func TestBelowLevel6ACursorHasItsPlainTerm(t *testing.T) {
 	log.Cluster().RaisedLevel = uint32(record.Level5)
 	if cursor := log.elect(1).read(5); cursor.Stretch != 0 || cursor.Term != log.Term() || log.Cluster().ElectedStretches != nil {
 		t.Errorf("the cursor is %#v, in the state %v", cursor, log.Cluster())
+	}
+}
+
+func TestSnapshotsFromBeforeTheUpgradeAreToldApartOrDoubted(t *testing.T) {
+	log := branch{founded(t), t}
+	log.Cluster().RaisedLevel = uint32(record.Level5)
+	log.elect(1)
+	raise := func(b branch, at int64) branch {
+		return b.apply(b.Term(), &wire.Command{RaiseLevel: uint32(record.Level6), RaisedUnixMilli: at})
+	}
+	lagging, forked := log.copy(), raise(log.copy().elect(2), 9000)
+	cursor := raise(log.elect(3), 1000).read(8)
+	if MayHaveForked(lagging.Cluster(), log.Cluster()) || LacksStretch(lagging.Cluster(), log.Term(), LastElected(log.Cluster())) {
+		t.Error("a validator that has yet to apply the upgrade is turned away")
+	}
+	log.grow(2, 10)
+	log.keeps("of the upgraded log", cursor, 8)
+	log.keeps("of snapshots that have upgraded themselves", forked.read(8), 0)
+	if !LacksStretch(log.Cluster(), log.Term(), LastElected(forked.Cluster())) || !MayHaveForked(lagging.Cluster(), log.Cluster()) || MayHaveForked(nil, log.Cluster()) {
+		t.Errorf("the log has %v, and the fork %v", log.Cluster().ElectedStretches, forked.Cluster().ElectedStretches)
 	}
 }
