@@ -45,6 +45,8 @@ type Recovery struct {
 	InLog bool `json:"in_log,omitempty"`
 	// Lossless says that it was begun for a growth, and undid nothing.
 	Lossless bool `json:"lossless,omitempty"`
+	// Moved says that it was begun for a move of most folders.
+	Moved bool `json:"moved,omitempty"`
 }
 
 // kept is the last position that is unchanged for one who read only what had committed by a term.

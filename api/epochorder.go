@@ -43,12 +43,12 @@ func (i Info) Follows(epoch uint64) bool {
 	return i.Epoch != epoch && (descends || EpochPrecedes(epoch, i.lastChosen()))
 }
 
-// lastChosen is the last epoch that was no growth's. An old cluster can begin one of those unaided
+// lastChosen is the last epoch that was neither a growth's nor a move's. An old cluster can begin one of those unaided
 // when it comes back, so its date does not show that a restore has been given up.
 func (i Info) lastChosen() uint64 {
 	at := i.Epoch
 	for _, r := range slices.Backward(i.Recoveries) {
-		if r.Epoch != at || !r.Lossless {
+		if r.Epoch != at || !r.Lossless && !r.Moved {
 			break
 		}
 		at = r.FromEpoch

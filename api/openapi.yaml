@@ -850,6 +850,7 @@ components:
               last_position: {type: integer, format: int64, description: The last position of that log.}
               in_log: {type: boolean, description: "The running cluster began it, to go on without a voter or to grow."}
               lossless: {type: boolean, description: "It was begun for a growth, and undid nothing."}
+              moved: {type: boolean, description: "It was begun for a move of most folders."}
         stretches:
           type: array
           description: The parts of the ancestors' history that cannot have forked, oldest first. A cursor names one, and only a validator need compare them.

@@ -15,7 +15,7 @@ func FromInfo(i api.Info) *InfoResponse {
 	for _, r := range i.Recoveries {
 		x.Recoveries = append(x.Recoveries, &Recovery{
 			Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut,
-			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog, Lossless: r.Lossless,
+			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog, Lossless: r.Lossless, Moved: r.Moved,
 		})
 	}
 	for _, r := range i.Stretches {
@@ -37,7 +37,7 @@ func (x *InfoResponse) API() (api.Info, error) {
 	for _, r := range x.GetRecoveries() {
 		info.Recoveries = append(info.Recoveries, api.Recovery{
 			Epoch: r.GetEpoch(), FromEpoch: r.GetFromEpoch(), KeptThrough: r.GetKeptThrough(), Cut: r.GetCut(),
-			LastTerm: r.GetLastTerm(), LastPosition: r.GetLastPosition(), InLog: r.GetInLog(), Lossless: r.GetLossless(),
+			LastTerm: r.GetLastTerm(), LastPosition: r.GetLastPosition(), InLog: r.GetInLog(), Lossless: r.GetLossless(), Moved: r.GetMoved(),
 		})
 	}
 	for _, r := range x.GetStretches() {

@@ -359,7 +359,9 @@ type Recovery struct {
 	// The running cluster began it, to go on without a voter or to grow.
 	InLog bool `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
 	// It was begun for a growth, and undid nothing.
-	Lossless      bool `protobuf:"varint,58,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	Lossless bool `protobuf:"varint,58,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	// It was begun for a move of most folders.
+	Moved         bool `protobuf:"varint,59,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *Recovery) GetInLog() bool {
 func (x *Recovery) GetLossless() bool {
 	if x != nil {
 		return x.Lossless
+	}
+	return false
+}
+
+func (x *Recovery) GetMoved() bool {
+	if x != nil {
+		return x.Moved
 	}
 	return false
 }
@@ -2878,7 +2887,7 @@ const file_weir_proto_rawDesc = "" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe9\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xff\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2888,7 +2897,8 @@ const file_weir_proto_rawDesc = "" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
 	"\x06in_log\x189 \x01(\bR\x05inLog\x12\x1a\n" +
-	"\blossless\x18: \x01(\bR\blossless\"\xa4\x03\n" +
+	"\blossless\x18: \x01(\bR\blossless\x12\x14\n" +
+	"\x05moved\x18; \x01(\bR\x05moved\"\xa4\x03\n" +
 	"\x05Write\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +

@@ -39,6 +39,8 @@ export interface Recovery {
   keptThrough: number;
   /** Set for a growth, which undoes nothing. But snapshots from before it may have acknowledged writes that the log lacks. */
   lossless?: true;
+  /** Set for a move of most folders. */
+  moved?: true;
 }
 
 /**
@@ -51,11 +53,11 @@ export function epochPrecedes(epoch: number, other: number): boolean {
   return rank(epoch) < rank(other);
 }
 
-/** Whether the log's epoch is known to be later than another. A growth's date does not count, since an old cluster can begin one unaided. */
+/** Whether the log's epoch is known to be later than another. The date of a growth or a move does not count, since an old cluster can begin one unaided. */
 export function follows(info: Info, epoch: number): boolean {
   let chosen = info.epoch;
   for (const recovery of info.recoveries.toReversed()) {
-    if (recovery.epoch !== chosen || !recovery.lossless) break;
+    if (recovery.epoch !== chosen || !(recovery.lossless || recovery.moved)) break;
     chosen = recovery.fromEpoch;
   }
   return epochPrecedes(epoch, chosen) || keptSince(info, epoch) !== undefined;
@@ -165,7 +167,7 @@ export interface OrderJson {
 export type InfoJson = Omit<Info, "logId" | "epochUnconfirmed" | "recoveries"> & {
   log_id: string;
   epoch_unconfirmed?: boolean;
-  recoveries?: { epoch: number; from_epoch: number; kept_through: number; lossless?: boolean }[];
+  recoveries?: { epoch: number; from_epoch: number; kept_through: number; lossless?: boolean; moved?: boolean }[];
 };
 export type ResultJson = Omit<Result, "retryAfterMs"> & { retry_after_ms?: number };
 export type PageJson = Pick<Page, "next" | "last"> & { records?: RecordJson[] | null; undated?: number; undated_unknown?: boolean; cursor?: string };
@@ -219,6 +221,7 @@ export function toInfo({ log_id, epoch_unconfirmed = false, recoveries = [], ...
       fromEpoch: r.from_epoch,
       keptThrough: r.kept_through,
       ...(r.lossless && { lossless: true }),
+      ...(r.moved && { moved: true }),
     })),
   };
 }

@@ -58,3 +58,25 @@ func TestAVouchTakesAGrownClusterPastAnEpochFromBeforeTheGrowth(t *testing.T) {
 		}
 	}, roomForNine)
 }
+
+// The folders may have been vouched for before a restore, and have come back only after it.
+func TestOnlyAVouchTakesAMovedClusterPastAnEpochFromBeforeItsElection(t *testing.T) {
+	schedule(t, 3, func(w *world, _ *machine, followers []*machine) {
+		w.blackOut(never)
+		for _, m := range w.machines {
+			m.copyFolder()
+			m.vouchForFolder()
+		}
+		given := uint64(w.trueTime().UnixMicro())
+		if w.healAll(); w.ledger.state.Info().Follows(given) || w.ledger.state.Info().Epoch <= given {
+			w.failf("writers of epoch %d would go back after %v", given, w.ledger.state.Info().Recoveries)
+		}
+		request := &wire.Vouch{After: given, Rights: &wire.Rights{TokenSha256: founderToken[:], KeysConfirmed: true}}
+		for range 2 {
+			answer := w.repeatVouch(followers[0], request)
+			if info := w.ledger.state.Info(); !info.Follows(given) || len(info.Recoveries) != 2 {
+				w.failf("writers of epoch %d do not come back after %v: %v", given, info.Recoveries, answer)
+			}
+		}
+	})
+}

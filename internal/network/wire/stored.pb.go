@@ -1791,6 +1791,7 @@ type Recovery struct {
 	LastPosition  uint64                 `protobuf:"varint,56,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	InLog         bool                   `protobuf:"varint,57,opt,name=in_log,json=inLog,proto3" json:"in_log,omitempty"`
 	Lossless      bool                   `protobuf:"varint,190,opt,name=lossless,proto3" json:"lossless,omitempty"` // from level 6 on
+	Moved         bool                   `protobuf:"varint,191,opt,name=moved,proto3" json:"moved,omitempty"`       // from level 6 on
 	Entry         *Mark                  `protobuf:"bytes,110,opt,name=entry,proto3" json:"entry,omitempty"`        // that began it, if in_log; the entry itself leaves this out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1878,6 +1879,13 @@ func (x *Recovery) GetInLog() bool {
 func (x *Recovery) GetLossless() bool {
 	if x != nil {
 		return x.Lossless
+	}
+	return false
+}
+
+func (x *Recovery) GetMoved() bool {
+	if x != nil {
+		return x.Moved
 	}
 	return false
 }
@@ -4036,7 +4044,7 @@ const file_stored_proto_rawDesc = "" +
 	"\bfound_by\x18\a \x03(\tR\afoundBy\"0\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06folder\x18\x02 \x01(\tR\x06folder\"\x91\x02\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"\xa8\x02\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -4046,7 +4054,8 @@ const file_stored_proto_rawDesc = "" +
 	"\tlast_term\x187 \x01(\x04R\blastTerm\x12#\n" +
 	"\rlast_position\x188 \x01(\x04R\flastPosition\x12\x15\n" +
 	"\x06in_log\x189 \x01(\bR\x05inLog\x12\x1b\n" +
-	"\blossless\x18\xbe\x01 \x01(\bR\blossless\x12%\n" +
+	"\blossless\x18\xbe\x01 \x01(\bR\blossless\x12\x15\n" +
+	"\x05moved\x18\xbf\x01 \x01(\bR\x05moved\x12%\n" +
 	"\x05entry\x18n \x01(\v2\x0f.weir.wire.MarkR\x05entry\"C\n" +
 	"\aStretch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +

@@ -56,6 +56,16 @@ func epochsOf(base uint64, recoveries []*wire.Recovery) epochs {
 // Epochs returns the base epoch, and each that an entry of the log has begun since, committed or not.
 func (r *Raft) Epochs() []uint64 { return slices.Clip(r.epochs.ids) }
 
+// LastChosen is the last of those whose date counts for writers, which a move's does not.
+func (r *Raft) LastChosen() uint64 {
+	for _, began := range slices.Backward(r.epochs.began) {
+		if !began.Moved {
+			return began.Epoch
+		}
+	}
+	return r.epochs.ids[0]
+}
+
 func (e *epochs) lackedBy(p *wire.Pulse) bool {
 	return len(e.ids) > 1 && !slices.Contains(p.Epochs, e.ids[len(e.ids)-1])
 }

@@ -15,11 +15,7 @@ import (
 
 // outlivedBy reports whether a vouch names an epoch that the log has yet to follow. Raft must be running.
 func (n *Node) outlivedBy(v *wire.Vouch) bool {
-	if v.GetAfter() == 0 {
-		return false
-	}
-	epochs := n.raft.Epochs()
-	return !api.EpochPrecedes(v.After, epochs[len(epochs)-1])
+	return v.GetAfter() != 0 && !api.EpochPrecedes(v.After, n.raft.LastChosen())
 }
 
 // outlived reports whether any member has such a vouch.

@@ -105,6 +105,7 @@ func (m machine) EntryNaming(roll *consensus.Roll) []byte {
 		command = state.BeginLosslessEpoch(m.nextEpoch(0), m.log.Last())
 	} else if roll.NewEpoch != nil {
 		command = state.BeginEpoch(m.nextEpoch(roll.After), m.applied.Position, m.log.Last())
+		command.BeginEpoch.Moved = roll.NewEpoch.Kept
 	}
 	command.Starts, command.Rights = roll.Starts, roll.NewEpoch
 	data, err := proto.Marshal(command)

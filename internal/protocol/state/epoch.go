@@ -85,7 +85,7 @@ func InfoOf(c *wire.Cluster) api.Info {
 	for _, r := range c.Recoveries {
 		info.Recoveries = append(info.Recoveries, api.Recovery{
 			Epoch: r.Epoch, FromEpoch: r.FromEpoch, KeptThrough: r.KeptThrough, Cut: r.Cut,
-			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog, Lossless: r.Lossless,
+			LastTerm: r.LastTerm, LastPosition: r.LastPosition, InLog: r.InLog, Lossless: r.Lossless, Moved: r.Moved,
 		})
 	}
 	return info
