@@ -110,7 +110,7 @@ Old disks can go on only by a unanimous election, or by an epoch that may lose w
 
 The fourth row asks for the last stretch, since a backup that went on past the cursor's may be one of those snapshots.
 
-The state notes only the stretches that elections began, and draws their IDs from the starts that the entry names. Each epoch's first follows from its number. So no command and no message has changed, and a backup that release 0.6.0 made has its stretch too.
+The state notes only the stretches that elections began, and draws their IDs from the starts that the entry names. Each epoch's first follows from its number. So no command has changed. The rise to level 6 also begins one, since no election before it was noted.
 
 ### Options
 
@@ -133,6 +133,6 @@ The state notes only the stretches that elections began, and draws their IDs fro
 
 ### What remains
 
-A power cut between the backup and the read begins a stretch that the backup lacks. With a growth there too, [the restored log keeps nothing](../test/known/bugs/restore-from-before-a-growth-and-a-power-cut-undoes-all-history.py), which is safe. To end that, a cursor needs a second ID that elections leave alone, and there is no room for one.
+A power cut or that rise between the backup and the read begins a stretch that the backup lacks. With a growth there too, [the restored log keeps nothing](../test/known/bugs/restore-from-before-a-growth-and-a-power-cut-undoes-all-history.py), which is safe. To end that, a cursor needs a second ID that elections leave alone, and there is no room for one.
 
 A position with an epoch, and a Kafka offset, name no stretch. Nor does a cursor from below level 6.

@@ -8,7 +8,7 @@ Snapshots from before both the upgrade from 0.6.0 and a growth serve a reader. I
 
 ## Cause
 
-Below level 6 a cursor names no stretch of history. Snapshots of whole machines may even run release 0.6.0, whose cursor can equal a true one byte for byte.
+Below level 6 a cursor names no stretch of history. Snapshots of whole machines may even run release 0.6.0, whose cursor can equal a true one byte for byte. Those that run this release rise to level 6 after a minute, which begins a stretch, so their later cursors are refused.
 
 ## What was weighed
 

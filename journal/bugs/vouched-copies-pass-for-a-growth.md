@@ -28,7 +28,9 @@ A move begins the epoch that going on without a voter does, with `Rights.kept` i
 
 Nothing tells current copies from old ones, so every move of a majority costs what a recovery does, but for the tokens and keys. Workers with no cursor of their own wait for `weir consumer resume`, outboxes hold new transfers for about a minute, and no consumer makes itself any more. To avoid that, move one validator at a time.
 
-Like any other vouch, a move now dates its epoch for writers. So moving the folders of a cluster that a restore has replaced gives that restore up.
+## A mistake in the first form
+
+It let writers go by that epoch's date, as for any other vouch. But the folders may have been vouched for before a restore, and elect a leader unaided when they come back. The same model showed a writer going back to them. So the epoch is marked `moved`, and has its parent's date for both clients and for `weir vouch --after`, as a growth's does. `TestOnlyAVouchTakesAMovedClusterPastAnEpochFromBeforeItsElection` checks that.
 
 ## Test
 

@@ -24,6 +24,8 @@ type lineage struct {
 	disputed bool
 }
 
+var errMoveAside = errors.New("move the folder aside, and start with an empty one")
+
 // checkLineage fails for a peer's state that the validator must not take up.
 func (n *Node) checkLineage(checkpoint *wire.Checkpoint) error {
 	switch theirs := checkpoint.Cluster; {
@@ -33,11 +35,11 @@ func (n *Node) checkLineage(checkpoint *wire.Checkpoint) error {
 		return errors.New("it is in another epoch")
 	case consensus.StateForkedFrom(theirs, &wire.Pulse{Applied: n.lastSavedAsCommitted()}), slices.ContainsFunc(theirs.Recoveries, n.holdsIDsUndoneBy):
 		// No peer can see that once this folder has lost its state, and its sealed IDs would outlast its log.
-		return errors.New("its epoch has undone entries that this folder holds; move the folder aside, and start with an empty one")
+		return fmt.Errorf("its epoch has undone entries that this folder holds; %w", errMoveAside)
 	case state.LacksStretch(theirs, checkpoint.Term, state.LastElected(n.State.Cluster())):
-		return errors.New("its log has forked from this folder's; move the folder aside, and start with an empty one")
+		return fmt.Errorf("its log has forked from this folder's; %w", errMoveAside)
 	case state.MayHaveForked(n.State.Cluster(), theirs):
-		return errors.New("this folder is from before both an upgrade and a growth, so it may have gone on as a snapshot; move the folder aside, and start with an empty one")
+		return fmt.Errorf("this folder is from before both an upgrade and a growth, so it may have gone on as a snapshot; %w", errMoveAside)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -183,7 +184,7 @@ func (n *Node) obstacle(now time.Time) string {
 			why += fmt.Sprintf("; it last failed with %s: %v", n.transfers.Source(), trouble)
 		}
 		return why
-	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil:
+	case !n.running() && !n.reachesBase() && n.transfers.Trouble() != nil, errors.Is(n.transfers.Trouble(), errMoveAside) && !n.Current():
 		return fmt.Sprintf("it is fetching a checkpoint or IDs, and last failed with %s: %v", n.transfers.Source(), n.transfers.Trouble())
 	case n.transfers.AwaitsStart():
 		return "the leader's log starts past the trim point, so it waits for a voter that has the rest; start every voter, or remove those that are gone"
