@@ -51,12 +51,16 @@ func TestAnIdleClusterIsTakenForGoneOnlyIfItDoesNotWork(t *testing.T) {
 		o.Gone, o.Inquire = []string{"v1"}, func(context.Context, string) (wire.Standing, error) { return wire.Standing{}, errFault }
 		time.Sleep(30 * 24 * time.Hour)
 		for _, works := range []bool{false, true, false, true} { // so that an earlier call and an earlier answer are both there
-			time.AfterFunc(12*time.Second, func() { w.must(archive.AnswerCall(t.Context(), bucket.Open, cluster, func() bool { return works })) })
+			answered := make(chan error, 1)
+			time.AfterFunc(12*time.Second, func() {
+				answered <- archive.AnswerCall(t.Context(), bucket.Open, cluster, func() bool { return works })
+			})
 			a, err := archive.Open(t.Context(), seen, nil, "")
 			w.must(err)
 			if _, err = folder.RestoreArchive(t.Context(), a, memdisk.New(), o, &folder.Progress{}); errors.Is(err, folder.ErrLive) != works || !works && err != nil {
 				t.Fatalf("beside a cluster that works (%t), the restore got %v", works, err)
 			}
+			w.must(<-answered) // the restore may see the answer before that has been synced
 		}
 	})
 }

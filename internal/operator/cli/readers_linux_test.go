@@ -10,11 +10,11 @@ import (
 )
 
 func TestAReaderIsAtWorkUntilItWaitsForItsOwnPipe(t *testing.T) {
-	// Each works until it gets a line on descriptor 3, which is another pipe.
+	// Each works until it gets a line on descriptor 3, which is another pipe. It redirects before it says "taken", or a look at it could span that change.
 	for _, script := range []string{
-		`read record; echo taken; read finished <&3; read more`,
-		`read record; echo taken; finished=$(head -1 <&3); exec cat 3<&-`,
-		`read record; echo taken; read -t 1000 finished <&3; exec 3<&-; read -t 1000 more`,
+		`read record; { echo taken; read finished; } <&3; read more`,
+		`read record; exec 4>&1; finished=$(exec <&3; echo taken >&4; head -1); exec cat 3<&-`,
+		`read record; { echo taken; read -t 1000 finished; } <&3; exec 3<&-; read -t 1000 more`,
 	} {
 		stdin, records, err := os.Pipe()
 		must(t, err)

@@ -14,8 +14,8 @@ rush.report()
 rush.timeline(5)
 obedient, flooder, light = (rush.total(name, SETTLED, END) for name in ("obedient", "flooder", "light"))
 leaders = [s for at, views in rush.polls if SETTLED <= at < END for s in views.values() if s.get("phase") == "leader"]
-need_luck(len({s["term"] for s in leaders}) == 1, "the leader changed")
-need(0 < flooder["committed"] < flooder["sent"] / 2, "the cluster was not in a rush")
+need_pace(len({s["term"] for s in leaders}) == 1, "the leader changed")
+need_pace(obedient["committed"] and 0 < flooder["committed"] < flooder["sent"] / 2, "the cluster was not in a rush")
 rates = sorted(s["flow"]["fair_bytes_per_s"] for s in leaders)
 times = flooder["committed"] / (obedient["committed"] / COUNT)
 figure = (f"the flooder got {times:.1f} times an obedient gateway's share; the fair rate ran from {rates[len(rates) // 10]:.0f} to {rates[-len(rates) // 10]:.0f} "

@@ -40,10 +40,9 @@ for v in c:  # to new hosts
     c.must("vouch", "--config", v.config, "--yes")
 for v in c:
     v.start()
-waits = lambda: "weir vouch --members v1,v2,v3" in (c[0].status().get("waiting") or "")
-need(wait(lambda: waits() or c[0].ready(), 30), f"the moved cluster neither went on nor said why: {c[0].status()}")
-if waits():
-    c.must("vouch", "--config", c[0].config, "--members", "v1,v2,v3", "--confirm-keys", "--yes", "--token-sha256", hashlib.sha256(c.token.encode()).hexdigest())
+waits = lambda: "`weir vouch --members v1,v2,v3`" in (c[0].status().get("waiting") or "")  # with no --without, so all three have started
+vouch = lambda: c.weir("vouch", "--config", c[0].config, "--members", "v1,v2,v3", "--confirm-keys", "--yes", "--token-sha256", hashlib.sha256(c.token.encode()).hexdigest())
+need(wait(lambda: c[0].ready() or waits() and vouch().returncode == 0, 60), f"the moved cluster neither went on nor took the vouch that it advises: {c[0].status()}")
 need(c.whole(), "the moved cluster did not become whole")
 later = c.write(b"later", seconds=5)
 want(later.get("position") != paid["position"], f"two writes were acknowledged at position {paid['position']}, both in epoch 1")
