@@ -58,6 +58,8 @@ func TestVouchingForMovedFolders(t *testing.T) {
 	// One who does not finds the cluster waiting. A majority is then enough, if the third holds no more than they do.
 	s.must(s.Stop(s.context(), 2))
 	s.write(batchWrites, 0)
+	read, err := s.client(0).Read(s.context(), client.Query{From: s.last()})
+	s.must(err)
 	s.must(s.Stop(s.context(), 0, 1))
 	s.move(all...)
 	s.must(s.Restart(all...))
@@ -65,6 +67,9 @@ func TestVouchingForMovedFolders(t *testing.T) {
 		s.await(i, "the reason for waiting", func(status api.Status) bool { return strings.Contains(status.Waiting, "only 0 of 3 voters") })
 	}
 	vouch(1, 0, 1)
+	if after := s.status(0); !after.Keeps(read.Cursor) {
+		t.Fatalf("the copies were the newest, but a reader at %s must undo records after %+v", read.Cursor, after.Recoveries)
+	}
 }
 
 func TestForcedRecoveryAfterLosingAMajority(t *testing.T) {

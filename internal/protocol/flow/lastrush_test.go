@@ -28,7 +28,7 @@ func heirOf(now time.Time, c *Controller) *Controller {
 func TestARushThatReturnsAfterAnOutageMayQueueHalfOfTheGuess(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	c := New(now, DefaultTarget, 12*ms, FiguresOf(RushOf(&wire.Grant{FairRate: 500})))
-	if first, second := c.mostQueue(), heirOf(now, c).mostQueue(); first > 0.51*guessedQueue || second > 0.51*guessedQueue {
+	if first, second := c.mostQueue(), heirOf(now, c).mostQueue(); max(first, second) > 0.51*guessedQueue || min(first, second) < 0.49*guessedQueue {
 		t.Errorf("the first leader lets %.0f bytes queue, and the second %.0f", first, second)
 	}
 }
