@@ -23,6 +23,8 @@ curl 7.88.1 wrote over a reused connection to a mock server, which took the requ
 
 A refusal is true of the attempt that gets it. Both clients and the outbox never let their libraries resend.
 
+Another model tried to refute this, and did so in part. When a mock server sent `Connection: close` with every answer, curl made one attempt under either agent's name, where it otherwise made two. So for a library that resends only on a reused connection, and dials a validator directly, a fix exists, and it is its cost that rules it out: a handshake for each request. The argument stands for a proxy that keeps its callers' connections open, and for anything that resends on a new one.
+
 ## Test
 
 `test/known/bugs/curl-resend-to-another-validator-reads-refused.py` is expected to fail.

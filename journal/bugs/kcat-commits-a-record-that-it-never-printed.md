@@ -18,6 +18,8 @@ The manual shows a worker that stores each offset only after its work, and says 
 
 The commit is just like that of a record which was printed, so no broker can refuse it. To store one record less would repeat one at every stop of every sound client, and leave each group with a lag. Nor can a broker do so for kcat alone. We captured the first request of kcat 1.7.1, which calls itself `rdkafka` and `librdkafka`, as every program on that library does by default. The record is lost inside kcat, after the broker has done its part, so no fix in Weir is possible.
 
+Another model tried to refute this, since delivery is only at least once, and so would allow a broker to step back by one record when a member leaves. That would pass the script, but no fixed step covers what kcat can lose. Run without `-u`, it committed 50 records while all were still in its output's buffer, and had printed none when it was killed.
+
 ## Cost
 
 None.
