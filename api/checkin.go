@@ -27,6 +27,8 @@ type CheckIn struct {
 	// Exempt keeps the chances of those in Expire instead, unless they have ended. It is for
 	// payments that snapshots from before a growth may have answered, and that the log lacks.
 	Exempt bool `json:"exempt,omitempty"`
+	// ExpireIn, unless zero, is the only epoch in which Expire may end a chance. It is not signed.
+	ExpireIn uint64 `json:"expire_in,omitempty"`
 	// Signature covers the bytes that Signed returns.
 	Signature []byte `json:"signature"`
 	// KeyVersion names the key that signed, which must not be retired. Zero means 1.

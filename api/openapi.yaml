@@ -985,6 +985,7 @@ components:
         resending_ms: {type: integer, minimum: 0, description: "How long `resending` stands with no further check-in, up to two minutes."}
         resending_from: {type: integer, format: int64, minimum: 0, description: "The position that the next payment to be sent again had before the restore. It is not signed. Give it only once an answer has had `resend_below`."}
         expire: {type: array, maxItems: 4096, items: {type: string, format: uuid}, description: "IDs whose fates are wanted. Those that are past the gateway's deadline lose their chance."}
+        expire_in: {type: integer, format: int64, description: "The only epoch in which expire may end a chance. It is not signed."}
         exempt: {type: boolean, description: "Those in expire keep their chance for good instead, unless they have lost it. It is for payments that snapshots from before a growth may have answered."}
     CheckInResult:
       type: object

@@ -179,7 +179,7 @@ func (g *Gateway) ask(questions []*question) {
 	for _, q := range questions {
 		ids = append(ids, q.ids...)
 	}
-	fates, err := g.fates(context.Background(), questions[0].epoch, api.CheckIn{Gateway: g.key.Gateway, Expire: ids})
+	fates, err := g.fates(context.Background(), questions[0].epoch, api.CheckIn{Gateway: g.key.Gateway, Expire: ids, ExpireIn: questions[0].epoch})
 	for _, q := range questions {
 		if q.err = err; err == nil {
 			q.fates, fates = fates[:len(q.ids)], fates[len(q.ids):]

@@ -85,11 +85,6 @@ func (r *recovery) run(ctx context.Context) error {
 	if err := r.revise(ctx, func(t *tx, after rowKey) []row { return t.committedPast(kept, after, stepRows) }, r.judge); err != nil {
 		return err
 	}
-	if r.lossless {
-		if err := r.exemptOwed(ctx); err != nil {
-			return err
-		}
-	}
 	if err := r.expireAgain(ctx); err != nil {
 		return err
 	}
@@ -110,6 +105,11 @@ func (r *recovery) run(ctx context.Context) error {
 	}
 	if err := r.clearDoubts(ctx, doubtsBeforeSending); err != nil {
 		return err
+	}
+	if r.lossless {
+		if err := r.exemptWaiting(ctx); err != nil {
+			return err
+		}
 	}
 	err = r.store.do(func(t *tx) {
 		t.Epoch, t.RecoverFrom, t.Ages.Expired = r.epoch, 0, min(t.Ages.Expired, kept)

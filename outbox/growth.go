@@ -58,18 +58,27 @@ func (r *recovery) exempt(ctx context.Context, rows []row) ([]api.Fate, error) {
 	return r.gateway.Exempt(ctx, ids...)
 }
 
-// exemptOwed is for the payments that snapshots gave positions past the growth's.
-func (r *recovery) exemptOwed(ctx context.Context) error {
+// exemptWaiting covers all that waits if any of it is owed, since floors for the others would join over those.
+func (r *recovery) exemptWaiting(ctx context.Context) error {
 	owed := unsettled(func(r record) bool { return r.state() == Waiting && r.has(wasPaidBit) })
+	waiting := unsettled(func(r record) bool { return r.state() == Waiting })
+	last := r.store.summary().LastKey // or it would chase a busy outbox's new rows for ever
 	for after := (rowKey{}); ; {
 		var rows []row
-		if err := r.store.do(func(t *tx) { rows = owed(t, after) }); err != nil || len(rows) == 0 {
+		err := r.store.do(func(t *tx) {
+			if after != (rowKey{}) || len(owed(t, after)) > 0 {
+				rows = waiting(t, after)
+			}
+		})
+		if err != nil || len(rows) == 0 {
 			return err
 		}
 		if _, err := r.exempt(ctx, rows); err != nil {
 			return err
 		}
-		after = rows[len(rows)-1].key
+		if after = rows[len(rows)-1].key; !later(last, after) {
+			return nil
+		}
 	}
 }
 

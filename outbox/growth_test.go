@@ -86,6 +86,29 @@ func TestADeadlineLosesNoPaymentThatSnapshotsAnswered(t *testing.T) {
 	}
 }
 
+// Its floor could join another, and so cover the payment that is owed.
+func TestAnOverdueTransferBesideAPaymentOfSnapshotsGetsAVoidAndNoFloor(t *testing.T) {
+	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
+		s.cfg.Keep = day
+		s.restart()
+		s.commit("before")
+		s.payIntoSnapshots(func() { s.pay(namedNow("sale")) }, func(*shop) {})
+		s.log.SetDeadline(5 * time.Second)
+		s.log.SetDown(true)
+		time.Sleep(time.Second)
+		s.open()
+		late := namedNow("late")
+		_, err := s.Put(late, []byte("late"))
+		must(s.t, err)
+		time.Sleep(time.Minute)
+		s.log.SetDown(false)
+		time.Sleep(2 * time.Minute)
+		if got, err := s.Get(late); got.State != outbox.Expired || len(s.log.Payloads()) != 2 || len(s.log.Records()) != 3 {
+			s.t.Fatalf("it says %+v, %v, and the log holds %+v", got, err, s.log.Records())
+		}
+	})
+}
+
 func TestALongForkIsSentAgainInOrderAndBeforeNewTransfers(t *testing.T) {
 	inSimulatedTime(t, func(s *shop, _ *atomic.Int64) {
 		var want []string

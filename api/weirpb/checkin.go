@@ -7,7 +7,7 @@ func FromCheckIn(c *api.CheckIn) *CheckInRequest {
 	x := &CheckInRequest{
 		Gateway: c.Gateway, Waiting: c.Waiting, OldestMs: c.OldestMS, Source: c.Source, TimeUs: c.TimeUS, Moved: c.Moved,
 		Signature: c.Signature, KeyVersion: c.KeyVersion, Resending: uint32(c.Resending), ResendingMs: c.ResendingMS, ResendingFrom: c.ResendingFrom,
-		Exempt: c.Exempt,
+		Exempt: c.Exempt, ExpireIn: c.ExpireIn,
 	}
 	for _, id := range c.Expire {
 		x.Expire = append(x.Expire, id[:])
@@ -20,7 +20,7 @@ func (x *CheckInRequest) API() *api.CheckIn {
 	c := &api.CheckIn{
 		Gateway: x.GetGateway(), Waiting: x.GetWaiting(), OldestMS: x.GetOldestMs(), Source: x.GetSource(), TimeUS: x.GetTimeUs(), Moved: x.GetMoved(),
 		Signature: x.GetSignature(), KeyVersion: x.GetKeyVersion(), Resending: api.Resending(x.GetResending()), ResendingMS: x.GetResendingMs(),
-		ResendingFrom: x.GetResendingFrom(), Exempt: x.GetExempt(),
+		ResendingFrom: x.GetResendingFrom(), Exempt: x.GetExempt(), ExpireIn: x.GetExpireIn(),
 	}
 	for _, bytes := range x.GetExpire() {
 		id, _ := ParseID("expire", bytes)

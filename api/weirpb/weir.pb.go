@@ -1514,7 +1514,9 @@ type CheckInRequest struct {
 	// The position that the next payment to be sent again had before the restore. It is not signed.
 	ResendingFrom uint64 `protobuf:"varint,12,opt,name=resending_from,json=resendingFrom,proto3" json:"resending_from,omitempty"`
 	// Those in expire keep their chance for good instead, unless they have lost it.
-	Exempt        bool `protobuf:"varint,13,opt,name=exempt,proto3" json:"exempt,omitempty"`
+	Exempt bool `protobuf:"varint,13,opt,name=exempt,proto3" json:"exempt,omitempty"`
+	// Unless zero, the only epoch in which expire may end a chance. It is not signed.
+	ExpireIn      uint64 `protobuf:"varint,14,opt,name=expire_in,json=expireIn,proto3" json:"expire_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1638,6 +1640,13 @@ func (x *CheckInRequest) GetExempt() bool {
 		return x.Exempt
 	}
 	return false
+}
+
+func (x *CheckInRequest) GetExpireIn() uint64 {
+	if x != nil {
+		return x.ExpireIn
+	}
+	return 0
 }
 
 type CheckInResponse struct {
@@ -2985,7 +2994,7 @@ const file_weir_proto_rawDesc = "" +
 	"\vkey_version\x18\x04 \x01(\rR\n" +
 	"keyVersion\x12\x1d\n" +
 	"\n" +
-	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\xff\x02\n" +
+	"later_from\x18\x05 \x01(\x04R\tlaterFrom\"\x9c\x03\n" +
 	"\x0eCheckInRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\rR\awaiting\x12\x1b\n" +
@@ -3001,7 +3010,8 @@ const file_weir_proto_rawDesc = "" +
 	" \x01(\rR\vresendingMs\x12\x16\n" +
 	"\x06expire\x18\v \x03(\fR\x06expire\x12%\n" +
 	"\x0eresending_from\x18\f \x01(\x04R\rresendingFrom\x12\x16\n" +
-	"\x06exempt\x18\r \x01(\bR\x06exempt\"\x8e\x04\n" +
+	"\x06exempt\x18\r \x01(\bR\x06exempt\x12\x1b\n" +
+	"\texpire_in\x18\x0e \x01(\x04R\bexpireIn\"\x8e\x04\n" +
 	"\x0fCheckInResponse\x12 \n" +
 	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +

@@ -20,7 +20,11 @@ func (v *Service) expire(ctx context.Context, s confirm.Log, gateway uint32, req
 		if request.Exempt {
 			changeFor = v.node.ExemptionFor
 		}
-		if err := v.raiseFloors(ctx, changeFor(gateway, ids)); err != nil {
+		change := changeFor(gateway, ids)
+		if request.ExpireIn != 0 && request.ExpireIn != change.GetEpoch() { // it may have payments to exempt first
+			change = nil
+		}
+		if err := v.raiseFloors(ctx, change); err != nil {
 			return result, err
 		}
 		result.Fates, result.FatesIn, err = rationFates(v.Reader, &v.ownLookups, gateway, ids, v.node.DeadlineTime())

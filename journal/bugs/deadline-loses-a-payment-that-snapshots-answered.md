@@ -14,6 +14,8 @@ A restore exempts all earlier IDs from deadlines, and a growth exempts none. Nor
 
 A check-in can ask for the opposite of an expiry. The leader commits the IDs' times as *exempt* for that gateway, beside its floors, and they then stand as after a restore. An outbox asks that for each payment that the grown log lacks, before it sends anything. It asks the same for what it holds as expired, since a new floor for one that snapshots had expired would cover those that they had paid. Such a transfer then gets a void.
 
+The first form let the outbox's own floors cover such a payment, as the same kind of test showed. A question that it had asked in the ended epoch raised them in the new one, so a check-in now names its epoch in `expire_in`. And floors for two other overdue transfers joined across the payment, so an outbox that owes one now has all its waiting transfers exempted. `TestAGrowthRevivesNoExpiredPaymentAndExemptsNone` and `TestAnOverdueTransferBesideAPaymentOfSnapshotsGetsAVoidAndNoFloor` check those.
+
 | Option | Why, or why not |
 | --- | --- |
 | Exempt all earlier IDs at a growth | The snapshots' payments are later. |

@@ -120,12 +120,18 @@ func TestAGrowthRevivesNoExpiredPaymentAndExemptsNone(t *testing.T) {
 	expired, unasked := client.NewID(), datedID(-time.Hour)
 	s.weir("gateway", "deadline", "shop", "1s")
 	s.wantFates([]api.ID{expired}, api.FateExpired)
+	unaware, spared := s.presentGateway(), datedID(-2*time.Hour)
 	for range 2 {
 		_, err := s.AddValidator(s.context(), false)
 		s.must(err)
 	}
 	s.weir("validator", "grow", "--yes")
 	s.awaitVoters(upTo(5)...)
+	if fates, err := unaware.Expire(s.context(), spared); err == nil {
+		t.Fatalf("a gateway of the ended epoch got %v", fates)
+	}
+	s.exempt(spared)
+	s.wantFates([]api.ID{spared}, api.FateExempt)
 	s.wantFates(h.ids(), api.FateHeld)
 	s.wantFates([]api.ID{unasked}, api.FateExpired)
 	s.weir("gateway", "deadline", "shop", "off")
@@ -139,14 +145,18 @@ func TestAnExemptPaymentCommitsLateAndAnExpiredOneStillCannot(t *testing.T) {
 	expired, answered, other := datedID(-time.Hour), datedID(-2*time.Hour), datedID(-3*time.Hour)
 	s.weir("gateway", "deadline", "shop", "1s")
 	s.wantFates([]api.ID{expired}, api.FateExpired)
-	for ctx, g := s.context(), s.presentGateway(); ; time.Sleep(100 * time.Millisecond) {
-		_, err := g.Exempt(ctx, expired, answered)
-		if s.must(ctx.Err()); err == nil {
-			break
-		}
-	}
+	s.exempt(expired, answered)
 	s.wantFates([]api.ID{answered}, api.FateExempt)
 	s.wantFates([]api.ID{expired, other}, api.FateExpired)
 	s.must(s.presentGateway().Write(s.context(), &client.Entry{ID: answered, Payload: []byte("answered by snapshots")}))
 	s.wantUnpayable(expired)
+}
+
+func (s *site) exempt(ids ...api.ID) {
+	for ctx, g := s.context(), s.presentGateway(); ; time.Sleep(100 * time.Millisecond) {
+		_, err := g.Exempt(ctx, ids...)
+		if s.must(ctx.Err()); err == nil {
+			return
+		}
+	}
 }
