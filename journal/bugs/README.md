@@ -708,6 +708,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [`weir tail` ignored a signal while its pipe is full](tail-ignores-a-signal-while-its-pipe-is-full.md)
 - [A tail kept to a dead address for 30 s](tail-is-slow-to-follow-a-name.md)
 - [A restarted tail appended to half a line](tail-joins-two-records-after-a-full-disk.md)
+- [A tail misjudged what its pipe's reader was waiting for](tail-misjudges-what-its-reader-waits-for.md)
 - [Over HTTP, each page of a tail said that the log ended there](tail-pages-claim-the-end.md)
 - [A worker's cursor passed the last read of a reader that hung](tail-passes-the-last-read-of-a-stalled-reader.md)
 - [A worker's cursor passed records in its reader's buffer](tail-passes-what-its-pipes-reader-never-handled.md)

@@ -12,7 +12,7 @@ An empty pipe looks the same to its writer whether the reader waits or hangs, so
 
 ## Fix
 
-After those seconds the tail finds the pipe's readers in `/proc`. The read counts once one of them sleeps in a `read` of that very pipe, or in a `select` or `poll` with no other pipe or socket to wait for. Until then the tail looks again each second. Where a host hides a process's system call, the tail goes by the kernel function in which it sleeps, if it reads no other pipe.
+After those seconds the tail finds the pipe's readers in `/proc`. The read counts once one of them sleeps in a `read` of that very pipe, or in a `select` or `poll` [that lists it](tail-misjudges-what-its-reader-waits-for.md). Until then the tail looks again each second. Where a host hides a process's system call, the tail goes by the kernel function in which it sleeps, if it reads no other pipe.
 
 ## What is left
 
@@ -28,7 +28,7 @@ Those three were only reasoned.
 
 ## Cost
 
-A look at every process's open files when a shard first falls quiet, and each second while its reader works. A handler that is still at work two seconds after a stop gets its last read again. One that polls the pipe beside a socket, and leaves it blocking, keeps its lag until the next record.
+A look at every process's open files when a shard first falls quiet, and each second while its reader works. A handler that is still at work two seconds after a stop gets its last read again.
 
 ## Test
 

@@ -3,6 +3,7 @@ package cli
 // An empty pipe looks the same to its writer whether the reader waits for more or hangs. But /proc shows where the reader sleeps.
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -50,63 +51,64 @@ type pipeReader struct {
 	process     string
 	descriptors []uint64
 	eventLoop   bool
-	// otherPipes and sockets are what else it could be waiting for.
-	otherPipes, sockets bool
+	// otherPipes are what else it could be reading.
+	otherPipes bool
 }
 
 func readerAt(process, pipe string) (r pipeReader, reads bool) {
 	if r.process = process; process == "" {
 		return r, false
 	}
+	var epolled string
 	entries, _ := os.ReadDir(process + "/fd") // which fails for another user's
 	for _, entry := range entries {
 		target, _ := os.Readlink(process + "/fd/" + entry.Name())
-		if r.sockets = r.sockets || strings.HasPrefix(target, "socket:"); target != pipe && !strings.HasPrefix(target, "pipe:") {
-			continue
+		if target == "anon_inode:[eventpoll]" {
+			epolled += procText(process + "/fdinfo/" + entry.Name())
+		} else if target == pipe || strings.HasPrefix(target, "pipe:") {
+			r.notePipe(entry.Name(), target == pipe)
 		}
-		var position, flags uint64
-		descriptor, _ := strconv.ParseUint(entry.Name(), 10, 64)
-		_, err := fmt.Sscanf(procText(process+"/fdinfo/"+entry.Name()), "pos: %d\nflags: %o", &position, &flags)
-		switch {
-		case err != nil || flags&unix.O_ACCMODE == unix.O_WRONLY:
-		case target != pipe:
-			r.otherPipes = true
-		default:
-			r.descriptors, r.eventLoop = append(r.descriptors, descriptor), r.eventLoop || flags&unix.O_NONBLOCK != 0
+	}
+	for line := range strings.Lines(epolled) {
+		var descriptor uint64
+		if _, err := fmt.Sscanf(line, "tfd: %d", &descriptor); err == nil && slices.Contains(r.descriptors, descriptor) {
+			r.eventLoop = true
 		}
 	}
 	return r, len(r.descriptors) > 0
 }
 
-func (r pipeReader) mayWait() bool {
-	threads, _ := filepath.Glob(r.process + "/task/*")
-	return r.eventLoop || slices.ContainsFunc(threads, r.threadMayRead) ||
-		!r.otherPipes && !r.sockets && sleepsIn(r.process, "do_select", "do_sys_poll", "poll_schedule_timeout") // as a read with a time limit does
-}
-
-func (r pipeReader) threadMayRead(thread string) bool {
-	var call, descriptor uint64
-	if text := procText(thread + "/syscall"); text != "" {
-		_, err := fmt.Sscan(text, &call, &descriptor)
-		return err == nil && slices.Contains([]uint64{unix.SYS_READ, unix.SYS_READV, unix.SYS_SPLICE}, call) && slices.Contains(r.descriptors, descriptor)
+func (r *pipeReader) notePipe(name string, ours bool) {
+	var position, flags uint64
+	descriptor, _ := strconv.ParseUint(name, 10, 64)
+	_, err := fmt.Sscanf(procText(r.process+"/fdinfo/"+name), "pos: %d\nflags: %o", &position, &flags)
+	switch {
+	case err != nil || flags&unix.O_ACCMODE == unix.O_WRONLY:
+	case !ours:
+		r.otherPipes = true
+	default:
+		r.descriptors, r.eventLoop = append(r.descriptors, descriptor), r.eventLoop || flags&unix.O_NONBLOCK != 0
 	}
-	// Many hosts show that only to a parent. The kernel's function does not say which pipe it is.
-	return !r.otherPipes && sleepsIn(thread, "pipe_read", "pipe_wait") || !namesSleeps()
 }
 
-func sleepsIn(thread string, functions ...string) bool {
-	function := procText(thread + "/wchan")
-	return slices.ContainsFunc(functions, func(part string) bool { return strings.Contains(function, part) })
+func (r *pipeReader) mayWait() bool {
+	threads, _ := filepath.Glob(r.process + "/task/*")
+	return r.eventLoop || slices.ContainsFunc(threads, r.threadMayRead) || slices.ContainsFunc(threads, hasHiddenChild)
 }
 
-// namesSleeps is false of kernels that give 0 for every thread. Some of this program's own are always asleep.
-func namesSleeps() bool {
-	threads, _ := filepath.Glob("/proc/self/task/*")
-	return slices.ContainsFunc(threads, func(thread string) bool { return len(procText(thread+"/wchan")) > 1 })
+func (r *pipeReader) threadMayRead(thread string) bool {
+	if waits, seen := sleepsOn(thread, r.descriptors); seen {
+		return waits
+	}
+	// The kernel's function does not say which pipe it is.
+	return !r.otherPipes && sleepsIn(thread, "pipe_read", "pipe_wait") || sleepsInPoll(thread) || !namesSleeps()
 }
 
-// procText is empty if the file is hidden, or its process has ended.
-func procText(path string) string {
-	text, _ := os.ReadFile(path)
-	return string(text)
+// hasHiddenChild reports whether a thread has started another user's program, which may be the true reader.
+func hasHiddenChild(thread string) bool {
+	return slices.ContainsFunc(strings.Fields(procText(thread+"/children")), func(child string) bool {
+		_, err := os.ReadDir("/proc/" + child + "/fd")
+		// The files of one that has ended are hidden too.
+		return errors.Is(err, fs.ErrPermission) && procText("/proc/"+child+"/cmdline") != ""
+	})
 }

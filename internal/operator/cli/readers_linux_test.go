@@ -15,6 +15,7 @@ func TestAReaderIsAtWorkUntilItWaitsForItsOwnPipe(t *testing.T) {
 		`read record; { echo taken; read finished; } <&3; read more`,
 		`read record; exec 4>&1; finished=$(exec <&3; echo taken >&4; head -1); exec cat 3<&-`,
 		`read record; { echo taken; read -t 1000 finished; } <&3; exec 3<&-; read -t 1000 more`,
+		`read record; { echo taken; read -t 1000 finished; } <&3; read -t 1000 more`,
 	} {
 		stdin, records, err := os.Pipe()
 		must(t, err)
