@@ -685,6 +685,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [Once the validators are upgraded, a reader of 0.4.0 never sees the end of a range](old-range-readers-never-finish.md)
 - [One stale address of a name ended every tail in an outage](one-stale-address-ends-a-tail.md)
 - [An outage left undated records, which failed every read by time](outage-leaves-undated-records.md)
+- [One pause made the leader take its lookups for slow](pause-passes-for-slow-lookups.md)
 - [A worker's cursor passed lines that were not yet on its disk](power-cut-loses-what-tail-wrote-to-a-file.md)
 - [A probe whose request is being read looks stalled](probe-that-is-being-read-looks-stalled.md)
 - [A range over HTTP returned the same empty page for ever](range-over-http-never-advances.md)

@@ -27,6 +27,8 @@ const (
 
 	// firstLookupTime stands for the time of a lookup until one has been measured.
 	firstLookupTime = 250 * time.Microsecond
+	// A job counts as at most so many times slower than the last ones. A pause lengthens all that are running, and says nothing of the next.
+	mostSlowing = 3
 	// Failures further apart than this are separate events.
 	failureGap = 2 * time.Second
 )
@@ -179,7 +181,7 @@ func (s *Sequencer) startJob(now time.Time) {
 func (s *Sequencer) finishJob(now time.Time, job *lookupJob) {
 	l := &s.lookups
 	l.excusedAt = now
-	took := now.Sub(job.began) / time.Duration(max(job.lookups, 1))
+	took := min(now.Sub(job.began)/time.Duration(max(job.lookups, 1)), mostSlowing*max(l.lookupTime, firstLookupTime))
 	l.lookupTime = max(l.lookupTime+(took-l.lookupTime)/(2*host.LookupWorkers), time.Microsecond)
 	for _, result := range job.results {
 		switch {

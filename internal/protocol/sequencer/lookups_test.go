@@ -69,6 +69,19 @@ func TestSlowLookupsAreRefusedAtOnceAndSharedFairly(t *testing.T) {
 	}
 }
 
+func TestAPauseDoesNotPassForSlowLookups(t *testing.T) {
+	c := newScript(t)
+	for range host.LookupWorkers {
+		c.send("a", c.oldWrites(1, 1)...)
+	}
+	c.turn(400 * time.Millisecond)
+	c.endLookups()
+	c.send("a", c.oldWrites(1, 200)...)
+	if refused := countOf("lookups_busy", c.news("a")); refused > 0 {
+		t.Fatalf("after one pause, %d of 200 were refused a lookup", refused)
+	}
+}
+
 func TestQuickLookupsAreNotRationed(t *testing.T) {
 	c := newScript(t)
 	c.maybeKnown = true
