@@ -73,3 +73,31 @@ We read 28 for ways to fail a run by chance. Seven of open bugs were mended, and
 | `verdicts-come-late-in-a-rush-on-slow-syncs` | It needed commands to succeed amid its rush. |
 
 Three played a heavy load among the light jobs, and now have cores of their own. They are the third and the last of that table, and `joiner-copies-the-tombstones-again-and-again`. We did not compare the new scripts with the forms in which their bugs were reported.
+
+## The fixes after `3968b49c`
+
+Another model, which had written none of these changes, read each change to a test, script or fake since that commit. It also wrote the mends below, which nobody else has checked. They only add conditions, or change set-up.
+
+| Test | Was it wrong? | Verdict |
+| --- | --- | --- |
+| `TestVouchingForMovedFolders` | Yes. It demanded a lossless epoch of copies that may be old. | It became looser, since nothing showed any more that readers go on. It now demands that a cursor from just before the move is kept, and failed when we planted an epoch that keeps too little. It has also gained checks of the tokens and keys. |
+| `TestAfterAnOutageSharesHoldAndCapacityIsAGuessAgain` | Yes. The queue is now half of a new leader's by design. | It became looser, since a queue of nothing passed. `TestARushThatReturnsAfterAnOutageMayQueueHalfOfTheGuess` now bounds it from both sides. |
+| `TestVouchedCopiesBeginAnEpochOnlyIfTheyAreAMajority` | Yes, as the first. | As strict. The simulation's ledger still forbids any loss there, whatever the epoch says. |
+| `remembered-rush-floods-disks-that-come-back-slower` | Its set-up was. A start must first sync what the kill has left. | Its load, times and promises are the same. Its set-up is looser: a start that takes over 4.5 s fails it only the third time in a row. No broken promise is staged again. |
+| `tail-saves-its-cursor-past-its-pipe` | Yes. It wanted records counted for a reader that never came back. | As strict. The original bug fails its first `want`, before the new line. |
+| `TestASilentValidatorIsLeftAndNothingIsSentTwiceOrRefusedFalsely`, `TestAValidatorThatReadsNothingGetsWritesRefusedAndNotQueued` | The first could freeze a validator that got no more writes. | Stricter. Its set-up demands more, and the checks and limits of both are the same. |
+| `TestACursorSurvivesItsTextAndNoPartOfThatIsOne` | Yes. Beside a tag, a term now has 33 bits. No release has written a tag. | Stricter, by four more shapes and a test of a term that does not fit. |
+| `TestAStateLacksOnlyTheStretchesOfAnotherBranch`, itself new | Yes, once a stretch could begin within a term. | Narrower, as the rule is. A fork is seen only from a later term than the other side's last stretch. A grown log always has one. |
+| `TestAGrowthRevivesNoExpiredPaymentAndExemptsNone`, and the tables of cursors' tags and of handovers | No | Stricter. They only gained cases. |
+| The outbox's fake log, the rigs of Kafka's port and of edges, and the samples of the unreleased format | No | They gained fields and lost no rule. The fake states its fates' epoch with no deadline too, as validators do. |
+| Six scripts that moved from `bugs` to `fixed` | No | Their code is the same, but for one more `want` in `tail-passes-the-last-read-of-a-stalled-reader`. |
+| `cursor-of-a-since-is-refused-for-a-narrower-range`, `deadline-loses-a-payment-that-snapshots-answered` | No | Both were expected to fail, and gave way to Go tests. We ran the first, which passes. The second is now the control of an open bug's script, which CI does not run, so no job plays that whole case on real processes. |
+
+The new Go tests that use real time ran 30 times or more on two crowded cores. Each new light script ran eight times or more. Four could have failed a run by chance, and were mended.
+
+| Test | What could have failed a run |
+| --- | --- |
+| `TestAnIdleClusterIsTakenForGoneOnlyIfItDoesNotWork` | It ended while its answer was still being synced. It failed 3 runs of 60, and none of 100 since. |
+| `vouched-copies-from-before-the-upgrade-begin-no-epoch` | It took the advice to vouch without a late validator for the advice that it awaited. It failed when we started one 4 s late, and now passes that. |
+| `TestAReaderIsAtWorkUntilItWaitsForItsOwnPipe` | A look at its shell could span a redirection. We found that by reading, and 150 runs did not show it. |
+| `paced-batches-let-a-flooder-take-many-shares` | It needed a rate, and that no election came. |
