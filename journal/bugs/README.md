@@ -50,6 +50,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [A librdkafka job never got the end of a quiet partition while the log took writes](librdkafka-job-gets-no-end-of-partition-in-a-live-log.md)
 - [A librdkafka job never reaches the latest offset (open)](librdkafka-job-never-reaches-the-latest-offset.md)
 - [A move back was lost while a Kafka coordinator was down](move-back-is-lost-while-a-kafka-coordinator-is-down.md)
+- [A moved cluster takes no new Kafka group (open)](moved-cluster-takes-no-new-kafka-group.md)
 - [A new Kafka group hung at validators without the archive's key](new-kafka-group-hangs-at-a-keyless-validator.md)
 - [sarama found an offset of a replaced restore out of range](offset-of-a-replaced-restore-is-out-of-range.md)
 - [An old Kafka client kept offset 0, and skipped a trim](old-kafka-clients-keep-offset-zero.md)
@@ -106,6 +107,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [The end of an outbox's wait for voids could break its order](end-of-the-wait-for-voids-breaks-order.md)
 - [The example callers gave up on transfers that were then paid](example-callers-give-up-on-a-transfer-that-is-paid.md)
 - [The example gateway had a till repeat an expired sale for ever](example-gateway-has-a-till-repeat-an-expired-sale-for-ever.md)
+- [An exemption can pay a job that snapshots had expired (open)](exemption-pays-a-job-that-snapshots-expired.md)
 - [An unused outbox beneath a mount point paid twice](failed-mount-uncovers-an-unused-outbox.md)
 - [A caller with a fast clock had a transfer paid twice in an upgrade](fast-callers-clock-pays-twice-in-an-upgrade.md)
 - [One sale from a fast clock stopped an upgraded outbox for seven searches of the whole log](fast-clock-stops-an-outbox-for-seven-searches-of-the-log.md)
@@ -501,6 +503,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [The repeat of a retention command through the other release was called malformed](repeat-across-releases-is-malformed.md)
 - [A restart ended the hold on level 4](restart-forgets-the-hold-on-level-four.md)
 - [Under a leader of 0.4.0, the second of two rebooted validators stayed unproved](second-rebooted-validator-stays-unproved-in-an-upgrade.md)
+- [A validator that crashed as the upgrade ended never rejoins (open)](validator-that-crashed-as-the-upgrade-ended-never-rejoins.md)
 
 ## Security and floods
 
