@@ -58,10 +58,24 @@ func (i Info) keptOfAncestor(c Cursor, surely uint64) uint64 {
 	}
 	// A restore has not heard of the stretches after its backup. But a growth has kept all of its
 	// parent's, so any other comes from snapshots, which may have parted from this log anywhere.
-	if slices.ContainsFunc(i.Recoveries, func(r Recovery) bool { return r.FromEpoch == c.Epoch && r.Lossless }) {
+	if i.grewBeforeAnyRestore(c.Epoch) {
 		return 0
 	}
 	return surely
+}
+
+// grewBeforeAnyRestore reports whether the running cluster went from an epoch to a growth, through any others that it began.
+func (i Info) grewBeforeAnyRestore(epoch uint64) bool {
+	for _, r := range i.Recoveries {
+		switch {
+		case r.FromEpoch != epoch:
+		case r.Lossless:
+			return true
+		case r.InLog:
+			epoch = r.Epoch
+		}
+	}
+	return false
 }
 
 // keptOfUnknownGrowth is for a cursor of a growth that this log has not heard of. If one of this log's epochs ended in the

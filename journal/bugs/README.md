@@ -408,6 +408,7 @@ Each report says how a bug showed, what caused it and which test guards against 
 - [One snapshot beside a copied folder erased an acknowledged write](copied-folder-lets-one-snapshot-erase-a-write.md)
 - [Until level 4, a reader went on past a restore](cursor-loses-its-epoch-in-an-upgrade.md)
 - [A cursor from snapshots of before the upgrade passes a growth](cursor-of-snapshots-from-before-the-upgrade-passes-a-growth.md)
+- [A cursor of snapshots passed a move and a growth](cursor-of-snapshots-passes-a-move-and-a-growth.md)
 - [An upgraded outbox blamed a restore that never happened](default-order-blames-a-restore.md)
 - [An empty validator joined a removed validator's recovery](empty-validator-joins-a-removed-ones-recovery.md)
 - [After a restore, an empty validator copied the old epoch](empty-validator-joins-the-old-epoch.md)

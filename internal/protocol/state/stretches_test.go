@@ -114,6 +114,14 @@ func TestSnapshotsFromBeforeAGrowthShareNoCursorWithTheLog(t *testing.T) {
 	}
 }
 
+func TestSuchSnapshotsShareNoCursorThoughAVouchCameBeforeTheGrowth(t *testing.T) {
+	log := newBranch(t)
+	forked, own := log.copy().elect(2).read(8), log.read(8)
+	log.apply(log.Term()+EpochTerms, BeginEpoch(2, 10, record.Mark{Term: log.Term(), Position: 10})).grow(3, 12)
+	log.keeps("from the snapshots", forked, 0)
+	log.keeps("from before the vouch", own, 8)
+}
+
 func TestABackupOfSuchSnapshotsKeepsNothingOfTheGrowth(t *testing.T) {
 	log := newBranch(t)
 	snapshots := log.copy().elect(2)
