@@ -54,4 +54,54 @@ The other 23 scripts that drive a load ran at least three times each on four cor
 | `catch-up-holds-a-rush-to-a-calm-days-guess` | 1,998 to 2,114 writes a second at its end | Over 1,500 |
 | `lagging-validators-each-give-a-flooder-a-share` | 1.2 to 1.6 shares | Under 2.5 |
 
-The first is not mended, and a pause of half a second could fail it. It gave the same times before these changes. By calculation, they are the 1.2 MiB that a new leader lets queue on disks of which it knows nothing (`guessedQueue`), which takes 3 s at that script's 0.4 MiB/s. We did not trace why some runs queue less.
+The first [was mended later](bugs/change-of-leader-proves-a-guess-at-capacity.md), since a pause of half a second could fail it. It gave the same times before these changes. By calculation, they are the 1.2 MiB that a new leader lets queue on disks of which it knows nothing (`guessedQueue`), which takes 3 s at that script's 0.4 MiB/s. We did not trace why some runs queue less.
+
+## A second look at the margins
+
+We looked for the next chance failure among the scripts of `test/known`. We read nearly all of them, and made about 640 runs that logged both sides of each comparison, and each wait beside its limit. Three to five heavy scripts shared six cores, where CI gives each four or eight. One pass over 27 of them also stopped all of a script's processes for 0.2 to 0.5 s, about every eight seconds. So these conditions are harsher than CI's, but most scripts ran too few times to rule out one failure in a hundred.
+
+### What failed, or nearly
+
+| Script | Runs | Failed | Cause | End |
+| --- | --- | --- | --- | --- |
+| `new-writes-pass-for-resends` | 9 before the fix, and 9 after | 3, and then none | One pause raised the leader's estimate of a lookup's time from about 1 ms to 22. | [The product is fixed.](bugs/pause-passes-for-slow-lookups.md) |
+| `remembered-rush-floods-disks-that-come-back-slower`, shortened | 46 | None, but up to 3.9 s of its 4 | A new leader's first queue was three seconds of those disks, and a change of leader lifted even that limit. | [The product is fixed](bugs/change-of-leader-proves-a-guess-at-capacity.md), and 13 runs took at most 2.4 s. |
+| The same script's restart | 54 | None passed 4.5 s, but they took 1.2 to 3.3 s | We take it that a start syncs what the kill left unsynced, on the slow disk. | That check of the set-up is now `need_luck`. |
+| `lagging-validators-each-give-a-flooder-a-share` | 11 | 1, with 2.6 shares against 2.5 | Eleven scripts shared the cores. Answers took 500 ms in place of 120, and obedient gateways got 38 writes a second in place of 61. | None. The seven runs in which those got over 50 gave 1.0 to 1.5 shares. |
+
+### The thinnest margins of the rest
+
+None of these failed.
+
+| Script | Runs | Worst | Limit |
+| --- | --- | --- | --- |
+| `large-writes-shut-out-an-urgent-gateway` | 6 | 4.8% refused with pauses, and none without | Under 5% |
+| `replaying-readers-crowd-out-writes` | 2 | 1,493 writes a second with pauses, and 1,567 without | Over 1,440 |
+| `slower-syncs-go-unnoticed` | 2 | 78% with pauses, and 85% without | Over 72% |
+| `leader-that-loses-packets-keeps-the-lead` | 4 | 97% committed | Over 85% |
+| `resting-connections-outgrow-an-edges-memory` | 2 | 319 MiB | At most 384 |
+| `catch-up-holds-a-rush-to-a-calm-days-guess` | 3 | 1,953 writes a second at its end, and 103% of that early | Over 1,500, and 65% |
+| `repeat-at-the-end-multiplies-an-ordered-share` | 5 | 1.43 shares | Under 2 |
+| `urgent-flood-sends-a-few-thousand-away-too-long` | 2 | 1,922 writes a second | Over 1,200 |
+| `flooder-gains-after-an-outage` | 6 | 4.1 more writes a second than an obedient gateway | At most 10 |
+| `forgeries-at-an-edge-count-against-their-victim` | 5 | No write refused, of only 25 and 66 | Under 10% and 7% |
+| `disks-that-fill-in-a-rush-never-forget-ids` | 6 | Writes resumed after 11 s | 90 s |
+| `merge-with-no-room-keeps-expired-ids` | 2 | Writes resumed after 7 s | 70 s |
+
+The other heavy scripts of fixed bugs ran one to six times each, and passed. Fourteen heavy scripts of open bugs ran once or twice, and each was set up. We did not repeat the three largest, which are those of a far validator, of many files and of a region that falls behind.
+
+### Set-ups that need luck
+
+None of the eighteen scripts that used `need_luck` missed, in 90 runs. Seven of them ran ten times or more, and the rest one to four times. `voter-that-stops-at-a-promotion-lets-snapshots-undo-it` needed a second of its eight attempts once in ten runs. We changed none.
+
+### Light scripts whose length varies
+
+| Script | Seen | Why |
+| --- | --- | --- |
+| `slow-voter-stops-every-election` | 6 to 33 s in 115 runs, against a limit of 70 | The slow voter's first vote waits behind its start, and takes four syncs where the election allows three to four and a half. If that voter then wins, it hands over before its successor's disk is proved, which costs one more election. |
+| `archive-never-catches-up-on-a-slow-link` | About 75 s in eight runs, against 300, and once 67 s longer in CI | We did not see the longer one again. Its report says that each validator may send the first slow round. |
+| `unordered-outboxs-payments-lose-to-a-void-after-a-restore` | 14 or 59 s, against 120 | Not traced |
+
+The first could be shortened if an election's wait grew with the needed disk's delay, as it now shrinks with it. We did not try that.
+
+The 29 short scripts that are new or changed since `6df7c7f1` ran six times each, and none failed.
