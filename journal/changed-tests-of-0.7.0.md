@@ -93,7 +93,7 @@ Another model, which had written none of these changes, read each change to a te
 | Six scripts that moved from `bugs` to `fixed` | No | Their code is the same, but for one more `want` in `tail-passes-the-last-read-of-a-stalled-reader`. |
 | `cursor-of-a-since-is-refused-for-a-narrower-range`, `deadline-loses-a-payment-that-snapshots-answered` | No | Both were expected to fail, and gave way to Go tests. We ran the first, which passes. The second is now the control of an open bug's script, which CI does not run, so no job plays that whole case on real processes. |
 
-The new Go tests that use real time ran 30 times or more on two crowded cores. Each new light script ran eight times or more. Four could have failed a run by chance, and were mended.
+The new Go tests that use real time ran 30 times or more on two crowded cores. Each new light script ran six times or more. Six could have failed a run by chance, and were mended.
 
 | Test | What could have failed a run |
 | --- | --- |
@@ -101,3 +101,4 @@ The new Go tests that use real time ran 30 times or more on two crowded cores. E
 | `vouched-copies-from-before-the-upgrade-begin-no-epoch` | It took the advice to vouch without a late validator for the advice that it awaited. It failed when we started one 4 s late, and now passes that. |
 | `TestAReaderIsAtWorkUntilItWaitsForItsOwnPipe` | A look at its shell could span a redirection. We found that by reading, and 150 runs did not show it. |
 | `paced-batches-let-a-flooder-take-many-shares` | It needed a rate, and that no election came. |
+| `validator-that-crashed-as-the-upgrade-ended-never-rejoins`, `exemption-pays-a-job-that-snapshots-expired` | The first needed to win a race, and the second needed one command to be answered in time. Neither failed in six runs. |

@@ -62,7 +62,7 @@ box.stop(signal.SIGTERM)
 overdue_at = time.time() + 6
 wait(lambda: time.time() > overdue_at, 10)
 job = lambda: c.weir("write", "--job", "refund", "--created", created, "pay 12.50", *(f"--endpoint={v.url}" for v in first))
-need("expired" in (told := job().stderr), f"the snapshots did not expire the job: {told}")
+need_pace("expired" in (told := job().stderr), f"the snapshots did not expire the job: {told}")
 
 for v in first:
     v.stop()

@@ -24,7 +24,7 @@ if "--control" in sys.argv:
     need(c.whole(), "the cluster did not become whole")
 else:
     away.process.send_signal(signal.SIGSTOP)
-    need_luck(c.weir("upgrade", "finish", f"--endpoint={leader.url}").returncode == 0, "the leader saw the pause before the upgrade ended")
+    need_pace(c.weir("upgrade", "finish", f"--endpoint={leader.url}").returncode == 0, "the leader saw the pause before the upgrade ended")
 away.stop()
 
 for name in "v4", "v5":
