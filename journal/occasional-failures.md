@@ -335,3 +335,49 @@ The shared disk was not at fault. Of 25,442 small syncs beside these runs, 99% t
 ## A test that waited for its own port
 
 The first two full runs from the calmer queue had one failure between them. `TestEverySampleBackupCanBeImported` waited 15 minutes for port 15882, which a sample's validator once had, and which a restore must find silent. The validator of an earlier sample had drawn that port, and ran until the test ended. By calculation that comes once in about a hundred runs of such a test. Three tests restored several samples like that, and each sample now has a subtest. No check has changed.
+
+## How near the fault tests come to their limits
+
+We logged each wait beside its timeout, and each leader's view of its disk and its links. Then we repeated the timed tests, the other fault tests and the black box, about three at a time on eight cores. So these runs were more crowded than CI's. No test was changed.
+
+### Two faults of the product
+
+| Job | Failure | End |
+| --- | --- | --- |
+| Slow syncs everywhere | A needless election, in one full run and in one of our first 25 or so | [Fixed](bugs/healthy-leader-blames-its-slow-syncs.md) |
+| The floods beside busy loops, and once the slow syncs | A leader gave way for its host, or for distance. | [Fixed](bugs/leader-gives-way-when-all-are-short-of-cores.md) |
+
+### After both fixes
+
+None of these runs failed. So few runs cannot show a failure that comes once in a hundred, and the margins say more.
+
+| Job | Runs | The thinnest margin |
+| --- | --- | --- |
+| Slow syncs everywhere | 31 | A wait came within 0.5 s of what its queue explains. |
+| Five leader changes | 8 | The last return took 36 to 44 s, of 60. |
+| The quick black box | 12 | After the faults, the most served gateway got 1.26 to 1.75 times the least, and may get 2. |
+| Shared proxies | 8 | The flood cost the merchants nothing in seven runs. It cost 0.62% in a crowded one, and the limit is 1%. |
+| The two floods | 5 | Goodput was 0.94 of capacity, and must be 0.8. |
+| A lost region | 5 | The longest gap was 1,603 to 1,625 ms, of 2,000. |
+| Power cuts | 4 | No return took over 6.4 s, of 60. |
+| A failed leader | 3 | Commits resumed within 1.8 s, of 5, in the run that we read. |
+| The full black box, and its drill | 2 each | We measured none. |
+| The upgrade | 1 | The longest gap was 0.3 s, of 2. |
+| The other fault tests, two of them only in part | 1 or 2 each | No wait used over a quarter of its time. |
+
+### What varies
+
+**Five leader changes.** The last leader loses power, and reads its whole segment again from a disk of 0.5 MiB a second. That takes as long as the rush has lasted, and the cluster then gives up only a tenth of its rate for it. So the return takes about six times that long. A waypoint comes at 4 MiB, which should bound it. With the log just under that size, three runs took 45 to 49 s.
+
+**Slow syncs.** The test waits for one commit on disks that take 2 s for each sync. That comes after one turn at the disks or after several, so the test takes about 21 s or 35.
+
+**Power cuts** took 30 to 50 s, for eight returns of 2 to 6 s. We did not see the run of 68 s again.
+
+**The floods' change of disks.** What was taken for the fast disks then waits for up to 4.2 s, and a write times out at 5. By arithmetic, the load's 2,000 connections cap that at about 4 s.
+
+**A lost region.** The gap is the client's 1.5 s of silence, and a tenth of a second more. Only a pause of the host of 0.4 s at that moment would fail it.
+
+### What may fail next
+
+- **Shares in the quick black box.** In two runs that we read, commits dipped about once a second after the faults, probably for upkeep. Obedient gateways lost more in each dip than flooders did. We tried no change.
+- **A backlog that every disk has.** A leader compares the age of its whole backlog with its followers' delays, which cover only two syncs. In the floods its disk so looks stalled for a moment, and only the memory of slow syncs excuses it. That always sufficed on calm cores, and our one attempt to provoke it in the simulation failed.
