@@ -177,6 +177,7 @@ The separate commits of release 0.7.0 were lost, and its work came back as a few
 - [One queue for every job of CI](one-queue-for-ci.md)
 - [Heavy jobs of CI get cores of their own](cores-of-their-own.md)
 - [The full runs of CI for 0.7.0](full-runs.md)
+- [The margins of CI's Go jobs](margins-of-the-go-jobs.md)
 - [Holding the cost of a write to the last release's](cost-of-a-write.md)
 - [CI held almost no promise about time](timed-promises-bind-again.md)
 

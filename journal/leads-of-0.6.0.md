@@ -60,3 +60,13 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 ## Tests
 
 [The list of changed tests](changed-tests-of-0.6.0.md) names those that should be stricter. By a later reading, also by a model that had not made the changes, the probe for forgotten IDs in `TestGatewaysAndForgottenIDsPassBetweenReleases` is slightly looser for a good reason, and `TestAlertsForAPeerThatNeverJoined` is stricter.
+
+## Seen while the last fixes of 0.7.0 were tested
+
+- Once, a resend to the same validator got `refused` with `catching_up`, and the first attempt committed. That attempt was probably still waiting in `findAfresh`, where nothing holds it yet.
+- In a hard rush on syncs of 8 ms, 97 of 1,500 verdicts of a deadline came late, on crowded cores.
+- After restores under load, outboxes that hold each other's repeats reported a reversed order, though both were running.
+- A cursor of snapshots may pass after a restore of a backup from before the growth. `--gone` misses an idle cluster that has left the archive's location, or has no upload in its present epoch.
+- After a move's own epoch, `vouch --after` may do nothing, and so suspend no keys.
+- A program that reads one record of `weir tail --consumer`, signals the tail and waits for it, hangs until it closes the pipe or signals again.
+- An ordered repeat with many legs may stall under `lookups_busy`. `NeverLate` may miss a deadline that is set again after a restore.
