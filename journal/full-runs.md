@@ -7,6 +7,9 @@ All ran on one machine of 32 cores, from a fresh clone. [An earlier entry](occas
 | `6df7c7f1` | Other work, at a load of 100 to 200 | 4,340 s | 6 of 1,479 jobs failed. |
 | `4dff46c0`, only the light jobs | The same | 1,624 s | 4 of 1,425 failed. |
 | `eca92b37`, with [cores of their own](cores-of-their-own.md) | Other work for the first ten minutes, and a few light jobs later | 1,646 s | One build failed, so 20 jobs did not run. The other 1,510 passed. |
+| `3968b49c` | Nothing | 1,720 s | All 1,534 passed. |
+| `3968b49c` again | Nothing | 1,625 s | One failed. |
+| `3968b49c` again | Other work, at a load of about 60 | 1,747 s | One failed. |
 
 ## Each failure
 
@@ -15,13 +18,15 @@ All ran on one machine of 32 cores, from a fresh clone. [An earlier entry](occas
 | First | `clients/conformance/TestGoClient` | A try was held back as `paused`. A refusal of the large writes before it paces the client, and a planted one gave the same message. | The test was wrong. Those writes have a client of their own. |
 | First | `catch-up-holds-a-rush-to-a-calm-days-guess` | The rush began at 45% of its later rate, as after a slow start. | [The product is fixed.](joiners-and-full-disks-in-ci.md) |
 | First | `disks-that-fill-in-a-rush-never-forget-ids` | Its wait for the files to rest never ended, probably since idle validators append to their logs. | [The set-up is replaced.](joiners-and-full-disks-in-ci.md) |
-| First | Both tenfold floods | Each had one needless election, and one had ten `leader_lost`. The log that we read shows a leader that handed over because its host was busy. | [Pauses no longer end sessions.](bugs/tests-fail-when-their-host-pauses.md) The handover on crowded cores is a known issue, and no fix was tried. |
+| First | Both tenfold floods | Each had one needless election, and one had ten `leader_lost`. The log that we read shows a leader that handed over because its host was busy. | [Pauses no longer end sessions.](bugs/tests-fail-when-their-host-pauses.md) The lead now stays where its successor is as short of cores. |
 | First | The test of shared proxies | The flood cost the merchants 2.3% of their writes, against a limit of 1%. Pauses of half a second give the same. | It is among the known refusals on a starved host, and no fix was tried. |
 | Second | `outbox` | A test's outage cut an outbox's start short, and the outbox then rested through the second in which it had to pay. That came in 36 runs of 1,200. | The test waits for the start, and passed 800 runs. |
 | Second | `test/formats` | A new stored field had no sample. | It has one. |
 | Second | `TestEveryJobSurvivesAPowerLossAtAnyMoment` | A fix had the vouch append to the log. | The product is fixed. |
 | Second | `tail-saves-its-cursor-past-its-pipe` | A new timer could fire just before its own deadline. | The product is fixed. |
 | Third | `build/test/kafka` | That module lacked a new indirect dependency. | It is listed, and the light jobs that need it passed. |
+| Fifth | `TestTheChangelogsStepsUpgradeAnOverloadedCluster` | Its resends were unanswered after a minute. A flood of them can start a rush that rations their own lookups, which we saw last 21 s. | [The product is fixed.](bugs/resends-start-a-rush-that-starves-them.md) The test then passed ten times on two cores. |
+| Sixth | `TestSlowSyncsEverywhereCauseNoElection` | A leader blamed its disk for a wait that a sync's own bytes explain. | [The product is fixed.](occasional-failures.md) |
 
 ## An outbox that was full for an instant
 
