@@ -82,6 +82,7 @@ Another model, which had written none of these changes, read each change to a te
 | --- | --- | --- |
 | `TestVouchingForMovedFolders` | Yes. It demanded a lossless epoch of copies that may be old. | It became looser, since nothing showed any more that readers go on. It now demands that a cursor from just before the move is kept, and failed when we planted an epoch that keeps too little. It has also gained checks of the tokens and keys. |
 | `TestAfterAnOutageSharesHoldAndCapacityIsAGuessAgain` | Yes. The queue is now half of a new leader's by design. | It became looser, since a queue of nothing passed. `TestARushThatReturnsAfterAnOutageMayQueueHalfOfTheGuess` now bounds it from both sides. |
+| `TestEachWriteKeepsItsAnswerOrderReportAndEpoch` | Yes. On crowded cores a queue rightly refuses a request. | It became looser, since it repeated any request that got `over_capacity`. Now it repeats only one that has waited 100 ms, or that the edge's own queue has refused. A needless refusal by that queue still passes. |
 | `TestVouchedCopiesBeginAnEpochOnlyIfTheyAreAMajority` | Yes, as the first. | As strict. The simulation's ledger still forbids any loss there, whatever the epoch says. |
 | `remembered-rush-floods-disks-that-come-back-slower` | Its set-up was. A start must first sync what the kill has left. | Its load, times and promises are the same. Its set-up is looser: a start that takes over 4.5 s fails it only the third time in a row. No broken promise is staged again. |
 | `tail-saves-its-cursor-past-its-pipe` | Yes. It wanted records counted for a reader that never came back. | As strict. The original bug fails its first `want`, before the new line. |

@@ -62,14 +62,16 @@ func TestEachWriteKeepsItsAnswerOrderReportAndEpoch(t *testing.T) {
 				}
 				var epoch string
 				answer := api.BatchResult{Results: make([]api.Result, 1)}
-				// On crowded cores a queue rightly refuses a request. Had that arrived all the same, its repeat would be seen twice.
+				// On crowded cores a queue rightly refuses a request that has waited too long. Had that arrived all the same, its repeat would be seen twice.
 				eventually(t, "a request is taken", func() bool {
+					began := time.Now()
 					if len(batch.Writes) == 1 && batch.Order == nil {
 						answer.Results[0], epoch = decode[api.Result](c, api.PathWrite, batch.Writes[0], headers...)
 					} else {
 						answer, epoch = decode[api.BatchResult](c, api.PathWrites, batch, headers...)
 					}
-					return slices.ContainsFunc(answer.Results, func(r api.Result) bool { return r.Outcome != api.Refused || r.Reason != api.OverCapacity })
+					return time.Since(began) < queueWait && answer.Results[0].Message != clogged.Message || // the edge goes by its oldest request
+						slices.ContainsFunc(answer.Results, func(r api.Result) bool { return r.Outcome != api.Refused || r.Reason != api.OverCapacity })
 				})
 				for i, w := range batch.Writes {
 					r := answer.Results[i]
