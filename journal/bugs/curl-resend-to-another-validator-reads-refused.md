@@ -1,12 +1,12 @@
 # A hidden resend to another validator reads `refused`
 
-Found by a black-box test by a model that had not written the code. It is open, and no validator can end it.
+Found by a black-box test by a model that had not written the code. It is open, and no validator can end it for every caller.
 
 ## How it showed
 
 The leader passed a write on, and was killed. curl sent the request again by itself, to a follower, and showed only that refusal. The write committed.
 
-## Why no fix is possible
+## Why no fix serves every caller
 
 The second validator [cannot tell that request from a first attempt](../three-answers-left-open.md#a-hidden-resend-reads-refused), and must refuse a first attempt at once. So only the first validator could act, by keeping the library from resending. But take a request that arrives on a reused connection, after which that connection carries nothing more back and is reset. The library sees the same whether the request was lost or taken. A validator could wait for its client to confirm an early byte before it takes each write, but that costs a round trip, and a proxy would confirm it and resend all the same.
 

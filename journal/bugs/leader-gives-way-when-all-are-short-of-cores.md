@@ -43,7 +43,7 @@ We played the first seconds of the flood on four cores beside three busy loops, 
 
 ## What it costs, and what is left
 
-A pulse is four or five bytes longer. A leader that is far more starved than the others now stays, if they wait over a fortieth of its delay. A voter of an older release tells no wait, and is judged as before.
+A pulse is four or five bytes longer. A leader that is far more starved than the others now stays for half a minute, if they wait over a fortieth of its delay. At first it stayed for good. A model that had not written the code then held a leader to 5% of the time beside followers that had 75%, and about half of a light load was refused. Waits cannot tell that from equal hosts, so after that time it tries a successor, and `TestAStarvedLeaderTriesASuccessorAtLast` fails without the limit. A voter of an older release tells no wait, and is judged as before.
 
 On cores that crowded, the flood still left writes unanswered or unsent in most runs. Once a leader handed over because it reached too few voters. In another run its log fell 2.3 s behind the majority's, and it rightly gave way for that.
 

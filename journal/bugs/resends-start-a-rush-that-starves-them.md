@@ -33,13 +33,13 @@ We never saw a whole minute again. By these figures that takes three or four suc
 | Option | Verdict |
 | --- | --- |
 | **Ration the disk only once a rush has committed something** | Chosen. It holds whatever started the rush. |
-| **Count no refused repeat as demand, unless the cores or the ceiling are strained** | Chosen too, since a trickle of new writes would defeat the first. It is the rule for repeats that are taken. |
+| Count no refused repeat as demand, unless the cores or the ceiling are strained | Built in `b7eeee74`, and undone. With no rush nobody is held to a share, so on slow disks a flood of resends kept the credit full. A model that had not written the code saw 22 to 31% of light gateways' writes refused, against 0.5%. |
 | Ration only while much of the capacity is in use | Not built. Where lookups have taken the disk, little commits, so it would lift the ration just when it is needed. |
 
 ## Cost
 
-None was seen. Resends that fill the cores still start a rush, and beside new writes their lookups are then rationed.
+None was seen. Resends still start a rush, and once that has committed any new write, their lookups are rationed until ten seconds after it. The figure for after the fix had both changes, but its rush was forced.
 
 ## Test
 
-`TestARushNeedsTheDiskOnlyOnceItHasCommitted` and `TestRefusedResendsReportNoStarvation` fail without the two changes.
+`TestARushNeedsTheDiskOnlyOnceItHasCommitted` fails without the fix.

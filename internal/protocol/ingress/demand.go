@@ -26,8 +26,7 @@ func (in *Ingress) countRefused(s *scratch, genuine float64) {
 		in.session.demand.RefusedRequests++
 	}
 	for i := range s.refused {
-		// Repeats would prove to be no demand if they were taken, and a rush for their sake would ration their own lookups.
-		if r := &s.refused[i]; r.isDemand && (r.novelty != mayBeReplay || in.gate.Strained()) {
+		if r := &s.refused[i]; r.isDemand {
 			in.session.demand.Refuse(r.offer, int(genuine*float64(r.size)))
 		}
 	}

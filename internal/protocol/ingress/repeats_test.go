@@ -93,23 +93,3 @@ func TestANewWriteThatIsHeldBackBuysNoRepeats(t *testing.T) {
 		t.Errorf("in 0.1 s, %d repeats were accepted", got)
 	}
 }
-
-func TestRefusedResendsReportNoStarvation(t *testing.T) {
-	starved := func(resent bool) int64 {
-		r := newRig(t, 1)
-		writes := r.genuine(10, 160)
-		if resent {
-			r.repeaters.note(r.now, 1)
-			for _, w := range writes {
-				r.logged = append(r.logged, w.ID)
-			}
-		}
-		r.submit(Request{Writes: writes[:1]})
-		want(t, &r.submit(Request{Writes: writes[1:]})[0], api.Refused, api.OverCapacity)
-		r.advance(idleReport)
-		return r.sent[len(r.sent)-1].Forward.StarvedBytes
-	}
-	if resends, fresh := starved(true), starved(false); resends != 0 || fresh == 0 {
-		t.Errorf("the leader was told of %d starved bytes of resends, and %d of new writes", resends, fresh)
-	}
-}

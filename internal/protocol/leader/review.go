@@ -18,6 +18,8 @@ const (
 	calmFor = time.Minute
 	// verdictAfter is how long a leader takes to show whether it is any quicker than the last.
 	verdictAfter = 10 * time.Second
+	// longestCrowding is how long a leader that is short of cores takes it that its successor would be too. Only trying can tell.
+	longestCrowding = 30 * time.Second
 )
 
 // review is a leader's running comparison of itself with the other voters.
@@ -27,6 +29,8 @@ type review struct {
 	outrankedSince [rank.Equal]time.Time
 	// excused is a delay that comes from the load, since the last leader gave way for the same.
 	excused time.Duration
+	// hadCoresAt is when its own cores last did not explain its delay.
+	hadCoresAt time.Time
 	// calmUntil puts off the moves that are not urgent.
 	calmUntil time.Time
 }
@@ -41,6 +45,10 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 	if v.Length < verdictAfter && v.voters(func(p *Peer) bool { return p.Resting }) > 0 {
 		r.excused = max(r.excused, 2*v.Delay)
 	}
+	if !v.ShortOfCores() || r.hadCoresAt.IsZero() {
+		r.hadCoresAt = v.Now
+	}
+	crowded := v.Now.Sub(r.hadCoresAt) < longestCrowding
 	ranking, calm := v.ranking(), v.Now.Before(r.calmUntil)
 	steady := steadyFor
 	if v.voters(func(p *Peer) bool { return int(p.Links) < v.Links }) > 0 {
@@ -61,7 +69,7 @@ func (r *review) dueHandover(v *View) (to *Peer, by rank.Criterion, why string) 
 		by, since := rank.Criterion(by), &r.outrankedSince[by]
 		better := func(p *Peer) bool {
 			own, theirs := own, v.standingOf(p)
-			if (by == rank.Quickness || by == rank.Nearness) && v.AsShortOfCores(theirs.Speed) { // waits for a core also pass for distance
+			if (by == rank.Quickness || by == rank.Nearness) && crowded && v.AsShortOfCores(theirs.Speed) { // waits for a core also pass for distance
 				return false
 			}
 			// A follower's idle links prove nothing, and a long way may cost more than the delay.

@@ -150,6 +150,23 @@ func TestWhenALeaderHandsOver(t *testing.T) {
 	})
 }
 
+func TestAStarvedLeaderTriesASuccessorAtLast(t *testing.T) {
+	table(t, func(v *View) string {
+		var r review
+		for seconds := range 60 {
+			v.Now = v.Now.Add(time.Second)
+			if to, _, _ := r.dueHandover(v); to != nil {
+				return fmt.Sprint(to.Name, " after ", seconds)
+			}
+		}
+		return "stays"
+	}, []row{
+		{"b seems as short of cores", func(v *View) {
+			v.Delay, v.CoreWait, v.peer("b").Tried, v.peer("b").CoreWaitMicros = time.Second/10, time.Second/20, true, 5000
+		}, "b after 33"},
+	})
+}
+
 func TestWhenCreditStops(t *testing.T) {
 	full := func(v *View, names ...string) {
 		for _, name := range names {

@@ -25,8 +25,13 @@ func (c *coreWait) note(late time.Duration) {
 // OnTick takes how late the loop is for a tick.
 func (m *Meter) OnTick(late time.Duration) { m.coreWait.note(late) }
 
-// AsShortOfCores reports whether a leader's cores explain its delay, and another voter's would do no better.
+// ShortOfCores reports whether a leader's cores explain its delay.
+func (s Speed) ShortOfCores() bool {
+	return s.Delay > leastDelay && !s.RegionSlow && waitsInTrip*s.CoreWait >= s.Delay
+}
+
+// AsShortOfCores reports whether they do, and another voter's may do no better.
 // Its links show nothing of that until it has the leader's work.
 func (s Speed) AsShortOfCores(other Speed) bool {
-	return s.Delay > leastDelay && !s.RegionSlow && waitsInTrip*s.CoreWait >= s.Delay && waitsAsLeader*other.CoreWait >= s.Delay
+	return s.ShortOfCores() && waitsAsLeader*other.CoreWait >= s.Delay
 }
