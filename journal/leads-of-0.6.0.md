@@ -63,7 +63,7 @@ These were seen once, or only read in the code, while the fixes of 0.6.0 were ma
 
 ## Seen while the last fixes of 0.7.0 were tested
 
-- Once, a resend to the same validator got `refused` with `catching_up`, and the first attempt committed. That attempt was probably still waiting in `findAfresh`, where nothing holds it yet.
+- Twice, a resend to the same validator got `refused` with `catching_up`, and the first attempt committed. That attempt was probably still waiting in `findAfresh`, where nothing holds it yet.
 - In a hard rush on syncs of 8 ms, 97 of 1,500 verdicts of a deadline came late, on crowded cores.
 - After restores under load, outboxes that hold each other's repeats reported a reversed order, though both were running.
 - A cursor of snapshots may pass after a restore of a backup from before the growth. `--gone` misses an idle cluster that has left the archive's location, or has no upload in its present epoch.
