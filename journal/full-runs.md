@@ -10,6 +10,7 @@ All ran on one machine of 32 cores, from a fresh clone. [An earlier entry](occas
 | `3968b49c` | Nothing | 1,720 s | All 1,534 passed. |
 | `3968b49c` again | Nothing | 1,625 s | One failed. |
 | `3968b49c` again | Other work, at a load of about 60 | 1,747 s | One failed. |
+| `1b5b8967` | Other work on about four cores, for twenty minutes | 1,720 s | All passed. |
 
 ## Each failure
 
